@@ -1,0 +1,36 @@
+// What a shard's keeper says about its work. It is kept on the shard's home, so status needs no etcd.
+#pragma once
+
+#include <cstdint>
+
+namespace tessera {
+
+struct Report {
+  uint64_t keys = 0;             // Folded into the checkpoint, so a few seconds behind under load.
+  uint64_t live_bytes = 0;       // Their keys and values, to within 0.4%.
+  uint64_t used_bytes = 0;       // Stripes with their parity and garbage, indexes, tables, and log in use.
+  uint64_t allocated_bytes = 0;  // All the shard's extents: that, and empty log and unfilled segments.
+  uint64_t usable_bytes = 0;     // The shard's share of the record bytes that its group can take.
+  uint64_t garbage_bytes = 0;
+  uint64_t log_bytes = 0;  // In chunks that wait to be folded, on one copy.
+  uint64_t index_slots = 0;
+  uint64_t to_move_bytes = 0;  // Of blocks that wait to be rebuilt, drained or rebalanced.
+  uint64_t scrubs_done = 0;    // The Spec::scrubs_requested that the last finished scrub answers.
+  uint64_t scrub_percent = 0;
+  uint64_t damaged_segments = 0;  // That hold records which parity could not repair.
+  uint64_t counted = 0;           // 0 while a new keeper is still counting keys and live bytes.
+  uint64_t full = 0;
+
+  // Totals since this keeper took the shard.
+  uint64_t folded_bytes = 0;   // From the log into stripes.
+  uint64_t cleaned_bytes = 0;  // From stripes into stripes.
+  uint64_t moved_bytes = 0;
+  uint64_t repairs = 0;
+  uint64_t expired_keys = 0;
+  uint64_t clients_cut = 0;
+  uint64_t failovers = 0;
+
+  int64_t written_at_ms = 0;  // On the keeper's wall clock. Renewed every second.
+};
+
+}  // namespace tessera

@@ -1,0 +1,94 @@
+// What an operator asks of a cluster. It lives in etcd, and each shard's keeper works towards it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tessera {
+
+constexpr uint32_t kMaxColumns = 24;  // k + m
+constexpr uint32_t kMaxShards = 1024;
+constexpr uint32_t kMaxGroupServers = 64;
+
+// Fixed when the cluster is created. Sizes in bytes are powers of two, except where noted.
+struct Geometry {
+  uint64_t cluster_id = 0;
+  uint64_t hash_seed = 0;
+  uint32_t k = 0;
+  uint32_t m = 0;
+  uint32_t shards = 0;
+  uint32_t lease_ms = 0;
+  uint32_t max_value_bytes = 0;     // Any number. The largest record must fit a segment and a quarter of the log.
+  uint32_t max_request_ids = 0;     // That one key remembers.
+  uint32_t view_bytes = 0;          // Room for one shard's view in a server's directory.
+  uint32_t max_segments = 0;        // Of one shard. Any number.
+  uint64_t extent_bytes = 0;        // The unit in which a server's memory is handed out.
+  uint64_t cell_bytes = 0;          // One server's part of a stripe.
+  uint64_t log_bytes = 0;           // Of one shard.
+  uint64_t log_unit_bytes = 0;      // A chunk is a run of these. Their table, a word each, fits one extent.
+  uint64_t first_level_slots = 0;   // Of one shard's index. A multiple of 8.
+
+  uint32_t columns() const { return k + m; }
+  uint64_t stripe_bytes() const { return k * cell_bytes; }
+  uint64_t segment_bytes() const { return k * extent_bytes; }
+  uint32_t log_units() const { return static_cast<uint32_t>(log_bytes / log_unit_bytes); }
+
+  void fields(auto& io) {
+    io(cluster_id, hash_seed, k, m, shards, lease_ms, max_value_bytes, max_request_ids, view_bytes,
+       max_segments, extent_bytes, cell_bytes, log_bytes, log_unit_bytes, first_level_slots);
+  }
+};
+
+// May change while the cluster runs.
+struct Tuning {
+  uint32_t homes = 1;                 // How many servers of a group share its indexes and logs.
+  uint32_t silence_ms = 500;          // Until a silent server is dropped.
+  uint32_t open_chunk_ms = 3000;      // Until a client that holds a chunk open is cut. Clients close at a third.
+  uint32_t fold_age_ms = 2000;        // The longest that a closed chunk waits to be folded.
+  uint32_t garbage_percent = 22;      // Dead bytes that are left uncleaned under load, over live ones.
+  uint32_t rebuild_mib_per_s = 0;     // Of rebuilt or moved blocks, for each group. 0 is no limit.
+  uint32_t scrub_interval_s = 86400;  // 0 scrubs only on demand.
+  uint32_t fold_paused = 0;           // For tests and benchmarks of a stale checkpoint.
+
+  void fields(auto& io) {
+    io(homes, silence_ms, open_chunk_ms, fold_age_ms, garbage_percent, rebuild_mib_per_s, scrub_interval_s,
+       fold_paused);
+  }
+};
+
+struct ServerSpec {
+  std::string address;
+  std::string rack;  // Servers with one name fail together. Empty: it fails alone.
+  uint32_t group = 0;
+  bool draining = false;
+
+  void fields(auto& io) { io(address, rack, group, draining); }
+};
+
+struct Spec {
+  Geometry geometry;
+  Tuning tuning;
+  std::vector<ServerSpec> servers;
+  std::vector<uint32_t> shard_groups;  // The group that each shard belongs in.
+  uint64_t scrubs_requested = 0;       // Raise it to start a scrub.
+  uint64_t losses_accepted = 0;        // Raise it to give up what is unreadable at that moment.
+
+  const ServerSpec* find(const std::string& address) const;
+  void fields(auto& io) { io(geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted); }
+};
+
+// Sizes for servers of `region_bytes`. `shards` and `log_bytes` may be 0, for the default. The caller draws
+// cluster_id and hash_seed.
+Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups, uint64_t region_bytes,
+                       uint32_t shards = 0, uint64_t log_bytes = 0);
+
+// Spreads the shards over the groups that are not wholly draining, moving as few as it can.
+void assign_shards(Spec& spec);
+
+// Why no cluster can follow this spec, if there is a reason.
+std::optional<std::string> find_fault(const Spec& spec);
+
+}  // namespace tessera

@@ -1,0 +1,73 @@
+// The real Env: TCP sockets on epoll, CLOCK_BOOTTIME, and the kernel's randomness.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "verbs/env.h"
+
+namespace tessera::net {
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual uint16_t port() const = 0;
+};
+
+// Calls a function while a descriptor is readable, until it is destroyed.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+};
+
+// Takes the accepted socket. If it is not called, the connection is closed.
+using OpenStream = std::function<std::unique_ptr<Stream>(StreamEvents&)>;
+
+class Loop final : public Env {
+ public:
+  Loop();
+  ~Loop() override;
+
+  Time now() override;
+  int64_t wall_ms() override;
+  uint64_t random() override;
+  std::unique_ptr<Stream> connect(const std::string& address, StreamEvents& events) override;
+
+  // Throws std::system_error, naming the address. Port 0 picks a free one.
+  std::unique_ptr<Listener> listen(const std::string& address, std::function<void(const OpenStream&)> accept);
+  std::unique_ptr<Watch> watch(int fd, std::function<void()> on_readable);
+
+  // Waits for an event, the next timer or `limit`, whichever is first. Then delivers the events and runs
+  // the timers.
+  void turn(std::optional<Duration> limit = std::nullopt);
+
+  // Turns until the task ends.
+  template <class T>
+  T run(Task<T> task) {
+    std::optional<T> result;
+    Scope scope;
+    scope.spawn(keep_result(std::move(task), result));
+    while (!result) turn();
+    return std::move(*result);
+  }
+
+  // Runs a function in a later turn. The only call that other threads may make.
+  void post(std::function<void()> function);
+
+  // Readable when a turn has events to deliver.
+  int fd() const;
+
+ private:
+  template <class T>
+  static Task<> keep_result(Task<T> task, std::optional<T>& result) {
+    result.emplace(co_await task);
+  }
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tessera::net

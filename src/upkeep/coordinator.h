@@ -1,0 +1,45 @@
+// What keepers need of etcd. keeper/ implements it over HTTP, and sim/ with a seed.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "verbs/env.h"
+
+namespace tessera {
+
+// Each call ends within a second or two, whatever etcd does, and its task may be destroyed while it waits.
+// Keys are relative to the cluster's prefix. Values are binary.
+class Coordinator {
+ public:
+  struct Entry {
+    std::string key;
+    std::string value;
+    int64_t revision = 0;  // Of its last change.
+  };
+
+  virtual ~Coordinator() = default;
+
+  // A linearizable read, in key order. Empty on failure.
+  virtual Task<std::optional<std::vector<Entry>>> list(std::string prefix) = 0;
+
+  // Writes only if the key is at `revision` (0: absent), and returns the new one. Empty if the key had
+  // changed, or if the outcome is unknown.
+  virtual Task<std::optional<int64_t>> commit(std::string key, std::string value, int64_t revision) = 0;
+
+  // Keeps one key alive for `ttl` more, under a lease. Writes it only if it has changed or lapsed.
+  virtual Task<bool> announce(std::string key, std::string value, Duration ttl) = 0;
+
+  // Why the last call that failed did so.
+  virtual std::string last_error() const = 0;
+};
+
+// The keys. One list() of kControlPrefix returns the spec and the live keepers.
+constexpr const char* kControlPrefix = "control/";
+constexpr const char* kSpecKey = "control/spec";
+constexpr const char* kKeeperPrefix = "control/keeper/";
+constexpr const char* kViewPrefix = "view/";
+inline std::string view_key(uint32_t shard) { return kViewPrefix + std::to_string(shard) + "/"; }
+
+}  // namespace tessera

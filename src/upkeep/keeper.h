@@ -1,0 +1,58 @@
+// A keeper: it watches the servers, shares the shards with the other keepers, and runs a worker for each
+// of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "upkeep/coordinator.h"
+
+namespace tessera {
+
+enum class Severity : uint8_t { kInfo, kWarning, kError };
+
+// What a keeper needs of its process.
+class KeeperHost {
+ public:
+  // Anything that runs until it is destroyed.
+  class Running {
+   public:
+    virtual ~Running() = default;
+  };
+  using Start = std::function<std::unique_ptr<Running>(Env&, Coordinator&)>;
+
+  virtual ~KeeperHost() = default;
+
+  // Calls `start` on a thread with an Env and a Coordinator of its own, and turns that Env. Destroying the
+  // result destroys what `start` returned, on that thread, and waits for it. A simulator may use one thread.
+  virtual std::unique_ptr<Running> spawn(Start start) = 0;
+
+  // Called from any of those threads.
+  virtual void log(Severity severity, const std::string& line) = 0;
+};
+
+struct KeeperSettings {
+  std::string name;  // Shown to operators. The keeper adds a random suffix.
+  std::string secret;
+};
+
+class Keeper {
+ public:
+  struct Health {
+    bool in_touch = false;  // Its last call to etcd worked, and found a cluster.
+    uint32_t shards = 0;    // That it works on.
+  };
+
+  // Runs until it is destroyed. It waits for a cluster that does not exist yet.
+  Keeper(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings);
+  ~Keeper();
+
+  Health health() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera

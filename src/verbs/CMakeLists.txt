@@ -1,0 +1,1 @@
+tessera_folder(verbs tessera_base PkgConfig::sodium)
