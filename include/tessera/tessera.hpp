@@ -1,0 +1,462 @@
+// The C++ interface of the Tessera client: a header over tessera.h, which gives each request's meaning.
+// It needs C++17, and throws nothing of its own. One thread at a time may use a client.
+#ifndef TESSERA_TESSERA_HPP
+#define TESSERA_TESSERA_HPP
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "tessera/tessera.h"
+
+inline bool operator==(tessera_version a, tessera_version b) {
+  return a.slot == b.slot && a.number == b.number;
+}
+inline bool operator!=(tessera_version a, tessera_version b) { return !(a == b); }
+
+namespace tessera {
+
+// How a write ended. There is no conversion to bool, which would hide the third case.
+enum class [[nodiscard]] Outcome : std::uint8_t {
+  kApplied,     // It took effect, once.
+  kNotApplied,  // It did not take effect and never will.
+  kUnknown,     // It may have taken effect, or may still. Repeat it only with a request id or a condition.
+};
+
+constexpr Outcome outcome_of(std::uint32_t status) {
+  if (status == TESSERA_OK) return Outcome::kApplied;
+  return status == TESSERA_UNKNOWN ? Outcome::kUnknown : Outcome::kNotApplied;
+}
+
+constexpr std::string_view view_of(tessera_bytes bytes) { return {bytes.data, bytes.size}; }
+constexpr tessera_bytes c_bytes(std::string_view bytes) { return {bytes.data(), bytes.size()}; }
+
+// Greater tags are refused: the blocking calls use them.
+constexpr std::uint64_t kMaxTag = 0xffff'fffe'ffff'ffff;
+
+// Builds a tessera_request. It points at the bytes that it is given, until it is submitted.
+//
+//   client.submit(Request::put("match:7", state).if_version(seen).tag(7));
+class Request {
+ public:
+  static Request get(std::string_view key) { return {TESSERA_GET, key}; }
+  static Request erase(std::string_view key) { return {TESSERA_DELETE, key}; }
+  static Request put(std::string_view key, std::string_view value) {
+    return Request(TESSERA_PUT, key).set(&tessera_request::value, c_bytes(value));
+  }
+  static Request increment(std::string_view key, std::int64_t delta = 1) {
+    return Request(TESSERA_INCREMENT, key).set(&tessera_request::delta, delta);
+  }
+  // Follow it with expire_after, expire_at or never_expire.
+  static Request change_expiry(std::string_view key) { return {TESSERA_EXPIRE, key}; }
+  static Request update(std::string_view key, tessera_update_fn function, void* context) {
+    return Request(TESSERA_UPDATE, key)
+        .set(&tessera_request::update, function)
+        .set(&tessera_request::update_context, context);
+  }
+  static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
+    return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
+  }
+
+  Request& tag(std::uint64_t tag) { return set(&tessera_request::tag, tag); }
+  Request& request_id(std::string_view id) { return set(&tessera_request::request_id, c_bytes(id)); }
+  Request& timeout(std::chrono::milliseconds limit) {
+    return set(&tessera_request::timeout_ms, std::clamp<std::int64_t>(limit.count(), 1, UINT32_MAX));
+  }
+
+  Request& if_absent() { return set(&tessera_request::condition, TESSERA_IF_ABSENT); }
+  Request& if_present() { return set(&tessera_request::condition, TESSERA_IF_PRESENT); }
+  Request& if_version(tessera_version version) {
+    return set(&tessera_request::condition, TESSERA_IF_VERSION).set(&tessera_request::version, version);
+  }
+
+  Request& keep_expiry() { return set(&tessera_request::expiry, TESSERA_EXPIRY_KEEP); }
+  Request& never_expire() { return set(&tessera_request::expiry, TESSERA_EXPIRY_NEVER); }
+  Request& expire_after(std::chrono::milliseconds life) {
+    return set(&tessera_request::expiry, TESSERA_EXPIRY_AFTER).set(&tessera_request::expiry_ms, life.count());
+  }
+  Request& expire_at(std::int64_t unix_ms) {
+    return set(&tessera_request::expiry, TESSERA_EXPIRY_AT).set(&tessera_request::expiry_ms, unix_ms);
+  }
+
+  Request& count(std::uint32_t keys) { return set(&tessera_request::count, keys); }
+  Request& with_values(bool wanted = true) { return set(&tessera_request::with_values, wanted); }
+
+  operator const tessera_request&() const { return raw_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  Request(tessera_op op, std::string_view key) {
+    raw_.size = sizeof raw_;
+    raw_.op = op;
+    raw_.key = c_bytes(key);
+  }
+
+  template <class Field, class Value>
+  Request& set(Field tessera_request::* field, Value value) {
+    raw_.*field = static_cast<Field>(value);
+    return *this;
+  }
+
+  tessera_request raw_{};
+};
+
+// The results of one poll. They, and the bytes that they point at, last until the client's next poll or
+// blocking call.
+class Results {
+ public:
+  Results(const tessera_result* first, std::size_t count) : first_(first), count_(count) {}
+
+  const tessera_result* begin() const { return first_; }
+  const tessera_result* end() const { return first_ + count_; }
+  const tessera_result& operator[](std::size_t index) const { return first_[index]; }
+  std::size_t size() const { return count_; }
+  bool empty() const { return count_ == 0; }
+
+ private:
+  const tessera_result* first_;
+  std::size_t count_;
+};
+
+struct ScanEntry {
+  std::string key;
+  std::string value;
+  std::int64_t expires_at_ms = 0;
+};
+
+// The answer to a blocking call: a tessera_result that owns its bytes.
+struct [[nodiscard]] Answer {
+  tessera_status status = TESSERA_UNAVAILABLE;
+  bool repeated = false;
+  std::string value;
+  tessera_version version{};
+  std::int64_t expires_at_ms = 0;
+  std::int64_t counter = 0;
+  std::uint64_t cursor = 0;
+  std::vector<ScanEntry> entries;
+  std::string message;
+
+  Answer() = default;
+  explicit Answer(const tessera_result& result)
+      : status(static_cast<tessera_status>(result.status)),
+        repeated(result.repeated != 0),
+        value(view_of(result.value)),
+        version(result.version),
+        expires_at_ms(result.expires_at_ms),
+        counter(result.counter),
+        cursor(result.cursor),
+        message(result.message) {
+    entries.reserve(result.entry_count);
+    for (std::size_t i = 0; i < result.entry_count; ++i) {
+      const tessera_entry& entry = result.entries[i];
+      entries.push_back(
+          {std::string(view_of(entry.key)), std::string(view_of(entry.value)), entry.expires_at_ms});
+    }
+  }
+
+  Outcome outcome() const { return outcome_of(status); }
+  // A get that is neither found nor absent has failed.
+  bool found() const { return status == TESSERA_OK; }
+  bool absent() const { return status == TESSERA_ABSENT; }
+};
+
+struct [[nodiscard]] TimeToLive {
+  tessera_status status = TESSERA_UNAVAILABLE;
+  // By this machine's clock. Empty unless the key is there and has an expiry.
+  std::optional<std::chrono::milliseconds> left;
+};
+
+// What Client::update shows its function, which may change `value` and `expires_at_ms`.
+struct Item {
+  bool present = false;
+  std::string value;
+  std::int64_t expires_at_ms = 0;  // Unix time, or 0 for never.
+  tessera_version version{};
+};
+
+// A zero or empty field takes its value from the configuration file.
+struct ClientOptions {
+  std::string config_path;  // Empty reads the TESSERA_CONFIG environment variable.
+  std::chrono::milliseconds timeout{0};
+  std::int64_t value_cache_bytes = 0;  // Negative turns the cache off.
+  std::uint32_t max_in_flight = 0;
+  bool io_thread = false;  // Makes progress between polls, on a thread of its own.
+  bool spin = false;       // Waits without sleeping.
+};
+
+namespace detail {
+
+// A result that outlives the poll that returned it. Moving it keeps its pointers valid.
+class HeldResult {
+ public:
+  explicit HeldResult(const tessera_result& result) : raw_(result), copy_(std::make_unique<Answer>(result)) {
+    for (const ScanEntry& entry : copy_->entries) {
+      entries_.push_back({c_bytes(entry.key), c_bytes(entry.value), entry.expires_at_ms});
+    }
+    raw_.value = c_bytes(copy_->value);
+    raw_.entries = entries_.data();
+    raw_.message = copy_->message.c_str();
+  }
+
+  const tessera_result& raw() const { return raw_; }
+
+ private:
+  tessera_result raw_;
+  std::unique_ptr<Answer> copy_;
+  std::vector<tessera_entry> entries_;
+};
+
+// Adapts a C++ function to tessera_update_fn, and keeps its exceptions out of the library.
+template <class Function>
+struct Updater {
+  Function& function;
+  Item item;
+  std::exception_ptr thrown;
+
+  tessera_action run(tessera_item& raw) {
+    item = {raw.present != 0, std::string(view_of(raw.value)), raw.expires_at_ms, raw.version};
+    const tessera_action action = function(item);
+    raw.value = c_bytes(item.value);
+    raw.expires_at_ms = item.expires_at_ms;
+    return action;
+  }
+
+  static tessera_action call(void* context, tessera_item* raw) noexcept {
+    auto& self = *static_cast<Updater*>(context);
+#ifdef __cpp_exceptions
+    try {
+      return self.run(*raw);
+    } catch (...) {
+      self.thrown = std::current_exception();
+      return TESSERA_KEEP;
+    }
+#else
+    return self.run(*raw);
+#endif
+  }
+};
+
+}  // namespace detail
+
+class Client {
+ public:
+  static constexpr std::chrono::microseconds kWhileInFlight{-1};
+
+  // Reads the configuration and connects, which blocks. If that fails, so does every request, with
+  // open_status() and the cause in last_error().
+  explicit Client(const ClientOptions& options = {}) : batch_(kBatchResults) {
+    tessera_options raw{};
+    raw.size = sizeof raw;
+    raw.timeout_ms =
+        static_cast<std::uint32_t>(std::clamp<std::int64_t>(options.timeout.count(), 0, UINT32_MAX));
+    raw.config_path = options.config_path.empty() ? nullptr : options.config_path.c_str();
+    raw.value_cache_bytes = options.value_cache_bytes;
+    raw.max_in_flight = options.max_in_flight;
+    raw.io_thread = options.io_thread ? 1 : 0;
+    raw.spin = options.spin ? 1 : 0;
+    std::array<char, 1024> error{};
+    tessera_client* opened = nullptr;
+    open_status_ = tessera_open(&raw, &opened, error.data(), error.size());
+    if (open_status_ == TESSERA_OK) {
+      handle_.reset(opened);
+    } else {
+      own_error_ = error.data();
+    }
+  }
+
+  bool is_open() const { return handle_ != nullptr; }
+  tessera_status open_status() const { return open_status_; }
+  // Why the client did not open, or why the last submit was refused.
+  const char* last_error() const {
+    return handle_ && own_error_.empty() ? tessera_last_error(handle_.get()) : own_error_.c_str();
+  }
+
+  // ---- Without blocking ----
+
+  // Queues a request, which the next poll sends. TESSERA_OK promises exactly one result, and any other
+  // status none.
+  [[nodiscard]] tessera_status submit(const tessera_request& request) {
+    if (handle_ && request.tag > kMaxTag) {
+      own_error_ = "the tag is greater than tessera::kMaxTag";
+      return TESSERA_INVALID;
+    }
+    return submit_any_tag(request);
+  }
+
+  // Sends, receives, and returns a batch of results. Waits up to `wait` for the first. More may be ready:
+  // poll until a batch is empty.
+  Results poll(std::chrono::microseconds wait = std::chrono::microseconds{0}) {
+    lent_.clear();
+    if (held_.empty()) return poll_library(wait);
+    lent_.swap(held_);
+    batch_.resize(std::max(batch_.size(), lent_.size() + kBatchResults));
+    for (std::size_t i = 0; i < lent_.size(); ++i) batch_[i] = lent_[i].raw();
+    const std::size_t fresh = tessera_poll(handle_.get(), &batch_[lent_.size()], kBatchResults, 0);
+    return {batch_.data(), lent_.size() + fresh};
+  }
+
+  // For a caller's own event loop: poll when fd() is readable, after submitting, and when poll_due() has
+  // passed.
+  int fd() const { return handle_ ? tessera_fd(handle_.get()) : -1; }
+  std::optional<std::chrono::microseconds> poll_due() const {
+    if (!held_.empty()) return std::chrono::microseconds{0};
+    const std::int64_t due_us = handle_ ? tessera_poll_due_us(handle_.get()) : -1;
+    if (due_us < 0) return std::nullopt;
+    return std::chrono::microseconds{due_us};
+  }
+
+  tessera_stats stats() const {
+    tessera_stats stats{};
+    stats.size = sizeof stats;
+    if (handle_) tessera_get_stats(handle_.get(), &stats);
+    stats.in_flight += held_.size();
+    return stats;
+  }
+
+  // ---- Blocking. Results of submitted requests that arrive meanwhile are kept for the next poll. ----
+
+  Answer call(const tessera_request& request) {
+    Answer answer;
+    call_each(&answer, 1, [&](std::size_t) { return request; });
+    return answer;
+  }
+
+  // Runs the requests side by side, and answers in their order. They are not one transaction.
+  std::vector<Answer> call_all(const std::vector<Request>& requests) {
+    std::vector<Answer> answers(requests.size());
+    call_each(answers.data(), answers.size(), [&](std::size_t i) { return requests[i]; });
+    return answers;
+  }
+
+  Answer get(std::string_view key) { return call(Request::get(key)); }
+
+  // `keys` is any range of strings. Each key is read at a moment of its own.
+  template <class Keys = std::vector<std::string_view>>
+  std::vector<Answer> multi_get(const Keys& keys) {
+    std::vector<Request> requests;
+    requests.reserve(std::size(keys));
+    for (const auto& key : keys) requests.push_back(Request::get(key));
+    return call_all(requests);
+  }
+
+  Answer put(std::string_view key, std::string_view value) { return call(Request::put(key, value)); }
+  Answer put_if_version(std::string_view key, std::string_view value, tessera_version version) {
+    return call(Request::put(key, value).if_version(version));
+  }
+  // Puts only if the key is absent.
+  Answer create(std::string_view key, std::string_view value) {
+    return call(Request::put(key, value).if_absent());
+  }
+
+  Answer erase(std::string_view key) { return call(Request::erase(key)); }
+  Answer erase_if_version(std::string_view key, tessera_version version) {
+    return call(Request::erase(key).if_version(version));
+  }
+
+  // The new number is in `counter`.
+  Answer increment(std::string_view key, std::int64_t delta = 1, std::string_view request_id = {}) {
+    return call(Request::increment(key, delta).request_id(request_id));
+  }
+
+  Answer expire(std::string_view key, std::chrono::milliseconds life) {
+    return call(Request::change_expiry(key).expire_after(life));
+  }
+  Answer persist(std::string_view key) { return call(Request::change_expiry(key).never_expire()); }
+  TimeToLive ttl(std::string_view key) {
+    using std::chrono::milliseconds;
+    const Answer read = get(key);
+    if (!read.found() || read.expires_at_ms == 0) return {read.status, std::nullopt};
+    const auto now = std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+    return {read.status, std::max(milliseconds{read.expires_at_ms} - now, milliseconds{0})};
+  }
+
+  // Reads, calls `tessera_action function(Item&)`, and writes, atomically. The function runs again after
+  // each conflict, perhaps on the I/O thread, and must not call the client. If it throws, that run writes
+  // nothing and update throws the same.
+  template <class Function>
+  Answer update(std::string_view key, Function function, std::string_view request_id = {}) {
+    detail::Updater<Function> updater{function, {}, {}};
+    Answer answer = call(Request::update(key, &updater.call, &updater).request_id(request_id));
+    if (updater.thrown) std::rethrow_exception(updater.thrown);
+    return answer;
+  }
+
+  // Calls `visit(const ScanEntry&)`, which may use the client, for the keys that start with `prefix`, in no
+  // order. A key that is there throughout is visited at least once. Stops at the first page that fails.
+  template <class Visit>
+  Answer scan(std::string_view prefix, Visit visit, bool with_values = false) {
+    for (std::uint64_t cursor = 0;;) {
+      Answer page = call(Request::scan(prefix, cursor).with_values(with_values));
+      for (const ScanEntry& entry : std::exchange(page.entries, {})) visit(entry);
+      if (page.status != TESSERA_OK || page.cursor == 0) return page;
+      cursor = page.cursor;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kBatchResults = 256;
+
+  struct Close {
+    void operator()(tessera_client* client) const { tessera_close(client); }
+  };
+
+  tessera_status submit_any_tag(const tessera_request& request) {
+    if (!handle_) return open_status_ == TESSERA_OK ? TESSERA_INVALID : open_status_;
+    own_error_.clear();
+    return tessera_submit(handle_.get(), &request);
+  }
+
+  Results poll_library(std::chrono::microseconds wait) {
+    return {batch_.data(),
+            handle_ ? tessera_poll(handle_.get(), batch_.data(), kBatchResults, wait.count()) : 0};
+  }
+
+  template <class RequestAt>
+  void call_each(Answer* answers, std::size_t count, RequestAt request_at) {
+    std::size_t waiting = 0;
+    const auto collect = [&] {
+      const Results results = poll_library(kWhileInFlight);
+      for (const tessera_result& result : results) {
+        if (result.tag <= kMaxTag) {
+          held_.emplace_back(result);
+        } else {
+          answers[result.tag - kMaxTag - 1] = Answer(result);
+          --waiting;
+        }
+      }
+      return !results.empty();
+    };
+    for (std::size_t i = 0; i < count; ++i) {
+      tessera_request request = request_at(i);
+      request.tag = kMaxTag + 1 + i;
+      tessera_status status = submit_any_tag(request);
+      while (status == TESSERA_BUSY && collect()) status = submit_any_tag(request);
+      if (status == TESSERA_OK) {
+        ++waiting;
+      } else {
+        answers[i].status = status;
+        answers[i].message = last_error();
+      }
+    }
+    while (waiting > 0) collect();
+  }
+
+  std::unique_ptr<tessera_client, Close> handle_;
+  tessera_status open_status_ = TESSERA_OK;
+  std::string own_error_;
+  std::vector<tessera_result> batch_;
+  std::vector<detail::HeldResult> held_;  // Arrived during a blocking call.
+  std::vector<detail::HeldResult> lent_;  // Behind the results of the last poll.
+};
+
+}  // namespace tessera
+
+#endif
