@@ -1,0 +1,257 @@
+#include "config/config.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <limits>
+#include <sstream>
+#include <stdexcept>
+#include <system_error>
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMaxFileBytes = 256 * kKiB;
+// toml++ recurses once for each part of a dotted key. No real file comes near this many dots.
+constexpr std::ptrdiff_t kMaxDots = 8192;
+constexpr size_t kMaxNameBytes = 255;
+constexpr int64_t kDayMs = 86'400'000;
+
+bool is_control(char c) { return static_cast<unsigned char>(c) < 0x20 || c == 0x7f; }
+
+// The file's bytes end up in logs and terminals.
+std::string quote(std::string_view text) {
+  std::string shown(text.substr(0, 80));
+  std::ranges::replace_if(shown, is_control, '?');
+  return "'" + shown + "'";
+}
+
+[[noreturn]] void reject(const toml::source_region& where, const std::string& why) {
+  throw toml::parse_error(why.c_str(), where);
+}
+
+// One key and its value.
+struct Field {
+  const toml::key& key;
+  const toml::node& node;
+
+  [[noreturn]] void must_be(const std::string& what) const {
+    reject(node.source(), quote(key.str()) + " must be " + what);
+  }
+
+  [[noreturn]] void unknown(const std::string& known) const {
+    reject(key.source(), "unknown key " + quote(key.str()) + "; the keys here are " + known);
+  }
+
+  std::string text(size_t max_bytes = kMaxNameBytes) const {
+    const auto* value = node.as_string();
+    if (value == nullptr || value->get().size() > max_bytes ||
+        std::ranges::any_of(value->get(), is_control)) {
+      must_be("a string of at most " + std::to_string(max_bytes) + " bytes, with no control characters");
+    }
+    return value->get();
+  }
+
+  template <class T>
+  T number(int64_t least, int64_t most) const {
+    const auto* value = node.as_integer();
+    if (value == nullptr || value->get() < least || value->get() > most) {
+      must_be("an integer from " + std::to_string(least) + " to " + std::to_string(most));
+    }
+    return static_cast<T>(value->get());
+  }
+
+  Duration milliseconds() const { return number<std::chrono::milliseconds>(1, kDayMs); }
+
+  std::string address(std::string_view optional_scheme = "") const {
+    std::string value = text();
+    if (value.starts_with(optional_scheme)) value.erase(0, optional_scheme.size());
+    if (!is_address(value)) must_be("\"host:port\", not " + quote(value));
+    return value;
+  }
+};
+
+void read_client(const Field& section, ClientSettings& client) {
+  if (!section.node.is_table()) section.must_be("a table, written [client]");
+  for (const auto& [key, node] : *section.node.as_table()) {
+    const Field field{key, node};
+    if (key == "timeout_ms") {
+      client.timeout = field.milliseconds();
+    } else if (key == "connect_timeout_ms") {
+      client.connect_timeout = field.milliseconds();
+    } else if (key == "silence_ms") {
+      client.silence = field.milliseconds();
+    } else if (key == "value_cache_bytes") {
+      client.value_cache_bytes = field.number<uint64_t>(0, 1024 * kGiB);
+    } else if (key == "remembered_keys") {
+      client.remembered_keys = field.number<uint32_t>(16, 1 << 26);
+      if (!std::has_single_bit(client.remembered_keys)) field.must_be("a power of two");
+    } else if (key == "max_in_flight") {
+      client.max_in_flight = field.number<uint32_t>(1, 1 << 24);
+    } else if (key == "max_in_flight_bytes") {
+      client.max_in_flight_bytes = field.number<uint64_t>(8 * kMiB, 1024 * kGiB);
+    } else {
+      field.unknown(
+          "timeout_ms, connect_timeout_ms, silence_ms, value_cache_bytes, remembered_keys, max_in_flight and "
+          "max_in_flight_bytes");
+    }
+  }
+}
+
+ServerSpec read_server(const toml::table& table) {
+  ServerSpec server;
+  for (const auto& [key, node] : table) {
+    const Field field{key, node};
+    if (key == "address") {
+      server.address = field.address();
+    } else if (key == "rack") {
+      server.rack = field.text();
+    } else if (key == "group") {
+      server.group = field.number<uint32_t>(0, kMaxShards - 1);
+    } else {
+      field.unknown("address, rack and group (top-level keys go above the first [[server]])");
+    }
+  }
+  if (server.address.empty()) reject(table.source(), "this [[server]] has no address");
+  return server;
+}
+
+void read_servers(const Field& section, Config& config) {
+  if (!section.node.is_array_of_tables()) section.must_be("a list of tables, each written [[server]]");
+  for (const toml::node& node : *section.node.as_array()) {
+    ServerSpec server = read_server(*node.as_table());
+    if (std::ranges::count(config.client.servers, server.address) != 0) {
+      reject(node.source(), "server " + server.address + " is listed twice");
+    }
+    config.client.servers.push_back(server.address);
+    config.servers.push_back(std::move(server));
+  }
+}
+
+std::vector<std::string> read_etcd(const Field& field) {
+  if (!field.node.is_array()) field.must_be("a list, such as [\"10.0.0.1:2379\"]");
+  std::vector<std::string> endpoints;
+  for (const toml::node& node : *field.node.as_array()) {
+    endpoints.push_back(Field{field.key, node}.address("http://"));
+  }
+  return endpoints;
+}
+
+Config read_config(const toml::table& file) {
+  Config config;
+  for (const auto& [key, node] : file) {
+    const Field field{key, node};
+    if (key == "secret_file") {
+      config.secret_file = field.text(4095);
+    } else if (key == "etcd") {
+      config.etcd = read_etcd(field);
+    } else if (key == "etcd_prefix") {
+      config.etcd_prefix = field.text();
+      if (!config.etcd_prefix.ends_with('/')) field.must_be("a name that ends in '/'");
+    } else if (key == "server") {
+      read_servers(field, config);
+    } else if (key == "client") {
+      read_client(field, config.client);
+    } else {
+      field.unknown("secret_file, etcd, etcd_prefix, [[server]] and [client]");
+    }
+  }
+  if (config.secret_file.empty()) throw std::runtime_error("secret_file is missing");
+  if (config.servers.empty()) throw std::runtime_error("there is no [[server]]");
+  return config;
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxFileBytes + 1, '\0');
+  file.read(text.data(), static_cast<std::streamsize>(text.size()));
+  if (!file && !file.eof()) {
+    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  }
+  if (!file.eof()) throw std::runtime_error(path.string() + " is larger than 256 KiB");
+  text.resize(static_cast<size_t>(file.gcount()));
+  return text;
+}
+
+std::string read_secret(const std::filesystem::path& path) {
+  constexpr const char* kWhitespace = " \t\n\v\f\r";
+  const std::string text = read_file(path);
+  const size_t first = text.find_first_not_of(kWhitespace);
+  if (first == std::string::npos) throw std::runtime_error("the secret file " + path.string() + " is empty");
+  return text.substr(first, text.find_last_not_of(kWhitespace) + 1 - first);
+}
+
+}  // namespace
+
+bool is_address(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos || text.size() > kMaxNameBytes) return false;
+  uint16_t port = 0;
+  const auto [end, problem] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), port);
+  // A leading zero would give one server two names.
+  if (problem != std::errc() || end != text.data() + text.size() || text[colon + 1] == '0') return false;
+
+  std::string_view host = text.substr(0, colon);
+  std::string_view allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_";
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+    allowed = "abcdefABCDEF0123456789:.";
+  }
+  return !host.empty() && host.find_first_not_of(allowed) == std::string_view::npos;
+}
+
+std::optional<Config> parse_config(std::string_view text, const std::string& name, std::string& error) {
+  try {
+    if (std::ranges::count(text, '.') > kMaxDots) throw std::runtime_error("it has more than 8192 dots");
+    return read_config(toml::parse(text));
+  } catch (const toml::parse_error& problem) {
+    error = name + ":" + std::to_string(problem.source().begin.line) + ": " + problem.what();
+  } catch (const std::exception& problem) {
+    error = name + ": " + problem.what();
+  }
+  return std::nullopt;
+}
+
+std::optional<Config> load_config(const std::string& path, std::string& error) {
+  const char* from_environment = std::getenv("TESSERA_CONFIG");  // NOLINT(concurrency-mt-unsafe)
+  const std::string name = path.empty() && from_environment != nullptr ? from_environment : path;
+  if (name.empty()) {
+    error = "no configuration file: name one (--config F), or set TESSERA_CONFIG";
+    return std::nullopt;
+  }
+  try {
+    std::optional<Config> config = parse_config(read_file(name), name, error);
+    if (config) {
+      config->client.secret = read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
+    }
+    return config;
+  } catch (const std::exception& problem) {
+    error = problem.what();
+    return std::nullopt;
+  }
+}
+
+std::string format_config(const Config& config) {
+  toml::array etcd;
+  for (const std::string& endpoint : config.etcd) etcd.push_back(endpoint);
+  toml::array servers;
+  for (const ServerSpec& server : config.servers) {
+    toml::table table{{"address", server.address}};
+    if (!server.rack.empty()) table.insert("rack", server.rack);
+    if (server.group != 0) table.insert("group", server.group);
+    servers.push_back(std::move(table));
+  }
+  const toml::table file{{"secret_file", config.secret_file},
+                         {"etcd", etcd},
+                         {"etcd_prefix", config.etcd_prefix},
+                         {"server", servers}};
+  std::ostringstream text;
+  text << toml::toml_formatter(file, toml::format_flags::allow_unicode_strings) << '\n';
+  return text.str();
+}
+
+}  // namespace tessera

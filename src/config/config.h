@@ -1,0 +1,35 @@
+// The TOML file that clients, keepers and operators share. docs/operations.md lists its keys.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "format/spec.h"
+#include "store/settings.h"
+
+namespace tessera {
+
+struct Config {
+  ClientSettings client;
+  std::vector<ServerSpec> servers;  // The [[server]] tables, whose addresses are also in `client`.
+  std::vector<std::string> etcd;    // Each "host:port". Clients need none.
+  std::string etcd_prefix = "tessera/";
+  std::string secret_file;  // As the file spells it.
+};
+
+// Reads the file and its secret. An empty path stands for $TESSERA_CONFIG. It never throws: on failure,
+// `error` names the file, the line and the cause.
+std::optional<Config> load_config(const std::string& path, std::string& error);
+
+// The same for text that is in memory, without reading the secret. Errors call the text `name`.
+std::optional<Config> parse_config(std::string_view text, const std::string& name, std::string& error);
+
+// The text of a file with these servers, etcd settings and secret file. It leaves [client] out.
+std::string format_config(const Config& config);
+
+// Whether this is "host:port" or "[IPv6]:port".
+bool is_address(std::string_view text);
+
+}  // namespace tessera

@@ -1,0 +1,1 @@
+tessera_tests(config tessera_config tessera_support)

@@ -1,0 +1,130 @@
+#include "config/config.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/process.h"
+
+namespace tessera {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr const char* kLeast = "secret_file = 's'\n[[server]]\naddress = 'a:1'\n";
+
+std::string error_of(const std::string& text) {
+  std::string error;
+  EXPECT_FALSE(parse_config(text, "f.toml", error));
+  return error;
+}
+
+TEST(Config, ReadsEveryKeyAndTheSecretBesideTheFile) {
+  const support::TempDir dir;
+  support::write_file(dir.path() / "s", " open sesame\r\n");
+  support::write_file(dir.path() / "c.toml",
+                      "\xef\xbb\xbfsecret_file = 's'\r\n"
+                      R"(
+etcd = ["http://e1:2379", "[::1]:2379"]
+etcd_prefix = "eu/"
+[[server]]
+address = "m1:7400"
+[[server]]
+address = "m2:7400"
+rack = "r2"
+group = 1
+[client]
+timeout_ms = 1
+connect_timeout_ms = 2
+silence_ms = 3
+value_cache_bytes = 4
+remembered_keys = 64
+max_in_flight = 6
+max_in_flight_bytes = 70_000_000
+)");
+  std::string error;
+  const Config config = load_config(dir.path() / "c.toml", error).value_or(Config{});
+  ASSERT_EQ(error, "");
+  EXPECT_EQ(config.client.secret, "open sesame");
+  EXPECT_THAT(config.etcd, ElementsAre("e1:2379", "[::1]:2379"));
+  EXPECT_EQ(config.etcd_prefix, "eu/");
+  EXPECT_THAT(config.client.servers, ElementsAre("m1:7400", "m2:7400"));
+  EXPECT_EQ(config.servers[1].rack, "r2");
+  EXPECT_EQ(config.servers[1].group, 1);
+  EXPECT_EQ(config.client.timeout, 1ms);
+  EXPECT_EQ(config.client.connect_timeout, 2ms);
+  EXPECT_EQ(config.client.silence, 3ms);
+  EXPECT_EQ(config.client.value_cache_bytes, 4);
+  EXPECT_EQ(config.client.remembered_keys, 64);
+  EXPECT_EQ(config.client.max_in_flight, 6);
+  EXPECT_EQ(config.client.max_in_flight_bytes, 70'000'000);
+}
+
+TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
+  const std::string least = kLeast;
+  EXPECT_THAT(error_of(least + "rak = 'x'"), HasSubstr("f.toml:4: unknown key 'rak'"));
+  EXPECT_THAT(error_of("\nsecrets = 1\n" + least), HasSubstr("f.toml:2: unknown key 'secrets'"));
+  EXPECT_THAT(error_of(least + "group = -1"), HasSubstr("f.toml:4: 'group' must be an integer from 0"));
+  EXPECT_THAT(error_of(least + "rack = \"a\\nb\""), HasSubstr("no control characters"));
+  EXPECT_THAT(error_of(least + "[[server]]\naddress = 'a:1'"),
+              HasSubstr("f.toml:4: server a:1 is listed twice"));
+  EXPECT_THAT(error_of(least + "[[server]]"), HasSubstr("f.toml:4: this [[server]] has no address"));
+  EXPECT_THAT(error_of(least + "[client]\ntimeout_ms = '1s'"), HasSubstr("f.toml:5: 'timeout_ms' must be"));
+  EXPECT_THAT(error_of(least + "[client]\nremembered_keys = 100"), HasSubstr("a power of two"));
+  EXPECT_THAT(error_of("etcd = ['https://e:1']\n" + least),
+              HasSubstr("f.toml:1: 'etcd' must be \"host:port\""));
+  EXPECT_THAT(error_of(least + "rack = "), HasSubstr("f.toml:4: "));
+  EXPECT_EQ(error_of("secret_file = 's'"), "f.toml: there is no [[server]]");
+  EXPECT_EQ(error_of(""), "f.toml: secret_file is missing");
+}
+
+TEST(Config, RefusesAKeyDeepEnoughToOverflowTheStack) {
+  std::string key = "a";
+  for (int part = 0; part < 100'000; ++part) key += ".a";
+  EXPECT_THAT(error_of(key + " = 1"), HasSubstr("dots"));
+}
+
+TEST(Config, SaysWhichFileItCannotUse) {
+  const support::TempDir dir;
+  const std::string path = dir.path() / "c.toml";
+  std::string error;
+  EXPECT_FALSE(load_config(path, error));
+  EXPECT_THAT(error, HasSubstr("c.toml: No such file"));
+  EXPECT_FALSE(load_config(dir.path(), error));
+  EXPECT_THAT(error, HasSubstr("Is a directory"));
+  support::write_file(path, std::string(kMiB, '\n'));
+  EXPECT_FALSE(load_config(path, error));
+  EXPECT_THAT(error, HasSubstr("larger than 256 KiB"));
+  support::write_file(path, kLeast);
+  EXPECT_FALSE(load_config(path, error));
+  EXPECT_THAT(error, HasSubstr("/s: No such file"));
+  support::write_file(dir.path() / "s", " \n");
+  EXPECT_FALSE(load_config(path, error));
+  EXPECT_THAT(error, HasSubstr("/s is empty"));
+}
+
+TEST(Config, ReadsBackWhatItWrites) {
+  Config config;
+  config.secret_file = "a \"b\\";
+  config.etcd = {"e:1"};
+  config.servers = {{.address = "a:1"}, {.address = "b:2", .rack = "Zürich 1", .group = 3}};
+  std::string error;
+  const Config again = parse_config(format_config(config), "f", error).value_or(Config{});
+  ASSERT_EQ(error, "");
+  EXPECT_EQ(again.secret_file, config.secret_file);
+  EXPECT_EQ(again.etcd, config.etcd);
+  EXPECT_EQ(again.servers[1].rack, "Zürich 1");
+  EXPECT_EQ(again.servers[1].group, 3);
+}
+
+TEST(Config, KnowsAnAddress) {
+  for (const char* good : {"a:1", "10.0.0.1:65535", "mem-1.eu:7400", "[::1]:7400"}) {
+    EXPECT_TRUE(is_address(good)) << good;
+  }
+  for (const char* bad : {"", "a", ":1", "a:", "a:0", "a:01", "a:65536", "a:1 ", "a b:1", "::1:1", "[]:1"}) {
+    EXPECT_FALSE(is_address(bad)) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace tessera
