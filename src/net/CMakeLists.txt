@@ -1,0 +1,1 @@
+tessera_folder(net tessera_verbs Threads::Threads)

@@ -1,0 +1,124 @@
+#include "net/loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/random.h>
+
+#include <ctime>
+#include <mutex>
+#include <vector>
+
+#include "base/check.h"
+#include "net/tcp.h"
+
+namespace tessera::net {
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+class ReadableWatch final : public Watch, Poller::Handler {
+ public:
+  ReadableWatch(Poller& poller, int fd, std::function<void()> on_readable)
+      : Handler(poller), fd_(fd), on_readable_(std::move(on_readable)) {
+    or_throw(wait_for(fd_, EPOLLIN), "cannot watch a descriptor");
+  }
+  ~ReadableWatch() override { leave(fd_); }
+
+ private:
+  void on_ready(uint32_t /*events*/) override { on_readable_(); }
+
+  int fd_;
+  std::function<void()> on_readable_;
+};
+
+// Carries functions from other threads to the loop's.
+class Mailbox {
+ public:
+  explicit Mailbox(Poller& poller)
+      : bell_(or_throw(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
+        watch_(poller, bell_.get(), [this] { run(); }) {}
+
+  void post(std::function<void()> function) {
+    // Rings under the lock: once the function has run, its thread may destroy the loop.
+    const std::scoped_lock lock(mutex_);
+    if (posted_.empty()) ::eventfd_write(bell_.get(), 1);
+    posted_.push_back(std::move(function));
+  }
+
+ private:
+  void run() {
+    // Silence the bell first. In the other order, the ring for a new function could be lost.
+    eventfd_t rings = 0;
+    ::eventfd_read(bell_.get(), &rings);
+    std::vector<std::function<void()>> due;
+    {
+      const std::scoped_lock lock(mutex_);
+      due.swap(posted_);
+    }
+    for (const auto& function : due) function();
+  }
+
+  Descriptor bell_;
+  ReadableWatch watch_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> posted_;
+};
+
+}  // namespace
+
+struct Loop::State {
+  explicit State(Loop& loop) : mailbox(poller), resolver(loop) {}
+
+  Poller poller;
+  Mailbox mailbox;
+  std::optional<Resolver> resolver;
+  std::array<uint64_t, 32> entropy{};  // 256 bytes, the most that getrandom never cuts short.
+  size_t entropy_left = 0;
+};
+
+Loop::Loop() : state_(std::make_unique<State>(*this)) {}
+
+// The resolver's threads call post(), so they must end while the loop is whole.
+Loop::~Loop() { state_->resolver.reset(); }
+
+Time Loop::now() { return Time(read_clock(CLOCK_BOOTTIME)); }
+
+int64_t Loop::wall_ms() { return read_clock(CLOCK_REALTIME) / 1ms; }
+
+uint64_t Loop::random() {
+  while (state_->entropy_left == 0) {
+    const ssize_t got = ::getrandom(state_->entropy.data(), sizeof state_->entropy, 0);
+    TESSERA_CHECK(got >= 0 || errno == EINTR, "the kernel gives no random numbers");
+    if (got > 0) state_->entropy_left = got / sizeof(uint64_t);
+  }
+  return state_->entropy[--state_->entropy_left];
+}
+
+std::unique_ptr<Stream> Loop::connect(const std::string& address, StreamEvents& events) {
+  return tcp_connect(*this, state_->poller, *state_->resolver, address, events);
+}
+
+std::unique_ptr<Listener> Loop::listen(const std::string& address,
+                                       std::function<void(const OpenStream&)> accept) {
+  return tcp_listen(*this, state_->poller, address, std::move(accept));
+}
+
+std::unique_ptr<Watch> Loop::watch(int fd, std::function<void()> on_readable) {
+  return std::make_unique<ReadableWatch>(state_->poller, fd, std::move(on_readable));
+}
+
+void Loop::turn(std::optional<Duration> limit) {
+  if (const std::optional<Time> due = next_timer())
+    limit = std::min(limit.value_or(Duration::max()), *due - now());
+  state_->poller.deliver(limit);
+  run_timers();
+}
+
+void Loop::post(std::function<void()> function) { state_->mailbox.post(std::move(function)); }
+
+int Loop::fd() const { return state_->poller.fd(); }
+
+}  // namespace tessera::net

@@ -1,0 +1,43 @@
+#include "net/poller.h"
+
+#include <algorithm>
+
+namespace tessera::net {
+
+int Poller::Handler::wait_for(int fd, uint32_t events) {
+  if (events == events_) return 0;
+  // epoll reports a hang-up even when asked for nothing, so an idle descriptor is taken out.
+  int operation = events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+  if (events_ == 0) operation = EPOLL_CTL_ADD;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  const int result = ::epoll_ctl(poller_.fd(), operation, fd, &event);
+  if (result == 0) events_ = events;
+  return result;
+}
+
+void Poller::Handler::leave(int fd) {
+  // Closing is not enough: the registration lasts while a forked child holds the descriptor.
+  wait_for(fd, 0);
+  for (size_t i = poller_.current_; i < poller_.count_; ++i) {
+    if (poller_.batch_[i].data.ptr == this) poller_.batch_[i].data.ptr = nullptr;
+  }
+}
+
+Poller::Poller() : epoll_(or_throw(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
+  deliver(0ns);  // An old kernel fails here, where a caller expects it, and not in a later turn.
+}
+
+void Poller::deliver(std::optional<Duration> limit) {
+  const Duration wait = std::max(limit.value_or(0ns), 0ns);
+  const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+  const int ready = ::epoll_pwait2(fd(), batch_.data(), static_cast<int>(batch_.size()),
+                                   limit ? &timeout : nullptr, nullptr);
+  if (ready < 0 && errno != EINTR) or_throw(ready, "epoll_pwait2 (Linux 5.11 or later)");
+  count_ = std::max(ready, 0);
+  for (current_ = 0; current_ < count_; ++current_) {
+    const epoll_event event = batch_[current_];
+    if (event.data.ptr != nullptr) static_cast<Handler*>(event.data.ptr)->on_ready(event.events);
+  }
+}
+
+}  // namespace tessera::net
