@@ -4,7 +4,9 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "memserver/replies.h"
 #include "verbs/env.h"
 
 namespace tessera::memserver {
@@ -14,7 +16,7 @@ class Session;
 class Server {
  public:
   // `region` starts as zeros. `turn_bytes` bounds what one connection moves before others get their turn,
-  // and what is buffered for it. A longer READ or WRITE is split at word boundaries, and so may tear.
+  // and what is buffered for it. A READ or WRITE that spans turns is split between words, and so may tear.
   Server(Env& env, MutableBytes region, std::string secret, size_t turn_bytes = 256 * kKiB);
   ~Server();
 
@@ -31,6 +33,9 @@ class Server {
   size_t turn_bytes_;
   uint64_t incarnation_;
   uint64_t last_connection_ = 0;
+  // One session runs at a time, so all share these, and they stay in the cache.
+  std::vector<char> input_;
+  Replies replies_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
 };
 

@@ -1,0 +1,41 @@
+// Runs ahead of the verbs of a message and prefetches their addresses. They are scattered over far more
+// memory than any cache holds, and this lets their misses overlap. It changes no result.
+#pragma once
+
+#include <algorithm>
+
+#include "verbs/wire.h"
+
+namespace tessera::memserver {
+
+class Lookahead {
+ public:
+  Lookahead(Bytes verbs, Bytes region) : verbs_(verbs), region_(region) {
+    for (int i = 0; i < kLeadVerbs; ++i) advance();
+  }
+
+  void advance() {
+    if (verbs_.size() < sizeof(wire::VerbHeader)) return;
+    const auto header = load<wire::VerbHeader>(verbs_.data());
+    size_t body_bytes = 0;
+    if (header.verb == wire::Verb::kWrite) body_bytes = header.length;
+    if (header.verb == wire::Verb::kCas) body_bytes = 2 * kWordBytes;
+    verbs_.remove_prefix(std::min(verbs_.size(), sizeof header + body_bytes));
+
+    const uint64_t offset = header.offset;
+    const uint64_t end = std::min(offset + std::min<uint64_t>(header.length, kMostBytes), region_.size());
+    for (uint64_t at = offset - (offset % kLineBytes); at < end; at += kLineBytes) {
+      __builtin_prefetch(&region_[at], 0, 2);
+    }
+  }
+
+ private:
+  static constexpr int kLeadVerbs = 16;
+  static constexpr uint64_t kLineBytes = 64;
+  static constexpr uint64_t kMostBytes = 2 * kKiB;  // The processor follows a longer run by itself.
+
+  Bytes verbs_;
+  Bytes region_;
+};
+
+}  // namespace tessera::memserver
