@@ -58,7 +58,7 @@ struct Operation {
   void ran_update(const tessera_item& before, tessera_action chosen, const tessera_item& after);
 
   // `latest_clock_ms` is at least what any wall clock of the cluster has shown so far.
-  void answer(const tessera_result& result, Time now, int64_t latest_clock_ms);
+  void answer(const tessera_result& reply, Time now, int64_t latest_clock_ms);
 
   uint64_t client = 0;
   Time start = 0;

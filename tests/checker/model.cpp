@@ -1,0 +1,297 @@
+#include "checker/model.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <random>
+#include <utility>
+
+namespace tessera::checker {
+namespace {
+
+struct Key {
+  std::optional<Item> item;
+  std::set<uint64_t> request_ids;
+};
+
+bool has_expired(const Key& key, int64_t clock_ms) {
+  return key.item && key.item->expires_at_ms != 0 && key.item->expires_at_ms <= clock_ms;
+}
+
+tessera_status status_of(const Key& key, const Operation& o) {
+  const bool present = key.item.has_value();
+  if (o.op == TESSERA_GET || o.op == TESSERA_SCAN) return present ? TESSERA_OK : TESSERA_ABSENT;
+  if ((o.condition == TESSERA_IF_ABSENT && present) || (o.condition == TESSERA_IF_PRESENT && !present) ||
+      (o.condition == TESSERA_IF_VERSION && (!present || key.item->version != o.if_version))) {
+    return TESSERA_CONFLICT;
+  }
+  if (!present && (o.op == TESSERA_DELETE || o.op == TESSERA_EXPIRE)) return TESSERA_ABSENT;
+  if (present && o.op == TESSERA_INCREMENT && key.item->value.kind != Value::Kind::kInteger) {
+    return TESSERA_INVALID;
+  }
+  return o.op == TESSERA_UPDATE && o.action == TESSERA_KEEP ? TESSERA_CONFLICT : TESSERA_OK;
+}
+
+// Returns the operation with the answer that it gets.
+Operation perform(Key& key, Operation o, Version fresh) {
+  o.result = {};
+  o.repeated = key.request_ids.contains(o.request_id);
+  o.status = o.repeated ? TESSERA_OK : status_of(key, o);
+  if (o.repeated || o.status != TESSERA_OK) return o;
+  if (o.request_id != 0) key.request_ids.insert(o.request_id);
+  Item item = key.item.value_or(Item{.value = Value::integer(0)});
+  if (o.op == TESSERA_GET || o.op == TESSERA_SCAN) {
+    o.result = item;
+    if (o.op == TESSERA_SCAN) o.result = {.value = item.value};
+    return o;
+  }
+  if (o.op == TESSERA_DELETE) {
+    key.item.reset();
+    return o;
+  }
+  if (o.value.recorded()) item.value = o.value;
+  if (o.op == TESSERA_INCREMENT) o.result.value = item.value = Value::integer(item.value.bits + o.delta);
+  if (o.expiry == TESSERA_EXPIRY_AT) item.expires_at_ms = o.expiry_ms;
+  if (o.expiry == TESSERA_EXPIRY_DEFAULT && o.op == TESSERA_PUT) item.expires_at_ms = 0;
+  o.result.version = item.version = fresh;
+  o.result.expires_at_ms = item.expires_at_ms;
+  key.item = item;
+  return o;
+}
+
+class Generator {
+ public:
+  Generator(const Mix& mix, uint64_t seed) : mix_(mix), random_(seed), clients_(mix.clients) {}
+
+  std::vector<Operation> run() && {
+    for (; std::ssize(history_) < mix_.operations || open_ != 0; ++now_) {
+      if (mix_.stalls && below(20'000) == 0)
+        stalled_until_ = now_ + int64_t{20} * mix_.clients * mix_.in_flight;
+      const size_t client = below(clients_.size());
+      const uint64_t event = below(3);
+      if (event == 0) send(client);
+      if (event == 1 && now_ >= stalled_until_) apply(clients_[client]);
+      if (event == 2) answer(clients_[client]);
+      if (!late_.empty() && below(50) == 0) {
+        take_effect(history_[late_.back()]);
+        late_.pop_back();
+      }
+    }
+    return std::move(history_);
+  }
+
+ private:
+  struct Client {
+    std::deque<size_t> sent;
+    std::deque<size_t> applied;
+  };
+
+  uint64_t below(uint64_t bound) { return random_() % bound; }
+
+  void send(size_t client) {
+    Client& c = clients_[client];
+    if (std::ssize(history_) >= mix_.operations ||
+        std::ssize(c.sent) + std::ssize(c.applied) >= mix_.in_flight) {
+      return;
+    }
+    Operation o = choose();
+    o.client = client + 1;
+    o.start = now_;
+    c.sent.push_back(history_.size());
+    history_.push_back(o);
+    ++open_;
+  }
+
+  Operation choose() {
+    if (below(3) == 0) return {};
+    Operation o{.op = TESSERA_PUT, .value = {Value::Kind::kDigest, now_}};
+    if (mix_.only_gets_and_puts) return o;
+    if (retry_ && below(3) == 0) return *std::exchange(retry_, {});
+    constexpr std::array kOps{TESSERA_PUT,    TESSERA_PUT,       TESSERA_PUT,
+                              TESSERA_DELETE, TESSERA_INCREMENT, TESSERA_INCREMENT,
+                              TESSERA_EXPIRE, TESSERA_UPDATE,    TESSERA_SCAN};
+    o.op = kOps[below(kOps.size())];
+    if (o.op == TESSERA_SCAN) return {.op = TESSERA_SCAN};
+    if (below(2) == 0) o.value = Value::integer(now_ * 1000);
+    if (o.op != TESSERA_PUT) o.value = {};
+    o.delta = 1 + static_cast<int64_t>(below(2));
+    if (o.op != TESSERA_UPDATE && below(2) == 0) {
+      o.condition = static_cast<tessera_condition>(1 + below(3));
+      o.if_version = last_seen_;
+    }
+    if (o.op != TESSERA_UPDATE && (o.op == TESSERA_EXPIRE || below(6) == 0)) {
+      o.expiry = below(3) == 0 ? TESSERA_EXPIRY_KEEP : TESSERA_EXPIRY_AT;
+      o.expiry_ms = now_ + static_cast<int64_t>(below(30));
+    }
+    if (below(5) == 0) {
+      o.request_id = now_;
+      retry_ = o;
+    }
+    return o;
+  }
+
+  Operation take_effect(const Operation& o) {
+    return perform(key_, o, {1, static_cast<uint64_t>(++versions_)});
+  }
+
+  void apply(Client& client) {
+    if (client.sent.empty()) return;
+    const size_t index = client.sent.front();
+    client.sent.pop_front();
+    client.applied.push_back(index);
+    Operation& o = history_[index];
+    if (has_expired(key_, now_)) key_.item.reset();
+    const bool unknown = std::cmp_less(below(100), mix_.unknown_percent);
+    if (o.op == TESSERA_UPDATE) {
+      o.update_ran = true;
+      o.shown_present = key_.item.has_value();
+      o.shown = key_.item.value_or(Item{});
+      o.action = below(4) == 0 ? TESSERA_KEEP : TESSERA_WRITE;
+      o.value = {Value::Kind::kDigest, -now_};
+    }
+    if (!unknown) {
+      o = take_effect(o);
+      if (o.op == TESSERA_PUT && below(8) == 0) o.result.version = {};
+    } else if (const uint64_t fate = below(3); fate == 0) {
+      take_effect(o);
+    } else if (fate == 1 && o.op != TESSERA_UPDATE) {
+      late_.push_back(index);
+    }
+  }
+
+  void answer(Client& client) {
+    if (client.applied.empty()) return;
+    Operation& o = history_[client.applied.front()];
+    client.applied.pop_front();
+    o.end = o.clock_to_ms = now_;
+    if (!o.result.version.none()) last_seen_ = o.result.version;
+    --open_;
+  }
+
+  Mix mix_;
+  std::mt19937_64 random_;
+  std::vector<Client> clients_;
+  std::vector<Operation> history_;
+  std::vector<size_t> late_;
+  std::optional<Operation> retry_;
+  Key key_;
+  Version last_seen_;
+  Time now_ = 1;
+  Time stalled_until_ = 0;
+  int versions_ = 0;
+  int open_ = 0;
+};
+
+class BruteForce {
+ public:
+  explicit BruteForce(const std::vector<Operation>& history) : history_(history) {
+    for (const Operation& o : history) {
+      for (const Version& version : {o.result.version, o.shown.version}) {
+        if (!version.none()) unclaimed_.insert(version);
+      }
+      if (o.condition == TESSERA_IF_VERSION && !o.if_version.none()) unclaimed_.insert(o.if_version);
+    }
+  }
+
+  // NOLINTNEXTLINE(misc-no-recursion)
+  bool extend(const Key& key, uint32_t placed) {
+    Time horizon = kNever;
+    for (size_t i = 0; i < history_.size(); ++i) {
+      if ((placed >> i & 1) == 0 && is_certain(history_[i])) horizon = std::min(horizon, history_[i].end);
+    }
+    if (horizon == kNever) return true;
+    if (has_expired(key, horizon) && extend({{}, key.request_ids}, placed)) return true;
+    for (size_t i = 0; i < history_.size(); ++i) {
+      const Operation& o = history_[i];
+      if ((placed >> i & 1) != 0 || o.start > horizon || !keeps_client_order(i, placed)) continue;
+      if (!is_certain(o) && (o.status != TESSERA_UNKNOWN || o.op == TESSERA_GET || o.op == TESSERA_SCAN))
+        continue;
+      std::vector<Version> names(unclaimed_.begin(), unclaimed_.end());
+      names.push_back({2, i});
+      for (const Version& name : names) {
+        Key next = key;
+        if (!agrees(key, o, perform(next, o, name))) continue;
+        const bool claims = next.item && next.item->version == name && unclaimed_.erase(name) != 0;
+        const bool found = (claims || name.slot == 2) && extend(next, placed | 1U << i);
+        if (claims) unclaimed_.insert(name);
+        if (found) return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  static bool is_certain(const Operation& o) { return o.status <= TESSERA_CONFLICT; }
+
+  static bool is_applied_write(const Operation& o) {
+    return o.status == TESSERA_OK && !o.repeated && o.op != TESSERA_GET && o.op != TESSERA_SCAN;
+  }
+
+  static bool agrees(const Key& key, const Operation& recorded, const Operation& model) {
+    if (recorded.update_ran && !model.repeated) {
+      const Item item = key.item.value_or(Item{});
+      const Item& shown = recorded.shown;
+      if (item.version != shown.version || item.value != shown.value) return false;
+      if (item.expires_at_ms != shown.expires_at_ms) return false;
+    }
+    if (recorded.status == TESSERA_UNKNOWN) return true;
+    if (recorded.repeated != model.repeated) return false;
+    if (recorded.status != model.status) return false;
+    const Item& result = recorded.result;
+    if (result.value != model.result.value) return false;
+    return result.version.none() ||
+           (result.version == model.result.version && result.expires_at_ms == model.result.expires_at_ms);
+  }
+
+  bool keeps_client_order(size_t index, uint32_t placed) const {
+    for (size_t i = 0; i < index && is_applied_write(history_[index]); ++i) {
+      const Operation& earlier = history_[i];
+      if (earlier.client == history_[index].client && is_applied_write(earlier) && (placed >> i & 1) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  const std::vector<Operation>& history_;
+  std::set<Version> unclaimed_;
+};
+
+}  // namespace
+
+std::vector<Operation> generate(const Mix& mix, uint64_t seed) { return Generator(mix, seed).run(); }
+
+void disturb(std::vector<Operation>& history, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Operation& victim = history[random() % history.size()];
+  const Operation& other = history[random() % history.size()];
+  switch (random() % 4) {
+    case 0:
+      victim.end = victim.clock_to_ms = victim.start;
+      break;
+    case 1:
+      victim.status = TESSERA_UNAVAILABLE;
+      victim.repeated = false;
+      victim.result = {};
+      break;
+    case 2:
+      victim = {
+          .start = victim.start, .end = victim.end, .clock_to_ms = victim.end, .status = TESSERA_ABSENT};
+      break;
+    default:
+      if (other.result.version.none() || !(other.value.recorded() || other.result.value.recorded())) break;
+      const Item seen{other.value.recorded() ? other.value : other.result.value, other.result.version,
+                      other.result.expires_at_ms};
+      victim = {.start = victim.start,
+                .end = victim.end,
+                .clock_to_ms = victim.end,
+                .status = TESSERA_OK,
+                .result = seen};
+  }
+}
+
+bool is_linearizable_by_brute_force(const std::vector<Operation>& history) {
+  return BruteForce(history).extend({}, 0);
+}
+
+}  // namespace tessera::checker
