@@ -1,0 +1,2 @@
+tessera_tests(memserver tessera_memserver tessera_net tessera_support)
+add_dependencies(memserver_test tessera-memd)

@@ -1,0 +1,1 @@
+tessera_tests(net tessera_net)
