@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(Tessera VERSION 0.1.0 LANGUAGES C CXX)
 
 option(TESSERA_SIMULATION "Build the simulator, with probes and mutants, and none of the programs" OFF)
+option(TESSERA_FUZZ "Link the fuzzers of tests/fuzz" OFF)
 option(TESSERA_TESTS "Build the tests" ON)
 
 set(CMAKE_CXX_STANDARD 20)

@@ -1,0 +1,25 @@
+# Each NAME.cpp here is one libFuzzer program, NAME_fuzzer, linked with the folders that it includes.
+# NAME.dict and the seeds in corpus/NAME are used if they exist.
+add_custom_target(fuzz_test)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  if(TESSERA_FUZZ)
+    add_executable(${name}_fuzzer ${source})
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzz_test ${name}_fuzzer)
+    add_test(NAME fuzz.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/fuzz.sh $<TARGET_FILE:${name}_fuzzer> ${name})
+    set_tests_properties(fuzz.${name} PROPERTIES LABELS fuzz)
+  else()
+    # Never built, but listed in the compilation database, so that it is linted.
+    add_library(${name}_fuzzer OBJECT EXCLUDE_FROM_ALL ${source})
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
+  file(STRINGS ${source} folders REGEX "^#include \"[a-z_]+/")
+  list(TRANSFORM folders REPLACE "^#include \"([a-z_]+)/.*" "\\1")
+  list(REMOVE_ITEM folders tessera)
+  list(TRANSFORM folders PREPEND tessera_)
+  target_link_libraries(${name}_fuzzer PRIVATE ${folders})
+endforeach()
