@@ -1,16 +1,14 @@
 // tessera-memd: serves one region of memory, on one thread, until it is killed.
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
 #include <CLI/CLI.hpp>
-#include <boost/algorithm/string/trim.hpp>
-#include <fstream>
 #include <iostream>
 
 #include "memserver/server.h"
 #include "net/descriptor.h"
 #include "net/loop.h"
+#include "net/service.h"
 
 namespace tessera::memserver {
 namespace {
@@ -18,7 +16,6 @@ namespace {
 constexpr uint64_t kHugePageBytes = 2 * kMiB;
 // Holds the replies to 600 READs of a typical record, so that they leave in one send.
 constexpr size_t kTurnBytes = kMiB;
-constexpr size_t kLongestSecretFileBytes = 4 * kKiB;
 constexpr int kBadUsage = 2;
 
 struct Flags {
@@ -27,19 +24,6 @@ struct Flags {
   std::string secret_file;
   bool prefault = false;
 };
-
-std::string read_secret(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string secret(kLongestSecretFileBytes + 1, '\0');
-  file.read(secret.data(), static_cast<std::streamsize>(secret.size()));
-  if (file.good()) throw std::runtime_error("the secret file " + path + " is longer than 4 KiB");
-  if (!file.eof())
-    throw std::system_error(errno, std::generic_category(), "cannot read the secret file " + path);
-  secret.resize(file.gcount());
-  boost::algorithm::trim(secret);
-  if (secret.empty()) throw std::runtime_error("the secret file " + path + " is empty");
-  return secret;
-}
 
 MutableBytes map_region(uint64_t bytes, bool prefault) {
   const std::string what = "cannot allocate " + std::to_string(bytes) + " bytes";
@@ -55,16 +39,9 @@ MutableBytes map_region(uint64_t bytes, bool prefault) {
   return {static_cast<char*>(start), bytes};
 }
 
-void allow_many_connections() {
-  rlimit files{};
-  ::getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &files);
-}
-
 [[noreturn]] void serve(const Flags& flags) {
-  allow_many_connections();
-  std::string secret = read_secret(flags.secret_file);
+  net::allow_many_connections();
+  std::string secret = net::read_secret(flags.secret_file);
   net::Loop loop;
   Server server(loop, map_region(flags.memory_bytes, flags.prefault), std::move(secret), kTurnBytes);
   const auto listener = loop.listen(flags.listen, [&](const net::OpenStream& open) { server.accept(open); });

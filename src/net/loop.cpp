@@ -103,7 +103,18 @@ std::unique_ptr<Stream> Loop::connect(const std::string& address, StreamEvents& 
 
 std::unique_ptr<Listener> Loop::listen(const std::string& address,
                                        std::function<void(const OpenStream&)> accept) {
+  return listen_for_sockets(address, [this, accept = std::move(accept)](Descriptor socket) {
+    accept([this, &socket](StreamEvents& events) { return adopt(std::move(socket), events); });
+  });
+}
+
+std::unique_ptr<Listener> Loop::listen_for_sockets(const std::string& address,
+                                                   std::function<void(Descriptor)> accept) {
   return tcp_listen(*this, state_->poller, address, std::move(accept));
+}
+
+std::unique_ptr<Stream> Loop::adopt(Descriptor socket, StreamEvents& events) {
+  return tcp_adopt(*this, state_->poller, std::move(socket), events);
 }
 
 std::unique_ptr<Watch> Loop::watch(int fd, std::function<void()> on_readable) {

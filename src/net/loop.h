@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "net/descriptor.h"
 #include "verbs/env.h"
 
 namespace tessera::net {
@@ -38,6 +39,10 @@ class Loop final : public Env {
 
   // Throws std::system_error, naming the address. Port 0 picks a free one.
   std::unique_ptr<Listener> listen(const std::string& address, std::function<void(const OpenStream&)> accept);
+  // The two halves of listen(), for a socket that another thread's loop will serve.
+  std::unique_ptr<Listener> listen_for_sockets(const std::string& address,
+                                               std::function<void(Descriptor)> accept);
+  std::unique_ptr<Stream> adopt(Descriptor socket, StreamEvents& events);
   std::unique_ptr<Watch> watch(int fd, std::function<void()> on_readable);
 
   // Waits for an event, the next timer or `limit`, whichever is first. Then delivers the events and runs

@@ -154,9 +154,8 @@ class TcpStream final : public Stream, Poller::Handler {
 
 class TcpListener final : public Listener, Poller::Handler {
  public:
-  TcpListener(Env& env, Poller& poller, const std::string& address,
-              std::function<void(const OpenStream&)> accept)
-      : Handler(poller), env_(env), accept_(std::move(accept)), pause_(env, [this] { resume(); }) {
+  TcpListener(Env& env, Poller& poller, const std::string& address, std::function<void(Descriptor)> accept)
+      : Handler(poller), accept_(std::move(accept)), pause_(env, [this] { resume(); }) {
     const std::string what = "cannot listen on " + address;
     const std::optional<Endpoint> endpoint = resolve(address, Names::kLookUp);
     if (!endpoint) {
@@ -181,18 +180,14 @@ class TcpListener final : public Listener, Poller::Handler {
 
  private:
   void on_ready(uint32_t /*events*/) override {
-    Poller& owner = poller();
+    const Poller& owner = poller();
     for (int i = 0; i < kAcceptsPerTurn && !owner.handler_has_left(); ++i) {
       Descriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket.is_open()) {
         if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause();
         return;
       }
-      accept_([&env = env_, &owner, &socket](StreamEvents& events) -> std::unique_ptr<Stream> {
-        auto stream = std::make_unique<TcpStream>(env, owner, events);
-        stream->adopt(std::move(socket));
-        return stream;
-      });
+      accept_(std::move(socket));
     }
   }
 
@@ -206,8 +201,7 @@ class TcpListener final : public Listener, Poller::Handler {
     if (wait_for(socket_.get(), EPOLLIN) < 0) pause();
   }
 
-  Env& env_;
-  std::function<void(const OpenStream&)> accept_;
+  std::function<void(Descriptor)> accept_;
   Descriptor socket_;
   Timer pause_;
 };
@@ -221,8 +215,14 @@ std::unique_ptr<Stream> tcp_connect(Env& env, Poller& poller, Resolver& resolver
   return stream;
 }
 
+std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, StreamEvents& events) {
+  auto stream = std::make_unique<TcpStream>(env, poller, events);
+  stream->adopt(std::move(socket));
+  return stream;
+}
+
 std::unique_ptr<Listener> tcp_listen(Env& env, Poller& poller, const std::string& address,
-                                     std::function<void(const OpenStream&)> accept) {
+                                     std::function<void(Descriptor)> accept) {
   return std::make_unique<TcpListener>(env, poller, address, std::move(accept));
 }
 
