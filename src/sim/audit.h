@@ -1,0 +1,14 @@
+// Checks of the design's invariants, made by looking straight at the servers' memory.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace tessera::sim {
+
+// May be called between any two events. Throws a Violation.
+void audit_copies(Cluster& cluster);
+
+// Waits until an idle cluster has drained its logs, and accounts for every extent. Throws a Violation.
+void await_rest(Cluster& cluster);
+
+}  // namespace tessera::sim

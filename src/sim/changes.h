@@ -1,0 +1,34 @@
+// An operator who changes the cluster while it runs, one change after another.
+#pragma once
+
+#include "sim/plan.h"
+#include "upkeep/admin.h"
+
+namespace tessera::sim {
+
+class Changes {
+ public:
+  Changes(Cluster& cluster, std::vector<Change> changes);
+
+  bool finished() const { return finished_; }
+
+ private:
+  Task<> make_all(std::vector<Change> changes);
+  Task<> make(Change change);
+  // Tries until it has worked. It may be applied more than once.
+  Task<> edit(std::function<void(Spec&)> change);
+  Task<> add_servers(uint32_t group, uint32_t count);
+  Task<> drain();
+  Task<> retune();
+  Task<> scrub();
+  Task<> lose_etcd();
+
+  Cluster& cluster_;
+  World& world_;
+  Dice& dice_;
+  Spec spec_;  // As last edited.
+  Etcd::Disk backup_;
+  bool finished_ = false;
+};
+
+}  // namespace tessera::sim

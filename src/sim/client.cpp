@@ -1,0 +1,167 @@
+#include "sim/client.h"
+
+namespace tessera::sim {
+namespace {
+
+tessera_bytes raw_bytes(const std::string& text) { return {text.data(), text.size()}; }
+
+}  // namespace
+
+int64_t Ledger::earliest_clock_ms() const {
+  return network_.machines().front().wall_ms() - most_wall_error_ms;
+}
+
+int64_t Ledger::latest_clock_ms() const {
+  if (most_wall_error_ms == 0) return earliest_clock_ms();
+  int64_t latest = 0;
+  for (const Machine& machine : network_.machines()) latest = std::max(latest, machine.latest_wall_ms());
+  return latest;
+}
+
+std::vector<std::string> Ledger::keys() const {
+  std::vector<std::string> keys;
+  keys.reserve(history.size());
+  for (const auto& [key, operations] : history) keys.push_back(key);
+  return keys;
+}
+
+void ClientProcess::build() {
+  id_ = ledger_.new_client();
+  if (tick_) thread().turn_cost = *tick_;
+  thread().after_turn = [this] { take_results(); };
+  store_.emplace(thread(), settings_);
+  scope_.emplace().spawn(open());
+}
+
+void ClientProcess::destroy() {
+  open_ = false;
+  scope_.reset();
+  store_.reset();
+  flights_.clear();
+}
+
+Task<> ClientProcess::open() {
+  while ((co_await store_->open()).status != TESSERA_OK) co_await sleep_for(thread(), 50ms);
+  open_ = true;
+}
+
+void ClientProcess::leave() {
+  if (open_ && !machine.paused()) {
+    store_->leave();
+    thread().run_timers();
+  }
+  kill();
+}
+
+tessera_request ClientProcess::raw_request(uint64_t tag, Flight& flight) {
+  const Request& request = flight.request;
+  const bool updates = request.op == TESSERA_UPDATE;
+  return {.size = sizeof(tessera_request),
+          .op = request.op,
+          .tag = tag,
+          .key = raw_bytes(request.key),
+          .value = request.op == TESSERA_PUT ? raw_bytes(request.value) : tessera_bytes{},
+          .condition = request.condition,
+          .expiry = updates ? TESSERA_EXPIRY_DEFAULT : request.expiry,
+          .version = request.version,
+          .expiry_ms = updates ? 0 : request.expiry_ms,
+          .delta = request.delta,
+          .request_id = raw_bytes(request.id),
+          .update = updates ? &update : nullptr,
+          .update_context = &flight,
+          .count = request.page_keys,
+          .with_values = request.with_values ? 1U : 0U,
+          .timeout_ms = static_cast<uint32_t>(request.timeout / 1ms)};
+}
+
+void ClientProcess::submit(Request request, Done done) {
+  const uint64_t tag = ++last_tag_;
+  Flight& flight = flights_.emplace(tag, Flight{this, std::move(request), std::move(done)}).first->second;
+  const tessera_request raw = raw_request(tag, flight);
+  if (raw.op == TESSERA_SCAN) {
+    flight.scan.emplace(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms());
+  } else {
+    auto& operations = ledger_.history[flight.request.key];
+    flight.place = operations.size();
+    operations.push_back(checker::Operation::sent(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms()));
+    if (machine.world.shows(Detail::kRequests)) {
+      machine.world.trace(Detail::kRequests, "  {} sends {}: {}", machine.name, flight.request.key,
+                          describe(operations.back()));
+    }
+  }
+  send(raw);
+}
+
+void ClientProcess::send(const tessera_request& raw) {
+  if (store_->submit(raw) != TESSERA_OK) {
+    machine.world.fail(fmt::format("{} refused a request: {}", machine.name, store_->last_error()));
+  }
+  thread().wake();
+}
+
+checker::Operation& ClientProcess::operation_of(const Flight& flight) {
+  return ledger_.history[flight.request.key][flight.place];
+}
+
+tessera_action ClientProcess::update(void* context, tessera_item* item) {
+  const Flight& flight = *static_cast<Flight*>(context);
+  const Request& request = flight.request;
+  const tessera_item before = *item;
+  if (request.action == TESSERA_WRITE) {
+    item->value = raw_bytes(request.value);
+    if (request.expiry == TESSERA_EXPIRY_AT) item->expires_at_ms = request.expiry_ms;
+    if (request.expiry == TESSERA_EXPIRY_NEVER) item->expires_at_ms = 0;
+  }
+  flight.client->operation_of(flight).ran_update(before, request.action, *item);
+  return request.action;
+}
+
+void ClientProcess::take_results() {
+  while (store_->has_results()) {
+    std::array<tessera_result, 16> results;
+    for (const tessera_result& result : std::span(results).first(store_->take(results))) finish(result);
+  }
+}
+
+bool ClientProcess::scan_goes_on(Flight& flight, const tessera_result& page) {
+  if (page.status != TESSERA_OK) return false;
+  flight.scan->add_page(page);
+  if (page.cursor == 0) {
+    merge(ledger_.history, flight.scan->finish(ledger_.keys(), ledger_.tick(), ledger_.latest_clock_ms()));
+    return false;
+  }
+  tessera_request next = raw_request(page.tag, flight);
+  next.cursor = page.cursor;
+  send(next);
+  return true;
+}
+
+void ClientProcess::finish(const tessera_result& result) {
+  World& world = machine.world;
+  const auto found = flights_.find(result.tag);
+  if (found == flights_.end()) return world.fail(machine.name + " gave a second result for one request");
+  Flight& flight = found->second;
+  if (flight.scan) {
+    if (scan_goes_on(flight, result)) return;
+    world.trace(Detail::kRequests, "  {} ends a scan with status {} {}", machine.name, result.status,
+                result.message);
+  } else {
+    checker::Operation& operation = operation_of(flight);
+    operation.answer(result, ledger_.tick(), ledger_.latest_clock_ms());
+    if (world.shows(Detail::kRequests)) {
+      world.trace(Detail::kRequests, "  {} gets  {}: {} {}", machine.name, flight.request.key,
+                  describe(operation), result.message);
+    }
+  }
+  ++ledger_.answers.at(result.status);
+  const auto node = flights_.extract(found);
+  node.mapped().done(node.mapped().request,
+                     {.status = static_cast<tessera_status>(result.status),
+                      .repeated = result.repeated != 0,
+                      .value = std::string(Bytes(result.value.data, result.value.size)),
+                      .version = result.version,
+                      .expires_at_ms = result.expires_at_ms,
+                      .message = result.message});
+}
+
+}  // namespace tessera::sim

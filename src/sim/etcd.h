@@ -1,0 +1,55 @@
+// A simulated etcd, and the Coordinator through which a thread reaches it.
+#pragma once
+
+#include <map>
+
+#include "sim/network.h"
+#include "upkeep/coordinator.h"
+
+namespace tessera::sim {
+
+class Etcd {
+ public:
+  struct Item {
+    std::string value;
+    int64_t revision = 0;
+    Duration ttl{};  // Zero: it has no lease.
+    Duration lapses_at{};
+  };
+  struct Disk {
+    std::map<std::string, Item> items;
+    int64_t revision = 0;
+  };
+
+  // Odds are "one in", and 0 is never.
+  struct Trouble {
+    uint32_t lost_reply_odds = 0;
+    uint32_t late_odds = 0;  // A request is applied up to seconds late, maybe after its caller gave up.
+  };
+
+  explicit Etcd(Network& network) : machine_(network.add_machine("etcd")) {}
+
+  // While it is paused, etcd has no quorum.
+  Machine& machine() const { return machine_; }
+  std::unique_ptr<Coordinator> connect(Thread& thread);
+
+  const Disk& disk() const { return disk_; }
+  void restore(Disk copy) { disk_ = std::move(copy); }
+  // As a new leader does.
+  void restart_leases();
+
+  Trouble trouble;
+  std::function<void(const std::string& key, const std::string& value)> on_commit;
+
+ private:
+  class Client;
+
+  std::vector<Coordinator::Entry> list(const std::string& prefix);
+  std::optional<int64_t> commit(const std::string& key, const std::string& value, int64_t revision);
+  void announce(const std::string& key, const std::string& value, Duration ttl);
+
+  Machine& machine_;
+  Disk disk_;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,12 @@
+# Writes MACRO.inc: each name that SOURCES give to MACRO, once and in order, as a list of string views.
+set(names)
+foreach(source IN LISTS SOURCES)
+  file(READ ${source} text)
+  string(REGEX MATCHALL "${MACRO}\\([ \n]*(\"[^\"]+\"|[a-z_]+)" uses "${text}")
+  list(TRANSFORM uses REPLACE "^${MACRO}\\([ \n]*\"?([^\"]+)\"?$" "\\1")
+  list(APPEND names ${uses})
+endforeach()
+list(REMOVE_DUPLICATES names)
+list(SORT names)
+list(JOIN names "\"sv,\n\"" lines)
+file(WRITE ${MACRO}.inc "\"${lines}\"sv,\n")
