@@ -14,7 +14,9 @@ std::optional<Contradiction> find_contradiction(std::span<const Operation> opera
   try {
     const Problem problem = reduce(operations);
     if (auto contradiction = find_stale_read(problem)) return contradiction;
-    return search(problem, limits.steps + kStepsPerOperation * operations.size());
+    const uint64_t budget = limits.steps + kStepsPerOperation * operations.size();
+    if (!search(problem, Orders::kByVersionNumber, budget)) return {};
+    return search(problem, Orders::kAll, budget);
   } catch (const Contradiction& contradiction) {
     return contradiction;
   }

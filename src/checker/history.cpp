@@ -55,6 +55,7 @@ Operation Operation::sent(const tessera_request& request, uint64_t client, Time 
   operation.if_version = version_of(request.version);
   operation.expiry_ms = request.expiry_ms;
   operation.delta = request.delta;
+  operation.timeout_ms = request.timeout_ms;
   if (request.op == TESSERA_PUT) operation.value = Value::of(view(request.value));
   if (request.request_id.size != 0) operation.request_id = digest(view(request.request_id)) | 1;
   return operation;

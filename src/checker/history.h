@@ -73,6 +73,7 @@ struct Operation {
   Value value;  // Of a put, or of the update function's last run.
   int64_t expiry_ms = 0;
   int64_t delta = 0;
+  uint32_t timeout_ms = 0;
   uint64_t request_id = 0;  // A digest, or 0 for none.
 
   bool update_ran = false;

@@ -33,6 +33,7 @@ void for_each_field(AnyOperation& o, Field field) {
     field(item->expires_at_ms);
   }
   field(o.client);
+  field(o.timeout_ms);
   field(o.request_id);
   field(o.op, TESSERA_SCAN);
   field(o.condition, TESSERA_IF_VERSION);

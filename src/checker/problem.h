@@ -77,9 +77,10 @@ struct Step {
   Time start = 0;
   Time end = kNever;
   uint32_t operation = 0;
-  uint32_t ended_by = 0;        // The operation that gave it its end.
-  uint32_t follows = kNoIndex;  // The step of its client's previous write, if they overlap.
-  bool ordered = false;         // It follows another step, or is followed.
+  uint32_t ended_by = 0;               // The operation that gave it its end.
+  uint32_t follows = kNoIndex;         // The step of its client's previous write, if they overlap.
+  bool ordered = false;                // It follows another step, or is followed.
+  uint32_t numbered_after = kNoIndex;  // The step that makes the next lower version of its slot.
 };
 
 struct VersionFacts {
@@ -107,7 +108,10 @@ Problem reduce(std::span<const Operation> operations);
 // Finds stale reads and lost writes in O(n log n), where a search would have to try every order first.
 std::optional<Contradiction> find_stale_read(const Problem& problem);
 
-// Looks for an order of the steps that satisfies them all.
-std::optional<Contradiction> search(const Problem& problem, uint64_t budget);
+// Version numbers promise no order, but mostly tell it. Any order that satisfies the steps is a proof,
+// however it was guessed. Only a search among all orders can refute.
+enum class Orders : uint8_t { kByVersionNumber, kAll };
+
+std::optional<Contradiction> search(const Problem& problem, Orders orders, uint64_t budget);
 
 }  // namespace tessera::checker

@@ -89,6 +89,7 @@ class Reducer {
     forget_unread_values();
     std::ranges::sort(steps_, {}, [](const Step& step) { return std::pair(step.start, step.operation); });
     keep_client_order();
+    link_by_version_number();
     for (const Step& step : steps_) {
       if (step.start > step.end) {
         throw Contradiction{"a write had taken effect before it could have", {step.operation, step.ended_by}};
@@ -291,6 +292,8 @@ class Reducer {
     if (rule->need == Need::kVersion) {
       const auto known = ids_.find(write.op == TESSERA_UPDATE ? write.shown.version : write.if_version);
       if (known != ids_.end() && sightings_[known->second].first_by != kNoIndex) {
+        const Value& value = sightings_[known->second].value;
+        if (write.update_ran && value.recorded() && value != write.shown.value) return;
         rule->needed_version = known->second;
         facts_[known->second].asked_about = true;
       } else {
@@ -427,6 +430,17 @@ class Reducer {
       end_by(first, second.end, second.operation);
       second.follows = place->second;
       first.ordered = second.ordered = true;
+    }
+  }
+
+  void link_by_version_number() {
+    std::vector<uint32_t> maker(facts_.size(), kNoIndex);
+    for (uint32_t s = 0; s < steps_.size(); ++s) maker[steps_[s].version] = s;
+    std::map<uint64_t, uint32_t> last_of_slot;
+    for (const auto& [version, id] : ids_) {
+      if (maker[id] == kNoIndex) continue;
+      uint32_t& last = last_of_slot.try_emplace(version.slot, kNoIndex).first->second;
+      steps_[maker[id]].numbered_after = std::exchange(last, maker[id]);
     }
   }
 

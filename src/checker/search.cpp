@@ -74,10 +74,17 @@ struct WordsHash {
 
 class Search {
  public:
-  explicit Search(const Problem& problem)
-      : problem_(problem), steps_(problem.steps), first_end_from_(steps_.size() + 1, kNever) {
-    for (size_t s = steps_.size(); s-- > 0;)
+  Search(const Problem& problem, Orders orders)
+      : problem_(problem),
+        orders_(orders),
+        steps_(problem.steps),
+        first_end_from_(steps_.size() + 1, kNever),
+        least_clock_from_(first_end_from_) {
+    for (auto s = static_cast<uint32_t>(steps_.size()); s-- > 0;) {
       first_end_from_[s] = std::min(first_end_from_[s + 1], steps_[s].end);
+      least_clock_from_[s] =
+          std::min(least_clock_from_[s + 1], steps_[s].certain() ? clock_at_end(s) : kNever);
+    }
 
     std::map<Rule, Unknowns> unknowns;
     for (uint32_t s = 0; s < steps_.size(); ++s) {
@@ -180,9 +187,12 @@ class Search {
     return state;
   }
 
-  static bool is_waiting(const Step& step, const Position& position) {
-    return step.follows != kNoIndex &&
-           (step.follows >= position.started || std::ranges::count(position.pending, step.follows) != 0);
+  static bool is_to_come(uint32_t step, const Position& position) {
+    return step != kNoIndex && (step >= position.started || std::ranges::count(position.pending, step) != 0);
+  }
+
+  bool goes_by_number(const Step& step) const {
+    return orders_ == Orders::kByVersionNumber && step.version != kUnnamed;
   }
 
   void add_pending(Position& position, uint32_t step) const {
@@ -249,8 +259,9 @@ class Search {
                  essence(step.version, position.horizon) == essence(other.version, position.horizon);
         };
         if (step.rule.effect == Effect::kNone || !outcome(step, position)) continue;
+        if (goes_by_number(step) && is_to_come(step.numbered_after, position)) continue;
         if (std::ranges::any_of(std::span(moves).subspan(first), is_alike)) continue;
-        if (!step.ordered || !is_waiting(step, with_blind_writes_spare(position, step))) {
+        if (!step.ordered || !is_to_come(step.follows, with_blind_writes_spare(position, step))) {
           moves.push_back({kind, by_end[i]});
         }
       }
@@ -280,14 +291,16 @@ class Search {
     }
   }
 
-  // It would vanish before every pending step ends, so the clocks must have reached its time by each.
+  int64_t clock_at_end(uint32_t step) const { return problem_.operations[steps_[step].ended_by].clock_to_ms; }
+
+  // It would vanish before every step that is still to come ends, so the clocks must have reached its time by
+  // each.
   bool may_vanish(const Position& position) const {
     const State& state = position.state;
     return state.expiry.at_ms != 0 && is_finished(state.version, position.horizon) &&
-           !position.pending.empty() && std::ranges::all_of(position.pending, [&](uint32_t s) {
-             const Operation& witness = problem_.operations[steps_[s].ended_by];
-             return witness.clock_to_ms >= state.expiry.at_ms;
-           });
+           least_clock_from_[position.started] >= state.expiry.at_ms &&
+           std::ranges::all_of(position.pending,
+                               [&](uint32_t s) { return clock_at_end(s) >= state.expiry.at_ms; });
   }
 
   Position with_blind_writes_spare(Position position, const Step& placed) const {
@@ -297,7 +310,7 @@ class Search {
       const uint32_t s = position.pending[i];
       const Step& step = steps_[s];
       if (&step != &placed && step.rule.blind() && is_finished(step.version, position.horizon) &&
-          !is_waiting(step, position) && outcome(step, position)) {
+          !goes_by_number(step) && !is_to_come(step.follows, position) && outcome(step, position)) {
         spare.insert(std::ranges::upper_bound(spare, s), s);
         position.pending.erase(position.pending.begin() + static_cast<ptrdiff_t>(i));
       } else {
@@ -322,6 +335,8 @@ class Search {
       Position position = before;
       if (move.kind == Move::kVanish) {
         position.state = {};
+        std::erase_if(position.freedom.spare,
+                      [&](uint32_t s) { return clock_at_end(s) < before.state.expiry.at_ms; });
       } else {
         std::erase_if(position.freedom.spare, [&](uint32_t s) { return steps_[s].end == before.horizon; });
       }
@@ -353,8 +368,10 @@ class Search {
   }
 
   const Problem& problem_;
+  Orders orders_;
   const std::vector<Step>& steps_;
-  std::vector<Time> first_end_from_;
+  std::vector<Time> first_end_from_;  // Of the certain steps from each index on.
+  std::vector<int64_t> least_clock_from_;
   std::map<VersionId, std::vector<Unknowns>> unknowns_by_needed_version_;
   std::unordered_map<std::vector<uint32_t>, std::vector<Freedom>, WordsHash> tried_;
   Position furthest_;
@@ -362,8 +379,8 @@ class Search {
 
 }  // namespace
 
-std::optional<Contradiction> search(const Problem& problem, uint64_t budget) {
-  return Search(problem).run(budget);
+std::optional<Contradiction> search(const Problem& problem, Orders orders, uint64_t budget) {
+  return Search(problem, orders).run(budget);
 }
 
 }  // namespace tessera::checker
