@@ -1,0 +1,1 @@
+tessera_tests(metrics tessera_metrics)
