@@ -1,50 +1,17 @@
-// A cluster of real processes, from `tessera up` to `tessera down`.
-// Nodes are named as their pid files are: "memd-3", "keeper-0", "etcd".
+// A cluster of real processes for one test. rig/cluster.h has what it can do.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
+#include "rig/cluster.h"
 #include "support/process.h"
 
 namespace tessera::support {
 
-class LocalCluster {
+class LocalCluster : public rig::Cluster {
  public:
   // `flags` go to `tessera up`. Throws if that fails.
   explicit LocalCluster(const Arguments& flags = {"--memory", "256MiB"});
   // Prints the keepers' logs if the test has failed.
   ~LocalCluster();
-
-  const std::filesystem::path& dir() const { return dir_.path(); }
-  std::string config() const { return dir() / "cluster.toml"; }
-
-  // The command line of `tessera ARGUMENTS` on this cluster, for a Process.
-  Arguments command(const Arguments& arguments) const;
-  Ran tessera(const Arguments& arguments, const std::string& input = "") const;
-
-  pid_t pid(const std::string& node) const;
-  // Where the node listens. For a keeper, that is /metrics and /health.
-  std::string address(const std::string& node) const;
-  std::string node_at(const std::string& address) const;
-  std::string log(const std::string& node) const;
-
-  // Sends SIGKILL, and waits until the process has gone.
-  void kill(const std::string& node) const;
-  void stop(const std::string& node) const;
-  void cont(const std::string& node) const;
-  // Starts a dead node again at its address, or a further one. A further server is not yet in the cluster.
-  void start(const std::string& node) const;
-  void restart(const std::string& node) const;
-
-  // Of `tessera status --json`.
-  nlohmann::json status() const;
-  // Returns the first status that meets the condition. Throws, showing the last one, if none does in time.
-  nlohmann::json wait_for(const std::function<bool(const nlohmann::json&)>& condition,
-                          std::chrono::seconds limit = std::chrono::seconds(60)) const;
-  nlohmann::json wait_until_whole() const;
-
- private:
-  TempDir dir_;
 };
 
 }  // namespace tessera::support
