@@ -12,6 +12,8 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "net/service.h"
+
 namespace tessera {
 namespace {
 
@@ -177,15 +179,11 @@ std::string read_file(const std::filesystem::path& path) {
   return text;
 }
 
-std::string read_secret(const std::filesystem::path& path) {
-  constexpr const char* kWhitespace = " \t\n\v\f\r";
-  const std::string text = read_file(path);
-  const size_t first = text.find_first_not_of(kWhitespace);
-  if (first == std::string::npos) throw std::runtime_error("the secret file " + path.string() + " is empty");
-  return text.substr(first, text.find_last_not_of(kWhitespace) + 1 - first);
-}
-
 }  // namespace
+
+bool is_name(std::string_view text) {
+  return text.size() <= kMaxNameBytes && std::ranges::none_of(text, is_control);
+}
 
 bool is_address(std::string_view text) {
   const size_t colon = text.rfind(':');
@@ -226,7 +224,8 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
   try {
     std::optional<Config> config = parse_config(read_file(name), name, error);
     if (config) {
-      config->client.secret = read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
+      config->client.secret =
+          net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
     }
     return config;
   } catch (const std::exception& problem) {

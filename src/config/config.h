@@ -31,5 +31,7 @@ std::string format_config(const Config& config);
 
 // Whether this is "host:port" or "[IPv6]:port".
 bool is_address(std::string_view text);
+// Whether this can name a rack: at most 255 bytes, and no control characters.
+bool is_name(std::string_view text);
 
 }  // namespace tessera
