@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+tessera_folder(local tessera_config nlohmann_json::nlohmann_json)

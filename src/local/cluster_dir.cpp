@@ -1,0 +1,201 @@
+#include "local/cluster_dir.h"
+
+#include <fcntl.h>
+#include <sodium.h>
+#include <sys/file.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <regex>
+
+namespace tessera::local {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr const char* kSettings = "local.json";
+constexpr auto kOwnedNames = std::to_array({"cluster.toml", "secret", "etcd", "nodes", "pids", "logs"});
+// Giving back a large region takes the kernel a while.
+constexpr int kExitLimitMs = 60'000;
+// A script that kills a node and starts it at once may find it still on its way out.
+constexpr int kDyingLimitMs = 2000;
+
+// Readers see the whole file or none of it.
+void write_file(const fs::path& path, const std::string& text, mode_t mode = 0644) {
+  const fs::path draft = path.parent_path() / ("." + path.filename().string() + ".new");
+  fs::remove(draft);
+  const std::string failure = "cannot write " + path.string();
+  const net::Descriptor file(
+      net::or_throw(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode), failure));
+  if (write(file.get(), text.data(), text.size()) != std::ssize(text)) net::or_throw(-1, failure);
+  fs::rename(draft, path);
+}
+
+json read_json(const fs::path& path) {
+  json object = json::parse(std::ifstream(path), nullptr, false);
+  if (!object.is_object()) throw std::runtime_error(path.string() + " is missing or damaged");
+  return object;
+}
+
+std::string new_secret() {
+  std::array<unsigned char, 32> bytes{};
+  net::or_throw(getentropy(bytes.data(), bytes.size()), "getentropy");
+  std::array<char, 2 * bytes.size() + 1> text{};
+  return sodium_bin2hex(text.data(), text.size(), bytes.data(), bytes.size());
+}
+
+std::string last_line(const fs::path& path) {
+  std::ifstream file(path);
+  std::string last;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last.substr(0, 400);
+}
+
+}  // namespace
+
+ClusterDir::ClusterDir(const fs::path& path)
+    : path_(fs::canonical(path)),
+      lock_(net::or_throw(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path_)) {
+  net::or_throw(flock(lock_.get(), LOCK_EX), "cannot lock " + path_.string());
+}
+
+bool ClusterDir::holds_cluster() const { return fs::exists(path_ / kSettings); }
+
+fs::path ClusterDir::record_path(const std::string& node) const { return path_ / "nodes" / (node + ".json"); }
+fs::path ClusterDir::pid_path(const std::string& node) const { return path_ / "pids" / (node + ".pid"); }
+fs::path ClusterDir::log_path(const std::string& node) const { return path_ / "logs" / (node + ".log"); }
+
+std::vector<std::string> ClusterDir::nodes() const {
+  std::vector<std::string> names;
+  if (!holds_cluster() || !fs::exists(path_ / "nodes")) return names;
+  for (const fs::directory_entry& file : fs::directory_iterator(path_ / "nodes")) {
+    if (file.path().extension() == ".json") names.push_back(file.path().stem());
+  }
+  // Keepers come before servers, so that they end first and log no failovers.
+  std::ranges::sort(names);
+  return names;
+}
+
+std::optional<Daemon> ClusterDir::find(const std::string& node) const {
+  if (!fs::exists(record_path(node))) return std::nullopt;
+  const json record = read_json(record_path(node));
+  if (!record.contains("pid")) return std::nullopt;
+  return Daemon::find({record.at("pid"), record.at("birth")});
+}
+
+size_t ClusterDir::count_running() const {
+  return std::ranges::count_if(nodes(), [this](const std::string& node) { return find(node).has_value(); });
+}
+
+Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes) {
+  if (count_running() > 0) {
+    throw std::invalid_argument("a cluster is running in " + path_.string() + "; end it with `tessera down`");
+  }
+  for (const char* name : kOwnedNames) {
+    if (!holds_cluster() && fs::exists(path_ / name) &&
+        !(fs::is_directory(path_ / name) && fs::is_empty(path_ / name))) {
+      throw std::invalid_argument((path_ / name).string() +
+                                  " is not from `tessera up`; choose another folder");
+    }
+  }
+  write_file(path_ / kSettings, json{{"memory_bytes", memory_bytes}, {"etcd_peer", ports_.pick()}}.dump());
+  for (const char* name : kOwnedNames) fs::remove_all(path_ / name);
+  for (const char* name : {"nodes", "pids", "logs"}) fs::create_directory(path_ / name);
+
+  Config config{.etcd = {address_of("etcd")}, .secret_file = "secret"};
+  config.client.secret = new_secret();
+  for (size_t i = 0; i < servers.size(); ++i) {
+    servers[i].address = address_of("memd-" + std::to_string(i));
+    config.client.servers.push_back(servers[i].address);
+  }
+  config.servers = std::move(servers);
+  write_file(path_ / config.secret_file, config.client.secret + "\n", 0600);
+  write_file(config_path(), format_config(config));
+  return config;
+}
+
+std::string ClusterDir::address_of(const std::string& node) {
+  if (!fs::exists(record_path(node))) write_file(record_path(node), json{{"address", ports_.pick()}}.dump());
+  return read_json(record_path(node)).at("address");
+}
+
+std::vector<std::string> ClusterDir::command_of(const std::string& node, const std::string& address) const {
+  const json settings = read_json(path_ / kSettings);
+  const fs::path self = fs::read_symlink("/proc/self/exe");
+  if (node.starts_with("memd")) {
+    return {self.parent_path() / "tessera-memd", "--listen=" + address,
+            "--memory=" + settings.at("memory_bytes").dump(), "--secret-file", path_ / "secret"};
+  }
+  if (node.starts_with("keeper")) {
+    return {self, "keeper", "--config", config_path(), "--name", node, "--metrics", address};
+  }
+  const std::string clients = "http://" + address;
+  const std::string peers = "http://" + settings.at("etcd_peer").get<std::string>();
+  return {"etcd",
+          "--name=local",
+          "--data-dir=" + (path_ / "etcd").string(),
+          "--listen-client-urls=" + clients,
+          "--advertise-client-urls=" + clients,
+          "--listen-peer-urls=" + peers,
+          "--initial-advertise-peer-urls=" + peers,
+          "--initial-cluster=local=" + peers,
+          "--auto-compaction-retention=10m",
+          "--logger=zap",
+          "--log-level=warn"};
+}
+
+std::string ClusterDir::launch(const std::string& node) {
+  if (node.size() > 16 || !std::regex_match(node, std::regex(R"(etcd|(memd|keeper)-(0|[1-9]\d*))"))) {
+    throw std::invalid_argument("a node is called etcd, memd-N or keeper-N");
+  }
+  if (const std::optional<Daemon> old = find(node); old && !old->wait(kDyingLimitMs)) {
+    throw std::invalid_argument(node + " is running");
+  }
+  std::string address = address_of(node);
+  // Or ready() would take that program for the node.
+  if (is_listening(address))
+    throw std::runtime_error("another program has taken " + node + "'s address, " + address);
+  const Daemon::Identity process = Daemon::launch(command_of(node, address), log_path(node));
+  write_file(record_path(node),
+             json{{"address", address}, {"pid", process.pid}, {"birth", process.birth}}.dump());
+  write_file(pid_path(node), std::to_string(process.pid) + "\n");
+  return address;
+}
+
+void ClusterDir::require_running(const std::string& node) const {
+  if (find(node)) return;
+  throw std::runtime_error(node + " has ended. " + log_path(node).string() +
+                           " says: " + last_line(log_path(node)));
+}
+
+void ClusterDir::require_all_running() const {
+  for (const std::string& node : nodes()) require_running(node);
+}
+
+bool ClusterDir::ready(const std::string& node) const {
+  require_running(node);
+  return is_listening(read_json(record_path(node)).at("address"));
+}
+
+void ClusterDir::end(const std::vector<std::string>& names) const {
+  for (const std::string& node : names) {
+    if (const std::optional<Daemon> process = find(node)) process->kill();
+  }
+  for (const std::string& node : names) {
+    if (const std::optional<Daemon> process = find(node); process && !process->wait(kExitLimitMs)) {
+      throw std::runtime_error(node + " has not ended");
+    }
+    fs::remove(pid_path(node));
+  }
+}
+
+size_t ClusterDir::end_all() const {
+  const size_t running = count_running();
+  end(nodes());
+  return running;
+}
+
+}  // namespace tessera::local

@@ -1,0 +1,38 @@
+// A process that outlives the command that started it, and that a later command can find again.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "net/descriptor.h"
+
+namespace tessera::local {
+
+class Daemon {
+ public:
+  // A pid is reused, but never within one boot at the same start time.
+  struct Identity {
+    pid_t pid = 0;
+    std::string birth;
+  };
+
+  // Starts it in a session of its own, with its output appended to `log`.
+  static Identity launch(const std::vector<std::string>& command, const std::filesystem::path& log);
+  // Empty if it has ended, whatever has its pid now.
+  static std::optional<Daemon> find(const Identity& identity);
+
+  // Ends it, also if it is stopped.
+  void kill() const;
+  // Returns whether it has ended.
+  bool wait(int limit_ms) const;
+
+ private:
+  explicit Daemon(net::Descriptor handle) : handle_(std::move(handle)) {}
+
+  net::Descriptor handle_;  // A pidfd, which never comes to mean another process.
+};
+
+}  // namespace tessera::local
