@@ -25,7 +25,7 @@ class Lookahead {
     const uint64_t offset = header.offset;
     const uint64_t end = std::min(offset + std::min<uint64_t>(header.length, kMostBytes), region_.size());
     for (uint64_t at = offset - (offset % kLineBytes); at < end; at += kLineBytes) {
-      __builtin_prefetch(&region_[at], 0, 2);
+      __builtin_prefetch(&region_[at]);
     }
   }
 
