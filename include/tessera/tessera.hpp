@@ -23,7 +23,10 @@ inline bool operator==(tessera_version a, tessera_version b) {
 }
 inline bool operator!=(tessera_version a, tessera_version b) { return !(a == b); }
 
+// The inner namespace keeps these classes' symbols apart from those of the store's own, and of later
+// versions.
 namespace tessera {
+inline namespace v1 {
 
 // How a write ended. There is no conversion to bool, which would hide the third case.
 enum class [[nodiscard]] Outcome : std::uint8_t {
@@ -192,7 +195,7 @@ struct ClientOptions {
   bool spin = false;       // Waits without sleeping.
 };
 
-namespace detail {
+namespace internal {
 
 // A result that outlives the poll that returned it. Moving it keeps its pointers valid.
 class HeldResult {
@@ -244,7 +247,7 @@ struct Updater {
   }
 };
 
-}  // namespace detail
+}  // namespace internal
 
 class Client {
  public:
@@ -383,7 +386,7 @@ class Client {
   // nothing and update throws the same.
   template <class Function>
   Answer update(std::string_view key, Function function, std::string_view request_id = {}) {
-    detail::Updater<Function> updater{function, {}, {}};
+    internal::Updater<Function> updater{function, {}, {}};
     Answer answer = call(Request::update(key, &updater.call, &updater).request_id(request_id));
     if (updater.thrown) std::rethrow_exception(updater.thrown);
     return answer;
@@ -453,10 +456,11 @@ class Client {
   tessera_status open_status_ = TESSERA_OK;
   std::string own_error_;
   std::vector<tessera_result> batch_;
-  std::vector<detail::HeldResult> held_;  // Arrived during a blocking call.
-  std::vector<detail::HeldResult> lent_;  // Behind the results of the last poll.
+  std::vector<internal::HeldResult> held_;  // Arrived during a blocking call.
+  std::vector<internal::HeldResult> lent_;  // Behind the results of the last poll.
 };
 
+}  // namespace v1
 }  // namespace tessera
 
 #endif
