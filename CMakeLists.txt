@@ -32,13 +32,18 @@ function(tessera_folder name)
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Makes the current folder one GoogleTest program, <name>_test.
+# Makes the current folder one GoogleTest program, <name>_test. `PROCESSORS n` after its libraries says how many
+# cores each of its tests keeps busy.
 function(tessera_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" PROCESSORS "")
+  if(NOT arg_PROCESSORS)
+    set(arg_PROCESSORS 1)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${arg_UNPARSED_ARGUMENTS})
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} PROCESSORS ${arg_PROCESSORS})
 endfunction()
 
 function(tessera_add_folders_in parent)
