@@ -1,7 +1,5 @@
 #include "config/config.h"
 
-#include <toml++/toml.h>
-
 #include <algorithm>
 #include <charconv>
 #include <cstdlib>
@@ -12,6 +10,7 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "config/toml.h"
 #include "net/service.h"
 
 namespace tessera {

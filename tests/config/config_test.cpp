@@ -78,6 +78,12 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
   EXPECT_EQ(error_of(""), "f.toml: secret_file is missing");
 }
 
+TEST(Config, RefusesWhatTheTomlLibraryTakesToBeImpossible) {
+  for (const char* text : {"rack = Zürich", "Zürich = 1", "[!]", "[[[", "a = [}"}) {
+    EXPECT_THAT(error_of(text), HasSubstr("f.toml:1: ")) << text;
+  }
+}
+
 TEST(Config, RefusesAKeyDeepEnoughToOverflowTheStack) {
   std::string key = "a";
   for (int part = 0; part < 100'000; ++part) key += ".a";
