@@ -34,11 +34,12 @@ The second row is the known limit: many unknown increments and expiries on one k
 ## What was wrong at first
 
 A brute-force checker, over a plain model of a key, judges small generated histories with one answer disturbed. It
-found three histories that the checker accepted and should not have:
+found four histories that the checker accepted and should not have:
 
 - a refused retry placed after the attempt that applied, where it would have been a repeat;
 - a key that expired early, because only operations that had begun bounded the clock;
-- a write left free to be placed after an expiry that came later than its own end.
+- a write left free to be placed after an expiry that came later than its own end;
+- an unknown update that applied, although the value that it was shown was not the key's.
 
-In 600,000 histories one difference remains. The checker does not compare the value that an *unknown* update was shown
-with a version whose value no answer gave.
+In 600,000 histories one difference remains: the checker does not compare the expiry that an *unknown* update was
+shown. The test runs the first 30,000 of a similar series.

@@ -69,8 +69,7 @@ void Operation::ran_update(const tessera_item& before, tessera_action chosen, co
               ? Item{Value::of(view(before.value)), version_of(before.version), before.expires_at_ms}
               : Item{};
   value = chosen == TESSERA_WRITE ? Value::of(view(after.value)) : Value{};
-  expiry = after.expires_at_ms == 0 ? TESSERA_EXPIRY_NEVER : TESSERA_EXPIRY_AT;
-  expiry_ms = after.expires_at_ms;
+  chosen_expiry_ms = after.expires_at_ms;
 }
 
 void Operation::answer(const tessera_result& reply, Time now, int64_t latest_clock_ms) {

@@ -79,7 +79,8 @@ struct Operation {
   bool update_ran = false;
   bool shown_present = false;
   tessera_action action = TESSERA_KEEP;
-  Item shown;
+  Item shown;  // It has no version if its own client's earlier write is still being applied.
+  int64_t chosen_expiry_ms = 0;
 
   tessera_status status = TESSERA_UNKNOWN;
   bool repeated = false;

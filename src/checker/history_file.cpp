@@ -23,7 +23,8 @@ void for_each_field(AnyOperation& o, Field field) {
     field(v.slot);
     field(v.number);
   };
-  for (auto* number : {&o.start, &o.end, &o.clock_from_ms, &o.clock_to_ms, &o.expiry_ms, &o.delta}) {
+  for (auto* number :
+       {&o.start, &o.end, &o.clock_from_ms, &o.clock_to_ms, &o.expiry_ms, &o.delta, &o.chosen_expiry_ms}) {
     field(*number);
   }
   for (auto* flag : {&o.update_ran, &o.shown_present, &o.repeated}) field(*flag, true);

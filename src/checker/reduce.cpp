@@ -16,6 +16,9 @@ bool is_refusal(const Operation& operation) {
   return operation.status == TESSERA_ABSENT || operation.status == TESSERA_CONFLICT;
 }
 
+// A write that a fault made the library try again can find its own request id, and so end as repeated.
+bool is_in_doubt(const Operation& write) { return write.status == TESSERA_UNKNOWN || write.repeated; }
+
 // An update whose last run asked for no change is a read of what it was shown.
 bool changes_nothing(const Operation& update) {
   return update.action == TESSERA_KEEP || (update.action == TESSERA_REMOVE && !update.shown_present);
@@ -30,7 +33,7 @@ bool condition_held_for_shown(const Operation& update) {
     case TESSERA_IF_PRESENT:
       return update.shown_present;
     case TESSERA_IF_VERSION:
-      return update.shown_present && update.shown.version == update.if_version;
+      return update.shown_present && update.shown.version == update.if_version && !update.if_version.none();
   }
   return false;
 }
@@ -51,6 +54,8 @@ Effect effect_of(const Operation& write) {
 }
 
 std::optional<Expiry> expiry_of(const Operation& write) {
+  if (write.op == TESSERA_UPDATE && write.expiry <= TESSERA_EXPIRY_KEEP)
+    return Expiry{.at_ms = write.chosen_expiry_ms};
   switch (write.expiry) {
     case TESSERA_EXPIRY_DEFAULT:
       return write.op == TESSERA_PUT ? std::optional(Expiry{}) : std::nullopt;
@@ -162,7 +167,7 @@ class Reducer {
     const Operation& operation = operations_[index];
     return steps_.emplace_back(Step{.rule = rule,
                                     .start = operation.start,
-                                    .end = operation.status == TESSERA_UNKNOWN ? kNever : operation.end,
+                                    .end = is_in_doubt(operation) ? kNever : operation.end,
                                     .operation = index,
                                     .ended_by = index});
   }
@@ -208,7 +213,7 @@ class Reducer {
     if (item.expires_at_ms != 0 && operation.clock_from_ms > item.expires_at_ms) {
       throw Contradiction{"a value was read after every clock had passed its expiry", {index}};
     }
-    if (operation.op == TESSERA_SCAN) {
+    if (operation.op != TESSERA_GET && item.version.none()) {
       add_step(index, {.need = Need::kPresent, .needed_value = item.value});
     } else {
       saw(index, item);
@@ -240,6 +245,10 @@ class Reducer {
     if (write.op == TESSERA_UPDATE) {
       if (!write.update_ran || changes_nothing(write) || !condition_held_for_shown(write)) return {};
       rule.need = write.shown_present ? Need::kVersion : Need::kAbsent;
+      if (write.shown_present && write.shown.version.none()) {
+        rule.need = Need::kPresent;
+        rule.needed_value = write.shown.value;
+      }
       return rule;
     }
     const bool needs_value = rule.effect == Effect::kRemove || rule.effect == Effect::kRetain;
@@ -286,7 +295,7 @@ class Reducer {
 
   void add_if_unknown(uint32_t index) {
     const Operation& write = operations_[index];
-    if (write.status != TESSERA_UNKNOWN || is_read(write)) return;
+    if (!is_in_doubt(write) || is_read(write)) return;
     std::optional<Rule> rule = rule_of(write);
     if (!rule) return;
     if (rule->need == Need::kVersion) {
@@ -294,6 +303,7 @@ class Reducer {
       if (known != ids_.end() && sightings_[known->second].first_by != kNoIndex) {
         const Value& value = sightings_[known->second].value;
         if (write.update_ran && value.recorded() && value != write.shown.value) return;
+        if (!value.recorded()) rule->needed_value = write.shown.value;
         rule->needed_version = known->second;
         facts_[known->second].asked_about = true;
       } else {
@@ -343,13 +353,14 @@ class Reducer {
     if (repeat == kNoIndex) return;
     if (request.attempts.empty()) throw Contradiction{"a request that never applied was repeated", {repeat}};
     if (several) {
-      add_step(repeat, {.need = Need::kIdApplied, .attempts = request.attempts[0]});
+      add_step(repeat, {.need = Need::kIdApplied, .attempts = request.attempts[0]}).end =
+          operations_[repeat].end;
     } else {
       end_by(steps_[request.attempts[0]], operations_[repeat].end, repeat);
     }
   }
 
-  [[noreturn]] void throw_never_written(const Value& value, uint32_t reader) const {
+  Contradiction never_written(const Value& value, uint32_t reader) const {
     Contradiction contradiction{"a value was seen that no write could have left at that version", {reader}};
     for (uint32_t i = 0; i < operations_.size() && contradiction.operations.size() < 4; ++i) {
       const Operation& write = operations_[i];
@@ -359,7 +370,7 @@ class Reducer {
       }
       contradiction.operations.push_back(i);
     }
-    throw contradiction;
+    return contradiction;
   }
 
   // Ties each version that was seen to the write that made it, or leaves a step that asks for one.
@@ -381,7 +392,7 @@ class Reducer {
         const bool in_doubt = !seen.value.recorded() || first_retain <= seen.first_end ||
                               (first_add <= seen.first_end && seen.value.kind == Value::Kind::kInteger);
         const size_t sets = unnamed_sets.count(seen.value);
-        if (!in_doubt && sets == 0) throw_never_written(seen.value, seen.described_by);
+        if (!in_doubt && sets == 0) throw never_written(seen.value, seen.described_by);
         if (in_doubt || sets > 1) {
           seen.writer = static_cast<uint32_t>(steps_.size());
           add_step(seen.first_by, {.need = Need::kVersion, .effect = Effect::kName}).start =
@@ -413,22 +424,22 @@ class Reducer {
   }
 
   void keep_client_order() {
-    std::map<uint32_t, uint32_t> applied;  // From operation to step.
+    std::map<uint32_t, uint32_t, std::greater<>> applied;  // From operation to step, the last first.
     for (uint32_t s = 0; s < steps_.size(); ++s) {
       const Operation& write = operations_[steps_[s].operation];
-      if (write.client != 0 && write.status == TESSERA_OK && steps_[s].rule.writes()) {
+      if (write.client != 0 && !is_in_doubt(write) && steps_[s].rule.writes()) {
         applied.emplace(steps_[s].operation, s);
       }
     }
     std::map<uint64_t, uint32_t> next_of_client;
-    for (auto place = applied.rbegin(); place != applied.rend(); ++place) {
-      const auto [next, last] = next_of_client.try_emplace(operations_[place->first].client, place->second);
+    for (const auto& [operation, step] : applied) {
+      const auto [next, last] = next_of_client.try_emplace(operations_[operation].client, step);
       if (last) continue;
-      Step& first = steps_[place->second];
-      Step& second = steps_[std::exchange(next->second, place->second)];
+      Step& first = steps_[step];
+      Step& second = steps_[std::exchange(next->second, step)];
       if (first.end < second.start) continue;
       end_by(first, second.end, second.operation);
-      second.follows = place->second;
+      second.follows = step;
       first.ordered = second.ordered = true;
     }
   }

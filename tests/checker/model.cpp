@@ -146,6 +146,7 @@ class Generator {
       o.update_ran = true;
       o.shown_present = key_.item.has_value();
       o.shown = key_.item.value_or(Item{});
+      o.chosen_expiry_ms = o.shown.expires_at_ms;
       o.action = below(4) == 0 ? TESSERA_KEEP : TESSERA_WRITE;
       o.value = {Value::Kind::kDigest, -now_};
     }
@@ -235,7 +236,8 @@ class BruteForce {
       if (item.expires_at_ms != shown.expires_at_ms) return false;
     }
     if (recorded.status == TESSERA_UNKNOWN) return true;
-    if (recorded.repeated != model.repeated) return false;
+    if (recorded.repeated) return model.status == TESSERA_OK;
+    if (model.repeated) return false;
     if (recorded.status != model.status) return false;
     const Item& result = recorded.result;
     if (result.value != model.result.value) return false;
