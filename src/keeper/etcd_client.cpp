@@ -1,0 +1,145 @@
+// The gateway spells bytes in base64 and 64-bit integers as strings, and leaves out false, zero and empty.
+#include "keeper/etcd_client.h"
+
+#include <httplib.h>
+#include <sodium.h>
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace tessera::keeper {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
+constexpr Duration kConnectLimit = 500ms;
+
+std::string encode(const std::string& bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                    bytes.size(), kBase64);
+  text.pop_back();
+  return text;
+}
+
+std::string decode(const std::string& text) {
+  std::string bytes(text.size(), '\0');
+  size_t length = 0;
+  if (sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
+                        text.size(), nullptr, &length, nullptr, kBase64) != 0) {
+    throw std::runtime_error("etcd sent bytes that are not base64");
+  }
+  bytes.resize(length);
+  return bytes;
+}
+
+int64_t integer(const json& object, const char* name) { return std::stoll(object.value(name, "0")); }
+
+// The first key past all that start with `prefix`. Prefixes are UTF-8, so no byte is 0xff.
+std::string end_of(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
+
+// Why this is not an answer, if it is not one.
+std::optional<std::string> find_problem(const httplib::Result& reply, const json& body) {
+  if (!reply) {
+    return reply.error() == httplib::Error::Connection ? "cannot connect" : "no answer";
+  }
+  // A streamed reply carries its error under status 200.
+  if (body.contains("error")) return body.at("error").dump().substr(0, 200);
+  if (reply->status == 404) return "it has no /v3/ gateway; set enable-grpc-gateway: true";
+  if (reply->status != 200 || !(body.contains("header") || body.contains("result"))) {
+    return "the answer (HTTP " + std::to_string(reply->status) + ") is not etcd's";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+EtcdClient::EtcdClient(const std::vector<std::string>& endpoints, std::string key_prefix)
+    : key_prefix_(std::move(key_prefix)) {
+  for (const std::string& address : endpoints) {
+    auto http = std::make_unique<httplib::Client>("http://" + address);
+    http->set_keep_alive(true);
+    http->set_tcp_nodelay(true);
+    http->set_connection_timeout(kConnectLimit);
+    // With one endpoint there is nothing better to do than to wait for it.
+    const Duration patience = endpoints.size() == 1 ? kCallLimit : kCallLimit / 2;
+    http->set_read_timeout(patience);
+    http->set_write_timeout(patience);
+    endpoints_.push_back({address, std::move(http)});
+  }
+}
+
+EtcdClient::~EtcdClient() = default;
+
+// Every request is safe to send again: a commit that had been applied fails its comparison.
+json EtcdClient::post(const std::string& path, const json& request) {
+  // Without it, a member that is cut off from its quorum sits on some requests instead of refusing them.
+  const httplib::Headers headers = {{"Grpc-Metadata-hasleader", "true"}};
+  const auto last_start = std::chrono::steady_clock::now() + kCallLimit * 3 / 4;
+  std::string problems;
+  for (size_t tried = 0; tried < endpoints_.size() && !aborted_; ++tried) {
+    const Endpoint& endpoint = endpoints_[current_];
+    const httplib::Result reply = endpoint.http->Post(path, headers, request.dump(), "application/json");
+    json body = reply ? json::parse(reply->body, nullptr, false) : json();
+    const std::optional<std::string> problem = find_problem(reply, body);
+    if (!problem) return body;
+    problems += (problems.empty() ? "etcd at " : "; at ") + endpoint.address + ": " + *problem;
+    current_ = (current_ + 1) % endpoints_.size();
+    if (std::chrono::steady_clock::now() > last_start) break;
+  }
+  throw std::runtime_error(problems);
+}
+
+std::vector<Coordinator::Entry> EtcdClient::list(const std::string& prefix) {
+  const std::string first = key_prefix_ + prefix;
+  const json reply = post("/v3/kv/range", {{"key", encode(first)}, {"range_end", encode(end_of(first))}});
+  std::vector<Coordinator::Entry> entries;
+  for (const json& pair : reply.value("kvs", json::array())) {
+    entries.push_back({decode(pair.at("key")).substr(key_prefix_.size()), decode(pair.value("value", "")),
+                       integer(pair, "mod_revision")});
+  }
+  return entries;
+}
+
+std::optional<int64_t> EtcdClient::commit(const std::string& key, const std::string& value,
+                                          int64_t revision) {
+  const std::string name = encode(key_prefix_ + key);
+  const json unchanged = {
+      {"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", std::to_string(revision)}};
+  const json put = {{"request_put", {{"key", name}, {"value", encode(value)}}}};
+  const json reply =
+      post("/v3/kv/txn", {{"compare", json::array({unchanged})}, {"success", json::array({put})}});
+  if (!reply.value("succeeded", false)) return std::nullopt;
+  return integer(reply.at("header"), "revision");
+}
+
+void EtcdClient::announce(const std::string& key, const std::string& value, Duration ttl) {
+  // A lease that has lapsed is answered without a TTL. The lease of another key is left to lapse.
+  if (announced_.lease.empty() || announced_.key != key ||
+      integer(post("/v3/lease/keepalive", {{"ID", announced_.lease}}).at("result"), "TTL") <= 0) {
+    const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(ttl).count();
+    const std::string lease = post("/v3/lease/grant", {{"TTL", std::to_string(seconds)}}).at("ID");
+    announced_ = {.lease = lease, .key = key};
+  }
+  if (announced_.value == value) return;
+  announced_.value.reset();
+  post("/v3/kv/put",
+       {{"key", encode(key_prefix_ + key)}, {"value", encode(value)}, {"lease", announced_.lease}});
+  announced_.value = value;
+}
+
+void EtcdClient::withdraw() {
+  const std::string lease = std::exchange(announced_, {}).lease;
+  if (!lease.empty()) post("/v3/lease/revoke", {{"ID", lease}});
+}
+
+void EtcdClient::abort() {
+  aborted_ = true;
+  for (const Endpoint& endpoint : endpoints_) endpoint.http->stop();
+}
+
+}  // namespace tessera::keeper

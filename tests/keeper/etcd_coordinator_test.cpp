@@ -1,0 +1,142 @@
+// The Coordinator's contract, against real etcd processes.
+#include "keeper/etcd_coordinator.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "local/ports.h"
+#include "metrics/endpoint.h"
+#include "support/process.h"
+
+namespace tessera::keeper {
+namespace {
+
+using support::eventually;
+using ::testing::HasSubstr;
+
+class Etcd : public ::testing::Test {
+ protected:
+  void start(size_t count) {
+    std::vector<std::string> peers;
+    std::string cluster;
+    for (size_t i = 0; i < count; ++i) {
+      config.etcd.push_back(ports.pick());
+      peers.push_back("http://" + ports.pick());
+      cluster += (i == 0 ? "m" : ",m") + std::to_string(i) + "=" + peers[i];
+    }
+    for (size_t i = 0; i < count; ++i) {
+      const std::string name = "m" + std::to_string(i);
+      const std::string url = "http://" + config.etcd[i];
+      members.emplace_back(support::Arguments{"etcd", "--name", name, "--data-dir", dir.path() / name,
+                                              "--listen-client-urls", url, "--advertise-client-urls", url,
+                                              "--listen-peer-urls", peers[i], "--initial-advertise-peer-urls",
+                                              peers[i], "--initial-cluster", cluster});
+    }
+    etcd.emplace(loop, config);
+    ASSERT_TRUE(eventually([&] { return loop.run(etcd->list("")).has_value(); })) << etcd->last_error();
+  }
+
+  std::vector<Coordinator::Entry> list(const std::string& prefix) {
+    return loop.run(etcd->list(prefix)).value();
+  }
+
+  support::TempDir dir;
+  local::PortPicker ports;
+  std::deque<support::Process> members;
+  Config config;
+  net::Loop loop;
+  std::optional<EtcdCoordinator> etcd;
+};
+
+Task<> commit_and_forget(Coordinator& coordinator, std::string key) {
+  std::ignore = co_await coordinator.commit(key, "v", 0);
+  ADD_FAILURE() << "a destroyed task was resumed";
+}
+
+TEST_F(Etcd, CommitsOnlyAtTheRevisionAndKeepsBytes) {
+  start(1);
+  std::string bytes;
+  for (int byte = 0; byte < 256; ++byte) bytes += static_cast<char>(byte);
+  const int64_t first = loop.run(etcd->commit("view/1/", bytes, 0)).value();
+  EXPECT_FALSE(loop.run(etcd->commit("view/1/", "late", 0)));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("has changed"));
+  EXPECT_FALSE(loop.run(etcd->commit("view/2/", "absent", first)));
+  ASSERT_TRUE(loop.run(etcd->commit("view/10/", "", 0)));
+
+  ASSERT_EQ(list("view/1/").size(), 1);
+  EXPECT_EQ(list("view/1/")[0].value, bytes);
+  EXPECT_EQ(list("view/1/")[0].revision, first);
+  const int64_t second = loop.run(etcd->commit("view/1/", "next", first)).value();
+  const auto all = list("view/");
+  ASSERT_EQ(all.size(), 2);
+  EXPECT_EQ(all[0].revision, second);
+  EXPECT_EQ(all[1].key, "view/10/");
+
+  config.etcd_prefix = "other/";
+  EXPECT_TRUE(loop.run(EtcdCoordinator(loop, config).list("")).value().empty());
+}
+
+TEST_F(Etcd, AnnouncesWithoutWritingAgainAndAfterALapse) {
+  start(1);
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "1", 60s)));
+  const int64_t revision = list("k/").at(0).revision;
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "1", 60s)));
+  EXPECT_EQ(list("k/").at(0).revision, revision);
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "2", 60s)));
+  EXPECT_EQ(list("k/").at(0).value, "2");
+  ASSERT_TRUE(loop.run(etcd->withdraw()));
+  EXPECT_TRUE(list("k/").empty());
+
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "2", 1500ms)));
+  ASSERT_TRUE(eventually([&] { return list("k/").empty(); }));
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "2", 60s)));
+  EXPECT_EQ(list("k/").at(0).value, "2");
+}
+
+TEST_F(Etcd, GivesUpOnAFrozenEtcdAndDropsAbandonedCalls) {
+  start(1);
+  members[0].signal(SIGSTOP);
+  // A stop takes effect a moment after the signal.
+  ASSERT_TRUE(eventually([&] { return !loop.run(etcd->list("")); }));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("etcd"));
+  {
+    Scope scope;
+    scope.spawn(commit_and_forget(*etcd, "sent"));
+    scope.spawn(commit_and_forget(*etcd, "queued"));
+  }
+  members[0].signal(SIGCONT);
+  ASSERT_TRUE(eventually([&] { return loop.run(etcd->list("")).has_value(); }));
+  EXPECT_TRUE(list("queued").empty());
+}
+
+TEST_F(Etcd, MovesOnFromAFrozenOrDeadMemberAndFailsWithoutAQuorum) {
+  start(3);
+  ASSERT_TRUE(loop.run(etcd->commit("k", "v", 0)));
+  for (support::Process& member : members) {
+    member.signal(SIGSTOP);
+    for (int call = 0; call < 3; ++call) {
+      ASSERT_TRUE(eventually([&] { return loop.run(etcd->announce("a", std::to_string(call), 60s)); }));
+    }
+    member.signal(SIGCONT);
+  }
+  members[0].signal(SIGKILL);
+  members[0].wait();
+  ASSERT_TRUE(eventually([&] { return loop.run(etcd->list("k")).has_value(); }));
+  members[1].signal(SIGKILL);
+  members[1].wait();
+  EXPECT_FALSE(loop.run(etcd->list("k")));
+}
+
+TEST_F(Etcd, SaysWhyAnEndpointIsOfNoUse) {
+  const metrics::Endpoint not_etcd("127.0.0.1:0", [](metrics::Page&) {}, [] { return std::nullopt; });
+  config.etcd = {ports.pick(), not_etcd.address()};
+  etcd.emplace(loop, config);
+  EXPECT_FALSE(loop.run(etcd->list("")));
+  EXPECT_THAT(etcd->last_error(), HasSubstr(config.etcd[0] + ": cannot connect"));
+  EXPECT_THAT(etcd->last_error(), HasSubstr(config.etcd[1] + ": the answer (HTTP 413) is not etcd's"));
+}
+
+}  // namespace
+}  // namespace tessera::keeper
