@@ -1,17 +1,27 @@
 // The `tessera` program. Each folder adds its own subcommands.
 #include <csignal>
 
+#include "cli/commands.h"
 #include "cli/options.h"
+#include "keeper/commands.h"
+#include "net/service.h"
 
 int main(int argc, char** argv) try {
   // A peer that closes its socket is an error to report, not a reason to die.
   std::signal(SIGPIPE, SIG_IGN);
+  tessera::net::allow_many_connections();
 
   CLI::App app("Tessera: a key-value store in the memory of servers that may fail.", "tessera");
   app.set_version_flag("--version", "tessera " TESSERA_VERSION);
   app.require_subcommand(0, 1);
   tessera::cli::add_config_option(app);
 
+  tessera::cli::add_local_commands(app);
+  tessera::cli::add_key_commands(app);
+  tessera::cli::add_status_commands(app);
+  tessera::keeper::add_commands(app);
+  tessera::cli::add_admin_commands(app);
+  tessera::cli::add_server_commands(app);
   // One add_commands(app) for each folder.
 
   try {

@@ -49,4 +49,12 @@ inline void add_config_option(CLI::App& command) {
       ->type_name("FILE");
 }
 
+// Adds a subcommand that takes --config, listed under `group` in the help.
+inline CLI::App& add_cluster_command(CLI::App& app, const std::string& group, const std::string& name,
+                                     const std::string& help) {
+  CLI::App& command = *app.add_subcommand(name, help)->group(group);
+  add_config_option(command);
+  return command;
+}
+
 }  // namespace tessera::cli

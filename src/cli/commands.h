@@ -1,0 +1,14 @@
+// The subcommands of this folder.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace tessera::cli {
+
+void add_local_commands(CLI::App& app);   // up, down, start
+void add_key_commands(CLI::App& app);     // get, put, del, incr, expire, ttl, scan
+void add_status_commands(CLI::App& app);  // status, wait, ok-to-stop
+void add_server_commands(CLI::App& app);  // add-server, drain, remove-server
+void add_admin_commands(CLI::App& app);   // create, tune, scrub, accept-loss, recover-etcd
+
+}  // namespace tessera::cli

@@ -1,0 +1,270 @@
+// Commands on keys. They use the public API alone.
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cstdio>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "tessera/tessera.hpp"
+
+namespace tessera::cli {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int64_t kCenturyMs = int64_t{100} * 365 * 86'400'000;
+
+struct Options {
+  std::string key;
+  std::string value;
+  int64_t delta = 1;
+  uint32_t timeout_ms = 0;
+  bool show_version = false;
+
+  bool if_absent = false;
+  bool if_present = false;
+  std::optional<tessera_version> if_version;
+  std::string request_id;
+
+  std::optional<milliseconds> ttl;
+  std::optional<int64_t> expire_at_ms;
+  bool keep_ttl = false;
+  bool never = false;
+
+  bool values = false;
+  bool raw = false;
+};
+
+// Takes the number at the start of `text` off it.
+template <class Number>
+bool take_number(std::string_view& text, Number& number) {
+  const auto [end, problem] = std::from_chars(text.data(), text.data() + text.size(), number);
+  text.remove_prefix(static_cast<size_t>(end - text.data()));
+  return problem == std::errc();
+}
+
+// CLI11 would read "010" as octal, and clamp a number that is too large.
+int64_t parse_integer(const std::string& word) {
+  std::string_view rest = word;
+  int64_t number = 0;
+  if (!take_number(rest, number) || !rest.empty()) {
+    throw CLI::ValidationError("'" + word + "' is not a decimal integer of 64 bits");
+  }
+  return number;
+}
+
+milliseconds parse_duration(const std::string& word) {
+  static const std::map<std::string_view, int64_t> kUnits = {
+      {"ms", 1}, {"", 1000}, {"s", 1000}, {"m", 60'000}, {"h", 3'600'000}, {"d", 86'400'000}};
+  std::string_view unit = word;
+  int64_t count = 0;
+  if (!take_number(unit, count) || !kUnits.contains(unit) || count <= 0 ||
+      count > kCenturyMs / kUnits.at(unit)) {
+    throw CLI::ValidationError("'" + word +
+                               "' is not a time from 1ms to 100 years, such as 500ms, 30s, 10m or 7d");
+  }
+  return milliseconds(count * kUnits.at(unit));
+}
+
+tessera_version parse_version(const std::string& word) {
+  tessera_version version{};
+  std::string_view rest = word;
+  if (take_number(rest, version.slot) && rest.starts_with('.')) {
+    rest.remove_prefix(1);
+    if (take_number(rest, version.number) && rest.empty()) return version;
+  }
+  throw CLI::ValidationError("'" + word + "' is not a version from --show-version");
+}
+
+std::string read_value_from_input() {
+  // One byte more than fits, so that the library refuses it and names the limit.
+  std::string value(TESSERA_MAX_VALUE_BYTES + 1, '\0');
+  value.resize(std::fread(value.data(), 1, value.size(), stdin));
+  if (std::ferror(stdin) != 0) fail(kBadInput, "cannot read the value from standard input");
+  return value;
+}
+
+void print(std::string_view bytes) { std::cout << bytes; }
+
+// So that one key is one line, and no key can drive a terminal.
+std::string escape(std::string_view bytes) {
+  std::string text;
+  for (const unsigned char byte : bytes) {
+    if (byte >= ' ' && byte <= '~' && byte != '\\') {
+      text += static_cast<char>(byte);
+    } else {
+      text += fmt::format("\\x{:02x}", byte);
+    }
+  }
+  return text;
+}
+
+Client open_client(const Options& options) {
+  Client client({.timeout = milliseconds(options.timeout_ms)});
+  if (!client.is_open()) fail(exit_code(client.open_status()), client.last_error());
+  return client;
+}
+
+Answer require_ok(Answer answer) {
+  if (answer.status == TESSERA_OK) return answer;
+  // Absence is an answer, which scripts read from the exit code.
+  if (answer.absent()) throw CLI::RuntimeError(kNotApplied);
+  const std::string name = tessera_status_name(answer.status);
+  fail(exit_code(answer.status), answer.message.empty() ? name : name + ": " + answer.message);
+}
+
+Answer call(Request request, const Options& options) {
+  if (options.if_absent) request.if_absent();
+  if (options.if_present) request.if_present();
+  if (options.if_version) request.if_version(*options.if_version);
+  if (options.ttl) request.expire_after(*options.ttl);
+  if (options.expire_at_ms) request.expire_at(*options.expire_at_ms);
+  if (options.keep_ttl) request.keep_expiry();
+  if (options.never) request.never_expire();
+  request.request_id(options.request_id);
+
+  Answer answer = require_ok(open_client(options).call(request));
+  if (answer.repeated) std::cerr << "tessera: this request id was applied before, so nothing changed\n";
+  if (options.show_version) print(fmt::format("{}.{}\n", answer.version.slot, answer.version.number));
+  return answer;
+}
+
+void get(Options& options) { print(call(Request::get(options.key), options).value); }
+
+void put(Options& options) {
+  if (options.value == "-") options.value = read_value_from_input();
+  std::ignore = call(Request::put(options.key, options.value), options);
+}
+
+void del(Options& options) { std::ignore = call(Request::erase(options.key), options); }
+
+void incr(Options& options) {
+  print(fmt::format("{}\n", call(Request::increment(options.key, options.delta), options).counter));
+}
+
+void expire(Options& options) {
+  if (!options.ttl && !options.expire_at_ms && !options.never) {
+    fail(kBadInput, "give a time such as 10m, or --expire-at-ms, or --never");
+  }
+  std::ignore = call(Request::change_expiry(options.key), options);
+}
+
+void ttl(Options& options) {
+  const int64_t expires_at_ms = call(Request::get(options.key), options).expires_at_ms;
+  const auto now = std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+  const int64_t left_ms = std::max<int64_t>(expires_at_ms - now.count(), 0);
+  print(expires_at_ms == 0 ? "never\n" : fmt::format("{}.{:03}\n", left_ms / 1000, left_ms % 1000));
+}
+
+void scan(Options& options) {
+  Client client = open_client(options);
+  uint64_t cursor = 0;
+  do {
+    const Answer page =
+        require_ok(client.call(Request::scan(options.key, cursor).with_values(options.values)));
+    for (const ScanEntry& entry : page.entries) {
+      if (options.raw) {
+        print(entry.key + '\0');
+      } else {
+        print(escape(entry.key) + (options.values ? "\t" + escape(entry.value) : "") + "\n");
+      }
+    }
+    cursor = page.cursor;
+  } while (cursor != 0 && std::cout);
+}
+
+// Declares one command's arguments.
+class KeyCommand {
+ public:
+  KeyCommand(CLI::App& app, const std::string& name, const std::string& help, void (*run)(Options&))
+      : command_(add_cluster_command(app, "Keys", name, help)) {
+    command_.add_option("--timeout-ms", options_->timeout_ms, "Default: the configuration file's")
+        ->check(CLI::Range(1, 86'400'000));
+    command_.callback([run, options = options_] {
+      run(*options);
+      if (!std::cout.flush()) fail(kUnavailable, "cannot write to standard output");
+    });
+  }
+
+  KeyCommand& key() {
+    command_.add_option("KEY", options_->key, "Put -- before a key or value that starts with a dash")
+        ->required();
+    return *this;
+  }
+
+  KeyCommand& value() {
+    command_.add_option("VALUE", options_->value, "A lone - is read from standard input")->required();
+    return *this;
+  }
+
+  KeyCommand& delta() {
+    parsed("DELTA", options_->delta, parse_integer, "Default: 1")->type_name("INT");
+    return *this;
+  }
+
+  KeyCommand& shows_version() {
+    command_.add_flag("--show-version", options_->show_version,
+                      "Print the version first, on a line of its own");
+    return *this;
+  }
+
+  KeyCommand& conditions() {
+    one_of(
+        {command_.add_flag("--if-absent", options_->if_absent, "Only if the key has no value"),
+         command_.add_flag("--if-present", options_->if_present, "Only if the key has a value"),
+         parsed("--if-version", options_->if_version, parse_version, "Only if the key is at this version")});
+    command_.add_option("--request-id", options_->request_id, "Apply it once, however often it is repeated");
+    return *this;
+  }
+
+  KeyCommand& expiry(const std::string& ttl_name) {
+    one_of({parsed(ttl_name, options_->ttl, parse_duration, "Expire after 500ms, 30s, 10m, 2h or 7d"),
+            parsed("--expire-at-ms", options_->expire_at_ms, parse_integer, "Expire at this Unix time"),
+            command_.get_name() == "put"
+                ? command_.add_flag("--keep-ttl", options_->keep_ttl, "Keep the key's expiry")
+                : command_.add_flag("--never", options_->never, "Remove the key's expiry")});
+    return *this;
+  }
+
+  KeyCommand& listing() {
+    command_.add_option("PREFIX", options_->key, "Only keys that start with this");
+    one_of(
+        {command_.add_flag("--values", options_->values, "Print each value too, after a tab"),
+         command_.add_flag("-0,--null", options_->raw, "End each key with a zero byte, and escape nothing")});
+    return *this;
+  }
+
+ private:
+  template <class Field, class Value>
+  CLI::Option* parsed(const std::string& name, Field& field, Value (*parse)(const std::string&),
+                      const std::string& help) {
+    return command_.add_option_function<std::string>(
+        name, [&field, parse](const std::string& word) { field = parse(word); }, help);
+  }
+
+  static void one_of(std::initializer_list<CLI::Option*> options) {
+    for (CLI::Option* first : options) {
+      for (CLI::Option* second : options) {
+        if (first != second) first->excludes(second);
+      }
+    }
+  }
+
+  CLI::App& command_;
+  std::shared_ptr<Options> options_ = std::make_shared<Options>();
+};
+
+}  // namespace
+
+void add_key_commands(CLI::App& app) {
+  KeyCommand(app, "get", "Print a key's value, byte for byte", get).key().shows_version();
+  KeyCommand(app, "put", "Set a key's value", put).key().value().conditions().expiry("--ttl").shows_version();
+  KeyCommand(app, "del", "Delete a key", del).key().conditions();
+  KeyCommand(app, "incr", "Add to a counter, and print it", incr).key().delta().conditions().expiry("--ttl");
+  KeyCommand(app, "expire", "Change a key's expiry", expire).key().conditions().expiry("TIME");
+  KeyCommand(app, "ttl", "Print the seconds until a key expires, or 'never'", ttl).key();
+  KeyCommand(app, "scan", "List keys, in no order and perhaps more than once", scan).listing();
+}
+
+}  // namespace tessera::cli

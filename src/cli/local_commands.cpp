@@ -1,0 +1,179 @@
+// Commands that run a whole cluster on this machine.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "cli/admin.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/spec_options.h"
+#include "cli/status_text.h"
+#include "local/cluster_dir.h"
+
+namespace tessera::cli {
+namespace {
+
+using local::ClusterDir;
+using Clock = std::chrono::steady_clock;
+
+struct Options {
+  std::string dir;
+  uint32_t servers = 6;
+  uint64_t memory_bytes = kGiB;
+  uint32_t keepers = 2;
+  uint32_t groups = 1;
+  uint32_t racks = 0;
+  SpecOptions shape;
+  std::string node;
+};
+
+std::atomic<bool> interrupted = false;
+
+// From here on a signal makes await() throw, so that the processes are ended on the way out.
+void catch_interruptions() {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, [](int) { interrupted = true; });
+}
+
+void await(const std::string& what, const std::function<bool()>& done) {
+  const Clock::time_point deadline = Clock::now() + 120s;
+  for (;; std::this_thread::sleep_for(20ms)) {
+    const bool finished = done();
+    if (interrupted) throw std::runtime_error("interrupted");
+    if (finished) return;
+    if (Clock::now() > deadline) throw std::runtime_error("gave up waiting for " + what);
+  }
+}
+
+// The addresses are stand-ins, until the folder has picked ports.
+std::vector<ServerSpec> arrange_servers(const Options& options) {
+  if (options.groups > options.servers)
+    fail(kBadInput, "--servers counts the servers of all groups together");
+  std::vector<ServerSpec> servers(options.servers);
+  for (uint32_t i = 0; i < options.servers; ++i) {
+    servers[i].address = fmt::format("127.0.0.1:{}", 10000 + i);
+    servers[i].group = i % options.groups;
+    if (options.racks != 0) servers[i].rack = fmt::format("rack-{}", i / options.groups % options.racks);
+  }
+  return servers;
+}
+
+ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& config, const Spec& spec) {
+  dir.launch("etcd");
+  for (uint32_t i = 0; i < options.servers; ++i) dir.launch(fmt::format("memd-{}", i));
+  for (uint32_t i = 0; i < options.servers; ++i) {
+    await("the servers to listen", [&] { return dir.ready(fmt::format("memd-{}", i)); });
+  }
+  Admin admin(config);
+  await("etcd", [&] { return dir.ready("etcd") && admin.live_keepers(); });
+
+  // All the keepers are there before the cluster is, so that no shard changes hands just afterwards.
+  for (uint32_t i = 0; i < options.keepers; ++i) dir.launch(fmt::format("keeper-{}", i));
+  await("the keepers to reach etcd", [&] {
+    dir.require_all_running();
+    const auto keepers = admin.live_keepers();
+    return keepers && keepers->size() == options.keepers;
+  });
+  admin.create(spec);
+
+  ClusterStatus status;
+  await("the cluster to serve", [&] {
+    dir.require_all_running();
+    status = admin.look();
+    return status.serving && std::ranges::all_of(status.servers, &ServerStatus::joined);
+  });
+  // With too few racks it never will be, and that is no reason to fail.
+  const Clock::time_point enough = Clock::now() + 3s;
+  await("the cluster to be whole", [&] {
+    if ((status.whole && status.total.counted != 0) || Clock::now() > enough) return true;
+    status = admin.look();
+    return false;
+  });
+  return status;
+}
+
+void up(const Options& options) {
+  Spec spec = options.shape.plan(arrange_servers(options), options.memory_bytes);
+  std::error_code problem;
+  std::filesystem::create_directories(options.dir, problem);
+  if (problem) fail(kBadInput, "cannot make the folder " + options.dir + ": " + problem.message());
+  ClusterDir dir(options.dir);
+  const Config config = dir.lay_out(spec.servers, options.memory_bytes);
+  spec.servers = config.servers;
+
+  catch_interruptions();
+  try {
+    const ClusterStatus status = bring_up(dir, options, config, spec);
+    std::cout << fmt::format(
+        "Serving: {} of {} at {}+{}, and {}. It can lose {}.\nexport TESSERA_CONFIG={}\n",
+        count_text(options.servers, "server"), size_text(options.memory_bytes), spec.geometry.k,
+        spec.geometry.m, count_text(options.keepers, "keeper"),
+        count_text(std::max(status.can_lose, 0), options.racks == 0 ? "server" : "rack"),
+        dir.config_path().string());
+  } catch (...) {
+    dir.end_all();
+    throw;
+  }
+}
+
+void require_cluster_in(const std::string& path) {
+  if (!std::filesystem::is_directory(path) || !ClusterDir(path).holds_cluster()) {
+    fail(kBadInput, path + " holds no cluster from `tessera up`");
+  }
+}
+
+void down(const Options& options) {
+  require_cluster_in(options.dir);
+  std::cout << "Ended " << count_text(ClusterDir(options.dir).end_all(), "node") << ".\n";
+}
+
+void start(const Options& options) {
+  require_cluster_in(options.dir);
+  ClusterDir dir(options.dir);
+  catch_interruptions();
+  const std::string address = dir.launch(options.node);
+  try {
+    await(options.node + " to listen", [&] { return dir.ready(options.node); });
+  } catch (...) {
+    dir.end({options.node});
+    throw;
+  }
+  std::cout << address << '\n';
+}
+
+}  // namespace
+
+void add_local_commands(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* help, void (*run)(const Options&)) -> CLI::App& {
+    CLI::App& command = *app.add_subcommand(name, help)->group("A cluster on this machine");
+    command.add_option("--dir", options->dir, "The cluster's folder")->required()->type_name("DIR");
+    return *command.callback([options, run] {
+      try {
+        run(*options);
+      } catch (const std::invalid_argument& refusal) {
+        fail(kBadInput, refusal.what());
+      }
+    });
+  };
+  const auto from_one_to = [](uint32_t most) { return CLI::Range(1U, most).description(""); };
+
+  CLI::App& begin = add("up", "Start etcd, memory servers and keepers, and leave them running", up);
+  begin.add_option("--servers", options->servers, "Memory servers in all (default: 6)")
+      ->check(from_one_to(512));
+  add_size_option(begin, "--memory", options->memory_bytes, "Of each server (default: 1GiB)");
+  begin.add_option("--keepers", options->keepers, "Keepers (default: 2)")->check(from_one_to(256));
+  begin.add_option("--groups", options->groups, "Coding groups to deal the servers into (default: 1)")
+      ->check(from_one_to(512));
+  begin.add_option("--racks", options->racks, "Racks to deal each group's servers into (default: none)")
+      ->check(from_one_to(512));
+  options->shape.add_to(begin);
+
+  add("down", "End its processes, and with them its data", down);
+
+  add("start", "Start a dead node again, or a further one, and print its address", start)
+      .add_option("NODE", options->node, "etcd, memd-N or keeper-N")
+      ->required();
+}
+
+}  // namespace tessera::cli

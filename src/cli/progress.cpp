@@ -1,0 +1,99 @@
+#include "cli/progress.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "cli/options.h"
+#include "cli/status_text.h"
+
+namespace tessera::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// One line that is rewritten on a terminal. Anywhere else, a new line every few seconds.
+class ProgressLine {
+ public:
+  ProgressLine() = default;
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine() {
+    if (terminal_) std::cerr << kClear;
+  }
+
+  void show(const std::string& text) {
+    if (terminal_) {
+      // With wrapping off, because only the cursor's row can be cleared.
+      std::cerr << kClear << "\033[?7l" << text << "\033[?7h";
+    } else if (Clock::now() >= next_) {
+      std::cerr << text << '\n';
+      next_ = Clock::now() + 2s;
+    }
+  }
+
+ private:
+  static constexpr const char* kClear = "\r\033[K";
+  bool terminal_ = isatty(STDERR_FILENO) != 0;
+  Clock::time_point next_;
+};
+
+}  // namespace
+
+void MoveMeter::observe(Time when, uint64_t to_move_bytes) {
+  // More work has turned up, so the earlier samples say nothing of the pace.
+  if (!samples_.empty() && to_move_bytes > samples_.back().second) samples_.clear();
+  samples_.emplace_back(when, to_move_bytes);
+  while (when - samples_.front().first > 30s) samples_.pop_front();
+}
+
+std::string MoveMeter::text() const {
+  if (samples_.empty() || samples_.back().second == 0) return "";
+  const auto [began, had] = samples_.front();
+  const auto [now, left] = samples_.back();
+  std::string text = size_text(left) + " to move";
+  // Keepers report once a second, so a shorter span would mislead.
+  if (had == left || now - began < 1500ms) return text;
+  const double bytes_per_s =
+      static_cast<double>(had - left) / std::chrono::duration<double>(now - began).count();
+  return fmt::format("{} at {}/s, about {} left", text, size_text(static_cast<uint64_t>(bytes_per_s)),
+                     time_text(static_cast<double>(left) / bytes_per_s));
+}
+
+void Waiting::add_timeout_option(CLI::App& command) {
+  command.add_option("--timeout-s", timeout_s_,
+                     "Stop waiting after this long, with exit code 3 (default: never)");
+}
+
+void Waiting::add_options(CLI::App& command) {
+  add_timeout_option(command);
+  command.add_flag("--no-wait", no_wait_, "Return once the keepers have been asked");
+}
+
+std::optional<ClusterStatus> Waiting::until(Admin& admin, const Pending& pending) const {
+  if (no_wait_) return std::nullopt;
+  const Clock::time_point began = Clock::now();
+  std::string awaited;
+  {
+    ProgressLine line;
+    MoveMeter meter;
+    do {
+      ClusterStatus status = admin.look();
+      awaited = status.verdict.message;
+      if (status.verdict.status == TESSERA_DENIED) break;
+      if (status.verdict.status == TESSERA_OK) {
+        const std::optional<std::string> open = pending(status);
+        if (!open) return status;
+        meter.observe(Clock::now(), status.total.to_move_bytes);
+        awaited = *open;
+        if (const std::string moves = meter.text(); !moves.empty()) awaited += "; " + moves;
+        if (unattended_shards(status, admin.now_ms()) > 0) awaited += "; no keeper is reporting";
+      }
+      line.show(awaited);
+      // Each look connects to every server, so a long wait looks less often.
+      std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - began) / 20, 100ms, 1s));
+    } while (timeout_s_ == 0 || Clock::now() - began < std::chrono::seconds(timeout_s_));
+  }
+  fail(kUnavailable, "stopped waiting: " + awaited);
+}
+
+}  // namespace tessera::cli

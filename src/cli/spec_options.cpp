@@ -1,0 +1,124 @@
+#include "cli/spec_options.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <set>
+
+#include "cli/options.h"
+
+namespace tessera::cli {
+namespace {
+
+struct TuningField {
+  const char* name;
+  uint32_t Tuning::* member;
+  uint32_t least;
+  uint32_t most;
+  const char* help;
+
+  std::string flag() const { return "--" + std::regex_replace(name, std::regex("_"), "-"); }
+};
+
+constexpr uint32_t kHourMs = 3'600'000;
+
+constexpr auto kTuningFields = std::to_array<TuningField>({
+    {"homes", &Tuning::homes, 1, kMaxGroupServers, "How many servers of a group share its indexes and logs"},
+    {"silence_ms", &Tuning::silence_ms, 10, kHourMs, "Until a silent server is dropped"},
+    {"open_chunk_ms", &Tuning::open_chunk_ms, 30, kHourMs, "Until a client that holds up the log is cut"},
+    {"fold_age_ms", &Tuning::fold_age_ms, 1, kHourMs, "The longest that a record waits in the log"},
+    {"garbage_percent", &Tuning::garbage_percent, 1, 1000,
+     "Dead bytes left uncleaned under load, over live ones"},
+    {"rebuild_mib_per_s", &Tuning::rebuild_mib_per_s, 0, 1'000'000,
+     "Pace of a group's rebuilds and moves; 0 is no limit"},
+    {"scrub_interval_s", &Tuning::scrub_interval_s, 0, 365 * 86'400,
+     "Between scrubs; 0 scrubs only on demand"},
+    {"fold_paused", &Tuning::fold_paused, 0, 1, "For tests: 1 stops folding, so the logs fill and puts fail"},
+});
+static_assert(kTuningFields.size() * sizeof(uint32_t) == sizeof(Tuning), "list every field above");
+
+}  // namespace
+
+void TuningOptions::add_to(CLI::App& command) {
+  for (size_t index = 0; index < kTuningFields.size(); ++index) {
+    const TuningField& field = kTuningFields[index];
+    command
+        .add_option_function<uint32_t>(
+            field.flag(), [this, index](uint32_t value) { given_[index] = value; },
+            fmt::format("{} (default: {})", field.help, Tuning{}.*field.member))
+        ->check(CLI::Range(field.least, field.most).description(""))
+        ->group("Tuning");
+  }
+}
+
+void TuningOptions::apply(Tuning& tuning) const {
+  for (const auto& [index, value] : given_) tuning.*kTuningFields[index].member = value;
+}
+
+nlohmann::ordered_json tuning_json(const Tuning& tuning) {
+  nlohmann::ordered_json object;
+  for (const TuningField& field : kTuningFields) object[field.name] = tuning.*field.member;
+  return object;
+}
+
+std::string tuning_text(const Tuning& tuning) {
+  std::string text;
+  for (const TuningField& field : kTuningFields) {
+    text += fmt::format("{:<20}{:>8}  {}\n", field.flag(), tuning.*field.member, field.help);
+  }
+  return text;
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
+                             const std::string& help) {
+  return command.add_option(name, bytes, help)
+      ->transform(CLI::AsSizeValue(false).description(""))
+      ->type_name("SIZE");
+}
+
+void SpecOptions::add_to(CLI::App& command) {
+  const auto read_code = [this](const std::string& code) {
+    std::smatch parts;
+    if (code.size() <= 5 && std::regex_match(code, parts, std::regex(R"(([1-9]\d?)\+([1-9]\d?))"))) {
+      k_ = std::stoul(parts[1]);
+      m_ = std::stoul(parts[2]);
+      if (k_ + m_ <= kMaxColumns) return;
+    }
+    throw CLI::ValidationError("--code",
+                               fmt::format("write it like 4+1, with at most {} in all", kMaxColumns));
+  };
+  command
+      .add_option_function<std::string>("--code", read_code,
+                                        "Data and parity blocks of a stripe (default: 4+1)")
+      ->type_name("K+M");
+  command
+      .add_option("--shards", shards_, "Shards in all, which never changes (default: by the cluster's size)")
+      ->check(CLI::Range(1U, kMaxShards).description(""));
+  add_size_option(command, "--log-size", log_bytes_,
+                  "Each shard's log, a power of two (default: by the memory)");
+  command
+      .add_option_function<uint32_t>(
+          "--lease-ms", [this](uint32_t value) { lease_ms_ = value; },
+          "The read lease; 0 trusts no clock (default: 100)")
+      ->check(CLI::Range(0, 5000).description(""));
+  tuning_.add_to(command);
+}
+
+Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) const {
+  if (log_bytes_ != 0 && !std::has_single_bit(log_bytes_)) {
+    fail(kBadInput, "--log-size must be a power of two, such as 64MiB");
+  }
+  std::set<uint32_t> groups;
+  for (const ServerSpec& server : servers) groups.insert(server.group);
+  Spec spec;
+  spec.geometry = plan_geometry(k_, m_, servers.size(), groups.size(), region_bytes, shards_, log_bytes_);
+  if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
+  tuning_.apply(spec.tuning);
+  spec.servers = std::move(servers);
+  assign_shards(spec);
+  if (const auto fault = find_fault(spec)) fail(kBadInput, *fault);
+  return spec;
+}
+
+}  // namespace tessera::cli

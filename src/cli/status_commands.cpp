@@ -1,0 +1,113 @@
+// Commands that only look. They work without etcd and without keepers.
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/progress.h"
+#include "cli/status_json.h"
+#include "cli/status_text.h"
+#include "keeper/commands.h"
+
+namespace tessera::cli {
+namespace {
+
+struct Options {
+  bool json = false;
+  bool shards = false;
+  std::string address;
+  bool wait = false;
+  Waiting waiting;
+};
+
+std::string ask_etcd_for_keepers(Admin& admin) {
+  if (admin.config().etcd.empty()) return "";
+  const auto keepers = admin.live_keepers();
+  if (!keepers) return "NO FAILOVER IS POSSIBLE (" + admin.etcd_error() + ")";
+  return keepers->empty() ? "NONE IS RUNNING" : std::to_string(keepers->size()) + " running";
+}
+
+void status(const Options& options) {
+  Admin admin(keeper::require_config());
+  if (options.json) {
+    // A script that polls gets an object even when no server answers.
+    const ClusterStatus now = admin.look();
+    std::cout << status_json(now);
+    if (now.verdict.status != TESSERA_OK) fail(exit_code(now.verdict.status), now.verdict.message);
+    return;
+  }
+  ClusterStatus now = admin.status();
+  MoveMeter meter;
+  meter.observe(std::chrono::steady_clock::now(), now.total.to_move_bytes);
+  if (now.total.to_move_bytes != 0) {
+    // The time left takes a second look.
+    std::this_thread::sleep_for(2s);
+    now = admin.status();
+    meter.observe(std::chrono::steady_clock::now(), now.total.to_move_bytes);
+  }
+  const StatusExtras extras = {admin.now_ms(), ask_etcd_for_keepers(admin), meter.text()};
+  std::cout << summary_text(now, extras) << '\n' << servers_text(now);
+  if (options.shards) std::cout << '\n' << shards_text(now);
+}
+
+std::optional<std::string> unsettled(const ClusterStatus& status) {
+  if (!status.serving) return "not serving";
+  if (!status.whole) return "not whole";
+  for (const ServerStatus& server : status.servers) {
+    if (server.reachable && !server.joined && !server.draining) return server.address + " is joining";
+  }
+  if (status.moving) return "moving data";
+  return std::nullopt;
+}
+
+void wait(const Options& options) {
+  Admin admin(keeper::require_config());
+  options.waiting.until(admin, unsettled);
+  std::cout << "The cluster is serving and whole, and nothing is moving.\n";
+}
+
+void ok_to_stop(const Options& options) {
+  Admin admin(keeper::require_config());
+  const auto objection = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    const ServerStatus& server = require_server(status, options.address);
+    if (!server.ok_to_stop) return "some data would be unreadable without " + options.address;
+    if (!server.holds_data) return std::nullopt;
+    // The data would be safe, but nobody would fail its shards over.
+    if (unattended_shards(status, admin.now_ms()) > 0) return "some shards have no keeper";
+    if (admin.config().etcd.empty()) return std::nullopt;
+    const auto keepers = admin.live_keepers();
+    if (!keepers) return "a failover needs etcd (" + admin.etcd_error() + ")";
+    if (keepers->empty()) return "no keeper is running";
+    return std::nullopt;
+  };
+  if (options.wait) {
+    options.waiting.until(admin, objection);
+  } else if (const auto reason = objection(admin.status())) {
+    std::cout << "No: " << *reason << ".\n";
+    throw CLI::RuntimeError(kNotApplied);
+  }
+  std::cout << "Yes: " << options.address << " can be stopped now.\n";
+}
+
+}  // namespace
+
+void add_status_commands(CLI::App& app) {
+  constexpr const char* kGroup = "Status";
+  const auto options = std::make_shared<Options>();
+
+  CLI::App& show = add_cluster_command(app, kGroup, "status", "Show health, protection, memory and servers");
+  show.add_flag("--json", options->json, "Print everything, as one object");
+  show.add_flag("--shards", options->shards, "List the shards too");
+  show.callback([options] { status(*options); });
+
+  CLI::App& settle =
+      add_cluster_command(app, kGroup, "wait", "Wait until the cluster is whole and nothing moves");
+  options->waiting.add_timeout_option(settle);
+  settle.callback([options] { wait(*options); });
+
+  CLI::App& ask =
+      add_cluster_command(app, kGroup, "ok-to-stop", "Exit with 0 if a server can be stopped now, or 1");
+  ask.add_option("SERVER", options->address, "Its address")->required();
+  ask.add_flag("--wait", options->wait, "Wait until the answer is yes");
+  options->waiting.add_timeout_option(ask);
+  ask.callback([options] { ok_to_stop(*options); });
+}
+
+}  // namespace tessera::cli

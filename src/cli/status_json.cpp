@@ -1,0 +1,86 @@
+#include "cli/status_json.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/spec_options.h"
+#include "keeper/report_fields.h"
+
+namespace tessera::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json with_report(Json object, const Report& report) {
+  for (const keeper::ReportField& field : keeper::kReportFields) object[field.name] = report.*field.member;
+  object["written_at_ms"] = report.written_at_ms;
+  return object;
+}
+
+Json server_json(const ServerStatus& server) {
+  return {{"address", server.address},
+          {"rack", server.rack},
+          {"group", server.group},
+          {"reachable", server.reachable},
+          {"joined", server.joined},
+          {"draining", server.draining},
+          {"holds_data", server.holds_data},
+          {"ok_to_stop", server.ok_to_stop},
+          {"homes", server.homes},
+          {"standbys", server.standbys},
+          {"region_bytes", server.region_bytes},
+          {"allocated_bytes", server.allocated_bytes}};
+}
+
+Json shard_json(const ShardStatus& shard) {
+  return with_report({{"shard", shard.shard},
+                      {"group", shard.group},
+                      {"epoch", shard.epoch},
+                      {"keeper", shard.keeper},
+                      {"home", shard.home},
+                      {"standbys", shard.standbys},
+                      {"serving", shard.serving},
+                      {"whole", shard.whole},
+                      {"moving", shard.moving},
+                      {"can_lose", shard.can_lose},
+                      {"index_lost", shard.index_lost},
+                      {"lost_segments", shard.lost_segments}},
+                     shard.report);
+}
+
+Json geometry_json(const Geometry& geometry) {
+  // The id is a string because many readers round a number of 64 bits.
+  return {{"cluster_id", fmt::format("{:016x}", geometry.cluster_id)},
+          {"k", geometry.k},
+          {"m", geometry.m},
+          {"shards", geometry.shards},
+          {"lease_ms", geometry.lease_ms},
+          {"max_value_bytes", geometry.max_value_bytes},
+          {"extent_bytes", geometry.extent_bytes},
+          {"cell_bytes", geometry.cell_bytes},
+          {"log_bytes", geometry.log_bytes}};
+}
+
+}  // namespace
+
+std::string status_json(const ClusterStatus& status) {
+  Json object = with_report({{"serving", status.serving},
+                             {"whole", status.whole},
+                             {"moving", status.moving},
+                             {"can_lose", status.can_lose}},
+                            status.total);
+  object["servers"] = Json::array();
+  for (const ServerStatus& server : status.servers) object["servers"].push_back(server_json(server));
+  object["shards"] = Json::array();
+  for (const ShardStatus& shard : status.shards) object["shards"].push_back(shard_json(shard));
+  if (status.verdict.status == TESSERA_OK) {
+    object["geometry"] = geometry_json(status.geometry);
+    object["tuning"] = tuning_json(status.tuning);
+  } else {
+    object["error"] = status.verdict.message;
+  }
+  return object.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace tessera::cli

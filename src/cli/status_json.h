@@ -1,0 +1,10 @@
+// A cluster's status, for scripts. Fields may be added, but none is renamed.
+#pragma once
+
+#include "upkeep/inspect.h"
+
+namespace tessera::cli {
+
+std::string status_json(const ClusterStatus& status);
+
+}  // namespace tessera::cli

@@ -1,0 +1,190 @@
+#include "cli/status_text.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace tessera::cli {
+namespace {
+
+using Row = std::vector<std::string>;
+
+constexpr int64_t kReportOverdueMs = 5000;
+
+std::string table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+double ratio(uint64_t part, uint64_t all) {
+  return all == 0 ? 0 : static_cast<double>(part) / static_cast<double>(all);
+}
+
+std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
+
+std::string health_text(const ClusterStatus& status) {
+  if (status.can_lose < 0) return "DATA UNREADABLE: more servers are out than the code covers";
+  if (!status.serving) {
+    return fmt::format("NOT SERVING on {} of {}",
+                       std::ranges::count(status.shards, false, &ShardStatus::serving),
+                       count_text(status.shards.size(), "shard"));
+  }
+  std::string text = status.whole ? "serving, whole" : "serving, DEGRADED";
+  if (status.total.full != 0) text += ", FULL: puts are refused";
+  if (status.total.damaged_segments != 0) {
+    text += ", DAMAGE in " + count_text(status.total.damaged_segments, "segment");
+  }
+  return text;
+}
+
+std::string protection_text(const ClusterStatus& status) {
+  const bool racks =
+      std::ranges::any_of(status.servers, [](const auto& server) { return !server.rack.empty(); });
+  std::set<uint32_t> groups;
+  for (const ServerStatus& server : status.servers) groups.insert(server.group);
+  return fmt::format("{} ({}+{} code; {} of {} up, in {})",
+                     count_text(std::max(status.can_lose, 0), racks ? "more rack" : "more server"),
+                     status.geometry.k, status.geometry.m,
+                     std::ranges::count(status.servers, true, &ServerStatus::reachable),
+                     count_text(status.servers.size(), "server"), count_text(groups.size(), "group"));
+}
+
+std::string data_text(const Report& total) {
+  return fmt::format("{}, {} of {} usable ({:.0f}%){}", count_text(total.keys, "key"),
+                     size_text(total.live_bytes), size_text(total.usable_bytes),
+                     100 * ratio(total.live_bytes, total.usable_bytes),
+                     total.counted == 0 ? ", still counting" : "");
+}
+
+std::string memory_text(const ClusterStatus& status) {
+  uint64_t region_bytes = 0;
+  for (const ServerStatus& server : status.servers) region_bytes += server.region_bytes;
+  const Report& total = status.total;
+  std::string text = fmt::format("{} used of {}, {} of it garbage", size_text(total.used_bytes),
+                                 size_text(region_bytes), size_text(total.garbage_bytes));
+  // Next to little data, the empty indexes are all that the ratio would show.
+  if (total.live_bytes >= 16 * kMiB) {
+    text += fmt::format("; {:.2f} times the data", ratio(total.used_bytes, total.live_bytes));
+  }
+  return text;
+}
+
+std::string log_text(const ClusterStatus& status) {
+  uint64_t fullest = 0;
+  for (const ShardStatus& shard : status.shards) fullest = std::max(fullest, shard.report.log_bytes);
+  return fmt::format("{} to fold; the fullest log is at {:.0f}%{}", size_text(status.total.log_bytes),
+                     100 * ratio(fullest, status.geometry.log_bytes),
+                     status.tuning.fold_paused != 0 ? "; FOLDING IS PAUSED" : "");
+}
+
+std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras) {
+  const size_t unattended = unattended_shards(status, extras.now_ms);
+  const std::string reports = unattended == 0 ? "every shard has a recent report"
+                                              : "NO RECENT REPORT for " + count_text(unattended, "shard");
+  return extras.keepers.empty() ? reports : extras.keepers + "; " + reports;
+}
+
+std::string state_text(const ServerStatus& server) {
+  if (!server.reachable) return server.draining && !server.holds_data ? "drained, down" : "DOWN";
+  if (server.draining) return server.holds_data ? "draining" : "drained";
+  return server.joined ? "up" : "joining";
+}
+
+std::string state_text(const ShardStatus& shard) {
+  if (shard.can_lose < 0) return "UNREADABLE";
+  if (!shard.serving) return "NOT SERVING";
+  if (!shard.whole) return "DEGRADED";
+  return shard.moving ? "moving" : "whole";
+}
+
+}  // namespace
+
+std::string size_text(uint64_t bytes) {
+  if (bytes < kKiB) return fmt::format("{} B", bytes);
+  const int power = (static_cast<int>(std::bit_width(bytes)) - 1) / 10;
+  return fmt::format("{:.1f} {}iB", ratio(bytes, uint64_t{1} << (10 * power)), " KMGTPE"[power]);
+}
+
+std::string time_text(double seconds) {
+  if (seconds < 120) return fmt::format("{:.0f} s", std::ceil(seconds));
+  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
+  return fmt::format("{:.1f} h", seconds / 3600);
+}
+
+std::string count_text(uint64_t count, const std::string& noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+size_t unattended_shards(const ClusterStatus& status, int64_t now_ms) {
+  return std::ranges::count_if(status.shards, [&](const ShardStatus& shard) {
+    return shard.report.written_at_ms != 0 && now_ms - shard.report.written_at_ms > kReportOverdueMs;
+  });
+}
+
+std::string losses_text(const ClusterStatus& status) {
+  std::string text;
+  for (const ShardStatus& shard : status.shards) {
+    const uint64_t segments = shard.lost_segments + shard.report.damaged_segments;
+    if (shard.index_lost) {
+      text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);
+    } else if (segments != 0) {
+      text += fmt::format("shard {}: keys in {}, at most {}\n", shard.shard, count_text(segments, "segment"),
+                          size_text(segments * status.geometry.segment_bytes()));
+    }
+  }
+  return text;
+}
+
+std::string summary_text(const ClusterStatus& status, const StatusExtras& extras) {
+  std::vector<Row> rows = {{"Health", health_text(status)},   {"Can lose", protection_text(status)},
+                           {"Data", data_text(status.total)}, {"Memory", memory_text(status)},
+                           {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};
+  if (!extras.moves.empty() || status.moving) {
+    rows.push_back(
+        {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});
+  }
+  const std::string losses = losses_text(status);
+  if (losses.empty()) return table(rows);
+  return table(rows) + "\nUnreadable:\n" + losses +
+         "If the servers are only paused or cut off, it all returns with them. If not, see `tessera "
+         "accept-loss`.\n";
+}
+
+std::string servers_text(const ClusterStatus& status) {
+  std::vector<Row> rows = {{"SERVER", "GROUP", "RACK", "STATE", "HOMES", "STANDBYS", "ALLOCATED"}};
+  for (const ServerStatus& server : status.servers) {
+    const std::string memory = size_text(server.allocated_bytes) + " of " + size_text(server.region_bytes);
+    rows.push_back({server.address, std::to_string(server.group), or_dash(server.rack), state_text(server),
+                    std::to_string(server.homes), std::to_string(server.standbys),
+                    server.reachable ? memory : "-"});
+  }
+  return table(rows);
+}
+
+std::string shards_text(const ClusterStatus& status) {
+  std::vector<Row> rows = {{"SHARD", "GROUP", "EPOCH", "STATE", "KEYS", "LOG", "HOME", "STANDBYS", "KEEPER"}};
+  for (const ShardStatus& shard : status.shards) {
+    rows.push_back({std::to_string(shard.shard), std::to_string(shard.group), std::to_string(shard.epoch),
+                    state_text(shard), std::to_string(shard.report.keys), size_text(shard.report.log_bytes),
+                    or_dash(shard.home), or_dash(fmt::format("{}", fmt::join(shard.standbys, ","))),
+                    or_dash(shard.keeper)});
+  }
+  return table(rows);
+}
+
+}  // namespace tessera::cli
