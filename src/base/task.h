@@ -84,7 +84,8 @@ class Scope {
   Scope(const Scope&) = delete;
   Scope& operator=(const Scope&) = delete;
   ~Scope() {
-    while (!running_.empty()) std::coroutine_handle<Root::promise_type>::from_promise(running_.back()).destroy();
+    while (!running_.empty())
+      std::coroutine_handle<Root::promise_type>::from_promise(running_.back()).destroy();
   }
 
   // Runs the task up to its first wait.

@@ -21,15 +21,16 @@ struct Geometry {
   uint32_t m = 0;
   uint32_t shards = 0;
   uint32_t lease_ms = 0;
-  uint32_t max_value_bytes = 0;     // Any number. The largest record must fit a segment and a quarter of the log.
-  uint32_t max_request_ids = 0;     // That one key remembers.
-  uint32_t view_bytes = 0;          // Room for one shard's view in a server's directory.
-  uint32_t max_segments = 0;        // Of one shard. Any number.
-  uint64_t extent_bytes = 0;        // The unit in which a server's memory is handed out.
-  uint64_t cell_bytes = 0;          // One server's part of a stripe.
-  uint64_t log_bytes = 0;           // Of one shard.
-  uint64_t log_unit_bytes = 0;      // A chunk is a run of these. Their table, a word each, fits one extent.
-  uint64_t first_level_slots = 0;   // Of one shard's index. A multiple of 8.
+  uint32_t max_value_bytes =
+      0;  // Any number. The largest record must fit a segment and a quarter of the log.
+  uint32_t max_request_ids = 0;    // That one key remembers.
+  uint32_t view_bytes = 0;         // Room for one shard's view in a server's directory.
+  uint32_t max_segments = 0;       // Of one shard. Any number.
+  uint64_t extent_bytes = 0;       // The unit in which a server's memory is handed out.
+  uint64_t cell_bytes = 0;         // One server's part of a stripe.
+  uint64_t log_bytes = 0;          // Of one shard.
+  uint64_t log_unit_bytes = 0;     // A chunk is a run of these. Their table, a word each, fits one extent.
+  uint64_t first_level_slots = 0;  // Of one shard's index. A multiple of 8.
 
   uint32_t columns() const { return k + m; }
   uint64_t stripe_bytes() const { return k * cell_bytes; }
@@ -44,12 +45,12 @@ struct Geometry {
 
 // May change while the cluster runs.
 struct Tuning {
-  uint32_t homes = 1;                 // How many servers of a group share its indexes and logs.
-  uint32_t silence_ms = 500;          // Until a silent server is dropped.
-  uint32_t open_chunk_ms = 3000;      // Until a client that holds a chunk open is cut. Clients close at a third.
-  uint32_t fold_age_ms = 2000;        // The longest that a closed chunk waits to be folded.
-  uint32_t garbage_percent = 22;      // Dead bytes that are left uncleaned under load, over live ones.
-  uint32_t rebuild_mib_per_s = 0;     // Of rebuilt or moved blocks, for each group. 0 is no limit.
+  uint32_t homes = 1;              // How many servers of a group share its indexes and logs.
+  uint32_t silence_ms = 500;       // Until a silent server is dropped.
+  uint32_t open_chunk_ms = 3000;   // Until a client that holds a chunk open is cut. Clients close at a third.
+  uint32_t fold_age_ms = 2000;     // The longest that a closed chunk waits to be folded.
+  uint32_t garbage_percent = 22;   // Dead bytes that are left uncleaned under load, over live ones.
+  uint32_t rebuild_mib_per_s = 0;  // Of rebuilt or moved blocks, for each group. 0 is no limit.
   uint32_t scrub_interval_s = 86400;  // 0 scrubs only on demand.
   uint32_t fold_paused = 0;           // For tests and benchmarks of a stale checkpoint.
 
@@ -69,6 +70,7 @@ struct ServerSpec {
 };
 
 struct Spec {
+  uint64_t serial = 0;  // Rises with every edit, so that keepers ignore a spec from an old copy of etcd.
   Geometry geometry;
   Tuning tuning;
   std::vector<ServerSpec> servers;
@@ -77,7 +79,9 @@ struct Spec {
   uint64_t losses_accepted = 0;        // Raise it to give up what is unreadable at that moment.
 
   const ServerSpec* find(const std::string& address) const;
-  void fields(auto& io) { io(geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted); }
+  void fields(auto& io) {
+    io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted);
+  }
 };
 
 // Sizes for servers of `region_bytes`. `shards` and `log_bytes` may be 0, for the default. The caller draws

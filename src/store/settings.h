@@ -10,9 +10,9 @@ namespace tessera {
 struct ClientSettings {
   std::vector<std::string> servers;  // Any that answers tells the client of the rest.
   std::string secret;
-  Duration timeout = 10s;           // Of a request that names none.
-  Duration connect_timeout = 2s;    // Of open().
-  Duration silence = 1s;            // Until a connection that owes a reply is given up.
+  Duration timeout = 10s;         // Of a request that names none.
+  Duration connect_timeout = 2s;  // Of open().
+  Duration silence = 1s;          // Until a connection that owes a reply is given up.
   uint64_t value_cache_bytes = 0;
   uint32_t remembered_keys = 32768;  // Whose slots the client keeps. A power of two.
   uint32_t max_in_flight = 16384;

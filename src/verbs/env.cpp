@@ -46,7 +46,7 @@ std::optional<Time> Env::next_timer() const {
 Signal::Wait::Wait(Env& env, Signal* signal, std::optional<Duration> limit)
     : timer_(env, [this] { waiter_.resume(); }) {
   if (signal != nullptr) signal->waiting_.push_back(*this);
-  if (limit) timer_.after(*limit);
+  if (limit) *limit > Duration::zero() ? timer_.after(*limit) : timer_.soon();
 }
 
 void Signal::notify() {

@@ -134,6 +134,7 @@ class Signal {
   List<Wait> waiting_;
 };
 
+// A delay of zero resumes later in this turn.
 inline Signal::Wait sleep_for(Env& env, Duration delay) { return {env, nullptr, delay}; }
 
 // Runs tasks side by side and waits for them all.

@@ -1,0 +1,54 @@
+// A run of bytes, shared by counting references on one thread. It starts uninitialised.
+#pragma once
+
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/pool.h"
+
+namespace tessera {
+
+class Buffer {
+ public:
+  Buffer() = default;
+  explicit Buffer(size_t size)
+      : head_(new(pool::allocate(sizeof(Head) + size)) Head{.references = 1, .size = size}) {}
+  Buffer(const Buffer& other) : head_(other.head_) {
+    if (head_ != nullptr) ++head_->references;
+  }
+  Buffer(Buffer&& other) noexcept : head_(std::exchange(other.head_, nullptr)) {}
+  Buffer& operator=(Buffer other) noexcept {
+    std::swap(head_, other.head_);
+    return *this;
+  }
+  ~Buffer() {
+    if (head_ != nullptr && --head_->references == 0) pool::release(head_, sizeof(Head) + head_->size);
+  }
+
+  explicit operator bool() const { return head_ != nullptr; }
+  char* data() const { return reinterpret_cast<char*>(head_ + 1); }
+  size_t size() const { return head_ == nullptr ? 0 : head_->size; }
+  Bytes bytes() const { return {data(), head_->size}; }
+  MutableBytes writable() const { return {data(), head_->size}; }
+
+ private:
+  struct Head {
+    size_t references;
+    size_t size;
+  };
+  Head* head_ = nullptr;
+};
+
+// Working memory that is reused from one job to the next, and so is neither cleared nor paged in again.
+class Scratch {
+ public:
+  MutableBytes resize(size_t size) {
+    if (buffer_.size() < size || !buffer_) buffer_ = Buffer(size + (size / 4));
+    return {buffer_.data(), size};
+  }
+
+ private:
+  Buffer buffer_;
+};
+
+}  // namespace tessera

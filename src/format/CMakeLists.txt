@@ -1,0 +1,1 @@
+tessera_folder(format tessera_base PkgConfig::isal)

@@ -1,0 +1,69 @@
+#include "format/code.h"
+
+#include <isa-l/erasure_code.h>
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kTableBytes = 32;  // ISA-L's, for each coefficient.
+
+unsigned char** raw(char** pointers) { return reinterpret_cast<unsigned char**>(pointers); }
+
+}  // namespace
+
+ErasureCode::ErasureCode(uint32_t k, uint32_t m)
+    : k_(static_cast<int>(k)),
+      m_(static_cast<int>(m)),
+      matrix_(size_t{k + m} * k),
+      encoding_(kTableBytes * k * m) {
+  // Any k rows of a Cauchy matrix can be inverted, which ISA-L's other generator does not promise.
+  gf_gen_cauchy1_matrix(matrix_.data(), k_ + m_, k_);
+  ec_init_tables(k_, m_, &matrix_[size_t{k} * k], encoding_.data());
+}
+
+void ErasureCode::encode(std::span<char*> columns, size_t length) {
+  ec_encode_data(static_cast<int>(length), k_, m_, encoding_.data(), raw(columns.data()),
+                 raw(columns.data() + k_));
+}
+
+void ErasureCode::decode(uint32_t column, uint32_t sources, std::span<char*> from, MutableBytes into) {
+  Tables& tables = decodings_[{column, sources}];
+  if (tables.empty()) tables = decoding_tables(column, sources);
+  char* target = into.data();
+  ec_encode_data(static_cast<int>(into.size()), k_, 1, tables.data(), raw(from.data()), raw(&target));
+}
+
+ErasureCode::Tables ErasureCode::decoding_tables(uint32_t column, uint32_t sources) const {
+  TESSERA_CHECK(std::popcount(sources) == k_, "decoding takes exactly k columns");
+  const auto k = static_cast<size_t>(k_);
+  std::vector<unsigned char> rows;
+  for (size_t source = 0; source < k + m_; ++source) {
+    if ((sources >> source & 1) != 0) rows.insert(rows.end(), &matrix_[source * k], &matrix_[source * k] + k);
+  }
+  std::vector<unsigned char> inverse(k * k);
+  TESSERA_CHECK(gf_invert_matrix(rows.data(), inverse.data(), k_) == 0, "the code's matrix is singular");
+  std::vector<unsigned char> weights(k);
+  for (size_t source = 0; source < k; ++source) {
+    for (size_t data = 0; data < k; ++data) {
+      weights[source] ^= gf_mul(matrix_[(column * k) + data], inverse[(data * k) + source]);
+    }
+  }
+  Tables tables(kTableBytes * k);
+  ec_init_tables(k_, 1, weights.data(), tables.data());
+  return tables;
+}
+
+std::array<char*, kMaxColumns> encode_stripe(ErasureCode& code, const Geometry& geometry, char* data,
+                                             char* parity) {
+  std::array<char*, kMaxColumns> cells{};
+  for (uint32_t column = 0; column < geometry.columns(); ++column) {
+    cells[column] = column < geometry.k ? data + (column * geometry.cell_bytes)
+                                        : parity + ((column - geometry.k) * geometry.cell_bytes);
+  }
+  code.encode(cells, geometry.cell_bytes);
+  return cells;
+}
+
+}  // namespace tessera

@@ -1,0 +1,117 @@
+// The start of every server's region. These addresses are never reused.
+//
+//   region header | for each shard: signs, call, owner, report, view | extent table
+#pragma once
+
+#include <optional>
+
+#include "base/random.h"
+#include "format/archive.h"
+#include "format/report.h"
+#include "format/spec.h"
+
+namespace tessera {
+
+// All zeros until a keeper claims the server for its cluster.
+struct RegionHeader {
+  uint16_t format = 0;
+  uint16_t shards = 0;
+  uint32_t view_bytes = 0;
+  uint64_t cluster_id = 0;
+
+  static RegionHeader of(const Geometry& geometry) {
+    return {kFormatVersion, static_cast<uint16_t>(geometry.shards), geometry.view_bytes, geometry.cluster_id};
+  }
+  friend bool operator==(const RegionHeader&, const RegionHeader&) = default;
+};
+constexpr uint64_t kRegionHeaderAt = 0;
+// When that was, in Unix milliseconds. The longest-serving servers hold the indexes.
+constexpr uint64_t kJoinedAt = 16;
+
+struct EpochWord {
+  uint32_t epoch = 0;
+  uint32_t full = 0;      // Clients refuse writes that store a value.
+  uint64_t revision = 0;  // Of the view on this server.
+};
+
+// A writer that keeps losing asks younger writers of its key to stand back. Only fairness rests on it.
+struct PriorityWord {
+  uint32_t key = 0;
+  uint32_t since_ms = 0;
+  uint64_t ticket = 0;  // 0: nobody asks.
+};
+
+// What a client reads behind its other verbs.
+struct Signs {
+  EpochWord epoch;
+  PriorityWord priority;
+};
+
+// What clients ask of the keeper, in the call word.
+enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub };
+
+struct OwnerWord {
+  uint64_t term = 0;
+  uint64_t connection = 0;
+};
+
+template <class T>
+Word as_word(T value) {
+  return std::bit_cast<Word>(value);
+}
+
+// Which shard has an extent, and what for. All zeros is free.
+class ExtentEntry {
+ public:
+  // A copy's first extent starts with its chunk table, which names the connections that may write there.
+  enum class Use : uint8_t { kBlock = 1, kCopy = 2, kFirstOfCopy = 3 };
+
+  ExtentEntry() = default;
+  ExtentEntry(uint32_t shard, Use use, uint64_t salt)
+      : word_{shard | (uint64_t{static_cast<uint8_t>(use)} << 16), salt} {
+    word_.low |= check() << 32;
+  }
+
+  Word word() const { return word_; }
+  bool free() const { return word_ == Word{}; }
+  // A damaged entry belongs to nobody, and so is never freed.
+  bool belongs_to(uint32_t shard) const {
+    return !free() && low_bits(word_.low, 16) == shard && word_.low >> 32 == check();
+  }
+  Use use() const { return static_cast<Use>(low_bits(word_.low >> 16, 8)); }
+  uint64_t salt() const { return word_.high; }
+
+ private:
+  uint64_t check() const { return mix(mix(low_bits(word_.low, 32)) + word_.high) >> 32; }
+
+  Word word_;
+};
+
+class Directory {
+ public:
+  Directory(uint32_t shards, uint32_t view_bytes) : shards_(shards), stride_(kViewAt + view_bytes) {}
+  explicit Directory(const Geometry& geometry) : Directory(geometry.shards, geometry.view_bytes) {}
+
+  uint64_t signs(uint32_t shard) const { return kShardsAt + (shard * stride_); }
+  uint64_t priority(uint32_t shard) const { return signs(shard) + offsetof(Signs, priority); }
+  uint64_t call(uint32_t shard) const { return signs(shard) + sizeof(Signs); }
+  uint64_t owner(uint32_t shard) const { return call(shard) + kWordBytes; }
+  uint64_t report(uint32_t shard) const { return owner(shard) + kWordBytes; }
+  uint64_t view(uint32_t shard) const { return signs(shard) + kViewAt; }
+  uint64_t extent_entry(uint64_t extent) const { return signs(shards_) + (extent * kWordBytes); }
+
+  // Extent i is at i * extent_bytes. Those below this one are the directory's.
+  uint64_t first_extent(uint64_t extent_bytes, uint64_t region_bytes) const {
+    return divide_up(extent_entry(region_bytes / extent_bytes), extent_bytes);
+  }
+
+ private:
+  static constexpr uint64_t kShardsAt = 64;
+  static constexpr uint64_t kViewAt = 384;
+  static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) <= kViewAt);
+
+  uint32_t shards_;
+  uint64_t stride_;
+};
+
+}  // namespace tessera

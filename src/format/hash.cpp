@@ -1,0 +1,18 @@
+#include "format/hash.h"
+
+#include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Redirects the calls below to the widest vectors that the processor has.
+#endif
+
+namespace tessera {
+
+uint64_t checksum(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+KeyHash::KeyHash(Bytes key, uint64_t seed) {
+  const XXH128_hash_t hash = XXH3_128bits_withSeed(key.data(), key.size(), seed);
+  low = hash.low64;
+  high = hash.high64;
+}
+
+}  // namespace tessera

@@ -1,0 +1,26 @@
+// The hashes that place keys and check bytes.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/random.h"
+
+namespace tessera {
+
+// Non-linear, unlike a CRC, so that a wrongly decoded mix of records does not pass.
+uint64_t checksum(Bytes bytes);
+
+struct KeyHash {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  KeyHash() = default;
+  KeyHash(Bytes key, uint64_t seed);
+
+  uint32_t shard(uint32_t shards) const { return static_cast<uint32_t>(((high >> 37) * shards) >> 27); }
+  uint32_t fingerprint() const { return static_cast<uint32_t>(low_bits(high, 15)); }
+  uint32_t tag() const { return static_cast<uint32_t>(low_bits(high >> 15, 22)); }
+
+  friend bool operator==(const KeyHash&, const KeyHash&) = default;
+};
+
+}  // namespace tessera

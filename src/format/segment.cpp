@@ -1,0 +1,44 @@
+#include "format/segment.h"
+
+#include "base/random.h"
+
+namespace tessera {
+namespace {
+
+uint64_t column_check(uint32_t id, uint64_t bits) { return mix(mix(id + 1) + bits) >> 48; }
+uint64_t entry_bytes(uint64_t columns) {
+  return kWordBytes + round_up(columns * sizeof(uint64_t), kWordBytes);
+}
+
+}  // namespace
+
+uint64_t segment_entry_bytes(const Geometry& geometry) { return entry_bytes(geometry.columns()); }
+
+std::string encode_segment(const Segment& segment) {
+  const uint64_t fields = segment.id | (uint64_t{segment.stripes} << 32) | (uint64_t{segment.packed} << 63);
+  std::string entry(bytes_of(Word{fields, mix(~fields)}));
+  for (const Column& column : segment.columns) {
+    const uint64_t bits = column.member | (uint64_t{column.extent} << 24);
+    entry.append(bytes_of(bits | (column_check(segment.id, bits) << 48)));
+  }
+  entry.resize(entry_bytes(segment.columns.size()));
+  return entry;
+}
+
+std::optional<Segment> decode_segment(const Geometry& geometry, Bytes entry) {
+  const auto header = load<Word>(entry.data());
+  if (header.high != mix(~header.low)) return std::nullopt;
+  Segment segment{.id = static_cast<uint32_t>(header.low),
+                  .stripes = static_cast<uint32_t>(low_bits(header.low >> 32, 31)),
+                  .packed = (header.low >> 63) != 0};
+  segment.columns.resize(geometry.columns());
+  for (size_t column = 0; column < segment.columns.size(); ++column) {
+    const auto word = load<uint64_t>(entry.data() + kWordBytes + (column * sizeof(uint64_t)));
+    const uint64_t bits = low_bits(word, 48);
+    if (word >> 48 != column_check(segment.id, bits)) continue;
+    segment.columns[column] = {static_cast<uint32_t>(low_bits(bits, 24)), static_cast<uint32_t>(bits >> 24)};
+  }
+  return segment;
+}
+
+}  // namespace tessera

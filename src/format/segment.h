@@ -1,0 +1,77 @@
+// A segment: k + m extents on as many servers, its columns. The first k hold records, dealt out a cell at a
+// time, and the rest parity. A stripe is one cell of each column.
+//
+// A shard's addresses start with its log, and go on with one segment for each id.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+#include "format/slot.h"
+#include "format/spec.h"
+
+namespace tessera {
+
+struct Column {
+  uint32_t member = 0;  // No view has a member 0.
+  uint32_t extent = 0;
+
+  friend bool operator==(const Column&, const Column&) = default;
+};
+
+struct Segment {
+  uint32_t id = 0;
+  uint32_t stripes = 0;  // That are written in full.
+  bool packed = false;   // It ended because the next record did not fit, so its tail is not worth cleaning.
+  boost::container::small_vector<Column, 10> columns;
+};
+
+// The segment table holds segment `id` in entry id % max_segments: a header word, then 8 bytes a column.
+// Each part carries its own check, because they change separately. A zero header is an unused entry.
+uint64_t segment_entry_bytes(const Geometry& geometry);
+std::string encode_segment(const Segment& segment);
+// Empty if the entry is unused or its header is damaged. A damaged column reads as lost.
+std::optional<Segment> decode_segment(const Geometry& geometry, Bytes entry);
+
+struct SegmentPlace {
+  uint32_t id;
+  uint64_t offset;
+};
+
+inline bool in_log(const Geometry& geometry, uint64_t address) { return address < geometry.log_bytes; }
+
+inline SegmentPlace segment_place(const Geometry& geometry, uint64_t address) {
+  address -= geometry.log_bytes;
+  return {static_cast<uint32_t>(address / geometry.segment_bytes()), address % geometry.segment_bytes()};
+}
+
+inline uint64_t segment_address(const Geometry& geometry, SegmentPlace place) {
+  return geometry.log_bytes + (place.id * geometry.segment_bytes()) + place.offset;
+}
+
+inline uint32_t segment_ids(const Geometry& geometry) {
+  return static_cast<uint32_t>(
+      std::min<uint64_t>((kAddressSpace - geometry.log_bytes) / geometry.segment_bytes(), 1U << 30));
+}
+
+// The part of a range of a segment that lies in one cell.
+struct CellPiece {
+  uint32_t column;
+  uint64_t extent_offset;
+  uint64_t range_offset;
+  uint64_t length;
+};
+
+void for_each_cell(const Geometry& geometry, uint64_t offset, uint64_t length, auto visit) {
+  const int shift = std::countr_zero(geometry.cell_bytes);
+  for (uint64_t done = 0; done < length;) {
+    const auto cell = static_cast<uint32_t>((offset + done) >> shift);
+    const uint64_t within = low_bits(offset + done, shift);
+    const uint64_t count = std::min(length - done, geometry.cell_bytes - within);
+    visit(CellPiece{cell % geometry.k, (uint64_t{cell / geometry.k} << shift) + within, done, count});
+    done += count;
+  }
+}
+
+}  // namespace tessera

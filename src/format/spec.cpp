@@ -1,0 +1,152 @@
+#include "format/spec.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "format/archive.h"
+#include "format/chunk.h"
+#include "format/record.h"
+#include "format/segment.h"
+#include "tessera/tessera.h"
+
+namespace tessera {
+namespace {
+
+static_assert(kMaxKeyBytes == TESSERA_MAX_KEY_BYTES);
+
+// How many servers of each group are not draining.
+std::map<uint32_t, uint32_t> group_sizes(const Spec& spec) {
+  std::map<uint32_t, uint32_t> sizes;
+  for (const ServerSpec& server : spec.servers) {
+    if (!server.draining) ++sizes[server.group];
+  }
+  return sizes;
+}
+
+std::optional<std::string> find_geometry_fault(const Geometry& g) {
+  if (g.k < 1 || g.m < 1 || g.k > kMaxColumns || g.m > kMaxColumns || g.columns() > kMaxColumns) {
+    return "a code k+m needs k and m of at least 1, and at most " + std::to_string(kMaxColumns) + " together";
+  }
+  if (g.shards < 1 || g.shards > kMaxShards) return "shards must be from 1 to " + std::to_string(kMaxShards);
+  for (const uint64_t size :
+       {g.extent_bytes, g.cell_bytes, g.log_bytes, g.log_unit_bytes, uint64_t{g.view_bytes}}) {
+    if (!std::has_single_bit(size) || size < 64)
+      return "the log and other sizes must be powers of two, from 64";
+  }
+  const uint64_t frame = largest_frame(g.max_value_bytes, g.max_request_ids);
+  if (g.max_value_bytes > TESSERA_MAX_VALUE_BYTES || frame >= 8 * kMiB)
+    return "the largest record is too large";
+  if (g.cell_bytes > g.extent_bytes || frame > g.segment_bytes())
+    return "a segment must hold the largest record";
+  if (frame > g.log_bytes / 4)
+    return "the log must be at least " + std::to_string(std::bit_ceil(4 * frame)) + " bytes";
+  if (g.log_bytes > kAddressSpace / 16) return "the log is too large";
+  if (g.log_units() < 16 || g.log_units() > ChunkEntry::kMaxUnits ||
+      g.log_units() * kWordBytes > g.extent_bytes) {
+    return "the log's chunk table must have at least 16 entries, and fit one extent";
+  }
+  if (g.first_level_slots == 0 || g.first_level_slots % kBucketSlots != 0)
+    return "the index must be whole buckets";
+  if (g.max_segments < 8 || g.max_segments > segment_ids(g)) return "max_segments is out of range";
+  if (g.lease_ms > 2000) return "the lease must be at most 2000 ms, or a failover could not end in time";
+  return std::nullopt;
+}
+
+}  // namespace
+
+const ServerSpec* Spec::find(const std::string& address) const {
+  const auto found = std::ranges::find(servers, address, &ServerSpec::address);
+  return found == servers.end() ? nullptr : &*found;
+}
+
+Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups, uint64_t region_bytes,
+                       uint32_t shards, uint64_t log_bytes) {
+  Geometry g{
+      .k = k, .m = m, .lease_ms = 100, .max_value_bytes = TESSERA_MAX_VALUE_BYTES, .max_request_ids = 4096};
+  groups = std::max(groups, 1U);
+  k = std::max(k, 1U);
+  // A shard is one core's worth of a keeper's work, and what moves when a group is added.
+  g.shards = shards != 0
+                 ? shards
+                 : groups * static_cast<uint32_t>(std::clamp<uint64_t>(region_bytes / (4 * kGiB), 4, 32));
+  const uint64_t per_group = divide_up(g.shards, groups);
+  const uint64_t frame = largest_frame(g.max_value_bytes, g.max_request_ids);
+
+  g.view_bytes = 64 * kKiB;
+  g.cell_bytes = 16 * kKiB;
+  g.extent_bytes = std::max(std::clamp(std::bit_floor(region_bytes / 1024), 2 * kMiB, 64 * kMiB),
+                            std::bit_ceil(divide_up(frame, k)));
+  // The cap keeps a replay well under a second.
+  g.log_bytes = log_bytes != 0 ? log_bytes
+                               : std::clamp(std::bit_floor(region_bytes / 32 / per_group),
+                                            std::bit_ceil(4 * frame), 256 * kMiB);
+  g.log_unit_bytes = std::max(8 * kKiB, g.log_bytes / 16384);
+  // About one slot for every 4 KiB of the cluster's memory. Typical data then needs few levels.
+  g.first_level_slots = round_up(
+      std::clamp<uint64_t>(region_bytes * servers / (4 * kKiB) / g.shards, 4096, 1U << 28), kBucketSlots);
+  if (g.k > 0 && g.log_bytes < kAddressSpace) g.max_segments = std::min(segment_ids(g), 4096U);
+  return g;
+}
+
+void assign_shards(Spec& spec) {
+  const auto sizes = group_sizes(spec);
+  if (sizes.empty()) return;
+  constexpr uint32_t kNowhere = ~0U;
+  spec.shard_groups.resize(spec.geometry.shards, kNowhere);
+
+  // Deal the shards out in proportion to the groups' sizes, to learn each group's share.
+  std::map<uint32_t, uint32_t> shares;
+  for (uint32_t shard = 0; shard < spec.geometry.shards; ++shard) {
+    const auto load = [&](const auto& group) {
+      const bool stays = std::ranges::count(spec.shard_groups, group.first) > shares[group.first];
+      return std::pair((shares[group.first] + 0.5) / group.second, !stays);
+    };
+    ++shares[std::ranges::min_element(sizes, {}, load)->first];
+  }
+  for (uint32_t& group : spec.shard_groups) {
+    if (shares[group] > 0) {
+      --shares[group];
+    } else {
+      group = kNowhere;
+    }
+  }
+  for (uint32_t& group : spec.shard_groups) {
+    if (group != kNowhere) continue;
+    const auto open = std::ranges::find_if(shares, [](const auto& share) { return share.second > 0; });
+    group = open->first;
+    --open->second;
+  }
+}
+
+std::optional<std::string> find_fault(const Spec& spec) {
+  const Geometry& g = spec.geometry;
+  if (auto fault = find_geometry_fault(g)) return fault;
+
+  std::set<std::string> addresses;
+  for (const ServerSpec& server : spec.servers) {
+    if (!addresses.insert(server.address).second) return "server " + server.address + " is listed twice";
+  }
+  const auto sizes = group_sizes(spec);
+  if (sizes.empty()) return "the cluster needs servers that are not draining";
+  // After m losses there must still be a home and a standby.
+  const uint32_t least = std::max(g.columns(), g.m + 2);
+  for (const auto& [group, size] : sizes) {
+    if (size >= least && size <= kMaxGroupServers) continue;
+    return "group " + std::to_string(group) + " would have " + std::to_string(size) + " servers, and a " +
+           std::to_string(g.k) + "+" + std::to_string(g.m) + " code needs from " + std::to_string(least) +
+           " to " + std::to_string(kMaxGroupServers);
+  }
+  if (sizes.size() > g.shards)
+    return "there are more groups than the cluster's " + std::to_string(g.shards) + " shards";
+  if (archive::encode(spec).size() > g.view_bytes / 2)
+    return "too many servers, or names too long, to fit a view";
+
+  const Tuning& t = spec.tuning;
+  if (t.homes < 1) return "homes must be at least 1";
+  if (t.silence_ms < 20 || t.open_chunk_ms < 20) return "silence_ms and open_chunk_ms must be at least 20";
+  if (t.garbage_percent < 1 || t.garbage_percent > 1000) return "garbage_percent must be from 1 to 1000";
+  return std::nullopt;
+}
+
+}  // namespace tessera

@@ -1,0 +1,1 @@
+tessera_folder(store tessera_verbs tessera_format)

@@ -1,0 +1,170 @@
+#include "store/cluster.h"
+
+#include "store/views.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kBetweenLooks = 10ms;
+constexpr Duration kStalled = 100ms;
+
+}  // namespace
+
+Cluster::Cluster(Env& env, ClientSettings settings)
+    : env_(env),
+      settings_(std::move(settings)),
+      random_(env.random()),
+      peers_(env, settings_.secret, settings_.silence),
+      hints_(settings_.remembered_keys, settings_.value_cache_bytes),
+      addresses_(settings_.servers),
+      next_address_(random_.below(1U << 30)),
+      answered_(env) {}
+
+Task<Verdict> Cluster::open() {
+  if (addresses_.empty()) co_return Verdict{TESSERA_INVALID, "the configuration lists no servers"};
+  const Time deadline = env_.now() + settings_.connect_timeout;
+  const auto complete = [&] {
+    return !shards_.empty() &&
+           std::ranges::all_of(shards_, [](const auto& shard) { return shard != nullptr; });
+  };
+  // One server usually knows all, so a fleet that starts at once asks one each, and more only if need be.
+  size_t asked = 0;
+  for (size_t at_once = 1; !complete() && env_.now() < deadline;
+       at_once = std::min(at_once * 2, addresses_.size())) {
+    if (asked == addresses_.size() && asking_.empty()) break;
+    for (size_t i = 0; i < at_once && asked < addresses_.size(); ++i, ++asked) {
+      start_asking(addresses_[(next_address_ + asked) % addresses_.size()]);
+    }
+    co_await answered_.wait_at_most(50ms);
+  }
+  co_return shards_.empty() ? explain() : Verdict{};
+}
+
+Verdict Cluster::explain() const {
+  Verdict verdict{TESSERA_UNAVAILABLE, "the cluster is down: " + addresses_.front() + ": no answer"};
+  for (const auto& [address, problem] : problems_) {
+    if (verdict.status == TESSERA_DENIED) break;
+    verdict = {problem.status, (problem.status == TESSERA_DENIED ? "" : "the cluster is down: ") + address +
+                                   ": " + problem.message};
+  }
+  return verdict;
+}
+
+Task<std::set<std::string>> Cluster::ask_everyone() {
+  for (size_t asked = 0; asked < addresses_.size();) {
+    for (; asked < addresses_.size(); ++asked) start_asking(addresses_[asked]);
+    while (!asking_.empty()) co_await answered_.wait();
+  }
+  co_return answering_;
+}
+
+void Cluster::look_for_views(const Shard& troubled) {
+  const Time now = env_.now();
+  if (now < next_look_) return;
+  next_look_ = now + kBetweenLooks;
+  // Whichever copy is lost, the other survives. If this view is ancient, the rotation finds the shard.
+  const View& view = troubled.view();
+  for (size_t i = 0; i < std::min<size_t>(view.copies.size(), 2); ++i) {
+    if (view.is_up(view.copies[i].member)) start_asking(view.member(view.copies[i].member)->address);
+  }
+  if (!troubled.view_is_behind() || random_.below(4) == 0)
+    start_asking(addresses_[next_address_++ % addresses_.size()]);
+}
+
+void Cluster::look_if_stalled() {
+  const Time long_ago = env_.now() - kStalled;
+  peers_.for_each([&](const Peer& peer) {
+    if (peer.current() == nullptr || !peer.current()->quiet_since(long_ago)) return;
+    for (size_t step = 0, start = random_.below(shards_.size()); step < shards_.size(); ++step) {
+      const Shard* shard = shards_[(start + step) % shards_.size()].get();
+      const Member* member = shard == nullptr ? nullptr : shard->view().member_at(peer.address());
+      if (member != nullptr && member->up) return look_for_views(*shard);
+    }
+  });
+}
+
+Task<> Cluster::await_missing_shard() {
+  if (env_.now() >= next_look_) {
+    next_look_ = env_.now() + kBetweenLooks;
+    start_asking(addresses_[next_address_++ % addresses_.size()]);
+  }
+  co_await sleep_for(env_, 2 * kBetweenLooks);
+}
+
+void Cluster::start_asking(const std::string& address) {
+  if (asking_.insert(address).second) tasks_.spawn(ask(address));
+}
+
+Task<> Cluster::ask(std::string address) {
+  // Not inside the caller's step, which may be using the view that the answer replaces.
+  co_await sleep_for(env_, 0ns);
+  // A member's own connection serves, unless the server there has restarted since.
+  Peer* peer = &peers_.at(address);
+  const Peer* stranger = peer;
+  std::vector<uint64_t> known;
+  for (const auto& shard : shards_) {
+    known.push_back(shard ? shard->view().revision : 0);
+    const Member* member = shard ? shard->view().member_at(address) : nullptr;
+    if (member == nullptr || !member->up) continue;
+    peer = &peers_.at(address, member->incarnation);
+  }
+  std::shared_ptr<Link> link = peer->shared_link();
+  auto published = co_await read_views(*link, known, header_);
+  if (link->fault() == Link::Fault::kRestarted) {
+    peer = &peers_.at(address);
+    link = peer->shared_link();
+    published = co_await read_views(*link, known, header_);
+  }
+
+  if (published) answering_.insert(address);
+  if (!published) {
+    answering_.erase(address);
+    const bool denied =
+        link->fault() == Link::Fault::kWrongSecret || link->fault() == Link::Fault::kWrongVersion;
+    problems_[address] = {denied ? TESSERA_DENIED : TESSERA_UNAVAILABLE, describe(link->fault())};
+  } else if (published->header.format != 0 && published->header.format != kFormatVersion) {
+    problems_[address] = {TESSERA_DENIED,
+                          "its data has format version " + std::to_string(published->header.format) +
+                              ", and this client reads version " + std::to_string(kFormatVersion)};
+  } else if (shards_.empty() && published->views.empty()) {
+    problems_[address] = {TESSERA_UNAVAILABLE,
+                          "it holds no cluster; has one been created, and is a keeper running?"};
+  } else {
+    for (View& view : published->views) adopt(std::move(view));
+  }
+  if (peer == stranger) peer->hang_up();
+  asking_.erase(address);
+  answered_.notify();
+}
+
+void Cluster::adopt(View view) {
+  if (shards_.empty()) {
+    geometry_ = view.geometry();
+    header_ = RegionHeader::of(geometry_);
+    shards_.resize(geometry_.shards);
+  }
+  if (RegionHeader::of(view.geometry()) != header_) return;
+  auto& shard = shards_[view.shard];
+  if (shard && view.revision <= shard->view().revision) return;
+  for (const ServerSpec& server : view.spec.servers) {
+    if (std::ranges::find(addresses_, server.address) == addresses_.end())
+      addresses_.push_back(server.address);
+  }
+  if (shard) {
+    ++stats_.view_changes;
+    shard->adopt(std::move(view));
+  } else {
+    shard = std::make_unique<Shard>(*this, std::move(view));
+  }
+}
+
+void Cluster::leave() {
+  for (const auto& shard : shards_) {
+    if (shard) shard->log().leave_chunks();
+  }
+  peers_.for_each([](const Peer& peer) {
+    if (peer.current() != nullptr) peer.current()->flush();
+  });
+}
+
+}  // namespace tessera

@@ -1,0 +1,186 @@
+#include "store/lookup.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+using Place = RecordCodec::Place;
+
+// A loss that lasts this long is reported, and not waited out until the deadline.
+constexpr Duration kLostAfter = 3s;
+
+uint64_t readable_length(const Geometry& geometry, Slot slot) {
+  if (in_log(geometry, slot.address())) return std::min(slot.length(), geometry.log_bytes - slot.address());
+  return std::min(slot.length(), geometry.segment_bytes() - segment_place(geometry, slot.address()).offset);
+}
+
+void read_log(Round& round, const Route& route, const Site& site, uint64_t address, MutableBytes into) {
+  Link& link = site.peer->link();
+  route.layout.for_each_part(site.copy, route.layout.log(address), into.size(),
+                             [&](uint64_t at, uint64_t offset, uint64_t length) {
+                               round.read(link, at, into.subspan(offset, length));
+                             });
+}
+
+bool accept(const Shard& shard, Sighting seen, const Buffer& bytes, Place place, Fetched& fetched) {
+  const auto record = shard.codec().decode(bytes.bytes(), place);
+  if (!record || record->tombstone) return false;
+  if (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check)) return false;
+  if (record->slot != seen.index && !TESSERA_MUTANT(no_slot_check)) return false;
+  fetched = {bytes, *record};
+  return true;
+}
+
+// Reads the slot again, and its segment's entry. kFound means that the slot still points there.
+Task<Fetch> look_again(Shard& shard, const Route& route, Sighting seen) {
+  const Geometry& geometry = shard.geometry();
+  Link& home = route.home().peer->link();
+  Word word;
+  Signs signs;
+  std::string entry;
+  Round round;
+  if (!in_log(geometry, seen.slot.address())) {
+    entry.resize(segment_entry_bytes(geometry));
+    route.layout.for_each_part(route.home().copy,
+                               route.layout.segment_entry(segment_place(geometry, seen.slot.address()).id),
+                               entry.size(), [&](uint64_t at, uint64_t offset, uint64_t length) {
+                                 round.read(home, at, {entry.data() + offset, length});
+                               });
+  }
+  round.read(home, route.slot_address(seen.index), mutable_bytes_of(word));
+  shard.read_signs(round, home, signs);
+  co_await round;
+  if (!shard.home_shows_epoch(route, signs)) co_return Fetch::kTrouble;
+  if (auto segment = entry.empty() ? std::nullopt : decode_segment(geometry, entry))
+    shard.remember(std::move(*segment));
+  co_return route.loaded(word).with_claims(0) == seen.slot.with_claims(0) ? Fetch::kFound : Fetch::kChanged;
+}
+
+enum class Search : uint8_t { kFound, kUnreadable, kWrongBytes };
+
+// Tries the usual source, and with `thorough` the others too.
+Task<Search> search(Shard& shard, const Route& route, Sighting seen, bool thorough, Fetched& fetched) {
+  const Geometry& geometry = shard.geometry();
+  const Buffer bytes(readable_length(geometry, seen.slot));
+  if (in_log(geometry, seen.slot.address())) {
+    for (const Site& site : thorough ? route.standbys() : std::span(route.sites).first(1)) {
+      Round round;
+      read_log(round, route, site, seen.slot.address(), bytes.writable());
+      if (!co_await round) co_return Search::kUnreadable;
+      if (accept(shard, seen, bytes, Place::kLog, fetched)) co_return Search::kFound;
+    }
+    co_return Search::kWrongBytes;
+  }
+
+  const SegmentPlace place = segment_place(geometry, seen.slot.address());
+  if (shard.segment(place.id) == nullptr) co_return Search::kWrongBytes;
+  const Segment segment = *shard.segment(place.id);
+  if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
+  if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
+  for (uint32_t column = 0; thorough && column < geometry.columns(); ++column) {
+    if (co_await shard.segments().read(segment, place.offset, bytes.writable(), 1U << column) &&
+        accept(shard, seen, bytes, Place::kStripe, fetched)) {
+      TESSERA_PROBE("read around a damaged block");
+      shard.call_keeper(route, Call::kScrub);
+      co_return Search::kFound;
+    }
+  }
+  co_return Search::kWrongBytes;
+}
+
+bool too_many_lost(const Shard& shard, Slot slot) {
+  if (in_log(shard.geometry(), slot.address()) || shard.view_is_behind()) return false;
+  const Segment* segment = shard.segment(segment_place(shard.geometry(), slot.address()).id);
+  const auto lost = [&](const Column& column) { return !shard.view().is_up(column.member); };
+  return segment != nullptr && std::ranges::count_if(segment->columns, lost) > shard.geometry().m;
+}
+
+}  // namespace
+
+void Buckets::read(Round& round, const Route& route, KeyHash hash) {
+  mask_ = route.home().mask;
+  starts_.clear();
+  for (uint32_t level = 0; level < route.layout.levels(); ++level) {
+    for (const uint32_t start : route.layout.buckets(hash, level)) starts_.push_back(start);
+  }
+  words_.resize(starts_.size() * kBucketSlots, boost::container::default_init);
+  Link& home = route.home().peer->link();
+  for (size_t i = 0; i < starts_.size(); ++i) {
+    round.read(home, route.slot_address(starts_[i]),
+               mutable_bytes_in(std::span(&words_[i * kBucketSlots], kBucketSlots)));
+  }
+}
+
+bool Buckets::intact() const {
+  return std::ranges::all_of(words_, [&](Word word) { return Slot(word ^ mask_).intact(); });
+}
+
+std::optional<Sighting> Buckets::free_slot(KeyHash hash) const {
+  std::optional<Sighting> best;
+  uint32_t most_free = 0;
+  for (size_t bucket = 0; bucket < starts_.size() && (bucket % 2 == 1 || !best); ++bucket) {
+    Sighting candidate;
+    uint32_t free = 0;
+    for (uint32_t step = 0; step < kBucketSlots; ++step) {
+      // Keys start at different places, so that concurrent inserts seldom meet.
+      const Sighting seen = (*this)[(bucket * kBucketSlots) + ((hash.tag() + step) % kBucketSlots)];
+      if (seen.slot.full() || seen.slot.claims() > 0) continue;
+      candidate = seen;
+      ++free;
+    }
+    if (free > most_free) best = candidate;
+    most_free = std::max(most_free, free);
+  }
+  return best;
+}
+
+void RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
+  const Geometry& geometry = shard.geometry();
+  if (in_log(geometry, slot.address())) {
+    bytes_ = Buffer(std::min({limit, slot.length(), geometry.log_bytes - slot.address()}));
+    place_ = Place::kLog;
+    return read_log(round, route, route.home(), slot.address(), bytes_.writable());
+  }
+  const SegmentPlace place = segment_place(geometry, slot.address());
+  const Segment* segment = shard.segment(place.id);
+  if (segment == nullptr) return;
+  bytes_ = Buffer(std::min({limit, slot.length(), geometry.segment_bytes() - place.offset}));
+  place_ = Place::kStripe;
+  if (!shard.segments().start(round, *segment, place.offset, bytes_.writable())) bytes_ = {};
+}
+
+bool RecordRead::finish(const Shard& shard, Sighting seen, Fetched& fetched) {
+  return bytes_ && accept(shard, seen, bytes_, place_, fetched);
+}
+
+Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, Sighting seen, Fetched& fetched) {
+  Search result = Search::kWrongBytes;
+  for (const bool thorough : {false, false, true}) {
+    result = co_await search(shard, *route, seen, thorough, fetched);
+    if (result == Search::kFound) co_return Fetch::kFound;
+    ++shard.cluster().stats().round_trips;
+    if (const Fetch again = co_await look_again(shard, *route, seen); again != Fetch::kFound) co_return again;
+  }
+  if (result == Search::kWrongBytes) {
+    shard.call_keeper(*route, Call::kScrub);
+    job.delay = {TESSERA_LOST, "the key's record is damaged, and parity cannot repair it"};
+  } else if (too_many_lost(shard, seen.slot)) {
+    job.delay = {TESSERA_LOST, "more of the key's servers are lost than the erasure code covers"};
+  }
+  co_return Fetch::kTrouble;
+}
+
+Task<bool> ride_out(Shard& shard, const Route* tried, Job& job) {
+  if (shard.view().stranded) job.delay = {TESSERA_LOST, "every server that holds this key's index is lost"};
+  if (job.delay.status == TESSERA_LOST && shard.cluster().env().now() - job.begin.time > kLostAfter &&
+      job.setbacks > 8) {
+    co_return false;
+  }
+  if (!shard.route() || shard.route().get() == tried) {
+    co_await shard.await_view(std::min<Duration>(250us * (1 << std::min(job.setbacks++, 8U)), 15ms));
+  }
+  co_return true;
+}
+
+}  // namespace tessera

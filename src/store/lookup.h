@@ -1,0 +1,63 @@
+// The steps that gets, writes and scans share: reading slots and buckets, fetching records, and waiting
+// out trouble.
+#pragma once
+
+#include "store/cluster.h"
+#include "store/job.h"
+
+namespace tessera {
+
+constexpr Cause kDamagedIndex{TESSERA_LOST,
+                              "the key's part of the index is damaged; a keeper is repairing it"};
+
+// All the slots in which a key may be.
+class Buckets {
+ public:
+  void read(Round& round, const Route& route, KeyHash hash);
+
+  size_t size() const { return words_.size(); }
+  Sighting operator[](size_t i) const {
+    return {static_cast<uint32_t>(starts_[i / kBucketSlots] + (i % kBucketSlots)), Slot(words_[i] ^ mask_)};
+  }
+  // If not, a key that seems absent may not be.
+  bool intact() const;
+  // An unclaimed empty slot in the oldest level that has one, in its emptier bucket.
+  std::optional<Sighting> free_slot(KeyHash hash) const;
+
+ private:
+  Word mask_;
+  boost::container::small_vector<uint32_t, 4> starts_;
+  boost::container::small_vector<Word, size_t{4} * kBucketSlots> words_;
+};
+
+inline bool may_hold(Slot slot, KeyHash hash) {
+  return slot.full() && slot.fingerprint() == hash.fingerprint();
+}
+
+// A READ of the record that a slot points at, sent beside other verbs.
+class RecordRead {
+ public:
+  // Sends nothing unless the bytes can be read directly. `limit` reads only the start.
+  void start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit = ~uint64_t{0});
+  // The record, if what came back is all of it, at the sighted version.
+  bool finish(const Shard& shard, Sighting seen, Fetched& fetched);
+  Bytes bytes() const { return bytes_ ? bytes_.bytes() : Bytes(); }
+
+ private:
+  Buffer bytes_;
+  RecordCodec::Place place_ = RecordCodec::Place::kLog;
+};
+
+enum class Fetch : uint8_t {
+  kFound,
+  kChanged,  // The slot has moved on, so look again.
+  kTrouble,  // See Job::delay.
+};
+
+// Gets the sighted record by whatever means remain: a fresh segment entry, parity, or a standby's log.
+Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, Sighting seen, Fetched& fetched);
+
+// Waits for a new view, or a little. False if the job should give up, with Job::delay as the cause.
+Task<bool> ride_out(Shard& shard, const Route* tried, Job& job);
+
+}  // namespace tessera

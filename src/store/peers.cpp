@@ -1,0 +1,21 @@
+#include "store/peers.h"
+
+namespace tessera {
+
+void Peer::hang_up() {
+  if (!link_ || link_->failed()) return;
+  link_->close();
+  dialed_at_ = Time::min();
+}
+
+void Peer::redial() {
+  constexpr Duration kBetweenDials = 10ms;
+  const Time now = dialing_.env.now();
+  if (link_ && now < dialed_at_ + kBetweenDials) return;
+  std::erase_if(spent_, [](const auto& link) { return link->drained(); });
+  if (link_) spent_.push_back(std::move(link_));
+  link_ = std::make_shared<Link>(dialing_, address_, incarnation_);
+  dialed_at_ = now;
+}
+
+}  // namespace tessera

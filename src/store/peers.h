@@ -1,0 +1,56 @@
+// The servers that one thread talks to, each with at most one live connection.
+#pragma once
+
+#include <map>
+
+#include "verbs/link.h"
+
+namespace tessera {
+
+class Peer {
+ public:
+  Peer(Dialing& dialing, std::string address, uint64_t incarnation)
+      : dialing_(dialing), address_(std::move(address)), incarnation_(incarnation) {}
+
+  // Dials if the last connection has failed, but not in quick succession: the result may be that failed one.
+  const std::shared_ptr<Link>& shared_link() {
+    if (!link_ || link_->failed()) redial();
+    return link_;
+  }
+  Link& link() { return *shared_link(); }
+  // Never dials.
+  Link* current() const { return link_.get(); }
+  // The next use dials again at once.
+  void hang_up();
+  const std::string& address() const { return address_; }
+
+ private:
+  void redial();
+
+  Dialing& dialing_;
+  std::string address_;
+  uint64_t incarnation_;
+  Time dialed_at_;
+  std::shared_ptr<Link> link_;
+  std::vector<std::shared_ptr<Link>> spent_;  // Failed, with rounds still to be told so.
+};
+
+class Peers {
+ public:
+  Peers(Env& env, std::string secret, Duration silence) : dialing_{env, std::move(secret), silence} {}
+
+  // Incarnation 0 stands for whichever server is there now.
+  Peer& at(const std::string& address, uint64_t incarnation = 0) {
+    return peers_.try_emplace({address, incarnation}, dialing_, address, incarnation).first->second;
+  }
+  void for_each(auto visit) {
+    for (auto& [name, peer] : peers_) visit(peer);
+  }
+  Dialing& dialing() { return dialing_; }
+
+ private:
+  Dialing dialing_;
+  std::map<std::pair<std::string, uint64_t>, Peer> peers_;
+};
+
+}  // namespace tessera

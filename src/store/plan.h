@@ -1,0 +1,44 @@
+// What a job's writes do to a key, taken in order. This is all the meaning of puts, deletes, conditions,
+// counters, expiry and request ids. It does no I/O.
+#pragma once
+
+#include "store/hints.h"
+#include "store/job.h"
+
+namespace tessera {
+
+struct Plan {
+  enum class Kind : uint8_t { kNothing, kRecord, kTombstone };
+
+  Kind kind = Kind::kNothing;
+  bool blind = false;
+  bool ghost = false;
+  bool repeatable = true;  // Applying it and then planning afresh changes nothing more.
+  int64_t expires_at_ms = 0;
+  Bytes value;
+  Buffer value_owner;
+  std::vector<RequestId> ids;
+};
+
+struct Circumstances {
+  const Fetched* current = nullptr;  // Null if no slot holds the key.
+  tessera_version version{};
+  int64_t wall_ms = 0;
+  bool memory_full = false;
+  uint64_t max_value_bytes = 0;
+  uint64_t max_request_ids = 0;
+};
+
+// Also sets each request's result, which stands only if the plan is then carried out.
+Plan make_plan(List<Submission>& requests, const Circumstances& circumstances);
+
+// They are all plain puts: nothing of the key's past shows in their results or its future.
+bool all_blind(const List<Submission>& requests);
+// Planning needs more of a record with no request ids than its key.
+bool need_record(const List<Submission>& requests, Slot slot);
+// A guess, from the slot alone, at whether to claim it before the record is known.
+bool likely_to_write(const List<Submission>& requests, Sighting seen);
+// About how large a frame they will log.
+uint64_t likely_frame_bytes(const List<Submission>& requests, Slot slot);
+
+}  // namespace tessera

@@ -1,0 +1,140 @@
+#include "store/shard.h"
+
+#include "base/check.h"
+#include "store/cluster.h"
+
+namespace tessera {
+
+Shard::Shard(Cluster& cluster, View view)
+    : cluster_(cluster),
+      geometry_(view.geometry()),
+      directory_(geometry_),
+      codec_(geometry_.hash_seed, view.shard),
+      reader_(cluster.env(), geometry_, *this),
+      view_changed_(cluster.env()),
+      log_(cluster.env(), *this) {
+  adopt(std::move(view));
+}
+
+void Shard::adopt(View view) {
+  // Requests that wait on a dropped server go elsewhere now, and not after their own timeout.
+  for (const auto& [member, peer] : up_) {
+    if (!view.is_up(member)) peer->hang_up();
+  }
+  view_ = std::move(view);
+  const auto peer_of = [&](const Member& member) {
+    return &cluster_.peers().at(member.address, member.incarnation);
+  };
+  up_.clear();
+  for (const Member& member : view_.members) {
+    if (member.up) up_.emplace_back(member.id, peer_of(member));
+  }
+
+  const bool usable = view_.active && std::ranges::all_of(view_.copies, [&](const Copy& copy) {
+                        return view_.is_up(copy.member);
+                      });
+  if (!usable || !route_ || route_->epoch != view_.epoch) {
+    log_.leave_chunks();
+    route_ = usable ? std::make_shared<Route>(cluster_.env(), view_) : nullptr;
+    for (size_t i = 0; usable && i < view_.copies.size(); ++i) {
+      const Copy& copy = view_.copies[i];
+      route_->sites.push_back({peer_of(*view_.member(copy.member)), copy, copy.mask()});
+    }
+  }
+  view_changed_.notify();
+}
+
+Signal::Wait Shard::await_view(Duration limit) {
+  cluster_.look_for_views(*this);
+  return view_changed_.wait_at_most(limit);
+}
+
+bool Shard::shows_epoch(const Route& route, const Signs& signs) {
+  if (signs.epoch.revision > view_.revision) {
+    heard_revision_ = std::max(heard_revision_, signs.epoch.revision);
+    cluster_.look_for_views(*this);
+  }
+  return signs.epoch.epoch == route.epoch;
+}
+
+bool Shard::home_shows_epoch(const Route& route, const Signs& signs) {
+  if (!shows_epoch(route, signs)) return TESSERA_MUTANT(no_get_home_epoch) && signs.epoch.epoch != 0;
+  full_ = signs.epoch.full != 0;
+  if (signs.priority.ticket != priority_.ticket) priority_since_ = cluster_.env().now();
+  priority_ = signs.priority;
+  return true;
+}
+
+void Shard::swap_priority(const Route& route, PriorityWord from, PriorityWord to) {
+  Link& home = route.home().peer->link();
+  home.cas(directory_.priority(view_.shard), as_word(from), as_word(to));
+  home.flush();
+}
+
+void Shard::call_keeper(const Route& route, Call call) {
+  Link& home = route.home().peer->link();
+  home.cas(directory_.call(view_.shard), {}, {static_cast<uint64_t>(call), route.epoch});
+  home.flush();
+}
+
+bool Shard::covers(Moment read, Moment begin, Trust trust) const {
+  if (read.order > begin.order || TESSERA_MUTANT(no_get_standby_epoch)) return true;
+  return trust == Trust::kLease && read.order != 0 && begin.time - read.time < geometry_.lease_ms * 1ms;
+}
+
+void Shard::start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust) {
+  if (!confirmed(*route, begin, trust) && !covers(route->checking, begin, trust))
+    checks_.spawn(check_standbys(route));
+}
+
+Task<bool> Shard::confirm(std::shared_ptr<Route> route, Moment begin, Trust trust) {
+  start_confirming(route, begin, trust);
+  while (!confirmed(*route, begin, trust) && covers(route->checking, begin, trust))
+    co_await route->checked.wait();
+  co_return confirmed(*route, begin, trust);
+}
+
+void Shard::note_confirmed(Route& route, Moment sent) {
+  if (sent.order > route.confirmed.order) route.confirmed = sent;
+  route.checked.notify();
+}
+
+Task<> Shard::check_standbys(std::shared_ptr<Route> route) {
+  const Moment sent = route->checking = cluster_.moment();
+  boost::container::small_vector<Signs, 3> signs(route->standbys().size());
+  Round round;
+  for (size_t i = 0; i < signs.size(); ++i) read_signs(round, route->standbys()[i].peer->link(), signs[i]);
+  co_await round;
+  if (std::ranges::all_of(signs, [&](const Signs& shown) { return shows_epoch(*route, shown); })) {
+    note_confirmed(*route, sent);
+  }
+  if (route->checking.order == sent.order) route->checking = {};
+  route->checked.notify();
+}
+
+const Segment* Shard::segment(uint32_t id) const {
+  const uint32_t entry = id % geometry_.max_segments;
+  const Segment* known = entry < segments_.size() ? segments_[entry].get() : nullptr;
+  return known != nullptr && known->id == id ? known : nullptr;
+}
+
+void Shard::remember(Segment segment) {
+  const uint32_t entry = segment.id % geometry_.max_segments;
+  if (entry >= segments_.size()) segments_.resize(entry + 1);
+  segments_[entry] = std::make_unique<Segment>(std::move(segment));
+}
+
+Link* Shard::if_up(uint32_t member) {
+  for (const auto& [id, peer] : up_) {
+    if (id == member) return &peer->link();
+  }
+  return nullptr;
+}
+
+Link* Shard::if_down(uint32_t member) {
+  const Member* found = view_.member(member);
+  if (found == nullptr || found->up) return nullptr;
+  return &cluster_.peers().at(found->address, found->incarnation).link();
+}
+
+}  // namespace tessera

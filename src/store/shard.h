@@ -1,0 +1,82 @@
+// What a client knows of one shard: its view, whether that view still holds, and where its segments are.
+#pragma once
+
+#include "format/directory.h"
+#include "format/record.h"
+#include "store/log_writer.h"
+#include "store/route.h"
+#include "store/segment_reader.h"
+
+namespace tessera {
+
+class Cluster;
+
+class Shard final : SegmentReader::Members {
+ public:
+  Shard(Cluster& cluster, View view);
+
+  // Takes a view of a higher revision.
+  void adopt(View view);
+  const View& view() const { return view_; }
+  const Geometry& geometry() const { return geometry_; }
+  // Null while the shard is recovering.
+  const std::shared_ptr<Route>& route() const { return route_; }
+  // Asks the servers for a newer view, and waits for one, at most `limit`.
+  Signal::Wait await_view(Duration limit);
+  bool view_is_behind() const { return heard_revision_ > view_.revision; }
+
+  void read_signs(Round& round, Link& link, Signs& signs) const {
+    round.read(link, directory_.signs(view_.shard), mutable_bytes_of(signs));
+  }
+  // Whether the server showed the route's epoch. It then also answered every verb before that READ.
+  bool shows_epoch(const Route& route, const Signs& signs);
+  bool home_shows_epoch(const Route& route, const Signs& signs);
+  bool full() const { return full_; }
+  const PriorityWord& priority() const { return priority_; }
+  Time priority_since() const { return priority_since_; }
+  void swap_priority(const Route& route, PriorityWord from, PriorityWord to);
+  void call_keeper(const Route& route, Call call);
+
+  // Whether the route's home was still the shard's home when a request began. kExact trusts no clock.
+  enum class Trust : uint8_t { kLease, kExact };
+  bool confirmed(const Route& route, Moment begin, Trust trust) const {
+    return covers(route.confirmed, begin, trust);
+  }
+  void start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust);
+  Task<bool> confirm(std::shared_ptr<Route> route, Moment begin, Trust trust);
+  static void note_confirmed(Route& route, Moment sent);
+
+  // Null if this client has not seen that segment. An entry may be stale, which a record's checks reveal.
+  const Segment* segment(uint32_t id) const;
+  void remember(Segment segment);
+
+  Cluster& cluster() { return cluster_; }
+  const RecordCodec& codec() const { return codec_; }
+  SegmentReader& segments() { return reader_; }
+  LogWriter& log() { return log_; }
+
+ private:
+  Link* if_up(uint32_t member) override;
+  Link* if_down(uint32_t member) override;
+  bool covers(Moment read, Moment begin, Trust trust) const;
+  Task<> check_standbys(std::shared_ptr<Route> route);
+
+  Cluster& cluster_;
+  Geometry geometry_;
+  Directory directory_;
+  RecordCodec codec_;
+  View view_;
+  std::vector<std::pair<uint32_t, Peer*>> up_;
+  std::shared_ptr<Route> route_;
+  uint64_t heard_revision_ = 0;
+  bool full_ = false;
+  PriorityWord priority_;
+  Time priority_since_;
+  std::vector<std::unique_ptr<Segment>> segments_;
+  SegmentReader reader_;
+  Signal view_changed_;
+  LogWriter log_;
+  Scope checks_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,1 @@
+tessera_folder(upkeep tessera_store)

@@ -1,0 +1,168 @@
+#include "upkeep/chores.h"
+
+#include "upkeep/losses.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kStockInterval = 1s;
+constexpr Duration kReportInterval = 200ms;
+constexpr Duration kAfterInterruption = 5ms;
+
+}  // namespace
+
+Chores::Chores(Tenure& tenure)
+    : tenure_(tenure),
+      segments_(tenure),
+      extents_(tenure),
+      indexer_(tenure, extents_),
+      folder_(tenure, segments_, extents_),
+      cleaner_(tenure, segments_, extents_, scratch_),
+      mover_(tenure, segments_, extents_, scratch_),
+      reaper_(tenure, segments_, scratch_),
+      scrubber_(tenure, segments_, scratch_) {}
+
+Task<Time> Chores::step() {
+  busy_ = false;
+  const bool finished = co_await work();
+  const bool reported = co_await write_report();
+  const Time now = tenure_.env().now();
+  if (!finished || !reported) co_return now + kAfterInterruption;
+  co_return busy_ ? now : std::min(folder_.next_poll(), mover_.due().value_or(Time::max()));
+}
+
+Task<bool> Chores::work() {
+  const auto& copies = tenure_.view().copies;
+  if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
+    co_return false;
+  if (tenure_.take_newcomers()) extents_.ask_for_sweep();
+  if (extents_.sweep_due() && !co_await extents_.sweep(segments_)) co_return false;
+  if (!co_await take_stock()) co_return false;
+  if (tenure_.env().now() >= folder_.next_poll() && !(co_await folder_.poll() && co_await answer_call()))
+    co_return false;
+
+  // One job's trouble must not starve those after it.
+  bool finished = true;
+  const auto due = [&](bool is_due) {
+    is_due = is_due && segments_.in_sync() && !tenure_.disturbed();
+    busy_ = busy_ || is_due;
+    return is_due;
+  };
+  if (due(indexer_.copy_due())) finished &= co_await indexer_.copy_more();
+  // A retired copy stands in for the new standby's index only while the log still has everything since.
+  if (!tenure_.view().retired.empty() && finished) co_return true;
+  if (due(indexer_.growth_due())) finished &= co_await indexer_.grow();
+  if (due(segments_.counted_copy() != nullptr && !segments_.counted()))
+    finished &= co_await segments_.count_more();
+  if (tenure_.view().retired.empty() && segments_.counted_copy() != nullptr) {
+    if (segments_.in_sync()) finished &= co_await reclaim_and_fold();
+    if (due(tenure_.view().spec.losses_accepted > tenure_.view().losses_accepted && tenure_.certain())) {
+      finished &= co_await give_up_records(tenure_, segments_, extents_);
+    }
+  }
+  if (due(mover_.due().value_or(Time::max()) <= tenure_.env().now())) finished &= co_await mover_.move_next();
+  if (due(reaper_.due())) finished &= co_await reaper_.reap_more();
+  if (due(scrubber_.due())) finished &= co_await scrubber_.scrub_more();
+  if (scrubber_.take_need_for_new_home()) replace_home_ = tenure_.home().salt;
+  busy_ = busy_ || extents_.sweep_due() || !segments_.in_sync();
+  co_return finished;
+}
+
+Task<bool> Chores::answer_call() {
+  Link& home = tenure_.link(tenure_.home());
+  Word call;
+  Round round;
+  round.read(home, tenure_.directory().call(tenure_.shard()), mutable_bytes_of(call));
+  if (!co_await round) co_return false;
+  if (call == Word{}) co_return true;
+  home.write(tenure_.directory().call(tenure_.shard()), bytes_of(Word{}));
+  if (call.high != tenure_.view().epoch) co_return true;
+  if (call.low == static_cast<uint64_t>(Call::kGrowIndex)) indexer_.ask_for_growth();
+  if (call.low == static_cast<uint64_t>(Call::kClearClaims)) replace_home_ = tenure_.home().salt;
+  if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
+  co_return true;
+}
+
+Task<bool> Chores::reclaim_and_fold() {
+  const bool short_of_memory = segments_.all().size() > quota_;
+  const bool idle = tenure_.env().now() - folder_.last_write() > 2 * tenure_.tuning().fold_age_ms * 1ms &&
+                    tenure_.report().log_bytes == 0;
+  const auto mood = short_of_memory ? Cleaner::Mood::kShortOfMemory
+                    : idle          ? Cleaner::Mood::kIdle
+                                    : Cleaner::Mood::kBusy;
+  bool finished = true;
+  if (cleaner_.due(mood)) {
+    busy_ = true;
+    finished = heed(co_await cleaner_.clean_more());
+    // Writers then wait for the log, which is better than being refused while there is garbage.
+    if ((short_of_memory && finished) || !segments_.in_sync()) co_return finished;
+  }
+  if (!folder_.due() || tenure_.tuning().fold_paused != 0) co_return finished;
+  busy_ = true;
+  co_return heed(co_await folder_.fold()) && finished;
+}
+
+bool Chores::heed(Packer::Result result) {
+  if (result == Packer::Result::kDamagedSlot) scrubber_.hurry();
+  if (result == Packer::Result::kNoRoom) tenure_.complain("there is no room for another segment");
+  return result == Packer::Result::kMoved;
+}
+
+// Works out the shard's share of the memory, what must move, and whether to refuse puts.
+Task<bool> Chores::take_stock() {
+  const Geometry& geometry = tenure_.geometry();
+  const Time now = tenure_.env().now();
+  if (now >= next_stock_ || stock_revision_ != tenure_.view().revision) {
+    co_await extents_.refresh();
+    next_stock_ = now + kStockInterval;
+    stock_revision_ = tenure_.view().revision;
+    quota_ = extents_.quota();
+    mover_.plan();
+  }
+  if (std::exchange(stock_segments_, segments_.all().size()) != segments_.all().size() ||
+      now + kStockInterval == next_stock_) {
+    room_for_copy_ = extents_.has_room_for_copy();
+  }
+
+  Report& report = tenure_.report();
+  uint64_t needed = 0;
+  uint64_t stripes = 0;
+  report.garbage_bytes = report.damaged_segments = 0;
+  for (const auto& [id, state] : segments_.all()) {
+    const uint64_t garbage = state.garbage_bytes(geometry);
+    needed += (state.open ? state.filled_bytes(geometry) : geometry.segment_bytes()) -
+              (state.damaged ? 0 : garbage);
+    stripes += state.segment.stripes;
+    report.garbage_bytes += segments_.counted() ? garbage : 0;
+    report.damaged_segments += state.damaged ? 1 : 0;
+  }
+  // The last twentieth is left to garbage: cleaning cannot get below that at a useful speed.
+  report.usable_bytes = quota_ * geometry.segment_bytes() / 20 * 19;
+  const bool overdrawn = segments_.all().size() > quota_ + 2;
+  if (segments_.counted())
+    report.full = needed >= report.usable_bytes || overdrawn || !room_for_copy_ || indexer_.stuck() ? 1 : 0;
+  tenure_.set_full(report.full != 0);
+
+  const View& view = tenure_.view();
+  const uint64_t copy_bytes = tenure_.layout().bytes() - geometry.log_bytes + report.log_bytes;
+  report.used_bytes = (stripes * geometry.columns() * geometry.cell_bytes) +
+                      ((view.copies.size() + view.retired.size()) * copy_bytes);
+  report.allocated_bytes = ((segments_.all().size() * geometry.columns()) +
+                            ((view.copies.size() + view.retired.size()) * tenure_.layout().extents())) *
+                           geometry.extent_bytes;
+  report.index_slots = tenure_.layout().slots();
+  report.scrubs_done = view.scrubs_done;
+  co_return co_await tenure_.publish();
+}
+
+Task<bool> Chores::write_report() {
+  if (tenure_.env().now() < next_report_) co_return true;
+  next_report_ = tenure_.env().now() + kReportInterval;
+  tenure_.report().written_at_ms = tenure_.env().wall_ms();
+  Round round;
+  round.write(tenure_.link(tenure_.home()), tenure_.directory().report(tenure_.shard()),
+              bytes_of(tenure_.report()));
+  co_return co_await round;
+}
+
+}  // namespace tessera

@@ -1,0 +1,55 @@
+// The work on a shard that is serving: folding, cleaning, moving blocks, expiry, scrubbing and its report.
+#pragma once
+
+#include "upkeep/cleaner.h"
+#include "upkeep/folder.h"
+#include "upkeep/indexer.h"
+#include "upkeep/mover.h"
+#include "upkeep/reaper.h"
+#include "upkeep/scrubber.h"
+
+namespace tessera {
+
+// All that it holds can be read again from the servers, and is at the start of each term.
+class Chores {
+ public:
+  explicit Chores(Tenure& tenure);
+
+  // Takes one step of each job that is due. Yields when to call it again.
+  Task<Time> step();
+
+  // Whether a standby should replace the home, whose index needs a replay.
+  bool wants_new_home() const { return replace_home_ == tenure_.home().salt; }
+  SegmentTable& segments() { return segments_; }
+  Extents& extents() { return extents_; }
+
+ private:
+  Task<bool> work();
+  Task<bool> answer_call();
+  Task<bool> reclaim_and_fold();
+  Task<bool> take_stock();
+  Task<bool> write_report();
+  bool heed(Packer::Result result);
+
+  Tenure& tenure_;
+  Scratch scratch_;
+  SegmentTable segments_;
+  Extents extents_;
+  Indexer indexer_;
+  Folder folder_;
+  Cleaner cleaner_;
+  Mover mover_;
+  Reaper reaper_;
+  Scrubber scrubber_;
+
+  bool busy_ = false;
+  uint64_t replace_home_ = 0;
+  uint64_t quota_ = 0;
+  bool room_for_copy_ = true;
+  uint64_t stock_revision_ = 0;
+  size_t stock_segments_ = 0;
+  Time next_stock_;
+  Time next_report_;
+};
+
+}  // namespace tessera

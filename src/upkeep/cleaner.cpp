@@ -1,0 +1,67 @@
+#include "upkeep/cleaner.h"
+
+#include <cmath>
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// Below this share of garbage, a segment costs too much to clean.
+constexpr uint64_t kLeastPercent = 3;
+
+}  // namespace
+
+bool Cleaner::due(Mood mood) {
+  if (walk_.current(segments_) != nullptr) return true;
+  if (!segments_.counted()) return false;
+  const Geometry& geometry = tenure_.geometry();
+  const Time now = tenure_.env().now();
+
+  uint64_t live = 0;
+  uint64_t garbage = 0;
+  SegmentState* victim = nullptr;
+  double best = 0;
+  for (auto& [id, state] : segments_.all()) {
+    const uint64_t dead = state.garbage_bytes(geometry);
+    live += state.live_bytes;
+    garbage += dead;
+    // Moving the survivors pads a stripe or two, which must not undo the gain.
+    const uint64_t cost =
+        state.live_bytes == 0 ? 0 : (2 * geometry.stripe_bytes()) + (state.live_bytes * kLeastPercent / 100);
+    if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) continue;
+    // What has lasted long will last longer, so its free space is worth more than a young segment's.
+    const double age = std::chrono::duration<double>(now - state.born).count() + 1;
+    const double worth =
+        static_cast<double>(dead) / static_cast<double>(state.live_bytes + 1) * std::sqrt(age);
+    if (worth <= best) continue;
+    const auto reachable = [&](const Column& column) { return tenure_.if_up(column.member) != nullptr; };
+    if (std::ranges::count_if(state.segment.columns, reachable) < geometry.k) continue;
+    best = worth;
+    victim = &state;
+  }
+  const uint64_t allowed =
+      mood == Mood::kBusy ? std::max(live * tenure_.tuning().garbage_percent / 100, geometry.segment_bytes())
+                          : 0;
+  if (victim == nullptr || garbage <= allowed) return false;
+  victim->open = false;
+  walk_.begin(victim->segment.id);
+  return true;
+}
+
+Task<Packer::Result> Cleaner::clean_more() {
+  SegmentState& victim = *walk_.current(segments_);
+  std::vector<Candidate> records;
+  auto result = Packer::Result::kInterrupted;
+  if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead)
+    result = co_await packer_.move_live(records);
+  if (result == Packer::Result::kMoved && !walk_.finished(victim)) co_return result;
+  walk_.end();
+  if (result != Packer::Result::kMoved) co_return result;
+
+  TESSERA_PROBE("segment cleaned");
+  extents_.ask_for_sweep();
+  co_return co_await segments_.erase(victim.segment.id) ? result : Packer::Result::kInterrupted;
+}
+
+}  // namespace tessera

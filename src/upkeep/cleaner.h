@@ -1,0 +1,36 @@
+// Frees segments that are largely dead, by moving what still lives in them.
+//
+// Under load it leaves garbage up to a share of the live bytes, because the longer it waits the less it
+// must copy. It leaves almost none when writes stop, or when memory is short.
+#pragma once
+
+#include "upkeep/segment_walk.h"
+
+namespace tessera {
+
+class Cleaner {
+ public:
+  Cleaner(Tenure& tenure, SegmentTable& segments, Extents& extents, Scratch& scratch)
+      : tenure_(tenure),
+        segments_(segments),
+        extents_(extents),
+        scratch_(scratch),
+        packer_(tenure, segments, extents, tenure.report().cleaned_bytes),
+        walk_(tenure) {}
+
+  enum class Mood : uint8_t { kBusy, kIdle, kShortOfMemory };
+
+  // Chooses a segment if it has none, and says whether it has one now.
+  bool due(Mood mood);
+  Task<Packer::Result> clean_more();
+
+ private:
+  Tenure& tenure_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  Scratch& scratch_;
+  Packer packer_;
+  SegmentWalk walk_;
+};
+
+}  // namespace tessera

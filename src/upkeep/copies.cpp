@@ -1,0 +1,117 @@
+#include "upkeep/copies.h"
+
+#include "base/check.h"
+
+namespace tessera {
+
+void read_range(Round& round, Tenure& tenure, const Copy& copy, uint64_t offset, MutableBytes into) {
+  Link& link = tenure.link(copy);
+  tenure.layout().for_each_part(copy, offset, into.size(), [&](uint64_t at, uint64_t done, uint64_t length) {
+    round.read(link, at, into.subspan(done, length));
+  });
+}
+
+void write_range(Round& round, Tenure& tenure, const Copy& copy, uint64_t offset, Bytes bytes) {
+  Link& link = tenure.link(copy);
+  tenure.layout().for_each_part(copy, offset, bytes.size(), [&](uint64_t at, uint64_t done, uint64_t length) {
+    round.write(link, at, bytes.substr(done, length));
+  });
+}
+
+Task<bool> read_words(Tenure& tenure, const Copy& copy, uint64_t offset, std::span<Word> into) {
+  Round round;
+  read_range(round, tenure, copy, offset, mutable_bytes_in(into));
+  if (!co_await round) co_return false;
+  const Word mask = copy.mask();
+  for (Word& word : into) word = word ^ mask;
+  co_return true;
+}
+
+Task<bool> write_words(Tenure& tenure, const Copy& copy, uint64_t offset, std::vector<Word> words) {
+  const Word mask = copy.mask();
+  for (Word& word : words) word = word ^ mask;
+  Round round;
+  write_range(round, tenure, copy, offset, bytes_in(words));
+  co_return co_await round;
+}
+
+void read_slot(Round& round, Tenure& tenure, Link& link, const Copy& copy, uint32_t index, Word& stored) {
+  round.read(link, tenure.layout().locate(copy, tenure.layout().slot(index)), mutable_bytes_of(stored));
+}
+
+void write_slot(Round& round, Tenure& tenure, Link& link, const Copy& copy, uint32_t index, Slot slot) {
+  round.write(link, tenure.layout().locate(copy, tenure.layout().slot(index)),
+              bytes_of(slot.word() ^ copy.mask()));
+}
+
+Task<bool> clear_slots(Tenure& tenure, const Copy& copy, uint64_t first, uint64_t end, uint64_t version) {
+  for (; first < end; first += kSlotsPerStep) {
+    std::vector<Word> words(std::min(end - first, kSlotsPerStep), Slot::unused(version).word());
+    if (!co_await write_words(tenure, copy, tenure.layout().slot(first), std::move(words))) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, uint64_t first) {
+  const uint64_t offset = tenure.layout().slot(first);
+  std::vector<Word> words(std::min(tenure.layout().slots() - first, kSlotsPerStep));
+  if (!co_await read_words(tenure, from, offset, words)) co_return false;
+  for (size_t i = 0; i < words.size(); ++i) {
+    // With the log, a checkpoint's slot is as good as the damaged one.
+    for (const Copy& other : Slot(words[i]).intact() ? std::span<const Copy>() : tenure.standbys()) {
+      if (!other.complete || Slot(words[i]).intact()) continue;
+      if (!co_await read_words(tenure, other, offset + (i * kWordBytes), {&words[i], 1})) co_return false;
+    }
+    const Slot slot(words[i]);
+    if (slot.claims() > 0 && slot.intact()) words[i] = slot.with_claims(0).word();
+  }
+  for (const Copy& copy : to) {
+    if (!co_await write_words(tenure, copy, offset, words)) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table) {
+  table.resize(tenure.geometry().log_units());
+  return read_words(tenure, copy, CopyLayout::chunk_entry(0), table);
+}
+
+Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units) {
+  Link& link = tenure.link(copy);
+  std::set<uint64_t> owners;
+  Round round;
+  for (const uint32_t unit : units) {
+    const ChunkEntry entry(table[unit]);
+    if (owners.insert(entry.connection()).second && !TESSERA_MUTANT(no_cut))
+      round.cut(link, entry.connection());
+    table[unit] = entry.closed(std::nullopt).word();
+    write_range(round, tenure, copy, CopyLayout::chunk_entry(unit), bytes_of(table[unit] ^ copy.mask()));
+  }
+  tenure.report().clients_cut += owners.size();
+  co_return co_await round;
+}
+
+Task<bool> read_chunks(Tenure& tenure, const Copy& copy, const ChunkTable& table,
+                       std::span<const uint32_t> heads, bool whole, Scratch& scratch,
+                       std::vector<ChunkBytes>& chunks) {
+  const Geometry& geometry = tenure.geometry();
+  const auto size_of = [&](uint32_t head) {
+    const ChunkEntry entry(table[head]);
+    const uint64_t all = std::min(entry.units(), geometry.log_units() - head) * geometry.log_unit_bytes;
+    return whole ? all : std::min(all, entry.used().value_or(all));
+  };
+  uint64_t total = 0;
+  for (const uint32_t head : heads) total += size_of(head);
+  MutableBytes room = scratch.resize(total);
+
+  chunks.clear();
+  Round round;
+  for (const uint32_t head : heads) {
+    chunks.push_back({head * geometry.log_unit_bytes, ChunkEntry(table[head]), room.first(size_of(head))});
+    room = room.subspan(size_of(head));
+    read_range(round, tenure, copy, tenure.layout().log(chunks.back().address), chunks.back().bytes);
+  }
+  co_return co_await round;
+}
+
+}  // namespace tessera

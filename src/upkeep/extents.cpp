@@ -1,0 +1,200 @@
+#include "upkeep/extents.h"
+
+#include "base/check.h"
+#include "upkeep/placement.h"
+
+namespace tessera {
+namespace {
+
+using Use = ExtentEntry::Use;
+
+bool is_free(const ExtentEntry& entry) { return entry.free(); }
+
+}  // namespace
+
+Task<> Extents::refresh() {
+  const uint64_t extent_bytes = tenure_.geometry().extent_bytes;
+  tables_.clear();
+  Round round;
+  for (const Member& member : tenure_.view().members) {
+    Link* link = tenure_.if_up(member.id);
+    if (link == nullptr) continue;
+    const uint64_t region_bytes = link->welcome().region_bytes;
+    Table& table = tables_[member.id];
+    table.first = tenure_.directory().first_extent(extent_bytes, region_bytes);
+    table.entries.resize(region_bytes / extent_bytes);
+    round.read(*link, tenure_.directory().extent_entry(0), mutable_bytes_in(table.entries));
+  }
+  co_await round;
+  std::erase_if(tables_, [&](const auto& table) { return tenure_.if_up(table.first) == nullptr; });
+}
+
+std::map<uint32_t, uint64_t> Extents::free_extents() const {
+  std::map<uint32_t, uint64_t> free;
+  for (const auto& [member, table] : tables_) {
+    if (tenure_.if_up(member) != nullptr) free[member] = table.count(is_free);
+  }
+  return free;
+}
+
+uint64_t Extents::extents_of(uint32_t member) const {
+  const auto table = tables_.find(member);
+  return table == tables_.end() ? 0 : table->second.entries.size() - table->second.first;
+}
+
+bool Extents::has_extents_on(uint32_t member) const {
+  const auto table = tables_.find(member);
+  return table != tables_.end() &&
+         table->second.count([&](const ExtentEntry& entry) { return entry.belongs_to(tenure_.shard()); }) > 0;
+}
+
+// The lowest free extents, so that a server touches no more pages than its peak use needs.
+Task<bool> Extents::take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken) {
+  while (count > 0) {
+    Link* link = tenure_.if_up(member);
+    const auto found = tables_.find(member);
+    if (link == nullptr || found == tables_.end() || found->second.count(is_free) < count) co_return false;
+    Table& table = found->second;
+
+    std::vector<uint32_t> tried;
+    std::vector<Word> before(count);
+    Round round;
+    for (auto extent = static_cast<uint32_t>(table.first); tried.size() < count; ++extent) {
+      if (!table.entries[extent].free()) continue;
+      table.entries[extent] = entry;
+      round.cas(*link, tenure_.directory().extent_entry(extent), {}, entry.word(), before[tried.size()]);
+      tried.push_back(extent);
+    }
+    if (!co_await round) co_return false;
+    for (size_t i = 0; i < tried.size(); ++i) {
+      if (before[i] != Word{}) {
+        table.entries[tried[i]] = std::bit_cast<ExtentEntry>(before[i]);
+        continue;
+      }
+      taken.push_back(tried[i]);
+      --count;
+    }
+  }
+  co_return true;
+}
+
+Task<std::optional<Copy>> Extents::new_copy(uint32_t member, uint64_t extents) {
+  if (free_extents()[member] < extents) co_return std::nullopt;
+  Copy copy{.member = member, .salt = TESSERA_MUTANT(no_salt) ? 1 + member : tenure_.env().random() | 1};
+  sweep_due_ = true;
+  if (!co_await take(member, {tenure_.shard(), Use::kFirstOfCopy, copy.salt}, 1, copy.extents))
+    co_return std::nullopt;
+  if (!co_await extend(copy, extents)) co_return std::nullopt;
+  co_return copy;
+}
+
+Task<bool> Extents::extend(Copy& copy, uint64_t extents) {
+  sweep_due_ = true;
+  return take(copy.member, {tenure_.shard(), Use::kCopy, copy.salt}, extents - copy.extents.size(),
+              copy.extents);
+}
+
+Task<bool> Extents::take_block(Column& column) {
+  std::vector<uint32_t> taken;
+  if (!co_await take(column.member, {tenure_.shard(), Use::kBlock, 0}, 1, taken)) co_return false;
+  column.extent = taken.front();
+  co_return true;
+}
+
+Task<bool> Extents::sweep(SegmentTable& segments) {
+  TESSERA_CHECK(segments.in_sync(), "a copy's table may still name what would be freed");
+  std::set<std::pair<uint32_t, uint32_t>> named;
+  for (const auto& [id, state] : segments.all()) {
+    for (const Column& column : state.segment.columns) named.emplace(column.member, column.extent);
+  }
+  for (const auto* copies : {&tenure_.view().copies, &tenure_.view().retired}) {
+    for (const Copy& copy : *copies) {
+      for (const uint32_t extent : copy.extents) named.emplace(copy.member, extent);
+    }
+  }
+  co_await refresh();
+  // A member that is missed here is swept when it is next taken over.
+  for (const auto& [member, table] : tables_) co_await sweep_member(member, named);
+  sweep_due_ = false;
+  co_return true;
+}
+
+Task<bool> Extents::sweep_member(uint32_t member, const std::set<std::pair<uint32_t, uint32_t>>& named) {
+  Link* link = tenure_.if_up(member);
+  if (link == nullptr) co_return false;
+  Table& table = tables_[member];
+  std::vector<uint32_t> orphans;
+  for (auto extent = static_cast<uint32_t>(table.first); extent < table.entries.size(); ++extent) {
+    const ExtentEntry& entry = table.entries[extent];
+    // A commit whose outcome is unknown may name a copy's extents.
+    if (entry.belongs_to(tenure_.shard()) && !named.contains({member, extent}) &&
+        (entry.use() == Use::kBlock || tenure_.certain())) {
+      orphans.push_back(extent);
+    }
+  }
+  // Clients may still own chunks in a dropped copy. The newer epoch here keeps them from using new ones.
+  const auto first_of_copy = [&](uint32_t extent) {
+    return table.entries[extent].use() == Use::kFirstOfCopy;
+  };
+  std::vector<Word> ignored(orphans.size());
+  for (const uint32_t extent : orphans) {
+    if (!first_of_copy(extent)) continue;
+    const Copy dropped{.member = member, .salt = table.entries[extent].salt(), .extents = {extent}};
+    ChunkTable chunks;
+    if (!co_await read_chunk_table(tenure_, dropped, chunks)) co_return false;
+    Round cuts;
+    for (const Word word : chunks) {
+      if (ChunkEntry(word).open() && !TESSERA_MUTANT(free_without_cut))
+        cuts.cut(*link, ChunkEntry(word).connection());
+    }
+    if (!co_await cuts) co_return false;
+  }
+  Round round;
+  for (size_t i = 0; i < orphans.size(); ++i) {
+    round.cas(*link, tenure_.directory().extent_entry(orphans[i]),
+              std::exchange(table.entries[orphans[i]], {}).word(), {}, ignored[i]);
+  }
+  co_return co_await round;
+}
+
+bool Extents::group_is_complete() const {
+  const View& view = tenure_.view();
+  return std::ranges::all_of(view.spec.servers, [&](const ServerSpec& server) {
+    const Member* member = view.member_at(server.address);
+    return server.draining || server.group != view.spec.shard_groups[view.shard] ||
+           (member != nullptr && tables_.contains(member->id));
+  });
+}
+
+uint64_t Extents::quota() const {
+  const Geometry& geometry = tenure_.geometry();
+  std::vector<uint64_t> rooms;
+  for (const auto& [member, table] : tables_) {
+    if (!is_eligible(tenure_.view(), member)) continue;
+    rooms.push_back(
+        table.count([](const ExtentEntry& entry) { return entry.free() || entry.use() == Use::kBlock; }));
+  }
+  uint64_t fits = segments_that_fit(rooms, geometry.columns());
+  // A loss spends the room that was kept for it.
+  if (!rooms.empty() && group_is_complete()) {
+    rooms.erase(std::ranges::max_element(rooms));
+    fits = std::min(fits, segments_that_fit(rooms, geometry.columns()));
+  }
+  // A full log, and a segment each for fresh records, survivors and a rebuilt block.
+  const uint64_t reserve = divide_up(geometry.log_bytes, geometry.segment_bytes()) + 3;
+  const uint64_t share = std::min<uint64_t>(fits / shards_in_group(tenure_.view()), geometry.max_segments);
+  return share - std::min(share, reserve);
+}
+
+bool Extents::has_room_for_copy() const {
+  const View& view = tenure_.view();
+  bool anywhere_else = false;
+  for (const auto& [member, free] : free_extents()) {
+    if (!is_eligible(view, member) || std::ranges::count(view.copies, member, &Copy::member) != 0) continue;
+    if (free >= tenure_.layout().extents()) return true;
+    anywhere_else = true;
+  }
+  return !anywhere_else || !group_is_complete();
+}
+
+}  // namespace tessera

@@ -1,0 +1,54 @@
+// Takes and frees a shard's extents, by CAS on each server's extent table, and works out how many it may
+// have.
+#pragma once
+
+#include "upkeep/segment_table.h"
+
+namespace tessera {
+
+class Extents {
+ public:
+  explicit Extents(Tenure& tenure) : tenure_(tenure) {}
+
+  // Reads the tables of the members that are up. Other shards change them too, so they are soon stale.
+  Task<> refresh();
+  std::map<uint32_t, uint64_t> free_extents() const;
+  uint64_t extents_of(uint32_t member) const;
+
+  // Whatever is taken and then not put in a view or a segment is freed by a sweep.
+  Task<std::optional<Copy>> new_copy(uint32_t member, uint64_t extents);
+  Task<bool> extend(Copy& copy, uint64_t extents);
+  Task<bool> take_block(Column& column);
+
+  // Frees every extent of this shard that neither the view nor the table names. Both must be in force.
+  Task<bool> sweep(SegmentTable& segments);
+  bool sweep_due() const { return sweep_due_; }
+  void ask_for_sweep() { sweep_due_ = true; }
+  bool has_extents_on(uint32_t member) const;
+
+  // How many segments the shard may have, so that cleaning and folding never lack room, even after the loss
+  // of one server.
+  uint64_t quota() const;
+  // Whether a server could take a new copy, should one be lost.
+  bool has_room_for_copy() const;
+
+ private:
+  struct Table {
+    uint64_t first = 0;
+    std::vector<ExtentEntry> entries;
+
+    uint64_t count(auto matches) const {
+      return std::count_if(entries.begin() + static_cast<ptrdiff_t>(first), entries.end(), matches);
+    }
+  };
+
+  Task<bool> take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken);
+  Task<bool> sweep_member(uint32_t member, const std::set<std::pair<uint32_t, uint32_t>>& named);
+  bool group_is_complete() const;
+
+  Tenure& tenure_;
+  std::map<uint32_t, Table> tables_;
+  bool sweep_due_ = true;
+};
+
+}  // namespace tessera

@@ -1,0 +1,172 @@
+#include "upkeep/folder.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint64_t kRoundBytes = 2 * kMiB;
+
+bool same_chunk(Word a, Word b) {
+  return a != Word{} && b != Word{} && ChunkEntry(a).nonce() == ChunkEntry(b).nonce();
+}
+bool is_closed(Word word) { return word != Word{} && !ChunkEntry(word).open(); }
+
+}  // namespace
+
+uint64_t Folder::chunk_bytes(uint32_t head) const {
+  return ChunkEntry(home().table[head]).units() * tenure_.geometry().log_unit_bytes;
+}
+
+Task<bool> Folder::watch(const Copy& copy) {
+  Watch& watch = watches_[copy.salt];
+  watch.previous.swap(watch.table);
+  if (!co_await read_chunk_table(tenure_, copy, watch.table)) co_return false;
+  watch.previous.resize(watch.table.size());
+  watch.since.resize(watch.table.size());
+
+  const Time now = tenure_.env().now();
+  std::vector<uint32_t> stale;
+  for (uint32_t unit = 0; unit < watch.table.size(); ++unit) {
+    const Word word = watch.table[unit];
+    if (word == Word{}) continue;
+    if (word != watch.previous[unit]) watch.since[unit] = now;
+    if (&copy == &tenure_.home() && !same_chunk(word, watch.previous[unit]))
+      taken_bytes_ += tenure_.geometry().log_unit_bytes;
+    if (ChunkEntry(word).open() && now - watch.since[unit] > tenure_.tuning().open_chunk_ms * 1ms)
+      stale.push_back(unit);
+  }
+  if (!stale.empty()) TESSERA_PROBE("client cut for an open chunk");
+  co_return co_await close_chunks(tenure_, copy, watch.table, std::move(stale));
+}
+
+Task<bool> Folder::poll() {
+  closed_.clear();
+  if (std::exchange(epoch_, tenure_.view().epoch) != epoch_) watches_.clear();
+  // The home last. A chunk that is closed on a standby, and then missing on the home, has been folded. In
+  // the other order it might have been taken, filled and closed between the two READs.
+  const auto& copies = tenure_.view().copies;
+  for (size_t i = copies.size(); i-- > 0;) {
+    if (co_await watch(copies[i])) continue;
+    watches_.clear();
+    co_return false;
+  }
+  if (!co_await free_leftovers()) co_return false;
+
+  uint64_t units = 0;
+  for (uint32_t unit = 0; unit < home().table.size(); ++unit) {
+    const Word word = home().table[unit];
+    units += word != Word{} ? 1 : 0;
+    // Once it is closed on the home, nothing more can be published from it.
+    const bool closed = is_closed(word) ||
+                        (TESSERA_MUTANT(closed_anywhere) && is_closed(watches_[copies[1].salt].table[unit]));
+    if (closed && ChunkEntry(word).units() > 0) closed_.push_back(unit);
+  }
+  std::ranges::stable_sort(closed_, std::greater(), [&](uint32_t head) { return home().since[head]; });
+  tenure_.report().log_bytes = units * tenure_.geometry().log_unit_bytes;
+  schedule_poll();
+  co_return true;
+}
+
+// Often enough that writers fill no more than an eighth of the log between two polls.
+void Folder::schedule_poll() {
+  const Time now = tenure_.env().now();
+  const Duration longest = std::clamp<Duration>(tenure_.tuning().fold_age_ms * 1ms / 8, 1ms, 200ms);
+  Duration interval = std::min(2 * std::max<Duration>(now - polled_at_, 1ms), longest);
+  if (taken_bytes_ > 0) {
+    last_write_ = now;
+    const double eighths =
+        static_cast<double>(tenure_.geometry().log_bytes) / 8 / static_cast<double>(taken_bytes_);
+    interval = std::clamp<Duration>(
+        std::chrono::duration_cast<Duration>(std::min(now - polled_at_, longest) * eighths), 1ms, interval);
+  }
+  taken_bytes_ = 0;
+  polled_at_ = now;
+  next_poll_ = now + interval;
+}
+
+void Folder::free_entry(Round& round, const Copy& copy, uint32_t unit) {
+  watches_[copy.salt].table[unit] = {};
+  write_range(round, tenure_, copy, CopyLayout::chunk_entry(unit), bytes_of(copy.mask()));
+}
+
+Task<bool> Folder::free_leftovers() {
+  Round round;
+  const Watch& on_home = home();
+  for (const Copy& standby : tenure_.standbys()) {
+    const ChunkTable& table = watches_[standby.salt].table;
+    for (uint32_t unit = 0; unit < table.size(); ++unit) {
+      if (is_closed(table[unit]) && !same_chunk(table[unit], on_home.table[unit]))
+        free_entry(round, standby, unit);
+    }
+  }
+  // Entries whose first is gone: a take that partly failed, or a keeper that died while freeing. A READ of
+  // the table may tear, so they must have been there the time before.
+  Word head;
+  for (uint32_t unit = 0; unit < on_home.table.size(); ++unit) {
+    const Word word = on_home.table[unit];
+    if (ChunkEntry(word).units() > 0) head = word;
+    if (is_closed(word) && !same_chunk(word, head) && word == on_home.previous[unit])
+      free_entry(round, tenure_.home(), unit);
+  }
+  co_return co_await round;
+}
+
+// Records are left to age, because those that are overwritten meanwhile are never coded.
+bool Folder::due() const {
+  if (closed_.empty() || epoch_ != tenure_.view().epoch) return false;
+  return tenure_.report().log_bytes > tenure_.geometry().log_bytes * 3 / 8 ||
+         tenure_.env().now() - home().since[closed_.back()] >= tenure_.tuning().fold_age_ms * 1ms;
+}
+
+Task<Packer::Result> Folder::fold() {
+  std::vector<uint32_t> heads;
+  uint64_t bytes = 0;
+  for (; !closed_.empty() && bytes < kRoundBytes; closed_.pop_back()) {
+    heads.push_back(closed_.back());
+    bytes += chunk_bytes(closed_.back());
+  }
+  auto result = Packer::Result::kDamagedRecord;
+  for (const Copy& copy : tenure_.view().copies) {
+    if (result != Packer::Result::kDamagedRecord) break;
+    if (&copy != &tenure_.home()) ++tenure_.report().repairs;
+    result = co_await fold_from(copy, heads);
+  }
+  if (result == Packer::Result::kDamagedRecord) {
+    tenure_.log(Severity::kError, "part of the log is damaged on every copy");
+  } else if (result != Packer::Result::kMoved) {
+    co_return result;
+  }
+
+  // Only entries that were seen closed. An open one's owner may still write there.
+  Round round;
+  for (const uint32_t head : heads) {
+    const Word chunk = home().table[head];
+    const uint32_t end = std::min(head + ChunkEntry(chunk).units(), tenure_.geometry().log_units());
+    for (const Copy& copy : tenure_.view().copies) {
+      const ChunkTable& table = watches_[copy.salt].table;
+      for (uint32_t unit = head; unit < end; ++unit) {
+        if ((same_chunk(table[unit], chunk) && is_closed(table[unit])) || TESSERA_MUTANT(blind_free))
+          free_entry(round, copy, unit);
+      }
+    }
+  }
+  tenure_.report().log_bytes -= std::min(tenure_.report().log_bytes, bytes);
+  co_return co_await round ? Packer::Result::kMoved : Packer::Result::kInterrupted;
+}
+
+Task<Packer::Result> Folder::fold_from(const Copy& copy, std::span<const uint32_t> heads) {
+  std::vector<ChunkBytes> chunks;
+  if (!co_await read_chunks(tenure_, copy, home().table, heads, false, scratch_, chunks))
+    co_return Packer::Result::kInterrupted;
+  std::vector<Candidate> candidates;
+  bool whole = true;
+  for (const ChunkBytes& chunk : chunks) {
+    whole &=
+        chunk.for_each_frame([&](Bytes bytes, uint64_t address) { candidates.push_back({bytes, address}); });
+  }
+  const Packer::Result result = co_await packer_.move_live(candidates);
+  co_return result == Packer::Result::kMoved && !whole ? Packer::Result::kDamagedRecord : result;
+}
+
+}  // namespace tessera

@@ -1,0 +1,49 @@
+// Keeps a shard's log short: it folds closed chunks into stripes, and cuts clients that leave one open.
+#pragma once
+
+#include "upkeep/packer.h"
+
+namespace tessera {
+
+class Folder {
+ public:
+  Folder(Tenure& tenure, SegmentTable& segments, Extents& extents)
+      : tenure_(tenure), packer_(tenure, segments, extents, tenure.report().folded_bytes) {}
+
+  // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
+  Task<bool> poll();
+  Time next_poll() const { return next_poll_; }
+
+  // Whether chunks have waited long enough, or the log is filling.
+  bool due() const;
+  Task<Packer::Result> fold();
+  Time last_write() const { return last_write_; }
+
+ private:
+  struct Watch {
+    ChunkTable table;
+    ChunkTable previous;
+    std::vector<Time> since;  // When each entry was first seen as it is.
+  };
+
+  Task<bool> watch(const Copy& copy);
+  Task<bool> free_leftovers();
+  void free_entry(Round& round, const Copy& copy, uint32_t unit);
+  Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads);
+  void schedule_poll();
+  uint64_t chunk_bytes(uint32_t head) const;
+  const Watch& home() const { return watches_.at(tenure_.home().salt); }
+
+  Tenure& tenure_;
+  Packer packer_;
+  uint32_t epoch_ = 0;
+  std::map<uint64_t, Watch> watches_;  // By the copy's salt.
+  std::vector<uint32_t> closed_;       // The home's closed chunks, the oldest last.
+  uint64_t taken_bytes_ = 0;           // Since the poll before.
+  Time polled_at_;
+  Time next_poll_;
+  Time last_write_;
+  Scratch scratch_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,157 @@
+#include "upkeep/keeper.h"
+
+#include <algorithm>
+
+#include "format/archive.h"
+#include "upkeep/board.h"
+#include "upkeep/prober.h"
+#include "upkeep/worker.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kPresenceTtl = 2s;  // The least that etcd grants.
+constexpr Duration kHeartbeat = 600ms;
+constexpr Duration kWhileUndecided = 25ms;
+
+// What a keeper announces in etcd.
+struct Presence {
+  std::vector<std::string> suspects;
+
+  void fields(auto& io) { io(suspects); }
+};
+
+}  // namespace
+
+class Keeper::Impl {
+ public:
+  Impl(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings)
+      : env_(env),
+        coordinator_(coordinator),
+        host_(host),
+        settings_{settings.name + "#" + std::to_string(env.random() % 1000000), std::move(settings.secret)},
+        wake_(env),
+        prober_(env, settings_.secret, [this] { on_suspects_changed(); }) {
+    tasks_.spawn(run());
+  }
+
+  Health health() const { return {in_touch_ && spec_.has_value(), static_cast<uint32_t>(workers_.size())}; }
+
+ private:
+  Task<> run() {
+    for (;;) {
+      suspects_changed_ = false;
+      Presence mine;
+      for (const auto& [address, suspicion] : prober_.suspects()) mine.suspects.push_back(address);
+      const bool announced =
+          co_await coordinator_.announce(kKeeperPrefix + settings_.name, archive::encode(mine), kPresenceTtl);
+      const auto entries = announced ? co_await coordinator_.list(kControlPrefix) : std::nullopt;
+      if (in_touch_ != entries.has_value() || std::exchange(starting_, false)) {
+        host_.log(entries ? Severity::kInfo : Severity::kError,
+                  entries ? "in touch with etcd as " + settings_.name
+                          : "out of touch with etcd, so no view can change: " + coordinator_.last_error());
+      }
+      in_touch_ = entries.has_value();
+      if (entries) learn(*entries);
+      const bool undecided = post_outlook();
+      if (entries && spec_) share_shards(mine);
+      if (!suspects_changed_)
+        co_await wake_.wait_at_most(undecided ? kWhileUndecided : spec_ ? kHeartbeat : kHeartbeat / 6);
+    }
+  }
+
+  void learn(const std::vector<Coordinator::Entry>& entries) {
+    others_.clear();
+    for (const auto& [key, value, revision] : entries) {
+      if (key == kSpecKey) {
+        learn_spec(value);
+      } else if (auto presence = archive::decode<Presence>(value);
+                 presence && key != kKeeperPrefix + settings_.name) {
+        others_[key.substr(std::string_view(kKeeperPrefix).size())] = std::move(*presence);
+      }
+    }
+  }
+
+  void learn_spec(const std::string& value) {
+    auto spec = archive::decode<Spec>(value);
+    if (!spec) return host_.log(Severity::kError, "the cluster in etcd has another format version");
+    if (spec_ && spec_->geometry.cluster_id != spec->geometry.cluster_id) {
+      workers_.clear();
+    } else if (spec_ && spec->serial <= spec_->serial) {
+      return;
+    }
+    spec_ = std::move(spec);
+    std::vector<std::string> addresses;
+    for (const ServerSpec& server : spec_->servers) addresses.push_back(server.address);
+    prober_.watch(addresses, spec_->tuning.silence_ms * 1ms);
+  }
+
+  void on_suspects_changed() {
+    post_outlook();
+    suspects_changed_ = true;
+    wake_.notify();
+  }
+
+  // Returns whether a silent server still waits for a second opinion.
+  bool post_outlook() {
+    if (!spec_) return false;
+    Outlook outlook{.spec = *spec_, .in_touch = in_touch_};
+    for (const auto& [address, suspicion] : prober_.suspects()) {
+      const auto agrees = [&](const auto& other) {
+        return std::ranges::count(other.second.suspects, address) != 0;
+      };
+      // The other keepers may be dead too, or only this one may be cut off from the server.
+      const bool long_enough = env_.now() - suspicion.since > 2 * spec_->tuning.silence_ms * 1ms;
+      if (suspicion.refused || others_.empty() || long_enough || std::ranges::any_of(others_, agrees)) {
+        outlook.dead.insert(address);
+      }
+    }
+    const bool undecided = outlook.dead.size() < prober_.suspects().size();
+    board_.post(std::move(outlook));
+    return undecided;
+  }
+
+  // Every keeper works out the same division. Two that briefly disagree are kept apart by their terms.
+  void share_shards(const Presence& mine) {
+    std::map<std::string, Presence> keepers = others_;
+    keepers[settings_.name] = mine;
+    const auto blind_to = [](const auto& keeper) { return keeper.second.suspects.size(); };
+    const size_t fewest = blind_to(*std::ranges::min_element(keepers, {}, blind_to));
+    // One that is cut off from servers that others reach should leave the work to them.
+    std::erase_if(keepers, [&](const auto& keeper) { return blind_to(keeper) > fewest + spec_->geometry.m; });
+
+    const auto rank = static_cast<size_t>(std::distance(keepers.begin(), keepers.find(settings_.name)));
+    for (uint32_t shard = 0; shard < spec_->geometry.shards; ++shard) {
+      if (shard % keepers.size() != rank) {
+        workers_.erase(shard);
+      } else if (!workers_.contains(shard)) {
+        workers_[shard] = host_.spawn([this, shard](Env& env, Coordinator& coordinator) {
+          return start_worker({env, coordinator, host_, board_, settings_}, shard);
+        });
+      }
+    }
+  }
+
+  Env& env_;
+  Coordinator& coordinator_;
+  KeeperHost& host_;
+  const KeeperSettings settings_;
+  Board board_;
+  Signal wake_;
+  Prober prober_;
+  bool starting_ = true;
+  bool in_touch_ = false;
+  bool suspects_changed_ = false;
+  std::optional<Spec> spec_;
+  std::map<std::string, Presence> others_;
+  std::map<uint32_t, std::unique_ptr<KeeperHost::Running>> workers_;
+  Scope tasks_;
+};
+
+Keeper::Keeper(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings)
+    : impl_(std::make_unique<Impl>(env, coordinator, host, std::move(settings))) {}
+Keeper::~Keeper() = default;
+
+Keeper::Health Keeper::health() const { return impl_->health(); }
+
+}  // namespace tessera

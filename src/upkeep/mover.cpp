@@ -1,0 +1,114 @@
+#include "upkeep/mover.h"
+
+#include "base/check.h"
+#include "upkeep/placement.h"
+
+namespace tessera {
+namespace {
+
+// Small enough that a client's READ does not wait long behind one, and that its sources stay cached.
+constexpr uint64_t kPartBytes = 128 * kKiB;
+constexpr uint64_t kPartsAtOnce = 2;
+
+}  // namespace
+
+std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t column, const Free& free) const {
+  const View& view = tenure_.view();
+  auto others = segment.columns;
+  others.erase(others.begin() + column);
+  const std::span<const Column> rest(others.data(), others.size());
+  const uint32_t source = segment.columns[column].member;
+  const auto target = pick_member(view, rest, free);
+  if (!target || !view.is_up(source)) return target;
+  if (*target == source || !free.contains(source)) return std::nullopt;
+
+  const uint32_t there = crowding(view, rest, *target);
+  const uint32_t here = crowding(view, rest, source);
+  // A planned move never puts two blocks on one server.
+  if (!is_eligible(view, source)) return there < kMaxColumns || there <= here ? target : std::nullopt;
+  const uint64_t margin =
+      std::max<uint64_t>(extents_.extents_of(*target) / 16, 2 * shards_in_group(view)) + 2;
+  return there < here || (there == here && free.at(*target) > free.at(source) + margin) ? target
+                                                                                        : std::nullopt;
+}
+
+void Mover::plan() {
+  const Geometry& geometry = tenure_.geometry();
+  Free free = extents_.free_extents();
+  uint64_t& to_move = tenure_.report().to_move_bytes = 0;
+  queue_.clear();
+  for (const auto& [id, state] : segments_.all()) {
+    Segment planned = state.segment;
+    const auto up = [&](const Column& column) { return tenure_.view().is_up(column.member); };
+    const bool decodable = std::ranges::count_if(planned.columns, up) >= geometry.k;
+    for (const bool lost : {true, false}) {
+      for (uint32_t column = 0; decodable && column < geometry.columns(); ++column) {
+        Column& place = planned.columns[column];
+        const auto target =
+            up(state.segment.columns[column]) != lost ? better_place(planned, column, free) : std::nullopt;
+        if (!target) continue;
+        // The group's other shards will be doing the same.
+        const uint64_t shards =
+            lost || !is_eligible(tenure_.view(), place.member) ? 1 : shards_in_group(tenure_.view());
+        free[*target] -= std::min(free[*target], shards);
+        if (!lost) free[place.member] += shards;
+        place.member = *target;
+        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes});
+        to_move += queue_.back().bytes;
+      }
+    }
+  }
+  std::ranges::stable_sort(queue_, {}, &Block::lost);
+}
+
+Task<> Mover::copy_part(const Segment& segment, uint32_t column, Column target, uint64_t offset,
+                        MutableBytes room, bool& good) {
+  Link* link = co_await tenure_.reader().read_column(segment, column, offset, room)
+                   ? tenure_.if_up(target.member)
+                   : nullptr;
+  Round round;
+  if (link != nullptr) round.write(*link, tenure_.reader().address(target, offset), bytes_in(room));
+  if (link == nullptr || !co_await round) good = false;
+}
+
+Task<bool> Mover::move_next() {
+  const Block block = queue_.back();
+  queue_.pop_back();
+  Report& report = tenure_.report();
+  report.to_move_bytes -= std::min(report.to_move_bytes, block.bytes);
+  SegmentState* state = segments_.find(block.segment);
+  const auto member =
+      state != nullptr ? better_place(state->segment, block.column, extents_.free_extents()) : std::nullopt;
+  if (!member) co_return true;
+
+  const Time start = tenure_.env().now();
+  const uint64_t size = state->segment.stripes * tenure_.geometry().cell_bytes;
+  Column target{*member};
+  bool good = co_await extents_.take_block(target);
+  const MutableBytes room = scratch_.resize(kPartsAtOnce * kPartBytes);
+  for (uint64_t offset = 0; offset < size && good;) {
+    TaskGroup parts(tenure_.env());
+    for (uint64_t part = 0; part < kPartsAtOnce && offset < size; ++part, offset += kPartBytes) {
+      parts.spawn(copy_part(state->segment, block.column, target, offset,
+                            room.subspan(part * kPartBytes, std::min(kPartBytes, size - offset)), good));
+    }
+    co_await parts.join();
+    // A failover must not wait for a large block.
+    good = good && !tenure_.disturbed();
+  }
+  if (!good) extents_.ask_for_sweep();
+  if (!good) co_return false;
+
+  TESSERA_PROBE("block moved");
+  if (tenure_.view().is_up(state->segment.columns[block.column].member)) extents_.ask_for_sweep();
+  state->segment.columns[block.column] = target;
+  report.moved_bytes += size;
+  if (const uint64_t rate = tenure_.tuning().rebuild_mib_per_s * kMiB; rate > 0) {
+    const double seconds =
+        static_cast<double>(size * shards_in_group(tenure_.view())) / static_cast<double>(rate);
+    not_before_ = start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  }
+  co_return co_await segments_.save(block.segment);
+}
+
+}  // namespace tessera

@@ -1,0 +1,222 @@
+#include "upkeep/packer.h"
+
+#include "base/check.h"
+#include "upkeep/placement.h"
+
+namespace tessera {
+
+Task<bool> read_live_slots(Tenure& tenure, std::span<const Candidate> candidates, std::vector<Slot>& slots) {
+  const Copy& home = tenure.home();
+  Link& link = tenure.link(home);
+  const Word mask = home.mask();
+  std::vector<Word> stored(candidates.size(), mask);
+  Round round;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const uint32_t index = RecordCodec::peek(candidates[i].bytes.data()).slot;
+    if (index < tenure.layout().slots()) read_slot(round, tenure, link, home, index, stored[i]);
+  }
+  if (!co_await round) co_return false;
+  slots.clear();
+  for (const Word word : stored) slots.emplace_back(word ^ mask);
+  co_return true;
+}
+
+Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
+  std::vector<Slot> slots;
+  if (!co_await read_live_slots(tenure_, candidates, slots)) co_return Result::kInterrupted;
+
+  Result result = Result::kMoved;
+  std::vector<Move> moves;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const auto& [bytes, address] = candidates[i];
+    const Slot live = slots[i];
+    const Record header = RecordCodec::peek(bytes.data());
+    if (!live.intact()) co_return Result::kDamagedSlot;
+    // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
+    if (live.version() != header.version) continue;
+    if (TESSERA_MUTANT(live_by_address) && live.full() && live.address() != address) continue;
+    if (!live.full()) {
+      if (!TESSERA_MUTANT(drop_tombstones)) moves.push_back({header.slot, live});
+      continue;
+    }
+    Move move{header.slot, live, bytes, 0, in_log(tenure_.geometry(), address)};
+    if (move.from_log || live.expires()) {
+      const auto record = tenure_.codec().decode(
+          bytes, move.from_log ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe);
+      // A torn record was never published, but a replay may have let another take its number.
+      if (!record && live.address() == address) result = Result::kDamagedRecord;
+      if (!record) continue;
+      move.expires_at_ms = record->expires_at_ms;
+    }
+    moves.push_back(move);
+  }
+
+  if (const Result written = co_await write_stripes(moves); written != Result::kMoved) co_return written;
+  TESSERA_PROBE("stripes written");
+  if (TESSERA_MUTANT(free_before_ckpt))
+    co_return co_await move_live_slots(std::move(moves)) ? result : Result::kInterrupted;
+  if (!co_await write_checkpoints(moves)) co_return Result::kInterrupted;
+  TESSERA_PROBE("checkpoints written");
+  co_return co_await move_live_slots(std::move(moves)) ? result : Result::kInterrupted;
+}
+
+Task<> Packer::take_block(Column& column, bool& good) {
+  if (!co_await extents_.take_block(column)) good = false;
+}
+
+Task<SegmentState*> Packer::open_segment() {
+  if (SegmentState* state = open_ ? segments_.find(*open_) : nullptr; state != nullptr && state->open) {
+    const auto writable = [&](const Column& column) {
+      return tenure_.if_up(column.member) != nullptr && is_eligible(tenure_.view(), column.member);
+    };
+    if (std::ranges::all_of(state->segment.columns, writable)) co_return state;
+    state->open = false;
+  }
+  co_await extents_.refresh();
+  auto free = extents_.free_extents();
+  Segment segment;
+  while (segment.columns.size() < tenure_.geometry().columns()) {
+    const auto member = pick_member(tenure_.view(), {segment.columns.data(), segment.columns.size()}, free);
+    if (!member) co_return nullptr;
+    --free[*member];
+    segment.columns.push_back({*member});
+  }
+  // Parity is seldom read, so every server should have its share of it.
+  std::ranges::rotate(
+      segment.columns,
+      segment.columns.begin() + static_cast<ptrdiff_t>(tenure_.env().random() % segment.columns.size()));
+
+  bool good = true;
+  TaskGroup takes(tenure_.env());
+  for (Column& column : segment.columns) takes.spawn(take_block(column, good));
+  co_await takes.join();
+  SegmentState* state = good ? segments_.add(segment) : nullptr;
+  if (state == nullptr) {
+    extents_.ask_for_sweep();
+    co_return nullptr;
+  }
+  open_ = state->segment.id;
+  co_return co_await segments_.save(*open_) ? state : nullptr;
+}
+
+Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
+  const Geometry& geometry = tenure_.geometry();
+  const int64_t wall_ms = tenure_.env().wall_ms();
+  for (;;) {
+    while (!moves.empty() && moves.front().bytes.empty()) moves = moves.subspan(1);
+    if (moves.empty()) co_return Result::kMoved;
+    SegmentState* state = co_await open_segment();
+    if (state == nullptr) co_return segments_.in_sync() ? Result::kNoRoom : Result::kInterrupted;
+
+    const uint64_t start = state->filled_bytes(geometry);
+    uint64_t size = 0;
+    size_t count = 0;
+    for (; count < moves.size() && start + size + moves[count].bytes.size() <= geometry.segment_bytes();
+         ++count) {
+      size += moves[count].bytes.size();
+    }
+    const MutableBytes data = data_.resize(round_up(size, geometry.stripe_bytes()));
+    uint64_t offset = 0;
+    for (Move& move : moves.first(count)) {
+      if (move.bytes.empty()) continue;
+      std::ranges::copy(move.bytes, &data[offset]);
+      if (move.from_log) RecordCodec::move_to_stripe(&data[offset]);
+      if (move.expires_at_ms != 0) state->note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
+      move.new_address = segment_address(geometry, {state->segment.id, start + offset});
+      offset += move.bytes.size();
+    }
+    std::ranges::fill(data.subspan(size), 0);
+    if (size < data.size()) store(&data[size], tenure_.codec().padding_mark(start + size));
+
+    if (!co_await send_stripes(*state, data)) {
+      // Some columns may hold part of these stripes. Nothing points at them, and nothing ever will.
+      state->open = false;
+      co_return Result::kInterrupted;
+    }
+    moved_bytes_ += size;
+    moves = moves.subspan(count);
+    state->segment.stripes += static_cast<uint32_t>(data.size() / geometry.stripe_bytes());
+    state->segment.packed = !moves.empty();
+    state->open = moves.empty();
+    if (!co_await segments_.save(state->segment.id)) co_return Result::kInterrupted;
+  }
+}
+
+Task<bool> Packer::send_stripes(SegmentState& state, MutableBytes data) {
+  const Geometry& geometry = tenure_.geometry();
+  const uint64_t stripes = data.size() / geometry.stripe_bytes();
+  const MutableBytes parity = parity_.resize(stripes * geometry.m * geometry.cell_bytes);
+  std::vector<Link*> links;
+  for (const Column& column : state.segment.columns) links.push_back(tenure_.if_up(column.member));
+  if (std::ranges::count(links, nullptr) != 0) co_return false;
+
+  Round round;
+  for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+    const auto cells =
+        encode_stripe(tenure_.reader().code(), geometry, &data[stripe * geometry.stripe_bytes()],
+                      &parity[stripe * geometry.m * geometry.cell_bytes]);
+    for (size_t column = 0; column < links.size(); ++column) {
+      const uint64_t offset = (state.segment.stripes + stripe) * geometry.cell_bytes;
+      round.write(*links[column], tenure_.reader().address(state.segment.columns[column], offset),
+                  {cells[column], geometry.cell_bytes});
+    }
+  }
+  co_return co_await round;
+}
+
+// This never lowers a version: a checkpoint holds only what the live index showed earlier.
+Task<bool> Packer::write_checkpoints(std::span<const Move> moves) {
+  const auto checkpoint = [](const Move& move) {
+    return (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0);
+  };
+  const Copy* counted = segments_.counted_copy();
+  std::vector<Word> replaced(moves.size());
+  Round round;
+  for (const Copy& standby : tenure_.standbys()) {
+    Link& link = tenure_.link(standby);
+    for (size_t i = 0; i < moves.size(); ++i) {
+      if (&standby == counted) read_slot(round, tenure_, link, standby, moves[i].index, replaced[i]);
+      if (TESSERA_MUTANT(ckpt_strictly_higher) && !moves[i].from_log && !moves[i].bytes.empty()) continue;
+      write_slot(round, tenure_, link, standby, moves[i].index, checkpoint(moves[i]));
+    }
+  }
+  if (!co_await round) {
+    segments_.recount();
+    co_return false;
+  }
+  if (counted == nullptr) co_return true;
+  const Word mask = counted->mask();
+  for (size_t i = 0; i < moves.size(); ++i)
+    segments_.replace(moves[i].index, Slot(replaced[i] ^ mask), checkpoint(moves[i]));
+  co_return true;
+}
+
+Task<bool> Packer::move_live_slots(std::vector<Move> moves) {
+  const Copy& home = tenure_.home();
+  Link& link = tenure_.link(home);
+  const Word mask = home.mask();
+  std::erase_if(moves, [](const Move& move) { return move.bytes.empty(); });
+  while (!moves.empty()) {
+    std::vector<Word> before(moves.size());
+    Round round;
+    for (size_t i = 0; i < moves.size(); ++i) {
+      const Move& move = moves[i];
+      round.cas(link, tenure_.layout().locate(home, tenure_.layout().slot(move.index)),
+                move.live.word() ^ mask, move.live.with_address(move.new_address).word() ^ mask, before[i]);
+    }
+    if (!co_await round) co_return false;
+    // A claim does not end a version, so such a slot must still be moved.
+    size_t left = 0;
+    for (size_t i = 0; i < moves.size(); ++i) {
+      const Slot found(before[i] ^ mask);
+      if (found == moves[i].live || found.version() != moves[i].live.version() || !found.intact()) continue;
+      TESSERA_PROBE("slot claimed while it was moved");
+      moves[left] = moves[i];
+      moves[left++].live = found;
+    }
+    moves.resize(left);
+  }
+  co_return true;
+}
+
+}  // namespace tessera

@@ -1,0 +1,59 @@
+// Moves live records into new stripes, and points the checkpoints and the live index at them. Folding and
+// cleaning both end here.
+#pragma once
+
+#include "upkeep/extents.h"
+
+namespace tessera {
+
+struct Candidate {
+  Bytes bytes;  // A record and its alignment. One from the log has not been checked yet.
+  uint64_t address = 0;
+};
+
+// The live slots of these records, in order.
+Task<bool> read_live_slots(Tenure& tenure, std::span<const Candidate> candidates, std::vector<Slot>& slots);
+
+class Packer {
+ public:
+  enum class Result : uint8_t {
+    kMoved,  // Nothing that matters points at these records' old places any more.
+    kInterrupted,
+    kNoRoom,
+    kDamagedRecord,  // The others were moved.
+    kDamagedSlot,
+  };
+
+  // Each packer fills segments of its own, which keeps records of different ages apart.
+  Packer(Tenure& tenure, SegmentTable& segments, Extents& extents, uint64_t& moved_bytes)
+      : tenure_(tenure), segments_(segments), extents_(extents), moved_bytes_(moved_bytes) {}
+
+  Task<Result> move_live(std::span<const Candidate> candidates);
+
+ private:
+  struct Move {
+    uint32_t index;
+    Slot live;
+    Bytes bytes;  // Empty for a tombstone.
+    int64_t expires_at_ms = 0;
+    bool from_log = false;
+    uint64_t new_address = 0;
+  };
+
+  Task<SegmentState*> open_segment();
+  Task<> take_block(Column& column, bool& good);
+  Task<Result> write_stripes(std::span<Move> moves);
+  Task<bool> send_stripes(SegmentState& state, MutableBytes data);
+  Task<bool> write_checkpoints(std::span<const Move> moves);
+  Task<bool> move_live_slots(std::vector<Move> moves);
+
+  Tenure& tenure_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  uint64_t& moved_bytes_;
+  std::optional<uint32_t> open_;
+  Scratch data_;
+  Scratch parity_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,113 @@
+#include "upkeep/placement.h"
+
+#include <numeric>
+#include <set>
+
+namespace tessera {
+
+bool is_eligible(const View& view, uint32_t member) {
+  const ServerSpec* server = view.is_up(member) ? view.spec.find(view.member(member)->address) : nullptr;
+  return server != nullptr && !server->draining && server->group == view.spec.shard_groups[view.shard];
+}
+
+uint32_t shards_in_group(const View& view) {
+  return static_cast<uint32_t>(
+      std::ranges::count(view.spec.shard_groups, view.spec.shard_groups[view.shard]));
+}
+
+std::vector<uint32_t> rank_sites(const View& view, uint32_t homes) {
+  std::vector<const Member*> members;
+  std::vector<const Member*> leaving;
+  for (const Member& member : view.members) {
+    if (member.up) (is_eligible(view, member.id) ? members : leaving).push_back(&member);
+  }
+  std::ranges::sort(members, {},
+                    [](const Member* member) { return std::tie(member->joined_at_ms, member->address); });
+
+  if (!members.empty()) {
+    const auto& groups = view.spec.shard_groups;
+    const auto ordinal =
+        static_cast<size_t>(std::count(groups.begin(), groups.begin() + view.shard, groups[view.shard]));
+    const size_t ring = std::min<size_t>(std::max(homes, view.geometry().m + 1), members.size());
+    std::ranges::rotate(
+        std::span(members).first(ring),
+        std::span(members).begin() + static_cast<ptrdiff_t>(ordinal % std::min<size_t>(homes, ring)));
+  }
+  std::vector<uint32_t> ranked;
+  std::vector<uint32_t> crowded;
+  std::set<std::string> domains;
+  for (const Member* member : members)
+    (domains.insert(view.failure_domain(*member)).second ? ranked : crowded).push_back(member->id);
+  ranked.insert(ranked.end(), crowded.begin(), crowded.end());
+  for (const Member* member : leaving) ranked.push_back(member->id);
+  return ranked;
+}
+
+uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member) {
+  const std::string& domain = view.failure_domain(*view.member(member));
+  uint32_t cost = 0;
+  for (const Column& column : others) {
+    if (!view.is_up(column.member)) continue;
+    if (column.member == member) cost += kMaxColumns;
+    if (view.failure_domain(*view.member(column.member)) == domain) ++cost;
+  }
+  return cost;
+}
+
+std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
+                                    const std::map<uint32_t, uint64_t>& free_extents) {
+  std::optional<uint32_t> best;
+  std::pair<uint32_t, int64_t> least;
+  for (const auto& [member, free] : free_extents) {
+    if (free == 0 || !is_eligible(view, member)) continue;
+    const std::pair cost(crowding(view, others, member), -static_cast<int64_t>(free));
+    if (best && cost >= least) continue;
+    best = member;
+    least = cost;
+  }
+  return best;
+}
+
+uint64_t segments_that_fit(const std::vector<uint64_t>& extents, uint32_t columns) {
+  if (extents.empty()) return 0;
+  // A server takes at most one column of each segment, unless there are too few servers for that.
+  const uint64_t each = divide_up(columns, extents.size());
+  uint64_t fits = std::reduce(extents.begin(), extents.end()) / columns;
+  for (;;) {
+    uint64_t usable = 0;
+    for (const uint64_t count : extents) usable += std::min(count, fits * each);
+    if (usable / columns >= fits) return fits;
+    fits = usable / columns;
+  }
+}
+
+int index_can_lose(const View& view, const IsAlive& alive) {
+  std::set<std::string> domains;
+  bool has_log = false;
+  for (const Copy& copy : view.copies) {
+    if (!alive(copy.member)) continue;
+    has_log = true;
+    if (copy.complete) domains.insert(view.failure_domain(*view.member(copy.member)));
+  }
+  if (!domains.empty()) return static_cast<int>(domains.size()) - 1;
+  return has_log && std::ranges::any_of(view.retired, alive, &Copy::member) ? 0 : -1;
+}
+
+int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive) {
+  std::map<std::string_view, int> by_domain;
+  int spare = -static_cast<int>(view.geometry().k);
+  for (const Column& column : segment.columns) {
+    if (!alive(column.member)) continue;
+    ++by_domain[view.failure_domain(*view.member(column.member))];
+    ++spare;
+  }
+  std::vector<int> sizes;
+  sizes.reserve(by_domain.size());
+  for (const auto& [domain, size] : by_domain) sizes.push_back(size);
+  std::ranges::sort(sizes, std::greater());
+  int losses = -1;
+  for (size_t next = 0; spare >= 0; spare -= sizes[next++]) ++losses;
+  return losses;
+}
+
+}  // namespace tessera

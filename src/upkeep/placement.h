@@ -1,0 +1,35 @@
+// Which servers should hold a shard's copies and blocks, and how safe a placement is. It does no I/O.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "format/segment.h"
+#include "format/view.h"
+
+namespace tessera {
+
+// Whether a member may take new data: it is up, in the shard's group, and not draining.
+bool is_eligible(const View& view, uint32_t member);
+uint32_t shards_in_group(const View& view);
+
+// The members that should hold the home and the standbys, and then every other that could. Each shard's
+// keeper works this out alone, and they agree because the order is by seniority.
+std::vector<uint32_t> rank_sites(const View& view, uint32_t homes);
+
+// How badly a column on this member would share its fate with the others: 0 if not at all.
+uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member);
+
+// The eligible member with a free extent that crowds the others least, and then has the most free.
+std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
+                                    const std::map<uint32_t, uint64_t>& free_extents);
+
+// How many segments fit in these numbers of extents, one number for each server.
+uint64_t segments_that_fit(const std::vector<uint64_t>& extents, uint32_t columns);
+
+// How many more failure domains may be lost, whichever they are. -1 if too many are lost already.
+using IsAlive = std::function<bool(uint32_t member)>;
+int index_can_lose(const View& view, const IsAlive& alive);
+int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive);
+
+}  // namespace tessera

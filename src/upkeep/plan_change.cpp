@@ -1,0 +1,80 @@
+#include "upkeep/placement.h"
+#include "upkeep/reconfigure.h"
+
+namespace tessera {
+namespace {
+
+bool has_copy_on(std::span<const Copy> copies, uint32_t member) {
+  return std::ranges::find(copies, member, &Copy::member) != copies.end();
+}
+
+std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t>& ranked) {
+  std::vector<Copy> up;
+  std::ranges::copy_if(view.copies, std::back_inserter(up),
+                       [&](const Copy& copy) { return view.is_up(copy.member); });
+  const size_t wanted = view.geometry().m + 1;
+
+  Change change{.forced = !view.active || up.size() < view.copies.size()};
+  std::set<uint32_t> servers;
+  for (const Copy& copy : up) servers.insert(copy.member);
+  std::ranges::copy_if(ranked, std::back_inserter(change.sites),
+                       [&](uint32_t member) { return !servers.contains(member); });
+  change.wanted = std::min(wanted - std::min(wanted, servers.size()), change.sites.size());
+  if (!change.forced && change.wanted == 0) return std::nullopt;
+  if (up.empty()) return change;
+
+  // The home is first, and stays if it can.
+  auto heir = std::ranges::find(up, true, &Copy::complete);
+  if (heir == up.end()) heir = up.begin();
+  change.home = *heir;
+  up.erase(heir);
+  change.standbys = std::move(up);
+  return change;
+}
+
+// Protection never drops: first the wanted standbys are added and completed, and then the rest go.
+std::optional<Change> plan_move(const View& view, std::vector<uint32_t> sites, bool new_home) {
+  const Copy& home = view.copies.front();
+  const auto standbys = std::span(view.copies).subspan(1);
+  const bool home_stays = home.member == sites.front() && !new_home;
+  // A live index is never a checkpoint. If its server is to be a standby, it needs a new copy.
+  if (home_stays) sites.erase(sites.begin());
+
+  Change change{.home = home, .standbys = {standbys.begin(), standbys.end()}};
+  std::ranges::copy_if(sites, std::back_inserter(change.sites),
+                       [&](uint32_t member) { return !has_copy_on(standbys, member); });
+  change.wanted = change.sites.size();
+  if (change.wanted > 0) return change;
+  if (home_stays && standbys.size() == sites.size()) return std::nullopt;
+
+  change.standbys.clear();
+  for (const uint32_t member : sites)
+    change.standbys.push_back(*std::ranges::find(standbys, member, &Copy::member));
+  if (!home_stays) {
+    change.home = change.standbys.front();
+    change.standbys.erase(change.standbys.begin());
+  }
+  return change;
+}
+
+}  // namespace
+
+bool is_stranded(const View& view) {
+  return !view.copies.empty() &&
+         index_can_lose(view, [&](uint32_t member) { return view.is_up(member); }) < 0;
+}
+
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home) {
+  if (is_stranded(view)) return std::nullopt;
+  std::vector<uint32_t> ranked = rank_sites(view, homes);
+  if (auto change = plan_recovery(view, ranked)) return change;
+
+  ranked.resize(std::min<size_t>(ranked.size(), view.geometry().m + 1));
+  const bool settled = std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty();
+  const bool placeable = ranked.size() >= 2 && std::ranges::all_of(ranked, [&](uint32_t member) {
+                           return is_eligible(view, member);
+                         });
+  return settled && placeable ? plan_move(view, std::move(ranked), new_home) : std::nullopt;
+}
+
+}  // namespace tessera

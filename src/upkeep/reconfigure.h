@@ -1,0 +1,25 @@
+// Changes which copies a shard has: after a loss, for a planned move, and to create it.
+#pragma once
+
+#include "upkeep/extents.h"
+
+namespace tessera {
+
+struct Change {
+  std::optional<Copy> home;     // Empty starts the shard afresh.
+  std::vector<Copy> standbys;   // That are kept.
+  std::vector<uint32_t> sites;  // Members that may take a new copy, the best first.
+  size_t wanted = 0;            // New copies.
+  bool forced = false;          // The shard cannot serve without it.
+};
+
+// No copy that is up could become the home.
+bool is_stranded(const View& view);
+
+// The next change that the view calls for, if any. With `new_home`, a standby is to replace the home.
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home);
+
+// `next` is the view with its members brought up to date.
+Task<bool> reconfigure(Tenure& tenure, SegmentTable& segments, Extents& extents, View next, Change change);
+
+}  // namespace tessera

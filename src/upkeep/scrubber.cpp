@@ -1,0 +1,122 @@
+#include "upkeep/scrubber.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// Between the steps of a pass that nobody waits for: about 40 MB a second.
+constexpr Duration kLeisure = 100ms;
+// Damage that cannot be repaired raises the alarm again and again.
+constexpr Duration kBetweenAlarms = 5s;
+
+}  // namespace
+
+bool Scrubber::due() {
+  const Time now = tenure_.env().now();
+  const uint64_t requested = tenure_.view().spec.scrubs_requested;
+  const bool urgent = requested > (pass_ ? pass_->answers : tenure_.view().scrubs_done) ||
+                      (alarmed_ && now >= next_alarm_ && !(pass_ && pass_->urgent));
+  const Duration interval = tenure_.tuning().scrub_interval_s * 1s;
+  if (urgent || (!pass_ && interval > 0s && now - last_began_ >= interval)) {
+    pass_ = {.answers = requested, .urgent = urgent};
+    for (const auto& [id, state] : segments_.all()) pass_->segments.push_back(id);
+    pass_->total_segments = pass_->segments.size();
+    walk_.end();
+    alarmed_ = false;
+    last_began_ = now;
+    next_alarm_ = now + kBetweenAlarms;
+    // Writing the table again repairs it.
+    segments_.doubt_copies();
+    return false;
+  }
+  return pass_ && (pass_->urgent || now >= next_step_);
+}
+
+Task<bool> Scrubber::scrub_more() {
+  next_step_ = tenure_.env().now() + kLeisure;
+  tenure_.report().scrub_percent = 100 - (100 * (pass_->segments.size() + 1) / (pass_->total_segments + 1));
+  if (pass_->next_slot < tenure_.layout().slots()) co_return co_await scrub_slots();
+  for (; walk_.current(segments_) == nullptr && !pass_->segments.empty(); pass_->segments.pop_back())
+    walk_.begin(pass_->segments.back());
+  if (SegmentState* state = walk_.current(segments_)) co_return co_await scrub_segment(*state);
+
+  if (pass_->answers > tenure_.view().scrubs_done) {
+    View next = tenure_.view();
+    next.scrubs_done = pass_->answers;
+    if (!co_await tenure_.commit(std::move(next))) co_return false;
+  }
+  tenure_.report().scrub_percent = 100;
+  pass_.reset();
+  co_return true;
+}
+
+Task<bool> Scrubber::scrub_slots() {
+  const uint64_t first = pass_->next_slot;
+  std::vector<Word> live(std::min(tenure_.layout().slots() - first, kSlotsPerStep));
+  std::vector<Word> checkpoint(live.size());
+  if (!co_await read_words(tenure_, tenure_.home(), tenure_.layout().slot(first), live)) co_return false;
+  for (const Copy& standby : tenure_.standbys()) {
+    if (!standby.complete) continue;
+    if (!co_await read_words(tenure_, standby, tenure_.layout().slot(first), checkpoint)) co_return false;
+    Round round;
+    for (size_t i = 0; i < live.size(); ++i) {
+      const Slot now(live[i]);
+      const Slot then(checkpoint[i]);
+      if (!now.intact()) {
+        TESSERA_PROBE("live slot damaged");
+        needs_new_home_ = needs_new_home_ || then.intact();
+        tenure_.report().repairs += then.intact() ? 1 : 0;
+      } else if (!then.intact() || then.version() > now.version()) {
+        TESSERA_PROBE("checkpoint slot repaired");
+        write_slot(round, tenure_, tenure_.link(standby), standby, static_cast<uint32_t>(first + i),
+                   now.with_claims(0));
+        ++tenure_.report().repairs;
+        segments_.recount();
+      }
+    }
+    if (!co_await round) co_return false;
+  }
+  pass_->next_slot += live.size();
+  co_return true;
+}
+
+// The walk repairs the records. Parity is then computed from them, and written where it differs.
+Task<bool> Scrubber::scrub_segment(SegmentState& state) {
+  const Geometry& geometry = tenure_.geometry();
+  std::vector<Candidate> records;
+  const auto result = co_await walk_.read_more(state, scratch_, records);
+  if (result != SegmentWalk::Result::kRead || walk_.finished(state)) walk_.end();
+  if (result != SegmentWalk::Result::kRead) co_return true;
+
+  const MutableBytes data = walk_.checked_stripes();
+  const uint64_t stripes = data.size() / geometry.stripe_bytes();
+  const uint64_t first = walk_.checked_from() / geometry.k;
+  std::string stored(stripes * geometry.cell_bytes, 0);
+  std::string parity(geometry.m * stored.size(), 0);
+  for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+    encode_stripe(tenure_.reader().code(), geometry, &data[stripe * geometry.stripe_bytes()],
+                  &parity[stripe * geometry.m * geometry.cell_bytes]);
+  }
+  for (uint32_t row = 0; row < geometry.m; ++row) {
+    const Column& column = state.segment.columns[geometry.k + row];
+    Link* link = tenure_.if_up(column.member);
+    if (link == nullptr) continue;
+    Round reading;
+    reading.read(*link, tenure_.reader().address(column, first), stored);
+    if (!co_await reading) co_return false;
+    Round writing;
+    for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+      const Bytes right =
+          Bytes(parity).substr(((stripe * geometry.m) + row) * geometry.cell_bytes, geometry.cell_bytes);
+      if (right == Bytes(stored).substr(stripe * geometry.cell_bytes, geometry.cell_bytes)) continue;
+      TESSERA_PROBE("parity repaired");
+      writing.write(*link, tenure_.reader().address(column, first + (stripe * geometry.cell_bytes)), right);
+      ++tenure_.report().repairs;
+    }
+    if (!co_await writing) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace tessera

@@ -1,0 +1,284 @@
+#include "upkeep/tenure.h"
+
+#include "base/check.h"
+
+namespace tessera {
+
+Tenure::Tenure(Workplace workplace, uint32_t shard, const Geometry& geometry)
+    : workplace_(workplace),
+      shard_(shard),
+      geometry_(geometry),
+      directory_(geometry),
+      layout_(geometry, 1),
+      codec_(geometry.hash_seed, shard),
+      peers_(workplace.env, workplace.settings.secret, 2s),
+      reader_(workplace.env, geometry_, *this) {}
+
+void Tenure::log(Severity severity, const std::string& line) const {
+  workplace_.host.log(severity, "shard " + std::to_string(shard_) + ": " + line);
+}
+
+void Tenure::complain(const std::string& line) {
+  if (std::exchange(last_complaint_, line) != line) log(Severity::kError, line);
+}
+
+std::string Tenure::address_of(const Copy& copy) const {
+  const Member* member = view_.member(copy.member);
+  return member != nullptr ? member->address : "a server that has restarted or left";
+}
+
+Task<bool> Tenure::claim() {
+  const auto outlook = workplace_.board.read();
+  if (!outlook->in_touch) co_return false;
+  const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
+  if (!entries) co_return false;
+
+  std::optional<View> view = entries->empty() ? View{.shard = shard_, .spec = outlook->spec}
+                                              : archive::decode<View>(entries->front().value);
+  if (!view || RegionHeader::of(view->geometry()) != RegionHeader::of(geometry_)) {
+    complain("its view in etcd has another format version, or belongs to another cluster");
+    co_return false;
+  }
+  if (!co_await servers_allow(*view)) co_return false;
+
+  const uint64_t inherited = view->revision;
+  ++view->term;
+  view->keeper = workplace_.settings.name;
+  // The new revision also voids any earlier commit that is still on its way to etcd.
+  etcd_revision_ = entries->empty() ? 0 : entries->front().revision;
+  if (!co_await store(std::move(*view))) co_return false;
+  inherited_revision_ = inherited;
+  deposed_ = false;
+  contacts_.clear();
+  co_return true;
+}
+
+// Acting on an old view would undo failovers, and free memory that is in use.
+Task<bool> Tenure::servers_allow(const View& view) {
+  const auto outlook = workplace_.board.read();
+  std::set<std::string> addresses;
+  for (const Member& member : view.members) addresses.insert(member.address);
+  for (const ServerSpec& server : outlook->spec.servers) {
+    if (server.group == outlook->spec.shard_groups[shard_]) addresses.insert(server.address);
+  }
+  uint64_t highest = 0;
+  bool answered = false;
+  TaskGroup reads(env());
+  for (const std::string& address : addresses) {
+    if (!outlook->dead.contains(address) && outlook->spec.find(address) != nullptr) {
+      reads.spawn(read_revision(address, highest, answered));
+    }
+  }
+  co_await reads.join();
+  if (highest <= view.revision) co_return answered;
+  TESSERA_PROBE("servers are ahead of etcd");
+  // Unless the last keeper has committed meanwhile.
+  const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
+  const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
+  if (entries && latest && latest->revision < highest) {
+    complain(
+        "the servers hold a newer view than etcd, which must have lost data; run `tessera recover-etcd`");
+  }
+  co_return false;
+}
+
+Task<> Tenure::read_revision(std::string address, uint64_t& highest, bool& answered) {
+  RegionHeader header;
+  EpochWord word;
+  Link& link = peers_.at(address).link();
+  Round round;
+  round.read(link, kRegionHeaderAt, mutable_bytes_of(header));
+  round.read(link, directory_.signs(shard_), mutable_bytes_of(word));
+  if (!co_await round) co_return;
+  answered = true;
+  if (header == RegionHeader::of(geometry_)) highest = std::max(highest, word.revision);
+}
+
+Task<bool> Tenure::store(View next) {
+  ++next.revision;
+  if (publishable(next).size() > geometry_.view_bytes) {
+    complain("its view no longer fits the servers' directories");
+    co_return false;
+  }
+  certain_ = false;
+  const auto revision =
+      co_await workplace_.coordinator.commit(view_key(shard_), archive::encode(next), etcd_revision_);
+  if (!revision) {
+    TESSERA_PROBE("commit failed");
+    co_return false;
+  }
+  certain_ = true;
+  etcd_revision_ = *revision;
+  view_ = std::move(next);
+  layout_ = CopyLayout(geometry_, view_.levels);
+  published_ = false;
+  peers_.dialing().silence = 4 * tuning().silence_ms * 1ms;
+  co_return true;
+}
+
+Task<bool> Tenure::commit(View next) {
+  if (!certain_ || deposed_ || !workplace_.board.read()->in_touch) co_return false;
+  co_return co_await store(std::move(next)) && co_await publish();
+}
+
+void Tenure::set_full(bool full) { published_ = published_ && std::exchange(full_, full) == full; }
+
+Task<bool> Tenure::publish() {
+  if (published_) co_return true;
+  const std::string blob = publishable(view_);
+  const EpochWord word{view_.epoch, full_ ? 1U : 0U, view_.revision};
+  Round round;
+  for (const Member& member : view_.members) {
+    if (Link* link = if_up(member.id)) {
+      round.write(*link, directory_.view(shard_), blob);
+      round.write(*link, directory_.signs(shard_), bytes_of(word));
+    }
+  }
+  co_await round;
+  // Any other member is told when it is next taken over.
+  published_ = std::ranges::all_of(
+      view_.copies, [&](const Copy& copy) { return !view_.is_up(copy.member) || reaches(copy); });
+  co_return published_;
+}
+
+Link* Tenure::if_up(uint32_t member) {
+  const Member* found = view_.member(member);
+  const auto contact = found != nullptr && found->up ? contacts_.find(found->address) : contacts_.end();
+  if (contact == contacts_.end() || !contact->second.link) return nullptr;
+  Link& link = *contact->second.link;
+  return !link.failed() && link.welcome().incarnation == found->incarnation ? &link : nullptr;
+}
+
+Link& Tenure::link(const Copy& copy) {
+  const Member* member = view_.member(copy.member);
+  TESSERA_CHECK(member != nullptr && contacts_[member->address].link,
+                "a copy is used without having been reached");
+  return *contacts_[member->address].link;
+}
+
+bool Tenure::disturbed() {
+  const auto outlook = workplace_.board.read();
+  peers_.for_each([&](Peer& peer) {
+    if (outlook->dead.contains(peer.address())) peer.hang_up();
+  });
+  if (!surveyed_ || outlook->dead != surveyed_->dead || outlook->spec.serial != surveyed_->spec.serial)
+    return true;
+  return std::ranges::any_of(contacts_, [](const auto& entry) {
+    return !entry.second.down && (!entry.second.link || entry.second.link->failed());
+  });
+}
+
+Task<View> Tenure::survey() {
+  surveyed_ = workplace_.board.read();
+  View next = view_;
+  if (surveyed_->spec.serial > next.spec.serial) next.spec = surveyed_->spec;
+  const auto matters = [&](const std::string& address) {
+    const ServerSpec* server = next.spec.find(address);
+    return server != nullptr && (next.member_at(address) != nullptr ||
+                                 (server->group == next.spec.shard_groups[shard_] && !server->draining));
+  };
+  std::erase_if(next.members, [&](const Member& member) { return !matters(member.address); });
+  std::erase_if(contacts_, [&](const auto& entry) { return !matters(entry.first); });
+
+  TaskGroup visits(env());
+  for (const ServerSpec& server : next.spec.servers) {
+    if (matters(server.address)) visits.spawn(visit(server.address));
+  }
+  co_await visits.join();
+
+  for (const auto& [address, contact] : contacts_) {
+    auto member = std::ranges::find(next.members, address, &Member::address);
+    if (contact.link && !contact.link->failed()) {
+      // Only a handshake of this keeper's own shows that the old incarnation is gone for good.
+      const uint64_t incarnation = contact.link->welcome().incarnation;
+      if (member == next.members.end()) member = next.members.insert(member, Member{});
+      if (member->incarnation != incarnation)
+        *member = {++next.last_member, address, incarnation, contact.joined_at_ms};
+      member->up = true;
+    } else if (member != next.members.end() && contact.down) {
+      member->up = false;
+    }
+  }
+  std::erase_if(next.retired, [&](const Copy& copy) { return next.member(copy.member) == nullptr; });
+  co_return next;
+}
+
+Task<> Tenure::visit(std::string address) {
+  Contact& contact = contacts_[address];
+  Peer& peer = peers_.at(address);
+  if (surveyed_->dead.contains(address)) {
+    peer.hang_up();
+    contact.down = true;
+    co_return;
+  }
+  const Time start = env().now();
+  if ((contact.link && !contact.link->failed()) || start < contact.retry_at) co_return;
+
+  const std::shared_ptr<Link> link = peer.shared_link();
+  if (co_await take_over(*link, address, contact)) {
+    contact = {.link = link, .joined_at_ms = contact.joined_at_ms};
+    published_ = false;
+    newcomers_ = true;
+    co_return;
+  }
+  const Time now = env().now();
+  if (!contact.failing_since) contact.failing_since = start;
+  contact.down = contact.down || link->fault() == Link::Fault::kRefused ||
+                 workplace_.board.read()->dead.contains(address) ||
+                 now - *contact.failing_since >= peers_.dialing().silence;
+  // A try that took long held up all other work, so the next waits longer still.
+  contact.retry_at = now + 10ms + (link->fault() == Link::Fault::kSilent ? now - start : Duration::zero());
+}
+
+Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& contact) {
+  Round opening;
+  opening.ping(link);
+  if (!co_await opening) {
+    if (link.fault() == Link::Fault::kWrongSecret || link.fault() == Link::Fault::kWrongVersion) {
+      complain(address + ": " + describe(link.fault()));
+    }
+    co_return false;
+  }
+  const uint64_t region_bytes = link.welcome().region_bytes;
+  if (directory_.first_extent(geometry_.extent_bytes, region_bytes) >=
+      region_bytes / geometry_.extent_bytes) {
+    complain(address + " has too little memory for this cluster");
+    co_return false;
+  }
+  const Word header = as_word(RegionHeader::of(geometry_));
+  Word found;
+  Round claiming;
+  claiming.cas(link, kRegionHeaderAt, {}, header, found);
+  if (!co_await claiming) co_return false;
+  if (found != Word{} && found != header) {
+    complain(address + " holds the data of another cluster, or of another format version");
+    co_return false;
+  }
+
+  const Word now{static_cast<uint64_t>(env().wall_ms()), 1};
+  Word joined;
+  OwnerWord owner;
+  EpochWord published;
+  Round reading;
+  reading.cas(link, kJoinedAt, {}, now, joined);
+  reading.read(link, directory_.owner(shard_), mutable_bytes_of(owner));
+  reading.read(link, directory_.signs(shard_), mutable_bytes_of(published));
+  if (!co_await reading) co_return false;
+  contact.joined_at_ms = (joined == Word{} ? now : joined).low;
+  if (owner.term > view_.term || (owner.term < view_.term && published.revision > inherited_revision_)) {
+    TESSERA_PROBE("keeper deposed");
+    deposed_ = true;
+    co_return false;
+  }
+
+  // Cut first. Nothing that the last owner has sent may land once this one starts to read.
+  const OwnerWord mine{view_.term, link.welcome().connection};
+  Round swapping;
+  if (owner.connection != 0 && owner.connection != mine.connection && !TESSERA_MUTANT(no_keeper_cut)) {
+    swapping.cut(link, owner.connection);
+  }
+  swapping.cas(link, directory_.owner(shard_), as_word(owner), as_word(mine), found);
+  co_return co_await swapping&& found == as_word(owner);
+}
+
+}  // namespace tessera

@@ -1,0 +1,110 @@
+// One keeper's hold on one shard: its term in etcd, its owner word on each server, and the view.
+#pragma once
+
+#include "format/directory.h"
+#include "format/layout.h"
+#include "format/record.h"
+#include "store/peers.h"
+#include "store/segment_reader.h"
+#include "upkeep/board.h"
+#include "upkeep/keeper.h"
+
+namespace tessera {
+
+struct Workplace {
+  Env& env;
+  Coordinator& coordinator;
+  KeeperHost& host;
+  const Board& board;
+  const KeeperSettings& settings;
+};
+
+// Here and in the jobs that use it, a task that yields false was interrupted by a server or by etcd. The
+// worker then surveys the servers and starts the job again.
+class Tenure final : SegmentReader::Members {
+ public:
+  Tenure(Workplace workplace, uint32_t shard, const Geometry& geometry);
+
+  // Reads the view from etcd, and commits it under a new term.
+  Task<bool> claim();
+  // False once a commit has failed: it may have been applied, or may still be.
+  bool certain() const { return certain_; }
+  // Whether a newer term has shown on a server.
+  bool deposed() const { return deposed_; }
+
+  // Takes over each server that it can, and returns the view with its spec and members brought up to date.
+  Task<View> survey();
+  // Whether a survey might now find something new. It also ends waits on dead servers.
+  bool disturbed();
+  // Whether a server was taken over since the last call.
+  bool take_newcomers() { return std::exchange(newcomers_, false); }
+
+  // Both yield whether the epoch has reached every copy that is up.
+  Task<bool> commit(View next);
+  Task<bool> publish();
+  void set_full(bool full);
+
+  // Null unless the member is up, and this keeper has its owner word.
+  Link* if_up(uint32_t member) override;
+  bool reaches(const Copy& copy) { return if_up(copy.member) != nullptr; }
+  // Of a copy that was reached after the last survey. It may have failed since.
+  Link& link(const Copy& copy);
+
+  Env& env() const { return workplace_.env; }
+  const Workplace& workplace() const { return workplace_; }
+  uint32_t shard() const { return shard_; }
+  const View& view() const { return view_; }
+  const Copy& home() const { return view_.copies.front(); }
+  std::span<const Copy> standbys() const { return std::span(view_.copies).subspan(1); }
+  const Geometry& geometry() const { return geometry_; }
+  const Tuning& tuning() const { return view_.spec.tuning; }
+  const Directory& directory() const { return directory_; }
+  const CopyLayout& layout() const { return layout_; }
+  const RecordCodec& codec() const { return codec_; }
+  SegmentReader& reader() { return reader_; }
+  Report& report() { return report_; }
+  std::string address_of(const Copy& copy) const;
+  void log(Severity severity, const std::string& line) const;
+  // Says nothing if it was the last complaint too.
+  void complain(const std::string& line);
+
+ private:
+  struct Contact {
+    std::shared_ptr<Link> link;  // Named in the owner word.
+    uint64_t joined_at_ms = 0;
+    bool down = false;
+    std::optional<Time> failing_since;
+    Time retry_at;
+  };
+
+  Link* if_down(uint32_t /*member*/) override { return nullptr; }
+  Task<bool> servers_allow(const View& view);
+  Task<> read_revision(std::string address, uint64_t& highest, bool& answered);
+  Task<> visit(std::string address);
+  Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
+  Task<bool> store(View next);
+
+  Workplace workplace_;
+  uint32_t shard_;
+  Geometry geometry_;
+  Directory directory_;
+  CopyLayout layout_;
+  RecordCodec codec_;
+  Peers peers_;
+  SegmentReader reader_;
+
+  View view_;
+  int64_t etcd_revision_ = 0;
+  uint64_t inherited_revision_ = 0;
+  bool certain_ = false;
+  bool deposed_ = false;
+  bool published_ = false;
+  bool newcomers_ = false;
+  bool full_ = false;
+  std::shared_ptr<const Outlook> surveyed_;
+  std::map<std::string, Contact> contacts_;
+  std::string last_complaint_;
+  Report report_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,148 @@
+#include "upkeep/worker.h"
+
+#include "upkeep/chores.h"
+#include "upkeep/losses.h"
+#include "upkeep/placement.h"
+#include "upkeep/reconfigure.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kWatchInterval = 20ms;
+constexpr Duration kRetry = 20ms;
+constexpr Duration kBetweenClaims = 200ms;
+// Longer than keepers take to agree again on who has which shard.
+constexpr Duration kAfterDeposal = 1s;
+constexpr Duration kBetweenMoves = 1s;
+
+class Worker final : public KeeperHost::Running {
+ public:
+  Worker(Workplace workplace, uint32_t shard)
+      : env_(workplace.env),
+        tenure_(workplace, shard, workplace.board.read()->spec.geometry),
+        disturbed_(workplace.env) {
+    tasks_.spawn(watch());
+    tasks_.spawn(run());
+  }
+
+ private:
+  Task<> watch() {
+    for (;;) {
+      co_await sleep_for(env_, kWatchInterval);
+      if (tenure_.disturbed()) disturbed_.notify();
+    }
+  }
+
+  Task<> run() {
+    for (;;) {
+      const Time next = co_await step();
+      co_await disturbed_.wait_at_most(next - env_.now());
+    }
+  }
+
+  Task<Time> step() {
+    if (tenure_.deposed() && chores_) {
+      chores_.reset();
+      next_claim_ = env_.now() + kAfterDeposal;
+    }
+    // After a commit that failed, folding goes on under the old view until etcd is back.
+    if ((!chores_ || !tenure_.certain()) && env_.now() >= next_claim_) {
+      if (co_await tenure_.claim()) chores_.emplace(tenure_);
+      next_claim_ = env_.now() + kBetweenClaims;
+    }
+    if (!chores_) co_return next_claim_;
+
+    View next = co_await tenure_.survey();
+    if (tenure_.deposed()) co_return env_.now();
+    co_await follow(std::move(next));
+    const View& view = tenure_.view();
+    const bool serving = view.active && std::ranges::all_of(view.copies, [&](const Copy& copy) {
+                           return tenure_.reaches(copy);
+                         });
+    if (!co_await tenure_.publish() || !serving) co_return env_.now() + kRetry;
+    co_return co_await chores_->step();
+  }
+
+  // Brings the view into line with the servers and the spec.
+  Task<> follow(View next) {
+    if (!tenure_.certain()) co_return;
+    release_strangers(next);
+    next.stranded = is_stranded(next);
+    if (next.stranded && next.spec.losses_accepted > next.losses_accepted) {
+      if (!co_await tenure_.commit(give_up_index(std::move(next)))) co_return;
+      tenure_.log(Severity::kWarning, "gave up its index, and with it all its keys");
+      chores_.emplace(tenure_);
+      co_return;
+    }
+    if (next.stranded) tenure_.complain("no server with its index is up; it waits for one to return");
+
+    const View& view = tenure_.view();
+    const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
+                         next.stranded != view.stranded;
+    if (changed) tell_of_members(next);
+    auto change = plan_change(next, homes(next), !next.copies.empty() && chores_->wants_new_home());
+    const bool feasible = change && change->standbys.size() + change->wanted >= (change->home ? 1 : 2);
+    const bool now = feasible && (change->forced || (!changed && env_.now() >= next_move_));
+    if (!now || env_.now() < next_failover_) {
+      if (changed) co_await tenure_.commit(std::move(next));
+      co_return;
+    }
+    const bool forced = change->forced;
+    if (co_await reconfigure(tenure_, chores_->segments(), chores_->extents(), std::move(next),
+                             std::move(*change)))
+      co_return;
+    chores_->segments().doubt_copies();
+    (forced ? next_failover_ : next_move_) = env_.now() + (forced ? kRetry : kBetweenMoves);
+  }
+
+  // Servers of other groups are listed only while they hold something of this shard.
+  void release_strangers(View& next) {
+    if (!next.active || !chores_->segments().in_sync() || chores_->extents().sweep_due()) return;
+    std::erase_if(next.members, [&](const Member& member) {
+      if (next.spec.find(member.address)->group == next.spec.shard_groups[next.shard]) return false;
+      return tenure_.if_up(member.id) != nullptr && chores_->extents().extents_of(member.id) > 0 &&
+             !chores_->extents().has_extents_on(member.id);
+    });
+  }
+
+  // Indexes spread beyond the setting when they would take over a third of their servers' memory.
+  uint32_t homes(const View& view) {
+    const uint64_t room =
+        view.copies.empty() ? 0 : chores_->extents().extents_of(view.copies.front().member) / 3;
+    const uint64_t copies = view.geometry().m + 1;
+    if (room > 0)
+      servers_for_copies_ = divide_up(shards_in_group(view) * copies * tenure_.layout().extents(), room);
+    return static_cast<uint32_t>(
+        std::max<uint64_t>(view.spec.tuning.homes, servers_for_copies_ > copies ? servers_for_copies_ : 1));
+  }
+
+  void tell_of_members(const View& next) {
+    for (const Member& member : tenure_.view().members) {
+      const Member* now = next.member(member.id);
+      if (member.up && now != nullptr && !now->up)
+        tenure_.log(Severity::kWarning, member.address + " is down");
+      if (!member.up && now != nullptr && now->up)
+        tenure_.log(Severity::kInfo, member.address + " is back, with its data");
+      if (now == nullptr && next.member_at(member.address) != nullptr)
+        tenure_.log(Severity::kInfo, member.address + " has restarted, empty");
+    }
+  }
+
+  Env& env_;
+  Tenure tenure_;
+  std::optional<Chores> chores_;
+  Signal disturbed_;
+  Time next_claim_;
+  Time next_move_;
+  Time next_failover_;
+  uint64_t servers_for_copies_ = 0;
+  Scope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeeperHost::Running> start_worker(Workplace workplace, uint32_t shard) {
+  return std::make_unique<Worker>(workplace, shard);
+}
+
+}  // namespace tessera

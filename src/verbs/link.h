@@ -1,0 +1,157 @@
+// One connection to a memory server, and the rounds of verbs that are sent on it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "verbs/env.h"
+#include "verbs/wire.h"
+
+namespace tessera {
+
+class Round;
+
+struct Traffic {
+  uint64_t messages = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+};
+
+// What the links of one owner have in common.
+struct Dialing {
+  Env& env;
+  std::string secret;
+  Duration silence;  // How long a server that owes a reply may say nothing.
+  Traffic traffic;
+};
+
+// A link never reconnects, because memory is owned in the name of one connection. Verbs that are queued
+// in one turn leave as one message. Its owner must keep it until `drained`, or destroy its rounds with it.
+class Link final : StreamEvents {
+ public:
+  enum class Fault : uint8_t { kNone, kRefused, kBroken, kSilent, kWrongSecret, kWrongVersion, kRestarted };
+
+  // No verb is sent unless the server is at `incarnation`. 0 accepts any.
+  Link(Dialing& dialing, const std::string& address, uint64_t incarnation);
+
+  bool failed() const { return fault_ != Fault::kNone; }
+  bool open() const { return stage_ == Stage::kOpen && !failed(); }
+  bool drained() const { return failed() && !flush_timer_.armed() && next_reply_ == replies_.size(); }
+  Fault fault() const { return fault_; }
+  // Valid once a round has succeeded.
+  const wire::Welcome& welcome() const { return welcome_; }
+  // Whether the server has owed a reply, and said nothing, since before `time`.
+  bool quiet_since(Time time) const { return silence_timer_.armed() && heard_at_ < time; }
+
+  // Verbs that nobody waits for. They leave with the next message.
+  void write(uint64_t offset, Bytes bytes);
+  void cas(uint64_t offset, Word expected, Word desired);
+
+  // Sends what is queued at the end of this turn, or with another message but within `delay`.
+  void flush();
+  void flush_within(Duration delay);
+
+  // Fails every round that waits on it, later in this turn.
+  void close(Fault fault = Fault::kBroken);
+
+ private:
+  friend class Round;
+  enum class Stage : uint8_t { kGreeting, kWelcome, kOpen };
+  struct Reply {
+    Round* round;
+    char* into;  // Null discards the body.
+    uint32_t length;
+  };
+  // Bytes that are sent from where they lie, after `position` bytes of `out_`.
+  struct Borrowed {
+    size_t position;
+    Bytes bytes;
+  };
+
+  void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, Reply reply);
+  void on_readable() override;
+  void on_writable() override;
+  void shake_hands();
+  void deliver(Bytes bytes);
+  void finish_reply();
+  void send();
+  void on_flush_timer();
+  void watch_silence();
+
+  Dialing& dialing_;
+  uint64_t incarnation_;
+  Stage stage_ = Stage::kGreeting;
+  Fault fault_ = Fault::kNone;
+  bool urgent_ = false;
+  bool blocked_ = false;
+
+  std::string out_;
+  size_t out_sent_ = 0;
+  std::vector<Borrowed> borrowed_;
+  size_t next_borrowed_ = 0;
+
+  std::vector<Reply> replies_;
+  size_t next_reply_ = 0;
+  size_t replies_owed_ = 0;  // Up to here, the verbs have been given to the stream.
+  size_t received_ = 0;      // Of the next reply, with its status byte, or of a set-up message.
+
+  Time heard_at_;
+  Time flush_at_;
+  Timer flush_timer_;
+  Timer silence_timer_;
+  wire::Greeting greeting_;
+  wire::Nonce nonce_{};
+  wire::Welcome welcome_;
+  std::unique_ptr<Stream> stream_;
+};
+
+const char* describe(Link::Fault fault);
+
+// Verbs to any servers, awaited together: one co_await is one round trip. It yields whether all were
+// answered. A verb that was not may still be applied. A round must be awaited, and what it reads into or
+// writes from must last until then.
+class [[nodiscard]] Round {
+ public:
+  Round() = default;
+  // A round that rides on other traffic, and makes its own messages only after `patience`.
+  explicit Round(Duration patience) : patience_(patience) {}
+  Round(const Round&) = delete;
+  Round& operator=(const Round&) = delete;
+
+  void read(Link& link, uint64_t offset, MutableBytes into) {
+    const auto length = static_cast<uint32_t>(into.size());
+    add(link, wire::Verb::kRead, offset, length, {}, into.data(), length);
+  }
+  void write(Link& link, uint64_t offset, Bytes bytes) {
+    add(link, wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), bytes, nullptr, 0);
+  }
+  // The swap happened if `before` comes back as `expected`.
+  void cas(Link& link, uint64_t offset, Word expected, Word desired, Word& before) {
+    const std::array<Word, 2> body{expected, desired};
+    add(link, wire::Verb::kCas, offset, kWordBytes, bytes_in(body), mutable_bytes_of(before).data(),
+        kWordBytes);
+  }
+  void cut(Link& link, uint64_t connection) { add(link, wire::Verb::kCut, connection, 0, {}, nullptr, 0); }
+  // Waits for the link to open, and for the verbs before this one.
+  void ping(Link& link) { read(link, 0, {}); }
+
+  bool await_ready() const noexcept { return waiting_ == 0; }
+  void await_suspend(std::coroutine_handle<> waiter) noexcept { waiter_ = waiter; }
+  bool await_resume() const noexcept { return !failed_; }
+
+ private:
+  friend class Link;
+  void add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, char* into,
+           uint32_t reply_length);
+  void answered() {
+    if (--waiting_ == 0 && waiter_) std::exchange(waiter_, {}).resume();
+  }
+
+  std::coroutine_handle<> waiter_;
+  Duration patience_{0};
+  uint32_t waiting_ = 0;
+  bool failed_ = false;
+};
+
+}  // namespace tessera
