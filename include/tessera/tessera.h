@@ -75,9 +75,10 @@ typedef enum tessera_action { TESSERA_KEEP = 0, TESSERA_WRITE = 1, TESSERA_REMOV
 /* What an update function is shown, and where it leaves the new value and expiry. */
 typedef struct tessera_item {
   int present;
-  tessera_bytes value;   /* A new value must stay valid until the function is next called or the request ends. */
-  int64_t expires_at_ms; /* Unix time, or 0 for never. */
-  tessera_version version;
+  tessera_bytes
+      value; /* A new value must stay valid until the function is next called or the request ends. */
+  int64_t expires_at_ms;   /* Unix time, or 0 for never. */
+  tessera_version version; /* All zeros if it follows this client's own write, and is stored with it. */
 } tessera_item;
 
 /* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs
@@ -96,8 +97,9 @@ typedef struct tessera_request {
   tessera_version version;
   int64_t expiry_ms;
   int64_t delta;
-  /* A write whose id this key has applied in the last ten minutes changes nothing, and ends as TESSERA_OK
-   * with `repeated` set. */
+  /* A write whose id this key has applied in the last ten minutes changes nothing more, and ends as
+   * TESSERA_OK with `repeated` set. The library's own retry after a fault can set it too. An increment then
+   * returns the counter as it is now. */
   tessera_bytes request_id;
   tessera_update_fn update;
   void* update_context;

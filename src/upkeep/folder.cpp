@@ -62,7 +62,8 @@ Task<bool> Folder::poll() {
                         (TESSERA_MUTANT(closed_anywhere) && is_closed(watches_[copies[1].salt].table[unit]));
     if (closed && ChunkEntry(word).units() > 0) closed_.push_back(unit);
   }
-  std::ranges::stable_sort(closed_, std::greater(), [&](uint32_t head) { return home().since[head]; });
+  std::ranges::sort(closed_, std::greater(),
+                    [&](uint32_t head) { return std::pair(home().since[head], head); });
   tenure_.report().log_bytes = units * tenure_.geometry().log_unit_bytes;
   schedule_poll();
   co_return true;

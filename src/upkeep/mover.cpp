@@ -58,7 +58,8 @@ void Mover::plan() {
       }
     }
   }
-  std::ranges::stable_sort(queue_, {}, &Block::lost);
+  std::ranges::sort(queue_, {},
+                    [](const Block& block) { return std::tuple(block.lost, block.segment, block.column); });
 }
 
 Task<> Mover::copy_part(const Segment& segment, uint32_t column, Column target, uint64_t offset,

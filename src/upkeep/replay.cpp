@@ -58,8 +58,8 @@ Task<bool> give_log(Tenure& tenure, const Copy& source, const ChunkTable& table,
 }
 
 Task<bool> replay(Tenure& tenure, const Copy& copy, std::vector<Sighting> found) {
-  std::ranges::stable_sort(found, {},
-                           [](const Sighting& seen) { return std::pair(seen.index, ~seen.slot.version()); });
+  std::ranges::sort(found, {},
+                    [](const Sighting& seen) { return std::pair(seen.index, ~seen.slot.version()); });
   found.erase(std::ranges::unique(found, {}, &Sighting::index).begin(), found.end());
 
   Link& link = tenure.link(copy);
