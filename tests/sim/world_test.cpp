@@ -25,7 +25,7 @@ class SimulatedWorld : public testing::Test {
     co_return bytes;
   }
 
-  void fill(Link& link, char letter) {
+  void fill(char letter) {
     link.write(0, std::string(kRegionBytes, letter));
     link.flush();
     cluster.operator_thread.wake();
@@ -42,7 +42,7 @@ TEST_F(SimulatedWorld, TearsALongReadThatMeetsALongWrite) {
   Link reader(dialing, server.role.address, 0);
   int torn = 0;
   for (char letter = 'a'; letter <= 'z'; ++letter) {
-    fill(link, letter);
+    fill(letter);
     const std::string bytes = cluster.run(read_all(reader));
     torn += bytes.find_first_not_of(bytes.front()) != std::string::npos ? 1 : 0;
     ASSERT_TRUE(cluster.run(ping(link)));
@@ -53,7 +53,7 @@ TEST_F(SimulatedWorld, TearsALongReadThatMeetsALongWrite) {
 TEST_F(SimulatedWorld, DeliversBytesLongAfterTheirSenderGaveUp) {
   ASSERT_TRUE(cluster.run(ping(link)));
   cluster.network.block(machine, server.machine);
-  fill(link, 'x');
+  fill('x');
   cluster.world.run_for(1min);
   EXPECT_EQ(link.fault(), Link::Fault::kSilent);
   EXPECT_EQ(server.region().front(), '\0');
@@ -66,7 +66,7 @@ TEST_F(SimulatedWorld, DeliversBytesLongAfterTheirSenderGaveUp) {
 TEST_F(SimulatedWorld, AppliesVerbsWhoseRepliesAreBlocked) {
   ASSERT_TRUE(cluster.run(ping(link)));
   cluster.network.block(server.machine, machine);
-  fill(link, 'x');
+  fill('x');
   EXPECT_FALSE(cluster.run(ping(link)));
   EXPECT_EQ(server.region().back(), 'x');
 }
