@@ -10,3 +10,4 @@ target_compile_definitions(tessera_program PRIVATE TESSERA_VERSION="${PROJECT_VE
 target_link_libraries(tessera_program PRIVATE tessera_cli)
 # `tessera up` runs it.
 add_dependencies(tessera_program tessera-memd)
+target_link_libraries(tessera_program PRIVATE tessera_bench)

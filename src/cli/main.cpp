@@ -1,6 +1,7 @@
 // The `tessera` program. Each folder adds its own subcommands.
 #include <csignal>
 
+#include "bench/commands.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "keeper/commands.h"
@@ -22,6 +23,7 @@ int main(int argc, char** argv) try {
   tessera::keeper::add_commands(app);
   tessera::cli::add_admin_commands(app);
   tessera::cli::add_server_commands(app);
+  tessera::bench::add_commands(app);
   // One add_commands(app) for each folder.
 
   try {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "bench/histogram.h"
+
+namespace tessera::bench {
+
+struct Echo {
+  uint32_t reply_bytes = 0;
+  bool client_spins = false;
+  bool server_spins = false;
+};
+
+// Times round trips between two processes that do nothing but send and receive: the floor that TCP sets.
+Latency time_echo(const Echo& echo, Nanos span);
+
+}  // namespace tessera::bench

@@ -1,0 +1,1 @@
+tessera_tests(bench tessera_bench tessera_support)
