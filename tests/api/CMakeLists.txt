@@ -1,0 +1,1 @@
+tessera_tests(api tessera tessera_support)
