@@ -1,0 +1,107 @@
+"""tessera.h in ctypes. A tessera_bytes member is spelt as its two fields, which is faster to fill."""
+
+import ctypes
+import functools
+from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+
+GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN = range(7)
+ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
+EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
+KEEP, WRITE, REMOVE = range(3)
+
+
+class Item(ctypes.Structure):
+    _fields_ = [
+        ("present", c_int),
+        ("value", c_void_p),
+        ("value_size", c_size_t),
+        ("expires_at_ms", c_int64),
+        ("slot", c_uint64),
+        ("number", c_uint64),
+    ]
+
+
+UpdateFunction = ctypes.CFUNCTYPE(c_int, c_void_p, POINTER(Item))
+
+
+class Request(ctypes.Structure):
+    _fields_ = [
+        ("size", c_uint32),
+        ("op", c_uint32),
+        ("tag", c_uint64),
+        ("key", c_char_p),
+        ("key_size", c_size_t),
+        ("value", c_char_p),
+        ("value_size", c_size_t),
+        ("condition", c_uint32),
+        ("expiry", c_uint32),
+        ("slot", c_uint64),
+        ("number", c_uint64),
+        ("expiry_ms", c_int64),
+        ("delta", c_int64),
+        ("request_id", c_char_p),
+        ("request_id_size", c_size_t),
+        ("update", UpdateFunction),
+        ("update_context", c_void_p),
+        ("cursor", c_uint64),
+        ("count", c_uint32),
+        ("with_values", c_uint32),
+        ("timeout_ms", c_uint32),
+    ]
+
+
+class Entry(ctypes.Structure):
+    _fields_ = [
+        ("key", c_void_p),
+        ("key_size", c_size_t),
+        ("value", c_void_p),
+        ("value_size", c_size_t),
+        ("expires_at_ms", c_int64),
+    ]
+
+
+class Result(ctypes.Structure):
+    _fields_ = [
+        ("tag", c_uint64),
+        ("status", c_uint32),
+        ("repeated", c_uint32),
+        ("value", c_void_p),
+        ("value_size", c_size_t),
+        ("slot", c_uint64),
+        ("number", c_uint64),
+        ("expires_at_ms", c_int64),
+        ("counter", c_int64),
+        ("cursor", c_uint64),
+        ("entries", POINTER(Entry)),
+        ("entry_count", c_size_t),
+        ("message", c_char_p),
+    ]
+
+
+class Options(ctypes.Structure):
+    _fields_ = [
+        ("size", c_uint32),
+        ("timeout_ms", c_uint32),
+        ("config_path", c_char_p),
+        ("value_cache_bytes", c_int64),
+        ("max_in_flight", c_uint32),
+        ("io_thread", c_uint32),
+        ("spin", c_uint32),
+    ]
+
+
+REQUEST_BYTES = ctypes.sizeof(Request)
+
+
+@functools.cache
+def library() -> ctypes.CDLL:
+    loaded = ctypes.CDLL("libtessera.so.0")
+    loaded.tessera_open.argtypes = [POINTER(Options), POINTER(c_void_p), c_char_p, c_size_t]
+    loaded.tessera_close.argtypes = [c_void_p]
+    loaded.tessera_close.restype = None
+    loaded.tessera_submit.argtypes = [c_void_p, POINTER(Request)]
+    loaded.tessera_last_error.argtypes = [c_void_p]
+    loaded.tessera_last_error.restype = c_char_p
+    loaded.tessera_poll.argtypes = [c_void_p, POINTER(Result), c_size_t, c_int64]
+    loaded.tessera_poll.restype = c_size_t
+    return loaded

@@ -1,0 +1,75 @@
+"""What calls return and raise."""
+
+from enum import Enum, IntEnum
+from typing import NamedTuple
+
+
+class Status(IntEnum):
+    """How a request ended. tessera.h gives the meanings."""
+
+    OK = 0
+    ABSENT = 1
+    CONFLICT = 2
+    INVALID = 3
+    FULL = 4
+    BUSY = 5
+    UNAVAILABLE = 6
+    LOST = 7
+    UNKNOWN = 8
+    DENIED = 9
+
+
+class Error(Exception):
+    """A request failed. Unless this is an OutcomeUnknown, it was not applied and never will be."""
+
+    def __init__(self, status: Status, message: str) -> None:
+        super().__init__(status, message)
+        self.status = status
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.status.name.lower()}: {self.message}"
+
+
+class OutcomeUnknown(Error):
+    """The write may have been applied, or may still be. Repeat it only with a request id or a condition."""
+
+
+class Version(NamedTuple):
+    """Names one value of one key."""
+
+    slot: int
+    number: int
+
+
+class Item(NamedTuple):
+    value: bytes
+    version: Version
+    expires_at: float | None
+    """Unix time in seconds."""
+
+
+class Entry(NamedTuple):
+    key: bytes
+    value: bytes
+    """Empty unless the scan asked for values."""
+    expires_at: float | None
+
+
+class Write(NamedTuple):
+    """How a write ended. It is true if it was applied, and false if its condition or its key was missing."""
+
+    applied: bool
+    version: Version
+    repeated: bool
+    """The request id had been applied already, by an earlier call or an earlier attempt of this one."""
+
+    def __bool__(self) -> bool:
+        return self.applied
+
+
+class Action(Enum):
+    """What an update function may return in place of a new value."""
+
+    KEEP = 0
+    REMOVE = 2

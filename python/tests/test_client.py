@@ -1,0 +1,167 @@
+import ctypes
+import math
+import os
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from tessera import Action, Client, Error, Item, OutcomeUnknown, Status, _abi
+
+
+def status_of(call: Callable[[], object]) -> Status:
+    with pytest.raises(Error) as raised:
+        call()
+    assert raised.value.message
+    return raised.value.status
+
+
+def server_pids(cluster: Path) -> list[int]:
+    return [int(file.read_text()) for file in sorted(cluster.glob("pids/memd-*.pid"))]
+
+
+def test_structs_and_statuses_match_the_c_header() -> None:
+    checks = [f"TESSERA_{status.name} == {status.value}" for status in Status]
+    for struct in (_abi.Item, _abi.Request, _abi.Entry, _abi.Result, _abi.Options):
+        name = f"tessera_{struct.__name__.lower()}"
+        checks.append(f"sizeof({name}) == {ctypes.sizeof(struct)}")
+        for field, *_ in struct._fields_:
+            member = f"version.{field}" if field in ("slot", "number") else field.replace("_size", ".size")
+            checks.append(f"offsetof({name}, {member}) == {getattr(struct, field).offset}")
+    source = "#include <tessera/tessera.h>\n" + "".join(f'_Static_assert({c}, "");\n' for c in checks)
+    include = Path(__file__).parents[2] / "include"
+    subprocess.run(
+        ["clang-19", "-fsyntax-only", f"-I{include}", "-xc", "-"], input=source, text=True, check=True
+    )
+
+
+@pytest.mark.parametrize("size", [0, 1, 1200, 4 << 20])
+def test_bytes_come_back_unchanged(client: Client, size: int) -> None:
+    key, value = b"bytes\0\xff", random.Random(size).randbytes(size)
+    assert client.put(key, value)
+    assert client.get(bytearray(key)) == value
+    assert client.delete(memoryview(key))
+    assert client.get(key) is None
+    assert not client.delete(key)
+
+
+def test_conditions(client: Client) -> None:
+    first = client.create("épée", "unsold")
+    assert first and not client.create("épée", "again")
+    assert client.get_item("épée".encode()) == Item(b"unsold", first.version, None)
+    second = client.put("épée", "ann", if_version=first.version)
+    assert second and not client.put("épée", "bo", if_version=first.version)
+    assert not client.delete("épée", if_version=first.version)
+    assert client.delete("épée", if_version=second.version)
+
+
+def test_batches_longer_than_the_limit_in_flight(client: Client) -> None:
+    pairs = {f"batch:{i}": b"%d" % i for i in range(20_000)}
+    client.multi_put(pairs)
+    assert client.multi_get([*pairs, "batch:none"]) == [*pairs.values(), None]
+    assert client.multi_get([]) == []
+    assert {entry.key.decode(): entry.value for entry in client.scan("batch:", values=True)} == pairs
+
+
+def test_a_request_id_applies_once(client: Client) -> None:
+    assert client.increment("coins", -5, request_id="a") == -5
+    client.increment("coins", -5, request_id="a")
+    assert client.get("coins") == b"-5"
+    assert client.put("coins", "0", request_id="a").repeated
+
+
+def test_expiry(client: Client) -> None:
+    assert client.ttl("brief") is None
+    client.put("brief", "x", ttl=1000)
+    assert 900 < (client.ttl("brief") or 0) <= 1001
+    assert client.persist("brief") and client.ttl("brief") == math.inf
+    assert client.expire("brief", 0.01)
+    time.sleep(0.02)
+    assert client.get("brief") is None and not client.expire("brief", 1)
+
+
+def test_updates_from_many_threads_and_clients_all_count(client: Client, config: Path) -> None:
+    def count(by: Client) -> bool:
+        return by.update("tally", lambda item: (item.value if item else b"") + b"|").applied
+
+    with Client(config) as other, ThreadPoolExecutor(4) as pool:
+        assert all(pool.map(count, [client, other] * 200))
+    assert not client.update("tally", lambda _: Action.KEEP)
+    assert client.get("tally") == b"|" * 400
+    assert client.update("tally", lambda _: Action.REMOVE)
+    assert client.get("tally") is None
+
+
+def test_an_update_function_that_fails_writes_nothing(client: Client) -> None:
+    with pytest.raises(ZeroDivisionError):
+        client.update("untouched", lambda _: str(1 // 0))
+    assert (
+        status_of(lambda: client.update("untouched", lambda _: client.get("other") or b"")) == Status.INVALID
+    )
+    assert client.get("untouched") is None
+
+
+def test_bad_input_is_refused(client: Client) -> None:
+    client.put("word", "ten")
+    assert status_of(lambda: client.get("k" * 1025)) == Status.INVALID
+    assert status_of(lambda: client.put("word", bytes((4 << 20) + 1))) == Status.INVALID
+    assert status_of(lambda: client.increment("word")) == Status.INVALID
+    assert status_of(lambda: client.increment("number", 2**64 + 1)) == Status.INVALID
+    for ttl in (0, -1, math.nan, math.inf, 1e30):
+        assert status_of(lambda: client.put("word", "x", ttl=ttl)) == Status.INVALID
+    with pytest.raises(TypeError):
+        client.put("word", 5)  # type: ignore[arg-type]
+    assert client.get("word") == b"ten"
+
+
+def test_a_missing_file_and_a_closed_client_are_named(client: Client, tmp_path: Path) -> None:
+    with pytest.raises(Error, match="none.toml"):
+        Client(tmp_path / "none.toml")
+    client.close()
+    with pytest.raises(Error, match="closed"):
+        client.get("k")
+
+
+def test_a_forked_child_cannot_harm_its_parent(client: Client) -> None:
+    client.put("forked", "parent")
+    child = os.fork()
+    if child == 0:
+        try:
+            client.put("forked", "child")
+        except Error:
+            client.close()
+            os._exit(0)
+        os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+    assert client.get("forked") == b"parent"
+
+
+def test_a_count_is_exact_through_the_death_of_a_server(own_cluster: Path) -> None:
+    with Client(own_cluster / "cluster.toml") as client:
+        for i in range(400):
+            if i == 200:
+                os.kill(server_pids(own_cluster)[0], signal.SIGKILL)
+            try:
+                client.increment("count", request_id=str(i))
+            except OutcomeUnknown:
+                client.increment("count", request_id=str(i))
+        assert client.get("count") == b"400"
+
+
+def test_an_interrupted_call_leaves_the_client_usable(own_cluster: Path) -> None:
+    with Client(own_cluster / "cluster.toml") as client:
+        client.multi_put({"a": "1", "b": "2"})
+        for pid in server_pids(own_cluster):
+            os.kill(pid, signal.SIGSTOP)
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with pytest.raises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.05)
+            client.get("a")
+        for pid in server_pids(own_cluster):
+            os.kill(pid, signal.SIGCONT)
+        assert client.get("b") == b"2"
