@@ -1,0 +1,84 @@
+// Times the C and C++ interfaces on the cluster of $TESSERA_CONFIG. api_speed.py prints the same table.
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <functional>
+#include <tessera/tessera.hpp>
+
+namespace {
+
+using tessera::Request;
+using Batch = std::vector<Request>;
+
+void require(bool condition, const char* cause) {
+  if (condition) return;
+  std::fprintf(stderr, "failed: %s\n", cause);
+  std::exit(1);
+}
+
+// Prints microseconds for each operation: on the clock, and of this process's CPU.
+void measure(const Batch& batch, const std::function<void(const Batch&)>& run) {
+  using namespace std::chrono_literals;
+  const auto start = std::chrono::steady_clock::now();
+  const std::clock_t cpu_start = std::clock();
+  double operations = 0;
+  for (; std::chrono::steady_clock::now() - start < 1s; operations += static_cast<double>(batch.size()))
+    run(batch);
+  std::printf(" %8.1f (%6.1f)",
+              std::chrono::duration<double>(std::chrono::steady_clock::now() - start) / 1us / operations,
+              static_cast<double>(std::clock() - cpu_start) * 1e6 / CLOCKS_PER_SEC / operations);
+}
+
+void print_rows(const char* name, const std::function<void(const Batch&)>& run) {
+  for (const size_t size : {16, 1200, 1 << 20}) {
+    const std::string value(size, 'v');
+    std::vector<std::string> keys(size < 4096 ? 256 : 8);
+    Batch puts;
+    Batch gets;
+    for (std::string& key : keys) {
+      key = "speed:" + std::to_string(puts.size());
+      puts.push_back(Request::put(key, value));
+      gets.push_back(Request::get(key));
+    }
+    std::printf("%-13s %8zu", name, size);
+    for (const Batch& batch : {Batch{puts[0]}, Batch{gets[0]}, puts, gets}) measure(batch, run);
+    std::printf("\n");
+  }
+}
+
+}  // namespace
+
+int main() {
+  std::printf(
+      "us (CPU us)      bytes           one put           one get      batched puts      batched gets\n");
+  const tessera_options options{.size = sizeof options, .value_cache_bytes = -1};
+  std::array<char, 256> error{};
+  tessera_client* raw = nullptr;
+  require(tessera_open(&options, &raw, error.data(), error.size()) == TESSERA_OK, error.data());
+  std::vector<tessera_result> results(256);
+  print_rows("C", [&](const Batch& batch) {
+    for (const tessera_request& request : batch)
+      require(tessera_submit(raw, &request) == TESSERA_OK, "submit");
+    for (size_t left = batch.size(); left > 0;) {
+      const size_t count = tessera_poll(raw, results.data(), results.size(), -1);
+      for (size_t i = 0; i < count; ++i, --left) require(results[i].status == TESSERA_OK, results[i].message);
+    }
+  });
+  tessera_close(raw);
+
+  tessera::Client client({.value_cache_bytes = -1});
+  print_rows("C++ poll", [&](const Batch& batch) {
+    for (const Request& request : batch) require(client.submit(request) == TESSERA_OK, "submit");
+    for (size_t left = batch.size(); left > 0;) {
+      for (const tessera_result& result : client.poll(tessera::Client::kWhileInFlight)) {
+        require(result.status == TESSERA_OK, result.message);
+        --left;
+      }
+    }
+  });
+  print_rows("C++ blocking", [&](const Batch& batch) {
+    for (const tessera::Answer& answer : client.call_all(batch)) {
+      require(answer.status == TESSERA_OK, answer.message.c_str());
+    }
+  });
+}

@@ -1,0 +1,2 @@
+tessera_tests(examples tessera tessera_support)
+add_dependencies(examples_test example_hello example_match_state example_purchase example_trade)

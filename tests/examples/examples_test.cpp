@@ -1,0 +1,105 @@
+// The programs of examples/, run as their comments say.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <list>
+#include <tessera/tessera.hpp>
+
+#include "support/local_cluster.h"
+
+namespace tessera {
+namespace {
+
+using support::Arguments;
+using support::Process;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class Examples : public testing::Test {
+ protected:
+  Arguments example(const std::string& name, Arguments arguments = {}) const {
+    arguments.insert(arguments.begin(), {"/usr/bin/env", "TESSERA_CONFIG=" + cluster.config(),
+                                         support::program("example_" + name)});
+    return arguments;
+  }
+
+  void give(const std::string& player, const std::string& inventory) {
+    ASSERT_EQ(client.put("player:" + player, inventory).status, TESSERA_OK);
+  }
+  std::string has(const std::string& player) { return client.get("player:" + player).value; }
+
+  static int number_after_last(const std::string& words, const std::string& in) {
+    return std::stoi(in.substr(in.rfind(words) + words.size()));
+  }
+
+  support::LocalCluster cluster;
+  Client client{{.config_path = cluster.config()}};
+};
+
+TEST_F(Examples, HelloPrintsWhatItStored) { EXPECT_EQ(support::run(example("hello")).out, "sword\n"); }
+
+TEST_F(Examples, ANewOwnerGoesOnFromTheLastSaveAndTheOldOneStops) {
+  Process old_owner(example("match_state", {"match:7", "a", "1000000"}));
+  ASSERT_TRUE(support::eventually([&] { return old_owner.out().find("saved") != std::string::npos; }));
+  cluster.kill("memd-0");
+  const int before_loss = number_after_last("saved ", old_owner.out());
+  ASSERT_TRUE(
+      support::eventually([&] { return number_after_last("saved ", old_owner.out()) > before_loss + 3; }));
+  old_owner.signal(SIGSTOP);
+
+  const int saved = number_after_last("saved ", old_owner.out());
+  const std::string last_tick = std::to_string(saved + 1000);
+  const Process new_owner(example("match_state", {"match:7", "b", last_tick}));
+  ASSERT_TRUE(support::eventually([&] { return new_owner.out().find("saved") != std::string::npos; }));
+  EXPECT_GE(number_after_last("took over at ", new_owner.out()), saved);
+
+  old_owner.signal(SIGCONT);
+  const support::Ran ran = old_owner.wait();
+  EXPECT_THAT(ran.out, EndsWith("replaced\n"));
+  EXPECT_LE(number_after_last("saved ", ran.out), number_after_last("took over at ", new_owner.out()));
+  EXPECT_THAT(client.get("match:7").value, EndsWith(" b"));
+}
+
+TEST_F(Examples, AMatchEndsWithItsLastTickSaved) {
+  EXPECT_THAT(support::run(example("match_state", {"match:8", "a", "5"})).out,
+              EndsWith("saved 5\nfinished\n"));
+  EXPECT_EQ(client.get("match:8").value, "5 a");
+}
+
+TEST_F(Examples, EachOrderIsBoughtOnceThoughBuyersAndAServerDie) {
+  give("ann", "gold 205");
+  for (int order = 0; order < 20; ++order) {
+    const Arguments buy = example("purchase", {"ann", "potion", "10", "order-" + std::to_string(order)});
+    std::optional<Process> doomed(buy);
+    Process first(buy);
+    Process second(buy);
+    if (order == 10) cluster.kill("memd-0");
+    EXPECT_EQ(first.wait().code, 0);
+    doomed.reset();
+    EXPECT_EQ(second.wait().code, 0);
+    EXPECT_EQ(support::run(buy).out, "bought\n");
+  }
+  EXPECT_EQ(support::run(example("purchase", {"ann", "potion", "10", "one-more"})).out, "not enough gold\n");
+  EXPECT_EQ(has("ann"), "gold 5 potion 20");
+}
+
+TEST_F(Examples, ATradeSurvivesACrashAfterAnyStep) {
+  for (const bool possible : {true, false}) {
+    for (int steps = 0; steps <= (possible ? 6 : 4); ++steps) {
+      give("ann", "sword 2");
+      give("bo", possible ? "shield 2" : "gold 1");
+      Arguments trade = {(possible ? "yes" : "no") + std::to_string(steps), "ann", "sword", "bo", "shield"};
+      const Arguments whole = example("trade", trade);
+      trade.push_back(std::to_string(steps));
+      EXPECT_THAT(support::run(example("trade", trade)).err, HasSubstr("unfinished"));
+      std::list<Process> rivals;
+      for (int i = 0; i < 3; ++i) rivals.emplace_back(whole);
+      for (Process& rival : rivals) EXPECT_EQ(rival.wait().out, possible ? "committed\n" : "cancelled\n");
+      EXPECT_EQ(has("ann"), possible ? "shield 1 sword 1" : "sword 2");
+      EXPECT_EQ(has("bo"), possible ? "shield 1 sword 1" : "gold 1");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tessera
