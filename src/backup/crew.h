@@ -1,0 +1,50 @@
+// Threads that share one phase of a backup or a restore, while the calling thread shows their progress.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "tessera/tessera.hpp"
+
+namespace tessera::backup {
+
+using Clock = std::chrono::steady_clock;
+
+// How long the store may fail to answer. A failover takes less than 10 s.
+constexpr std::chrono::seconds kPatience{30};
+constexpr std::chrono::milliseconds kRequestTimeout{10'000};
+constexpr std::chrono::milliseconds kRetryAfter{50};
+constexpr uint32_t kPageKeys = 4096;
+
+int64_t unix_ms();
+// Throws a Failure if it does not open.
+Client open_client();
+
+class Crew {
+ public:
+  // `total_bytes` is 0 if it is not known.
+  Crew(std::string activity, uint64_t total_bytes)
+      : activity_(std::move(activity)), total_bytes_(total_bytes) {}
+
+  // Throws the first exception of any thread, or a Failure after SIGINT or SIGTERM.
+  void run(unsigned threads, const std::function<void()>& work);
+
+  // For the threads, which must return soon after stopping() turns true.
+  bool stopping() const;
+  void advance(uint64_t keys, uint64_t bytes);
+
+  uint64_t keys() const { return keys_; }
+
+ private:
+  std::string progress(Clock::duration elapsed) const;
+
+  std::string activity_;
+  uint64_t total_bytes_;
+  std::atomic<uint64_t> keys_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<bool> failed_ = false;
+};
+
+}  // namespace tessera::backup

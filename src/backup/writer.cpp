@@ -1,0 +1,69 @@
+#include "backup/writer.h"
+
+#include <fcntl.h>
+
+#include <cstdlib>
+#include <random>
+
+#include "backup/failure.h"
+
+namespace tessera::backup {
+
+namespace fs = std::filesystem;
+
+Writer::Writer(fs::path path, int64_t started_at_ms) : path_(std::move(path)) {
+  std::error_code absent;
+  // The rename would replace a device or a link, and not write to it.
+  const fs::file_status existing = fs::symlink_status(path_, absent);
+  if (!path_.has_filename() || (fs::exists(existing) && !fs::is_regular_file(existing))) {
+    throw Failure(TESSERA_INVALID, path_.string() + " is not a regular file");
+  }
+  std::random_device random;
+  header_ = {.started_at_ms = started_at_ms, .id = std::uniform_int_distribution<uint64_t>()(random)};
+  header_.checksum = checksum_of(header_);
+
+  temporary_ = path_.string() + ".partial-XXXXXX";
+  file_ = net::Descriptor(::mkostemp(temporary_.data(), O_CLOEXEC));  // Its mode is 0600.
+  if (!file_.is_open()) {
+    throw Failure(TESSERA_INVALID,
+                  "cannot write " + path_.string() + ": " + std::generic_category().message(errno));
+  }
+}
+
+Writer::~Writer() {
+  if (!temporary_.empty()) ::unlink(temporary_.c_str());
+}
+
+void Writer::append(BlockBuilder& block) {
+  const uint64_t offset = end_.fetch_add(block.size());
+  write(offset, block.seal(header_, offset));
+  entries_ += block.entries();
+  block.clear();
+}
+
+void Writer::commit() {
+  BlockBuilder last = BlockBuilder::last(entries_);
+  append(last);
+  write(0, bytes_of(header_));
+  const std::string what = "cannot write " + path_.string();
+  net::or_throw(::fsync(file_.get()), what);
+  net::or_throw(::rename(temporary_.c_str(), path_.c_str()), what);
+  temporary_.clear();
+  const net::Descriptor folder(
+      ::open(fs::absolute(path_).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  net::or_throw(folder.is_open() ? ::fsync(folder.get()) : -1, what);
+}
+
+void Writer::write(uint64_t offset, Bytes bytes) const {
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t wrote =
+        ::pwrite(file_.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    if (wrote < 0) net::or_throw(-1, "cannot write " + path_.string());
+    done += wrote;
+  }
+  // Only a hint. It has the disk work alongside the scan, and not all in the final fsync.
+  ::sync_file_range(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(bytes.size()),
+                    SYNC_FILE_RANGE_WRITE);
+}
+
+}  // namespace tessera::backup

@@ -1,0 +1,2 @@
+tessera_tests(backup tessera_backup tessera_support PROCESSORS 2)
+target_compile_definitions(backup_test PRIVATE TESSERA_FORMAT_1_SAMPLE="${CMAKE_CURRENT_SOURCE_DIR}/format-1.backup")

@@ -1,0 +1,171 @@
+// `tessera backup` and `tessera restore` on real clusters.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <thread>
+
+#include "backup/crew.h"
+#include "backup/writer.h"
+#include "support/local_cluster.h"
+
+namespace tessera::backup {
+namespace {
+
+using support::LocalCluster;
+using support::Ran;
+using testing::HasSubstr;
+
+using Contents = std::map<std::string, std::pair<std::string, int64_t>>;
+
+MATCHER_P(exits_with, code, "") { return arg.code == code; }
+
+Contents sample(int keys, size_t value_bytes) {
+  Contents contents;
+  for (int i = 0; i < keys; ++i) {
+    contents["key:" + std::to_string(i)] = {
+        std::to_string(i) + std::string(i % value_bytes, static_cast<char>(i)),
+        i % 3 == 0 ? unix_ms() + 3'600'000 + i : 0};
+  }
+  return contents;
+}
+
+void load(const LocalCluster& cluster, const Contents& contents) {
+  std::vector<Request> puts;
+  for (const auto& [key, item] : contents) {
+    puts.push_back(Request::put(key, item.first));
+    if (item.second != 0) puts.back().expire_at(item.second);
+  }
+  for (const Answer& answer : Client({cluster.config()}).call_all(puts))
+    ASSERT_EQ(answer.status, TESSERA_OK) << answer.message;
+}
+
+Contents contents_of(const LocalCluster& cluster) {
+  Contents contents;
+  const auto keep = [&](const ScanEntry& entry) { contents[entry.key] = {entry.value, entry.expires_at_ms}; };
+  const Answer end = Client({cluster.config()}).scan("", keep, true);
+  EXPECT_EQ(end.status, TESSERA_OK) << end.message;
+  return contents;
+}
+
+void write_backup(const std::string& path, const Contents& contents) {
+  Writer writer(path, unix_ms());
+  BlockBuilder block;
+  for (const auto& [key, item] : contents) {
+    block.add({key, item.first, item.second});
+    if (block.full() || key == contents.rbegin()->first) writer.append(block);
+  }
+  writer.commit();
+}
+
+class Backup : public testing::Test {
+ protected:
+  LocalCluster cluster;
+  std::string file = cluster.dir() / "backup";
+};
+
+TEST_F(Backup, MovesEverythingToAClusterOfAnotherShape) {
+  Contents contents = sample(20'000, 2000);
+  contents[std::string("\0\xff", 2)] = {"", 0};
+  contents[""] = {"of the empty key", 0};
+  for (const char fill : {'a', 'b', 'c'}) {
+    contents[std::string(TESSERA_MAX_KEY_BYTES, fill)] = {std::string(TESSERA_MAX_VALUE_BYTES, fill), 0};
+  }
+  load(cluster, contents);
+  cluster.tessera({"del", "key:7"});
+  contents.erase("key:7");
+  ASSERT_THAT(cluster.tessera({"backup", file, "--threads", "16"}), exits_with(0));
+
+  const LocalCluster other({"--servers", "4", "--code", "2+1", "--shards", "3", "--memory", "256MiB"});
+  const Ran restored = other.tessera({"restore", file});
+  ASSERT_THAT(restored, exits_with(0));
+  EXPECT_THAT(restored.out, HasSubstr("restored 20004 keys"));
+  EXPECT_TRUE(contents_of(other) == contents);
+}
+
+TEST_F(Backup, HoldsWhatWasAcknowledgedWhileWritersRunAndAHomeDies) {
+  Contents contents = sample(30'000, 2000);
+  load(cluster, contents);
+  constexpr int kCounters = 200;
+  std::atomic<int64_t> acknowledged = 0;  // Every counter has reached it.
+  std::jthread writer([&](const std::stop_token& stop) {
+    Client client({cluster.config()});
+    for (int64_t round = 1; !stop.stop_requested(); ++round) {
+      bool all = true;
+      for (int i = 0; i < kCounters; ++i)
+        all &= client.put("counter:" + std::to_string(i), std::to_string(round)).status == TESSERA_OK;
+      if (all) acknowledged = round;
+    }
+  });
+  ASSERT_TRUE(support::eventually([&] { return acknowledged >= 3; }));
+
+  // While the home is stopped the backup cannot end, so the death falls inside it.
+  const std::string home = cluster.node_at(cluster.status()["shards"][0]["home"]);
+  cluster.stop(home);
+  const int64_t before = acknowledged;
+  support::Process backup(cluster.command({"backup", file}));
+  cluster.kill(home);
+  ASSERT_THAT(backup.wait(), exits_with(0));
+  writer = {};
+
+  const LocalCluster other;
+  ASSERT_THAT(other.tessera({"restore", file}), exits_with(0));
+  Contents restored = contents_of(other);
+  for (int i = 0; i < kCounters; ++i) {
+    const auto counter = restored.extract("counter:" + std::to_string(i));
+    ASSERT_FALSE(counter.empty());
+    EXPECT_GE(std::stoll(counter.mapped().first), before);
+  }
+  EXPECT_TRUE(restored == contents);
+}
+
+TEST_F(Backup, ARestoreOutlivesTheDeathOfAHome) {
+  const Contents contents = sample(100'000, 2000);
+  write_backup(file, contents);
+  const std::string home = cluster.node_at(cluster.status()["shards"][0]["home"]);
+  Client client({cluster.config()});
+  support::Process restore(cluster.command({"restore", file, "--threads", "1"}));
+  ASSERT_TRUE(support::eventually([&] { return client.get(contents.begin()->first).found(); }));
+  cluster.kill(home);
+  ASSERT_THAT(restore.wait(), exits_with(0));
+  EXPECT_TRUE(contents_of(cluster) == contents);
+}
+
+TEST_F(Backup, ADamagedFileChangesNothing) {
+  write_backup(file, sample(5000, 2000));
+  std::string bytes = support::read_file(file);
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr("5000 keys"));
+  support::write_file(file, bytes.substr(0, bytes.size() - 1));
+  EXPECT_THAT(cluster.tessera({"restore", file}), exits_with(2));
+  bytes[bytes.size() - 100] ^= 1;
+  support::write_file(file, bytes);
+  EXPECT_THAT(cluster.tessera({"restore", file}), exits_with(2));
+  EXPECT_TRUE(contents_of(cluster).empty());
+}
+
+TEST_F(Backup, LiveKeysAreReplacedOnlyOnRequest) {
+  write_backup(file, {{"both", {"old", 0}}, {"saved", {"old", 0}}, {"expired", {"old", 1}}});
+  const Contents live = {{"both", {"new", 0}}, {"expired", {"new", 0}}};
+  load(cluster, live);
+  EXPECT_THAT(cluster.tessera({"restore", file}), exits_with(1));
+  EXPECT_EQ(contents_of(cluster), live);
+
+  Contents expected = live;
+  expected["saved"] = {"old", 0};
+  EXPECT_THAT(cluster.tessera({"restore", file, "--keep-existing"}).out,
+              HasSubstr("1 keys, skipped 1 expired and 1 existing"));
+  EXPECT_EQ(contents_of(cluster), expected);
+  expected["both"] = {"old", 0};
+  EXPECT_THAT(cluster.tessera({"restore", file, "--overwrite"}), exits_with(0));
+  EXPECT_EQ(contents_of(cluster), expected);
+}
+
+TEST_F(Backup, OneThatFailsLeavesTheLastFileAlone) {
+  ASSERT_THAT(cluster.tessera({"backup", file}), exits_with(0));
+  const std::string earlier = support::read_file(file);
+  for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
+  EXPECT_THAT(cluster.tessera({"backup", file}), exits_with(3));
+  EXPECT_EQ(support::read_file(file), earlier);
+}
+
+}  // namespace
+}  // namespace tessera::backup
