@@ -8,6 +8,7 @@ add_executable(tessera_program main.cpp)
 set_target_properties(tessera_program PROPERTIES OUTPUT_NAME tessera)
 target_compile_definitions(tessera_program PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tessera_program PRIVATE tessera_cli)
+target_link_libraries(tessera_program PRIVATE tessera_backup tessera_gateway)
 # `tessera up` runs it.
 add_dependencies(tessera_program tessera-memd)
 target_link_libraries(tessera_program PRIVATE tessera_bench)

@@ -1,9 +1,11 @@
 // The `tessera` program. Each folder adds its own subcommands.
 #include <csignal>
 
+#include "backup/commands.h"
 #include "bench/commands.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "gateway/commands.h"
 #include "keeper/commands.h"
 #include "net/service.h"
 
@@ -20,6 +22,8 @@ int main(int argc, char** argv) try {
   tessera::cli::add_local_commands(app);
   tessera::cli::add_key_commands(app);
   tessera::cli::add_status_commands(app);
+  tessera::backup::add_commands(app);
+  tessera::gateway::add_commands(app);
   tessera::keeper::add_commands(app);
   tessera::cli::add_admin_commands(app);
   tessera::cli::add_server_commands(app);

@@ -1,0 +1,70 @@
+#!/usr/bin/env bash
+# Times pipelined SET and GET through one gateway, and on one unreplicated Valkey, by turns.
+#
+#   benchmarks/gateway.sh [GATEWAY FLAGS]
+#
+# It needs valkey-server and valkey-benchmark 9 on the PATH (or VALKEY_BIN, their folder). LOADS lists the
+# loads as VALUE_BYTES:KEYS:CONNECTIONS:PIPELINE, and UP_FLAGS shapes the cluster.
+set -euo pipefail
+tessera=${TESSERA:-$(dirname "$0")/../build/release/bin/tessera}
+PATH=${VALKEY_BIN:+$VALKEY_BIN:}$PATH
+loads=${LOADS:-100:1000000:50:64 1200:1000000:50:64 1200:1000000:50:16 1200:1000000:50:1 100000:5000:16:4}
+seconds=${SECONDS_EACH:-5}
+rounds=${ROUNDS:-3}
+valkey_port=${VALKEY_PORT:-16379}
+read -ra up_flags <<<"${UP_FLAGS:---servers 8 --code 6+1 --memory 1GiB}"
+
+dir=$(mktemp -d)
+export TESSERA_CONFIG=$dir/cluster/cluster.toml
+pids=()
+stop() {
+  for pid in "${pids[@]}"; do { kill "$pid" && wait "$pid"; } || true; done
+  pids=()
+  [[ ! -d $dir/cluster ]] || "$tessera" down --dir "$dir/cluster" >/dev/null
+  rm -rf "${dir:?}"/*
+}
+trap 'stop; rmdir "$dir"' EXIT
+
+# wait_for TEXT LOG waits until the latest server has logged the text.
+wait_for() {
+  until grep -qs "$1" "$2"; do
+    kill -0 "${pids[-1]}" 2>/dev/null || { cat "$2" >&2 && exit 1; }
+    sleep 0.1
+  done
+}
+
+start() {
+  "$tessera" up --dir "$dir/cluster" "${up_flags[@]}" >/dev/null
+  "$tessera" gateway --port 0 "$@" >"$dir/gateway.log" 2>&1 &
+  pids+=($!)
+  wait_for 'listening on' "$dir/gateway.log"
+  gateway_port=$(sed -n 's/^listening on .*://p' "$dir/gateway.log")
+  valkey-server --bind 127.0.0.1 --port "$valkey_port" --save '' --dir "$dir" >"$dir/valkey.log" &
+  pids+=($!)
+  wait_for 'Ready to accept' "$dir/valkey.log"
+}
+
+# rate PORT COMMAND FLAGS... prints requests a second.
+rate() {
+  valkey-benchmark -h 127.0.0.1 -p "$1" -t "$2" -d "$bytes" -r "$keys" -c "$connections" --threads 4 --csv "${@:3}" |
+    awk -F'"' 'NR == 2 { printf "%.0f\n", $4 }'
+}
+
+median() { printf '%s\n' "$@" | sort -n | sed -n "$((($# + 1) / 2))p"; }
+
+printf '%-7s %11s %11s %8s %10s %10s %6s\n' command value_bytes connections pipeline gateway/s valkey/s ratio
+for load in $loads; do
+  IFS=: read -r bytes keys connections pipeline <<<"$load"
+  start "$@"
+  for port in "$gateway_port" "$valkey_port"; do rate "$port" set -P 8 -n "$keys" --sequential >/dev/null; done
+  for command in get set; do
+    ours=() theirs=()
+    for ((round = 0; round < rounds; round++)); do
+      ours+=("$(rate "$gateway_port" "$command" -P "$pipeline" --duration "$seconds")")
+      theirs+=("$(rate "$valkey_port" "$command" -P "$pipeline" --duration "$seconds")")
+    done
+    echo "$command $bytes $connections $pipeline $(median "${ours[@]}") $(median "${theirs[@]}")" |
+      awk '{ printf "%-7s %11d %11d %8d %10d %10d %6.2f\n", toupper($1), $2, $3, $4, $5, $6, $5 / $6 }'
+  done
+  stop
+done

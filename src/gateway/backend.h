@@ -1,0 +1,37 @@
+// One thread's Tessera client, driven by that thread's loop.
+#pragma once
+
+#include "net/loop.h"
+#include "tessera/tessera.hpp"
+
+namespace tessera::gateway {
+
+class Waiter {
+ public:
+  // The result's bytes last only for the call.
+  virtual void on_result(const tessera_result& result) = 0;
+
+ protected:
+  ~Waiter() = default;
+};
+
+class Backend {
+ public:
+  Backend(net::Loop& loop, Client client);
+
+  // Everything submitted in one turn leaves as one batch. Unless this returns TESSERA_OK, no result follows.
+  tessera_status submit(tessera_request& request, Waiter& waiter);
+
+  Env& env() const { return loop_; }
+  const Client& client() const { return client_; }
+
+ private:
+  void poll();
+
+  net::Loop& loop_;
+  Client client_;
+  Timer poll_;
+  std::unique_ptr<net::Watch> watch_;
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,69 @@
+#include "gateway/channel.h"
+
+#include <algorithm>
+
+namespace tessera::gateway {
+namespace {
+
+// For a client that sends so fast that its connection never catches up.
+constexpr Duration kLongestShed = 100ms;
+
+struct Asking final : Waiter, std::suspend_always {
+  std::coroutine_handle<> asker;
+  tessera_result result{};
+
+  void await_suspend(std::coroutine_handle<> waiting) { asker = waiting; }
+  void on_result(const tessera_result& arrived) override {
+    result = arrived;
+    asker.resume();
+  }
+};
+
+}  // namespace
+
+tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
+  if (closed_) return refuse(TESSERA_UNAVAILABLE, "the gateway is stopping");
+  const Duration waited = busy_since_ ? env().now() - *busy_since_ : 0ns;
+  if (waited >= shared_.settings.timeout()) shed();
+  if (shed_until_ && env().now() < *shed_until_) {
+    return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
+  }
+  request.timeout_ms = shared_.settings.timeout_ms - static_cast<uint32_t>(waited / 1ms);
+  const tessera_status status = backend_.submit(request, waiter);
+  if (status == TESSERA_BUSY) {
+    if (!busy_since_) busy_since_ = env().now();
+    return status;
+  }
+  busy_since_.reset();
+  return status == TESSERA_OK ? status : refuse(status, backend_.client().last_error());
+}
+
+void Channel::observe(const tessera_result& result, Time submitted_at) {
+  if (result.status != TESSERA_UNAVAILABLE && result.status != TESSERA_UNKNOWN) return;
+  ++(result.status == TESSERA_UNKNOWN ? shared_.unknown : shared_.unavailable);
+  if (env().now() - submitted_at > shared_.settings.timeout() / 2) shed();
+}
+
+Task<tessera_result> Channel::ask(tessera_request request) {
+  const Time started = env().now();
+  Asking asking;
+  tessera_status status = TESSERA_OK;
+  while ((status = submit(request, asking)) == TESSERA_BUSY) co_await sleep_for(env(), kRetryAfter);
+  if (status != TESSERA_OK) co_return refusal_;
+  co_await asking;
+  observe(asking.result, started);
+  co_return asking.result;
+}
+
+void Channel::shed() {
+  busy_since_.reset();
+  shed_until_ = env().now() + kLongestShed;
+}
+
+tessera_status Channel::refuse(tessera_status status, const char* message) {
+  if (status == TESSERA_UNAVAILABLE) ++shared_.unavailable;
+  refusal_ = {.status = status, .message = message};
+  return status;
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,47 @@
+// One connection's way to the store. It sees to it that no command waits much longer than the timeout.
+#pragma once
+
+#include <optional>
+
+#include "gateway/backend.h"
+#include "gateway/shared.h"
+
+namespace tessera::gateway {
+
+class Channel {
+ public:
+  // How long to wait when submit() finds no room.
+  static constexpr Duration kRetryAfter = 1ms;
+
+  Channel(Backend& backend, Shared& shared) : backend_(backend), shared_(shared) {}
+
+  // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: try again. Otherwise refusal() is the result.
+  tessera_status submit(tessera_request& request, Waiter& waiter);
+  const tessera_result& refusal() const { return refusal_; }
+  // To be told of each result that a waiter gets.
+  void observe(const tessera_result& result, Time submitted_at);
+
+  // The same for a coroutine. The result's bytes last until the caller next waits.
+  Task<tessera_result> ask(tessera_request request);
+
+  // When a request times out, the commands queued behind it have waited as well. Given a timeout each, they
+  // would outlast the client's, and it would send them again. So they are refused until this is called.
+  void caught_up() { shed_until_.reset(); }
+  // Refuses every further request.
+  void close() { closed_ = true; }
+
+  Env& env() const { return backend_.env(); }
+
+ private:
+  void shed();
+  tessera_status refuse(tessera_status status, const char* message);
+
+  Backend& backend_;
+  Shared& shared_;
+  std::optional<Time> busy_since_;
+  std::optional<Time> shed_until_;
+  bool closed_ = false;
+  tessera_result refusal_{};
+};
+
+}  // namespace tessera::gateway

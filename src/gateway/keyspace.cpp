@@ -1,0 +1,201 @@
+// The commands that walk the keys.
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "gateway/command.h"
+#include "gateway/session.h"
+#include "gateway/text.h"
+
+namespace tessera::gateway {
+namespace {
+
+constexpr uint32_t kMaxPageKeys = 4096;
+constexpr size_t kMaxPatternBytes = 1024;
+
+std::span<const tessera_entry> entries(const tessera_result& page) {
+  return {page.entries, page.entry_count};
+}
+
+std::string pattern_argument(Bytes word) {
+  if (word.size() > kMaxPatternBytes) throw Refusal("ERR a pattern may have at most 1024 bytes");
+  return std::string(word);
+}
+
+// The elements of an array of keys.
+class Matches {
+ public:
+  void add(const tessera_result& page, Bytes pattern) {
+    for (const tessera_entry& entry : entries(page)) {
+      if (!glob_matches(pattern, view_of(entry.key))) continue;
+      Reply(encoded_, Protocol::kResp2).bulk(view_of(entry.key));
+      ++count_;
+    }
+  }
+  bool too_large() const { return encoded_.size() > kMaxReplyBytes; }
+  void write(Reply& reply) const {
+    reply.array(count_);
+    reply.raw(encoded_);
+  }
+
+ private:
+  std::string encoded_;
+  size_t count_ = 0;
+};
+
+// Pages through every key with a prefix.
+class Walk {
+ public:
+  Walk(Session& session, Bytes prefix) : session_(session), prefix_(prefix) {}
+
+  // False at the end, or when there is an error().
+  Task<bool> next() {
+    if (page_ && page_->cursor == 0) co_return false;
+    // A client that has timed out and gone would leave one more walk running with each retry.
+    if (session_.end_of_input &&
+        session_.channel.env().now() - started_ > session_.shared.settings.timeout()) {
+      error_ = "ERR the client has closed the connection";
+      co_return false;
+    }
+    page_ =
+        co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kMaxPageKeys));
+    if (failed(page_->status)) error_ = error_for(*page_);
+    co_return !failed(page_->status);
+  }
+  const tessera_result& page() const { return *page_; }
+  const std::string& error() const { return error_; }
+
+ private:
+  Session& session_;
+  Bytes prefix_;
+  Time started_ = session_.channel.env().now();
+  std::optional<tessera_result> page_;
+  std::string error_;
+};
+
+struct ScanOptions {
+  uint64_t cursor = 0;
+  uint32_t count = 0;
+  std::string pattern = "*";
+  bool wants_strings = true;
+};
+
+Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
+  const tessera_result page = co_await session.channel.ask(
+      Request::scan(glob_prefix(options.pattern), options.cursor).count(options.count));
+  if (failed(page.status)) {
+    reply.error(error_for(page));
+    co_return;
+  }
+  Matches matches;
+  if (options.wants_strings) matches.add(page, options.pattern);
+  reply.array(2);
+  reply.bulk(std::to_string(page.cursor));
+  matches.write(reply);
+}
+
+bool is_string_type(Bytes name) {
+  if (is(name, "string")) return true;
+  for (const Bytes other : {"list", "set", "zset", "hash", "stream"}) {
+    if (is(name, other)) return false;
+  }
+  throw Refusal("ERR unknown type name '" + excerpt(name) + "'");
+}
+
+Task<> scan(Args args, Session& session, Reply& reply) {
+  ScanOptions options;
+  const Bytes cursor = args[0];
+  const auto [stop, error] = std::from_chars(cursor.data(), cursor.data() + cursor.size(), options.cursor);
+  if (error != std::errc{} || stop != cursor.data() + cursor.size()) throw Refusal("ERR invalid cursor");
+  if (args.size() % 2 == 0) throw Refusal(kSyntaxError);
+  for (size_t i = 1; i < args.size(); i += 2) {
+    if (is(args[i], "match")) {
+      options.pattern = pattern_argument(args[i + 1]);
+    } else if (is(args[i], "count") && integer_argument(args[i + 1]) > 0) {
+      options.count = std::min<int64_t>(integer_argument(args[i + 1]), kMaxPageKeys);
+    } else if (is(args[i], "type")) {
+      options.wants_strings = is_string_type(args[i + 1]);
+    } else {
+      throw Refusal(kSyntaxError);
+    }
+  }
+  return scan_page(std::move(options), session, reply);
+}
+
+Task<> list_keys(std::string pattern, Session& session, Reply& reply) {
+  Walk walk(session, glob_prefix(pattern));
+  Matches matches;
+  while (!matches.too_large() && co_await walk.next()) matches.add(walk.page(), pattern);
+  if (matches.too_large()) {
+    reply.error(kReplyTooLarge);
+  } else if (!walk.error().empty()) {
+    reply.error(walk.error());
+  } else {
+    matches.write(reply);
+  }
+}
+
+Task<> keys(Args args, Session& session, Reply& reply) {
+  return list_keys(pattern_argument(args[0]), session, reply);
+}
+
+Task<> dbsize(Args /*args*/, Session& session, Reply& reply) {
+  Walk walk(session, {});
+  size_t count = 0;
+  while (co_await walk.next()) count += walk.page().entry_count;
+  if (walk.error().empty()) {
+    reply.integer(static_cast<int64_t>(count));
+  } else {
+    reply.error(walk.error());
+  }
+}
+
+struct Erased {
+  bool any = false;
+  std::string error;
+};
+
+Task<> erase(std::string key, Session& session, Erased& erased) {
+  const tessera_result result = co_await session.channel.ask(Request::erase(key));
+  erased.any |= outcome_of(result.status) != Outcome::kNotApplied;
+  if (failed(result.status)) erased.error = error_for(result);
+}
+
+Task<> erase_all(Session& session, Reply& reply) {
+  Walk walk(session, {});
+  Erased erased;
+  while (erased.error.empty() && co_await walk.next()) {
+    TaskGroup deletes(session.channel.env());
+    for (const tessera_entry& entry : entries(walk.page())) {
+      deletes.spawn(erase(std::string(view_of(entry.key)), session, erased));
+    }
+    co_await deletes.join();
+  }
+  const std::string& error = erased.error.empty() ? walk.error() : erased.error;
+  if (error.empty()) {
+    reply.ok();
+  } else {
+    reply.error(erased.any ? partly_applied(error) : error);
+  }
+}
+
+Task<> flush(Args args, Session& session, Reply& reply) {
+  if (args.size() > 1 || (args.size() == 1 && !is(args[0], "sync") && !is(args[0], "async"))) {
+    throw Refusal(kSyntaxError);
+  }
+  return erase_all(session, reply);
+}
+
+constexpr auto kCommands = std::to_array<Command>({
+    {.name = "scan", .arity = -2, .job = scan},
+    {.name = "keys", .arity = 2, .job = keys},
+    {.name = "dbsize", .arity = 1, .job = dbsize},
+    {.name = "flushdb", .arity = -1, .job = flush},
+    {.name = "flushall", .arity = -1, .job = flush},
+});
+
+}  // namespace
+
+std::span<const Command> keyspace_commands() { return kCommands; }
+
+}  // namespace tessera::gateway

@@ -1,0 +1,62 @@
+#include "gateway/reply.h"
+
+#include <array>
+#include <charconv>
+
+namespace tessera::gateway {
+
+void Reply::bulk(Bytes value) {
+  constexpr size_t kFramingBytes = 16;
+  if (const size_t needed = out_->size() + value.size() + kFramingBytes; needed > out_->capacity()) {
+    out_->reserve(needed);  // Or the line's end could copy a large value a second time.
+  }
+  number('$', static_cast<int64_t>(value.size()));
+  out_->append(value).append("\r\n");
+}
+
+void Reply::map(size_t pairs) {
+  if (protocol_ == Protocol::kResp3) {
+    number('%', static_cast<int64_t>(pairs));
+  } else {
+    array(2 * pairs);
+  }
+}
+
+void Reply::line(char type, Bytes text) {
+  out_->push_back(type);
+  // A line break would forge a second reply, and some clients cannot decode an error that is not UTF-8.
+  for (const char c : text) out_->push_back(c >= ' ' && c <= '~' ? c : '?');
+  out_->append("\r\n");
+}
+
+void Reply::number(char type, int64_t value) {
+  std::array<char, 24> text{type};
+  char* end = std::to_chars(text.data() + 1, text.data() + text.size() - 2, value).ptr;
+  *end++ = '\r';
+  *end++ = '\n';
+  out_->append(text.data(), end - text.data());
+}
+
+std::string error_for(const tessera_result& result) {
+  const std::string cause = result.message;
+  switch (result.status) {
+    case TESSERA_BUSY:
+    case TESSERA_UNAVAILABLE:
+      return "TRYAGAIN not applied: " + cause;
+    case TESSERA_UNKNOWN:
+      return "UNKNOWN the write may have been applied: " + cause;
+    case TESSERA_FULL:
+      return "OOM " + cause;
+    case TESSERA_LOST:
+      return "LOST " + cause;
+    default:
+      return "ERR " + cause;
+  }
+}
+
+std::string partly_applied(Bytes error) {
+  return "UNKNOWN the command may have changed some of its keys: " +
+         std::string(error.substr(error.find(' ') + 1));
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,81 @@
+#include "gateway/worker.h"
+
+namespace tessera::gateway {
+namespace {
+
+// Only read, so it does not matter whether anyone uses it.
+constexpr Bytes kProbeKey = "tessera:gateway:health";
+// After the timeout, for the last replies to leave.
+constexpr Duration kStopGrace = 1s;
+
+}  // namespace
+
+Worker::Worker(Shared& shared, Client client)
+    : shared_(shared), thread_([this, own = std::move(client)]() mutable { run(std::move(own)); }) {}
+
+Worker::~Worker() { stop(); }
+
+void Worker::serve(net::Descriptor socket, uint64_t id) {
+  ++load_;
+  ++shared_.connections;
+  loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
+    connections_.try_emplace(id, loop_, std::move(*held), *backend_, shared_, id, [this, id] {
+      --load_;
+      --shared_.connections;
+      connections_.erase(id);
+    });
+  });
+}
+
+void Worker::stop() {
+  loop_.post([this] {
+    if (!stop_by_) stop_by_ = loop_.now() + shared_.settings.timeout() + kStopGrace;
+    for (auto& [id, connection] : connections_) connection.stop();
+  });
+}
+
+tessera_stats Worker::stats() const {
+  const std::scoped_lock lock(mutex_);
+  return stats_;
+}
+
+std::optional<std::string> Worker::problem() const {
+  const std::scoped_lock lock(mutex_);
+  return problem_;
+}
+
+void Worker::run(Client client) {
+  Scope chores;
+  {
+    // Closed before the connections and chores go, because requests in flight point into them.
+    Backend backend(loop_, std::move(client));
+    backend_ = &backend;
+    chores.spawn(tend(backend));
+    chores.spawn(probe(backend));
+    while (!stop_by_ || (!connections_.empty() && loop_.now() < *stop_by_)) loop_.turn();
+    backend_ = nullptr;
+  }
+  connections_.clear();
+}
+
+Task<> Worker::tend(Backend& backend) {
+  for (;;) {
+    co_await sleep_for(loop_, 1s);
+    for (auto& [id, connection] : connections_) connection.tend();
+    const std::scoped_lock lock(mutex_);
+    stats_ = backend.client().stats();
+  }
+}
+
+Task<> Worker::probe(Backend& backend) {
+  Shared uncounted{shared_.settings};
+  Channel channel(backend, uncounted);
+  for (;;) {
+    co_await sleep_for(loop_, 1s);
+    const tessera_result result = co_await channel.ask(Request::get(kProbeKey));
+    const std::scoped_lock lock(mutex_);
+    problem_ = failed(result.status) ? std::optional<std::string>(result.message) : std::nullopt;
+  }
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,47 @@
+// One thread of the gateway, with a loop, a Tessera client and a share of the connections.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "gateway/connection.h"
+
+namespace tessera::gateway {
+
+// The public functions are for other threads.
+class Worker {
+ public:
+  Worker(Shared& shared, Client client);
+  // Waits for the thread.
+  ~Worker();
+
+  void serve(net::Descriptor socket, uint64_t id);
+  size_t load() const { return load_; }
+  // Lets the connections finish what is in flight.
+  void stop();
+
+  // These are up to a second old.
+  tessera_stats stats() const;
+  std::optional<std::string> problem() const;
+
+ private:
+  void run(Client client);
+  Task<> tend(Backend& backend);
+  Task<> probe(Backend& backend);
+
+  Shared& shared_;
+  net::Loop loop_;
+  Backend* backend_ = nullptr;
+  std::map<uint64_t, Connection> connections_;
+  std::optional<Time> stop_by_;
+  std::atomic<size_t> load_ = 0;
+
+  mutable std::mutex mutex_;
+  tessera_stats stats_{};
+  std::optional<std::string> problem_;
+
+  std::jthread thread_;
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,49 @@
+// The gateway's parser must give the same commands however its input is cut up, and commands on a key must
+// keep to the store's limits whatever their arguments.
+#include "base/check.h"
+#include "gateway/command.h"
+#include "gateway/parse_all.h"
+#include "gateway/text.h"
+
+using namespace tessera;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& owned) {
+  for (const std::string& word : words) owned.add(word);
+  std::string text;
+  gateway::Reply reply(text, gateway::Protocol::kResp2);
+  try {
+    const gateway::Command& command = gateway::resolve(owned.view());
+    if (command.on_cell() == nullptr) return;
+    const gateway::Args args = owned.view().from(1);
+    apply(command, args.from(0, command.stride(args)), cell, reply);
+  } catch (const gateway::Refusal& refusal) {
+    reply.error(refusal.what());
+  }
+  TESSERA_CHECK(text.ends_with("\r\n"), "a command gave no reply");
+  TESSERA_CHECK(text[0] == '$' || text.find('\n') == text.size() - 1, "a command gave two replies");
+  TESSERA_CHECK(cell.value().size() <= TESSERA_MAX_VALUE_BYTES, "a value outgrew the limit");
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  constexpr gateway::Limits kLimits{.word_bytes = 64, .command_bytes = 256, .words = 8};
+  const Bytes input(reinterpret_cast<const char*>(data), size);
+  const std::vector<gateway::Words> commands = parse_all(input, size, kLimits);
+  TESSERA_CHECK(parse_all(input, 1 + size % 5, kLimits) == commands, "the cuts changed the commands");
+
+  gateway::Cell cell;
+  cell.load(tessera_item{});
+  std::vector<gateway::OwnedArgs> kept(commands.size());  // The cell may point into any of them.
+  for (size_t i = 0; i < commands.size(); ++i) {
+    const gateway::Words& words = commands[i];
+    run(words, cell, kept[i]);
+    if (gateway::glob_matches(words.front(), words.back())) {
+      TESSERA_CHECK(words.back().starts_with(gateway::glob_prefix(words.front())),
+                    "a scan would miss a match");
+    }
+  }
+  return 0;
+}

@@ -1,0 +1,247 @@
+// The `tessera gateway` program on a real cluster, with unmodified clients.
+#include <gmock/gmock.h>
+#include <hiredis/hiredis.h>
+#include <httplib.h>
+#include <sys/un.h>
+
+#include <csignal>
+#include <future>
+#include <regex>
+
+#include "base/bytes.h"
+#include "gateway/raw_client.h"
+#include "support/local_cluster.h"
+
+namespace tessera::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using support::Arguments;
+using support::Process;
+using support::Ran;
+using testing::AnyOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr const char* kPassword = "open-sesame";
+
+Arguments operator+(Arguments first, const Arguments& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+void wait_until_it_says(const Process& process, const std::string& text) {
+  const auto said = [&] { return process.out().find(text) != std::string::npos; };
+  if (!support::eventually([&] { return said() || !process.running(); }) || !said()) {
+    throw std::runtime_error("expected '" + text + "', and got: " + process.out() + process.err());
+  }
+}
+
+class GatewayOnCluster : public testing::Test {
+ protected:
+  GatewayOnCluster() { wait_until_it_says(gateway, "listening on"); }
+
+  Arguments gateway_command() const {
+    support::write_file(cluster.dir() / "password", std::string(kPassword) + "\n");
+    return cluster.command({"gateway", "--port", "0", "--metrics", "127.0.0.1:0", "--threads", "2",
+                            "--password-file", cluster.dir() / "password"});
+  }
+
+  std::string port(const std::string& of = "listening") const {
+    const std::string out = gateway.out();
+    std::smatch found;
+    std::regex_search(out, found, std::regex(of + " on 127.0.0.1:([0-9]+)"));
+    return found[1];
+  }
+
+  Arguments tool(const std::string& name) const {
+    return {name, "-h", "127.0.0.1", "-p", port(), "-a", kPassword};
+  }
+  Ran cli(const Arguments& words, const std::string& input = "") const {
+    return support::run(tool("redis-cli") + words, input);
+  }
+
+  RawClient connect() const {
+    RawClient redis(std::stoi(port()));
+    redis.call({"AUTH", kPassword});
+    return redis;
+  }
+
+  httplib::Response http(const std::string& path) const {
+    const httplib::Result result = httplib::Client("127.0.0.1", std::stoi(port("metrics"))).Get(path);
+    return result ? *result : httplib::Response();
+  }
+
+  std::string home() const { return cluster.node_at(cluster.status()["shards"][0]["home"]); }
+
+  support::LocalCluster cluster;
+  Process gateway{gateway_command()};
+};
+
+TEST_F(GatewayOnCluster, SharesItsKeysWithOtherClients) {
+  const std::string value("a\0\r\n\xff", 5);
+  EXPECT_EQ(cli({"-x", "set", "k"}, value).out, "OK\n");
+  EXPECT_EQ(cluster.tessera({"get", "k"}).out, value);
+  EXPECT_EQ(cluster.tessera({"put", "n", "41"}).code, 0);
+  EXPECT_EQ(cli({"-3", "incr", "n"}).out, "42\n");
+
+  std::string commands;
+  for (int i = 0; i < 20'000; ++i) commands += encode({"SET", "bulk:" + std::to_string(i), "v"});
+  EXPECT_THAT(cli({"--pipe"}, commands).out, HasSubstr("errors: 0, replies: 20000"));
+  EXPECT_EQ(std::ranges::count(cli({"--scan", "--pattern", "bulk:1???"}).out, '\n'), 1000);
+  EXPECT_EQ(cli({"dbsize"}).out, "20002\n");
+  EXPECT_EQ(cli({"flushall"}).out, "OK\n");
+  EXPECT_EQ(cli({"dbsize"}).out, "0\n");
+}
+
+TEST_F(GatewayOnCluster, CountsEveryIncrementOfRedisBenchmark) {
+  const Ran ran = support::run(tool("redis-benchmark") + Arguments{"-q", "-t", "ping,set,get,incr,mset", "-n",
+                                                                   "8000", "-c", "10", "-P", "8"});
+  EXPECT_EQ(ran.code, 0) << ran;
+  EXPECT_THAT(ran.err, testing::Not(HasSubstr("WARN")));
+  EXPECT_EQ(cli({"get", "counter:__rand_int__"}).out, "8000\n");
+}
+
+TEST_F(GatewayOnCluster, RacingTransactionsLoseNoUpdate) {
+  const auto add = [&] {
+    RawClient redis = connect();
+    for (int added = 0; added < 200;) {
+      redis("WATCH gold");
+      const std::string gold = redis("GET gold");
+      redis("MULTI");
+      redis("SET gold " + std::to_string(std::stoi(gold.substr(gold.find('\n'))) + 1));
+      added += redis("EXEC") == "*1\r\n+OK\r\n" ? 1 : 0;
+    }
+  };
+  connect()("SET gold 0");
+  {
+    const std::array racers = {std::jthread(add), std::jthread(add), std::jthread(add), std::jthread(add)};
+  }
+  EXPECT_EQ(connect()("GET gold"), bulk("800"));
+}
+
+// Returns the number of increments that were acknowledged.
+long long count_with_hiredis(const std::string& port, const std::filesystem::path& stop_file) {
+  const std::unique_ptr<redisContext, void (*)(redisContext*)> context(
+      redisConnect("127.0.0.1", std::stoi(port)), redisFree);
+  const auto call = [&](const char* command, const char* argument) {
+    auto* reply = static_cast<redisReply*>(redisCommand(context.get(), command, argument));
+    if (reply == nullptr) throw std::runtime_error(context->errstr);
+    return std::unique_ptr<redisReply, void (*)(void*)>(reply, freeReplyObject);
+  };
+  call("AUTH %s", kPassword);
+  long long least = 0;
+  long long unknown = 0;
+  while (!std::filesystem::exists(stop_file)) {
+    const auto reply = call("INCR %s", "c:counter");
+    if (reply->type == REDIS_REPLY_ERROR) {
+      EXPECT_THAT(reply->str, AnyOf(StartsWith("TRYAGAIN"), StartsWith("UNKNOWN")));
+      unknown += Bytes(reply->str).starts_with("UNKNOWN") ? 1 : 0;
+      continue;
+    }
+    EXPECT_GT(reply->integer, least);
+    EXPECT_LE(reply->integer, least + std::exchange(unknown, 0) + 1);
+    least = reply->integer;
+  }
+  return least;
+}
+
+TEST_F(GatewayOnCluster, ClientsGetRightAnswersWhileAHomeIsKilled) {
+  const std::filesystem::path scripts = cluster.dir() / "clients";
+  std::filesystem::copy(TESSERA_CLIENTS_DIR, scripts);
+  const Ran installed =
+      support::run({"npm", "ci", "--prefix", scripts, "--prefer-offline", "--ignore-scripts", "--no-audit"});
+  ASSERT_EQ(installed.code, 0) << installed;
+
+  const std::filesystem::path stop_file = cluster.dir() / "stop";
+  const Arguments arguments = {port(), kPassword, stop_file};
+  Process python(Arguments{"/usr/bin/python3", scripts / "counter.py"} +
+                 arguments);  // The one with Debian's redis-py.
+  Process node(Arguments{"node", scripts / "counter.js"} + arguments);
+  wait_until_it_says(python, "running");
+  wait_until_it_says(node, "running");
+  // It exits at the first error reply, so it shows that the gateway waits out the failover.
+  const Process benchmark(tool("redis-benchmark") +
+                          Arguments{"-q", "-l", "-t", "set,get", "-n", "2000", "-c", "4", "-r", "1000"});
+  const Process repeater(tool("redis-cli") + Arguments{"-r", "-1", "-i", "0.01", "incr", "cli:counter"});
+  wait_until_it_says(benchmark, "GET");
+  std::future<long long> hiredis = std::async(std::launch::async, count_with_hiredis, port(), stop_file);
+
+  EXPECT_NO_THROW({
+    cluster.kill(home());
+    cluster.wait_until_whole();
+  });
+  support::write_file(stop_file, "");
+
+  EXPECT_GT(hiredis.get(), 0);
+  for (Process* client : {&python, &node}) {
+    const Ran ran = client->wait();
+    EXPECT_EQ(ran.code, 0) << ran;
+  }
+  EXPECT_TRUE(benchmark.running()) << benchmark.err();
+  std::istringstream lines(repeater.out());
+  int expected = 0;
+  for (std::string line; std::getline(lines, line) && !lines.eof();)
+    ASSERT_EQ(line, std::to_string(++expected));
+  EXPECT_GT(expected, 0);
+}
+
+TEST_F(GatewayOnCluster, AnswersAndReportsAnOutageThatOutlastsItsTimeout) {
+  RawClient redis = connect();
+  ASSERT_EQ(redis("INCR n"), ":1\r\n");
+  EXPECT_EQ(http("/health").status, 200);
+
+  for (int i = 0; i < 6; ++i) cluster.stop("memd-" + std::to_string(i));
+  const auto started = std::chrono::steady_clock::now();
+  redis.send("GET n\r\nINCR n\r\nGET n\r\nINCR n\r\nGET n\r\nINCR n\r\nGET n\r\n");
+  for (int i = 0; i < 7; ++i) EXPECT_THAT(redis.reply(), StartsWith("-TRYAGAIN"));
+  EXPECT_LT(std::chrono::steady_clock::now() - started, 5s) << "clients send a command again after this";
+  EXPECT_TRUE(support::eventually([&] { return http("/health").status == 503; }));
+  EXPECT_THAT(http("/metrics").body, HasSubstr("\ntessera_gateway_unavailable_total 7\n"));
+
+  for (int i = 0; i < 6; ++i) cluster.cont("memd-" + std::to_string(i));
+  EXPECT_TRUE(
+      support::eventually([&] { return redis("GET n") == bulk("1") && http("/health").status == 200; }));
+}
+
+TEST_F(GatewayOnCluster, TellsSystemdThatItIsReadyAndStopsInOrder) {
+  const std::string path = cluster.dir() / "notify";
+  const net::Descriptor systemd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (systemd.get() < 0) FAIL() << "no socket";
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  ASSERT_EQ(::bind(systemd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+
+  Process unit(Arguments{"env", "NOTIFY_SOCKET=" + path} + gateway_command());
+  std::array<char, 64> message{};
+  ASSERT_TRUE(support::eventually(
+      [&] { return ::recv(systemd.get(), message.data(), message.size() - 1, MSG_DONTWAIT) > 0; }));
+  EXPECT_STREQ(message.data(), "READY=1");
+  unit.signal(SIGTERM);
+  EXPECT_EQ(unit.wait().code, 0);
+
+  const Ran taken = cluster.tessera({"gateway", "--port", port()});
+  EXPECT_EQ(taken.code, 2) << taken;
+}
+
+// There is no cluster here, so nothing would listen even if a check were missing.
+TEST(GatewayFlags, AWiderAddressNeedsAPassword) {
+  const support::TempDir dir;
+  support::write_file(dir.path() / "blank", "\n");
+  const Arguments gateway = {support::program("tessera"), "gateway", "--config", dir.path() / "none.toml",
+                             "--bind"};
+  const std::vector<std::pair<Arguments, std::string>> cases = {
+      {{"0.0.0.0"}, "needs --password-file"},
+      {{"::"}, "needs --password-file"},
+      {{"localhost"}, "IPv4 or IPv6"},
+      {{"0.0.0.0", "--password-file", dir.path() / "blank"}, "is empty"},
+      {{"::1"}, "none.toml"}};
+  for (const auto& [flags, complaint] : cases) {
+    const Ran ran = support::run(gateway + flags);
+    EXPECT_EQ(ran.code, 2) << ran;
+    EXPECT_THAT(ran.err, HasSubstr(complaint));
+  }
+}
+
+}  // namespace
+}  // namespace tessera::gateway

@@ -1,0 +1,171 @@
+// What each command means.
+#include "gateway/in_process.h"
+
+namespace tessera::gateway {
+namespace {
+
+using testing::AllOf;
+using testing::AnyOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr const char* kQueued = "+QUEUED\r\n";
+
+class Commands : public testing::Test {
+ protected:
+  InProcess gateway;
+  RawClient redis = gateway.connect();
+};
+
+TEST_F(Commands, SetHonoursItsGuards) {
+  EXPECT_EQ(redis("SET k a XX"), kNull);
+  EXPECT_EQ(redis("SET k a IFEQ ''"), kNull);
+  EXPECT_EQ(redis("SET k a NX"), kOk);
+  EXPECT_EQ(redis("SET k b NX GET"), bulk("a"));
+  EXPECT_EQ(redis("SET k b IFEQ z"), kNull);
+  EXPECT_EQ(redis("SET k b IFEQ a GET"), bulk("a"));
+  EXPECT_EQ(redis("SET k c IFNE b"), kNull);
+  EXPECT_EQ(redis("SETNX k c"), integer(0));
+  EXPECT_EQ(redis("GETSET k c"), bulk("b"));
+  for (const std::string options :
+       {"NX XX", "EX 1 PX 1", "EX 1 KEEPTTL", "EX", "NX IFEQ a", "IFEQ a IFEQ c", "IFDEQ a"}) {
+    EXPECT_EQ(redis("SET k d " + options), "-ERR syntax error\r\n") << options;
+  }
+  EXPECT_EQ(redis("GETDEL k"), bulk("c"));
+  EXPECT_EQ(redis("TYPE k"), "+none\r\n");
+}
+
+TEST_F(Commands, ConditionalDeletesCompareTheValue) {
+  redis("SET lock me");
+  EXPECT_EQ(redis("DELIFEQ lock you"), integer(0));
+  EXPECT_EQ(redis("DELEX lock IFNE me"), integer(0));
+  EXPECT_THAT(redis("DELEX lock IFDEQ 00"), is_error("ERR"));
+  EXPECT_EQ(redis("DELEX lock IFEQ me"), integer(1));
+  EXPECT_EQ(redis("DELEX lock IFNE me"), integer(0));
+}
+
+TEST_F(Commands, EditsKeepTheExpiryAndSetDropsIt) {
+  EXPECT_EQ(redis("SET k 1 PXAT 99999999999999"), kOk);
+  for (const std::string edit : {"APPEND k 0", "INCR k", "SETRANGE k 0 2", "INCRBYFLOAT k 0.5"}) redis(edit);
+  EXPECT_EQ(redis("SET k x KEEPTTL GET"), bulk("21.5"));
+  EXPECT_EQ(redis("PEXPIRETIME k"), integer(99999999999999));
+  EXPECT_EQ(redis("SET k y XX"), kOk);
+  EXPECT_EQ(redis("TTL k"), integer(-1));
+}
+
+TEST_F(Commands, ExpireHonoursItsConditions) {
+  EXPECT_EQ(redis("EXPIRE k 100"), integer(0));
+  redis("SET k v");
+  EXPECT_EQ(redis("EXPIRE k 100 GT"), integer(0));
+  EXPECT_EQ(redis("EXPIREAT k 99999999999 LT"), integer(1));
+  EXPECT_EQ(redis("EXPIRE k 100 NX"), integer(0));
+  EXPECT_EQ(redis("EXPIRETIME k"), integer(99999999999));
+  EXPECT_THAT(redis("EXPIRE k 9223372036854776"), is_error("ERR invalid expire time in 'expire'"));
+  EXPECT_EQ(redis("GETEX k PERSIST"), bulk("v"));
+  EXPECT_EQ(redis("PERSIST k"), integer(0));
+  EXPECT_EQ(redis("PEXPIREAT k 0"), integer(1));
+  EXPECT_EQ(redis("PTTL k"), integer(-2));
+}
+
+TEST_F(Commands, ARefusedEditChangesNothing) {
+  redis("SET k 9223372036854775807");
+  for (const std::string edit :
+       {"INCR k", "DECRBY k -9223372036854775808", "INCRBYFLOAT k inf", "SETRANGE k 4194304 x",
+        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j 2", "LPUSH k x"}) {
+    EXPECT_THAT(redis(edit), is_error("ERR")) << edit;
+  }
+  EXPECT_EQ(redis("GETRANGE k -3 99"), bulk("807"));
+  EXPECT_EQ(redis("TTL k"), integer(-1));
+}
+
+TEST_F(Commands, SeveralKeysGiveOneReply) {
+  EXPECT_EQ(redis("MSET a 1 b 2 a 3"), kOk);
+  EXPECT_EQ(redis("MGET a none b a"), "*4\r\n" + bulk("3") + kNull + bulk("2") + bulk("3"));
+  EXPECT_EQ(redis("EXISTS a a none"), integer(2));
+  EXPECT_EQ(redis("DEL a a none"), integer(1));
+  EXPECT_THAT(redis.call({"MSET", "c", "1", std::string(1025, 'k'), "2"}), is_error("ERR a key"));
+  EXPECT_EQ(redis("KEYS *"), encode({"b"}));
+}
+
+TEST_F(Commands, WalksMatchPatterns) {
+  redis("MSET player:1 a player:22 b match:1 c");
+  EXPECT_EQ(redis("SCAN 0 MATCH *r:? COUNT 5 TYPE string"), "*2\r\n" + bulk("0") + encode({"player:1"}));
+  EXPECT_EQ(redis("SCAN 0 TYPE hash"), "*2\r\n" + bulk("0") + "*0\r\n");
+  EXPECT_THAT(redis("SCAN -1"), is_error("ERR invalid cursor"));
+  EXPECT_EQ(redis("DBSIZE"), integer(3));
+  EXPECT_THAT(redis("FLUSHALL please"), is_error("ERR syntax"));
+  EXPECT_EQ(redis("FLUSHALL"), kOk);
+  EXPECT_EQ(redis("DBSIZE"), integer(0));
+}
+
+TEST_F(Commands, HelloSwitchesTheProtocol) {
+  EXPECT_THAT(redis("HELLO 4"), is_error("NOPROTO"));
+  EXPECT_THAT(redis("HELLO 3 SETNAME me"),
+              AllOf(StartsWith("%7\r\n"), HasSubstr(bulk("proto") + integer(3))));
+  EXPECT_EQ(redis("MGET k"), "*1\r\n_\r\n");
+  EXPECT_EQ(redis("CONFIG GET appendonl?"), "%1\r\n" + bulk("appendonly") + bulk("no"));
+  EXPECT_EQ(redis("CLIENT GETNAME"), bulk("me"));
+  EXPECT_EQ(redis("RESET"), "+RESET\r\n");
+  EXPECT_EQ(redis("CLIENT GETNAME"), kNull);
+}
+
+TEST_F(Commands, WhatClientsProbeForLeavesTheConnectionOpen) {
+  for (const std::string probe : {"CLIENT MAINT_NOTIFICATIONS ON", "SENTINEL MASTERS", "CLUSTER NODES",
+                                  "SUBSCRIBE c", "SELECT 1", "CONFIG SET save 1", "GET"}) {
+    EXPECT_THAT(redis(probe), is_error("ERR")) << probe;
+  }
+  EXPECT_THAT(redis("INFO"),
+              AllOf(HasSubstr("loading:0"), HasSubstr("role:master"), HasSubstr("redis_mode:standalone")));
+  EXPECT_THAT(redis("COMMAND INFO get"), StartsWith("*1\r\n*10\r\n" + bulk("get") + integer(2)));
+  EXPECT_EQ(redis("QUIT"), kOk);
+  EXPECT_EQ(redis.reply(), "");
+}
+
+TEST_F(Commands, AnErrorCannotCarryAForgedReply) {
+  EXPECT_EQ(redis.call({"x\r\n+OK\xff"}), "-ERR unknown command 'x??+OK?'\r\n");
+}
+
+TEST_F(Commands, ATransactionIsOneWrite) {
+  EXPECT_EQ(redis("MULTI"), kOk);
+  for (const std::string line : {"SET k a", "INCR k", "APPEND k b", "PING", "MGET k"})
+    EXPECT_EQ(redis(line), kQueued);
+  EXPECT_EQ(gateway.connect()("GET k"), kNull);
+  EXPECT_EQ(
+      redis("EXEC"),
+      "*5\r\n+OK\r\n-ERR value is not an integer or out of range\r\n:2\r\n+PONG\r\n*1\r\n" + bulk("ab"));
+  EXPECT_EQ(redis("GET k"), bulk("ab"));
+}
+
+TEST_F(Commands, WatchSeesAWriteOfTheSameValue) {
+  for (const std::string state : {"absent", "present"}) {
+    EXPECT_EQ(redis("WATCH k"), kOk);
+    gateway.connect()("SET k same");
+    redis("MULTI");
+    redis("SET k mine");
+    EXPECT_EQ(redis("EXEC"), "*-1\r\n") << state;
+  }
+  for (const std::string line : {"WATCH k", "MULTI", "DEL k"}) redis(line);
+  EXPECT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
+}
+
+TEST_F(Commands, ATransactionThatCannotKeepItsMeaningDoesNotRun) {
+  using Script = std::vector<std::string>;
+  for (const Script& script :
+       {Script{"MULTI", "SET k 1", "SET j 1"}, Script{"WATCH ''", "MULTI", "SET k 1"},
+        Script{"WATCH k", "WATCH j", "MULTI", "SET k 1"}, Script{"WATCH k j", "MULTI", "SET k 1"},
+        Script{"MULTI", "SET k 1", "DEL k j"}, Script{"MULTI", "SET k 1", "FLUSHALL"},
+        Script{"MULTI", "SET k 1", "NONSENSE"}}) {
+    for (const std::string& line : script) EXPECT_THAT(redis(line), AnyOf(kOk, kQueued, is_error("ERR")));
+    EXPECT_THAT(redis("EXEC"), is_error("EXECABORT")) << testing::PrintToString(script);
+    EXPECT_EQ(redis("EXISTS k j"), integer(0));
+  }
+}
+
+TEST_F(Commands, AFailedWatchDoesNotHauntAPooledConnection) {
+  EXPECT_THAT(redis("WATCH a b"), is_error("ERR"));
+  for (const std::string line : {"WATCH c", "MULTI", "INCR c"}) redis(line);
+  EXPECT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
+}
+
+}  // namespace
+}  // namespace tessera::gateway

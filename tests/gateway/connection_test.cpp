@@ -1,0 +1,230 @@
+// Order, outcomes, limits and passwords.
+#include "base/random.h"
+#include "gateway/in_process.h"
+#include "support/process.h"
+
+namespace tessera::gateway {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+std::string repeat(const std::string& text, size_t count) {
+  std::string all;
+  for (size_t i = 0; i < count; ++i) all += text;
+  return all;
+}
+
+TEST(Order, PipelinedCommandsOnOneKeyActAsIfSentOneByOne) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  Random random(1);
+  std::map<std::string, int64_t> model;
+  std::string commands;
+  std::vector<std::string> expected;
+  const auto read = [&](const std::string& key) {
+    return model.contains(key) ? bulk(std::to_string(model[key])) : kNull;
+  };
+  for (int i = 0; i < 10'000; ++i) {
+    const std::string key = std::to_string(random.below(20));
+    const std::string other = std::to_string(random.below(20));
+    switch (random.below(6)) {
+      case 0:
+        commands += encode({"SET", key, std::to_string(model[key] = i)});
+        expected.emplace_back(kOk);
+        break;
+      case 1:
+        commands += encode({"INCR", key});
+        expected.push_back(integer(++model[key]));
+        break;
+      case 2:
+        commands += encode({"DEL", key, other});
+        expected.push_back(integer(static_cast<int64_t>(model.erase(key) + model.erase(other))));
+        break;
+      case 3:
+        commands += encode({"MGET", key, other});
+        expected.push_back("*2\r\n" + read(key) + read(other));
+        break;
+      default:
+        commands += encode({"GET", key});
+        expected.push_back(read(key));
+    }
+  }
+  redis.send(commands);
+  for (size_t i = 0; i < expected.size(); ++i) ASSERT_EQ(redis.reply(), expected[i]) << "command " << i;
+}
+
+TEST(Order, PipelinedReadsNeverGoBack) {
+  const InProcess gateway;
+  RawClient reader = gateway.connect();
+  reader("SET n 0");
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (RawClient redis = gateway.connect(); !stop.stop_requested();) redis("INCR n");
+  });
+  for (int latest = 0; latest < 1000;) {
+    for (int i = 0; i < 8; ++i) reader.send("GET n\r\nGET n\r\n");
+    for (int i = 0; i < 16; ++i) {
+      const std::string reply = reader.reply();
+      const int seen = std::stoi(reply.substr(reply.find('\n')));
+      ASSERT_GE(seen, std::exchange(latest, seen));
+    }
+  }
+}
+
+void expect_data_before_flag(const InProcess& gateway, const std::string& commands) {
+  const RawClient writer = gateway.connect();
+  RawClient reader = gateway.connect();
+  writer.send(commands);
+  ASSERT_TRUE(support::eventually([&] { return reader("GET flag") != kNull; }));
+  EXPECT_EQ(reader("KEYS *data"), encode({"slow:data"}));
+}
+
+TEST(Order, PingHoldsBackOtherKeys) {
+  expect_data_before_flag(InProcess(), "SET slow:data 1\r\nPING\r\nSET flag 1\r\n");
+}
+
+TEST(Order, TheOrderedSettingHoldsBackOtherKeys) {
+  expect_data_before_flag(InProcess({.ordered = true}), "SET slow:data 1\r\nSET flag 1\r\n");
+}
+
+TEST(Outcomes, TryagainMeansThatNothingChanged) {
+  const InProcess gateway({.timeout_ms = 50});
+  RawClient redis = gateway.connect();
+  for (const std::string line : {"GET down:a", "INCR down:a", "MGET k down:a", "MSET down:a 1 down:b 2",
+                                 "DEL none down:a", "KEYS down:*"}) {
+    EXPECT_THAT(redis(line), is_error("TRYAGAIN")) << line;
+  }
+  for (const std::string line : {"INCR doubt:a", "MSET k 1 down:a 2", "DEL down:a k",
+                                 "MSET doubt:a 1 down:a 1", "MSET k 1 full:a 1"}) {
+    EXPECT_THAT(redis(line), is_error("UNKNOWN")) << line;
+  }
+  EXPECT_THAT(redis("SET full:a 1"), is_error("OOM"));
+  for (const std::string line : {"MULTI", "INCR doubt:a"}) redis(line);
+  EXPECT_THAT(redis("EXEC"), is_error("UNKNOWN"));
+  for (const std::string line : {"WATCH down:a", "MULTI", "SET k 2"}) redis(line);
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
+  EXPECT_EQ(gateway.metric("unknown_total"), 3);
+}
+
+TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachCommand) {
+  const InProcess gateway({.timeout_ms = 500});
+  RawClient redis = gateway.connect();
+  const Clock::time_point started = Clock::now();
+  redis.send(repeat("INCR down:a\r\nGET down:a\r\n", 50) + "INCR k\r\n");
+  for (int i = 0; i < 101; ++i) ASSERT_THAT(redis.reply(), is_error("TRYAGAIN"));
+  EXPECT_LT(Clock::now() - started, 10 * 500ms);
+  EXPECT_EQ(redis("INCR k"), integer(1));
+}
+
+TEST(Outcomes, StoppingAnswersWhatIsInFlight) {
+  auto gateway = std::make_unique<InProcess>();
+  RawClient redis = gateway->connect();
+  redis.send("PING\r\nINCR slow:a\r\n");
+  ASSERT_EQ(redis.reply(), "+PONG\r\n");
+  gateway.reset();
+  EXPECT_EQ(redis.reply(), integer(1));
+  EXPECT_EQ(redis.reply(), "");
+}
+
+TEST(Connections, AClientThatClosesItsSideStillGetsItsReplies) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis.send("SET slow:a 1\r\nGET slow:a\r\n*2\r\n$3\r\nDEL\r\n$6\r\nslow");
+  redis.close_own_side();
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), bulk("1"));
+  EXPECT_EQ(redis.reply(), "");
+}
+
+TEST(Connections, ClientsThatVanishLeaveNothingBehind) {
+  const InProcess gateway({.timeout_ms = 50});
+  for (int i = 0; i < 100; ++i)
+    gateway.connect().send("INCR n\r\nAPPEND slow:a x\r\nDBSIZE\r\nGET down:a\r\n");
+  RawClient redis = gateway.connect();
+  redis("PING");
+  EXPECT_TRUE(support::eventually([&] { return gateway.metric("connections") == 1; }));
+}
+
+TEST(Connections, ThoseOverTheLimitAreToldSo) {
+  const InProcess gateway({.max_connections = 1});
+  RawClient first = gateway.connect();
+  EXPECT_THAT(gateway.connect().reply(), is_error("ERR max number of clients"));
+  EXPECT_EQ(first("PING"), "+PONG\r\n");
+}
+
+TEST(Connections, ABrowsersPostRunsNothing) {
+  const InProcess gateway;
+  RawClient browser = gateway.connect();
+  browser.send("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET k 1\r\n");
+  EXPECT_THAT(browser.reply(), is_error("ERR Protocol error"));
+  EXPECT_EQ(browser.reply(), "");
+  EXPECT_EQ(gateway.connect()("GET k"), kNull);
+}
+
+TEST(Limits, AValuePastTheLimitGetsAnErrorAndTheConnectionLives) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  const std::string largest(TESSERA_MAX_VALUE_BYTES, 'v');
+  EXPECT_EQ(redis.call({"SET", "k", largest}), kOk);
+  EXPECT_THAT(redis.call({"MSET", "k", "small", "j", largest + "v"}), is_error("ERR string exceeds"));
+  EXPECT_THAT(redis("APPEND k v"), is_error("ERR string exceeds"));
+  EXPECT_THAT(redis("MGET" + repeat(" k", 17)), is_error("ERR the reply"));
+  EXPECT_TRUE(redis("GET k") == bulk(largest));
+}
+
+TEST(Limits, AClientThatDoesNotReadHoldsLittleMemory) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  const std::string value(kMiB, 'v');
+  redis.call({"SET", "k", value});
+  redis.send(repeat("GET k\r\n", 400));
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("buffer_bytes") >= 8 * kMiB; }));
+  EXPECT_EQ(gateway.connect()("STRLEN slow:meanwhile"), integer(0));
+  for (int i = 0; i < 400; ++i) {
+    ASSERT_LT(gateway.metric("buffer_bytes"), 100 * kMiB);
+    ASSERT_TRUE(redis.reply() == bulk(value));
+  }
+}
+
+TEST(Limits, AClientMaySendAWholePipelineBeforeItReads) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  const std::string word(100'000, 'w');
+  redis.send(repeat(encode({"ECHO", word}), 500));
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(redis.reply() == bulk(word));
+}
+
+TEST(Limits, WithoutMemoryLargeCommandsAreRefusedAndSmallOnesRun) {
+  const InProcess gateway({.buffer_bytes = kMiB});
+  RawClient redis = gateway.connect();
+  EXPECT_THAT(redis.call({"SET", "k", std::string(4 * kMiB, 'v')}), is_error("TRYAGAIN"));
+  EXPECT_EQ(redis("SETNX k small"), integer(1));
+}
+
+TEST(Password, NothingRunsWithoutIt) {
+  const InProcess gateway({.password = "sesame"});
+  RawClient redis = gateway.connect();
+  for (const std::string line : {"SET k 1", "PING", "INFO", "MULTI", "FLUSHALL", "HELLO 3"}) {
+    EXPECT_THAT(redis(line), is_error("NOAUTH")) << line;
+  }
+  for (const std::string line :
+       {"AUTH sesam", "AUTH sesame1", "AUTH ''", "AUTH root sesame", "HELLO 3 AUTH default x"}) {
+    EXPECT_THAT(redis(line), is_error("WRONGPASS")) << line;
+  }
+  EXPECT_THAT(redis.call({"AUTH", std::string(kMiB, 'x')}), is_error("ERR string exceeds"));
+  EXPECT_EQ(gateway.metric("wrong_passwords_total"), 5);
+
+  redis.send("AUTH sesame\r\n" + encode({"SETNX", "k", std::string(kMiB, 'v')}));
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), integer(1));
+  redis("RESET");
+  EXPECT_THAT(redis("GET k"), is_error("NOAUTH"));
+  EXPECT_THAT(redis("HELLO 3 AUTH default sesame"), testing::StartsWith("%7"));
+}
+
+TEST(Password, AConnectionThatNeverGivesItIsClosed) {
+  const InProcess gateway({.password = "sesame"});
+  EXPECT_EQ(gateway.connect().reply(), "");
+}
+
+}  // namespace
+}  // namespace tessera::gateway

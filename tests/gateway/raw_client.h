@@ -1,0 +1,35 @@
+// A blocking connection that shows replies byte for byte.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/descriptor.h"
+
+namespace tessera::gateway {
+
+std::string encode(const std::vector<std::string>& words);
+std::string bulk(const std::string& value);
+
+class RawClient {
+ public:
+  explicit RawClient(uint16_t port);
+
+  void send(std::string_view bytes) const;
+  void close_own_side() const;
+  // One whole reply, or "" if the gateway has closed the connection.
+  std::string reply();
+  // Sends an inline command.
+  std::string operator()(const std::string& line);
+  std::string call(const std::vector<std::string>& words);
+
+ private:
+  bool receive();
+  std::string take(size_t count);
+
+  net::Descriptor socket_;
+  std::string received_;
+  size_t taken_ = 0;
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,159 @@
+// Stands in for libtessera inside this test program, and takes every liberty that tessera.h allows: it
+// reorders requests, runs update functions twice and is often busy. A key's prefix selects a failure:
+//   down:   every request times out      doubt:  writes are applied and end as unknown
+//   full:   writes find no room          slow:   requests take 100 ms
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "base/random.h"
+#include "gateway/command.h"
+#include "net/descriptor.h"
+#include "verbs/env.h"
+
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using tessera::c_bytes;
+using tessera::view_of;
+
+constexpr size_t kMaxInFlight = 100;
+
+struct Stored {
+  std::string value;
+  int64_t expires_at_ms = 0;
+  uint64_t version = 0;
+};
+
+struct Pending {
+  tessera_request request;
+  std::string key;
+  std::string value;
+  std::list<std::string> scanned;
+  std::vector<tessera_entry> entries;
+};
+
+bool writes(const Pending& pending) {
+  return pending.request.op != TESSERA_GET && pending.request.op != TESSERA_SCAN;
+}
+
+struct Data {
+  std::mutex mutex;
+  std::map<std::string, Stored> keys;
+  uint64_t versions = 0;
+
+  void scan(Pending& pending) {
+    for (const auto& [key, stored] : keys) {
+      if (key.starts_with(pending.key))
+        pending.entries.push_back({.key = c_bytes(pending.scanned.emplace_back(key))});
+    }
+  }
+
+  uint32_t update(const Pending& pending) {
+    tessera_item stale{.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
+    pending.request.update(pending.request.update_context, &stale);
+    tessera_item item{};
+    if (const auto found = keys.find(pending.key); found != keys.end()) {
+      item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+    }
+    const tessera_action action = pending.request.update(pending.request.update_context, &item);
+    if (action == TESSERA_REMOVE) keys.erase(pending.key);
+    if (action == TESSERA_WRITE)
+      keys[pending.key] = {std::string(view_of(item.value)), item.expires_at_ms, ++versions};
+    return action == TESSERA_KEEP ? TESSERA_CONFLICT : TESSERA_OK;
+  }
+
+  tessera_result run(Pending& pending) {
+    const std::scoped_lock lock(mutex);
+    std::erase_if(keys, [now_ms = tessera::gateway::unix_ms()](const auto& each) {
+      return each.second.expires_at_ms != 0 && each.second.expires_at_ms <= now_ms;
+    });
+    tessera_result result{.tag = pending.request.tag, .message = "as scripted"};
+    if (pending.key.starts_with("down:")) {
+      result.status = TESSERA_UNAVAILABLE;
+    } else if (pending.key.starts_with("full:") && writes(pending)) {
+      result.status = TESSERA_FULL;
+    } else if (pending.request.op == TESSERA_PUT) {
+      keys[pending.key] = {pending.value, pending.request.expiry_ms, ++versions};
+    } else if (pending.request.op == TESSERA_UPDATE) {
+      result.status = update(pending);
+    } else if (pending.request.op == TESSERA_SCAN) {
+      scan(pending);
+      result.entries = pending.entries.data();
+      result.entry_count = pending.entries.size();
+    } else if (const auto found = keys.find(pending.key); found == keys.end()) {
+      result.status = TESSERA_ABSENT;
+    } else if (pending.request.op == TESSERA_DELETE) {
+      keys.erase(found);
+    } else {
+      result.value = c_bytes(pending.value = found->second.value);
+      result.expires_at_ms = found->second.expires_at_ms;
+      result.version = {1, found->second.version};
+    }
+    if (pending.key.starts_with("doubt:") && writes(pending)) result.status = TESSERA_UNKNOWN;
+    return result;
+  }
+};
+
+// Lasts as long as any client does, so each test starts empty.
+std::shared_ptr<Data> shared_data() {
+  static std::weak_ptr<Data> latest;
+  std::shared_ptr<Data> data = latest.lock();
+  if (!data) latest = data = std::make_shared<Data>();
+  return data;
+}
+
+}  // namespace
+
+struct tessera_client {
+  std::shared_ptr<Data> data = shared_data();
+  tessera::net::Descriptor never_readable{::eventfd(0, EFD_CLOEXEC)};
+  tessera::Random random{1};
+  std::multimap<Clock::time_point, Pending> pending;
+  std::list<Pending> returned;
+};
+
+tessera_status tessera_open(const tessera_options* /*options*/, tessera_client** client, char* /*error*/,
+                            size_t /*error_size*/) {
+  *client = new tessera_client;
+  return TESSERA_OK;
+}
+
+void tessera_close(tessera_client* client) { delete client; }
+
+tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
+  if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
+  Pending pending{*request, std::string(view_of(request->key)), std::string(view_of(request->value))};
+  Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
+  if (pending.key.starts_with("down:")) due += request->timeout_ms * 1ms;
+  if (pending.key.starts_with("slow:")) due += 100ms;
+  for (const auto& [when, earlier] : client->pending) {
+    if (earlier.key == pending.key && writes(earlier) && writes(pending)) due = std::max(due, when);
+  }
+  client->pending.emplace(due, std::move(pending));
+  return TESSERA_OK;
+}
+
+size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
+                    int64_t /*timeout_us*/) {
+  client->returned.clear();
+  size_t count = 0;
+  while (count < capacity && tessera_poll_due_us(client) == 0) {
+    auto next = client->pending.extract(client->pending.begin());
+    results[count++] = client->data->run(client->returned.emplace_back(std::move(next.mapped())));
+  }
+  return count;
+}
+
+int64_t tessera_poll_due_us(const tessera_client* client) {
+  if (client->pending.empty()) return -1;
+  return std::max<int64_t>(0, (client->pending.begin()->first - Clock::now()) / 1us);
+}
+
+int tessera_fd(const tessera_client* client) { return client->never_readable.get(); }
+const char* tessera_last_error(const tessera_client* /*client*/) { return "busy"; }
+void tessera_get_stats(const tessera_client* /*client*/, tessera_stats* /*stats*/) {}
