@@ -12,3 +12,4 @@ target_link_libraries(tessera_program PRIVATE tessera_backup tessera_gateway)
 # `tessera up` runs it.
 add_dependencies(tessera_program tessera-memd)
 target_link_libraries(tessera_program PRIVATE tessera_bench)
+target_link_libraries(tessera_program PRIVATE tessera_chaos)

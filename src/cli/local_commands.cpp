@@ -26,6 +26,7 @@ struct Options {
   uint32_t racks = 0;
   SpecOptions shape;
   std::string node;
+  std::map<std::string, std::string> relays;
 };
 
 std::atomic<bool> interrupted = false;
@@ -98,7 +99,7 @@ void up(const Options& options) {
   std::filesystem::create_directories(options.dir, problem);
   if (problem) fail(kBadInput, "cannot make the folder " + options.dir + ": " + problem.message());
   ClusterDir dir(options.dir);
-  const Config config = dir.lay_out(spec.servers, options.memory_bytes);
+  const Config config = dir.lay_out(spec.servers, options.memory_bytes, options.relays);
   spec.servers = config.servers;
 
   catch_interruptions();
@@ -167,6 +168,10 @@ void add_local_commands(CLI::App& app) {
       ->check(from_one_to(512));
   begin.add_option("--racks", options->racks, "Racks to deal each group's servers into (default: none)")
       ->check(from_one_to(512));
+  begin
+      .add_option("--relay", options->relays,
+                  "Reach etcd or a server through a proxy of yours, to test faults")
+      ->type_name("NODE ADDR");
   options->shape.add_to(begin);
 
   add("down", "End its processes, and with them its data", down);

@@ -3,6 +3,7 @@
 
 #include "backup/commands.h"
 #include "bench/commands.h"
+#include "chaos/commands.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "gateway/commands.h"
@@ -28,6 +29,7 @@ int main(int argc, char** argv) try {
   tessera::cli::add_admin_commands(app);
   tessera::cli::add_server_commands(app);
   tessera::bench::add_commands(app);
+  tessera::chaos::add_commands(app);
   // One add_commands(app) for each folder.
 
   try {

@@ -90,7 +90,8 @@ size_t ClusterDir::count_running() const {
   return std::ranges::count_if(nodes(), [this](const std::string& node) { return find(node).has_value(); });
 }
 
-Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes) {
+Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes,
+                           const std::map<std::string, std::string>& relays) {
   if (count_running() > 0) {
     throw std::invalid_argument("a cluster is running in " + path_.string() + "; end it with `tessera down`");
   }
@@ -105,10 +106,13 @@ Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_byte
   for (const char* name : kOwnedNames) fs::remove_all(path_ / name);
   for (const char* name : {"nodes", "pids", "logs"}) fs::create_directory(path_ / name);
 
-  Config config{.etcd = {address_of("etcd")}, .secret_file = "secret"};
+  const auto way_to = [&](const std::string& node) {
+    return relays.contains(node) ? relays.at(node) : address_of(node);
+  };
+  Config config{.etcd = {way_to("etcd")}, .secret_file = "secret"};
   config.client.secret = new_secret();
   for (size_t i = 0; i < servers.size(); ++i) {
-    servers[i].address = address_of("memd-" + std::to_string(i));
+    servers[i].address = way_to("memd-" + std::to_string(i));
     config.client.servers.push_back(servers[i].address);
   }
   config.servers = std::move(servers);

@@ -8,6 +8,7 @@
 // A node's name is "etcd", "memd-N" or "keeper-N".
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 
 #include "config/config.h"
@@ -26,7 +27,9 @@ class ClusterDir {
 
   // Replaces the files of a cluster that has ended with those of a new one, and fills in the servers'
   // addresses. Throws std::invalid_argument if a cluster runs here, or if other files would be overwritten.
-  Config lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes);
+  // `relays` gives the address by which others reach a node, if that is not its own.
+  Config lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes,
+                 const std::map<std::string, std::string>& relays = {});
 
   // Starts the node at the address that it had, or at a free one, and returns that. Throws
   // std::invalid_argument if it runs, or if the name is not a node's.

@@ -23,7 +23,12 @@ bool gone(pid_t pid) {
 
 }  // namespace
 
-Cluster::Cluster(std::string program, const Arguments& flags) : program_(std::move(program)) {
+Cluster::Cluster(std::string program, const Arguments& flags)
+    : Cluster(std::move(program), [&](const Cluster&) { return flags; }) {}
+
+Cluster::Cluster(std::string program, const std::function<Arguments(const Cluster&)>& choose_flags)
+    : program_(std::move(program)) {
+  const Arguments flags = choose_flags(*this);
   Arguments up = {program_, "up", "--dir", dir()};
   up.insert(up.end(), flags.begin(), flags.end());
   must_run(up);

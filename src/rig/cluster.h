@@ -12,6 +12,8 @@ class Cluster {
  public:
   // `program` is the path of `tessera`, and `flags` go to its `up`. Throws if that fails.
   Cluster(std::string program, const Arguments& flags);
+  // For flags that depend on the cluster's folder.
+  Cluster(std::string program, const std::function<Arguments(const Cluster&)>& choose_flags);
   ~Cluster();
 
   // Ends every node. The destructor does so too, but cannot tell whether that worked.
@@ -27,7 +29,7 @@ class Cluster {
   pid_t pid(const std::string& node) const;
   // Where the node listens. For a keeper, that is /metrics and /health.
   std::string address(const std::string& node) const;
-  std::string node_at(const std::string& address) const;
+  std::string node_at(const std::string& wanted) const;
   std::string log(const std::string& node) const;
 
   // Sends SIGKILL, and waits until the process has gone.
