@@ -10,8 +10,9 @@
 namespace tessera::bench {
 namespace {
 
-// Operations are drawn this far ahead, so that their keys' floors are cached by the time they are needed.
-constexpr size_t kLookAhead = 16;
+// Operations are drawn this many at a time, so that their cache misses overlap, and as many ahead, so that
+// their keys' floors are cached by the time they are needed.
+constexpr size_t kDrawn = 16;
 // How long past its end a run that has fallen behind goes on issuing, before the rest count as failed.
 constexpr Nanos kGrace = 10 * kSecond;
 constexpr Nanos kLongestPoll = 100 * kMillisecond;
@@ -149,11 +150,12 @@ class Worker {
   }
 
   bool issue_next(Nanos due) {
-    Operation& next = ahead_[issued_ % kLookAhead];
-    if (!issue(next, due, time_)) return false;
-    ++issued_;
-    next = generator_.draw(std::max<Nanos>(due - timed_from_, 0));
-    ledger_.prefetch(next.key);
+    if (!issue(ahead_[issued_ % ahead_.size()], due, time_)) return false;
+    if (++issued_ % kDrawn != 0) return true;
+    for (Operation& operation : std::span(ahead_).subspan((issued_ - kDrawn) % ahead_.size(), kDrawn)) {
+      operation = generator_.draw(std::max<Nanos>(due - timed_from_, 0));
+      ledger_.prefetch(operation.key);
+    }
     return true;
   }
 
@@ -266,7 +268,7 @@ class Worker {
   Board::Signals& signals_;
   uint32_t index_;
   Generator generator_;
-  std::array<Operation, kLookAhead> ahead_;
+  std::array<Operation, 2 * kDrawn> ahead_;
   size_t issued_ = 0;
 
   Phase phase_ = Phase::kLoad;
