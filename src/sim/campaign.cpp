@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,8 +20,8 @@ namespace {
 
 constexpr size_t kMaxJobs = 512;
 constexpr size_t kMaxProbes = 256;
-// A run takes a fraction of a second, so one that takes this long is in a loop.
-constexpr unsigned kHungAfterSeconds = 300;
+// A run takes a fraction of a CPU-second, so one that takes this many is in a loop.
+constexpr itimerval kHung{.it_value = {.tv_sec = __has_feature(address_sanitizer) ? 600 : 30}};
 
 // What the children share with their parent.
 struct Board {
@@ -60,7 +61,7 @@ int work(const Campaign& campaign, Board& board, Board::Job& job) {
     job.seed = board.next_seed++;
     if (job.seed > campaign.last_seed) break;
     reached = {};
-    alarm(kHungAfterSeconds);
+    setitimer(ITIMER_VIRTUAL, &kHung, nullptr);
     try {
       job.totals.add(run_seed(job.seed, campaign.profile, campaign.detail));
     } catch (const Violation& violation) {
@@ -86,7 +87,7 @@ pid_t start_job(const Campaign& campaign, Board& board, Board::Job& job) {
 std::string explain(const Board::Job& job, int status) {
   if (job.why.front() != '\0') return job.why.data();
   if (!WIFSIGNALED(status)) return "the run ended with an error on standard error";
-  if (WTERMSIG(status) == SIGALRM) return "no progress: the run is in a loop";
+  if (WTERMSIG(status) == SIGVTALRM) return "no progress: the run is in a loop";
   if (WTERMSIG(status) == SIGABRT) return "a check in the code failed";
   return fmt::format("the run died of SIG{}", sigabbrev_np(WTERMSIG(status)));
 }
@@ -107,7 +108,8 @@ Findings run_campaign(const Campaign& campaign) {
     if (ended.empty() || status == 0) continue;
     Board::Job& job = *ended.mapped();
     findings.failures.push_back({job.seed, explain(job, status)});
-    if (findings.failures.size() >= campaign.most_failures) board->stop = true;
+    if (campaign.on_failure) campaign.on_failure(findings.failures.back());
+ if (findings.failures.size() >= campaign.most_failures) board->stop = true;
     if (!board->stop) running.emplace(start_job(campaign, *board, job), &job);
   }
 

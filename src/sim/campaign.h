@@ -5,6 +5,8 @@
 
 namespace tessera::sim {
 
+struct FailedSeed { uint64_t seed = 0; std::string why; };
+
 struct Campaign {
   uint64_t first_seed = 1;
   uint64_t last_seed = 1;
@@ -13,12 +15,10 @@ struct Campaign {
   Detail detail = Detail::kNothing;
   uint32_t jobs = 1;
   uint32_t most_failures = 1;  // It starts no more seeds after this many.
+ std::function<void(const FailedSeed&)> on_failure;
 };
 
-struct FailedSeed {
-  uint64_t seed = 0;
-  std::string why;
-};
+
 
 struct Findings {
   Totals totals;
