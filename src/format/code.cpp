@@ -55,14 +55,12 @@ ErasureCode::Tables ErasureCode::decoding_tables(uint32_t column, uint32_t sourc
   return tables;
 }
 
-std::array<char*, kMaxColumns> encode_stripe(ErasureCode& code, const Geometry& geometry, char* data,
-                                             char* parity) {
+std::array<char*, kMaxColumns> ErasureCode::encode_stripe(uint64_t cell_bytes, char* data, char* parity) {
   std::array<char*, kMaxColumns> cells{};
-  for (uint32_t column = 0; column < geometry.columns(); ++column) {
-    cells[column] = column < geometry.k ? data + (column * geometry.cell_bytes)
-                                        : parity + ((column - geometry.k) * geometry.cell_bytes);
+  for (int column = 0; column < k_ + m_; ++column) {
+    cells[column] = column < k_ ? data + (column * cell_bytes) : parity + ((column - k_) * cell_bytes);
   }
-  code.encode(cells, geometry.cell_bytes);
+  encode(cells, cell_bytes);
   return cells;
 }
 

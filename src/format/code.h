@@ -17,6 +17,9 @@ class ErasureCode {
   // `columns` points at `length` bytes of each of the k + m. Fills the last m.
   void encode(std::span<char*> columns, size_t length);
 
+  // Computes the m parity cells of a stripe of k cells, and returns where each column's cell is.
+  std::array<char*, kMaxColumns> encode_stripe(uint64_t cell_bytes, char* data, char* parity);
+
   // Computes a column from k others: those whose bits are set in `sources`, in order.
   void decode(uint32_t column, uint32_t sources, std::span<char*> from, MutableBytes into);
 
@@ -30,9 +33,5 @@ class ErasureCode {
   Tables encoding_;
   std::map<std::pair<uint32_t, uint32_t>, Tables> decodings_;
 };
-
-// Computes the m parity cells of a stripe of k cells, and returns where each column's cell is.
-std::array<char*, kMaxColumns> encode_stripe(ErasureCode& code, const Geometry& geometry, char* data,
-                                             char* parity);
 
 }  // namespace tessera

@@ -15,7 +15,8 @@ uint64_t entry_bytes(uint64_t columns) {
 uint64_t segment_entry_bytes(const Geometry& geometry) { return entry_bytes(geometry.columns()); }
 
 std::string encode_segment(const Segment& segment) {
-  const uint64_t fields = segment.id | (uint64_t{segment.stripes} << 32) | (uint64_t{segment.packed} << 63);
+  const uint64_t fields = segment.id | (uint64_t{segment.stripes} << 32) | (uint64_t{segment.k} << 58) |
+                          (uint64_t{segment.packed} << 63);
   std::string entry(bytes_of(Word{fields, mix(~fields)}));
   for (const Column& column : segment.columns) {
     const uint64_t bits = column.member | (uint64_t{column.extent} << 24);
@@ -29,9 +30,11 @@ std::optional<Segment> decode_segment(const Geometry& geometry, Bytes entry) {
   const auto header = load<Word>(entry.data());
   if (header.high != mix(~header.low)) return std::nullopt;
   Segment segment{.id = static_cast<uint32_t>(header.low),
-                  .stripes = static_cast<uint32_t>(low_bits(header.low >> 32, 31)),
+                  .k = static_cast<uint32_t>(low_bits(header.low >> 58, 5)),
+                  .stripes = static_cast<uint32_t>(low_bits(header.low >> 32, 26)),
                   .packed = (header.low >> 63) != 0};
-  segment.columns.resize(geometry.columns());
+  if (segment.k == 0 || segment.k > geometry.k) return std::nullopt;
+  segment.columns.resize(segment.k + geometry.m);
   for (size_t column = 0; column < segment.columns.size(); ++column) {
     const auto word = load<uint64_t>(entry.data() + kWordBytes + (column * sizeof(uint64_t)));
     const uint64_t bits = low_bits(word, 48);

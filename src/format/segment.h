@@ -1,6 +1,8 @@
 // A segment: k + m extents on as many servers, its columns. The first k hold records, dealt out a cell at a
 // time, and the rest parity. A stripe is one cell of each column.
 //
+// While a group is short of servers, new segments get a smaller k, so that they still survive m losses.
+//
 // A shard's addresses start with its log, and go on with one segment for each id.
 #pragma once
 
@@ -22,9 +24,13 @@ struct Column {
 
 struct Segment {
   uint32_t id = 0;
+  uint32_t k = 0;
   uint32_t stripes = 0;  // That are written in full.
   bool packed = false;   // It ended because the next record did not fit, so its tail is not worth cleaning.
   boost::container::small_vector<Column, 10> columns;
+
+  uint64_t stripe_bytes(const Geometry& geometry) const { return k * geometry.cell_bytes; }
+  uint64_t capacity(const Geometry& geometry) const { return k * geometry.extent_bytes; }
 };
 
 // The segment table holds segment `id` in entry id % max_segments: a header word, then 8 bytes a column.
@@ -63,13 +69,17 @@ struct CellPiece {
   uint64_t length;
 };
 
-void for_each_cell(const Geometry& geometry, uint64_t offset, uint64_t length, auto visit) {
+// Leaves out what lies past the segment's end: a slot's length is rounded up, and a client's entry may be
+// stale.
+void for_each_cell(const Geometry& geometry, const Segment& segment, uint64_t offset, uint64_t length,
+                   auto visit) {
+  length = std::min(length, segment.capacity(geometry) - std::min(offset, segment.capacity(geometry)));
   const int shift = std::countr_zero(geometry.cell_bytes);
   for (uint64_t done = 0; done < length;) {
     const auto cell = static_cast<uint32_t>((offset + done) >> shift);
     const uint64_t within = low_bits(offset + done, shift);
     const uint64_t count = std::min(length - done, geometry.cell_bytes - within);
-    visit(CellPiece{cell % geometry.k, (uint64_t{cell / geometry.k} << shift) + within, done, count});
+    visit(CellPiece{cell % segment.k, (uint64_t{cell / segment.k} << shift) + within, done, count});
     done += count;
   }
 }

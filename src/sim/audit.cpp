@@ -75,14 +75,14 @@ void audit_parity(const ShardImage& image, const Segment& segment) {
   const size_t length = segment.stripes * geometry.cell_bytes;
   std::vector<std::string> parity(geometry.m, std::string(length, '\0'));
   std::vector<char*> columns;
-  for (uint32_t index = 0; index < geometry.columns(); ++index) {
-    columns.push_back(index < geometry.k ? image.column(segment, index).data()
-                                         : parity[index - geometry.k].data());
+  for (uint32_t index = 0; index < segment.columns.size(); ++index) {
+    columns.push_back(index < segment.k ? image.column(segment, index).data()
+                                        : parity[index - segment.k].data());
     if (columns.back() == nullptr) return;
   }
-  ErasureCode(geometry.k, geometry.m).encode(columns, length);
+  ErasureCode(segment.k, geometry.m).encode(columns, length);
   for (uint32_t index = 0; index < geometry.m; ++index) {
-    const Bytes stored = bytes_in(image.column(segment, geometry.k + index));
+    const Bytes stored = bytes_in(image.column(segment, segment.k + index));
     require(stored.empty() || stored.starts_with(parity[index]), image, "the parity of segment {} is wrong",
             segment.id);
   }

@@ -4,7 +4,7 @@ namespace tessera::sim {
 namespace {
 
 // Of each clock, either way, while leases are in use.
-constexpr double kMostDrift = 0.02;
+constexpr double kMostDrift = 0.05;
 
 }  // namespace
 
@@ -14,11 +14,15 @@ Nemesis::Nemesis(Cluster& cluster, FaultPlan plan)
       dice_(world_.dice),
       plan_(std::move(plan)),
       probe_salt_(dice_.next()),
-      stopped_(plan_.none()) {
+      stopped_(plan_.none()),
+      budget_(cluster) {
   if (stopped_) return;
   cluster.etcd.trouble = plan_.etcd;
   cluster.ledger.most_wall_error_ms = plan_.wall_error_ms;
-  cluster.on_view = [this](const View&) { maybe_strike(plan_.commit_odds, nullptr); };
+  cluster.on_view = [this](const View& view) {
+    budget_.note(view);
+    maybe_strike(plan_.commit_odds, nullptr);
+  };
   cluster.network.on_send = [this](const Machine& from, const Machine&, Bytes bytes) {
     // Probes are short. Stripes, checkpoints and logs are longer.
     if (bytes.size() > 128 && from.name.starts_with('k')) {
@@ -158,18 +162,9 @@ Nemesis::Undo Nemesis::crash(Process& process) {
 }
 
 Nemesis::Undo Nemesis::crash_servers() {
-  const ServerProcess& chosen = choose_server();
-  std::set<std::string>& crashed = crashed_[chosen.role.group];
-  if (!crashed.contains(chosen.domain()) && crashed.size() >= cluster_.layout.spec.geometry.m) return nullptr;
-  crashed.insert(chosen.domain());
-  ++crashes_;
-  std::vector<ServerProcess*> victims;
-  for (ServerProcess& server : cluster_.servers) {
-    if (!server.running() || server.domain() != chosen.domain() || (&server != &chosen && dice_.one_in(3)))
-      continue;
-    server.crash();
-    victims.push_back(&server);
-  }
+  const std::vector<ServerProcess*> victims = budget_.spend(choose_server());
+  if (victims.empty()) return nullptr;
+  for (ServerProcess* server : victims) server->crash();
   return [victims] {
     for (ServerProcess* server : victims) server->start();
   };
@@ -178,12 +173,7 @@ Nemesis::Undo Nemesis::crash_servers() {
 Task<> Nemesis::watch_for_whole() {
   while (!stopped_) {
     co_await sleep_for(cluster_.operator_thread, 300ms);
-    if (crashed_.empty()) continue;
-    const uint64_t crashes = crashes_;
-    if ((co_await cluster_.inspect()).whole && crashes == crashes_) {
-      world_.trace(Detail::kEvents, "the cluster is whole again");
-      crashed_.clear();
-    }
+    co_await budget_.renew_if_whole();
   }
 }
 

@@ -1,8 +1,7 @@
 // Strikes a cluster with random faults, several at once, and keeps within what the store promises to survive.
 #pragma once
 
-#include <set>
-
+#include "sim/crash_budget.h"
 #include "sim/plan.h"
 
 namespace tessera::sim {
@@ -53,9 +52,7 @@ class Nemesis {
   bool stopped_ = false;
   uint64_t strikes_ = 0;
   std::map<uint64_t, Undo> active_;
-  // Since the cluster was last seen whole: each group's servers, or racks, that have crashed.
-  std::map<uint32_t, std::set<std::string>> crashed_;
-  uint64_t crashes_ = 0;
+  CrashBudget budget_;
 };
 
 }  // namespace tessera::sim

@@ -74,19 +74,15 @@ class Run {
 
   void crash_what_it_can_lose() {
     Dice& dice = cluster_.world.dice;
-    std::map<uint32_t, std::set<std::string>> crashed;
-    std::vector<ServerProcess*> victims;
+    std::vector<ServerProcess*> candidates;
     for (const std::string& address : cluster_.copy_servers(0)) {
-      if (dice.one_in(2)) victims.push_back(&cluster_.server(address));
+      if (dice.one_in(2)) candidates.push_back(&cluster_.server(address));
     }
-    while (victims.size() < 2 * cluster_.servers.size()) victims.push_back(&dice.among(cluster_.servers));
-    for (const ServerProcess* victim : victims) {
-      std::set<std::string>& domains = crashed[victim->role.group];
-      if (victim->running() && domains.size() < cluster_.layout.spec.geometry.m)
-        domains.insert(victim->domain());
-    }
-    for (ServerProcess& server : cluster_.servers) {
-      if (crashed[server.role.group].contains(server.domain())) server.crash();
+    while (candidates.size() < 2 * cluster_.servers.size())
+      candidates.push_back(&dice.among(cluster_.servers));
+    CrashBudget budget(cluster_);
+    for (ServerProcess* candidate : candidates) {
+      for (ServerProcess* victim : budget.spend(*candidate)) victim->crash();
     }
     read_every_key();
   }

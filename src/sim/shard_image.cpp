@@ -78,8 +78,7 @@ std::optional<std::string> ShardImage::target(const Copy& copy, Slot slot) const
       decode_segment(geometry, read(copy, layout.segment_entry(place.id), segment_entry_bytes(geometry)));
   std::optional<std::string> bytes = "";
   if (!segment || segment->id != place.id) return bytes;
-  const uint64_t length = std::min(slot.length(), geometry.segment_bytes() - place.offset);
-  for_each_cell(geometry, place.offset, length, [&](CellPiece piece) {
+  for_each_cell(geometry, *segment, place.offset, slot.length(), [&](CellPiece piece) {
     const Bytes extent = bytes_in(column(*segment, piece.column));
     if (extent.empty()) bytes.reset();
     if (bytes) bytes->append(extent.substr(piece.extent_offset, piece.length));

@@ -78,7 +78,7 @@ Task<Search> search(Shard& shard, const Route& route, Sighting seen, bool thorou
   const Segment segment = *shard.segment(place.id);
   if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
   if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
-  for (uint32_t column = 0; thorough && column < geometry.columns(); ++column) {
+  for (uint32_t column = 0; thorough && column < segment.k; ++column) {
     if (co_await shard.segments().read(segment, place.offset, bytes.writable(), 1U << column) &&
         accept(shard, seen, bytes, Place::kStripe, fetched)) {
       TESSERA_PROBE("read around a damaged block");

@@ -10,7 +10,7 @@ namespace tessera {
 bool SegmentReader::start(Round& round, const Segment& segment, uint64_t offset, MutableBytes into) {
   boost::container::small_vector<std::pair<Link*, CellPiece>, 2> reads;
   bool direct = true;
-  for_each_cell(geometry_, offset, into.size(), [&](CellPiece piece) {
+  for_each_cell(geometry_, segment, offset, into.size(), [&](CellPiece piece) {
     Link* link = members_.if_up(segment.columns[piece.column].member);
     direct = direct && link != nullptr && !link->failed();
     reads.emplace_back(link, piece);
@@ -30,7 +30,7 @@ Task<bool> SegmentReader::read(const Segment& segment, uint64_t offset, MutableB
   }
   bool good = true;
   TaskGroup pieces(env_);
-  for_each_cell(geometry_, offset, into.size(),
+  for_each_cell(geometry_, segment, offset, into.size(),
                 [&](CellPiece piece) { pieces.spawn(read_piece(segment, piece, into, avoid, good)); });
   co_await pieces.join();
   co_return good;
@@ -44,7 +44,8 @@ Task<> SegmentReader::read_piece(const Segment& segment, CellPiece piece, Mutabl
 
 Task<bool> SegmentReader::read_column(const Segment& segment, uint32_t column, uint64_t offset,
                                       MutableBytes into, uint32_t avoid) {
-  const uint32_t k = geometry_.k;
+  const uint32_t k = segment.k;
+  const uint32_t columns = k + geometry_.m;
   for (;;) {
     std::array<Link*, kMaxColumns> links{};
     uint32_t sources = 0;
@@ -58,8 +59,8 @@ Task<bool> SegmentReader::read_column(const Segment& segment, uint32_t column, u
     const auto enough = [&] { return direct() || std::cmp_equal(std::popcount(sources), k); };
     for (const bool last_resort : {false, true}) {
       // Starting at the column itself tries it first, and spreads decoding over the others.
-      for (uint32_t step = 0; step < geometry_.columns() && !enough(); ++step) {
-        consider((column + step) % geometry_.columns(), last_resort);
+      for (uint32_t step = 0; step < columns && !enough(); ++step) {
+        consider((column + step) % columns, last_resort);
       }
     }
     if (!enough()) co_return false;
@@ -68,7 +69,7 @@ Task<bool> SegmentReader::read_column(const Segment& segment, uint32_t column, u
     const Buffer others = direct() ? Buffer() : Buffer(k * into.size());
     boost::container::static_vector<char*, kMaxColumns> from;
     Round round;
-    for (uint32_t source = 0; source < geometry_.columns(); ++source) {
+    for (uint32_t source = 0; source < columns; ++source) {
       if ((sources >> source & 1) == 0) continue;
       from.push_back(direct() ? into.data() : others.data() + (from.size() * into.size()));
       round.read(*links[source], address(segment.columns[source], offset), {from.back(), into.size()});
@@ -77,12 +78,12 @@ Task<bool> SegmentReader::read_column(const Segment& segment, uint32_t column, u
       if (direct()) co_return true;
       TESSERA_PROBE("decoded from parity");
       ++decoded_reads_;
-      code_.decode(column, sources, {from.data(), from.size()}, into);
+      code(segment).decode(column, sources, {from.data(), from.size()}, into);
       co_return true;
     }
     // The round's links may be gone by now, so ask afresh which of its sources have stopped answering.
     uint32_t silent = 0;
-    for (uint32_t source = 0; source < geometry_.columns(); ++source) {
+    for (uint32_t source = 0; source < columns; ++source) {
       if ((sources >> source & 1) == 0) continue;
       const Link* link = members_.if_up(segment.columns[source].member);
       if (link == nullptr || !link->open()) silent |= 1U << source;

@@ -22,7 +22,7 @@ class SegmentReader {
   };
 
   SegmentReader(Env& env, const Geometry& geometry, Members& members)
-      : env_(env), geometry_(geometry), members_(members), code_(geometry.k, geometry.m) {}
+      : env_(env), geometry_(geometry), members_(members) {}
 
   // Adds the READs of a range to a round, if all its columns are up.
   bool start(Round& round, const Segment& segment, uint64_t offset, MutableBytes into);
@@ -35,7 +35,9 @@ class SegmentReader {
   uint64_t address(const Column& column, uint64_t offset) const {
     return (column.extent * geometry_.extent_bytes) + offset;
   }
-  ErasureCode& code() { return code_; }
+  ErasureCode& code(const Segment& segment) {
+    return codes_.try_emplace(segment.k, segment.k, geometry_.m).first->second;
+  }
   uint64_t decoded_reads() const { return decoded_reads_; }
 
  private:
@@ -44,7 +46,7 @@ class SegmentReader {
   Env& env_;
   const Geometry& geometry_;
   Members& members_;
-  ErasureCode code_;
+  std::map<uint32_t, ErasureCode> codes_;  // By k.
   uint64_t decoded_reads_ = 0;
 };
 

@@ -84,7 +84,7 @@ Task<bool> Chores::answer_call() {
 }
 
 Task<bool> Chores::reclaim_and_fold() {
-  const bool short_of_memory = segments_.all().size() > quota_;
+  const bool short_of_memory = segments_.weight() > quota_;
   const bool idle = tenure_.env().now() - folder_.last_write() > 2 * tenure_.tuning().fold_age_ms * 1ms &&
                     tenure_.report().log_bytes == 0;
   const auto mood = short_of_memory ? Cleaner::Mood::kShortOfMemory
@@ -126,30 +126,32 @@ Task<bool> Chores::take_stock() {
 
   Report& report = tenure_.report();
   uint64_t needed = 0;
-  uint64_t stripes = 0;
+  uint64_t cells = 0;
+  uint64_t blocks = 0;
   report.garbage_bytes = report.damaged_segments = 0;
   for (const auto& [id, state] : segments_.all()) {
     const uint64_t garbage = state.garbage_bytes(geometry);
-    needed += (state.open ? state.filled_bytes(geometry) : geometry.segment_bytes()) -
+    needed += (state.open ? state.filled_bytes(geometry) : state.segment.capacity(geometry)) -
               (state.damaged ? 0 : garbage);
-    stripes += state.segment.stripes;
+    cells += state.segment.stripes * state.segment.columns.size();
+    blocks += state.segment.columns.size();
     report.garbage_bytes += segments_.counted() ? garbage : 0;
     report.damaged_segments += state.damaged ? 1 : 0;
   }
   // The last twentieth is left to garbage: cleaning cannot get below that at a useful speed.
   report.usable_bytes = quota_ * geometry.segment_bytes() / 20 * 19;
-  const bool overdrawn = segments_.all().size() > quota_ + 2;
+  const bool overdrawn = segments_.weight() > quota_ + 2;
   if (segments_.counted())
     report.full = needed >= report.usable_bytes || overdrawn || !room_for_copy_ || indexer_.stuck() ? 1 : 0;
   tenure_.set_full(report.full != 0);
 
   const View& view = tenure_.view();
   const uint64_t copy_bytes = tenure_.layout().bytes() - geometry.log_bytes + report.log_bytes;
-  report.used_bytes = (stripes * geometry.columns() * geometry.cell_bytes) +
-                      ((view.copies.size() + view.retired.size()) * copy_bytes);
-  report.allocated_bytes = ((segments_.all().size() * geometry.columns()) +
-                            ((view.copies.size() + view.retired.size()) * tenure_.layout().extents())) *
-                           geometry.extent_bytes;
+  report.used_bytes =
+      (cells * geometry.cell_bytes) + ((view.copies.size() + view.retired.size()) * copy_bytes);
+  report.allocated_bytes =
+      (blocks + ((view.copies.size() + view.retired.size()) * tenure_.layout().extents())) *
+      geometry.extent_bytes;
   report.index_slots = tenure_.layout().slots();
   report.scrubs_done = view.scrubs_done;
   co_return co_await tenure_.publish();

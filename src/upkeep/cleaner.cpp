@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "upkeep/placement.h"
 
 namespace tessera {
 namespace {
@@ -18,14 +19,22 @@ bool Cleaner::due(Mood mood) {
   const Geometry& geometry = tenure_.geometry();
   const Time now = tenure_.env().now();
 
+  const auto readable = [&](const Segment& segment) {
+    const auto reachable = [&](const Column& column) { return tenure_.if_up(column.member) != nullptr; };
+    return std::ranges::count_if(segment.columns, reachable) >= segment.k;
+  };
+
   uint64_t live = 0;
   uint64_t garbage = 0;
+  const uint32_t k = widest_k(tenure_.view(), extents_.free_extents());
+  SegmentState* narrow = nullptr;
   SegmentState* victim = nullptr;
   double best = 0;
   for (auto& [id, state] : segments_.all()) {
     const uint64_t dead = state.garbage_bytes(geometry);
     live += state.live_bytes;
     garbage += dead;
+    if (state.segment.k < k && !state.damaged && readable(state.segment)) narrow = &state;
     // Moving the survivors pads a stripe or two, which must not undo the gain.
     const uint64_t cost =
         state.live_bytes == 0 ? 0 : (2 * geometry.stripe_bytes()) + (state.live_bytes * kLeastPercent / 100);
@@ -35,15 +44,16 @@ bool Cleaner::due(Mood mood) {
     const double worth =
         static_cast<double>(dead) / static_cast<double>(state.live_bytes + 1) * std::sqrt(age);
     if (worth <= best) continue;
-    const auto reachable = [&](const Column& column) { return tenure_.if_up(column.member) != nullptr; };
-    if (std::ranges::count_if(state.segment.columns, reachable) < geometry.k) continue;
+    if (!readable(state.segment)) continue;
     best = worth;
     victim = &state;
   }
   const uint64_t allowed =
       mood == Mood::kBusy ? std::max(live * tenure_.tuning().garbage_percent / 100, geometry.segment_bytes())
                           : 0;
-  if (victim == nullptr || garbage <= allowed) return false;
+  // One that was written while servers were missing spends more on parity than it now must.
+  if (victim == nullptr || garbage <= allowed) victim = narrow;
+  if (victim == nullptr) return false;
   victim->open = false;
   walk_.begin(victim->segment.id);
   return true;

@@ -174,15 +174,16 @@ uint64_t Extents::quota() const {
     rooms.push_back(
         table.count([](const ExtentEntry& entry) { return entry.free() || entry.use() == Use::kBlock; }));
   }
-  uint64_t fits = segments_that_fit(rooms, geometry.columns());
+  const uint64_t shards = shards_in_group(tenure_.view());
+  uint64_t fits = segments_that_fit(geometry, rooms, shards * geometry.max_segments);
   // A loss spends the room that was kept for it.
   if (!rooms.empty() && group_is_complete()) {
     rooms.erase(std::ranges::max_element(rooms));
-    fits = std::min(fits, segments_that_fit(rooms, geometry.columns()));
+    fits = std::min(fits, segments_that_fit(geometry, rooms, shards * geometry.max_segments));
   }
   // A full log, and a segment each for fresh records, survivors and a rebuilt block.
   const uint64_t reserve = divide_up(geometry.log_bytes, geometry.segment_bytes()) + 3;
-  const uint64_t share = std::min<uint64_t>(fits / shards_in_group(tenure_.view()), geometry.max_segments);
+  const uint64_t share = fits / shards;
   return share - std::min(share, reserve);
 }
 

@@ -19,10 +19,12 @@ std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t col
   const std::span<const Column> rest(others.data(), others.size());
   const uint32_t source = segment.columns[column].member;
   const auto target = pick_member(view, rest, free);
-  if (!target || !view.is_up(source)) return target;
-  if (*target == source || !free.contains(source)) return std::nullopt;
-
+  if (!target) return std::nullopt;
   const uint32_t there = crowding(view, rest, *target);
+  // A server that is down may only be paused. Its block is then worth more than a second one elsewhere.
+  if (!view.is_up(source))
+    return there < kMaxColumns || TESSERA_MUTANT(rebuild_beside) ? target : std::nullopt;
+  if (*target == source || !free.contains(source)) return std::nullopt;
   const uint32_t here = crowding(view, rest, source);
   // A planned move never puts two blocks on one server.
   if (!is_eligible(view, source)) return there < kMaxColumns || there <= here ? target : std::nullopt;
@@ -40,9 +42,9 @@ void Mover::plan() {
   for (const auto& [id, state] : segments_.all()) {
     Segment planned = state.segment;
     const auto up = [&](const Column& column) { return tenure_.view().is_up(column.member); };
-    const bool decodable = std::ranges::count_if(planned.columns, up) >= geometry.k;
+    const bool decodable = std::ranges::count_if(planned.columns, up) >= planned.k;
     for (const bool lost : {true, false}) {
-      for (uint32_t column = 0; decodable && column < geometry.columns(); ++column) {
+      for (uint32_t column = 0; decodable && column < planned.columns.size(); ++column) {
         Column& place = planned.columns[column];
         const auto target =
             up(state.segment.columns[column]) != lost ? better_place(planned, column, free) : std::nullopt;

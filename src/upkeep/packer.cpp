@@ -64,7 +64,7 @@ Task<> Packer::take_block(Column& column, bool& good) {
   if (!co_await extents_.take_block(column)) good = false;
 }
 
-Task<SegmentState*> Packer::open_segment() {
+Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
   if (SegmentState* state = open_ ? segments_.find(*open_) : nullptr; state != nullptr && state->open) {
     const auto writable = [&](const Column& column) {
       return tenure_.if_up(column.member) != nullptr && is_eligible(tenure_.view(), column.member);
@@ -73,14 +73,13 @@ Task<SegmentState*> Packer::open_segment() {
     state->open = false;
   }
   co_await extents_.refresh();
-  auto free = extents_.free_extents();
-  Segment segment;
-  while (segment.columns.size() < tenure_.geometry().columns()) {
-    const auto member = pick_member(tenure_.view(), {segment.columns.data(), segment.columns.size()}, free);
-    if (!member) co_return nullptr;
-    --free[*member];
-    segment.columns.push_back({*member});
-  }
+  const auto free = extents_.free_extents();
+  // Only a record too large for a narrower segment makes one server take two columns.
+  const auto least_k = static_cast<uint32_t>(divide_up(record_bytes, tenure_.geometry().extent_bytes));
+  auto placed = place_segment(tenure_.view(), std::max(widest_k(tenure_.view(), free), least_k), free);
+  if (!placed) co_return nullptr;
+  Segment& segment = *placed;
+  if (segment.k < tenure_.geometry().k) TESSERA_PROBE("narrow segment");
   // Parity is seldom read, so every server should have its share of it.
   std::ranges::rotate(
       segment.columns,
@@ -105,17 +104,18 @@ Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
   for (;;) {
     while (!moves.empty() && moves.front().bytes.empty()) moves = moves.subspan(1);
     if (moves.empty()) co_return Result::kMoved;
-    SegmentState* state = co_await open_segment();
+    SegmentState* state = co_await open_segment(moves.front().bytes.size());
     if (state == nullptr) co_return segments_.in_sync() ? Result::kNoRoom : Result::kInterrupted;
 
     const uint64_t start = state->filled_bytes(geometry);
+    const uint64_t capacity = state->segment.capacity(geometry);
+    const uint64_t stripe_bytes = state->segment.stripe_bytes(geometry);
     uint64_t size = 0;
     size_t count = 0;
-    for (; count < moves.size() && start + size + moves[count].bytes.size() <= geometry.segment_bytes();
-         ++count) {
+    for (; count < moves.size() && start + size + moves[count].bytes.size() <= capacity; ++count) {
       size += moves[count].bytes.size();
     }
-    const MutableBytes data = data_.resize(round_up(size, geometry.stripe_bytes()));
+    const MutableBytes data = data_.resize(round_up(size, stripe_bytes));
     uint64_t offset = 0;
     for (Move& move : moves.first(count)) {
       if (move.bytes.empty()) continue;
@@ -135,7 +135,7 @@ Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
     }
     moved_bytes_ += size;
     moves = moves.subspan(count);
-    state->segment.stripes += static_cast<uint32_t>(data.size() / geometry.stripe_bytes());
+    state->segment.stripes += static_cast<uint32_t>(data.size() / stripe_bytes);
     state->segment.packed = !moves.empty();
     state->open = moves.empty();
     if (!co_await segments_.save(state->segment.id)) co_return Result::kInterrupted;
@@ -144,17 +144,18 @@ Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
 
 Task<bool> Packer::send_stripes(SegmentState& state, MutableBytes data) {
   const Geometry& geometry = tenure_.geometry();
-  const uint64_t stripes = data.size() / geometry.stripe_bytes();
+  const uint64_t stripe_bytes = state.segment.stripe_bytes(geometry);
+  const uint64_t stripes = data.size() / stripe_bytes;
   const MutableBytes parity = parity_.resize(stripes * geometry.m * geometry.cell_bytes);
   std::vector<Link*> links;
   for (const Column& column : state.segment.columns) links.push_back(tenure_.if_up(column.member));
   if (std::ranges::count(links, nullptr) != 0) co_return false;
 
+  ErasureCode& code = tenure_.reader().code(state.segment);
   Round round;
   for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
-    const auto cells =
-        encode_stripe(tenure_.reader().code(), geometry, &data[stripe * geometry.stripe_bytes()],
-                      &parity[stripe * geometry.m * geometry.cell_bytes]);
+    const auto cells = code.encode_stripe(geometry.cell_bytes, &data[stripe * stripe_bytes],
+                                          &parity[stripe * geometry.m * geometry.cell_bytes]);
     for (size_t column = 0; column < links.size(); ++column) {
       const uint64_t offset = (state.segment.stripes + stripe) * geometry.cell_bytes;
       round.write(*links[column], tenure_.reader().address(state.segment.columns[column], offset),

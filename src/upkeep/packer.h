@@ -40,7 +40,7 @@ class Packer {
     uint64_t new_address = 0;
   };
 
-  Task<SegmentState*> open_segment();
+  Task<SegmentState*> open_segment(uint64_t record_bytes);
   Task<> take_block(Column& column, bool& good);
   Task<Result> write_stripes(std::span<Move> moves);
   Task<bool> send_stripes(SegmentState& state, MutableBytes data);

@@ -3,7 +3,17 @@
 #include <numeric>
 #include <set>
 
+#include "base/check.h"
+
 namespace tessera {
+
+namespace {
+
+uint32_t k_for(const Geometry& geometry, size_t servers) {
+  return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
+}
+
+}  // namespace
 
 bool is_eligible(const View& view, uint32_t member) {
   const ServerSpec* server = view.is_up(member) ? view.spec.find(view.member(member)->address) : nullptr;
@@ -68,15 +78,34 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
   return best;
 }
 
-uint64_t segments_that_fit(const std::vector<uint64_t>& extents, uint32_t columns) {
+uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents) {
+  const auto has_room = [&](const auto& entry) { return entry.second > 0 && is_eligible(view, entry.first); };
+  return k_for(view.geometry(), std::ranges::count_if(free_extents, has_room));
+}
+
+std::optional<Segment> place_segment(const View& view, uint32_t k,
+                                     std::map<uint32_t, uint64_t> free_extents) {
+  Segment segment{.k = TESSERA_MUTANT(no_narrowing) ? view.geometry().k : k};
+  while (segment.columns.size() < segment.k + view.geometry().m) {
+    const auto member = pick_member(view, {segment.columns.data(), segment.columns.size()}, free_extents);
+    if (!member) return std::nullopt;
+    --free_extents[*member];
+    segment.columns.push_back({*member});
+  }
+  return segment;
+}
+
+uint64_t segments_that_fit(const Geometry& geometry, const std::vector<uint64_t>& extents, uint64_t entries) {
   if (extents.empty()) return 0;
+  const uint32_t k = k_for(geometry, extents.size());
+  const uint32_t columns = k + geometry.m;
   // A server takes at most one column of each segment, unless there are too few servers for that.
   const uint64_t each = divide_up(columns, extents.size());
   uint64_t fits = std::reduce(extents.begin(), extents.end()) / columns;
   for (;;) {
     uint64_t usable = 0;
     for (const uint64_t count : extents) usable += std::min(count, fits * each);
-    if (usable / columns >= fits) return fits;
+    if (usable / columns >= fits) return std::min(fits, entries) * k / geometry.k;
     fits = usable / columns;
   }
 }
@@ -95,7 +124,7 @@ int index_can_lose(const View& view, const IsAlive& alive) {
 
 int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive) {
   std::map<std::string_view, int> by_domain;
-  int spare = -static_cast<int>(view.geometry().k);
+  int spare = -static_cast<int>(segment.k);
   for (const Column& column : segment.columns) {
     if (!alive(column.member)) continue;
     ++by_domain[view.failure_domain(*view.member(column.member))];

@@ -24,8 +24,15 @@ uint32_t crowding(const View& view, std::span<const Column> others, uint32_t mem
 std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
                                     const std::map<uint32_t, uint64_t>& free_extents);
 
-// How many segments fit in these numbers of extents, one number for each server.
-uint64_t segments_that_fit(const std::vector<uint64_t>& extents, uint32_t columns);
+// The largest k that gives each column of a new segment a server of its own.
+uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents);
+
+// A new segment with its members chosen, unless too few extents are free.
+std::optional<Segment> place_segment(const View& view, uint32_t k, std::map<uint32_t, uint64_t> free_extents);
+
+// How many full-width segments' worth of records fit in these numbers of extents, one number for each
+// server, and in `entries` entries of segment tables.
+uint64_t segments_that_fit(const Geometry& geometry, const std::vector<uint64_t>& extents, uint64_t entries);
 
 // How many more failure domains may be lost, whichever they are. -1 if too many are lost already.
 using IsAlive = std::function<bool(uint32_t member)>;

@@ -89,17 +89,19 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
   if (result != SegmentWalk::Result::kRead || walk_.finished(state)) walk_.end();
   if (result != SegmentWalk::Result::kRead) co_return true;
 
-  const MutableBytes data = walk_.checked_stripes();
-  const uint64_t stripes = data.size() / geometry.stripe_bytes();
-  const uint64_t first = walk_.checked_from() / geometry.k;
+  const MutableBytes data = walk_.checked_stripes(state.segment);
+  const uint64_t stripes = data.size() / state.segment.stripe_bytes(geometry);
+  const uint64_t first = walk_.checked_from() / state.segment.k;
   std::string stored(stripes * geometry.cell_bytes, 0);
   std::string parity(geometry.m * stored.size(), 0);
   for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
-    encode_stripe(tenure_.reader().code(), geometry, &data[stripe * geometry.stripe_bytes()],
-                  &parity[stripe * geometry.m * geometry.cell_bytes]);
+    tenure_.reader()
+        .code(state.segment)
+        .encode_stripe(geometry.cell_bytes, &data[stripe * state.segment.stripe_bytes(geometry)],
+                       &parity[stripe * geometry.m * geometry.cell_bytes]);
   }
   for (uint32_t row = 0; row < geometry.m; ++row) {
-    const Column& column = state.segment.columns[geometry.k + row];
+    const Column& column = state.segment.columns[state.segment.k + row];
     Link* link = tenure_.if_up(column.member);
     if (link == nullptr) continue;
     Round reading;

@@ -102,6 +102,12 @@ SegmentState* SegmentTable::find(uint32_t id) {
   return found == segments_.end() ? nullptr : &found->second;
 }
 
+uint64_t SegmentTable::weight() const {
+  uint64_t data_columns = 0;
+  for (const auto& [id, state] : segments_) data_columns += state.segment.k;
+  return divide_up(data_columns, tenure_.geometry().k);
+}
+
 const Copy* SegmentTable::counted_copy() {
   const auto standbys = tenure_.standbys();
   auto copy = std::ranges::find(standbys, counted_salt_, &Copy::salt);

@@ -16,10 +16,12 @@ struct SegmentState {
   uint64_t live_bytes = 0;
   std::map<int64_t, uint64_t> expiring;  // Bytes, by a time at which they will have expired.
 
-  uint64_t filled_bytes(const Geometry& geometry) const { return segment.stripes * geometry.stripe_bytes(); }
+  uint64_t filled_bytes(const Geometry& geometry) const {
+    return segment.stripes * segment.stripe_bytes(geometry);
+  }
   // What cleaning it would gain.
   uint64_t garbage_bytes(const Geometry& geometry) const {
-    const uint64_t taken = open || segment.packed ? filled_bytes(geometry) : geometry.segment_bytes();
+    const uint64_t taken = open || segment.packed ? filled_bytes(geometry) : segment.capacity(geometry);
     return taken - std::min(taken, live_bytes);
   }
   void note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms);
@@ -45,6 +47,8 @@ class SegmentTable {
   Task<bool> erase(uint32_t id);
   SegmentState* find(uint32_t id);
   std::map<uint32_t, SegmentState>& all() { return segments_; }
+  // How many full-width segments would have as much room as they all.
+  uint64_t weight() const;
 
   // Counts live bytes afresh, a part at each step. The standby that it reads reports what folding replaces.
   const Copy* counted_copy();

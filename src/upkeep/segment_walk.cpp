@@ -9,16 +9,16 @@ constexpr uint64_t kPartBytes = 4 * kMiB;
 
 }  // namespace
 
-uint64_t SegmentWalk::measure(Bytes part, uint64_t offset, bool& is_record) const {
+uint64_t SegmentWalk::measure(const Segment& segment, Bytes part, uint64_t offset, bool& is_record) const {
   const Bytes rest = part.substr(offset - start_);
   is_record = load<uint64_t>(rest.data()) != tenure_.codec().padding_mark(offset);
-  if (!is_record) return round_up(offset + 1, tenure_.geometry().stripe_bytes()) - offset;
+  if (!is_record) return round_up(offset + 1, segment.stripe_bytes(tenure_.geometry())) - offset;
   const auto record = tenure_.codec().decode(rest, RecordCodec::Place::kStripe);
   return record ? record->stored_size() : 0;
 }
 
-MutableBytes SegmentWalk::checked_stripes() const {
-  return part_.first(next_ - (next_ % tenure_.geometry().stripe_bytes()) - start_);
+MutableBytes SegmentWalk::checked_stripes(const Segment& segment) const {
+  return part_.first(next_ - (next_ % segment.stripe_bytes(tenure_.geometry())) - start_);
 }
 
 Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& scratch,
@@ -27,18 +27,18 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
   const uint64_t filled = state.filled_bytes(geometry);
   const uint64_t first = next_;
   records.clear();
-  start_ = first - (first % geometry.stripe_bytes());
+  start_ = first - (first % state.segment.stripe_bytes(geometry));
   // The first record must lie whole in the part, so that only damage can keep it from being read.
   const uint64_t reach =
       std::max(kPartBytes, largest_frame(geometry.max_value_bytes, geometry.max_request_ids));
-  const uint64_t end = std::min(filled, round_up(first + reach, geometry.stripe_bytes()));
+  const uint64_t end = std::min(filled, round_up(first + reach, state.segment.stripe_bytes(geometry)));
   part_ = scratch.resize(end - start_);
   if (!co_await tenure_.reader().read(state.segment, start_, part_)) co_return Result::kUnreadable;
 
   std::vector<std::string> alternatives;
   while (next_ < end) {
     bool is_record = false;
-    const uint64_t size = measure(bytes_in(part_), next_, is_record);
+    const uint64_t size = measure(state.segment, bytes_in(part_), next_, is_record);
     if (size == 0) {
       if (next_ > first && end < filled) break;
       if (co_await repair(state.segment, alternatives)) continue;
@@ -60,20 +60,21 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
 
 // Does without each column in turn, until the record at `next_` passes.
 Task<bool> SegmentWalk::repair(const Segment& segment, std::vector<std::string>& alternatives) {
-  for (uint32_t column = 0; column < tenure_.geometry().k; ++column) {
+  for (uint32_t column = 0; column < segment.k; ++column) {
     if (column == alternatives.size()) {
       std::string& decoded = alternatives.emplace_back(part_.size(), 0);
       if (!co_await tenure_.reader().read(segment, start_, decoded, 1U << column)) decoded.clear();
     }
     bool is_record = false;
-    const uint64_t size = alternatives[column].empty() ? 0 : measure(alternatives[column], next_, is_record);
+    const uint64_t size =
+        alternatives[column].empty() ? 0 : measure(segment, alternatives[column], next_, is_record);
     if (size == 0) continue;
 
     TESSERA_PROBE("record repaired from parity");
     const Bytes good = Bytes(alternatives[column]).substr(next_ - start_, size);
     std::ranges::copy(good, &part_[next_ - start_]);
     Round round;
-    for_each_cell(tenure_.geometry(), next_, size, [&](CellPiece piece) {
+    for_each_cell(tenure_.geometry(), segment, next_, size, [&](CellPiece piece) {
       Link* link = piece.column == column ? tenure_.if_up(segment.columns[column].member) : nullptr;
       if (link == nullptr) return;
       round.write(*link, tenure_.reader().address(segment.columns[column], piece.extent_offset),

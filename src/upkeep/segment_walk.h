@@ -23,12 +23,12 @@ class SegmentWalk {
   // Reads on into `scratch`. After kDamaged it has marked the segment.
   Task<Result> read_more(SegmentState& state, Scratch& scratch, std::vector<Candidate>& records);
   // The stripes whose last record that read has checked, and where they start in the segment.
-  MutableBytes checked_stripes() const;
+  MutableBytes checked_stripes(const Segment& segment) const;
   uint64_t checked_from() const { return start_; }
 
  private:
   // The size of the record or the padding at `offset`, or 0 if there is neither.
-  uint64_t measure(Bytes part, uint64_t offset, bool& is_record) const;
+  uint64_t measure(const Segment& segment, Bytes part, uint64_t offset, bool& is_record) const;
   Task<bool> repair(const Segment& segment, std::vector<std::string>& alternatives);
 
   Tenure& tenure_;

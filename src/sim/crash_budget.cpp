@@ -1,0 +1,55 @@
+#include "sim/crash_budget.h"
+
+#include <set>
+
+namespace tessera::sim {
+
+std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
+  if (!server.running()) return {};
+  std::vector<uint32_t> hurt;
+  bool whole_rack = true;
+  for (const auto& [shard, view] : cluster_.views()) {
+    const bool in_group = view.spec.shard_groups[shard] == server.role.group;
+    if (!in_group && view.member_at(server.role.address) == nullptr) continue;
+    if (debts_[shard].crashes >= view.geometry().m) return {};
+    whole_rack = whole_rack && !debts_[shard].crowded;
+    hurt.push_back(shard);
+  }
+  for (const uint32_t shard : hurt) ++debts_[shard].crashes;
+  ++changes_;
+  std::vector<ServerProcess*> victims;
+  for (ServerProcess& other : cluster_.servers) {
+    if (&other == &server || (whole_rack && other.running() && other.domain() == server.domain()))
+      victims.push_back(&other);
+  }
+  return victims;
+}
+
+void CrashBudget::note(const View& view) {
+  uint32_t servers = 0;
+  std::set<std::string> domains;
+  for (const Member& member : view.members) {
+    const ServerSpec* server = view.spec.find(member.address);
+    if (!member.up || server->draining || server->group != view.spec.shard_groups[view.shard]) continue;
+    ++servers;
+    domains.insert(view.failure_domain(member));
+  }
+  const Geometry& geometry = view.geometry();
+  if (domains.size() >= geometry.columns()) return;
+  ++changes_;
+  Debt& debt = debts_[view.shard];
+  debt.crowded = true;
+  // It writes nothing with fewer than two.
+  debt.crashes = std::max(debt.crashes, geometry.m + 1 - std::clamp(servers, 2U, geometry.m + 1));
+}
+
+Task<> CrashBudget::renew_if_whole() {
+  if (debts_.empty()) co_return;
+  const uint64_t changes = changes_;
+  if (!(co_await cluster_.inspect()).whole || changes != changes_) co_return;
+  cluster_.world.trace(Detail::kEvents, "the cluster is whole again");
+  debts_.clear();
+  for (const auto& [shard, view] : cluster_.views()) note(view);
+}
+
+}  // namespace tessera::sim
