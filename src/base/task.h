@@ -14,9 +14,7 @@ namespace tessera {
 
 namespace detail {
 
-struct PooledPromise {
-  static void* operator new(size_t bytes) { return pool::allocate(bytes); }
-  static void operator delete(void* frame, size_t bytes) { pool::release(frame, bytes); }
+struct PooledPromise : Pooled {
   static void unhandled_exception() { std::terminate(); }
 };
 
@@ -74,7 +72,8 @@ class [[nodiscard]] Task {
 // A list node that leaves its list when it is destroyed.
 using ListHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 template <class T>
-using List = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
+using List = boost::intrusive::list<T, boost::intrusive::base_hook<ListHook>,
+                                    boost::intrusive::constant_time_size<false>>;
 
 // Owns tasks that nobody awaits, and destroys the unfinished ones with itself. Declare it after whatever
 // those tasks use.

@@ -159,6 +159,7 @@ void Cluster::adopt(View view) {
 }
 
 void Cluster::leave() {
+  peers_.dialing().lockstep = 0us;
   for (const auto& shard : shards_) {
     if (shard) shard->log().leave_chunks();
   }

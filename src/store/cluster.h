@@ -39,7 +39,11 @@ class Cluster {
   // With many requests in flight, each step of them all should share its messages. With few, each should
   // take the fewest round trips.
   bool batching() const { return jobs_ > 8; }
-  void count_jobs(int change) { jobs_ += change; }
+  void count_jobs(int change) {
+    jobs_ += change;
+    // The last few of a batch stay in step too.
+    if (batching() || jobs_ == 0) peers_.dialing().lockstep = batching() ? 500us : 0us;
+  }
 
  private:
   void start_asking(const std::string& address);

@@ -50,7 +50,7 @@ class Hints {
   size_t place(KeyHash hash) const { return hash.low & (hints_.size() - 1); }
   void drop_value(size_t at);
 
-  std::vector<Hint> hints_;
+  PooledVector<Hint> hints_;
   std::vector<std::unique_ptr<Fetched>> values_;
   uint64_t budget_;
   uint64_t cached_bytes_ = 0;

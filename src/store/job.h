@@ -9,11 +9,6 @@
 
 namespace tessera {
 
-struct Pooled {
-  static void* operator new(size_t bytes) { return pool::allocate(bytes); }
-  static void operator delete(void* block, size_t bytes) { pool::release(block, bytes); }
-};
-
 // A status with its reason, which is a literal.
 struct Cause {
   tessera_status status = TESSERA_OK;

@@ -40,20 +40,13 @@ Task<Fetch> look_again(Shard& shard, const Route& route, Sighting seen) {
   Signs signs;
   std::string entry;
   Round round;
-  if (!in_log(geometry, seen.slot.address())) {
-    entry.resize(segment_entry_bytes(geometry));
-    route.layout.for_each_part(route.home().copy,
-                               route.layout.segment_entry(segment_place(geometry, seen.slot.address()).id),
-                               entry.size(), [&](uint64_t at, uint64_t offset, uint64_t length) {
-                                 round.read(home, at, {entry.data() + offset, length});
-                               });
-  }
+  if (!in_log(geometry, seen.slot.address()))
+    shard.read_entry(round, route, segment_place(geometry, seen.slot.address()).id, entry);
   round.read(home, route.slot_address(seen.index), mutable_bytes_of(word));
   shard.read_signs(round, home, signs);
   co_await round;
   if (!shard.home_shows_epoch(route, signs)) co_return Fetch::kTrouble;
-  if (auto segment = entry.empty() ? std::nullopt : decode_segment(geometry, entry))
-    shard.remember(std::move(*segment));
+  shard.remember(entry);
   co_return route.loaded(word).with_claims(0) == seen.slot.with_claims(0) ? Fetch::kFound : Fetch::kChanged;
 }
 
@@ -76,6 +69,7 @@ Task<Search> search(Shard& shard, const Route& route, Sighting seen, bool thorou
   const SegmentPlace place = segment_place(geometry, seen.slot.address());
   if (shard.segment(place.id) == nullptr) co_return Search::kWrongBytes;
   const Segment segment = *shard.segment(place.id);
+  shard.refresh_if_degraded(place.id);
   if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
   if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
   for (uint32_t column = 0; thorough && column < segment.k; ++column) {
@@ -98,14 +92,13 @@ bool too_many_lost(const Shard& shard, Slot slot) {
 
 }  // namespace
 
-void Buckets::read(Round& round, const Route& route, KeyHash hash) {
+void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
   mask_ = route.home().mask;
   starts_.clear();
   for (uint32_t level = 0; level < route.layout.levels(); ++level) {
     for (const uint32_t start : route.layout.buckets(hash, level)) starts_.push_back(start);
   }
   words_.resize(starts_.size() * kBucketSlots, boost::container::default_init);
-  Link& home = route.home().peer->link();
   for (size_t i = 0; i < starts_.size(); ++i) {
     round.read(home, route.slot_address(starts_[i]),
                mutable_bytes_in(std::span(&words_[i * kBucketSlots], kBucketSlots)));
@@ -135,19 +128,31 @@ std::optional<Sighting> Buckets::free_slot(KeyHash hash) const {
   return best;
 }
 
-void RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
+uint32_t holder_of(const Shard& shard, Slot slot) {
   const Geometry& geometry = shard.geometry();
-  if (in_log(geometry, slot.address())) {
-    bytes_ = Buffer(std::min({limit, slot.length(), geometry.log_bytes - slot.address()}));
-    place_ = Place::kLog;
-    return read_log(round, route, route.home(), slot.address(), bytes_.writable());
+  if (in_log(geometry, slot.address())) return 0;
+  const SegmentPlace place = segment_place(geometry, slot.address());
+  uint32_t member = 0;
+  if (const Segment* segment = shard.segment(place.id)) {
+    for_each_cell(geometry, place.offset, 1,
+                  [&](CellPiece piece) { member = segment->columns[piece.column].member; });
+  }
+  return member;
+}
+
+bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
+  const Geometry& geometry = shard.geometry();
+  bytes_ = Buffer(std::min(limit, readable_length(geometry, slot)));
+  place_ = in_log(geometry, slot.address()) ? Place::kLog : Place::kStripe;
+  if (place_ == Place::kLog) {
+    read_log(round, route, route.home(), slot.address(), bytes_.writable());
+    return true;
   }
   const SegmentPlace place = segment_place(geometry, slot.address());
   const Segment* segment = shard.segment(place.id);
-  if (segment == nullptr) return;
-  bytes_ = Buffer(std::min({limit, slot.length(), geometry.segment_bytes() - place.offset}));
-  place_ = Place::kStripe;
-  if (!shard.segments().start(round, *segment, place.offset, bytes_.writable())) bytes_ = {};
+  if (segment == nullptr || !shard.segments().start(round, *segment, place.offset, bytes_.writable()))
+    bytes_ = {};
+  return static_cast<bool>(bytes_);
 }
 
 bool RecordRead::finish(const Shard& shard, Sighting seen, Fetched& fetched) {

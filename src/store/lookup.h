@@ -11,9 +11,11 @@ constexpr Cause kDamagedIndex{TESSERA_LOST,
                               "the key's part of the index is damaged; a keeper is repairing it"};
 
 // All the slots in which a key may be.
-class Buckets {
+class Buckets : public Pooled {
  public:
-  void read(Round& round, const Route& route, KeyHash hash);
+  // Not defaulted, which would clear the room for the slots.
+  Buckets() {}  // NOLINT(modernize-use-equals-default)
+  void read(Round& round, Link& home, const Route& route, KeyHash hash);
 
   size_t size() const { return words_.size(); }
   Sighting operator[](size_t i) const {
@@ -27,18 +29,25 @@ class Buckets {
  private:
   Word mask_;
   boost::container::small_vector<uint32_t, 4> starts_;
-  boost::container::small_vector<Word, size_t{4} * kBucketSlots> words_;
+  boost::container::small_vector<Word, size_t{2} * kBucketSlots> words_;
 };
 
 inline bool may_hold(Slot slot, KeyHash hash) {
   return slot.full() && slot.fingerprint() == hash.fingerprint();
 }
 
+inline bool is_expired(const Record& record, Env& env) {
+  return record.expires_at_ms != 0 && record.expired(env.wall_ms());
+}
+
+// The member that has the start of a slot's record, or 0 for the log and for a segment that is unknown.
+uint32_t holder_of(const Shard& shard, Slot slot);
+
 // A READ of the record that a slot points at, sent beside other verbs.
 class RecordRead {
  public:
-  // Sends nothing unless the bytes can be read directly. `limit` reads only the start.
-  void start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit = ~uint64_t{0});
+  // False, with nothing sent, unless the bytes can be read directly. `limit` reads only the start.
+  bool start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit = ~uint64_t{0});
   // The record, if what came back is all of it, at the sighted version.
   bool finish(const Shard& shard, Sighting seen, Fetched& fetched);
   Bytes bytes() const { return bytes_ ? bytes_.bytes() : Bytes(); }

@@ -1,4 +1,4 @@
-#include "store/read.h"
+#include "store/scan.h"
 #include "store/write.h"
 
 namespace tessera {

@@ -4,6 +4,12 @@
 #include "store/cluster.h"
 
 namespace tessera {
+namespace {
+
+constexpr Duration kBetweenRefreshes = 500ms;
+constexpr Duration kBetweenReadsAhead = 10ms;
+
+}  // namespace
 
 Shard::Shard(Cluster& cluster, View view)
     : cluster_(cluster),
@@ -114,14 +120,56 @@ Task<> Shard::check_standbys(std::shared_ptr<Route> route) {
 
 const Segment* Shard::segment(uint32_t id) const {
   const uint32_t entry = id % geometry_.max_segments;
-  const Segment* known = entry < segments_.size() ? segments_[entry].get() : nullptr;
-  return known != nullptr && known->id == id ? known : nullptr;
+  const Known* known = entry < known_.size() ? known_[entry] : nullptr;
+  return known != nullptr && known->segment.id == id ? &known->segment : nullptr;
 }
 
-void Shard::remember(Segment segment) {
-  const uint32_t entry = segment.id % geometry_.max_segments;
-  if (entry >= segments_.size()) segments_.resize(entry + 1);
-  segments_[entry] = std::make_unique<Segment>(std::move(segment));
+void Shard::read_entry(Round& round, const Route& route, uint32_t id, std::string& entry) const {
+  entry.resize(segment_entry_bytes(geometry_));
+  Link& home = route.home().peer->link();
+  route.layout.for_each_part(route.home().copy, route.layout.segment_entry(id), entry.size(),
+                             [&](uint64_t at, uint64_t offset, uint64_t length) {
+                               round.read(home, at, {entry.data() + offset, length});
+                             });
+}
+
+void Shard::remember(Bytes entry) {
+  auto segment = entry.empty() ? std::nullopt : decode_segment(geometry_, entry);
+  if (!segment) return;
+  // Ids wrap round at last, and one that is far below the newest is then newer still.
+  if (segment->id > newest_segment_ || newest_segment_ - segment->id > segment_ids(geometry_) / 2)
+    newest_segment_ = segment->id;
+  const uint32_t place = segment->id % geometry_.max_segments;
+  if (place >= known_.size()) known_.resize(place + 1);
+  if (known_[place] == nullptr) known_[place] = &segments_.emplace_back();
+  *known_[place] = {std::move(*segment), cluster_.env().now() + kBetweenRefreshes};
+}
+
+void Shard::refresh_if_degraded(uint32_t id) {
+  Known& known = *known_[id % geometry_.max_segments];
+  const auto up = [&](const Column& column) { return view_.is_up(column.member); };
+  if (!route_ || cluster_.env().now() < known.refresh_at || std::ranges::all_of(known.segment.columns, up))
+    return;
+  known.refresh_at = cluster_.env().now() + kBetweenRefreshes;
+  checks_.spawn(refresh(route_, id, 1));
+}
+
+void Shard::read_ahead() {
+  const Time now = cluster_.env().now();
+  if (now < read_ahead_at_) return;
+  read_ahead_at_ = now + kBetweenReadsAhead;
+  checks_.spawn(refresh(route_, newest_segment_ + 1, 2));
+}
+
+Task<> Shard::refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count) {
+  std::array<std::string, 2> entries;
+  Signs signs;
+  Round round;
+  for (uint32_t i = 0; i < count; ++i) read_entry(round, *route, first_id + i, entries[i]);
+  read_signs(round, route->home().peer->link(), signs);
+  co_await round;
+  if (!shows_epoch(*route, signs)) co_return;
+  for (const std::string& entry : entries) remember(entry);
 }
 
 Link* Shard::if_up(uint32_t member) {

@@ -1,6 +1,8 @@
 // What a client knows of one shard: its view, whether that view still holds, and where its segments are.
 #pragma once
 
+#include <deque>
+
 #include "format/directory.h"
 #include "format/record.h"
 #include "store/log_writer.h"
@@ -48,7 +50,13 @@ class Shard final : SegmentReader::Members {
 
   // Null if this client has not seen that segment. An entry may be stale, which a record's checks reveal.
   const Segment* segment(uint32_t id) const;
-  void remember(Segment segment);
+  void read_entry(Round& round, const Route& route, uint32_t id, std::string& entry) const;
+  // Call it only if the home showed the epoch behind the READ.
+  void remember(Bytes entry);
+  // These two read entries in the background. A lost block may have been rebuilt. And ids are used in
+  // order, so a busy client can know a segment before any slot points there.
+  void refresh_if_degraded(uint32_t id);
+  void read_ahead();
 
   Cluster& cluster() { return cluster_; }
   const RecordCodec& codec() const { return codec_; }
@@ -60,6 +68,7 @@ class Shard final : SegmentReader::Members {
   Link* if_down(uint32_t member) override;
   bool covers(Moment read, Moment begin, Trust trust) const;
   Task<> check_standbys(std::shared_ptr<Route> route);
+  Task<> refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count);
 
   Cluster& cluster_;
   Geometry geometry_;
@@ -72,7 +81,14 @@ class Shard final : SegmentReader::Members {
   bool full_ = false;
   PriorityWord priority_;
   Time priority_since_;
-  std::vector<std::unique_ptr<Segment>> segments_;
+  struct Known {
+    Segment segment;
+    Time refresh_at;
+  };
+  PooledVector<Known*> known_;  // By entry.
+  std::deque<Known, pool::Allocator<Known>> segments_;
+  uint32_t newest_segment_ = 0;
+  Time read_ahead_at_;
   SegmentReader reader_;
   Signal view_changed_;
   LogWriter log_;

@@ -1,7 +1,8 @@
 #include "store/store.h"
 
-#include "store/read.h"
+#include "store/getter.h"
 #include "store/request.h"
+#include "store/scan.h"
 #include "store/write.h"
 
 namespace tessera {
@@ -47,6 +48,7 @@ class Store::Impl {
   Impl(const Impl&) = delete;
   ~Impl() {
     tasks_.reset();
+    getter_.reset();
     for (List<Job>* jobs : {&fresh_, &running_}) {
       jobs->clear_and_dispose([](Job* job) {
         delete_all(job->requests);
@@ -130,16 +132,20 @@ class Store::Impl {
       fresh_.pop_front();
       running_.push_back(job);
       job.begin = begin;
-      tasks_->spawn(run(job));
+      if (job.writes || job.requests.front().op == TESSERA_SCAN) {
+        tasks_->spawn(run(job));
+      } else {
+        // A get that is submitted from now on began after this one's first READ may have run.
+        table_.remove(job);
+        getter_->add(job);
+      }
     }
     if (!watch_timer_.armed() && !running_.empty())
       watch_timer_.at(std::min(begin.time + kWatchInterval, next_deadline_));
   }
 
   Task<> run(Job& job) {
-    const bool scans = !job.writes && job.requests.front().op == TESSERA_SCAN;
-    // A get that is submitted from now on began after this one's first READ may have run.
-    if (!job.writes && !scans) table_.remove(job);
+    const bool scans = !job.writes;
     const uint32_t shards = cluster_.geometry().shards;
     const uint32_t number = scans ? cursor_shard(job.requests.front().page->cursor) : job.hash.shard(shards);
     for (;;) {
@@ -149,15 +155,23 @@ class Store::Impl {
         co_await cluster_.await_missing_shard();
       if (number < shards && !job.abandoned()) {
         Shard& shard = *cluster_.shard(number);
-        cause = co_await (job.writes ? write(shard, job) : scans ? scan(shard, job) : get(shard, job));
+        cause = co_await (scans ? scan(shard, job) : write(shard, job));
       }
-      while (!job.requests.empty()) finish(job.requests.front(), cause, job.in_doubt);
+      answer(job, cause);
       if (job.queued.empty()) break;
       job.begin = cluster_.moment();
       job.delay = kNoAnswer;
       job.setbacks = 0;
       job.in_doubt = false;
     }
+    end(job);
+  }
+
+  void answer(Job& job, Cause cause) {
+    while (!job.requests.empty()) finish(job.requests.front(), cause, job.in_doubt);
+  }
+
+  void end(Job& job) {
     if (job.writes) table_.remove(job);
     cluster_.count_jobs(-1);
     delete &job;
@@ -228,6 +242,10 @@ class Store::Impl {
   Time next_deadline_ = Time::max();  // No request's is earlier.
   Timer start_timer_;
   Timer watch_timer_;
+  std::optional<Getter> getter_{std::in_place, cluster_, [this](Job& job, Cause cause) {
+                                  answer(job, cause);
+                                  end(job);
+                                }};
   std::optional<Scope> tasks_{std::in_place};
 };
 

@@ -168,7 +168,7 @@ Task<Write::Step> Write::look_up() {
 
   Buckets buckets;
   Round round;
-  buckets.read(round, *route_, hash_);
+  buckets.read(round, home(), *route_, hash_);
   if (!co_await exchange(round)) co_return Step::kTrouble;
   for (size_t i = 0; i < buckets.size(); ++i) {
     if (!may_hold(buckets[i].slot, hash_) || is_other_key(buckets[i])) continue;
@@ -393,7 +393,7 @@ Task<Write::Step> Write::insert() {
   Buckets buckets;
   Round round;
   claim.send(round);
-  buckets.read(round, *route_, hash_);
+  buckets.read(round, home(), *route_, hash_);
   if (!co_await exchange(round)) co_return Step::kTrouble;
   if (!claim.granted()) {
     seen_ = claim.found();

@@ -14,7 +14,7 @@ constexpr size_t kKeptOutputBytes = 256 * kKiB;
 
 // Replies are copied out at once, so all the links of a thread share one buffer, which stays cached.
 MutableBytes receive_buffer() {
-  thread_local std::vector<char> buffer(256 * kKiB);
+  thread_local PooledVector<char> buffer(256 * kKiB);
   return buffer;
 }
 
@@ -88,14 +88,36 @@ void Link::queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, 
   replies_.push_back(reply);
 }
 
-void Link::flush() {
-  if (urgent_ || failed()) return;
-  urgent_ = true;
-  flush_timer_.at_turn_end();
+void Dialing::add(Link& link) {
+  link.flush_timer_.cancel();
+  due_.push_back(link);
+  if (!timer_.armed() || lockstep == Duration::zero()) timer_.at_turn_end();
+}
+
+void Dialing::answered(Link& link) {
+  if (std::exchange(link.step_, 0) == step_ && --unanswered_ == 0 && !due_.empty()) timer_.at_turn_end();
+}
+
+void Dialing::take_step() {
+  if (lockstep > Duration::zero()) {
+    const Time now = env.now();
+    if (unanswered_ > 0 && now < stepped_at_ + lockstep) return timer_.at(stepped_at_ + lockstep);
+    stepped_at_ = now;
+  }
+  ++step_;
+  unanswered_ = 0;
+  while (!due_.empty()) {
+    Link& link = due_.front();
+    due_.pop_front();
+    if (!link.open() || link.blocked_ || link.out_.empty()) continue;
+    link.step_ = step_;
+    ++unanswered_;
+    link.send();
+  }
 }
 
 void Link::flush_within(Duration delay) {
-  if (urgent_ || failed()) return;
+  if (is_linked() || failed()) return;
   const Time time = dialing_.env.now() + delay;
   if (flush_timer_.armed() && flush_at_ <= time) return;
   flush_at_ = time;
@@ -105,19 +127,14 @@ void Link::flush_within(Duration delay) {
 void Link::close(Fault fault) {
   if (failed()) return;
   fault_ = fault;
+  dialing_.answered(*this);
   stream_.reset();
   silence_timer_.cancel();
   flush_timer_.soon();
 }
 
 void Link::on_flush_timer() {
-  if (!failed()) {
-    // A lazy flush that has come due still waits for the rest of the turn.
-    if (!urgent_) return flush();
-    urgent_ = false;
-    if (stage_ == Stage::kOpen && !blocked_) send();
-    return;
-  }
+  if (!failed()) return flush();
   out_ = {};
   // The last reply stays listed until its waiter has run, so that nobody takes the link for drained.
   for (; next_reply_ < replies_.size(); ++next_reply_) {
@@ -211,6 +228,7 @@ void Link::on_readable() {
     watch_silence();
   } else {
     silence_timer_.cancel();
+    dialing_.answered(*this);
   }
   if (next_reply_ * 2 >= replies_.size()) {
     replies_.erase(replies_.begin(), replies_.begin() + static_cast<ptrdiff_t>(next_reply_));

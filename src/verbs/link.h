@@ -18,17 +18,38 @@ struct Traffic {
   uint64_t bytes_received = 0;
 };
 
-// What the links of one owner have in common.
-struct Dialing {
+class Link;
+
+// What the links of one owner have in common. It sends their messages together, as a step.
+class Dialing {
+ public:
+  Dialing(Env& on, std::string with_secret, Duration most_silence)
+      : env(on), secret(std::move(with_secret)), silence(most_silence), timer_(on, [this] { take_step(); }) {}
+
   Env& env;
   std::string secret;
   Duration silence;  // How long a server that owes a reply may say nothing.
+  // How long a step may wait for the replies to the last one. Replies trickle in, and each would otherwise
+  // set off messages of its own.
+  Duration lockstep{0};
   Traffic traffic;
+
+ private:
+  friend class Link;
+  void add(Link& link);
+  void answered(Link& link);
+  void take_step();
+
+  List<Link> due_;
+  uint64_t step_ = 1;
+  uint32_t unanswered_ = 0;
+  Time stepped_at_;
+  Timer timer_;
 };
 
 // A link never reconnects, because memory is owned in the name of one connection. Verbs that are queued
 // in one turn leave as one message. Its owner must keep it until `drained`, or destroy its rounds with it.
-class Link final : StreamEvents {
+class Link final : StreamEvents, public ListHook {
  public:
   enum class Fault : uint8_t { kNone, kRefused, kBroken, kSilent, kWrongSecret, kWrongVersion, kRestarted };
 
@@ -49,7 +70,9 @@ class Link final : StreamEvents {
   void cas(uint64_t offset, Word expected, Word desired);
 
   // Sends what is queued at the end of this turn, or with another message but within `delay`.
-  void flush();
+  void flush() {
+    if (!is_linked() && !failed()) dialing_.add(*this);
+  }
   void flush_within(Duration delay);
 
   // Fails every round that waits on it, later in this turn.
@@ -57,6 +80,7 @@ class Link final : StreamEvents {
 
  private:
   friend class Round;
+  friend class Dialing;
   enum class Stage : uint8_t { kGreeting, kWelcome, kOpen };
   struct Reply {
     Round* round;
@@ -83,7 +107,7 @@ class Link final : StreamEvents {
   uint64_t incarnation_;
   Stage stage_ = Stage::kGreeting;
   Fault fault_ = Fault::kNone;
-  bool urgent_ = false;
+  uint64_t step_ = 0;  // That waits for this link's replies.
   bool blocked_ = false;
 
   std::string out_;
@@ -91,7 +115,7 @@ class Link final : StreamEvents {
   std::vector<Borrowed> borrowed_;
   size_t next_borrowed_ = 0;
 
-  std::vector<Reply> replies_;
+  PooledVector<Reply> replies_;
   size_t next_reply_ = 0;
   size_t replies_owed_ = 0;  // Up to here, the verbs have been given to the stream.
   size_t received_ = 0;      // Of the next reply, with its status byte, or of a set-up message.
