@@ -1,0 +1,1 @@
+tessera_tests(faults tessera_chaos tessera_support PROCESSORS 4)

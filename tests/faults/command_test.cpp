@@ -1,0 +1,55 @@
+// `tessera chaos` as an operator runs it.
+#include "faults/story.h"
+#include "support/local_cluster.h"
+
+namespace tessera::faults {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+
+rig::Ran chaos(rig::Arguments arguments) {
+  arguments.insert(arguments.begin(), {support::program("tessera"), "chaos"});
+  return rig::run(arguments);
+}
+
+class RandomFaults : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Parities, RandomFaults, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(RandomFaults, BreakNoPromise) {
+  const rig::Ran ran = chaos(
+      {"--seed=1", "--seconds=25", "--clients=4", "--rate=6000", "--code=4+" + std::to_string(GetParam())});
+  EXPECT_EQ(ran.code, 0) << ran;
+  EXPECT_THAT(ran.out, ContainsRegex("PASSED: .* [1-9][0-9]* shard failovers"));
+}
+
+TEST(Record, CheckSeesWritesThatAreLostBehindItsBack) {
+  const support::LocalCluster cluster;
+  const auto record = [&](const std::string& client, const std::string& what) {
+    std::string file = cluster.dir() / client;
+    const rig::Ran ran = cluster.tessera(
+        {"chaos", "record", "--prefix=p", "--keys=100", "--history", file, "--client", client, what});
+    EXPECT_EQ(ran.code, 0) << ran;
+    return file;
+  };
+  const std::string filled = record("1", "--sweep=put");
+  const std::string loaded = record("2", "--seconds=1");
+  const rig::Ran right = chaos({"check", filled, loaded, record("3", "--sweep=get")});
+  EXPECT_EQ(right.code, 0) << right;
+
+  record("4", "--sweep=del");
+  const rig::Ran wrong = chaos({"check", filled, loaded, record("5", "--sweep=get")});
+  EXPECT_EQ(wrong.code, 1) << wrong;
+  EXPECT_THAT(wrong.out, HasSubstr("key \"pcold:"));
+}
+
+TEST(Record, RefusesBadInput) {
+  EXPECT_EQ(chaos({"--code=4+0"}).code, 2);
+  EXPECT_EQ(chaos({"--servers=4"}).code, 2);
+  EXPECT_EQ(chaos({"check", support::program("tessera")}).code, 2);
+  EXPECT_EQ(chaos({"record", "--prefix=p", "--client=1", "--history", support::program("tessera")}).code, 2);
+}
+
+}  // namespace
+}  // namespace tessera::faults

@@ -1,0 +1,118 @@
+// Bits flip in a server's memory.
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/bytes.h"
+#include "faults/story.h"
+#include "net/descriptor.h"
+
+namespace tessera::faults {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kPageBytes = 4 * kKiB;
+const Shape kShape{.memory = "256MiB"};
+
+struct Mapping {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+// The server keeps its region, and nothing else of that size, out of core files.
+Mapping region_of(pid_t server) {
+  std::ifstream maps("/proc/" + std::to_string(server) + "/smaps");
+  Mapping mapping;
+  for (std::string line; std::getline(maps, line);) {
+    char dash = 0;
+    Mapping next;
+    if (std::istringstream(line) >> std::hex >> next.begin >> dash >> next.end && dash == '-') mapping = next;
+    if (line.starts_with("VmFlags:") && line.find(" dd") != std::string::npos &&
+        mapping.end - mapping.begin == 256 * kMiB) {
+      return mapping;
+    }
+  }
+  throw std::runtime_error("the server has no region");
+}
+
+// Values and parity are incompressible, where indexes and tables are largely zeros.
+enum class Pages : uint8_t { kOfBlocks, kOfIndexes };
+
+// Flips one bit of a byte in use, in every `stride`-th such page. Returns how many.
+size_t damage(pid_t server, Pages kind, size_t stride) {
+  const Mapping region = region_of(server);
+  const std::string path = "/proc/" + std::to_string(server) + "/mem";
+  const net::Descriptor memory(net::or_throw(open(path.c_str(), O_RDWR | O_CLOEXEC), path));
+  Random random(1);
+  std::string page(kPageBytes, '\0');
+  size_t found = 0;
+  for (uint64_t address = region.begin; address < region.end; address += kPageBytes) {
+    net::or_throw(pread(memory.get(), page.data(), kPageBytes, address), path);
+    const uint64_t zeros = std::ranges::count(page, '\0');
+    const bool is_block = zeros < kPageBytes / 8;
+    if (zeros == kPageBytes || is_block != (kind == Pages::kOfBlocks) || ++found % stride != 0) continue;
+    uint64_t offset = random.below(kPageBytes);
+    while (page[offset] == 0) offset = random.below(kPageBytes);
+    const char flipped = static_cast<char>(page[offset] ^ 1 << random.below(8));
+    net::or_throw(pwrite(memory.get(), &flipped, 1, address + offset), path);
+  }
+  return found / stride;
+}
+
+class Scrub : public testing::Test {
+ protected:
+  // The servers must stay our descendants, or a kernel with Yama lets only root at their memory.
+  static void SetUpTestSuite() { ASSERT_EQ(prctl(PR_SET_CHILD_SUBREAPER, 1), 0); }
+
+  void expect_scrub_repairs() const {
+    EXPECT_THAT(story_.tessera({"scrub"}), testing::ContainsRegex("with [1-9][0-9,]* repair"));
+    EXPECT_THAT(story_.tessera({"scrub"}), HasSubstr("with 0 repairs"));
+  }
+
+  Story story_{kShape, 30'000};
+};
+
+TEST_F(Scrub, DamagedBlocksNeverReachACallerAndAreRepaired) {
+  story_.store_in_stripes();
+  const Roles roles = story_.testbed.roles();
+  ASSERT_GT(damage(story_.cluster.pid(roles.block_holders.at(0)), Pages::kOfBlocks, 5), 100);
+
+  story_.start_load();
+  story_.expect_stored_keys_intact();
+  expect_scrub_repairs();
+
+  story_.cluster.kill(roles.block_holders.at(1));  // Its blocks decode only if the repairs are right.
+  story_.work();
+  story_.expect_promises_kept();
+}
+
+TEST_F(Scrub, DamagedCheckpointIsRepairedBeforeItIsNeeded) {
+  story_.store_in_stripes();
+  const Roles roles = story_.testbed.roles();
+  ASSERT_GT(damage(story_.cluster.pid(roles.standbys.at(0)), Pages::kOfIndexes, 20), 20);
+
+  expect_scrub_repairs();
+  story_.cluster.kill(roles.home);
+  story_.expect_stored_keys_intact();
+}
+
+TEST_F(Scrub, DamageBeyondParityIsAnErrorAndNeverAValue) {
+  story_.store_in_stripes();
+  for (const std::string& server : story_.testbed.roles().block_holders) {
+    ASSERT_GT(damage(story_.cluster.pid(server), Pages::kOfBlocks, 1), 100);
+  }
+
+  const chaos::Findings findings = story_.stored.verify();
+  EXPECT_EQ(findings.wrong_answers(), "");
+  EXPECT_GT(findings.by_status[TESSERA_LOST], 0) << findings.summary();
+  const rig::Ran scrub = story_.cluster.tessera({"scrub"});
+  EXPECT_EQ(scrub.code, 1);
+  EXPECT_THAT(scrub.out, HasSubstr("Beyond repair"));
+  EXPECT_EQ(story_.stored.verify().wrong_answers(), "");
+}
+
+}  // namespace
+}  // namespace tessera::faults

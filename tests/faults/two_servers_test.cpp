@@ -1,0 +1,106 @@
+// A second server fails before the cluster has recovered from the first.
+#include <thread>
+
+#include "faults/story.h"
+
+namespace tessera::faults {
+namespace {
+
+using namespace std::chrono_literals;
+
+Shape two_parities(const rig::Arguments& flags = {}) { return {.servers = 8, .m = 2, .more_flags = flags}; }
+
+void wait_until_rebuilding(const Story& story, const std::string& gone) {
+  story.testbed.wait_until_dropped(gone);
+  story.cluster.wait_for([](const json& status) { return status.at("to_move_bytes") > 0; });
+}
+
+class TwoParities : public testing::TestWithParam<std::pair<Role, Role>> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Any, TwoParities,
+    testing::Values(std::pair(Role::kHome, Role::kStandby), std::pair(Role::kHome, Role::kBlockHolder),
+                    std::pair(Role::kStandby, Role::kStandby), std::pair(Role::kStandby, Role::kBlockHolder),
+                    std::pair(Role::kBlockHolder, Role::kBlockHolder)),
+    [](const auto& test) { return name_of(test.param.first) + name_of(test.param.second); });
+
+TEST_P(TwoParities, TwoServersDieAtOnce) {
+  Story story(two_parities());
+  story.store_in_stripes();
+  story.start_load();
+
+  const auto [first, second] = GetParam();
+  const Roles roles = story.testbed.roles();
+  story.kill_together({server_in(roles, first), server_in(roles, second, first == second ? 1 : 0)});
+  story.work();
+  story.cluster.wait_until_whole();
+  story.expect_promises_kept();
+}
+
+TEST(TwoParitiesInTurn, SuccessorDiesDuringRecovery) {
+  Story story(two_parities());
+  story.store_in_stripes();
+  story.store_in_logs();
+  story.start_load();
+
+  // The keepers get part of the way through reading the log of a standby, which then dies too.
+  const Roles roles = story.testbed.roles();
+  story.network.add(
+      {{roles.standbys.at(0)}, story.testbed.keeper_pids(), Way::kReplies, Obstacle::kCut, 2'000'000});
+  story.cluster.kill(roles.home);
+  ASSERT_TRUE(rig::eventually([&] { return story.network.bytes_held() > 0; }));
+  story.cluster.kill(roles.standbys.at(0));
+  story.network.heal();
+
+  story.work();
+  story.tessera({"tune", "--fold-paused=0"});
+  story.cluster.wait_until_whole();
+  story.expect_promises_kept();
+}
+
+TEST(TwoParitiesInTurn, NewHomeDiesDuringRebuild) {
+  Story story(two_parities({"--rebuild-mib-per-s=1"}), 60'000);
+  story.store_in_stripes();
+  story.start_load();
+
+  const std::string first = story.testbed.roles().home;
+  story.cluster.kill(first);
+  wait_until_rebuilding(story, first);
+  story.cluster.kill(story.testbed.roles().home);
+  story.work();
+  story.expect_stored_keys_intact();
+
+  story.tessera({"tune", "--rebuild-mib-per-s=0"});
+  story.cluster.wait_until_whole();
+  story.expect_promises_kept();
+}
+
+class OneParity : public testing::TestWithParam<Role> {};
+
+INSTANTIATE_TEST_SUITE_P(ThenCrashOf, OneParity,
+                         testing::Values(Role::kHome, Role::kStandby, Role::kBlockHolder),
+                         [](const auto& test) { return name_of(test.param); });
+
+TEST_P(OneParity, PausedHomeWakesAndNothingIsLost) {
+  Story story({.servers = 7, .more_flags = {"--rebuild-mib-per-s=1"}}, 60'000);
+  story.store_in_stripes();
+  story.start_load();
+
+  const std::string sleeper = story.testbed.roles().home;
+  story.cluster.stop(sleeper);
+  wait_until_rebuilding(story, sleeper);
+  Roles roles = story.testbed.roles();
+  std::erase(roles.block_holders, sleeper);
+  story.cluster.kill(server_in(roles, GetParam()));
+  story.cluster.wait_for([](const json& status) { return status.at("can_lose") < 0; });
+  std::this_thread::sleep_for(1s);  // For the keepers and clients to act on what looks like a loss.
+
+  story.cluster.cont(sleeper);
+  story.tessera({"tune", "--rebuild-mib-per-s=0"});
+  story.cluster.wait_until_whole();
+  story.work();
+  story.expect_nothing_lost();
+}
+
+}  // namespace
+}  // namespace tessera::faults
