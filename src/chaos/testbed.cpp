@@ -52,7 +52,10 @@ std::string Testbed::server_at(const std::string& address) const {
 Roles Testbed::roles() const {
   const json shards = cluster_.status().at("shards");
   const json& first = shards.at(0);
-  Roles roles{.home = server_at(first.at("home")), .keeper = first.at("keeper"), .block_holders = servers_};
+  const std::string keeper = first.at("keeper");  // Its name, then '#' and its run.
+  Roles roles{.home = server_at(first.at("home")),
+              .keeper = keeper.substr(0, keeper.find('#')),
+              .block_holders = servers_};
   for (const json& standby : first.at("standbys")) roles.standbys.push_back(server_at(standby));
   for (const json& shard : shards) {
     std::erase(roles.block_holders, server_at(shard.at("home")));
