@@ -15,7 +15,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kPageBytes = 4 * kKiB;
-const Shape kShape{.memory = "256MiB"};
+const Shape kShape{.memory = "512MiB"};
 
 struct Mapping {
   uint64_t begin = 0;
@@ -31,32 +31,35 @@ Mapping region_of(pid_t server) {
     Mapping next;
     if (std::istringstream(line) >> std::hex >> next.begin >> dash >> next.end && dash == '-') mapping = next;
     if (line.starts_with("VmFlags:") && line.find(" dd") != std::string::npos &&
-        mapping.end - mapping.begin == 256 * kMiB) {
+        mapping.end - mapping.begin == 512 * kMiB) {
       return mapping;
     }
   }
   throw std::runtime_error("the server has no region");
 }
 
-// Values and parity are incompressible, where indexes and tables are largely zeros.
+// No word repeats in a page of values or parity. In a page of an index or a table, the empty entries do.
 enum class Pages : uint8_t { kOfBlocks, kOfIndexes };
 
-// Flips one bit of a byte in use, in every `stride`-th such page. Returns how many.
+// Flips one bit of a word in use, in every `stride`-th such page. Returns how many.
 size_t damage(pid_t server, Pages kind, size_t stride) {
   const Mapping region = region_of(server);
   const std::string path = "/proc/" + std::to_string(server) + "/mem";
   const net::Descriptor memory(net::or_throw(open(path.c_str(), O_RDWR | O_CLOEXEC), path));
   Random random(1);
-  std::string page(kPageBytes, '\0');
+  std::array<Word, kPageBytes / kWordBytes> page{};
   size_t found = 0;
   for (uint64_t address = region.begin; address < region.end; address += kPageBytes) {
     net::or_throw(pread(memory.get(), page.data(), kPageBytes, address), path);
-    const uint64_t zeros = std::ranges::count(page, '\0');
-    const bool is_block = zeros < kPageBytes / 8;
-    if (zeros == kPageBytes || is_block != (kind == Pages::kOfBlocks) || ++found % stride != 0) continue;
-    uint64_t offset = random.below(kPageBytes);
-    while (page[offset] == 0) offset = random.below(kPageBytes);
-    const char flipped = static_cast<char>(page[offset] ^ 1 << random.below(8));
+    const auto pair = std::ranges::adjacent_find(page);
+    const bool is_block = pair == page.end();
+    const auto in_use = [&](const Word& word) { return is_block || word != *pair; };
+    if (is_block != (kind == Pages::kOfBlocks) || std::ranges::none_of(page, in_use) || ++found % stride != 0)
+      continue;
+    size_t victim = random.below(page.size());
+    while (!in_use(page[victim])) victim = random.below(page.size());
+    const uint64_t offset = victim * kWordBytes + random.below(kWordBytes);
+    const auto flipped = static_cast<char>(bytes_in(page)[offset] ^ 1 << random.below(8));
     net::or_throw(pwrite(memory.get(), &flipped, 1, address + offset), path);
   }
   return found / stride;
@@ -96,6 +99,16 @@ TEST_F(Scrub, DamagedCheckpointIsRepairedBeforeItIsNeeded) {
 
   expect_scrub_repairs();
   story_.cluster.kill(roles.home);
+  story_.expect_stored_keys_intact();
+}
+
+TEST_F(Scrub, DamagedIndexGivesNoWrongAnswerAndIsRepaired) {
+  story_.store_in_stripes();
+  ASSERT_GT(damage(story_.cluster.pid(story_.testbed.roles().home), Pages::kOfIndexes, 20), 20);
+
+  EXPECT_EQ(story_.stored.verify().wrong_answers(), "");
+  story_.stored.forget_last_sweep();
+  story_.tessera({"scrub"});
   story_.expect_stored_keys_intact();
 }
 

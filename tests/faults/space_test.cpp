@@ -19,8 +19,8 @@ TEST(Space, AMillionValuesTakeUnderOneAndAHalfTimesTheirSize) {
 }
 
 TEST(Space, TheMainJobWritesSeveralTimesTheMemory) {
-  constexpr uint64_t kClusterBytes = kMiB * 6 * 128;
-  Story story({.memory = "128MiB"});
+  constexpr uint64_t kClusterBytes = kMiB * 6 * 160;
+  Story story({.memory = "160MiB"});
   story.store_in_stripes();
 
   // The main job, with its reads left out and its keys cut down to this cluster.

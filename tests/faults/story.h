@@ -56,6 +56,7 @@ class Story {
 // Picks servers by role.
 enum class Role : uint8_t { kHome, kStandby, kBlockHolder };
 std::string name_of(Role role);
+inline void PrintTo(Role role, std::ostream* out) { *out << name_of(role); }
 // The `index`-th server in that role.
 std::string server_in(const Roles& roles, Role role, size_t index = 0);
 

@@ -82,7 +82,8 @@ INSTANTIATE_TEST_SUITE_P(ThenCrashOf, OneParity,
                          [](const auto& test) { return name_of(test.param); });
 
 TEST_P(OneParity, PausedHomeWakesAndNothingIsLost) {
-  Story story({.servers = 7, .more_flags = {"--rebuild-mib-per-s=1"}}, 60'000);
+  // With a home on every server, each holds blocks too.
+  Story story({.more_flags = {"--shards=6", "--homes=6", "--rebuild-mib-per-s=1"}}, 100'000);
   story.store_in_stripes();
   story.start_load();
 
@@ -90,13 +91,40 @@ TEST_P(OneParity, PausedHomeWakesAndNothingIsLost) {
   story.cluster.stop(sleeper);
   wait_until_rebuilding(story, sleeper);
   Roles roles = story.testbed.roles();
-  std::erase(roles.block_holders, sleeper);
+  roles.block_holders = story.testbed.servers();  // As far as the first shard goes.
+  for (const std::string& server : {sleeper, roles.home, roles.standbys.at(0)})
+    std::erase(roles.block_holders, server);
   story.cluster.kill(server_in(roles, GetParam()));
   story.cluster.wait_for([](const json& status) { return status.at("can_lose") < 0; });
   std::this_thread::sleep_for(1s);  // For the keepers and clients to act on what looks like a loss.
 
   story.cluster.cont(sleeper);
   story.tessera({"tune", "--rebuild-mib-per-s=0"});
+  story.cluster.wait_until_whole();
+  story.work();
+  story.expect_nothing_lost();
+}
+
+TEST(OneParityInTurn, NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes) {
+  Story story({}, 100'000);
+  story.store_in_stripes();
+  story.start_load();
+
+  // Whichever server becomes the standby, the copy of the index takes seconds to reach it.
+  const Roles roles = story.testbed.roles();
+  story.network.add({{roles.block_holders.begin(), roles.block_holders.end()},
+                     story.testbed.keeper_pids(),
+                     Way::kRequests,
+                     100ms});
+  story.cluster.stop(roles.home);
+  story.testbed.wait_until_dropped(roles.home);
+  story.load.advance(100);  // Writes that the paused home knows nothing of.
+  story.cluster.kill(roles.standbys.at(0));
+  story.network.heal();
+  story.cluster.wait_for(
+      [](const json& status) { return status.at("shards").at(0).at("index_lost") == true; });
+
+  story.cluster.cont(roles.home);
   story.cluster.wait_until_whole();
   story.work();
   story.expect_nothing_lost();
