@@ -116,7 +116,7 @@ Task<bool> Chores::take_stock() {
     co_await extents_.refresh();
     next_stock_ = now + kStockInterval;
     stock_revision_ = tenure_.view().revision;
-    quota_ = extents_.quota();
+    quota_ = extents_.quota().value_or(quota_);
     mover_.plan();
   }
   if (std::exchange(stock_segments_, segments_.all().size()) != segments_.all().size() ||

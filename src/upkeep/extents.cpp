@@ -166,7 +166,9 @@ bool Extents::group_is_complete() const {
   });
 }
 
-uint64_t Extents::quota() const {
+std::optional<uint64_t> Extents::quota() const {
+  const auto unread = [&](const Member& member) { return member.up && !tables_.contains(member.id); };
+  if (std::ranges::any_of(tenure_.view().members, unread)) return std::nullopt;
   const Geometry& geometry = tenure_.geometry();
   std::vector<uint64_t> rooms;
   for (const auto& [member, table] : tables_) {

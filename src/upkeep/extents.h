@@ -28,7 +28,8 @@ class Extents {
 
   // How many segments the shard may have, so that cleaning and folding never lack room, even after the loss
   // of one server.
-  uint64_t quota() const;
+  // Nothing, if a server that is up was out of reach: its room is then unknown, not zero.
+  std::optional<uint64_t> quota() const;
   // Whether a server could take a new copy, should one be lost.
   bool has_room_for_copy() const;
 

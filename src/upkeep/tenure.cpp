@@ -121,7 +121,9 @@ Task<bool> Tenure::commit(View next) {
   co_return co_await store(std::move(next)) && co_await publish();
 }
 
-void Tenure::set_full(bool full) { published_ = published_ && std::exchange(full_, full) == full; }
+void Tenure::set_full(bool full) {
+  if (std::exchange(full_, full) != full) published_ = false;
+}
 
 Task<bool> Tenure::publish() {
   if (published_) co_return true;
