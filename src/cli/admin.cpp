@@ -42,6 +42,11 @@ void Admin::create(const Spec& spec) {
   require(create_cluster(loop_, coordinator_, spec, config_.client.secret));
 }
 
+void Admin::vet(const std::vector<std::string>& newcomers) {
+  measure(newcomers);  // Which tells one that is out of reach from one that is unfit.
+  require(vet_newcomers(loop_, spec(), newcomers, config_.client.secret));
+}
+
 void Admin::edit(const std::function<Failure(Spec&)>& change) { require(edit_spec(coordinator_, change)); }
 
 void Admin::recover_etcd() {

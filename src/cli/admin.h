@@ -25,6 +25,7 @@ class Admin {
 
   Spec spec();
   void create(const Spec& spec);
+  void vet(const std::vector<std::string>& newcomers);
   void edit(const std::function<Failure(Spec&)>& change);
   void recover_etcd();
 

@@ -7,6 +7,7 @@
 #include "cli/admin.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/progress.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "local/cluster_dir.h"
@@ -83,12 +84,12 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
     status = admin.look();
     return status.serving && std::ranges::all_of(status.servers, &ServerStatus::joined);
   });
-  // With too few racks it never will be, and that is no reason to fail.
+  // With too few racks it is never whole, and that is no reason to fail.
   const Clock::time_point enough = Clock::now() + 3s;
-  await("the cluster to be whole", [&] {
-    if ((status.whole && status.total.counted != 0) || Clock::now() > enough) return true;
+  const Pending pending = confirmed(unsettled);
+  await("the cluster to settle", [&] {
     status = admin.look();
-    return false;
+    return status.serving && (!pending(status) || Clock::now() > enough);
   });
   return status;
 }

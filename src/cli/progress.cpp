@@ -34,7 +34,7 @@ class ProgressLine {
  private:
   static constexpr const char* kClear = "\r\033[K";
   bool terminal_ = isatty(STDERR_FILENO) != 0;
-  Clock::time_point next_;
+  Clock::time_point next_ = Clock::now() + 1s;
 };
 
 }  // namespace
@@ -57,6 +57,30 @@ std::string MoveMeter::text() const {
       static_cast<double>(had - left) / std::chrono::duration<double>(now - began).count();
   return fmt::format("{} at {}/s, about {} left", text, size_text(static_cast<uint64_t>(bytes_per_s)),
                      time_text(static_cast<double>(left) / bytes_per_s));
+}
+
+std::optional<std::string> unsettled(const ClusterStatus& status) {
+  if (!status.serving) return "not serving";
+  if (!status.whole) return "not whole";
+  for (const ServerStatus& server : status.servers) {
+    if (server.reachable && !server.joined && !server.draining) return server.address + " is joining";
+  }
+  if (status.moving) return "moving data";
+  return std::nullopt;
+}
+
+Pending confirmed(Pending pending) {
+  return [pending = std::move(pending),
+          first = std::vector<ShardStatus>()](const ClusterStatus& status) mutable {
+    std::optional<std::string> open = pending(status);
+    if (open || first.empty()) first = open ? std::vector<ShardStatus>() : status.shards;
+    const auto renewed = [](const ShardStatus& then, const ShardStatus& now) {
+      return now.report.written_at_ms != then.report.written_at_ms;
+    };
+    if (!open && !std::ranges::equal(first, status.shards, renewed))
+      open = "waiting for the keepers to report";
+    return open;
+  };
 }
 
 void Waiting::add_timeout_option(CLI::App& command) {

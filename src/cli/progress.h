@@ -19,11 +19,18 @@ class MoveMeter {
   std::deque<std::pair<Time, uint64_t>> samples_;
 };
 
+// Says what is still awaited, or nothing when all is done.
+using Pending = std::function<std::optional<std::string>(const ClusterStatus&)>;
+
+// Is done only when `pending` has stayed done through a new report on every shard. A report that was written
+// before the keeper saw a change shows none of the work that follows from it.
+Pending confirmed(Pending pending);
+
+// Done when the cluster is serving and whole, every live server has joined, and nothing is moving.
+std::optional<std::string> unsettled(const ClusterStatus& status);
+
 class Waiting {
  public:
-  // Says what is still awaited, or nothing when all is done.
-  using Pending = std::function<std::optional<std::string>(const ClusterStatus&)>;
-
   void add_timeout_option(CLI::App& command);
   // Adds --timeout-s and --no-wait.
   void add_options(CLI::App& command);

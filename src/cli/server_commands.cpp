@@ -44,16 +44,16 @@ void add_servers(const Options& options) {
     fail(kBadInput, "--rack takes one name for all the servers, or one for each");
   }
   Admin admin(keeper::require_config_with_etcd());
-  admin.measure(options.addresses);
+  admin.vet(options.addresses);
   admin.edit([&](Spec& spec) { return append_servers(options, spec); });
-  options.waiting.until(admin, [&](const ClusterStatus& status) -> std::optional<std::string> {
-    for (const std::string& address : options.addresses) {
-      const ServerStatus* server = find_server(status, address);
-      if (server == nullptr || !server->joined) return address + " is joining";
-    }
-    if (status.moving) return "spreading the data";
-    return std::nullopt;
-  });
+  options.waiting.until(admin, confirmed([&](const ClusterStatus& status) -> std::optional<std::string> {
+                          for (const std::string& address : options.addresses) {
+                            const ServerStatus* server = find_server(status, address);
+                            if (server == nullptr || !server->joined) return address + " is joining";
+                          }
+                          if (status.moving) return "spreading the data";
+                          return std::nullopt;
+                        }));
   std::cout << "Added " << count_text(options.addresses.size(), "server") << ".\n";
 }
 
@@ -100,7 +100,7 @@ void remove_servers(const Options& options) {
       const ServerStatus& server = require_server(status, address);
       // A live server that is not draining could be given data between our look and the commit.
       if (server.holds_data || (server.reachable && !(server.draining && wanted->draining))) {
-        return address + " is still in use; run `tessera drain " + address + "` first";
+        return address + " is still in use; run `tessera drain` on it first";
       }
       std::erase_if(spec.servers, [&](const ServerSpec& other) { return other.address == address; });
     }

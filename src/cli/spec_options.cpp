@@ -25,7 +25,7 @@ constexpr uint32_t kHourMs = 3'600'000;
 
 constexpr auto kTuningFields = std::to_array<TuningField>({
     {"homes", &Tuning::homes, 1, kMaxGroupServers, "How many servers of a group share its indexes and logs"},
-    {"silence_ms", &Tuning::silence_ms, 10, kHourMs, "Until a silent server is dropped"},
+    {"silence_ms", &Tuning::silence_ms, 20, kHourMs, "Until a silent server is dropped"},
     {"open_chunk_ms", &Tuning::open_chunk_ms, 30, kHourMs, "Until a client that holds up the log is cut"},
     {"fold_age_ms", &Tuning::fold_age_ms, 1, kHourMs, "The longest that a record waits in the log"},
     {"garbage_percent", &Tuning::garbage_percent, 1, 1000,
@@ -101,7 +101,7 @@ void SpecOptions::add_to(CLI::App& command) {
       .add_option_function<uint32_t>(
           "--lease-ms", [this](uint32_t value) { lease_ms_ = value; },
           "The read lease; 0 trusts no clock (default: 100)")
-      ->check(CLI::Range(0, 5000).description(""));
+      ->check(CLI::Range(0, 2000).description(""));
   tuning_.add_to(command);
 }
 

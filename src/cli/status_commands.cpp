@@ -47,19 +47,9 @@ void status(const Options& options) {
   if (options.shards) std::cout << '\n' << shards_text(now);
 }
 
-std::optional<std::string> unsettled(const ClusterStatus& status) {
-  if (!status.serving) return "not serving";
-  if (!status.whole) return "not whole";
-  for (const ServerStatus& server : status.servers) {
-    if (server.reachable && !server.joined && !server.draining) return server.address + " is joining";
-  }
-  if (status.moving) return "moving data";
-  return std::nullopt;
-}
-
 void wait(const Options& options) {
   Admin admin(keeper::require_config());
-  options.waiting.until(admin, unsettled);
+  options.waiting.until(admin, confirmed(unsettled));
   std::cout << "The cluster is serving and whole, and nothing is moving.\n";
 }
 

@@ -1,12 +1,10 @@
 // The KeeperHost that ships: a thread for each worker, and log lines on standard error.
 #pragma once
 
+#include <spdlog/fwd.h>
+
 #include "config/config.h"
 #include "upkeep/keeper.h"
-
-namespace spdlog {
-class logger;
-}
 
 namespace tessera::keeper {
 

@@ -39,7 +39,7 @@ class ClusterDir {
   // Throws in the same way if any node has ended.
   void require_all_running() const;
 
-  void end(const std::vector<std::string>& nodes) const;
+  void end(const std::vector<std::string>& names) const;
   // Returns how many were running.
   size_t end_all() const;
 

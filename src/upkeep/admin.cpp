@@ -11,6 +11,7 @@ constexpr uint64_t kTermJump = 1000;
 struct Checked {
   Failure failure;
   uint64_t region_bytes = 0;
+  uint64_t incarnation = 0;
   RegionHeader header;
 };
 
@@ -20,6 +21,7 @@ Task<> check_server(Peer& peer, Checked& checked) {
   round.read(*link, kRegionHeaderAt, mutable_bytes_of(checked.header));
   if (!co_await round) checked.failure = peer.address() + ": " + describe(link->fault());
   checked.region_bytes = link->welcome().region_bytes;
+  checked.incarnation = link->welcome().incarnation;
 }
 
 Task<std::vector<Checked>> check_servers(Env& env, std::vector<std::string> addresses, std::string secret) {
@@ -34,7 +36,18 @@ Task<std::vector<Checked>> check_servers(Env& env, std::vector<std::string> addr
   co_return checked;
 }
 
-Failure etcd_failure(const Coordinator& coordinator) { return "etcd: " + coordinator.last_error(); }
+// Under two names, one server could be given two blocks of a stripe.
+Failure find_alias(const std::vector<std::string>& addresses, const std::vector<Checked>& checked) {
+  std::map<uint64_t, std::string> names;
+  for (size_t i = 0; i < checked.size(); ++i) {
+    if (checked[i].failure) continue;
+    const std::string& first = names.emplace(checked[i].incarnation, addresses[i]).first->second;
+    if (first != addresses[i]) return first + " and " + addresses[i] + " are the same server";
+  }
+  return std::nullopt;
+}
+
+Failure etcd_failure(const Coordinator& coordinator) { return coordinator.last_error(); }
 
 Task<Failure> load_spec(Coordinator& coordinator, Spec& spec, int64_t& revision) {
   const auto entries = co_await coordinator.list(kSpecKey);
@@ -71,6 +84,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
   std::vector<std::string> addresses;
   for (const ServerSpec& server : spec.servers) addresses.push_back(server.address);
   const auto checked = co_await check_servers(env, addresses, std::move(secret));
+  if (Failure alias = find_alias(addresses, checked)) co_return alias;
   for (size_t i = 0; i < checked.size(); ++i) {
     if (checked[i].failure) co_return checked[i].failure;
     if (checked[i].header != RegionHeader{})
@@ -97,6 +111,25 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
   if (!entries->empty()) co_return "etcd already holds a cluster under this prefix";
   if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), 0)) co_return etcd_failure(coordinator);
   co_return std::nullopt;
+}
+
+Task<Failure> vet_newcomers(Env& env, Spec spec, std::vector<std::string> addresses, std::string secret) {
+  const size_t newcomers = addresses.size();
+  for (const ServerSpec& server : spec.servers) addresses.push_back(server.address);
+  const auto checked = co_await check_servers(env, addresses, std::move(secret));
+  const uint64_t extent_bytes = spec.geometry.extent_bytes;
+  for (size_t i = 0; i < newcomers; ++i) {
+    const Checked& server = checked[i];
+    if (server.failure) co_return server.failure;
+    if (server.header != RegionHeader{} && server.header != RegionHeader::of(spec.geometry)) {
+      co_return addresses[i] + " belongs to another cluster; restart it to erase it";
+    }
+    if (Directory(spec.geometry).first_extent(extent_bytes, server.region_bytes) >=
+        server.region_bytes / extent_bytes) {
+      co_return addresses[i] + " has too little memory for this cluster";
+    }
+  }
+  co_return find_alias(addresses, checked);
 }
 
 Task<Failure> read_spec(Coordinator& coordinator, Spec& spec) {

@@ -20,6 +20,10 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
 Task<Failure> measure_servers(Env& env, std::vector<std::string> addresses, std::string secret,
                               uint64_t& region_bytes);
 
+// Whether the servers at these addresses may join: they must belong to no other cluster, and none may be a
+// second name for another of them or for one of the spec's.
+Task<Failure> vet_newcomers(Env& env, Spec spec, std::vector<std::string> addresses, std::string secret);
+
 Task<Failure> read_spec(Coordinator& coordinator, Spec& spec);
 
 // Applies `edit`, assigns the shards again, and commits if the result has no fault. `edit` may run twice.

@@ -46,7 +46,7 @@ class Keeper::Impl {
       const bool announced =
           co_await coordinator_.announce(kKeeperPrefix + settings_.name, archive::encode(mine), kPresenceTtl);
       const auto entries = announced ? co_await coordinator_.list(kControlPrefix) : std::nullopt;
-      if (in_touch_ != entries.has_value() || std::exchange(starting_, false)) {
+      if (std::exchange(starting_, false) || in_touch_ != entries.has_value()) {
         host_.log(entries ? Severity::kInfo : Severity::kError,
                   entries ? "in touch with etcd as " + settings_.name
                           : "out of touch with etcd, so no view can change: " + coordinator_.last_error());
