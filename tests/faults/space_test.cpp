@@ -23,10 +23,12 @@ TEST(Space, TheMainJobWritesSeveralTimesTheMemory) {
   Story story({.memory = "160MiB"});
   story.store_in_stripes();
 
-  // The main job, with its reads left out and its keys cut down to this cluster.
+  // The main job, with its reads left out and its keys cut down to two thirds of what this cluster takes.
+  const uint64_t keys =
+      story.cluster.status().at("usable_bytes").get<uint64_t>() * 2 / 3 / 1200 - story.stored.keys().size();
   for (uint64_t written = 0; written < 3 * kClusterBytes;) {
-    const json run = json::parse(story.tessera(
-        {"bench", "--keys=100000", "--reads=0", "--clients=4", "--shape=closed", "--seconds=4", "--json"}));
+    const json run = json::parse(story.tessera({"bench", "--keys=" + std::to_string(keys), "--reads=0",
+                                                "--clients=4", "--shape=closed", "--seconds=4", "--json"}));
     ASSERT_EQ(run.at("failed"), 0) << run;
     ASSERT_GT(run.at("ops"), 0) << run;
     written += run.at("ops").get<uint64_t>() * 1200;
