@@ -134,7 +134,7 @@ uint32_t holder_of(const Shard& shard, Slot slot) {
   const SegmentPlace place = segment_place(geometry, slot.address());
   uint32_t member = 0;
   if (const Segment* segment = shard.segment(place.id)) {
-    for_each_cell(geometry, place.offset, 1,
+    for_each_cell(geometry, *segment, place.offset, 1,
                   [&](CellPiece piece) { member = segment->columns[piece.column].member; });
   }
   return member;
