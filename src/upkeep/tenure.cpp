@@ -151,6 +151,14 @@ Link* Tenure::if_up(uint32_t member) {
   return !link.failed() && link.welcome().incarnation == found->incarnation ? &link : nullptr;
 }
 
+uint64_t Tenure::extents_at(const std::string& address) const {
+  const auto contact = contacts_.find(address);
+  if (contact == contacts_.end() || !contact->second.link) return 0;
+  const uint64_t region_bytes = contact->second.link->welcome().region_bytes;
+  return (region_bytes / geometry_.extent_bytes) -
+         directory_.first_extent(geometry_.extent_bytes, region_bytes);
+}
+
 Link& Tenure::link(const Copy& copy) {
   const Member* member = view_.member(copy.member);
   TESSERA_CHECK(member != nullptr && contacts_[member->address].link,

@@ -46,6 +46,8 @@ class Tenure final : SegmentReader::Members {
 
   // Null unless the member is up, and this keeper has its owner word.
   Link* if_up(uint32_t member) override;
+  // How many extents the server hands out, or 0 if it is out of reach. It need not be in the view yet.
+  uint64_t extents_at(const std::string& address) const;
   bool reaches(const Copy& copy) { return if_up(copy.member) != nullptr; }
   // Of a copy that was reached after the last survey. It may have failed since.
   Link& link(const Copy& copy);

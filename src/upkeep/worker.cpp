@@ -107,8 +107,10 @@ class Worker final : public KeeperHost::Running {
 
   // Indexes spread beyond the setting when they would take over a third of their servers' memory.
   uint32_t homes(const View& view) {
-    const uint64_t room =
-        view.copies.empty() ? 0 : chores_->extents().extents_of(view.copies.front().member) / 3;
+    uint64_t room = view.copies.empty() ? 0 : chores_->extents().extents_of(view.copies.front().member) / 3;
+    // A first layout that ignored this would leave a small cluster full until its shards had moved.
+    if (view.copies.empty() && !view.members.empty())
+      room = tenure_.extents_at(view.members.front().address) / 3;
     const uint64_t copies = view.geometry().m + 1;
     if (room > 0)
       servers_for_copies_ = divide_up(shards_in_group(view) * copies * tenure_.layout().extents(), room);
