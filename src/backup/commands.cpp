@@ -2,6 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
+#include <thread>
+
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "backup/restore.h"
@@ -13,7 +16,7 @@ namespace {
 
 struct Flags {
   std::string file;
-  unsigned threads = 4;
+  unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
   bool overwrite = false;
   bool keep_existing = false;
   bool check = false;

@@ -9,7 +9,9 @@ namespace tessera::backup {
 namespace {
 
 constexpr size_t kBlocksInFlight = 4;
-constexpr size_t kMaxPutsInFlight = 4096;
+// More puts than this fall out of the cache between their steps, and cost half as much again.
+constexpr size_t kMaxPutsInFlight = 512;
+constexpr size_t kReadAheadBytes = 2 * kMiB;
 constexpr int kSlotShift = 32;  // A tag is a block's slot, and then the index of an entry.
 // The keeper may still be making room, by cleaning or by growing an index.
 constexpr std::chrono::seconds kPatienceWhenFull{5};
@@ -23,7 +25,10 @@ class Loader {
   void run() {
     while (!crew_.stopping() && refill()) {
       submit();
-      for (const tessera_result& result : client_.poll(kRetryAfter)) take(result);
+      // Taking every result before sending more keeps the puts in step, so that they share messages.
+      for (Results results = client_.poll(kRetryAfter); !results.empty(); results = client_.poll()) {
+        for (const tessera_result& result : results) take(result);
+      }
       tally_.written += std::exchange(written_, 0);
     }
   }
@@ -40,16 +45,15 @@ class Loader {
 
   // Returns whether there is anything left to do.
   bool refill() {
-    bool busy = false;
-    for (uint64_t i = 0; i < slots_.size(); ++i) {
+    for (uint64_t i = 0; i < slots_.size() && held_bytes_ < kReadAheadBytes; ++i) {
       Slot& slot = slots_[i];
       if (slot.unfinished == 0 && file_.next(slot.block)) {
         slot.unfinished = slot.block.entries.size();
+        held_bytes_ += slot.block.bytes.size();
         for (uint64_t entry = 0; entry < slot.unfinished; ++entry) unsent_.push_back(i << kSlotShift | entry);
       }
-      busy |= slot.unfinished > 0;
     }
-    return busy;
+    return held_bytes_ > 0;
   }
 
   void submit() {
@@ -95,6 +99,7 @@ class Loader {
     Slot& slot = slots_[tag >> kSlotShift];
     if (--slot.unfinished > 0) return;
     crew_.advance(slot.block.entries.size(), slot.block.bytes.size());
+    held_bytes_ -= slot.block.bytes.size();
     progress_at_ = Clock::now();
   }
 
@@ -106,6 +111,7 @@ class Loader {
   std::array<Slot, kBlocksInFlight> slots_;
   std::deque<uint64_t> unsent_;
   size_t in_flight_ = 0;
+  size_t held_bytes_ = 0;  // Of the blocks that are unfinished.
   uint64_t written_ = 0;  // And not yet in the tally.
   Clock::time_point progress_at_ = Clock::now();
   Clock::time_point resume_at_;

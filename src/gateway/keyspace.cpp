@@ -10,6 +10,8 @@
 namespace tessera::gateway {
 namespace {
 
+// COUNT is a hint. Honouring the usual 10 would take thousands of calls to cross even an empty index.
+constexpr uint32_t kLeastPageKeys = 256;
 constexpr uint32_t kMaxPageKeys = 4096;
 constexpr size_t kMaxPatternBytes = 1024;
 
@@ -75,7 +77,7 @@ class Walk {
 
 struct ScanOptions {
   uint64_t cursor = 0;
-  uint32_t count = 0;
+  uint32_t count = kLeastPageKeys;
   std::string pattern = "*";
   bool wants_strings = true;
 };
@@ -112,7 +114,7 @@ Task<> scan(Args args, Session& session, Reply& reply) {
     if (is(args[i], "match")) {
       options.pattern = pattern_argument(args[i + 1]);
     } else if (is(args[i], "count") && integer_argument(args[i + 1]) > 0) {
-      options.count = std::min<int64_t>(integer_argument(args[i + 1]), kMaxPageKeys);
+      options.count = std::clamp<int64_t>(integer_argument(args[i + 1]), kLeastPageKeys, kMaxPageKeys);
     } else if (is(args[i], "type")) {
       options.wants_strings = is_string_type(args[i + 1]);
     } else {
