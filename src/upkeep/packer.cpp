@@ -27,6 +27,7 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
 
   Result result = Result::kMoved;
   std::vector<Move> moves;
+  std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
     const auto& [bytes, address] = candidates[i];
     const Slot live = slots[i];
@@ -37,6 +38,12 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
     if (TESSERA_MUTANT(live_by_address) && live.full() && live.address() != address) continue;
     if (!live.full()) {
       if (!TESSERA_MUTANT(drop_tombstones)) moves.push_back({header.slot, live});
+      continue;
+    }
+    // An interrupted move leaves a record in two places. Copying both would keep both alive for ever.
+    if (live.address() != address && !in_log(tenure_.geometry(), live.address())) {
+      TESSERA_PROBE("record moved already");
+      already_moved.push_back({header.slot, live});
       continue;
     }
     Move move{header.slot, live, bytes, 0, in_log(tenure_.geometry(), address)};
@@ -50,6 +57,9 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
     }
     moves.push_back(move);
   }
+
+  // These only bring the checkpoints into line. They go first, in case the other place is moved here too.
+  moves.insert(moves.begin(), already_moved.begin(), already_moved.end());
 
   if (const Result written = co_await write_stripes(moves); written != Result::kMoved) co_return written;
   TESSERA_PROBE("stripes written");
