@@ -33,7 +33,9 @@ Target choose_target(const TesseraCluster& cluster, Victim victim) {
     const Json& shards = status.at("shards");
     const auto shard =
         std::ranges::find_if(shards, [&](const Json& one) { return one.at("home") == server.at("address"); });
-    return {node, (shard == shards.end() ? shards.front() : *shard).at("keeper"), bytes};
+    // A keeper's name is its node's, then a suffix that tells one start from the next.
+    const std::string keeper = (shard == shards.end() ? shards.front() : *shard).at("keeper");
+    return {node, keeper.substr(0, keeper.find('#')), bytes};
   }
   throw Failure("no server has that role", kExitUsage);
 }

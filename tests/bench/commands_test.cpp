@@ -93,7 +93,7 @@ TEST(Compare, CountsEveryProcessOfBothStores) {
 TEST(Measure, RunsEachScenario) {
   const Arguments load{"--clients", "3", "--rate", "3000", "--warmup", "0"};
   for (const auto& [scenario, figure] : std::vector<std::pair<Arguments, std::string>>{
-           {Arguments{"failover", "--victim", "standby"} + kSmall, "seconds_until_whole"},
+           {Arguments{"failover", "--fault", "kill-with-keeper"} + kSmall, "seconds_until_whole"},
            {Arguments{"counter", "--incrementers", "4"} + kSmall, "others_p99_us"},
            {Arguments{"poller"} + kSmall, "slow_longest_ms"},
            {Arguments{"calls", "--sizes", "8,70000", "--data", "4MiB"} + kSmall, "round_trips"},
