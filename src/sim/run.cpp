@@ -24,6 +24,12 @@ class Run {
     Workload workload(cluster_, plan_.workload);
     Nemesis nemesis(cluster_, plan_.faults);
     const Changes changes(cluster_, plan_.faults.changes);
+    const ProbeWatch probes([&](std::string_view name) {
+      const Thread* thread = Thread::current();
+      cluster_.world.trace(Detail::kEvents, "  {} probe: {}", thread != nullptr ? thread->machine().name : "",
+                           name);
+      nemesis.saw_probe(name);
+    });
     try {
       storm(workload, nemesis);
       heal(workload, changes);
@@ -38,12 +44,6 @@ class Run {
 
  private:
   void storm(Workload& workload, Nemesis& nemesis) {
-    const ProbeWatch probes([&](std::string_view name) {
-      const Thread* thread = Thread::current();
-      cluster_.world.trace(Detail::kEvents, "  {} probe: {}", thread != nullptr ? thread->machine().name : "",
-                           name);
-      nemesis.saw_probe(name);
-    });
     workload.on_request = [&](ClientProcess& client) { nemesis.saw_request(client.machine); };
     if (plan_.faults.none()) workload.expect_answers();
     workload.allow(plan_.workload.operations);

@@ -55,6 +55,7 @@ bool Cleaner::due(Mood mood) {
   if (victim == nullptr || garbage <= allowed) victim = narrow;
   if (victim == nullptr) return false;
   victim->open = false;
+  victim->doomed = true;
   walk_.begin(victim->segment.id);
   return true;
 }
@@ -67,6 +68,7 @@ Task<Packer::Result> Cleaner::clean_more() {
     result = co_await packer_.move_live(records);
   if (result == Packer::Result::kMoved && !walk_.finished(victim)) co_return result;
   walk_.end();
+  victim.doomed = false;
   if (result != Packer::Result::kMoved) co_return result;
 
   TESSERA_PROBE("segment cleaned");

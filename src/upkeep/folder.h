@@ -8,7 +8,8 @@ namespace tessera {
 class Folder {
  public:
   Folder(Tenure& tenure, SegmentTable& segments, Extents& extents)
-      : tenure_(tenure), packer_(tenure, segments, extents, tenure.report().folded_bytes) {}
+      : tenure_(tenure),
+        packer_(tenure, segments, extents, tenure.report().folded_bytes, Packer::Reserve::kLeave) {}
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();

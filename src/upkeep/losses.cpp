@@ -62,6 +62,7 @@ Task<bool> give_up_records(Tenure& tenure, SegmentTable& segments, Extents& exte
       continue;
     hopeless.insert(id);
     state.open = false;
+    state.doomed = true;
   }
   Packer packer(tenure, segments, extents, tenure.report().cleaned_bytes);
   uint64_t erased = 0;

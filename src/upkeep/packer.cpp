@@ -74,21 +74,58 @@ Task<> Packer::take_block(Column& column, bool& good) {
   if (!co_await extents_.take_block(column)) good = false;
 }
 
+bool Packer::can_append(const SegmentState& state) const {
+  return !state.doomed && !state.damaged &&
+         std::ranges::all_of(state.segment.columns, [&](const Column& column) {
+           return tenure_.if_up(column.member) != nullptr && is_eligible(tenure_.view(), column.member);
+         });
+}
+
+std::optional<Segment> Packer::plan_segment(uint64_t record_bytes) const {
+  const View& view = tenure_.view();
+  const Geometry& geometry = tenure_.geometry();
+  auto free = extents_.free_extents();
+  // Only a record too large for a narrower segment makes one server take two columns.
+  const auto least_k = static_cast<uint32_t>(divide_up(record_bytes, geometry.extent_bytes));
+  auto segment = place_segment(view, std::max(widest_k(view, free), least_k), free);
+  size_t entries = segments_.all().size() + 1;
+  for (uint32_t spare_k = 0; segment && reserve_ == Reserve::kLeave && spare_k < geometry.k; ++entries) {
+    const auto spare = place_segment(view, widest_k(view, free), free);
+    if (!spare) return std::nullopt;
+    spare_k += spare->k;
+  }
+  return entries <= geometry.max_segments ? segment : std::nullopt;
+}
+
+// Each fault leaves a segment unfinished, which must not use up the reserve. Whoever wrote past its last
+// stripe has been cut since.
+SegmentState* Packer::reopen_segment(uint64_t record_bytes) {
+  const Geometry& geometry = tenure_.geometry();
+  SegmentState* best = nullptr;
+  uint64_t most_room = record_bytes - 1;
+  for (auto& [id, state] : segments_.all()) {
+    const uint64_t room = state.segment.capacity(geometry) - state.filled_bytes(geometry);
+    if (room <= most_room || !can_append(state)) continue;
+    best = &state;
+    most_room = room;
+  }
+  if (best != nullptr) TESSERA_PROBE("segment reopened");
+  return best;
+}
+
 Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
   if (SegmentState* state = open_ ? segments_.find(*open_) : nullptr; state != nullptr && state->open) {
-    const auto writable = [&](const Column& column) {
-      return tenure_.if_up(column.member) != nullptr && is_eligible(tenure_.view(), column.member);
-    };
-    if (std::ranges::all_of(state->segment.columns, writable)) co_return state;
+    if (can_append(*state)) co_return state;
     state->open = false;
   }
   co_await extents_.refresh();
-  const auto free = extents_.free_extents();
-  // Only a record too large for a narrower segment makes one server take two columns.
-  const auto least_k = static_cast<uint32_t>(divide_up(record_bytes, tenure_.geometry().extent_bytes));
-  auto placed = place_segment(tenure_.view(), std::max(widest_k(tenure_.view(), free), least_k), free);
-  if (!placed) co_return nullptr;
-  Segment& segment = *placed;
+  auto planned = plan_segment(record_bytes);
+  if (!planned) {
+    SegmentState* state = reserve_ == Reserve::kUse ? reopen_segment(record_bytes) : nullptr;
+    if (state != nullptr) open_ = state->segment.id;
+    co_return state;
+  }
+  Segment& segment = *planned;
   if (segment.k < tenure_.geometry().k) TESSERA_PROBE("narrow segment");
   // Parity is seldom read, so every server should have its share of it.
   std::ranges::rotate(

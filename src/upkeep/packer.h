@@ -24,9 +24,17 @@ class Packer {
     kDamagedSlot,
   };
 
+  // Cleaning needs room for one segment to make any more, so folding must leave it that.
+  enum class Reserve : uint8_t { kUse, kLeave };
+
   // Each packer fills segments of its own, which keeps records of different ages apart.
-  Packer(Tenure& tenure, SegmentTable& segments, Extents& extents, uint64_t& moved_bytes)
-      : tenure_(tenure), segments_(segments), extents_(extents), moved_bytes_(moved_bytes) {}
+  Packer(Tenure& tenure, SegmentTable& segments, Extents& extents, uint64_t& moved_bytes,
+         Reserve reserve = Reserve::kUse)
+      : tenure_(tenure),
+        segments_(segments),
+        extents_(extents),
+        moved_bytes_(moved_bytes),
+        reserve_(reserve) {}
 
   Task<Result> move_live(std::span<const Candidate> candidates);
 
@@ -41,6 +49,9 @@ class Packer {
   };
 
   Task<SegmentState*> open_segment(uint64_t record_bytes);
+  bool can_append(const SegmentState& state) const;
+  std::optional<Segment> plan_segment(uint64_t record_bytes) const;
+  SegmentState* reopen_segment(uint64_t record_bytes);
   Task<> take_block(Column& column, bool& good);
   Task<Result> write_stripes(std::span<Move> moves);
   Task<bool> send_stripes(SegmentState& state, MutableBytes data);
@@ -51,6 +62,7 @@ class Packer {
   SegmentTable& segments_;
   Extents& extents_;
   uint64_t& moved_bytes_;
+  Reserve reserve_;
   std::optional<uint32_t> open_;
   Scratch data_;
   Scratch parity_;

@@ -84,14 +84,19 @@ uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_ext
 }
 
 std::optional<Segment> place_segment(const View& view, uint32_t k,
-                                     std::map<uint32_t, uint64_t> free_extents) {
+                                     std::map<uint32_t, uint64_t>& free_extents) {
+  std::set<uint32_t> used;
   Segment segment{.k = TESSERA_MUTANT(no_narrowing) ? view.geometry().k : k};
   while (segment.columns.size() < segment.k + view.geometry().m) {
     const auto member = pick_member(view, {segment.columns.data(), segment.columns.size()}, free_extents);
     if (!member) return std::nullopt;
     --free_extents[*member];
     segment.columns.push_back({*member});
+    used.insert(*member);
   }
+  const size_t servers =
+      std::ranges::count_if(view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
+  if (used.size() < std::clamp<size_t>(servers, 2, segment.columns.size())) return std::nullopt;
   return segment;
 }
 

@@ -27,8 +27,10 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
 // The largest k that gives each column of a new segment a server of its own.
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents);
 
-// A new segment with its members chosen, unless too few extents are free.
-std::optional<Segment> place_segment(const View& view, uint32_t k, std::map<uint32_t, uint64_t> free_extents);
+// Chooses the members of a new segment, and counts its extents off. Columns share a server only if there
+// are too few servers, never because the others are full.
+std::optional<Segment> place_segment(const View& view, uint32_t k,
+                                     std::map<uint32_t, uint64_t>& free_extents);
 
 // How many full-width segments' worth of records fit in these numbers of extents, one number for each
 // server, and in `entries` entries of segment tables.

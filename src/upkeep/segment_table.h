@@ -11,6 +11,7 @@ struct SegmentState {
   Segment segment;
   Time born;
   bool open = false;     // Stripes are still being added.
+  bool doomed = false;   // Its records are being moved out, so none may be added.
   bool damaged = false;  // A record in it is beyond repair, so it cannot be cleaned.
   // By the checkpoint. It guides cleaning, and nothing is ever freed on its word.
   uint64_t live_bytes = 0;
