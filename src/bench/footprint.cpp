@@ -85,12 +85,8 @@ void measure_sizes(const Scenario& scenario, const std::vector<uint32_t>& sizes,
 void measure_churn(const Scenario& scenario, const std::vector<uint32_t>& percents_full, double turnovers) {
   for (const uint32_t percent : percents_full) {
     const TesseraCluster cluster(scenario.plan, 0);
-    double usable = 0;
-    wait_for("the keepers' reports", 30 * kSecond, [&] {
-      const Json status = cluster.status();
-      usable = status.at("usable_bytes");
-      return status.at("counted") != 0;
-    });
+    // The first reports overstate it, until every shard has placed its index and log.
+    const double usable = cluster.status_at_rest().at("usable_bytes");
     Job job = scenario.job;
     const double record_bytes = job.key_size + job.value_size;
     const double present = (1 - job.deletes) * (1 - job.expiring);
