@@ -449,7 +449,7 @@ class Client {
         answers[i].message = last_error();
       }
     }
-    while (waiting > 0) collect();
+    while (waiting > 0) collect();  // NOLINT(bugprone-infinite-loop): collect lowers it.
   }
 
   std::unique_ptr<tessera_client, Close> handle_;
