@@ -28,7 +28,9 @@ Task<Time> Chores::step() {
   const bool reported = co_await write_report();
   const Time now = tenure_.env().now();
   if (!finished || !reported) co_return now + kAfterInterruption;
-  co_return busy_ ? now : std::min(folder_.next_poll(), mover_.due().value_or(Time::max()));
+  // A job that is due and was passed over waits for something, which a loop without a pause would never see.
+  co_return busy_ ? now
+                  : std::max(std::min(folder_.next_poll(), mover_.due().value_or(Time::max())), now + 1ms);
 }
 
 Task<bool> Chores::work() {

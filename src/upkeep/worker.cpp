@@ -36,7 +36,8 @@ class Worker final : public KeeperHost::Running {
   Task<> run() {
     for (;;) {
       const Time next = co_await step();
-      co_await disturbed_.wait_at_most(next - env_.now());
+      // Never zero, which would go on in this turn, before the connections have been heard.
+      co_await disturbed_.wait_at_most(std::max<Duration>(next - env_.now(), 1ns));
     }
   }
 
