@@ -105,10 +105,8 @@ FaultPlan draw_faults(Dice& dice) {
   return plan;
 }
 
-// Room for all that the workload can store, however the shards and segments fall.
-uint64_t ample_region_bytes(const Plan& plan) {
-  const Geometry& geometry = plan.layout.spec.geometry;
-  const uint64_t record_bytes = plan.workload.keys * (plan.workload.value_bytes + 200);
+// Room for that many bytes of records, however the shards and segments fall.
+uint64_t region_bytes_for(const Geometry& geometry, uint64_t record_bytes) {
   const uint64_t shard_bytes = (2 * geometry.log_bytes) + (32 * geometry.extent_bytes);
   return round_up((geometry.shards * shard_bytes) + (6 * record_bytes / geometry.k) + (64 * kKiB), 64 * kKiB);
 }
@@ -192,9 +190,6 @@ void bend_full(Plan& plan, Dice& dice) {
   plan.workload.weights[TESSERA_PUT] = 150;
   plan.workload.may_fill = true;
   plan.layout.spec.geometry.max_segments = dice.pick({12U, 64U});
-  Plan empty = plan;
-  empty.workload.keys = 0;
-  plan.layout.region_bytes = ample_region_bytes(empty);
 }
 
 constexpr std::array kProfiles{
@@ -221,7 +216,10 @@ Plan make_plan(uint64_t seed, const Profile* profile) {
   const Profile& chosen = profile != nullptr ? *profile : drawn;
   plan.profile = chosen.name;
   chosen.bend(plan, dice);
-  if (plan.layout.region_bytes == 0) plan.layout.region_bytes = ample_region_bytes(plan);
+  // The workload may add some keys as it goes.
+  const uint64_t record_bytes =
+      plan.workload.may_fill ? 0 : (plan.workload.keys + 50) * (plan.workload.value_bytes + 200);
+  plan.layout.region_bytes = region_bytes_for(plan.layout.spec.geometry, record_bytes);
   return plan;
 }
 

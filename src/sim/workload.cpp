@@ -5,6 +5,15 @@
 namespace tessera::sim {
 namespace {
 
+// Checking a key takes time that is exponential in its writes of open outcome. At this much doubt, a new key
+// takes its place. It is still checked, and read at the end.
+constexpr uint32_t kMostDoubt = 24;
+
+uint32_t doubt_of(const Request& request) {
+  if (request.op == TESSERA_GET || request.op == TESSERA_SCAN) return 0;
+  return request.op == TESSERA_INCREMENT ? 3 : 1;
+}
+
 // Adds letters to `name` until only its record tells it from `other`.
 void make_twin(std::string& name, const std::string& other, const Geometry& geometry) {
   const auto place = [&](const std::string& key) {
@@ -31,15 +40,19 @@ Workload::Workload(Cluster& cluster, WorkloadPlan plan)
     std::string name = fmt::format("{}{}", counter ? 'n' : 'k', index);
     if (dice_.one_in(8)) name.append(dice_.below(30), '.');
     if (index > 0 && index <= plan_.twin_keys)
-      make_twin(name, keys_.front().name, cluster.views().at(0).geometry());
-    cluster.ledger.history[name];  // So that scans account for it.
-    keys_.push_back({std::move(name), counter});
+      make_twin(name, keys_.front()->name, cluster.views().at(0).geometry());
+    keys_.push_back(add_key(std::move(name), counter));
   }
   for (const WorkloadPlan::Client& habits : plan_.clients) {
     ClientProcess& client = cluster.add_client(habits.settings);
     if (habits.tick) client.poll_every(*habits.tick);
     client.start();
   }
+}
+
+Workload::Key* Workload::add_key(std::string name, bool counter) {
+  cluster_.ledger.history[name];  // So that scans account for it.
+  return &all_keys_.emplace_back(std::move(name), counter);
 }
 
 void Workload::allow(uint32_t operations) {
@@ -83,9 +96,13 @@ void Workload::act(size_t client) {
 
 void Workload::send(size_t client) {
   --allowed_;
-  Key& key = keys_[dice_.below(dice_.percent(plan_.hot_percent) ? plan_.hot_keys : plan_.keys)];
+  Key*& place = keys_[dice_.below(dice_.percent(plan_.hot_percent) ? plan_.hot_keys : plan_.keys)];
+  if (place->doubt >= kMostDoubt)
+    place = add_key(fmt::format("{}{}", place->name.front(), all_keys_.size()), place->counter);
+  Key& key = *place;
   Request request = draw_request(key, plan_.clients[client].reads_only);
   request.timeout = !expects_answers_ && dice_.one_in(plan_.haste_odds) ? dice_.any_scale(1ms, 1s) : 0s;
+  key.doubt += doubt_of(request);
   ClientProcess& process = cluster_.clients[client];
   process.submit(std::move(request),
                  [this, client, &key, strict = expects_answers_](const Request& sent, const Answer& answer) {
@@ -157,6 +174,7 @@ void Workload::learn(Key& key, const Request& request, const Answer& answer, boo
     key.versions = {answer.version, key.versions[0]};
   }
   const tessera_status status = answer.status;
+  if (status != TESSERA_UNKNOWN) key.doubt -= doubt_of(request);
   const bool definite =
       status <= TESSERA_CONFLICT || (status == TESSERA_INVALID && request.op == TESSERA_INCREMENT);
   if (definite) return;

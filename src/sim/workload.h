@@ -25,9 +25,11 @@ class Workload {
     bool counter = false;
     std::array<tessera_version, 2> versions{};  // The last two that any client saw.
     uint32_t ids = 0;
+    uint32_t doubt = 0;  // Of its writes that are in flight or ended unknown.
     std::optional<Request> to_repeat;
   };
 
+  Key* add_key(std::string name, bool counter);
   void think(size_t client);
   void act(size_t client);
   void send(size_t client);
@@ -39,7 +41,8 @@ class Workload {
   Cluster& cluster_;
   Dice& dice_;
   WorkloadPlan plan_;
-  std::vector<Key> keys_;
+  std::deque<Key> all_keys_;
+  std::vector<Key*> keys_;  // In use.
   std::vector<bool> thinking_;
   std::deque<bool> watched_;
   uint32_t allowed_ = 0;
