@@ -67,13 +67,16 @@ Task<bool> Extents::take(uint32_t member, ExtentEntry entry, uint64_t count, std
     }
     if (!co_await round) co_return false;
     for (size_t i = 0; i < tried.size(); ++i) {
-      if (before[i] != Word{}) {
-        table.entries[tried[i]] = std::bit_cast<ExtentEntry>(before[i]);
-        continue;
-      }
+      if (before[i] != Word{}) continue;
       taken.push_back(tried[i]);
       --count;
     }
+    if (count == 0) break;
+    // Another shard has taken some. After a failover that can be a whole copy, too many to find one at a
+    // time.
+    Round reading;
+    reading.read(*link, tenure_.directory().extent_entry(0), mutable_bytes_in(table.entries));
+    if (!co_await reading) co_return false;
   }
   co_return true;
 }
