@@ -106,7 +106,7 @@ TEST_P(OneParity, PausedHomeWakesAndNothingIsLost) {
 }
 
 TEST(OneParityInTurn, NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes) {
-  Story story({}, 100'000);
+  Story story({.more_flags = {"--shards=1"}}, 100'000);
   story.store_in_stripes();
   story.start_load();
 
