@@ -42,7 +42,7 @@ class Cluster {
   void count_jobs(int change) {
     jobs_ += change;
     // The last few of a batch stay in step too.
-    if (batching() || jobs_ == 0) peers_.dialing().lockstep = batching() ? 500us : 0us;
+    if (batching() || jobs_ == 0) peers_.dialing().lockstep = batching() ? 5ms : 0ms;
   }
 
  private:

@@ -5,8 +5,9 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kLeastPatience = 5ms;
+constexpr Duration kLeastPatience = 10ms;
 constexpr Duration kAskAfter = 20ms;
+constexpr Duration kLongestPause = 60ms;
 // Enough for a client that polls 20 times a second to claim, log and publish.
 constexpr Duration kMostPatience = 400ms;
 
@@ -36,25 +37,34 @@ bool Contention::must_stand_back(const Route& route) {
   return false;
 }
 
-Duration Contention::back_off() {
+void Contention::count_loss() {
   ++shard_.cluster().stats().write_conflicts;
-  const Duration most = shard_.priority().ticket == ticket_ ? 100us : 300us * (1 << std::min(losses_, 5U));
   ++losses_;
+}
+
+// The more writers there are, the longer each has waited. So together they look at a steady rate, and do
+// not swamp the home that the winner needs.
+Duration Contention::back_off(Time begin) {
+  count_loss();
+  const Duration age = shard_.cluster().env().now() - begin;
+  const Duration most =
+      shard_.priority().ticket == ticket_ ? 100us : std::clamp<Duration>(age / 2, 300us, kLongestPause);
   return (most / 2) + Duration(shard_.cluster().random().below(static_cast<uint64_t>(most.count() / 2)));
 }
 
-void Contention::press(const Route& route, Time begin) {
+bool Contention::press(const Route& route, Time begin) {
   Env& env = shard_.cluster().env();
   const PriorityWord& priority = shard_.priority();
-  if (losses_ == 0 || priority.ticket == ticket_) return;
+  if (losses_ == 0 || priority.ticket == ticket_) return false;
   const Duration age = env.now() - begin;
-  if (age < kAskAfter) return;
+  if (age < kAskAfter) return false;
   if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket_};
-  const bool older = static_cast<int32_t>(priority.since_ms - asked_->since_ms) > 0;
-  if (priority.ticket == 0 || older || priority_is_stale()) {
-    TESSERA_PROBE("priority asked for");
-    shard_.swap_priority(route, priority, *asked_);
-  }
+  // Taking it from a writer of about the same age would only waste that one's turn.
+  const bool much_older = static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > age / 2;
+  if (priority.ticket != 0 && !much_older && !priority_is_stale()) return false;
+  TESSERA_PROBE("priority asked for");
+  shard_.swap_priority(route, priority, *asked_);
+  return true;
 }
 
 void Contention::withdraw(const Route& route) {

@@ -15,10 +15,12 @@ class Contention {
   // Whether an older writer of this key has asked the others to stand back.
   bool must_stand_back(const Route& route);
 
-  // Counts a loss, and returns how long to wait before looking again.
-  Duration back_off();
-  // Asks for priority if this writer, which began at `begin`, has been losing for a while.
-  void press(const Route& route, Time begin);
+  void count_loss();
+  uint32_t losses() const { return losses_; }
+  // Counts a loss, and returns how long a writer that began at `begin` should wait before it looks again.
+  Duration back_off(Time begin);
+  // Asks for priority if it has been losing for a while, and says whether it did.
+  bool press(const Route& route, Time begin);
   void withdraw(const Route& route);
   void note_round_trip(Duration time) { round_trip_ = time; }
 

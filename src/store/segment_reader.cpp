@@ -57,7 +57,10 @@ Task<bool> SegmentReader::read_column(const Segment& segment, uint32_t column, u
     };
     const auto direct = [&] { return (sources >> column & 1) != 0; };
     const auto enough = [&] { return direct() || std::cmp_equal(std::popcount(sources), k); };
+    // A server that is down may take long to say nothing, so one that is up is worth a later try.
+    const auto up = [&](const Column& source) { return members_.if_up(source.member) != nullptr; };
     for (const bool last_resort : {false, true}) {
+      if (last_resort && (enough() || std::ranges::count_if(segment.columns, up) >= k)) break;
       // Starting at the column itself tries it first, and spreads decoding over the others.
       for (uint32_t step = 0; step < columns && !enough(); ++step) {
         consider((column + step) % columns, last_resort);

@@ -64,7 +64,8 @@ class Write {
   Task<Step> update();
   Task<Step> insert();
   Task<Step> commit(Sighting base, const Claim* claim);
-  Task<Step> read_slot(uint32_t index, Duration patience = {});
+  Task<Step> read_slot(uint32_t index);
+  Task<Step> wait_for_others();
   Task<Step> make_room(uint64_t bytes);
   Task<Step> finish_unchanged();
   Task<Identity> identify(Sighting seen, RecordRead& read, bool answered, bool whole = false);
@@ -127,14 +128,40 @@ Task<bool> Write::exchange(Round& round, bool* answered) {
   co_return shard_.home_shows_epoch(*route_, signs);
 }
 
-Task<Write::Step> Write::read_slot(uint32_t index, Duration patience) {
+Task<Write::Step> Write::read_slot(uint32_t index) {
   Word word;
-  Round round(patience);
+  Round round;
   round.read(home(), route_->slot_address(index), mutable_bytes_of(word));
-  const Time start = cluster_.env().now();
   if (!co_await exchange(round)) co_return Step::kTrouble;
-  contention_.note_round_trip(std::max(cluster_.env().now() - start - patience, Duration::zero()));
   seen_ = {index, route_->loaded(word)};
+  co_return Step::kSeen;
+}
+
+Task<Write::Step> Write::wait_for_others() {
+  Env& env = cluster_.env();
+  job_.delay = kContended;
+  const Duration pause = contention_.back_off(job_.begin.time);
+  // In a batch the first looks ride on its other rounds. One that has just asked for priority looks at once.
+  const bool rides = cluster_.batching() && contention_.losses() <= 4;
+  if (!contention_.press(*route_, job_.begin.time) && !rides) co_await sleep_for(env, pause);
+
+  const Sighting old = seen_;
+  Word word;
+  Signs signs;
+  RecordRead read;
+  Round round(rides ? Round::kUntilIdle : Duration::zero());
+  // Knowing whose slot this is spares a round if this put turns out to be overwritten.
+  if (old.slot.full() && in_log(shard_.geometry(), old.slot.address()) && !knows_plain(old)) {
+    read.start(round, shard_, *route_, old.slot, kRecordHeaderBytes + key_.size());
+  }
+  round.read(home(), route_->slot_address(old.index), mutable_bytes_of(word));
+  shard_.read_signs(round, home(), signs);
+  ++cluster_.stats().round_trips;
+  const Time start = env.now();
+  if (!co_await round || !shard_.home_shows_epoch(*route_, signs)) co_return Step::kTrouble;
+  contention_.note_round_trip(env.now() - start);
+  if (RecordCodec::starts_plain(read.bytes(), old, key_, hash_)) cluster_.hints().note(hash_, old, true);
+  seen_.slot = route_->loaded(word);
   co_return Step::kSeen;
 }
 
@@ -235,7 +262,6 @@ Task<Write::Step> Write::act() {
     if (slot.full() && !surely_writes_ && !likely_to_write(requests_, seen_)) co_return co_await update();
   }
 
-  contention_.press(*route_, job_.begin.time);
   const bool claimed = slot.claims() > 0 && !contention_.is_stale(seen_);
   if (claimed || slot.claims() == kMaxClaims || contention_.must_stand_back(*route_)) {
     if (logged_ && TESSERA_MUTANT(give_up_logged) && requests_.front().condition == TESSERA_IF_VERSION) {
@@ -243,14 +269,11 @@ Task<Write::Step> Write::act() {
       co_return Step::kDone;
     }
     if (!claimed && slot.claims() == kMaxClaims) shard_.call_keeper(*route_, Call::kClearClaims);
-    job_.delay = kContended;
-    // In a batch the first looks ride on its later rounds. Otherwise they must not, or they would spin.
-    const Duration pause = contention_.back_off();
-    const bool rides = cluster_.batching() && pause < 1ms;
-    if (!rides) co_await sleep_for(cluster_.env(), pause);
-    co_return co_await read_slot(seen_.index, rides ? pause : Duration::zero());
+    co_return co_await wait_for_others();
   }
   if (slot.claims() > 0) TESSERA_PROBE("claimed over");
+  // A slow writer may never see a claim, and still lose every race for one.
+  contention_.press(*route_, job_.begin.time);
   co_return co_await (slot.full() ? update() : insert());
 }
 
@@ -281,7 +304,7 @@ Task<Write::Step> Write::finish_if_overwritten() {
                         seen_.slot.version() - hint->slot.version() < 3;
   if (!same_key) {
     RecordRead read;
-    Round round;
+    Round round(cluster_.batching() ? Round::kUntilIdle : Duration::zero());
     read.start(round, shard_, *route_, seen_.slot, kRecordHeaderBytes + key_.size());
     shard_.start_confirming(route_, job_.begin, Trust::kExact);
     const bool answered = co_await round;
@@ -325,7 +348,7 @@ Task<Write::Step> Write::resolve() {
     if (!hidden_since_) hidden_since_ = cluster_.env().now();
     if (!all_blind(requests_) || cluster_.env().now() - *hidden_since_ > kHopeForOverwrite)
       co_return Step::kUnknown;
-    co_await sleep_for(cluster_.env(), contention_.back_off());
+    co_await sleep_for(cluster_.env(), contention_.back_off(job_.begin.time));
     co_return Step::kLookUp;
   }
   maybe_applied_ = maybe_applied_ || !dead;
@@ -363,7 +386,7 @@ Task<Write::Step> Write::update() {
     // overwritten.
     if (answered && RecordCodec::starts_plain(read.bytes(), seen, key_, hash_))
       cluster_.hints().note(hash_, seen, true);
-    contention_.back_off();
+    contention_.count_loss();
     seen_ = claim.found();
     co_return Step::kSeen;
   }
@@ -420,7 +443,7 @@ Task<Write::Step> Write::insert() {
     TESSERA_PROBE("insert met a rival claim");
     claim.release();
     if (contention_.is_stale(rival)) co_await bury_claim(shard_, route_, rival);
-    co_await sleep_for(cluster_.env(), contention_.back_off());
+    co_await sleep_for(cluster_.env(), contention_.back_off(job_.begin.time));
     co_return Step::kLookUp;
   }
   co_return co_await commit(claim.claimed(), &claim);
@@ -455,7 +478,7 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
       co_await log_and_publish(shard_, route_, base, record, frame, hash_.fingerprint(), claim == nullptr);
   if (result.end == Publication::End::kBeaten) {
     TESSERA_PROBE("publish beaten");
-    contention_.back_off();
+    contention_.count_loss();
     seen_ = result.seen;
     co_return Step::kSeen;
   }

@@ -1,16 +1,11 @@
 #include "verbs/link.h"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 
 namespace tessera {
 namespace {
 
-// From this size on, a copy costs more than a piece of its own in a system call.
-constexpr size_t kBorrowBytes = 4 * kKiB;
 constexpr size_t kDirectReceiveBytes = 32 * kKiB;
-constexpr size_t kPiecesPerSend = 64;
-constexpr size_t kKeptOutputBytes = 256 * kKiB;
 
 // Replies are copied out at once, so all the links of a thread share one buffer, which stays cached.
 MutableBytes receive_buffer() {
@@ -44,21 +39,6 @@ const char* describe(Link::Fault fault) {
   return "";
 }
 
-void Round::add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, char* into,
-                uint32_t reply_length) {
-  if (link.failed()) {
-    failed_ = true;
-    return;
-  }
-  ++waiting_;
-  link.queue(verb, offset, length, body, {.round = this, .into = into, .length = reply_length});
-  if (patience_ == Duration::zero()) {
-    link.flush();
-  } else {
-    link.flush_within(patience_);
-  }
-}
-
 Link::Link(Dialing& dialing, const std::string& address, uint64_t incarnation)
     : dialing_(dialing),
       incarnation_(incarnation),
@@ -77,25 +57,26 @@ void Link::cas(uint64_t offset, Word expected, Word desired) {
   if (!failed()) queue(wire::Verb::kCas, offset, kWordBytes, bytes_in(body), {.length = kWordBytes});
 }
 
-void Link::queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, Reply reply) {
-  const wire::VerbHeader header{.verb = verb, .offset = offset, .length = length};
-  out_.append(bytes_of(header));
-  if (body.size() >= kBorrowBytes && reply.round != nullptr) {
-    borrowed_.push_back({out_.size(), body});
-  } else if (!body.empty()) {
-    out_.append(body);
-  }
-  replies_.push_back(reply);
+void Link::flush_after(Duration patience) {
+  if (patience == Duration::zero()) return flush();
+  patience == Round::kUntilIdle ? dialing_.add_rider(*this) : flush_within(patience);
 }
 
 void Dialing::add(Link& link) {
   link.flush_timer_.cancel();
+  link.unlink();
+  link.due_ = true;
   due_.push_back(link);
   if (!timer_.armed() || lockstep == Duration::zero()) timer_.at_turn_end();
 }
 
+void Dialing::add_rider(Link& link) {
+  if (!link.is_linked()) riders_.push_back(link);
+  if (!timer_.armed()) timer_.at_turn_end();
+}
+
 void Dialing::answered(Link& link) {
-  if (std::exchange(link.step_, 0) == step_ && --unanswered_ == 0 && !due_.empty()) timer_.at_turn_end();
+  if (std::exchange(link.step_, 0) == step_ && --unanswered_ == 0 && timer_.armed()) timer_.at_turn_end();
 }
 
 void Dialing::take_step() {
@@ -106,18 +87,21 @@ void Dialing::take_step() {
   }
   ++step_;
   unanswered_ = 0;
+  if (due_.empty()) due_.swap(riders_);
   while (!due_.empty()) {
     Link& link = due_.front();
     due_.pop_front();
+    link.due_ = false;
     if (!link.open() || link.blocked_ || link.out_.empty()) continue;
     link.step_ = step_;
     ++unanswered_;
     link.send();
   }
+  if (!riders_.empty()) unanswered_ > 0 ? timer_.after(lockstep) : timer_.at_turn_end();
 }
 
 void Link::flush_within(Duration delay) {
-  if (is_linked() || failed()) return;
+  if (due_ || failed()) return;
   const Time time = dialing_.env.now() + delay;
   if (flush_timer_.armed() && flush_at_ <= time) return;
   flush_at_ = time;
@@ -135,7 +119,7 @@ void Link::close(Fault fault) {
 
 void Link::on_flush_timer() {
   if (!failed()) return flush();
-  out_ = {};
+  out_.clear();
   // The last reply stays listed until its waiter has run, so that nobody takes the link for drained.
   for (; next_reply_ < replies_.size(); ++next_reply_) {
     if (Round* round = replies_[next_reply_].round) {
@@ -161,45 +145,12 @@ void Link::send() {
   if (out_.empty()) return;
   replies_owed_ = replies_.size();
   if (!silence_timer_.armed()) watch_silence();
-  while (out_sent_ < out_.size() || next_borrowed_ < borrowed_.size()) {
-    boost::container::static_vector<Bytes, kPiecesPerSend> pieces;
-    size_t position = out_sent_;
-    size_t offered = 0;
-    for (size_t next = next_borrowed_; pieces.size() + 2 <= kPiecesPerSend; ++next) {
-      const size_t end = next < borrowed_.size() ? borrowed_[next].position : out_.size();
-      if (end > position) pieces.push_back(Bytes(out_).substr(position, end - position));
-      position = end;
-      if (next == borrowed_.size()) break;
-      pieces.push_back(borrowed_[next].bytes);
-    }
-    for (const Bytes piece : pieces) offered += piece.size();
-
-    const Transfer sent = stream_->send({pieces.data(), pieces.size()});
+  while (!out_.empty() && !blocked_) {
+    const Transfer sent = out_.send_some(*stream_, blocked_);
     if (sent.error != StreamError::kNone) return close(fault_of(sent.error));
     ++dialing_.traffic.messages;
     dialing_.traffic.bytes_sent += sent.bytes;
-    for (size_t left = sent.bytes; left > 0;) {
-      const bool more = next_borrowed_ < borrowed_.size();
-      const size_t own =
-          std::min(left, (more ? borrowed_[next_borrowed_].position : out_.size()) - out_sent_);
-      out_sent_ += own;
-      left -= own;
-      if (left == 0) break;
-      Bytes& bytes = borrowed_[next_borrowed_].bytes;
-      const size_t taken = std::min(left, bytes.size());
-      bytes.remove_prefix(taken);
-      left -= taken;
-      if (bytes.empty()) ++next_borrowed_;
-    }
-    if (sent.bytes < offered) {
-      blocked_ = true;
-      return;
-    }
   }
-  out_.clear();
-  if (out_.capacity() > kKeptOutputBytes) out_.shrink_to_fit();
-  borrowed_.clear();
-  out_sent_ = next_borrowed_ = 0;
 }
 
 void Link::on_readable() {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "verbs/env.h"
+#include "verbs/outbox.h"
 #include "verbs/wire.h"
 
 namespace tessera {
@@ -37,10 +38,12 @@ class Dialing {
  private:
   friend class Link;
   void add(Link& link);
+  void add_rider(Link& link);
   void answered(Link& link);
   void take_step();
 
   List<Link> due_;
+  List<Link> riders_;  // They go with any message of their own, or when nothing else is left.
   uint64_t step_ = 1;
   uint32_t unanswered_ = 0;
   Time stepped_at_;
@@ -71,7 +74,7 @@ class Link final : StreamEvents, public ListHook {
 
   // Sends what is queued at the end of this turn, or with another message but within `delay`.
   void flush() {
-    if (!is_linked() && !failed()) dialing_.add(*this);
+    if (!due_ && !failed()) dialing_.add(*this);
   }
   void flush_within(Duration delay);
 
@@ -87,13 +90,13 @@ class Link final : StreamEvents, public ListHook {
     char* into;  // Null discards the body.
     uint32_t length;
   };
-  // Bytes that are sent from where they lie, after `position` bytes of `out_`.
-  struct Borrowed {
-    size_t position;
-    Bytes bytes;
-  };
 
-  void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, Reply reply);
+  void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, Reply reply) {
+    out_.copy(bytes_of(wire::VerbHeader{.verb = verb, .offset = offset, .length = length}));
+    if (!body.empty()) reply.round != nullptr ? out_.copy_or_borrow(body) : out_.copy(body);
+    replies_.push_back(reply);
+  }
+  void flush_after(Duration patience);
   void on_readable() override;
   void on_writable() override;
   void shake_hands();
@@ -108,12 +111,10 @@ class Link final : StreamEvents, public ListHook {
   Stage stage_ = Stage::kGreeting;
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
+  bool due_ = false;
   bool blocked_ = false;
 
-  std::string out_;
-  size_t out_sent_ = 0;
-  std::vector<Borrowed> borrowed_;
-  size_t next_borrowed_ = 0;
+  Outbox out_;
 
   PooledVector<Reply> replies_;
   size_t next_reply_ = 0;
@@ -140,6 +141,8 @@ class [[nodiscard]] Round {
   Round() = default;
   // A round that rides on other traffic, and makes its own messages only after `patience`.
   explicit Round(Duration patience) : patience_(patience) {}
+  // A patience that lasts until the owner's other rounds are over. It needs no timer.
+  static constexpr Duration kUntilIdle{-1};
   Round(const Round&) = delete;
   Round& operator=(const Round&) = delete;
 
@@ -167,7 +170,15 @@ class [[nodiscard]] Round {
  private:
   friend class Link;
   void add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, char* into,
-           uint32_t reply_length);
+           uint32_t reply_length) {
+    if (link.failed()) {
+      failed_ = true;
+      return;
+    }
+    ++waiting_;
+    link.queue(verb, offset, length, body, {.round = this, .into = into, .length = reply_length});
+    if (!link.due_) link.flush_after(patience_);
+  }
   void answered() {
     if (--waiting_ == 0 && waiter_) std::exchange(waiter_, {}).resume();
   }

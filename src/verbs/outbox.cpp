@@ -1,0 +1,64 @@
+#include "verbs/outbox.h"
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+namespace tessera {
+namespace {
+
+// From this size on, a copy costs more than a piece of its own in a system call.
+constexpr size_t kBorrowBytes = 4 * kKiB;
+constexpr size_t kPiecesPerSend = 64;
+constexpr size_t kLeastBytes = 1000;
+constexpr size_t kKeptBytes = 512 * kKiB;
+
+}  // namespace
+
+void Outbox::copy_or_borrow(Bytes bytes) {
+  bytes.size() < kBorrowBytes ? copy(bytes) : borrowed_.push_back({size_, bytes});
+}
+
+void Outbox::grow(size_t more) {
+  Buffer larger(std::max({size_ + more, 2 * buffer_.size(), kLeastBytes}));
+  if (size_ > 0) std::memcpy(larger.data(), buffer_.data(), size_);
+  buffer_ = std::move(larger);
+}
+
+void Outbox::clear() {
+  if (buffer_.size() > kKeptBytes) buffer_ = {};
+  borrowed_.clear();
+  size_ = sent_ = next_borrowed_ = 0;
+}
+
+Transfer Outbox::send_some(Stream& stream, bool& blocked) {
+  const auto copied_up_to = [&](size_t next) {
+    return next < borrowed_.size() ? borrowed_[next].position : size_;
+  };
+  boost::container::static_vector<Bytes, kPiecesPerSend> pieces;
+  for (size_t next = next_borrowed_, from = sent_; pieces.size() + 2 <= kPiecesPerSend;
+       from = copied_up_to(next++)) {
+    if (copied_up_to(next) > from) pieces.emplace_back(buffer_.data() + from, copied_up_to(next) - from);
+    if (next == borrowed_.size()) break;
+    pieces.push_back(borrowed_[next].bytes);
+  }
+  size_t offered = 0;
+  for (const Bytes piece : pieces) offered += piece.size();
+  const Transfer sent = stream.send({pieces.data(), pieces.size()});
+  blocked = sent.bytes < offered;
+
+  for (size_t left = sent.bytes; left > 0;) {
+    const size_t own = std::min(left, copied_up_to(next_borrowed_) - sent_);
+    sent_ += own;
+    left -= own;
+    if (left == 0) break;
+    Bytes& bytes = borrowed_[next_borrowed_].bytes;
+    const size_t taken = std::min(left, bytes.size());
+    bytes.remove_prefix(taken);
+    left -= taken;
+    if (bytes.empty()) ++next_borrowed_;
+  }
+  if (sent_ == size_ && next_borrowed_ == borrowed_.size()) clear();
+  return sent;
+}
+
+}  // namespace tessera
