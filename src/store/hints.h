@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/check.h"
 #include "format/record.h"
 
 namespace tessera {
@@ -35,7 +36,8 @@ class Hints {
   // Valid until the caller next waits.
   Hint* find(KeyHash hash) {
     Hint& hint = hints_[place(hash)];
-    return hint.key == hash.high && hint.slot.full() ? &hint : nullptr;
+    const bool usable = hint.slot.full() || (TESSERA_MUTANT(held_on_empty) && hint.held_epoch != 0);
+    return hint.key == hash.high && usable ? &hint : nullptr;
   }
   // Notes that the slot held this key at that version.
   Hint& note(KeyHash hash, Sighting seen, bool plain);

@@ -33,6 +33,10 @@ void Claim::release() const {
   // Once, and from exactly the word that the claim made: any other word may be somebody else's claim.
   Link& home = route_.home().peer->link();
   home.cas(route_.slot_address(seen_.index), route_.stored(claimed_), route_.stored(seen_.slot));
+  if (TESSERA_MUTANT(release_any) && claimed_.claims() < kMaxClaims) {
+    home.cas(route_.slot_address(seen_.index), route_.stored(claimed_.with_claims(claimed_.claims() + 1)),
+             route_.stored(claimed_));
+  }
   home.flush();
 }
 

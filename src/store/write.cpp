@@ -174,6 +174,13 @@ Task<Write::Step> Write::look_up() {
   if (Hint* hint = cluster_.hints().find(hash_); hint != nullptr && hint->index < route_->layout.slots()) {
     const Sighting remembered = hint->sighting();
     if (TESSERA_MUTANT(ow_from_cache) && !first_) first_ = {remembered, route_};
+    if (TESSERA_MUTANT(held_on_empty) && !remembered.slot.full()) {
+      const bool held = hint->held_epoch == route_->epoch && all_blind(requests_);
+      hint->held_epoch = 0;
+      plan(nullptr, {});
+      inserting_ = held && plan_.kind == Plan::Kind::kRecord;
+      co_return inserting_ ? co_await commit(remembered, nullptr) : Step::kLookUp;
+    }
     // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
     const bool shortcut = (!cluster_.batching() || hint->usual_writer) && !first_ && !shard_.full() &&
                           likely_to_write(requests_, remembered) && !contention_.must_stand_back(*route_);
@@ -400,6 +407,10 @@ Task<Write::Step> Write::update() {
     co_return claiming ? co_await commit(claim.claimed(), &claim) : Step::kSeen;
   }
   if (claiming) claim.release();
+  if (claiming && TESSERA_MUTANT(release_resent)) {
+    co_await sleep_for(cluster_.env(), 1ms);
+    claim.release();
+  }
   if (identity == Identity::kMine) co_return co_await finish_unchanged();
   if (identity == Identity::kOther) cluster_.hints().forget(hash_);
   co_return identity == Identity::kTrouble ? Step::kTrouble : Step::kLookUp;
@@ -484,13 +495,14 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
   }
   if (result.end != Publication::End::kPublished) {
     logged_->unanswered = logged_->unanswered || result.end == Publication::End::kUnanswered;
-    if (TESSERA_MUTANT(release_after_log) && claim != nullptr) claim->release();
+    if (TESSERA_MUTANT(release_after_log) && claim != nullptr && !shard_.view_is_behind()) claim->release();
+    if (TESSERA_MUTANT(release_on_epoch) && claim != nullptr && shard_.view_is_behind()) claim->release();
     co_return Step::kTrouble;
   }
 
   Hints& hints = cluster_.hints();
   // No number is held on an empty slot: an insert must claim, so that rivals can see it.
-  if (tombstone) {
+  if (tombstone && !TESSERA_MUTANT(held_on_empty)) {
     hints.forget(hash_);
   } else {
     const Hint* old = hints.find(hash_);

@@ -1,5 +1,6 @@
 #include "upkeep/chores.h"
 
+#include "base/check.h"
 #include "upkeep/losses.h"
 
 namespace tessera {
@@ -51,6 +52,15 @@ Task<bool> Chores::work() {
     return is_due;
   };
   if (due(indexer_.copy_due())) finished &= co_await indexer_.copy_more();
+  if (TESSERA_MUTANT(copy_beside_fold) && indexer_.copy_due() && tenure_.view().retired.empty() &&
+      segments_.counted_copy() != nullptr) {
+    std::vector<Word> slots(tenure_.layout().slots());
+    if (!co_await read_words(tenure_, tenure_.home(), tenure_.layout().slot(0), slots) ||
+        !co_await reclaim_and_fold())
+      co_return false;
+    if (!copies.back().complete)
+      co_await write_words(tenure_, copies.back(), tenure_.layout().slot(0), slots);
+  }
   // A retired copy stands in for the new standby's index only while the log still has everything since.
   if (!tenure_.view().retired.empty() && finished) co_return true;
   if (due(indexer_.growth_due())) finished &= co_await indexer_.grow();
