@@ -19,7 +19,22 @@ std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t
   for (const Copy& copy : up) servers.insert(copy.member);
   std::ranges::copy_if(ranked, std::back_inserter(change.sites),
                        [&](uint32_t member) { return !servers.contains(member); });
+  // The ranking knows nothing of the copies that are left, whose racks must come last.
+  std::set<std::string> domains;
+  for (const uint32_t member : servers) domains.insert(view.failure_domain(*view.member(member)));
+  const size_t kept_domains = domains.size();
+  std::vector<uint32_t> apart;
+  std::vector<uint32_t> rest;
+  for (const uint32_t member : change.sites) {
+    const bool alone =
+        is_eligible(view, member) && domains.insert(view.failure_domain(*view.member(member))).second;
+    (alone ? apart : rest).push_back(member);
+  }
   change.wanted = std::min(wanted - std::min(wanted, servers.size()), change.sites.size());
+  if (change.forced)
+    change.wanted = std::max(change.wanted, std::min(wanted - std::min(wanted, kept_domains), apart.size()));
+  change.sites = std::move(apart);
+  change.sites.insert(change.sites.end(), rest.begin(), rest.end());
   if (!change.forced && change.wanted == 0) return std::nullopt;
   if (up.empty()) return change;
 

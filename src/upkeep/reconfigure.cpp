@@ -23,7 +23,7 @@ class Reconfiguration {
       if (!co_await allocate() || fresh_.size() < change_.wanted || !co_await fence(tenure_.view()))
         co_return false;
     }
-    if (fresh_.size() + change_.standbys.size() < (change_.home ? 1 : 2)) {
+    if (!change_.survives_a_crash(fresh_.size())) {
       tenure_.complain("it cannot serve until a second server with room for its index and log is up");
       co_return false;
     }

@@ -11,6 +11,13 @@ struct Change {
   std::vector<uint32_t> sites;  // Members that may take a new copy, the best first.
   size_t wanted = 0;            // New copies.
   bool forced = false;          // The shard cannot serve without it.
+
+  // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
+  // beside the home, where it protects nothing.
+  bool survives_a_crash(size_t new_copies) const {
+    const auto elsewhere = [&](const Copy& standby) { return standby.member != home->member; };
+    return home ? new_copies > 0 || std::ranges::any_of(standbys, elsewhere) : new_copies > 1;
+  }
 };
 
 // No copy that is up could become the home.

@@ -82,7 +82,7 @@ class Worker final : public KeeperHost::Running {
                          next.stranded != view.stranded;
     if (changed) tell_of_members(next);
     auto change = plan_change(next, homes(next), !next.copies.empty() && chores_->wants_new_home());
-    const bool feasible = change && change->standbys.size() + change->wanted >= (change->home ? 1 : 2);
+    const bool feasible = change && change->survives_a_crash(change->wanted);
     const bool now = feasible && (change->forced || (!changed && env_.now() >= next_move_));
     if (!now || env_.now() < next_failover_) {
       if (changed) co_await tenure_.commit(std::move(next));
