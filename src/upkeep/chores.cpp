@@ -38,7 +38,9 @@ Task<bool> Chores::work() {
   const auto& copies = tenure_.view().copies;
   if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
     co_return false;
-  if (tenure_.take_newcomers()) extents_.ask_for_sweep();
+  // A server that was taken over can be swept only once a view has it as up.
+  const bool new_view = std::exchange(swept_revision_, tenure_.view().revision) != tenure_.view().revision;
+  if (tenure_.take_newcomers() || new_view) extents_.ask_for_sweep();
   if (extents_.sweep_due() && !co_await extents_.sweep(segments_)) co_return false;
   if (!co_await take_stock()) co_return false;
   if (tenure_.env().now() >= folder_.next_poll() && !(co_await folder_.poll() && co_await answer_call()))

@@ -46,6 +46,7 @@ class Chores {
   uint64_t replace_home_ = 0;
   uint64_t quota_ = tenure_.geometry().max_segments;
   bool room_for_copy_ = true;
+  uint64_t swept_revision_ = 0;
   uint64_t stock_revision_ = 0;
   size_t stock_segments_ = 0;
   Time next_stock_;

@@ -117,8 +117,10 @@ Task<bool> Extents::sweep(SegmentTable& segments) {
   }
   co_await refresh();
   // A member that is missed here is swept when it is next taken over.
-  for (const auto& [member, table] : tables_) co_await sweep_member(member, named);
   sweep_due_ = false;
+  for (const auto& [member, table] : tables_) {
+    if (!co_await sweep_member(member, named)) sweep_due_ = true;
+  }
   co_return true;
 }
 

@@ -40,6 +40,7 @@ Task<bool> Indexer::grow() {
   co_await extents_.refresh();
   bool has_room = larger.slots() < (uint64_t{1} << 32);
   for (Copy& copy : next.copies) has_room = has_room && co_await extents_.extend(copy, larger.extents());
+  if (!has_room && tenure_.disturbed()) co_return false;
   if (!has_room) {
     tenure_.complain("its index cannot grow: the servers that hold it are full");
     // If inserts still lack room after that, they will ask again.

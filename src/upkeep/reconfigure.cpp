@@ -27,7 +27,7 @@ class Reconfiguration {
       tenure_.complain("it cannot serve until a second server with room for its index and log is up");
       co_return false;
     }
-    extents_.ask_for_sweep();  // For the copies that it drops.
+
     co_return co_await (change_.home ? hand_over() : create());
   }
 
