@@ -136,6 +136,11 @@ Task<> Changes::lose_etcd() {
     spec.servers = wanted.servers;
     spec.tuning = wanted.tuning;
   });
+  // A keeper that was slow to publish its last view puts the servers ahead of etcd once more.
+  for (ClusterStatus status; !status.whole || status.moving; status = co_await cluster_.inspect()) {
+    co_await sleep_for(cluster_.operator_thread, 2s);
+    co_await recover_coordinator(cluster_.operator_thread, *cluster_.coordinator, cluster_.with_addresses());
+  }
 }
 
 }  // namespace tessera::sim

@@ -28,6 +28,7 @@ void Cluster::note_commit(const std::string& key, const std::string& value) {
       last.copies.front().member != view->copies.front().member) {
     ++failovers_;
   }
+  if (last.must_replay || view->must_replay) last_replay_ = world.now();
   last = std::move(*view);
   if (on_view) on_view(last);
 }

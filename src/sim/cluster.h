@@ -50,6 +50,8 @@ class Cluster {
   const std::map<uint32_t, View>& views() const { return views_; }
   // The home, then the standbys.
   std::vector<std::string> copy_servers(uint32_t shard) const;
+  // When a home last changed, or ended its replay.
+  Duration last_replay() const { return last_replay_; }
   uint64_t failovers() const { return failovers_; }
 
   // Throws a Violation unless the history so far is linearizable.
@@ -77,6 +79,7 @@ class Cluster {
 
   std::map<uint32_t, View> views_;
   uint64_t failovers_ = 0;
+  Duration last_replay_{};
   Scope scope_;
 };
 

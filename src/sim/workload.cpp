@@ -105,8 +105,11 @@ void Workload::send(size_t client) {
   key.doubt += doubt_of(request);
   ClientProcess& process = cluster_.clients[client];
   process.submit(std::move(request),
-                 [this, client, &key, strict = expects_answers_](const Request& sent, const Answer& answer) {
-                   learn(key, sent, answer, strict);
+                 [this, client, &key, strict = expects_answers_, start = cluster_.world.now()](
+                     const Request& sent, const Answer& answer) {
+                   // A change of home, even a planned one, can hide the fate of a write that is in flight.
+                   const bool excused = answer.status == TESSERA_UNKNOWN && cluster_.last_replay() >= start;
+                   learn(key, sent, answer, strict && !excused);
                    think(client);
                  });
   if (dice_.one_in(plan_.lull_odds)) lull_until_ = cluster_.world.now() + dice_.any_scale(5ms, 1500ms);
