@@ -187,9 +187,10 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
     const auto stored = entries->empty() ? std::nullopt : archive::decode<View>(entries->front().value);
     if (stored && stored->geometry().cluster_id != spec.geometry.cluster_id)
       co_return "etcd holds another cluster under this prefix";
-    if (stored && stored->revision >= view.revision) continue;
-    view.term += kTermJump;
-    ++view.revision;
+    // Keepers that claimed the shard under a stale view have raised its revision, but never its epoch.
+    if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) continue;
+    view.term = std::max(view.term, stored ? stored->term : 0) + kTermJump;
+    view.revision = std::max(view.revision, stored ? stored->revision : 0) + 1;
     if (!co_await coordinator.commit(view_key(view.shard), archive::encode(view),
                                      stored ? entries->front().revision : 0)) {
       co_return etcd_failure(coordinator);
@@ -198,7 +199,8 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
   const auto entries = co_await coordinator.list(kSpecKey);
   if (!entries) co_return etcd_failure(coordinator);
   const auto stored = entries->empty() ? std::nullopt : archive::decode<Spec>(entries->front().value);
-  if (stored && stored->serial >= spec.serial) co_return std::nullopt;
+  if (stored && stored->serial >= spec.serial) spec = *stored;
+  // Even then: a keeper may know a later spec than any server does, and would ignore the next edits.
   spec.serial += kTermJump;
   if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), stored ? entries->front().revision : 0))
     co_return etcd_failure(coordinator);

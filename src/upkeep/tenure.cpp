@@ -61,7 +61,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
   for (const ServerSpec& server : outlook->spec.servers) {
     if (server.group == outlook->spec.shard_groups[shard_]) addresses.insert(server.address);
   }
-  uint64_t highest = 0;
+  EpochWord highest;
   bool answered = false;
   TaskGroup reads(env());
   for (const std::string& address : addresses) {
@@ -70,19 +70,22 @@ Task<bool> Tenure::servers_allow(const View& view) {
     }
   }
   co_await reads.join();
-  if (highest <= view.revision) co_return answered;
+  const auto is_behind = [&](const View& stored) {
+    return stored.revision < highest.revision || stored.epoch < highest.epoch;
+  };
+  if (!is_behind(view)) co_return answered;
   TESSERA_PROBE("servers are ahead of etcd");
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
-  if (entries && latest && latest->revision < highest) {
+  if (entries && latest && is_behind(*latest)) {
     complain(
         "the servers hold a newer view than etcd, which must have lost data; run `tessera recover-etcd`");
   }
   co_return false;
 }
 
-Task<> Tenure::read_revision(std::string address, uint64_t& highest, bool& answered) {
+Task<> Tenure::read_revision(std::string address, EpochWord& highest, bool& answered) {
   RegionHeader header;
   EpochWord word;
   Link& link = peers_.at(address).link();
@@ -91,7 +94,9 @@ Task<> Tenure::read_revision(std::string address, uint64_t& highest, bool& answe
   round.read(link, directory_.signs(shard_), mutable_bytes_of(word));
   if (!co_await round) co_return;
   answered = true;
-  if (header == RegionHeader::of(geometry_)) highest = std::max(highest, word.revision);
+  if (header != RegionHeader::of(geometry_)) co_return;
+  highest = {.epoch = std::max(highest.epoch, word.epoch),
+             .revision = std::max(highest.revision, word.revision)};
 }
 
 Task<bool> Tenure::store(View next) {
@@ -275,7 +280,8 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
   reading.read(link, directory_.signs(shard_), mutable_bytes_of(published));
   if (!co_await reading) co_return false;
   contact.joined_at_ms = (joined == Word{} ? now : joined).low;
-  if (owner.term > view_.term || (owner.term < view_.term && published.revision > inherited_revision_)) {
+  const bool ahead = published.revision > inherited_revision_ || published.epoch > view_.epoch;
+  if (owner.term > view_.term || (owner.term < view_.term && ahead)) {
     TESSERA_PROBE("keeper deposed");
     deposed_ = true;
     co_return false;
