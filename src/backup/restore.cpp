@@ -112,7 +112,7 @@ class Loader {
   std::deque<uint64_t> unsent_;
   size_t in_flight_ = 0;
   size_t held_bytes_ = 0;  // Of the blocks that are unfinished.
-  uint64_t written_ = 0;  // And not yet in the tally.
+  uint64_t written_ = 0;   // And not yet in the tally.
   Clock::time_point progress_at_ = Clock::now();
   Clock::time_point resume_at_;
 };

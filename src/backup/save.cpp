@@ -16,8 +16,9 @@ const tessera_result* read_page(Client& client, uint64_t cursor, const Crew& cre
   while (!crew.stopping()) {
     const tessera_status refused = client.submit(Request::scan({}, cursor).count(kPageKeys).with_values());
     if (refused != TESSERA_OK) throw Failure(refused, client.last_error());
-    Results results = client.poll(Client::kWhileInFlight);
-    while (results.empty()) results = client.poll(Client::kWhileInFlight);
+    Results results = client.poll(kRetryAfter);
+    while (results.empty() && !crew.stopping()) results = client.poll(kRetryAfter);
+    if (results.empty()) break;
     const tessera_result& page = results[0];
     if (page.status == TESSERA_OK) return &page;
     if (page.status != TESSERA_UNAVAILABLE || Clock::now() > give_up_at) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <csignal>
 #include <thread>
 
 #include "backup/crew.h"
@@ -59,6 +60,16 @@ void write_backup(const std::string& path, const Contents& contents) {
 
 class Backup : public testing::Test {
  protected:
+  // The size of the file that a backup is writing, or -1 if there is none.
+  int64_t partial_bytes() const {
+    for (const auto& entry : std::filesystem::directory_iterator(cluster.dir())) {
+      std::error_code renamed;
+      if (entry.path().string().starts_with(file + ".partial"))
+        return static_cast<int64_t>(entry.file_size(renamed));
+    }
+    return -1;
+  }
+
   LocalCluster cluster;
   std::string file = cluster.dir() / "backup";
 };
@@ -98,11 +109,10 @@ TEST_F(Backup, HoldsWhatWasAcknowledgedWhileWritersRunAndAHomeDies) {
   });
   ASSERT_TRUE(support::eventually([&] { return acknowledged >= 3; }));
 
-  // While the home is stopped the backup cannot end, so the death falls inside it.
   const std::string home = cluster.node_at(cluster.status()["shards"][0]["home"]);
-  cluster.stop(home);
   const int64_t before = acknowledged;
-  support::Process backup(cluster.command({"backup", file}));
+  support::Process backup(cluster.command({"backup", file, "--threads", "1"}));
+  ASSERT_TRUE(support::eventually([&] { return partial_bytes() > 0 || !backup.running(); }));
   cluster.kill(home);
   ASSERT_THAT(backup.wait(), exits_with(0));
   writer = {};
@@ -165,6 +175,40 @@ TEST_F(Backup, OneThatFailsLeavesTheLastFileAlone) {
   for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
   EXPECT_THAT(cluster.tessera({"backup", file}), exits_with(3));
   EXPECT_EQ(support::read_file(file), earlier);
+  EXPECT_EQ(partial_bytes(), -1);
+}
+
+TEST_F(Backup, OneThatIsInterruptedLeavesNoFile) {
+  cluster.stop("keeper-0");
+  cluster.stop("keeper-1");
+  cluster.kill(cluster.node_at(cluster.status()["shards"][0]["home"]));  // So that it cannot finish.
+  support::Process backup(cluster.command({"backup", file}));
+  ASSERT_TRUE(
+      support::eventually([&] { return backup.err().find("backing up: 0 keys") != std::string::npos; }));
+  backup.signal(SIGINT);
+  const Ran ran = backup.wait();
+  EXPECT_THAT(ran, exits_with(3));
+  EXPECT_THAT(ran.err, HasSubstr("interrupted"));
+  EXPECT_FALSE(std::filesystem::exists(file));
+  EXPECT_EQ(partial_bytes(), -1);
+}
+
+TEST(Restore, SaysHowFarItGotWhenTheClusterFills) {
+  const LocalCluster small({"--servers", "4", "--code", "2+1", "--memory", "256MiB"});
+  const std::string file = small.dir() / "backup";
+  {
+    Writer writer(file, unix_ms());
+    BlockBuilder block;
+    const std::string value(100'000, 'v');
+    for (int i = 0; i < 7000; ++i) {
+      block.add({std::to_string(i), value});
+      writer.append(block);
+    }
+    writer.commit();
+  }
+  const Ran ran = small.tessera({"restore", file});
+  EXPECT_THAT(ran, exits_with(1));
+  EXPECT_THAT(ran.err, testing::AllOf(HasSubstr("full"), HasSubstr("of 7000 keys")));
 }
 
 }  // namespace
