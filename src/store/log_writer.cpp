@@ -188,7 +188,10 @@ Task<LogWriter::Room> LogWriter::try_take(std::shared_ptr<Route> route, bool ahe
   }
   if (!co_await looking) co_return Room::kTrouble;
 
-  const uint32_t needed = units_for(largest_wait_);
+  // Room that is taken for later is kept from others, which matters when the log is crowded.
+ const bool crowded = std::ranges::count(window, route->home().mask) * 3 < span;
+ usual_bytes_ = std::min(usual_bytes_, geometry.log_bytes / (crowded ? 1024 : 256));
+ const uint32_t needed = units_for(largest_wait_);
   const uint32_t wanted =
       std::max(needed, std::min(units_for(std::max(usual_bytes_, waiting_bytes_)), usual_most));
   // Writers of large records all read the whole table, so each starts its search somewhere else.
