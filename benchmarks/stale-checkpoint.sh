@@ -3,7 +3,7 @@
 # kills their home under load. The longest wait of any operation is the result. Every key is then checked.
 #
 #   benchmarks/stale-checkpoint.sh [UPDATES]    The default is 1500000, which needs about 12 GB of memory.
-#   benchmarks/stale-checkpoint.sh full-log     As many as nearly fill logs of the default size.
+#   benchmarks/stale-checkpoint.sh full-log     As many as fill logs of the default size, but for room for the load.
 #
 # TESSERA names the program.
 set -euo pipefail
@@ -33,7 +33,8 @@ sweep() {
 
 if [[ $updates == full-log ]]; then
   "$tessera" up --dir "$dir" --memory 6GiB >/dev/null
-  updates=$(status ".geometry.log_bytes * .geometry.shards * 0.8 / $record_bytes | floor")
+  # Small records may use three quarters of a log.
+  updates=$(status ".geometry.log_bytes * .geometry.shards * 0.66 / $record_bytes | floor")
 else
   "$tessera" up --dir "$dir" --memory 6GiB --shards 8 --log-size 512MiB >/dev/null
 fi

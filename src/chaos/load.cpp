@@ -34,7 +34,9 @@ Load::Client Load::launch(rig::Arguments flags) {
        "--seed=" + to_string(seed_), "--prefix=" + keys_.prefix, "--keys=" + to_string(keys_.cold_keys),
        "--hot-keys=" + to_string(keys_.hot_keys), "--mixed-keys=" + to_string(keys_.mixed_keys),
        "--value-size=" + to_string(keys_.value_bytes)});
-  return {std::make_unique<rig::Process>(cluster_.command(flags)), history};
+  Client started{.history = history};
+  started.process = std::make_unique<rig::Process>(cluster_.command(flags));
+  return started;
 }
 
 void Load::finish(Client& client) {
@@ -107,7 +109,8 @@ void Load::advance(uint64_t operations, std::vector<pid_t> pids) const {
 
 void Load::stop() {
   for (const auto& [pid, client] : running_) client.process->signal(SIGTERM);
-  for (auto& [pid, client] : std::exchange(running_, {})) finish(client);
+  for (auto& [pid, client] : running_) finish(client);
+  running_.clear();
 }
 
 Findings Load::verify() {

@@ -24,7 +24,7 @@ class Load {
   void signal(pid_t client, int number) const;
 
   // Waits until each of these clients, or of all, has recorded about so many more operations.
-  void advance(uint64_t operations, std::vector<pid_t> clients = {}) const;
+  void advance(uint64_t operations, std::vector<pid_t> pids = {}) const;
 
   // Lets the clients finish what is in flight, and waits for them.
   void stop();

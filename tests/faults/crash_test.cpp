@@ -134,9 +134,12 @@ TEST_P(HalfWrittenStripe, MixesNoOldAndNewBytes) {
   story.work();
   story.expect_stored_keys_intact();
   story.cluster.wait_until_whole();
-  story.network.heal();  // The dead keeper's other half arrives after its successor has folded.
+  story.load.stop();
+  story.store_in_stripes();
+  story.load.start(4, kClientRate);
+  story.network.heal();  // The dead keeper's other half arrives once other values have its memory.
   story.work();
-  story.cluster.kill(story.testbed.roles().standbys.at(0));  // So that the parity is read.
+  story.cluster.kill(roles.block_holders.at(2));  // So that the parity is read.
   story.expect_promises_kept();
 }
 
