@@ -174,17 +174,19 @@ class Session {
     rows_.push_back(row);
     if (comparison_.json) return;
     const auto at = [&](const std::string& path) { return row.value(Json::json_pointer(path), 0.0); };
+    const bool ours = row.contains("used_bytes");
+    const std::string round_trips = ours ? fmt::format("{:.2f}", at("/per_op/round_trips")) : "-";
     std::string cpu;
     for (const std::string role : {"clients", "servers", "keepers", "etcd"}) {
       cpu += fmt::format("{:6.2f}", at("/cpu_seconds/" + role) * 1e6 / at("/ops"));
     }
     say(fmt::format(
-        "{:13}{:22}{:10.0f}{:10.0f}{:>26}{:9.0f}{:9.0f}{:11.0f}{:9.1f}{:8.3f}{:8.2f}{:7.0f}{:9.2f}x",
+        "{:13}{:22}{:10.0f}{:10.0f}{:>26}{:9.0f}{:9.0f}{:11.0f}{:9.1f}{:8.3f}{:>8}{:7.0f}{:9.2f}x",
         row["case"].get<std::string>(), row["store"].get<std::string>(), at("/ops_per_second"),
         at("/ops_per_cpu_second"), cpu, at("/gets/p50_us"), at("/gets/p99_us"), at("/writes/p99_us"),
-        at("/max_us") / 1000, at("/per_op/messages"), at("/per_op/round_trips"),
-        at("/failed") + at("/unknown"), at("/resident_ratio")));
-    if (!row.contains("used_bytes")) return;
+        at("/max_us") / 1000, at("/per_op/messages"), round_trips, at("/failed") + at("/unknown"),
+        at("/resident_ratio")));
+    if (!ours) return;
     say(fmt::format(
         "{:13}used {:.2f}x, folded {:.0f} MB, cleaned {:.0f} MB, {:.0f} failovers, {:.0f} clients cut, "
         "{:.0f}% cache hits",

@@ -45,7 +45,10 @@ pid_t Crew::start(const std::function<void()>& work) {
 
 pid_t Crew::start_program(const std::vector<std::string>& command) {
   return start([&] {
-    prctl(PR_SET_TIMERSLACK, 0);  // Back to the default.
+    // As `tessera up` runs its nodes: with the default slack, and in a session of its own, which the
+    // scheduler may give a share of its own.
+    prctl(PR_SET_TIMERSLACK, 0);
+    setsid();
     std::vector<char*> arguments(command.size() + 1);
     std::ranges::transform(command, arguments.begin(),
                            [](const std::string& word) { return const_cast<char*>(word.c_str()); });

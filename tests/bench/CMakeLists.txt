@@ -1,1 +1,1 @@
-tessera_tests(bench tessera_bench tessera_support)
+tessera_tests(bench tessera_bench tessera_support PROCESSORS 4)
