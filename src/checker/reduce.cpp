@@ -176,6 +176,10 @@ class Reducer {
     const Operation& operation = operations_[index];
     if (operation.status != TESSERA_OK && !is_refusal(operation)) return;
     if (operation.repeated) return add_repeat(index);
+    // The function may have run in an earlier attempt, and the condition have failed in the last.
+    const bool has_two_causes =
+        operation.update_ran && changes_nothing(operation) && operation.condition != TESSERA_ALWAYS;
+    if (has_two_causes && operation.status == TESSERA_CONFLICT) return;
     const size_t first_step = steps_.size();
     add_answered(index);
     if (!is_refusal(operation) || operation.request_id == 0) return;
@@ -193,10 +197,7 @@ class Reducer {
     const Operation& operation = operations_[index];
     if (operation.status == TESSERA_ABSENT) return void(add_step(index, {.need = Need::kAbsent}));
     if (is_read(operation)) return add_read(index, operation.result);
-    // The function may have run in an earlier attempt, and the condition have failed in the last.
-    const bool either_refused = operation.condition != TESSERA_ALWAYS && operation.status == TESSERA_CONFLICT;
     if (operation.update_ran && changes_nothing(operation)) {
-      if (either_refused) return;
       if (operation.shown_present) return add_read(index, operation.shown);
       return void(add_step(index, {.need = Need::kAbsent}));
     }
