@@ -142,6 +142,7 @@ void audit_copies(Cluster& cluster) {
     if (!is_working(image)) continue;
     const std::vector<Slot> live = image.slots(view.copies.front());
     audit_index(image, live);
+    audit_log(image, view.copies.front(), live);
     for (const Copy& standby : std::span(view.copies).subspan(1)) {
       if (standby.complete && image.server(standby.member) != nullptr) audit_standby(image, standby, live);
     }

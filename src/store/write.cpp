@@ -228,10 +228,10 @@ Task<Write::Step> Write::place_absent_key(const Buckets& buckets) {
     const Sighting seen = buckets[i];
     if (seen.slot.full() || seen.slot.claims() == 0) continue;
     // A claim with this fingerprint may be for this key, so there is no going round it.
-    (seen.slot.fingerprint() == hash_.fingerprint() || TESSERA_MUTANT(change_fp) ? target : foreign_claim) =
-        seen;
+    (seen.slot.fingerprint() == hash_.fingerprint() ? target : foreign_claim) = seen;
   }
   if (!target || TESSERA_MUTANT(ignore_claims)) target = buckets.free_slot(hash_);
+  if (!target && TESSERA_MUTANT(change_fp)) target = foreign_claim;
   if (target) {
     seen_ = *target;
     inserting_ = true;
@@ -296,8 +296,9 @@ bool Write::saw_newer_put() {
     first_ = {seen_, route_};
     return false;
   }
-  const bool own_record_settled =
-      !logged_ || seen_.slot.version() > logged_->built_on || TESSERA_MUTANT(ow_after_log);
+  if (TESSERA_MUTANT(ow_after_log))
+    return logged_ && seen_.slot.version() > first_->seen.slot.version() && seen_.slot.blind();
+  const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
   return seen_.slot.version() > first_->seen.slot.version() && own_record_settled &&
          may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
 }

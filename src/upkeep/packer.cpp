@@ -214,6 +214,7 @@ Task<bool> Packer::send_stripes(SegmentState& state, MutableBytes data) {
                   {cells[column], geometry.cell_bytes});
     }
   }
+  TESSERA_PROBE("stripes sent");
   co_return co_await round;
 }
 

@@ -1,6 +1,7 @@
 // Changes which copies a shard has: after a loss, for a planned move, and to create it.
 #pragma once
 
+#include "base/check.h"
 #include "upkeep/extents.h"
 
 namespace tessera {
@@ -15,7 +16,9 @@ struct Change {
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
   // beside the home, where it protects nothing.
   bool survives_a_crash(size_t new_copies) const {
-    const auto elsewhere = [&](const Copy& standby) { return standby.member != home->member; };
+    const auto elsewhere = [&](const Copy& standby) {
+      return standby.member != home->member || TESSERA_MUTANT(one_server);
+    };
     return home ? new_copies > 0 || std::ranges::any_of(standbys, elsewhere) : new_copies > 1;
   }
 };

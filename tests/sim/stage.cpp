@@ -1,0 +1,121 @@
+#include "stage.h"
+
+#include "sim/audit.h"
+#include "sim/probes.h"
+#include "upkeep/admin.h"
+
+namespace tessera::sim {
+namespace {
+
+Layout layout_of(const Stage::Cast& cast) {
+  Layout layout{.region_bytes = 512 * kKiB, .turn_bytes = 16 * kKiB, .keepers = 1};
+  layout.spec.geometry = {.k = cast.k,
+                          .m = cast.m,
+                          .shards = 1,
+                          .lease_ms = 100,
+                          .max_value_bytes = 600,
+                          .max_request_ids = 4,
+                          .view_bytes = 2 * kKiB,
+                          .max_segments = 64,
+                          .extent_bytes = 4 * kKiB,
+                          .cell_bytes = 64,
+                          .log_bytes = 16 * kKiB,
+                          .log_unit_bytes = 512,
+                          .first_level_slots = cast.slots};
+  layout.spec.tuning = {
+      .silence_ms = 100, .open_chunk_ms = cast.open_chunk_ms, .fold_age_ms = cast.fold_age_ms};
+  layout.spec.servers.resize(cast.servers);
+  for (uint32_t index = 0; cast.racks != nullptr && index < cast.servers; ++index) {
+    layout.spec.servers[index].rack = cast.racks[index];
+  }
+  return layout;
+}
+
+}  // namespace
+
+Stage::Stage(uint64_t seed, Cast cast) : Cluster(seed, layout_of(cast)) { create(); }
+
+ClientProcess& Stage::client(const std::string& first_key, Duration silence) {
+  ClientProcess& added = add_client({.silence = silence, .remembered_keys = 256});
+  added.start();
+  await("a client has opened", [&] { return added.is_open(); });
+  if (!first_key.empty()) put(added, first_key, "first of " + added.machine.name);
+  return added;
+}
+
+Stage::Pending Stage::start(ClientProcess& client, Request request) {
+  auto pending = std::make_shared<std::optional<Answer>>();
+  client.submit(std::move(request), [pending](const Request&, const Answer& answer) { *pending = answer; });
+  return pending;
+}
+
+Answer Stage::finish(const Pending& pending) {
+  await("a request has ended", [&] { return pending->has_value(); });
+  return **pending;
+}
+
+Answer Stage::definite(ClientProcess& client, Request request) {
+  const std::string key = request.key;
+  Answer answer = finish(start(client, std::move(request)));
+  if (answer.status <= TESSERA_ABSENT) return answer;
+  throw Violation(
+      fmt::format("{}: {}: {}", answer.status == TESSERA_LOST ? "lost" : "no progress", key, answer.message));
+}
+
+Answer Stage::put(ClientProcess& client, const std::string& key, const std::string& value) {
+  return definite(client, {.op = TESSERA_PUT, .key = key, .value = value});
+}
+
+Answer Stage::remove(ClientProcess& client, const std::string& key) {
+  return definite(client, {.op = TESSERA_DELETE, .key = key});
+}
+
+Answer Stage::get(ClientProcess& client, const std::string& key) { return definite(client, {.key = key}); }
+
+void Stage::until_probe(std::string_view name) {
+  bool reached = false;
+  const ProbeWatch watch([&](std::string_view each) { reached = reached || each == name; });
+  await(name, [&] { return reached; });
+}
+
+void Stage::until_sends(const Process& from, const Process& to) {
+  bool sent = false;
+  network.on_send = [&](const Machine& a, const Machine& b, Bytes) {
+    sent = sent || (&a == &from.machine && &b == &to.machine);
+  };
+  await("a message is sent", [&] { return sent; });
+  network.on_send = nullptr;
+}
+
+void Stage::until_failover() {
+  const uint32_t epoch = view().epoch;
+  await("a failover has ended", [&] { return view().epoch > epoch && view().active; });
+  world.run_for(1ms);  // For the servers to hear of it.
+}
+
+void Stage::until_folded() {
+  await("the log is empty", [&] { return image().logged(view().copies.front()).empty(); });
+}
+
+void Stage::replace_keeper() {
+  keeper().kill();
+  keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd).start();
+}
+
+void Stage::edit(const std::function<void(Spec&)>& change) {
+  const Failure failure = run(edit_spec(*coordinator, [&](Spec& spec) {
+    change(spec);
+    return Failure();
+  }));
+  if (failure) throw Violation("cannot edit the spec: " + *failure);
+}
+
+void Stage::check() {
+  audit_copies(*this);
+  ClientProcess& reader = client();
+  for (const std::string& key : ledger.keys()) get(reader, key);
+  check_history();
+  audit_copies(*this);
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,57 @@
+// A quiet cluster of one shard, on which a story stops machines at named steps of the protocol.
+#pragma once
+
+#include "sim/shard_image.h"
+
+namespace tessera::sim {
+
+// Whatever breaks a promise or an invariant throws a Violation.
+class Stage : public Cluster {
+ public:
+  struct Cast {
+    uint32_t k = 2;
+    uint32_t m = 1;
+    uint32_t servers = 5;
+    uint32_t fold_age_ms = 5000;
+    uint32_t open_chunk_ms = 3000;
+    uint32_t slots = 64;
+    const char* racks = nullptr;  // A letter for each server.
+  };
+  using Pending = std::shared_ptr<std::optional<Answer>>;
+
+  Stage(uint64_t seed, Cast cast);
+
+  const View& view() const { return views().at(0); }
+  ShardImage image() { return {*this, view()}; }
+  ServerProcess& home() { return server(copy_servers(0).at(0)); }
+  ServerProcess& standby(size_t which = 0) { return server(copy_servers(0).at(1 + which)); }
+  KeeperProcess& keeper() { return keepers.back(); }
+  // It has a chunk of the log and its connections if it is given a key to put.
+  ClientProcess& client(const std::string& first_key = "", Duration silence = 1s);
+
+  Pending start(ClientProcess& client, Request request);
+  Answer finish(const Pending& pending);
+  // These throw unless the answer is definite.
+  Answer put(ClientProcess& client, const std::string& key, const std::string& value);
+  Answer remove(ClientProcess& client, const std::string& key);
+  Answer get(ClientProcess& client, const std::string& key);
+
+  // Returns at the end of that turn. What was sent in it has not arrived, so hold() still stops it.
+  void until_probe(std::string_view name);
+  void until_sends(const Process& from, const Process& to);
+  void until_failover();
+  void until_folded();
+  void hold(const Process& from, const Process& to) { network.block(from.machine, to.machine); }
+  void release(const Process& from, const Process& to) { network.unblock(from.machine, to.machine); }
+  // The new one takes the shard once the lease of the old one has lapsed.
+  void replace_keeper();
+  void edit(const std::function<void(Spec&)>& change);
+
+  // Audits the servers' memory, reads every key with a new client, and checks the history.
+  void check();
+
+ private:
+  Answer definite(ClientProcess& client, Request request);
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,30 @@
+// Short runs that each set up one race or fault by hand. A story throws a Violation if the store fails it.
+#pragma once
+
+#include <vector>
+
+#include "stage.h"
+
+namespace tessera::sim {
+
+struct Story {
+  std::string name;
+  void (*play)(Stage& stage);
+  Stage::Cast cast;
+  std::vector<std::string_view> catches;  // Mutants.
+};
+
+// Writers that race, stall and lose their connections.
+std::vector<Story> write_stories();
+// Servers and keepers that fail, and damaged memory.
+std::vector<Story> upkeep_stories();
+
+inline void expect(bool holds, const std::string& what) {
+  if (!holds) throw Violation("broken promise: " + what);
+}
+
+inline Request putting(std::string key, std::string value) {
+  return {.op = TESSERA_PUT, .key = std::move(key), .value = std::move(value)};
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,264 @@
+#include "sim/audit.h"
+#include "stories.h"
+#include "upkeep/admin.h"
+
+namespace tessera::sim {
+namespace {
+
+void put_some(Stage& stage, int count = 12) {
+  ClientProcess& client = stage.client();
+  for (int key = 0; key < count; ++key)
+    stage.put(client, fmt::format("item{}", key), std::string(200, 'a' + key));
+  client.leave();
+}
+
+std::vector<Segment> segments(Stage& stage) { return stage.image().segments(stage.view().copies.front()); }
+
+ServerProcess& holder_of_most_blocks(Stage& stage) {
+  std::map<uint32_t, int> blocks;
+  for (const Segment& segment : segments(stage)) {
+    for (const Column& column : segment.columns)
+      blocks[column.member] += stage.view().is_up(column.member) ? 1 : 0;
+  }
+  return *stage.image().server(
+      std::ranges::max_element(blocks, {}, [](auto entry) { return entry.second; })->first);
+}
+
+ServerProcess& bystander(Stage& stage) {
+  return *std::ranges::find_if(stage.servers, [&](const ServerProcess& server) {
+    return std::ranges::count(stage.copy_servers(0), server.role.address) == 0;
+  });
+}
+
+void one_is_paused_while_stripes_are_written_and_another_crashes(Stage& stage) {
+  ServerProcess& paused = bystander(stage);
+  paused.machine.pause();
+  stage.world.run_for(1s);
+  put_some(stage);
+  stage.until_folded();
+  holder_of_most_blocks(stage).kill();
+  paused.machine.resume();
+}
+
+void one_is_paused_while_blocks_are_rebuilt_and_another_crashes(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  ServerProcess& paused = bystander(stage);
+  paused.machine.pause();
+  stage.world.run_for(3s);
+  holder_of_most_blocks(stage).kill();
+  paused.machine.resume();
+}
+
+void narrow_segments_are_widened(Stage& stage) {
+  ServerProcess& paused = bystander(stage);
+  paused.machine.pause();
+  stage.world.run_for(1s);
+  put_some(stage);
+  stage.until_folded();
+  const auto all_have = [&](uint32_t k) {
+    return std::ranges::all_of(segments(stage), [k](const Segment& each) { return each.k == k; });
+  };
+  expect(all_have(1), "two servers take a 1+1 code");
+  paused.machine.resume();
+  stage.await("every segment has the full code", [&] { return all_have(2); });
+  await_rest(stage);
+}
+
+void the_heir_crashes_and_the_paused_home_wakes(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  ServerProcess& paused = stage.home();
+  paused.machine.pause();
+  stage.await("the heir is active", [&] { return &stage.home() != &paused && stage.view().active; });
+  stage.home().kill();
+  paused.machine.resume();
+}
+
+void all_but_the_home_are_cut_off_during_a_planned_move(Stage& stage) {
+  put_some(stage);
+  ServerProcess& first = stage.home();
+  // Moving the home back first puts a new standby on the server that is the home for now.
+  ServerProcess& second = stage.standby();
+  stage.hold(stage.keeper(), first);
+  stage.until_failover();
+  stage.release(stage.keeper(), first);
+  stage.await("a standby is beside the home", [&] {
+    return std::ranges::count(stage.copy_servers(0), second.role.address) == 2 && stage.view().active;
+  });
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &second) server.machine.pause();
+  }
+  stage.world.run_for(2s);
+  second.kill();
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &second) server.machine.resume();
+  }
+}
+
+void a_failover_keeps_the_copies_in_different_racks(Stage& stage) {
+  put_some(stage);
+  stage.home().kill();
+  const uint32_t epoch = stage.view().epoch;
+  stage.await("the failover has ended", [&] { return stage.view().epoch > epoch && stage.view().active; });
+  expect(stage.home().domain() != stage.standby().domain(), "the copies are in different racks");
+}
+
+void a_keeper_dies_between_two_checkpoints(Stage& stage) {
+  stage.client("sword").leave();
+  stage.until_probe("stripes written");
+  stage.hold(stage.keeper(), stage.standby(1));
+  stage.world.run_for(1ms);
+  stage.replace_keeper();
+  stage.home().kill();
+  stage.until_failover();
+  stage.until_folded();
+}
+
+void a_keeper_and_a_server_die_while_stripes_are_written(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  stage.keeper().machine.pause();
+  put_some(stage, 6);
+  stage.keeper().machine.resume();
+  ServerProcess& holder = *stage.image().server(segments(stage).back().columns.back().member);
+  // One column of the next stripes arrives, and no other.
+  stage.until_probe("stripes sent");
+  for (const ServerProcess& server : stage.servers) {
+    if (&server != &holder) stage.hold(stage.keeper(), server);
+  }
+  stage.world.run_for(1ms);
+  stage.replace_keeper();
+  holder.lose_power();
+  stage.await_whole();
+  holder.start();
+  await_rest(stage);
+}
+
+void etcd_is_restored_before_the_servers_hear_of_an_edit(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  for (const ServerProcess& server : stage.servers) stage.hold(stage.keeper(), server);
+  stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
+  stage.world.run_for(1s);
+  stage.etcd.restore(backup);
+  expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses())),
+         "etcd is recovered");
+  for (const ServerProcess& server : stage.servers) stage.release(stage.keeper(), server);
+  stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 70; });
+  stage.await("the last edit is in force", [&] { return stage.view().spec.tuning.garbage_percent == 70; });
+}
+
+// ---- Damage ----
+
+void scrub(Stage& stage) {
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await_status("the scrub has ended",
+                     [](const ClusterStatus& status) { return status.total.scrubs_done == 1; });
+}
+
+void flip_a_full_slot(Stage& stage, size_t which_copy) {
+  const ShardImage image = stage.image();
+  const Copy& copy = stage.view().copies[which_copy];
+  const std::vector<Slot> slots = image.slots(copy);
+  const uint64_t index = std::ranges::find_if(slots, &Slot::full) - slots.begin();
+  image.server(copy.member)->region()[image.layout.locate(copy, image.layout.slot(index))] ^= 0x10;
+}
+
+void a_data_block_is_damaged(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  stage.image().column(segments(stage).front(), 0)[40] ^= 1;
+  ClientProcess& reader = stage.client();
+  for (const std::string& key : stage.ledger.keys()) stage.get(reader, key);
+  scrub(stage);
+}
+
+void a_parity_block_is_damaged(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  stage.image().column(segments(stage).front(), 2)[40] ^= 1;
+  scrub(stage);
+}
+
+void a_checkpoint_is_damaged(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  flip_a_full_slot(stage, 1);
+  scrub(stage);
+}
+
+void the_live_index_is_damaged(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  flip_a_full_slot(stage, 0);
+  ClientProcess& reader = stage.client();
+  for (const std::string& key : stage.ledger.keys()) stage.get(reader, key);
+}
+
+// ---- Beyond the promise ----
+
+void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  ClientProcess& reader = stage.client();
+  const std::array victims{&stage.home(), &stage.standby()};
+  for (ServerProcess* victim : victims) victim->kill();
+  expect(stage.finish(stage.start(reader, {.key = "item0"})).status == TESSERA_LOST,
+         "a lost key is reported as lost");
+  for (ServerProcess* victim : victims) victim->start();
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await_whole();
+  stage.ledger.history.clear();
+  expect(stage.get(reader, "item0").status == TESSERA_ABSENT, "a key that was given up is absent");
+  put_some(stage);
+  await_rest(stage);
+}
+
+}  // namespace
+
+std::vector<Story> upkeep_stories() {
+  constexpr Stage::Cast kFolding{.fold_age_ms = 10};
+  constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
+  return {
+      {"OneIsPausedWhileStripesAreWrittenAndAnotherCrashes",
+       one_is_paused_while_stripes_are_written_and_another_crashes,
+       kNoSpare,
+       {"no_narrowing"}},
+      {"OneIsPausedWhileBlocksAreRebuiltAndAnotherCrashes",
+       one_is_paused_while_blocks_are_rebuilt_and_another_crashes,
+       kNoSpare,
+       {"rebuild_beside"}},
+      {"NarrowSegmentsAreWidened", narrow_segments_are_widened, kNoSpare, {}},
+      {"TheHeirCrashesAndThePausedHomeWakes",
+       the_heir_crashes_and_the_paused_home_wakes,
+       kFolding,
+       {"no_retired"}},
+      {"AllButTheHomeAreCutOffDuringAPlannedMove",
+       all_but_the_home_are_cut_off_during_a_planned_move,
+       {},
+       {"one_server"}},
+      {"AFailoverKeepsTheCopiesInDifferentRacks",
+       a_failover_keeps_the_copies_in_different_racks,
+       {.servers = 6, .racks = "abbccd"},
+       {}},
+      {"AKeeperDiesBetweenTwoCheckpoints",
+       a_keeper_dies_between_two_checkpoints,
+       {.m = 2, .fold_age_ms = 10},
+       {"live_by_address"}},
+      {"AKeeperAndAServerDieWhileStripesAreWritten",
+       a_keeper_and_a_server_die_while_stripes_are_written,
+       kFolding,
+       {}},
+      {"EtcdIsRestoredBeforeTheServersHearOfAnEdit",
+       etcd_is_restored_before_the_servers_hear_of_an_edit,
+       {},
+       {}},
+      {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
+      {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
+      {"ACheckpointIsDamaged", a_checkpoint_is_damaged, kFolding, {}},
+      {"TheLiveIndexIsDamaged", the_live_index_is_damaged, kFolding, {}},
+      {"TooManyAreLostAndTheOperatorAcceptsIt", too_many_are_lost_and_the_operator_accepts_it, kFolding, {}},
+  };
+}
+
+}  // namespace tessera::sim

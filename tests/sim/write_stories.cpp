@@ -1,0 +1,271 @@
+#include "stories.h"
+
+namespace tessera::sim {
+namespace {
+
+// Leaves the request's record in the standbys' logs, and its publish on the way for as long as it is held.
+Stage::Pending stall_after_logging(Stage& stage, ClientProcess& client, Request request) {
+  Stage::Pending pending = stage.start(client, std::move(request));
+  stage.until_probe("logged");
+  stage.hold(client, stage.home());
+  return pending;
+}
+
+void two_purchases_race(Stage& stage) {
+  const tessera_version unsold = stage.put(stage.client(), "sword", "unsold").version;
+  const auto buy = [&](const char* buyer) {
+    return Request{.op = TESSERA_PUT,
+                   .key = "sword",
+                   .value = buyer,
+                   .condition = TESSERA_IF_VERSION,
+                   .version = unsold};
+  };
+  const auto slow = stall_after_logging(stage, stage.client(), buy("ann"));
+  expect(stage.finish(stage.start(stage.client(), buy("bo"))).status == TESSERA_OK, "the second buyer wins");
+  stage.home().kill();
+  expect(stage.finish(slow).status == TESSERA_CONFLICT, "the first buyer loses");
+}
+
+void two_deletes_race(Stage& stage) {
+  stage.put(stage.client(), "sword", "unsold");
+  ClientProcess& ann = stage.client("ann");
+  const auto slow = stall_after_logging(stage, ann, {.op = TESSERA_DELETE, .key = "sword"});
+  stage.remove(stage.client(), "sword");
+  stage.world.run_for(1500ms);
+  stage.release(ann, stage.home());
+  stage.finish(slow);
+}
+
+void a_doubtful_insert_is_deleted(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  Request insert = putting("sword", "ann");
+  insert.condition = TESSERA_IF_ABSENT;
+  const auto slow = stage.start(ann, insert);
+  stage.until_probe("logged");
+  stage.hold(stage.home(), ann);
+  stage.world.run_for(1ms);
+  ClientProcess& bo = stage.client();
+  stage.put(bo, "sword", "bo");
+  stage.get(bo, "sword");
+  stage.remove(bo, "sword");
+  stage.world.run_for(1500ms);
+  stage.release(stage.home(), ann);
+  expect(stage.finish(slow).status == TESSERA_UNKNOWN, "a write whose fate is hidden says so");
+}
+
+void the_reply_to_a_delete_is_lost(Stage& stage) {
+  ClientProcess& ann = stage.client("sword");
+  const auto slow = stage.start(ann, {.op = TESSERA_DELETE, .key = "sword"});
+  stage.until_probe("logged");
+  stage.hold(stage.home(), ann);
+  stage.world.run_for(1500ms);
+  stage.release(stage.home(), ann);
+  expect(stage.finish(slow).status == TESSERA_OK, "the slot shows whose delete it was");
+}
+
+// With the keeper paused, so that the index cannot grow. Leaves one slot free, claimed and logged in.
+void stall_in_the_last_slot(Stage& stage, ClientProcess& filler) {
+  for (int key = 0; key < 7; ++key) stage.put(filler, fmt::format("filler{}", key), "full");
+  ClientProcess& ann = stage.client();
+  stall_after_logging(stage, ann, putting("sword", "ann"));
+  ann.lose_power();
+}
+
+void a_dead_inserts_claim_is_in_the_way(Stage& stage) {
+  stage.keeper().machine.pause();
+  ClientProcess& bo = stage.client();
+  stall_in_the_last_slot(stage, bo);
+  stage.put(bo, "shield", "bo");
+}
+
+void a_dead_inserts_claim_is_taken_for_another_key(Stage& stage) {
+  stage.keeper().machine.pause();
+  ClientProcess& bo = stage.client();
+  ClientProcess& cy = stage.client("filler0");
+  stall_in_the_last_slot(stage, bo);
+  stage.hold(cy, stage.standby());
+  stage.start(cy, putting("shield", "cy"));
+  stage.world.run_for(100ms);
+  stage.remove(bo, "filler1");
+  stage.put(bo, "sword", "bo");
+  stage.home().kill();
+  stage.keeper().machine.resume();
+  stage.until_failover();
+}
+
+void a_put_reads_a_replaced_home(Stage& stage) {
+  ClientProcess& bo = stage.client("sword");
+  ClientProcess& ann = stage.client();
+  ServerProcess& old_home = stage.home();
+  stage.hold(stage.keeper(), old_home);
+  stage.until_failover();
+  stage.put(bo, "sword", "bo");
+  stage.put(ann, "sword", "ann");
+}
+
+void a_put_has_logged_and_sees_an_older_put(Stage& stage) {
+  ClientProcess& bo = stage.client("sword");
+  ClientProcess& ann = stage.client("ann");
+  const auto slow = stage.start(ann, putting("sword", "ann"));
+  stage.until_sends(stage.home(), ann);
+  stage.hold(stage.home(), ann);
+  stage.put(bo, "sword", "bo");
+  stage.hold(stage.standby(), ann);
+  stage.release(stage.home(), ann);
+  stage.world.run_for(1200ms);
+  stage.release(stage.standby(), ann);
+  stage.finish(slow);
+  stage.get(bo, "sword");
+  stage.home().kill();
+  stage.until_failover();
+}
+
+void a_writer_logs_behind_the_fence(Stage& stage) {
+  ClientProcess& bo = stage.client("sword");
+  ClientProcess& ann = stage.client("ann");
+  stage.hold(stage.keeper(), stage.home());
+  stage.until_probe("fenced");
+  stage.keeper().machine.pause();
+  stage.world.run_for(150ms);
+  stage.start(ann, putting("ann", "again"));
+  // She hears the standby's answer, and no view after it.
+  stage.until_sends(stage.standby(), ann);
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &stage.home()) stage.hold(ann, server);
+  }
+  stage.keeper().machine.resume();
+  stage.await("the shard is active", [&] { return stage.view().active; });
+  stage.finish(stage.start(stage.client(), putting("sword", "new")));
+  stage.start(ann, {.key = "sword"});
+  stage.world.run_for(10ms);
+  stage.get(bo, "sword");
+}
+
+void a_record_is_logged_after_the_failover(Stage& stage) {
+  stage.put(stage.client(), "sword", "unsold");
+  ClientProcess& ann = stage.client("ann");
+  const std::array standbys{&stage.standby(0), &stage.standby(1)};
+  for (const ServerProcess* standby : standbys) stage.hold(ann, *standby);
+  stage.start(ann, putting("sword", "ann"));
+  stage.world.run_for(1ms);
+  ann.machine.pause();
+  stage.home().kill();
+  stage.until_failover();
+  for (const ServerProcess* standby : standbys) stage.release(ann, *standby);
+  stage.world.run_for(50ms);
+  stage.put(stage.client(), "sword", "bo");
+}
+
+void only_the_heir_has_a_record(Stage& stage) {
+  ClientProcess& ann = stage.client("sword");
+  stage.hold(ann, stage.standby(1));
+  stage.start(ann, putting("sword", "ann"));
+  stage.world.run_for(1ms);
+  ann.machine.pause();
+  stage.home().kill();
+  stage.until_failover();
+}
+
+void a_publish_arrives_after_its_writer_gave_up(Stage& stage) {
+  ClientProcess& ann = stage.client("sword", 100ms);
+  stage.until_folded();
+  Request hasty = putting("sword", "late");
+  hasty.timeout = 50ms;
+  stall_after_logging(stage, ann, hasty);
+  stage.world.run_for(1500ms);
+  stage.release(ann, stage.home());
+  stage.world.run_for(25ms);
+}
+
+void a_reader_sleeps_while_the_log_is_reused(Stage& stage) {
+  stage.keeper().machine.pause();
+  stage.client("sword").leave();
+  ClientProcess& ann = stage.client();
+  stage.get(ann, "nothing");
+  const auto slow = stage.start(ann, {.key = "sword"});
+  stage.until_sends(stage.home(), ann);
+  ann.machine.pause();
+  stage.keeper().machine.resume();
+  stage.until_folded();
+  stage.keeper().machine.pause();
+  stage.client("spear");
+  ann.machine.resume();
+  stage.finish(slow);
+}
+
+void a_chunk_is_taken_in_memory_that_was_reused(Stage& stage) {
+  ClientProcess& ann = stage.client("ann", 30s);
+  ServerProcess& standby = stage.standby();
+  stage.until_folded();
+  stage.hold(ann, standby);
+  stage.start(ann, putting("sword", "ann"));
+  stage.world.run_for(1ms);
+  ann.machine.pause();
+  // The standby is dropped, and then gets a new copy in the same extents.
+  stage.hold(stage.keeper(), standby);
+  stage.until_failover();
+  stage.release(stage.keeper(), standby);
+  stage.world.run_for(8s);
+  expect(&stage.standby() == &standby, "the copy moves back");
+  const auto chunk_table = [&] { return stage.image().read(stage.view().copies[1], 0, 32 * kWordBytes); };
+  const std::string before = chunk_table();
+  stage.release(ann, standby);
+  stage.world.run_for(25ms);
+  expect(chunk_table() == before, "a verb that arrives late changes nothing");
+}
+
+void a_dead_record_lies_in_a_reused_chunk(Stage& stage) {
+  stage.client("sword").leave();
+  stage.until_folded();
+  // The second frame of the chunk is never published.
+  ClientProcess& ann = stage.client("ann");
+  stall_after_logging(stage, ann, putting("sword", "ann"));
+  ann.machine.pause();
+  stage.until_folded();
+  stage.world.run_for(200ms);
+  stage.keeper().machine.pause();
+  stage.client("bob");
+  expect(stage.image().logged(stage.view().copies[1]).size() == 1, "a new chunk holds only its own records");
+}
+
+}  // namespace
+
+std::vector<Story> write_stories() {
+  return {
+      {"TwoPurchasesRace", two_purchases_race, {}, {}},
+      {"TwoDeletesRace", two_deletes_race, {}, {"delete_by_number"}},
+      {"ADoubtfulInsertIsDeleted", a_doubtful_insert_is_deleted, {}, {}},
+      {"TheReplyToADeleteIsLost", the_reply_to_a_delete_is_lost, {}, {"doubt_by_key"}},
+      {"ADeadInsertsClaimIsInTheWay", a_dead_inserts_claim_is_in_the_way, {.slots = 8}, {"clear_stale"}},
+      {"ADeadInsertsClaimIsTakenForAnotherKey",
+       a_dead_inserts_claim_is_taken_for_another_key,
+       {.slots = 8},
+       {"change_fp"}},
+      {"APutReadsAReplacedHome", a_put_reads_a_replaced_home, {}, {"ow_across_epochs"}},
+      {"APutHasLoggedAndSeesAnOlderPut", a_put_has_logged_and_sees_an_older_put, {}, {"ow_after_log"}},
+      {"AWriterLogsBehindTheFence", a_writer_logs_behind_the_fence, {}, {"no_log_epoch"}},
+      {"ARecordIsLoggedAfterTheFailover",
+       a_record_is_logged_after_the_failover,
+       {.m = 2},
+       {"no_freeze", "give_without_cut", "no_cut"}},
+      {"OnlyTheHeirHasARecord", only_the_heir_has_a_record, {.m = 2}, {"no_give"}},
+      {"APublishArrivesAfterItsWriterGaveUp",
+       a_publish_arrives_after_its_writer_gave_up,
+       {.fold_age_ms = 10},
+       {"closed_anywhere"}},
+      {"AReaderSleepsWhileTheLogIsReused",
+       a_reader_sleeps_while_the_log_is_reused,
+       {.fold_age_ms = 10},
+       {"no_slot_check"}},
+      {"AChunkIsTakenInMemoryThatWasReused",
+       a_chunk_is_taken_in_memory_that_was_reused,
+       {.fold_age_ms = 10},
+       {"no_salt"}},
+      {"ADeadRecordLiesInAReusedChunk",
+       a_dead_record_lies_in_a_reused_chunk,
+       {.fold_age_ms = 10, .open_chunk_ms = 150},
+       {"no_nonce"}},
+  };
+}
+
+}  // namespace tessera::sim
