@@ -1,0 +1,33 @@
+# Bugs found on real processes
+
+None gave a wrong answer or lost an acknowledged write.
+
+| what happened | cause | found by |
+|---|---|---|
+| Puts were refused as full, with 15 MB in a cluster of 3 GB. | A keeper whose connections had been cut read no server's extent table, and took that for no room. It kept the mark when it took its shards back. A quota is now kept until every server that is up has been read. | `Control.KeeperWakesAfterItsSuccessorHasFailedOver`. `tessera chaos --seed 2` met the same refusal, and has not since the fix. |
+| A change of the "full" mark could be dropped. | `set_full` made the change on the right of an `&&`. | Reading the code for the bug above. |
+| A cluster of 160 MiB servers refused puts as full for its first second. | The first layout put every index on two servers, because no server's size was known yet. The shards then moved. | `Space.TheMainJobWritesSeveralTimesTheMemory` |
+| Over a slow link, four shards that failed over together paused for 1.7, 3.4, 5.2 and 7.2 s. | They raced for the same extents, and each loser found the winners' extents one round trip at a time. It now reads the table again. | `OneParityInTurn.NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes` |
+
+## Tests that were wrong
+
+| test | wrong guess | now |
+|---|---|---|
+| `OneParity.*` | That a home holds blocks. With spare servers it holds none, so there was no rebuild to interrupt. | Every server is a home. |
+| `OneParityInTurn.*` | That the shards' index copies overlap in time. | One shard. |
+| `Scrub.DamagedCheckpoint*` | That an index is mostly zeros. Empty slots are salted, so it damaged two pages. | It finds index pages by their repeated words. |
+| `Space.TheMainJob*` | That 128 MiB servers can start, and hold 100,000 keys. | Its keys are two thirds of `usable_bytes`. |
+| The full-log benchmark | That records can fill a whole log. Small ones get three quarters. | It fills two thirds, and its load the rest. |
+
+## What these tests do not catch
+
+Six safety rules were taken out of a release build, one at a time, and the nearest tests run once.
+
+| rule taken out | result |
+|---|---|
+| A get checks the standbys' epoch | Caught: a stale read in `StaleView.ClientsReachOnlyTheReplacedHome` |
+| A dropped copy is kept until the index has been copied | Caught by `OneParityInTurn.*` |
+| A write checks the epoch after logging; a client is cut; a keeper is cut; tombstones are folded | Not caught |
+
+The relay does deliver late bytes, but whether they land on live data is left to chance. For such rules the evidence is
+the simulator, whose memory is tiny and always being reused.
