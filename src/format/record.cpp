@@ -17,7 +17,7 @@ constexpr uint64_t kInStripe = 0x5bd1e9955bd1e995;
 struct Header {
   uint64_t checksum;
   uint64_t version : 48, flags : 5, key_length : 11;
-  uint64_t slot : 32, size : 24, gap : 8;
+  uint64_t slot : 32, size : 23, gap : 6, epoch : 3;
   uint64_t write_id : kWriteIdBits, key_tag : 22;
 };
 static_assert(sizeof(Header) == kRecordHeaderBytes);
@@ -63,6 +63,7 @@ Buffer RecordCodec::encode_frame(const Record& record) const {
                       .slot = record.slot,
                       .size = record.size(),
                       .gap = record.version - record.replaced - 1,
+                      .epoch = record.epoch % kRecordEpochs,
                       .write_id = record.write_id,
                       .key_tag = record.key_tag});
   char* end = append(append(start + kRecordHeaderBytes, record.key), record.value);
@@ -96,6 +97,7 @@ Record RecordCodec::peek(const char* header) {
           .replaced = fields.version - fields.gap - 1,
           .write_id = fields.write_id,
           .key_tag = static_cast<uint32_t>(fields.key_tag),
+          .epoch = static_cast<uint32_t>(fields.epoch),
           .tombstone = (fields.flags & kTombstone) != 0,
           .blind = (fields.flags & kBlind) != 0,
           .ghost = (fields.flags & kGhost) != 0};

@@ -2,7 +2,7 @@
 //
 //   checksum 64
 //   version 48 | flags 5 | key length 11
-//   slot 32 | size 24 | gap 8                  gap = version - replaced version - 1
+//   slot 32 | size 23 | gap 6 | epoch 3        gap = version - replaced version - 1
 //   write id 42 | key tag 22
 //   key, value, [expiry 64], [request ids 128 each, their count 32]
 //
@@ -20,6 +20,7 @@ namespace tessera {
 constexpr uint64_t kRecordHeaderBytes = 32;
 constexpr uint64_t kFrameMarkBytes = 8;
 constexpr uint64_t kMaxKeyBytes = 1024;
+constexpr uint32_t kRecordEpochs = 8;
 
 struct RequestId {
   uint64_t low = 0;
@@ -33,6 +34,7 @@ struct Record {
   uint64_t replaced = 0;
   uint64_t write_id = 0;  // The same in every attempt of one write.
   uint32_t key_tag = 0;
+  uint32_t epoch = 0;  // In which it was logged. Only its remainder by kRecordEpochs is stored.
   bool tombstone = false;
   bool blind = false;
   bool ghost = false;         // The key is deleted, but its request ids are remembered until the expiry.

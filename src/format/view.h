@@ -34,6 +34,16 @@ struct Copy {
   void fields(auto& io) { io(member, salt, complete, extents); }
 };
 
+// How an epoch ended: on which of its copies the owners of open chunks were cut before any later one was
+// active.
+struct Ending {
+  uint32_t epoch = 0;
+  bool cut_on_home = false;
+  bool cut_on_standby = false;
+
+  void fields(auto& io) { io(epoch, cut_on_home, cut_on_standby); }
+};
+
 struct View {
   uint32_t shard = 0;
   uint64_t revision = 0;  // Rises with every commit.
@@ -44,6 +54,7 @@ struct View {
   bool active = false;          // Clients may work in this epoch.
   bool must_replay = false;     // The home has yet to replay its log.
   uint32_t replayed_epoch = 0;  // The latest that began with a replay.
+  uint32_t fenced_epoch = 0;    // The latest that was active when it was fenced.
   bool stranded = false;        // No copy that could become the home is up.
 
   uint32_t levels = 1;
@@ -56,6 +67,7 @@ struct View {
   std::vector<Copy> copies;  // The home, then the standbys.
   // Complete copies that were dropped since the last fold. With any current log, each still holds everything.
   std::vector<Copy> retired;
+  std::vector<Ending> endings;  // The last few. They let a write that is in doubt tell what came after it.
   Spec spec;
 
   const Geometry& geometry() const { return spec.geometry; }
@@ -66,8 +78,9 @@ struct View {
   const std::string& failure_domain(const Member& member) const;
 
   void fields(auto& io) {
-    io(shard, revision, term, keeper, epoch, active, must_replay, replayed_epoch, stranded, levels,
-       first_version, losses_accepted, scrubs_done, last_member, members, copies, retired, spec);
+    io(shard, revision, term, keeper, epoch, active, must_replay, replayed_epoch, fenced_epoch, stranded,
+       levels, first_version, losses_accepted, scrubs_done, last_member, members, copies, retired, endings,
+       spec);
   }
 };
 

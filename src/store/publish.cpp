@@ -58,12 +58,18 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
   for (size_t i = look_first ? 0 : 1; i < signs.size(); ++i)
     shard.read_signs(logging, chunk->link(i), signs[i]);
   ++cluster.stats().round_trips;
-  if (!co_await logging) co_return Publication{End::kNotSent};
-  for (size_t i = 1; i < signs.size(); ++i) {
-    if (!shard.shows_epoch(*route, signs[i]) && !TESSERA_MUTANT(no_log_epoch))
-      co_return Publication{End::kNotSent};
+  Publication unsent{End::kNotSent};
+  const bool answered = co_await logging;
+  for (size_t i = 0; i < signs.size() && !answered; ++i) {
+    if (chunk->link(i).failed()) (i == 0 ? unsent.reached_home : unsent.reached_standbys) = false;
   }
+  if (!unsent.reached_standbys) co_return unsent;
+  for (size_t i = 1; i < signs.size(); ++i) {
+    if (!shard.shows_epoch(*route, signs[i]) && !TESSERA_MUTANT(no_log_epoch)) co_return unsent;
+  }
+  // Even if the home has died: this is what lets the write settle its doubt after the failover.
   Shard::note_confirmed(*route, sent);
+  if (!answered) co_return unsent;
   TESSERA_PROBE("logged");
 
   for (bool looked = look_first;; looked = true) {
@@ -110,6 +116,7 @@ Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Sighting seen) {
   const Record tombstone{.slot = seen.index,
                          .version = claim.claimed().slot.granted_number(),
                          .replaced = seen.slot.version(),
+                         .epoch = route->epoch,
                          .tombstone = true};
   co_await log_and_publish(shard, route, claim.claimed(), tombstone, shard.codec().encode_frame(tombstone), 0,
                            false);

@@ -35,6 +35,9 @@ struct Publication {
   };
   End end;
   Sighting seen;  // The slot afterwards, if it was published or beaten.
+  // Whether the home, and every standby, answered the append, and so had not cut this client yet.
+  bool reached_home = true;
+  bool reached_standbys = true;
 };
 
 // `base` is the word that granted the record's number, and the log must have room for `frame`. A number

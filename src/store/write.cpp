@@ -47,8 +47,11 @@ class Write {
   struct Logged {
     uint32_t index;
     uint64_t built_on;
+    uint64_t number;  // The lowest, if it has logged more than once.
     uint32_t epoch;
     bool unanswered;  // A publish of it may have succeeded unseen.
+    bool reached_home = false;
+    bool reached_standbys = false;
   };
   // This write's own first reading of a slot.
   struct FirstSight {
@@ -69,7 +72,10 @@ class Write {
   Task<Step> make_room(uint64_t bytes);
   Task<Step> finish_unchanged();
   Task<Identity> identify(Sighting seen, RecordRead& read, bool answered, bool whole = false);
+  Step overwritten();
   bool saw_newer_put();
+  bool has_first_sight(uint32_t index) const;
+  bool began_before(const Record& newest) const;
   bool knows_plain(Sighting seen);
   bool is_other_key(Sighting seen) const;
   void plan(const Fetched* current, Sighting seen);
@@ -284,15 +290,27 @@ Task<Write::Step> Write::act() {
   co_return co_await (slot.full() ? update() : insert());
 }
 
+bool Write::has_first_sight(uint32_t index) const {
+  // A reading from an older epoch counts only if its home was certainly still the home.
+  return first_ && first_->seen.index == index &&
+         (first_->route == route_ || shard_.confirmed(*first_->route, job_.begin, Trust::kExact) ||
+          TESSERA_MUTANT(ow_across_epochs));
+}
+
+// Whether `newest`, which is above the version that this write logged on, was certainly published after the
+// write began. It was if it is of a later epoch, and a cut that preceded all of those had yet to come.
+bool Write::began_before(const Record& newest) const {
+  const auto& endings = shard_.view().endings;
+  const auto ending = std::ranges::find(endings, logged_->epoch, &Ending::epoch);
+  return newest.epoch != logged_->epoch % kRecordEpochs && ending != endings.end() &&
+         ((ending->cut_on_home && logged_->reached_home) ||
+          (ending->cut_on_standby && logged_->reached_standbys));
+}
+
 // Whether `seen_` shows a plain put that was published after this one began.
 bool Write::saw_newer_put() {
   if (!all_blind(requests_) || shard_.full()) return false;
-  // A reading from an older epoch counts only if its home was certainly still the home.
-  const bool usable =
-      first_ && first_->seen.index == seen_.index &&
-      (first_->route == route_ || shard_.confirmed(*first_->route, job_.begin, Trust::kExact) ||
-       TESSERA_MUTANT(ow_across_epochs));
-  if (!usable) {
+  if (!has_first_sight(seen_.index)) {
     first_ = {seen_, route_};
     return false;
   }
@@ -323,16 +341,20 @@ Task<Write::Step> Write::finish_if_overwritten() {
   }
   const bool confirmed = shard_.confirmed(*first_->route, job_.begin, Trust::kExact) ||
                          co_await shard_.confirm(route_, job_.begin, Trust::kExact);
-  if (!confirmed) co_return Step::kTrouble;
+  co_return confirmed ? overwritten() : Step::kTrouble;
+}
+
+Write::Step Write::overwritten() {
   TESSERA_PROBE("put overwritten");
   for (Submission& request : requests_) request.result = {.tag = request.result.tag, .message = ""};
-  co_return Step::kDone;
+  return Step::kDone;
 }
 
 // Learns the fate of the logged record. If it is dead, forgets it and returns kSeen.
 Task<Write::Step> Write::resolve() {
   const Slot slot = seen_.slot;
-  const bool replayed = route_->replayed_epoch > logged_->epoch;
+  const uint32_t epoch = logged_->epoch;
+  const bool replayed = route_->replayed_epoch > epoch;
   // A replay that left the version alone did not find the record, and erased it from the other logs.
   bool dead = slot.version() == logged_->built_on || (!replayed && !logged_->unanswered);
   if (!dead) {
@@ -349,7 +371,20 @@ Task<Write::Step> Write::resolve() {
       TESSERA_PROBE("doubt ended: applied");
       co_return applied(version_of(seen_));
     }
-    dead = newest.replaced == logged_->built_on;
+    // Only the writer of a version holds the number after it, so that record was this write's.
+    if (newest.replaced == logged_->number && logged_->number == logged_->built_on + 1) {
+      TESSERA_PROBE("doubt ended: applied and replaced");
+      co_return applied(version_of({seen_.index, Slot::unused(logged_->number)}));
+    }
+    // Had the record won the replay, all that followed it would be of later epochs.
+    const bool predates_replay = slot.full() && !logged_->unanswered &&
+                                 route_->epoch - epoch < kRecordEpochs &&
+                                 newest.epoch == epoch % kRecordEpochs;
+    dead = newest.replaced < logged_->number || predates_replay;
+    if (!dead && slot.full() && slot.blind() && newest.key == key_ && all_blind(requests_) &&
+        !shard_.full() && began_before(newest)) {
+      co_return overwritten();
+    }
   }
   if (!dead && !plan_.repeatable) {
     TESSERA_PROBE("doubt hidden by later writes");
@@ -468,6 +503,7 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
                       .replaced = base.slot.version(),
                       .write_id = write_id_,
                       .key_tag = hash_.tag(),
+                      .epoch = route_->epoch,
                       .tombstone = tombstone,
                       .blind = plan_.blind && !tombstone && !plan_.ghost,
                       .ghost = plan_.ghost,
@@ -484,10 +520,14 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
     co_return step;
   }
 
-  logged_ = {base.index, base.slot.version(), route_->epoch, logged_ && logged_->unanswered};
+  logged_ = {base.index, base.slot.version(),
+             logged_ ? std::min(logged_->number, record.version) : record.version, route_->epoch,
+             logged_ && logged_->unanswered};
   if (&requests_ == &job_.requests) job_.in_doubt = true;
   const Publication result =
       co_await log_and_publish(shard_, route_, base, record, frame, hash_.fingerprint(), claim == nullptr);
+  logged_->reached_home = result.reached_home;
+  logged_->reached_standbys = result.reached_standbys;
   if (result.end == Publication::End::kBeaten) {
     TESSERA_PROBE("publish beaten");
     contention_.count_loss();
@@ -495,7 +535,10 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
     co_return Step::kSeen;
   }
   if (result.end != Publication::End::kPublished) {
-    logged_->unanswered = logged_->unanswered || result.end == Publication::End::kUnanswered;
+    const bool unanswered = result.end == Publication::End::kUnanswered;
+    logged_->unanswered = logged_->unanswered || unanswered;
+    // A claim, or the look before a publish, was a reading of the slot too.
+    if ((claim != nullptr || unanswered) && !has_first_sight(base.index)) first_ = {base, route_};
     if (TESSERA_MUTANT(release_after_log) && claim != nullptr && !shard_.view_is_behind()) claim->release();
     if (TESSERA_MUTANT(release_on_epoch) && claim != nullptr && shard_.view_is_behind()) claim->release();
     co_return Step::kTrouble;

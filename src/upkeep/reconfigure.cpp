@@ -44,6 +44,7 @@ class Reconfiguration {
 
   // From here on no write of the old epoch is acknowledged unless its record is already in these logs.
   Task<bool> fence(View next) {
+    if (next.active) next.fenced_epoch = next.epoch;
     ++next.epoch;
     next.active = next.stranded = false;
     if (TESSERA_MUTANT(read_log_first) && change_.home && tenure_.reaches(*change_.home)) {
@@ -104,6 +105,7 @@ class Reconfiguration {
     View next = before;
     next.copies = std::move(copies);
     retire_dropped(before, next);
+    note_ending(before, next);
     if (replays) {
       // The replay changes the heir's index in place, after which the old home can never be the home again.
       next.must_replay = true;
@@ -129,6 +131,18 @@ class Reconfiguration {
     tenure_.log(change_.forced ? Severity::kWarning : Severity::kInfo,
                 story + "; paused for " + std::to_string((tenure_.env().now() - began_) / 1ms) + " ms");
     co_return true;
+  }
+
+  // The copies that go on have been sealed. Only the first hand-over after a fence starts from that epoch's
+  // copies.
+  static void note_ending(const View& before, View& next) {
+    if (!next.endings.empty() && next.endings.back().epoch == before.fenced_epoch) return;
+    const auto goes_on = [&](const Copy& copy) {
+      return std::ranges::count(next.copies, copy.salt, &Copy::salt) != 0;
+    };
+    next.endings.push_back({before.fenced_epoch, goes_on(before.copies.front()),
+                            std::ranges::any_of(std::span(before.copies).subspan(1), goes_on)});
+    if (next.endings.size() > kRecordEpochs) next.endings.erase(next.endings.begin());
   }
 
   // A dropped server may only be paused, and a real crash may come before the new standby is complete.
