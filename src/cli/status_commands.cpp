@@ -59,6 +59,8 @@ void ok_to_stop(const Options& options) {
     const ServerStatus& server = require_server(status, options.address);
     if (!server.ok_to_stop) return "some data would be unreadable without " + options.address;
     if (!server.holds_data) return std::nullopt;
+    // Clients settle the writes that a failover left in doubt only once it is over.
+    if (!status.serving) return "a failover is still under way";
     // The data would be safe, but nobody would fail its shards over.
     if (unattended_shards(status, admin.now_ms()) > 0) return "some shards have no keeper";
     if (admin.config().etcd.empty()) return std::nullopt;
