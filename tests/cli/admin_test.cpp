@@ -1,0 +1,198 @@
+// Creating, watching and repairing a cluster.
+#include <csignal>
+#include <regex>
+
+#include "cli/helpers.h"
+#include "cli/progress.h"
+#include "local/ports.h"
+#include "tessera/tessera.hpp"
+
+namespace tessera::cli {
+namespace {
+
+using support::eventually, support::Process, support::program;
+
+TEST(Admin, CreatesAClusterOfProcessesThatWereStartedByHand) {
+  const LocalCluster other;  // For its etcd, which the two share under different prefixes.
+  const support::TempDir dir;
+  const std::string file = dir.path() / "c.toml";
+  support::write_file(dir.path() / "secret", "sesame\n");
+  Config config{.etcd = {other.address("etcd")}, .etcd_prefix = "second/", .secret_file = "secret"};
+  local::PortPicker ports;
+  for (int i = 0; i < 4; ++i) config.servers.push_back({.address = ports.pick()});
+  support::write_file(file, format_config(config));
+  const Arguments create = {"create",   "--config", file,           "--code", "2+2",
+                            "--shards", "2",        "--silence-ms", "900"};
+  EXPECT_THAT(tessera(create), ends_with(3, config.servers[0].address));
+
+  std::deque<Process> servers;
+  for (const ServerSpec& server : config.servers) {
+    servers.emplace_back(Arguments{program("tessera-memd"), "--listen", server.address, "--memory", "256MiB",
+                                   "--secret-file", dir.path() / "secret"});
+    ASSERT_TRUE(eventually([&] { return local::is_listening(server.address); }));
+  }
+  EXPECT_THAT(tessera({"tune", "--config", file}), ends_with(2, "no cluster"));
+  EXPECT_THAT(tessera(create), ends_with(0, "once a `tessera keeper` runs"));
+  EXPECT_EQ(tessera(create).code, 2);
+  Process keeper({program("tessera"), "keeper", "--config", file});
+  ASSERT_THAT(tessera({"wait", "--config", file, "--timeout-s", "60"}), succeeds());
+
+  EXPECT_THAT(tessera({"put", "k", "v", "--config", file}), succeeds());
+  EXPECT_EQ(other.tessera({"get", "k"}).code, 1);
+  const json status = json::parse(tessera({"status", "--json", "--config", file}).out);
+  EXPECT_EQ(status.at("can_lose"), 2);
+  EXPECT_EQ(status.at("shards").size(), 2);
+  EXPECT_EQ(status.at("tuning").at("silence_ms"), 900);
+  keeper.signal(SIGTERM);
+  EXPECT_THAT(keeper.wait(), ends_with(0, "stopping"));
+  EXPECT_THAT(tessera({"status", "--config", file}), ends_with(0, "NONE IS RUNNING"));
+}
+
+TEST(Admin, TuneChangesOnlyWhatItIsGiven) {
+  // On smaller servers the indexes would spread by themselves.
+  const LocalCluster cluster({"--memory", "1GiB", "--garbage-percent", "30"});
+  const json tuning = json::parse(cluster.tessera({"tune", "--homes", "2", "--json"}).out);
+  EXPECT_EQ(tuning.at("homes"), 2);
+  EXPECT_EQ(tuning.at("garbage_percent"), 30);
+  EXPECT_THAT(cluster.tessera({"tune", "--homes", "0"}), ends_with(2, "--homes"));
+  cluster.wait_for([&](const json& now) {
+    const auto is_home = [](const json& server) { return server.at("homes") > 0; };
+    return now.at("tuning") == tuning && std::ranges::count_if(now.at("servers"), is_home) == 2;
+  });
+}
+
+TEST(Admin, StatusAndMetricsFollowARebuild) {
+  // The pace is kept block by block, so one shard gets all the blocks: about 15 s of rebuilding.
+  const LocalCluster cluster(
+      {"--servers", "4", "--code", "2+1", "--shards", "1", "--memory", "256MiB", "--rebuild-mib-per-s", "1"});
+  const RestingData data(cluster);
+  const std::string keeper = cluster.address("keeper-0");
+  EXPECT_THAT(cluster.tessera({"status"}).out, HasSubstr("serving, whole"));
+  EXPECT_THAT(cluster.tessera({"status"}).out, HasSubstr("30000 keys"));
+  EXPECT_EQ(fetch(keeper, "/health"), "200 ok\n");
+  EXPECT_THAT(fetch(keeper, "/metrics"), HasSubstr("\ntessera_can_lose 1\n"));
+
+  // A server with no index or log has the most blocks.
+  const json servers = cluster.status().at("servers");
+  const auto copies = [](const json& server) {
+    return server.at("homes").get<int>() + server.at("standbys").get<int>();
+  };
+  cluster.kill(cluster.node_at(std::ranges::min(servers, {}, copies).at("address")));
+  cluster.wait_for([](const json& now) { return now.at("serving") == true && now.at("to_move_bytes") > 0; });
+  EXPECT_THAT(fetch(keeper, "/metrics"), HasSubstr("\ntessera_can_lose 0\n"));
+  const std::string shown = cluster.tessera({"status", "--shards"}).out;
+  for (const char* words : {"DEGRADED", "0 more servers", "3 of 4 servers up", "DOWN", "Rebuild", "EPOCH"}) {
+    EXPECT_THAT(shown, HasSubstr(words));
+  }
+  EXPECT_THAT(cluster.tessera({"tune", "--rebuild-mib-per-s", "0"}), succeeds());
+  EXPECT_THAT(cluster.tessera({"wait", "--timeout-s", "60"}), succeeds());
+
+  cluster.kill("etcd");
+  EXPECT_TRUE(eventually([&] { return fetch(keeper, "/health").starts_with("503"); }));
+  EXPECT_THAT(cluster.tessera({"status"}), ends_with(0, "NO FAILOVER IS POSSIBLE"));
+}
+
+TEST(Admin, AlertsUseOnlyMetricsThatAKeeperServes) {
+  const LocalCluster cluster;
+  const std::string page = fetch(cluster.address("keeper-0"), "/metrics");
+  const std::string rules = support::read_file(TESSERA_SOURCE_DIR "/packaging/alerts.yml");
+  const std::string runbook = support::read_file(TESSERA_SOURCE_DIR "/docs/runbook.md");
+  const auto each = [&](const std::regex& pattern) {
+    return std::vector<std::string>(std::sregex_token_iterator(rules.begin(), rules.end(), pattern, 1), {});
+  };
+  const std::vector<std::string> metrics = each(std::regex("(tessera_[a-z_]+)"));
+  ASSERT_FALSE(metrics.empty());
+  for (const std::string& metric : metrics) EXPECT_THAT(page, HasSubstr("# TYPE " + metric + " "));
+  for (const std::string& alert : each(std::regex("alert: (\\w+)"))) {
+    EXPECT_THAT(runbook, HasSubstr("## " + alert + "\n"));
+  }
+  EXPECT_THAT(support::run({"promtool", "check", "metrics"}, page.substr(4)), succeeds());
+}
+
+TEST(Admin, TimeLeftComesFromTheRecentPace) {
+  MoveMeter meter;
+  meter.observe(Time(0s), 900 * kMiB);
+  EXPECT_EQ(meter.text(), "900.0 MiB to move");
+  meter.observe(Time(2s), 800 * kMiB);
+  EXPECT_EQ(meter.text(), "800.0 MiB to move at 50.0 MiB/s, about 16 s left");
+  meter.observe(Time(3s), 2 * kGiB);
+  EXPECT_EQ(meter.text(), "2.0 GiB to move");
+}
+
+TEST(Admin, ScrubRunsOnDemand) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  EXPECT_THAT(cluster.tessera({"scrub", "--timeout-s", "60"}), ends_with(0, "0 repairs"));
+  EXPECT_EQ(cluster.status().at("scrubs_done"), 1);
+}
+
+TEST(Admin, ALossIsAcceptedOnlyWhenConfirmed) {
+  const LocalCluster cluster({"--servers", "7", "--memory", "256MiB"});
+  const RestingData data(cluster);
+  EXPECT_THAT(cluster.tessera({"accept-loss", "--yes"}), ends_with(1, "nothing is lost"));
+
+  // The keepers are held, so that they rebuild nothing between the deaths.
+  for (const char* node : {"keeper-0", "keeper-1"}) cluster.stop(node);
+  int killed = 0;
+  const json status = cluster.status();
+  for (const json& server : status.at("servers")) {
+    if (server.at("homes") == 0 && server.at("standbys") == 0 && ++killed <= 3) {
+      cluster.restart(cluster.node_at(server.at("address")));
+    }
+  }
+  for (const char* node : {"keeper-0", "keeper-1"}) cluster.cont(node);
+  EXPECT_THAT(cluster.tessera({"status"}), ends_with(0, "DATA UNREADABLE"));
+  EXPECT_THAT(cluster.tessera({"accept-loss"}), ends_with(1, "--yes"));
+  std::map<int, int> before = data.read();
+  EXPECT_GT(before[TESSERA_LOST], 0);
+  EXPECT_EQ(before[TESSERA_LOST] + before[TESSERA_OK], RestingData::kKeys);
+
+  ASSERT_THAT(cluster.tessera({"accept-loss", "--yes", "--timeout-s", "60"}), succeeds());
+  cluster.wait_until_whole();
+  std::map<int, int> after = data.read();
+  EXPECT_EQ(after[TESSERA_OK], before[TESSERA_OK]);
+  EXPECT_EQ(after[TESSERA_ABSENT], before[TESSERA_LOST]);
+}
+
+TEST(Admin, EtcdIsRefilledAfterLosingItsDisk) {
+  const LocalCluster cluster({"--memory", "256MiB", "--garbage-percent", "30"});
+  const RestingData data(cluster);
+  cluster.kill("etcd");
+  std::filesystem::remove_all(cluster.dir() / "etcd");
+  cluster.start("etcd");
+  ASSERT_TRUE(eventually([&] { return cluster.tessera({"tune"}).code == 2; }));
+  EXPECT_THAT(cluster.tessera({"create"}), ends_with(2, "cluster"));
+
+  ASSERT_THAT(cluster.tessera({"recover-etcd"}), succeeds());
+  EXPECT_EQ(json::parse(cluster.tessera({"tune", "--json"}).out).at("garbage_percent"), 30);
+  cluster.kill(cluster.node_at(cluster.status().at("shards").at(0).at("home")));
+  cluster.wait_until_whole();
+  data.verify();
+}
+
+TEST(Admin, FullMemoryRefusesPutsAndLosesNothing) {
+  const LocalCluster cluster;
+  Client client({.config_path = cluster.config()});
+  const auto value = [](int key) {
+    return std::string(100'000, static_cast<char>(key)) + std::to_string(key);
+  };
+  int stored = 0;
+  tessera_status status = TESSERA_OK;
+  while ((status = client.put(std::to_string(stored), value(stored)).status) == TESSERA_OK) ++stored;
+  ASSERT_EQ(status, TESSERA_FULL);
+  cluster.wait_for([](const json& now) { return now.at("full") > 0; });
+  EXPECT_THAT(cluster.tessera({"status"}), ends_with(0, "FULL"));
+  EXPECT_THAT(cluster.tessera({"put", std::to_string(stored), "-"}, value(0)), ends_with(1, "full"));
+
+  cluster.kill(cluster.node_at(cluster.status().at("shards").at(0).at("home")));
+  cluster.wait_until_whole();
+  for (int key = 0; key < stored; ++key) {
+    ASSERT_TRUE(client.get(std::to_string(key)).value == value(key)) << key;
+    if (key % 2 == 0) ASSERT_EQ(client.erase(std::to_string(key)).status, TESSERA_OK);
+  }
+  cluster.wait_for([](const json& now) { return now.at("full") == 0; });
+  EXPECT_THAT(cluster.tessera({"put", std::to_string(stored), "-"}, value(0)), succeeds());
+}
+
+}  // namespace
+}  // namespace tessera::cli

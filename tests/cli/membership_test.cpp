@@ -1,0 +1,181 @@
+// Servers come and go under load.
+#include <csignal>
+#include <set>
+
+#include "cli/helpers.h"
+
+namespace tessera::cli {
+namespace {
+
+// Runs a command that waits for the cluster.
+Ran awaited(const LocalCluster& cluster, Arguments arguments) {
+  arguments.insert(arguments.end(), {"--timeout-s", "60"});
+  return cluster.tessera(arguments);
+}
+
+Arguments start_servers(const LocalCluster& cluster, int first, int count) {
+  Arguments addresses;
+  for (int i = first; i < first + count; ++i) {
+    cluster.start("memd-" + std::to_string(i));
+    addresses.push_back(cluster.address("memd-" + std::to_string(i)));
+  }
+  return addresses;
+}
+
+Arguments operator+(Arguments first, const Arguments& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+std::string first_home(const LocalCluster& cluster) { return cluster.status().at("shards").at(0).at("home"); }
+
+TEST(Membership, DataSpreadsOntoAddedServers) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  const Arguments added = start_servers(cluster, 6, 2);
+  {
+    const Load load(cluster);
+    const ProtectionWatch watch(cluster, 1);
+    ASSERT_THAT(awaited(cluster, Arguments{"add-server"} + added), succeeds());
+    const json status = cluster.status();
+    for (const std::string& address : added)
+      EXPECT_EQ(server_in(status, address).at("holds_data"), true) << status;
+  }
+  cluster.kill("memd-7");
+  data.verify();
+}
+
+TEST(Membership, ANewGroupTakesShardsAndTheOldOneCanGo) {
+  const LocalCluster cluster({"--servers", "4", "--code", "2+1", "--memory", "512MiB"});
+  const RestingData data(cluster);
+  const Arguments old = {cluster.address("memd-0"), cluster.address("memd-1"), cluster.address("memd-2"),
+                         cluster.address("memd-3")};
+  const Arguments added = start_servers(cluster, 4, 4);
+  const auto groups_in_use = [&] {
+    std::set<int> groups;
+    const json status = cluster.status();
+    for (const json& shard : status.at("shards")) groups.insert(shard.at("group").get<int>());
+    return groups;
+  };
+  {
+    const Load load(cluster);
+    const ProtectionWatch watch(cluster, 1);
+    EXPECT_THAT(cluster.tessera({"add-server", "--group", "1", added[0]}), ends_with(2, "group 1"));
+    ASSERT_THAT(awaited(cluster, Arguments{"add-server", "--group", "1"} + added), succeeds());
+    EXPECT_EQ(groups_in_use(), (std::set{0, 1}));
+
+    ASSERT_THAT(awaited(cluster, Arguments{"drain"} + old), succeeds());
+    EXPECT_EQ(groups_in_use(), std::set{1});
+  }
+  ASSERT_THAT(cluster.tessera(Arguments{"remove-server"} + old), succeeds());
+  support::write_file(cluster.config(), "secret_file = 'secret'\n[[server]]\naddress = '" + added[0] + "'\n");
+  for (const char* node : {"memd-0", "memd-1", "memd-2", "memd-3", "memd-7"}) cluster.kill(node);
+  data.verify();
+}
+
+TEST(Membership, DrainingAndRemovingTheHomeNeverLowersProtection) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  const std::string leaving = first_home(cluster);
+  const Load load(cluster);
+  const ProtectionWatch watch(cluster, 1);
+  EXPECT_THAT(cluster.tessera({"remove-server", leaving}), ends_with(2, "tessera drain"));
+
+  ASSERT_THAT(cluster.tessera({"drain", leaving, "--no-wait"}), succeeds());
+  ASSERT_THAT(cluster.tessera({"drain", leaving, "--undo"}), succeeds());
+  cluster.wait_for([&](const json& now) { return server_in(now, leaving).at("draining") == false; });
+
+  ASSERT_THAT(awaited(cluster, {"drain", leaving}), succeeds());
+  EXPECT_THAT(cluster.tessera({"drain", first_home(cluster)}), ends_with(2, "4 servers"));
+  ASSERT_THAT(cluster.tessera({"remove-server", leaving}), succeeds());
+  cluster.kill(cluster.node_at(leaving));
+  cluster.wait_for([](const json& now) { return now.at("servers").size() == 5; });
+  data.verify();
+}
+
+TEST(Membership, RefusesServersThatItCannotUse) {
+  const LocalCluster cluster;
+  const std::string spare = start_servers(cluster, 6, 1)[0];
+  cluster.kill("memd-6");
+  EXPECT_THAT(cluster.tessera({"add-server", spare}), ends_with(3, spare));
+  EXPECT_THAT(cluster.tessera({"add-server", "memd-6"}), ends_with(2, "host:port"));
+  EXPECT_THAT(cluster.tessera({"drain", spare}), ends_with(2, "not in the cluster"));
+  EXPECT_THAT(cluster.tessera({"ok-to-stop", spare}), ends_with(2, "not in the cluster"));
+  // Under two names, one server could be given two blocks of a stripe.
+  const std::string known = cluster.address("memd-0");
+  EXPECT_THAT(cluster.tessera({"add-server", "localhost" + known.substr(known.find(':')), "--no-wait"}),
+              ends_with(2, known));
+  EXPECT_THAT(cluster.tessera({"add-server", known}), succeeds());
+  EXPECT_EQ(cluster.status().at("servers").size(), 6);
+}
+
+TEST(Membership, ARollingRestartFailsNoOperation) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  {
+    const Load load(cluster);
+    for (int i = 0; i < 6; ++i) {
+      const std::string node = "memd-" + std::to_string(i);
+      ASSERT_THAT(awaited(cluster, {"ok-to-stop", cluster.address(node), "--wait"}), succeeds());
+      cluster.restart(node);
+    }
+    for (const char* node : {"keeper-0", "keeper-1"}) {
+      kill(cluster.pid(node), SIGTERM);
+      cluster.start(node);
+      EXPECT_THAT(cluster.log(node), HasSubstr("stopping"));
+    }
+    cluster.restart("etcd");
+    ASSERT_THAT(awaited(cluster, {"wait"}), succeeds());
+  }
+  data.verify();
+}
+
+TEST(Membership, OkToStopSaysNoUntilALossIsRepaired) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  const json shard = cluster.status().at("shards").at(0);
+  const std::string standby = shard.at("standbys").at(0);
+  EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(0, "Yes"));
+
+  cluster.kill("etcd");
+  EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(1, "needs etcd"));
+  cluster.kill(cluster.node_at(shard.at("home")));
+  EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(1, "unreadable"));
+  cluster.start("etcd");
+  EXPECT_THAT(awaited(cluster, {"ok-to-stop", standby, "--wait"}), ends_with(0, "Yes"));
+
+  // A dead server needs no drain, once nothing is left to rebuild.
+  ASSERT_THAT(awaited(cluster, {"wait"}), succeeds());
+  EXPECT_THAT(cluster.tessera({"remove-server", shard.at("home")}), succeeds());
+  cluster.kill(cluster.node_at(standby));
+  data.verify();
+}
+
+TEST(Racks, AWholeRackCanFail) {
+  const LocalCluster cluster({"--servers", "8", "--racks", "4", "--code", "2+1", "--memory", "256MiB"});
+  const RestingData data(cluster);
+  const json status = cluster.status();
+  ASSERT_EQ(status.at("can_lose"), 1);
+  const json rack = server_in(status, first_home(cluster)).at("rack");
+  {
+    const Load load(cluster);
+    for (const json& server : status.at("servers")) {
+      if (server.at("rack") == rack) cluster.kill(cluster.node_at(server.at("address")));
+    }
+    cluster.wait_until_whole();
+  }
+  data.verify();
+}
+
+TEST(Racks, CanLoseTellsTheTruthWhenThereAreTooFew) {
+  const LocalCluster cluster({"--racks", "3", "--memory", "256MiB"});
+  const RestingData data(cluster);
+  EXPECT_EQ(cluster.status().at("can_lose"), 0);
+  EXPECT_THAT(cluster.tessera({"status"}).out, HasSubstr("0 more racks"));
+  // One server is still less than a rack.
+  cluster.kill(cluster.node_at(first_home(cluster)));
+  data.verify();
+}
+
+}  // namespace
+}  // namespace tessera::cli
