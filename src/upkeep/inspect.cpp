@@ -20,6 +20,7 @@ class Inspection {
   Task<ClusterStatus> run() {
     status_.verdict = co_await cluster_.open();
     if (status_.verdict.status != TESSERA_OK) co_return status_;
+    const uint64_t first_revisions = sum_of_revisions();
     const std::set<std::string> answered = co_await cluster_.ask_everyone();
     status_.geometry = cluster_.geometry();
     for (uint32_t number = 0; number < status_.geometry.shards; ++number) {
@@ -39,13 +40,26 @@ class Inspection {
     for (const View& view : views_) reads.spawn(read_shard(view));
     co_await reads.join();
 
+    overtaken_ = overtaken_ || sum_of_revisions() != first_revisions;
+
     for (const View& view : views_) judge_shard(view);
     for (const ServerSpec& server : spec_.servers) judge_server(server);
     add_up();
     co_return status_;
   }
 
+  // Whether a view changed meanwhile, so that the readings may not fit together.
+  bool overtaken() const { return overtaken_; }
+
  private:
+  uint64_t sum_of_revisions() {
+    uint64_t sum = 0;
+    for (uint32_t number = 0; number < cluster_.geometry().shards; ++number) {
+      if (const Shard* shard = cluster_.shard(number)) sum += shard->view().revision;
+    }
+    return sum;
+  }
+
   Task<> read_server(std::string address) {
     const Geometry& geometry = status_.geometry;
     const Directory directory(geometry);
@@ -85,6 +99,10 @@ class Inspection {
         round.read(*server->link, Directory(status_.geometry).report(view.shard), mutable_bytes_of(report));
       if (co_await round) status_.shards[view.shard].report = report;
       segments_[view.shard] = co_await read_segments(*server->link, view, copy);
+      EpochWord latest;
+      Round behind;
+      behind.read(*server->link, Directory(status_.geometry).signs(view.shard), mutable_bytes_of(latest));
+      if (co_await behind && latest.revision > view.revision) overtaken_ = true;
       if (segments_[view.shard]) break;
     }
   }
@@ -201,6 +219,7 @@ class Inspection {
   Env& env_;
   Cluster cluster_;
   ClusterStatus status_;
+  bool overtaken_ = false;
   Spec spec_;
   std::vector<View> views_;
   std::map<std::string, ServerReading> servers_;
@@ -210,11 +229,14 @@ class Inspection {
 }  // namespace
 
 Task<ClusterStatus> inspect(Env& env, ClientSettings settings) {
-  Inspection inspection(env, std::move(settings));
-  ClusterStatus status = co_await inspection.run();
-  // A link must not be destroyed from inside its own event.
-  co_await sleep_for(env, 0ns);
-  co_return status;
+  for (int tries = 1;; ++tries) {
+    Inspection inspection(env, settings);
+    ClusterStatus status = co_await inspection.run();
+    // A link must not be destroyed from inside its own event.
+    co_await sleep_for(env, 0ns);
+    // Bad news from a reading that a change overtook may be false.
+    if (status.whole || !inspection.overtaken() || tries == 4) co_return status;
+  }
 }
 
 }  // namespace tessera
