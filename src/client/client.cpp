@@ -73,7 +73,7 @@ struct tessera_client {
     for (;;) {
       auto guard = lock();
       // What has been submitted since the last poll leaves before anything is waited for.
-      if (!ready) loop.run_timers();
+      if (!ready) start_submitted();
       std::optional<Duration> left;
       if (timeout_us >= 0) left = timeout_us == 0 ? 0ns : std::max(deadline - loop.now(), 0ns);
       if (!left && store.in_flight() == 0) left = 0ns;
@@ -82,6 +82,16 @@ struct tessera_client {
       if (!ready) continue;
       guard.unlock();
       await_readable(ready->get(), spin ? 0ns : left);
+    }
+  }
+
+  // After a gap the sockets come first. A write sent on a connection that was cut meanwhile is left in doubt.
+  void start_submitted() {
+    const Time now = loop.now();
+    if (now - std::exchange(polled_at, now) > 1ms) {
+      loop.turn(0ns);
+    } else {
+      loop.run_timers();
     }
   }
 
@@ -95,6 +105,7 @@ struct tessera_client {
   mutable net::Loop loop;
   Store store;
   bool spin;
+  Time polled_at;
 
   mutable std::mutex mutex;
   std::optional<net::Descriptor> ready;  // With an I/O thread: readable while there are results.
