@@ -110,7 +110,9 @@ Task<> Cluster::ask(std::string address) {
   }
   std::shared_ptr<Link> link = peer->shared_link();
   auto published = co_await read_views(*link, known, header_);
-  if (link->fault() == Link::Fault::kRestarted) {
+  // This client also hangs up on a member that another answer shows to have left one of the shards.
+  if (link->fault() == Link::Fault::kRestarted ||
+      (peer != stranger && link->fault() == Link::Fault::kBroken)) {
     peer = &peers_.at(address);
     link = peer->shared_link();
     published = co_await read_views(*link, known, header_);
