@@ -174,6 +174,7 @@ Task<Write::Step> Write::wait_for_others() {
 Task<Write::Step> Write::look_up() {
   // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
   if (logged_ && !TESSERA_MUTANT(doubt_by_key)) co_return co_await read_slot(logged_->index);
+  if (logged_ && TESSERA_MUTANT(doubt_by_key)) cluster_.hints().forget(hash_);
   inserting_ = false;
   shard_.log().prepare(route_);
 

@@ -1,4 +1,5 @@
 #include "sim/audit.h"
+#include "sim/probes.h"
 #include "stories.h"
 #include "upkeep/admin.h"
 
@@ -148,6 +149,38 @@ void etcd_is_restored_before_the_servers_hear_of_an_edit(Stage& stage) {
   stage.await("the last edit is in force", [&] { return stage.view().spec.tuning.garbage_percent == 70; });
 }
 
+void cleaning_finds_every_extent_taken(Stage& stage) {
+  put_some(stage, 2);
+  stage.until_folded();
+  stage.replace_keeper();
+  stage.until_probe("segment cleaned");
+  stage.client("sword").leave();
+  stage.until_folded();
+  expect(segments(stage).size() == 2, "survivors and fresh records are in two segments");
+  stage.replace_keeper();
+  const Geometry& geometry = stage.view().geometry();
+  for (ServerProcess& server : stage.servers) {
+    for (uint64_t extent = 0; extent < server.region().size() / geometry.extent_bytes; ++extent) {
+      char* entry = &server.region()[Directory(geometry).extent_entry(extent)];
+      if (load<ExtentEntry>(entry).free()) store(entry, ExtentEntry(1, ExtentEntry::Use::kBlock, 0));
+    }
+  }
+  stage.await("the two segments are one", [&] { return segments(stage).size() == 1; });
+}
+
+void a_keeper_dies_before_it_moves_the_live_slots(Stage& stage) {
+  put_some(stage);
+  for (int deaths = 0; deaths < 3; ++deaths) {
+    stage.until_probe("checkpoints written");
+    stage.hold(stage.keeper(), stage.home());
+    stage.replace_keeper();
+  }
+  await_rest(stage);
+  stage.world.run_for(2s);
+  const ProbeWatch watch([&](std::string_view name) { stage.world.fail(fmt::format("no rest: {}", name)); });
+  stage.world.run_for(5s);
+}
+
 // ---- Damage ----
 
 void scrub(Stage& stage) {
@@ -252,6 +285,11 @@ std::vector<Story> upkeep_stories() {
       {"EtcdIsRestoredBeforeTheServersHearOfAnEdit",
        etcd_is_restored_before_the_servers_hear_of_an_edit,
        {},
+       {}},
+      {"CleaningFindsEveryExtentTaken", cleaning_finds_every_extent_taken, kFolding, {}},
+      {"AKeeperDiesBeforeItMovesTheLiveSlots",
+       a_keeper_dies_before_it_moves_the_live_slots,
+       {.fold_age_ms = 200},
        {}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
