@@ -125,7 +125,7 @@ Answer call(Request request, const Options& options) {
   request.request_id(options.request_id);
 
   Answer answer = require_ok(open_client(options).call(request));
-  if (answer.repeated) std::cerr << "tessera: this request id was applied before, so nothing changed\n";
+  if (answer.repeated) std::cerr << "tessera: this request id was applied before, and is not applied again\n";
   if (options.show_version) print(fmt::format("{}.{}\n", answer.version.slot, answer.version.number));
   return answer;
 }
