@@ -58,11 +58,13 @@ Task<bool> Tenure::servers_allow(const View& view) {
   const auto outlook = workplace_.board.read();
   std::set<std::string> addresses;
   for (const Member& member : view.members) addresses.insert(member.address);
+  // A shard that etcd does not know may still be in a group that it was to leave.
+  const bool unknown = view.epoch == 0 && !TESSERA_MUTANT(lay_out_twice);
   for (const ServerSpec& server : outlook->spec.servers) {
-    if (server.group == outlook->spec.shard_groups[shard_]) addresses.insert(server.address);
+    if (unknown || server.group == outlook->spec.shard_groups[shard_]) addresses.insert(server.address);
   }
   EpochWord highest;
-  bool answered = false;
+  std::set<std::string> answered;
   TaskGroup reads(env());
   for (const std::string& address : addresses) {
     if (!outlook->dead.contains(address) && outlook->spec.find(address) != nullptr) {
@@ -73,7 +75,12 @@ Task<bool> Tenure::servers_allow(const View& view) {
   const auto is_behind = [&](const View& stored) {
     return stored.revision < highest.revision || stored.epoch < highest.epoch;
   };
-  if (!is_behind(view)) co_return answered;
+  std::map<uint32_t, uint32_t> silent;  // By group.
+  bool sure = !answered.empty();
+  for (const ServerSpec& server : outlook->spec.servers) {
+    if (unknown && !answered.contains(server.address) && ++silent[server.group] > geometry_.m) sure = false;
+  }
+  if (!is_behind(view)) co_return sure;
   TESSERA_PROBE("servers are ahead of etcd");
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
@@ -85,7 +92,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
   co_return false;
 }
 
-Task<> Tenure::read_revision(std::string address, EpochWord& highest, bool& answered) {
+Task<> Tenure::read_revision(std::string address, EpochWord& highest, std::set<std::string>& answered) {
   RegionHeader header;
   EpochWord word;
   Link& link = peers_.at(address).link();
@@ -93,7 +100,7 @@ Task<> Tenure::read_revision(std::string address, EpochWord& highest, bool& answ
   round.read(link, kRegionHeaderAt, mutable_bytes_of(header));
   round.read(link, directory_.signs(shard_), mutable_bytes_of(word));
   if (!co_await round) co_return;
-  answered = true;
+  answered.insert(address);
   if (header != RegionHeader::of(geometry_)) co_return;
   highest = {.epoch = std::max(highest.epoch, word.epoch),
              .revision = std::max(highest.revision, word.revision)};

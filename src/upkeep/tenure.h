@@ -81,7 +81,7 @@ class Tenure final : SegmentReader::Members {
 
   Link* if_down(uint32_t /*member*/) override { return nullptr; }
   Task<bool> servers_allow(const View& view);
-  Task<> read_revision(std::string address, EpochWord& highest, bool& answered);
+  Task<> read_revision(std::string address, EpochWord& highest, std::set<std::string>& answered);
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
   Task<bool> store(View next);

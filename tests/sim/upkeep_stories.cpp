@@ -136,14 +136,18 @@ void a_keeper_and_a_server_die_while_stripes_are_written(Stage& stage) {
   await_rest(stage);
 }
 
+void recover_etcd(Stage& stage) {
+  expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses())),
+         "etcd is recovered");
+}
+
 void etcd_is_restored_before_the_servers_hear_of_an_edit(Stage& stage) {
   const Etcd::Disk backup = stage.etcd.disk();
   for (const ServerProcess& server : stage.servers) stage.hold(stage.keeper(), server);
   stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
   stage.world.run_for(1s);
   stage.etcd.restore(backup);
-  expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses())),
-         "etcd is recovered");
+  recover_etcd(stage);
   for (const ServerProcess& server : stage.servers) stage.release(stage.keeper(), server);
   stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 70; });
   stage.await("the last edit is in force", [&] { return stage.view().spec.tuning.garbage_percent == 70; });
@@ -179,6 +183,26 @@ void a_keeper_dies_before_it_moves_the_live_slots(Stage& stage) {
   stage.world.run_for(2s);
   const ProbeWatch watch([&](std::string_view name) { stage.world.fail(fmt::format("no rest: {}", name)); });
   stage.world.run_for(5s);
+}
+
+void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
+  put_some(stage);
+  std::vector<ServerProcess*> added;
+  while (added.size() < 3) {
+    added.push_back(&stage.add_server({.group = 1}));
+    added.back()->machine.pause();
+  }
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = true;
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+  });
+  stage.world.run_for(2s);
+  stage.etcd.restore({});
+  for (ServerProcess* server : added) server->machine.resume();
+  stage.world.run_for(3s);
+  expect(!stage.etcd.disk().items.contains(view_key(0)), "no keeper lays the shard out a second time");
+  recover_etcd(stage);
+  stage.await_whole();
 }
 
 // ---- Damage ----
@@ -291,6 +315,10 @@ std::vector<Story> upkeep_stories() {
        a_keeper_dies_before_it_moves_the_live_slots,
        {.fold_age_ms = 200},
        {}},
+      {"EtcdIsLostBeforeAShardHasMovedToItsNewGroup",
+       etcd_is_lost_before_a_shard_has_moved_to_its_new_group,
+       {},
+       {"lay_out_twice"}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
       {"ACheckpointIsDamaged", a_checkpoint_is_damaged, kFolding, {}},
