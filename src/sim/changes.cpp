@@ -27,6 +27,9 @@ Task<> Changes::make_all(std::vector<Change> changes) {
     co_await sleep_for(cluster_.operator_thread, dice_.any_scale(5ms, 2s));
     co_await make(change);
   }
+  const auto is_behind = [&](const auto& entry) { return entry.second.spec.serial <= spec_.serial; };
+  while (!changes.empty() && std::ranges::any_of(cluster_.views(), is_behind))
+    co_await sleep_for(cluster_.operator_thread, 100ms);
   finished_ = true;
 }
 

@@ -26,7 +26,7 @@ class Changes {
   Cluster& cluster_;
   World& world_;
   Dice& dice_;
-  Spec spec_;  // As last edited.
+  Spec spec_;  // As last edited, but with the serial from before that edit.
   Etcd::Disk backup_;
   bool finished_ = false;
 };

@@ -9,7 +9,9 @@ std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
   std::vector<uint32_t> hurt;
   bool whole_rack = true;
   for (const auto& [shard, view] : cluster_.views()) {
-    const bool in_group = view.spec.shard_groups[shard] == server.role.group;
+    // The shard may be about to move to a server that its view has yet to hear of.
+    const bool in_group =
+        view.spec.shard_groups[shard] == server.role.group || view.spec.find(server.role.address) == nullptr;
     if (!in_group && view.member_at(server.role.address) == nullptr) continue;
     if (debts_[shard].crashes >= view.geometry().m) return {};
     whole_rack = whole_rack && !debts_[shard].crowded;
