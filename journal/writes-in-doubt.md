@@ -26,3 +26,5 @@ only in the instant of the kill: a client that slept between ticks wrote into so
 
 **What remains.** A put on a held number whose append nobody answers, and whose key is then overwritten in a later epoch
 and left alone for 500 ms, is still unknown. So are other writes that later ones hide, unless they have a request id.
+`Membership.ANewGroupTakesShardsAndTheOldOneCanGo`, which has only planned moves, still saw one unknown put in 22 runs. Its
+cause was not caught. The likely one is a client that is held up for longer than the 3 ms between a move's fence and its cut.
