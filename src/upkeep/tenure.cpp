@@ -49,6 +49,7 @@ Task<bool> Tenure::claim() {
   if (!co_await store(std::move(*view))) co_return false;
   inherited_revision_ = inherited;
   deposed_ = false;
+  last_complaint_.clear();
   contacts_.clear();
   co_return true;
 }
