@@ -5,7 +5,7 @@ endif()
 
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
-tessera_folder(sim tessera_upkeep tessera_store tessera_memserver tessera_checker fmt::fmt PkgConfig::xxhash)
+tessera_folder(sim tessera_upkeep tessera_store tessera_memserver tessera_checker fmt::fmt)
 
 file(GLOB marked CONFIGURE_DEPENDS ../format/* ../store/* ../upkeep/* ../verbs/*)
 foreach(macro TESSERA_PROBE TESSERA_MUTANT)

@@ -127,22 +127,32 @@ Task<> Changes::lose_etcd() {
   world_.trace(Detail::kEvents, "etcd {}", has_backup ? "is restored from an old copy" : "loses its disk");
   cluster_.etcd.restore(has_backup ? backup_ : Etcd::Disk());
   co_await sleep_for(cluster_.operator_thread, dice_.any_scale(5ms, 3s));
-  while (const Failure failure = co_await recover_coordinator(cluster_.operator_thread, *cluster_.coordinator,
-                                                              cluster_.with_addresses())) {
-    world_.trace(Detail::kEvents, "operator: {}", *failure);
-    co_await sleep_for(cluster_.operator_thread, 300ms);
-  }
-  world_.trace(Detail::kEvents, "operator: etcd is recovered");
+  co_await recover_etcd();
+  cluster_.spawn(heed_keepers());
   // The servers may not have heard of the last change, so the operator makes it again.
   const Spec wanted = spec_;
   co_await edit([&](Spec& spec) {
     spec.servers = wanted.servers;
     spec.tuning = wanted.tuning;
   });
-  // A keeper that was slow to publish its last view puts the servers ahead of etcd once more.
-  for (ClusterStatus status; !status.whole || status.moving; status = co_await cluster_.inspect()) {
-    co_await sleep_for(cluster_.operator_thread, 2s);
-    co_await recover_coordinator(cluster_.operator_thread, *cluster_.coordinator, cluster_.with_addresses());
+}
+
+Task<> Changes::recover_etcd() {
+  while (const Failure failure = co_await recover_coordinator(cluster_.operator_thread, *cluster_.coordinator,
+                                                              cluster_.with_addresses())) {
+    world_.trace(Detail::kEvents, "operator: {}", *failure);
+    co_await sleep_for(cluster_.operator_thread, 300ms);
+  }
+  world_.trace(Detail::kEvents, "operator: etcd is recovered");
+}
+
+// A keeper that slept through the loss can put etcd behind the servers once more.
+Task<> Changes::heed_keepers() {
+  for (;;) {
+    co_await sleep_for(cluster_.operator_thread, 1s);
+    bool advised = false;
+    for (KeeperProcess& keeper : cluster_.keepers) advised |= std::exchange(keeper.advises_recovery, false);
+    if (advised) co_await recover_etcd();
   }
 }
 

@@ -22,6 +22,8 @@ class Changes {
   Task<> retune();
   Task<> scrub();
   Task<> lose_etcd();
+  Task<> recover_etcd();
+  Task<> heed_keepers();
 
   Cluster& cluster_;
   World& world_;

@@ -1,11 +1,9 @@
 #include "sim/network.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/check.h"
+#include "format/hash.h"
 #include "sim/wiretap.h"
 
 namespace tessera::sim {
@@ -138,7 +136,7 @@ Transfer Endpoint::send(std::span<const Bytes> pieces) {
   if (size == 0) return {};
 
   const Bytes sent = Bytes(peer_.bytes_).substr(start);
-  world_.absorb(XXH3_64bits(sent.data(), sent.size()));
+  world_.absorb(checksum(sent));
   if (network_.on_send) network_.on_send(machine_, peer_.machine_, sent);
   if (connection_.tap && this == &connection_.callee) connection_.tap->server_sent(sent);
   if (peer_.severed_) {

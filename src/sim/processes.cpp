@@ -80,6 +80,7 @@ std::unique_ptr<KeeperHost::Running> KeeperProcess::spawn(Start start) {
 
 void KeeperProcess::log(Severity /*severity*/, const std::string& line) {
   machine.world.trace(Detail::kEvents, "{}: {}", machine.name, line);
+  advises_recovery = advises_recovery || line.find("recover-etcd") != std::string::npos;
 }
 
 }  // namespace tessera::sim

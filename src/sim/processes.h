@@ -66,6 +66,8 @@ class KeeperProcess final : public Process, KeeperHost {
   // The main one first.
   const std::vector<Thread*>& threads() const { return threads_; }
 
+  bool advises_recovery = false;  // Its log has said that etcd must be recovered.
+
  private:
   class Worker;
 
