@@ -96,9 +96,9 @@ void Load::advance(uint64_t operations, std::vector<pid_t> pids) const {
   std::map<pid_t, uint64_t> goals;
   for (const pid_t pid : pids)
     goals[pid] = size_so_far(running_.at(pid).history) + operations * kBytesPerOperation;
-  for (const auto& [pid, goal] : goals) {
+  for (const pid_t pid : pids) {
     const Client& client = running_.at(pid);
-    const auto arrived = [&] { return size_so_far(client.history) >= goal; };
+    const auto arrived = [&] { return size_so_far(client.history) >= goals.at(pid); };
     if (!rig::eventually([&] { return arrived() || !client.process->running(); }) || !arrived()) {
       throw std::runtime_error("a client " +
                                std::string(client.process->running() ? "is stuck: " : "ended: ") +
