@@ -22,7 +22,7 @@ class Buffer {
     return *this;
   }
   ~Buffer() {
-    if (head_ != nullptr && --head_->references == 0) pool::release(head_, sizeof(Head) + head_->size);
+    if (head_ != nullptr && --head_->references == 0) free();
   }
 
   explicit operator bool() const { return head_ != nullptr; }
@@ -36,6 +36,8 @@ class Buffer {
     size_t references;
     size_t size;
   };
+  [[gnu::noinline]] void free() const { pool::release(head_, sizeof(Head) + head_->size); }
+
   Head* head_ = nullptr;
 };
 

@@ -62,6 +62,9 @@ MutableBytes mutable_bytes_in(Range&& range) {
   return {reinterpret_cast<char*>(range.data()), range.size() * sizeof(*range.data())};
 }
 
+// Returns the end of the copy. std::ranges::copy of a string_view would be a loop, and not a memcpy.
+inline char* append(char* to, Bytes bytes) { return to + bytes.copy(to, bytes.size()); }
+
 constexpr uint64_t divide_up(uint64_t value, uint64_t unit) { return (value + unit - 1) / unit; }
 constexpr uint64_t round_up(uint64_t value, uint64_t unit) { return divide_up(value, unit) * unit; }
 constexpr uint64_t low_bits(uint64_t value, int count) { return value & ((uint64_t{1} << count) - 1); }

@@ -3,14 +3,83 @@
 // The memory is kept for later blocks, and never returned to the system.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstddef>
+#include <new>
 #include <vector>
 
 namespace tessera {
 namespace pool {
 
-void* allocate(size_t bytes);
-void release(void* block, size_t bytes);
+namespace detail {
+
+constexpr size_t kLineBytes = 64;
+constexpr size_t kSmallBytes = 4096;  // Up to here sizes go by lines, and then by powers of two.
+constexpr size_t kClasses = (kSmallBytes / kLineBytes) + 16;
+// A thread that frees what another allocates passes the blocks on in lots of this size.
+constexpr size_t kLotBytes = size_t{4} << 20;
+constexpr size_t kFetchedAheadBytes = 1536;
+#if __has_feature(address_sanitizer)
+constexpr size_t kLargestBytes = 0;  // Recycling would hide a use after free.
+#else
+constexpr size_t kLargestBytes = size_t{1} << 20;
+#endif
+
+struct Block {
+  Block* next;
+};
+
+struct FreeList {
+  Block* head = nullptr;
+  size_t bytes = 0;
+};
+using FreeLists = std::array<FreeList, kClasses>;
+
+// One pointer, so that it fits the static thread-local storage that is left for a library loaded late.
+[[gnu::tls_model("initial-exec")]] inline thread_local constinit FreeLists* lists = nullptr;
+
+FreeLists& start_thread();
+void refill(size_t size_class, size_t size, FreeList& list);
+void pass_on(size_t size_class, FreeList& list);
+
+constexpr std::pair<size_t, size_t> class_and_size(size_t bytes) {
+  if (bytes > kSmallBytes)
+    return {(kSmallBytes / kLineBytes) + std::bit_width((bytes - 1) / kSmallBytes), std::bit_ceil(bytes)};
+  const size_t lines = std::max<size_t>((bytes + kLineBytes - 1) / kLineBytes, 1);
+  return {lines, lines * kLineBytes};
+}
+
+inline FreeList& list_of(size_t size_class) {
+  return (lists != nullptr ? *lists : start_thread())[size_class];
+}
+
+}  // namespace detail
+
+inline void* allocate(size_t bytes) {
+  using namespace detail;
+  if (bytes > kLargestBytes || kLargestBytes == 0) return ::operator new(bytes, std::align_val_t{kLineBytes});
+  const auto [size_class, size] = class_and_size(bytes);
+  FreeList& list = list_of(size_class);
+  if (list.head == nullptr) refill(size_class, size, list);
+  Block* const block = list.head;
+  list = {block->next, list.bytes - size};
+  const char* next = reinterpret_cast<const char*>(list.head != nullptr ? list.head : block);
+  for (size_t at = 0; at < std::min(size, kFetchedAheadBytes); at += kLineBytes)
+    __builtin_prefetch(next + at, 1);
+  return block;
+}
+
+inline void release(void* block, size_t bytes) {
+  using namespace detail;
+  if (bytes > kLargestBytes || kLargestBytes == 0)
+    return ::operator delete(block, std::align_val_t{kLineBytes});
+  const auto [size_class, size] = class_and_size(bytes);
+  FreeList& list = list_of(size_class);
+  if (list.bytes >= kLotBytes) pass_on(size_class, list);
+  list = {new (block) Block{list.head}, list.bytes + size};
+}
 
 template <class T>
 struct Allocator {

@@ -27,8 +27,6 @@ uint64_t frame_mark(const char* header, uint64_t nonce, uint64_t offset) {
   return place ^ checksum({header, kRecordHeaderBytes});
 }
 
-char* append(char* to, Bytes bytes) { return std::ranges::copy(bytes, to).out; }
-
 }  // namespace
 
 uint64_t Record::size() const {

@@ -46,7 +46,7 @@ struct Geometry {
 // May change while the cluster runs.
 struct Tuning {
   uint32_t homes = 1;              // How many servers of a group share its indexes and logs.
-  uint32_t silence_ms = 500;       // Until a silent server is dropped.
+  uint32_t silence_ms = 400;       // Until a silent server is dropped.
   uint32_t open_chunk_ms = 3000;   // Until a client that holds a chunk open is cut. Clients close at a third.
   uint32_t fold_age_ms = 2000;     // The longest that a closed chunk waits to be folded.
   uint32_t garbage_percent = 22;   // Dead bytes that are left uncleaned under load, over live ones.

@@ -7,7 +7,9 @@ namespace {
 
 constexpr Duration kLeastPatience = 10ms;
 constexpr Duration kAskAfter = 20ms;
-constexpr Duration kLongestPause = 60ms;
+constexpr Duration kLongestPause = 80ms;
+// The few that have waited this long look more often again.
+constexpr Duration kOverdue = 300ms;
 // Enough for a client that polls 20 times a second to claim, log and publish.
 constexpr Duration kMostPatience = 400ms;
 
@@ -47,8 +49,9 @@ void Contention::count_loss() {
 Duration Contention::back_off(Time begin) {
   count_loss();
   const Duration age = shard_.cluster().env().now() - begin;
-  const Duration most =
-      shard_.priority().ticket == ticket_ ? 100us : std::clamp<Duration>(age / 2, 300us, kLongestPause);
+  Duration most = std::clamp<Duration>(age / 2, 300us, kLongestPause);
+  if (age > kOverdue) most /= 4;
+  if (shard_.priority().ticket == ticket_) most = 100us;
   return (most / 2) + Duration(shard_.cluster().random().below(static_cast<uint64_t>(most.count() / 2)));
 }
 
@@ -60,7 +63,7 @@ bool Contention::press(const Route& route, Time begin) {
   if (age < kAskAfter) return false;
   if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket_};
   // Taking it from a writer of about the same age would only waste that one's turn.
-  const bool much_older = static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > age / 2;
+  const bool much_older = static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > age / 4;
   if (priority.ticket != 0 && !much_older && !priority_is_stale()) return false;
   TESSERA_PROBE("priority asked for");
   shard_.swap_priority(route, priority, *asked_);

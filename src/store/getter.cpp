@@ -27,6 +27,7 @@ struct Getter::Get {
   std::unique_ptr<Buckets> buckets;  // all that the key may be in,
   uint32_t next_candidate = 0;       // of which so many have been looked at.
   RecordRead read;
+  Get* next = nullptr;  // Whose record is on the same server.
 
   // Moves `seen` to the next slot that has the key's fingerprint.
   bool advance(const Route& route) {
@@ -112,21 +113,19 @@ Task<> Getter::look_up(std::unique_ptr<Batch> batch) {
   const bool answered = co_await round;
   for (Visit& visit : visits) visit.current = visit.shard->home_shows_epoch(*visit.route, visit.signs);
 
-  PooledVector<std::pair<uint32_t, Get*>> reads;
-  reads.reserve(batch->gets.size());
+  // One list for each server that has records of the batch. The home's, which is the longest, goes first.
+  boost::container::small_vector<std::pair<uint32_t, Get*>, 16> lists{{0, nullptr}};
   for (Get& get : batch->gets) {
-    if (next_step_is_read(get, answered)) reads.emplace_back(holder_of(*get.shard, get.seen.slot), &get);
+    if (!next_step_is_read(get, answered)) continue;
+    const uint32_t holder = holder_of(*get.shard, get.seen.slot);
+    auto list = std::ranges::find(lists, holder, &std::pair<uint32_t, Get*>::first);
+    if (list == lists.end()) list = lists.emplace(list, holder, nullptr);
+    get.next = std::exchange(list->second, &get);
+    ++cluster_.stats().round_trips;
   }
-  if (reads.empty()) co_return;
-  cluster_.stats().round_trips += reads.size();
-  std::ranges::sort(reads);
-  PooledVector<Get*> order;
-  order.reserve(reads.size());
   TaskGroup servers(cluster_.env());
-  for (size_t i = 0, first = 0; i < reads.size(); ++i) {
-    order.push_back(reads[i].second);
-    if (i + 1 < reads.size() && reads[i + 1].first == reads[i].first) continue;
-    servers.spawn(read_records(std::span(order).subspan(std::exchange(first, i + 1))));
+  for (const auto& [holder, first] : lists) {
+    if (first != nullptr) servers.spawn(read_records(first));
   }
   co_await servers.join();
 }
@@ -150,25 +149,28 @@ bool Getter::next_step_is_read(Get& get, bool answered) {
   return false;
 }
 
-Task<> Getter::read_records(std::span<Get*> gets) {
+Task<> Getter::read_records(Get* first) {
+  const auto look_closer = [this](Get& get) {
+    --get.next_candidate;
+    const auto route = get.visit->route;
+    tasks_.spawn(go_on_alone(std::move(get), route, std::nullopt));
+  };
   Round round;
-  for (Get*& get : gets) {
-    if (get->read.start(round, *get->shard, *get->visit->route, get->seen.slot)) continue;
-    // At once, so that its READs for decoding share this round's messages.
-    --get->next_candidate;
-    const auto route = get->visit->route;
-    tasks_.spawn(go_on_alone(std::move(*std::exchange(get, nullptr)), route, std::nullopt));
-  }
-  const bool answered = co_await round;
-  for (Get* get : gets) {
-    if (get == nullptr) continue;
-    if (Fetched fetched; answered && get->read.finish(*get->shard, get->seen, fetched)) {
-      conclude(*get, &fetched);
+  for (Get** place = &first; *place != nullptr;) {
+    Get& get = **place;
+    if (get.read.start(round, *get.shard, *get.visit->route, get.seen.slot)) {
+      place = &get.next;
       continue;
     }
-    --get->next_candidate;
-    const auto route = get->visit->route;
-    tasks_.spawn(go_on_alone(std::move(*get), route, std::nullopt));
+    // At once, so that its READs for decoding share this round's messages.
+    *place = get.next;
+    look_closer(get);
+  }
+  const bool answered = co_await round;
+  while (first != nullptr) {
+    Get& get = *std::exchange(first, first->next);
+    Fetched fetched;
+    answered&& get.read.finish(*get.shard, get.seen, fetched) ? conclude(get, &fetched) : look_closer(get);
   }
 }
 

@@ -27,7 +27,7 @@ class Getter {
   void start();
   Task<> look_up(std::unique_ptr<Batch> batch);
   bool next_step_is_read(Get& get, bool answered);
-  Task<> read_records(std::span<Get*> gets);
+  Task<> read_records(Get* first);
   void conclude(Get& get, const Fetched* found);
   Task<> go_on_alone(Get get, std::shared_ptr<Route> route, std::optional<Fetched> found);
   Task<> retry_later(Job& job, Shard* shard, const Route* tried);

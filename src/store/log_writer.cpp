@@ -51,7 +51,9 @@ Chunk::~Chunk() {
   for_each_entry([&](Link& link, uint64_t address, Word mask, ChunkEntry open) {
     link.cas(address, open.word() ^ mask, open.closed(used_).word() ^ mask);
   });
-  for (const auto& link : links_) link->flush_within(kRideAlong);
+  // Others may be waiting for as much room as this.
+  const bool large = size() > unit_bytes_ * kWindowUnits / 2;
+  for (const auto& link : links_) large ? link->flush() : link->flush_within(kRideAlong);
 }
 
 void Chunk::take(Round& round, std::vector<Word>& before) const {
@@ -118,18 +120,23 @@ std::shared_ptr<Chunk> LogWriter::chunk_for(uint64_t bytes) {
   if (current_->room() < bytes) {
     if (env_.now() - current_taken_at_ < lifetime() / 4)
       usual_bytes_ = std::max(usual_bytes_, current_->size() * 2);
-    current_ = std::move(next_);
-    current_taken_at_ = next_taken_at_;
-    expiry_.at(current_taken_at_ + lifetime());
+    use_next();
   }
-  return current_;
+  // A chunk that has no room for another frame like this one is better folded than kept.
+  std::shared_ptr<Chunk> chunk = current_;
+  if (bytes >= shard_.geometry().log_unit_bytes && chunk->room() < 2 * bytes) use_next();
+  return chunk;
 }
 
 void LogWriter::on_expiry() {
   usual_bytes_ = (current_->size() - current_->room()) / 2;
+  use_next();
+}
+
+void LogWriter::use_next() {
   current_ = std::move(next_);
   current_taken_at_ = next_taken_at_;
-  if (current_) expiry_.at(current_taken_at_ + lifetime());
+  current_ ? expiry_.at(current_taken_at_ + lifetime()) : expiry_.cancel();
 }
 
 Task<LogWriter::Room> LogWriter::make_room(std::shared_ptr<Route> route, uint64_t bytes) {
@@ -189,9 +196,9 @@ Task<LogWriter::Room> LogWriter::try_take(std::shared_ptr<Route> route, bool ahe
   if (!co_await looking) co_return Room::kTrouble;
 
   // Room that is taken for later is kept from others, which matters when the log is crowded.
- const bool crowded = std::ranges::count(window, route->home().mask) * 3 < span;
- usual_bytes_ = std::min(usual_bytes_, geometry.log_bytes / (crowded ? 1024 : 256));
- const uint32_t needed = units_for(largest_wait_);
+  const bool crowded = std::ranges::count(window, route->home().mask) * 3 < span;
+  usual_bytes_ = std::min(usual_bytes_, geometry.log_bytes / (crowded ? 1024 : 256));
+  const uint32_t needed = units_for(largest_wait_);
   const uint32_t wanted =
       std::max(needed, std::min(units_for(std::max(usual_bytes_, waiting_bytes_)), usual_most));
   // Writers of large records all read the whole table, so each starts its search somewhere else.

@@ -63,6 +63,7 @@ class LogWriter {
   Task<Room> try_take(std::shared_ptr<Route> route, bool ahead);
   Duration lifetime() const;
   void on_expiry();
+  void use_next();
 
   Env& env_;
   Shard& shard_;

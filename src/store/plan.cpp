@@ -23,7 +23,7 @@ bool is_blind(const Submission& request) {
 
 Buffer copy_of(Bytes bytes) {
   Buffer buffer(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  append(buffer.data(), bytes);
   return buffer;
 }
 

@@ -7,15 +7,15 @@ constexpr uint32_t kUsualScanCount = 256;
 
 Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
 
+[[gnu::cold]] std::string misfit(tessera_bytes given, const char* name, uint64_t limit) {
+  if (given.size <= limit) return std::string(name) + " has a size but no data";
+  return std::string(name) + " of " + std::to_string(given.size) + " bytes is over the limit of " +
+         std::to_string(limit);
+}
+
 bool fits(tessera_bytes given, const char* name, uint64_t limit, std::string& error) {
-  if (given.size > limit) {
-    error = std::string(name) + " of " + std::to_string(given.size) + " bytes is over the limit of " +
-            std::to_string(limit);
-  } else if (given.data == nullptr && given.size > 0) {
-    error = std::string(name) + " has a size but no data";
-  } else {
-    return true;
-  }
+  if (given.size <= limit && (given.data != nullptr || given.size == 0)) return true;
+  error = misfit(given, name, limit);
   return false;
 }
 
@@ -57,7 +57,7 @@ std::unique_ptr<Submission> make_request(const tessera_request& given, const Geo
   request->result.message = "";
   request->key_size = static_cast<uint32_t>(given.key.size);
   request->data = Buffer(given.key.size + value.size);
-  std::ranges::copy(bytes(value), std::ranges::copy(bytes(given.key), request->data.data()).out);
+  append(append(request->data.data(), bytes(given.key)), bytes(value));
   request->hash = KeyHash(bytes(given.key), geometry.hash_seed);
   if (given.op == TESSERA_GET) return request;
   if (given.op == TESSERA_SCAN) {

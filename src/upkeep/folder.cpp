@@ -6,6 +6,8 @@ namespace tessera {
 namespace {
 
 constexpr uint64_t kRoundBytes = 2 * kMiB;
+// When an eighth of the log fills this fast, records could not age long enough to matter.
+constexpr Duration kFlood = 20ms;
 
 bool same_chunk(Word a, Word b) {
   return a != Word{} && b != Word{} && ChunkEntry(a).nonce() == ChunkEntry(b).nonce();
@@ -78,9 +80,14 @@ void Folder::schedule_poll() {
     last_write_ = now;
     const double eighths =
         static_cast<double>(tenure_.geometry().log_bytes) / 8 / static_cast<double>(taken_bytes_);
-    interval = std::clamp<Duration>(
-        std::chrono::duration_cast<Duration>(std::min(now - polled_at_, longest) * eighths), 1ms, interval);
+    const auto fill = std::chrono::duration_cast<Duration>(std::min(now - polled_at_, longest) * eighths);
+    interval = std::clamp<Duration>(fill, 1ms, interval);
+    if (fill < std::min(kFlood, longest / 8)) flooded_until_ = now + longest;
   }
+  // Writers that wait for room take nothing, which must not look like a lull.
+
+  if (now < flooded_until_ || tenure_.report().log_bytes > tenure_.geometry().log_bytes / 8 * 5)
+    interval = std::min(interval, kFlood / 4);
   taken_bytes_ = 0;
   polled_at_ = now;
   next_poll_ = now + interval;
@@ -116,7 +123,8 @@ Task<bool> Folder::free_leftovers() {
 // Records are left to age, because those that are overwritten meanwhile are never coded.
 bool Folder::due() const {
   if (closed_.empty() || epoch_ != tenure_.view().epoch) return false;
-  return tenure_.report().log_bytes > tenure_.geometry().log_bytes * 3 / 8 ||
+  return tenure_.env().now() < flooded_until_ ||
+         tenure_.report().log_bytes > tenure_.geometry().log_bytes * 3 / 8 ||
          tenure_.env().now() - home().since[closed_.back()] >= tenure_.tuning().fold_age_ms * 1ms;
 }
 

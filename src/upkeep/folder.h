@@ -44,6 +44,7 @@ class Folder {
   Time polled_at_;
   Time next_poll_;
   Time last_write_;
+  Time flooded_until_;
   Scratch scratch_;
 };
 

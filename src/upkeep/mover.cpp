@@ -8,7 +8,7 @@ namespace {
 
 // Small enough that a client's READ does not wait long behind one, and that its sources stay cached.
 constexpr uint64_t kPartBytes = 128 * kKiB;
-constexpr uint64_t kPartsAtOnce = 2;
+constexpr uint64_t kPartsAtOnce = 4;
 
 }  // namespace
 

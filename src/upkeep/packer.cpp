@@ -171,7 +171,7 @@ Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
     uint64_t offset = 0;
     for (Move& move : moves.first(count)) {
       if (move.bytes.empty()) continue;
-      std::ranges::copy(move.bytes, &data[offset]);
+      append(&data[offset], move.bytes);
       if (move.from_log) RecordCodec::move_to_stripe(&data[offset]);
       if (move.expires_at_ms != 0) state->note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
       move.new_address = segment_address(geometry, {state->segment.id, start + offset});

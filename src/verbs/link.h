@@ -91,7 +91,8 @@ class Link final : StreamEvents, public ListHook {
     uint32_t length;
   };
 
-  void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, Reply reply) {
+  [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body,
+                                    Reply reply) {
     out_.copy(bytes_of(wire::VerbHeader{.verb = verb, .offset = offset, .length = length}));
     if (!body.empty()) reply.round != nullptr ? out_.copy_or_borrow(body) : out_.copy(body);
     replies_.push_back(reply);
@@ -169,8 +170,8 @@ class [[nodiscard]] Round {
 
  private:
   friend class Link;
-  void add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body, char* into,
-           uint32_t reply_length) {
+  [[gnu::always_inline]] void add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body,
+                                  char* into, uint32_t reply_length) {
     if (link.failed()) {
       failed_ = true;
       return;
