@@ -107,7 +107,8 @@ ClusterStatus Cluster::await_whole() {
 }
 
 void Cluster::check_history() const {
-  const std::vector<checker::Violation> violations = checker::check(ledger.history, {.violations = 1});
+  const std::vector<checker::Violation> violations =
+      checker::check(ledger.history, {.steps = 20'000'000, .violations = 1});
   if (!violations.empty()) throw Violation("not linearizable: " + describe(violations));
 }
 

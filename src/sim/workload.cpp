@@ -7,11 +7,11 @@ namespace {
 
 // Checking a key takes time that is exponential in its writes of open outcome. At this much doubt, a new key
 // takes its place. It is still checked, and read at the end.
-constexpr uint32_t kMostDoubt = 24;
+constexpr uint32_t kMostDoubt = 20;
 
 uint32_t doubt_of(const Request& request) {
   if (request.op == TESSERA_GET || request.op == TESSERA_SCAN) return 0;
-  return request.op == TESSERA_INCREMENT ? 3 : 1;
+  return request.op == TESSERA_INCREMENT || request.op == TESSERA_EXPIRE ? 4 : 1;
 }
 
 // Adds letters to `name` until only its record tells it from `other`.
