@@ -1,5 +1,9 @@
 #include "upkeep/segment_table.h"
 
+#include <ranges>
+
+#include "base/check.h"
+
 namespace tessera {
 
 void SegmentState::note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms) {
@@ -57,14 +61,16 @@ void SegmentTable::write_entry(Round& round, const Copy& copy, uint32_t id, cons
 
 Task<bool> SegmentTable::write_to(std::vector<Copy> copies) {
   const std::string unused(kWordBytes, 0);
-  Round round;
-  for (const Copy& copy : copies) {
+  // The first copy last, as in save_move().
+  for (const Copy& copy : copies | std::views::reverse) {
+    Round round;
     for (uint32_t entry = 0; entry < entry_in_use_.size(); ++entry) {
       if (!entry_in_use_[entry]) write_entry(round, copy, entry, unused);
     }
     for (const auto& [id, state] : segments_) write_entry(round, copy, id, encode_segment(state.segment));
+    if (!co_await round) co_return in_sync_ = false;
   }
-  co_return in_sync_ = co_await round;
+  co_return in_sync_ = true;
 }
 
 SegmentState* SegmentTable::add(const Segment& columns) {
@@ -89,6 +95,17 @@ Task<bool> SegmentTable::save(uint32_t id) {
   for (const Copy& copy : tenure_.view().copies) write_entry(round, copy, id, entry);
   if (!co_await round) in_sync_ = false;
   co_return in_sync_;
+}
+
+// Status goes by the home's table. It must not show a block as rebuilt that an heir would still take for
+// lost.
+Task<bool> SegmentTable::save_move(uint32_t id) {
+  const std::string entry = encode_segment(find(id)->segment);
+  Round round;
+  for (const Copy& standby : TESSERA_MUTANT(home_table_first) ? std::span<const Copy>() : tenure_.standbys())
+    write_entry(round, standby, id, entry);
+  if (!co_await round) co_return in_sync_ = false;
+  co_return co_await save(id);
 }
 
 Task<bool> SegmentTable::erase(uint32_t id) {

@@ -136,6 +136,23 @@ void a_keeper_and_a_server_die_while_stripes_are_written(Stage& stage) {
   await_rest(stage);
 }
 
+void a_keeper_dies_as_it_records_a_rebuilt_block(Stage& stage) {
+  put_some(stage);
+  stage.until_folded();
+  const Segment segment = segments(stage).front();
+  const auto holds_only_a_block = [&](const Column& column) {
+    return std::ranges::count(stage.view().copies, column.member, &Copy::member) == 0;
+  };
+  stage.image().server(std::ranges::find_if(segment.columns, holds_only_a_block)->member)->kill();
+  stage.until_probe("block moved");
+  stage.hold(stage.keeper(), stage.standby());
+  stage.world.run_for(1ms);
+  stage.keeper().kill();
+  expect(!stage.run(stage.inspect()).whole, "it is not whole while the standby lacks the new block");
+  stage.replace_keeper();
+  stage.await_whole();
+}
+
 void recover_etcd(Stage& stage) {
   expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses())),
          "etcd is recovered");
@@ -319,6 +336,10 @@ std::vector<Story> upkeep_stories() {
        etcd_is_lost_before_a_shard_has_moved_to_its_new_group,
        {},
        {"lay_out_twice"}},
+      {"AKeeperDiesAsItRecordsARebuiltBlock",
+       a_keeper_dies_as_it_records_a_rebuilt_block,
+       {.fold_age_ms = 500},
+       {"home_table_first"}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
       {"ACheckpointIsDamaged", a_checkpoint_is_damaged, kFolding, {}},
