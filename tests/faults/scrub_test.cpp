@@ -83,9 +83,16 @@ TEST_F(Scrub, DamagedBlocksNeverReachACallerAndAreRepaired) {
   const Roles roles = story_.testbed.roles();
   ASSERT_GT(damage(story_.cluster.pid(roles.block_holders.at(0)), Pages::kOfBlocks, 5), 100);
 
+  expect_scrub_repairs();
+
+  // A reader that meets damage calls the keeper, which may then repair it before the command does.
+  const uint64_t repairs = story_.cluster.status().at("repairs");
+  ASSERT_GT(damage(story_.cluster.pid(roles.block_holders.at(0)), Pages::kOfBlocks, 5), 100);
   story_.start_load();
   story_.expect_stored_keys_intact();
-  expect_scrub_repairs();
+  story_.tessera({"scrub"});
+  EXPECT_GT(story_.cluster.status().at("repairs"), repairs);
+  EXPECT_THAT(story_.tessera({"scrub"}), HasSubstr("with 0 repairs"));
 
   story_.cluster.kill(roles.block_holders.at(1));  // Its blocks decode only if the repairs are right.
   story_.work();
