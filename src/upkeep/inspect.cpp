@@ -182,7 +182,9 @@ class Inspection {
       const bool involved = !segments_[view.shard] || std::ranges::any_of(*segments_[view.shard], holds) ||
                             std::ranges::count(view.copies, id, &Copy::member) != 0 ||
                             std::ranges::count(view.retired, id, &Copy::member) != 0;
-      server.holds_data = server.holds_data || involved;
+      // A keeper that has not heard of the drain may yet put something there.
+      const bool unaware = spec.draining && !view.spec.find(spec.address)->draining;
+      server.holds_data = server.holds_data || involved || unaware;
       const IsAlive others = [&](uint32_t other) {
         return other != id && view.is_up(other) && reading_of(view, other) != nullptr;
       };

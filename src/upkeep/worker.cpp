@@ -1,5 +1,6 @@
 #include "upkeep/worker.h"
 
+#include "base/check.h"
 #include "upkeep/chores.h"
 #include "upkeep/losses.h"
 #include "upkeep/placement.h"
@@ -101,6 +102,8 @@ class Worker final : public KeeperHost::Running {
     if (!next.active || !chores_->segments().in_sync() || chores_->extents().sweep_due()) return;
     std::erase_if(next.members, [&](const Member& member) {
       if (next.spec.find(member.address)->group == next.spec.shard_groups[next.shard]) return false;
+      // If this commit's outcome is unknown, folding goes on under the present view, which must not use it.
+      if (is_eligible(tenure_.view(), member.id) && !TESSERA_MUTANT(release_early)) return false;
       return tenure_.if_up(member.id) != nullptr && chores_->extents().extents_of(member.id) > 0 &&
              !chores_->extents().has_extents_on(member.id);
     });

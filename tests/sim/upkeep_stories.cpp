@@ -202,8 +202,8 @@ void a_keeper_dies_before_it_moves_the_live_slots(Stage& stage) {
   stage.world.run_for(5s);
 }
 
-void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
-  put_some(stage);
+// The new group's servers start out paused.
+std::vector<ServerProcess*> ask_for_a_move_to_a_new_group(Stage& stage) {
   std::vector<ServerProcess*> added;
   while (added.size() < 3) {
     added.push_back(&stage.add_server({.group = 1}));
@@ -213,6 +213,25 @@ void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
     for (ServerSpec& server : spec.servers) server.draining = true;
     for (const ServerProcess* server : added) spec.servers.push_back(server->role);
   });
+  return added;
+}
+
+void the_reply_is_lost_to_the_commit_that_starts_a_move(Stage& stage) {
+  Machine& keeper = stage.keeper().machine;
+  const uint64_t serial = stage.view().spec.serial;
+  stage.on_view = [&](const View& /*view*/) { stage.network.block(stage.etcd.machine(), keeper); };
+  for (ServerProcess* server : ask_for_a_move_to_a_new_group(stage)) server->machine.resume();
+  stage.await("the move is committed", [&] { return stage.view().spec.serial > serial; });
+  stage.on_view = nullptr;
+  put_some(stage);
+  stage.until_folded();
+  stage.network.unblock(stage.etcd.machine(), keeper);
+  stage.world.run_for(5s);
+}
+
+void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
+  put_some(stage);
+  const std::vector<ServerProcess*> added = ask_for_a_move_to_a_new_group(stage);
   stage.world.run_for(2s);
   stage.etcd.restore({});
   for (ServerProcess* server : added) server->machine.resume();
@@ -340,6 +359,10 @@ std::vector<Story> upkeep_stories() {
        a_keeper_dies_as_it_records_a_rebuilt_block,
        {.fold_age_ms = 500},
        {"home_table_first"}},
+      {"TheReplyIsLostToTheCommitThatStartsAMove",
+       the_reply_is_lost_to_the_commit_that_starts_a_move,
+       kFolding,
+       {"release_early"}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
       {"ACheckpointIsDamaged", a_checkpoint_is_damaged, kFolding, {}},
