@@ -92,6 +92,9 @@ class Write {
   Bytes key_;
   KeyHash hash_;
   uint64_t write_id_;
+  // Before any READ. A plan that takes a value for expired at once writes nothing, and so counts from its
+  // READ.
+  int64_t began_ms_ = cluster_.env().wall_ms();
   Contention contention_;
 
   std::shared_ptr<Route> route_;
@@ -611,7 +614,7 @@ void Write::plan(const Fetched* current, Sighting seen) {
   job_.lost_a_request = false;
   plan_ = make_plan(requests_, {.current = current,
                                 .version = version_of(seen),
-                                .wall_ms = cluster_.env().wall_ms(),
+                                .wall_ms = began_ms_,
                                 .memory_full = shard_.full(),
                                 .max_value_bytes = shard_.geometry().max_value_bytes,
                                 .max_request_ids = shard_.geometry().max_request_ids});

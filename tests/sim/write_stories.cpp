@@ -63,6 +63,22 @@ void the_reply_to_a_delete_is_lost(Stage& stage) {
   expect(stage.finish(slow).status == TESSERA_OK, "the slot shows whose delete it was");
 }
 
+void a_value_expires_while_its_put_is_slow(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  Request brief = putting("sword", "ann");
+  brief.expiry = TESSERA_EXPIRY_AFTER;
+  brief.expiry_ms = 50;
+  const auto slow = stage.start(ann, brief);
+  stage.until_sends(stage.home(), ann);
+  ann.machine.pause();
+  Request insert = putting("sword", "bo");
+  insert.condition = TESSERA_IF_ABSENT;
+  stage.finish(stage.start(stage.client(), insert));
+  stage.world.run_for(60ms);
+  ann.machine.resume();
+  stage.finish(slow);
+}
+
 // With the keeper paused, so that the index cannot grow. Leaves one slot free, claimed and logged in.
 void stall_in_the_last_slot(Stage& stage, ClientProcess& filler) {
   for (int key = 0; key < 7; ++key) stage.put(filler, fmt::format("filler{}", key), "full");
@@ -233,6 +249,7 @@ void a_dead_record_lies_in_a_reused_chunk(Stage& stage) {
 std::vector<Story> write_stories() {
   return {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
+      {"AValueExpiresWhileItsPutIsSlow", a_value_expires_while_its_put_is_slow, {}, {}},
       {"TwoDeletesRace", two_deletes_race, {}, {"delete_by_number"}},
       {"ADoubtfulInsertIsDeleted", a_doubtful_insert_is_deleted, {}, {}},
       {"TheReplyToADeleteIsLost", the_reply_to_a_delete_is_lost, {}, {"doubt_by_key"}},
