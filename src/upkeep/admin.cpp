@@ -188,8 +188,10 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
     if (stored && stored->geometry().cluster_id != spec.geometry.cluster_id)
       co_return "etcd holds another cluster under this prefix";
     // Keepers that claimed the shard under a stale view have raised its revision, but never its epoch.
-    if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) continue;
-    view.term = std::max(view.term, stored ? stored->term : 0) + kTermJump;
+    const uint64_t term = std::max(view.term, stored ? stored->term : 0);
+    if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) view = *stored;
+    // Even then, because a server's owner word may have a term that neither view shows.
+    view.term = term + kTermJump;
     view.revision = std::max(view.revision, stored ? stored->revision : 0) + 1;
     if (!co_await coordinator.commit(view_key(view.shard), archive::encode(view),
                                      stored ? entries->front().revision : 0)) {

@@ -64,7 +64,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
   for (const ServerSpec& server : outlook->spec.servers) {
     if (unknown || server.group == outlook->spec.shard_groups[shard_]) addresses.insert(server.address);
   }
-  EpochWord highest;
+  Newest highest;
   std::set<std::string> answered;
   TaskGroup reads(env());
   for (const std::string& address : addresses) {
@@ -74,7 +74,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
   }
   co_await reads.join();
   const auto is_behind = [&](const View& stored) {
-    return stored.revision < highest.revision || stored.epoch < highest.epoch;
+    return stored.revision < highest.revision || stored.epoch < highest.epoch || stored.term < highest.term;
   };
   std::map<uint32_t, uint32_t> silent;  // By group.
   bool sure = !answered.empty();
@@ -93,18 +93,21 @@ Task<bool> Tenure::servers_allow(const View& view) {
   co_return false;
 }
 
-Task<> Tenure::read_revision(std::string address, EpochWord& highest, std::set<std::string>& answered) {
+Task<> Tenure::read_revision(std::string address, Newest& highest, std::set<std::string>& answered) {
   RegionHeader header;
   EpochWord word;
+  OwnerWord owner;
   Link& link = peers_.at(address).link();
   Round round;
   round.read(link, kRegionHeaderAt, mutable_bytes_of(header));
   round.read(link, directory_.signs(shard_), mutable_bytes_of(word));
+  round.read(link, directory_.owner(shard_), mutable_bytes_of(owner));
   if (!co_await round) co_return;
   answered.insert(address);
   if (header != RegionHeader::of(geometry_)) co_return;
   highest = {.epoch = std::max(highest.epoch, word.epoch),
-             .revision = std::max(highest.revision, word.revision)};
+             .revision = std::max(highest.revision, word.revision),
+             .term = std::max(highest.term, owner.term)};
 }
 
 Task<bool> Tenure::store(View next) {

@@ -71,6 +71,12 @@ class Tenure final : SegmentReader::Members {
   void complain(const std::string& line);
 
  private:
+  // The highest that any server shows.
+  struct Newest {
+    uint32_t epoch = 0;
+    uint64_t revision = 0;
+    uint64_t term = 0;
+  };
   struct Contact {
     std::shared_ptr<Link> link;  // Named in the owner word.
     uint64_t joined_at_ms = 0;
@@ -81,7 +87,7 @@ class Tenure final : SegmentReader::Members {
 
   Link* if_down(uint32_t /*member*/) override { return nullptr; }
   Task<bool> servers_allow(const View& view);
-  Task<> read_revision(std::string address, EpochWord& highest, std::set<std::string>& answered);
+  Task<> read_revision(std::string address, Newest& highest, std::set<std::string>& answered);
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
   Task<bool> store(View next);
