@@ -105,6 +105,14 @@ Task<> Changes::drain() {
   std::ranges::copy_if(spec_.servers, std::back_inserter(removed), leaves);
   co_await edit([&](Spec& spec) { std::erase_if(spec.servers, leaves); });
   for (const ServerSpec& server : removed) cluster_.server(server.address).kill();
+  // A client that has been idle throughout knows only the servers in its configuration.
+  const auto is_kept = [&](const ServerProcess& server) {
+    return spec_.find(server.role.address) != nullptr;
+  };
+  if (std::any_of(cluster_.servers.begin(),
+                  cluster_.servers.begin() + std::ssize(cluster_.layout.spec.servers), is_kept))
+    co_return;
+  for (ClientProcess& client : cluster_.clients) client.reconfigure(cluster_.with_addresses().servers);
 }
 
 Task<> Changes::retune() {

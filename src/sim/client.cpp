@@ -53,6 +53,13 @@ void ClientProcess::leave() {
   kill();
 }
 
+void ClientProcess::reconfigure(std::vector<std::string> servers) {
+  settings_.servers = std::move(servers);
+  if (!running()) return;
+  leave();
+  start();
+}
+
 tessera_request ClientProcess::raw_request(uint64_t tag, Flight& flight) {
   const Request& request = flight.request;
   const bool updates = request.op == TESSERA_UPDATE;

@@ -68,6 +68,8 @@ class ClientProcess final : public Process {
   size_t in_flight() const { return flights_.size(); }
   // Closes its chunks and exits.
   void leave();
+  // Restarts it with a new list of servers.
+  void reconfigure(std::vector<std::string> servers);
   // Takes effect at the next start.
   void poll_every(Duration tick) { tick_ = tick; }
 

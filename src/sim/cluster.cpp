@@ -29,6 +29,7 @@ void Cluster::note_commit(const std::string& key, const std::string& value) {
     ++failovers_;
   }
   if (last.must_replay || view->must_replay) last_replay_ = world.now();
+  was_crippled_ = was_crippled_ || std::ranges::count(view->members, false, &Member::up) > view->geometry().m;
   last = std::move(*view);
   if (on_view) on_view(last);
 }

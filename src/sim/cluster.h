@@ -52,6 +52,8 @@ class Cluster {
   std::vector<std::string> copy_servers(uint32_t shard) const;
   // When a home last changed, or ended its replay.
   Duration last_replay() const { return last_replay_; }
+  // Whether a view has ever had more than m servers down, which can leave too little room.
+  bool was_crippled() const { return was_crippled_; }
   uint64_t failovers() const { return failovers_; }
 
   // Throws a Violation unless the history so far is linearizable.
@@ -79,6 +81,7 @@ class Cluster {
 
   std::map<uint32_t, View> views_;
   uint64_t failovers_ = 0;
+  bool was_crippled_ = false;
   Duration last_replay_{};
   Scope scope_;
 };

@@ -182,8 +182,9 @@ void Workload::learn(Key& key, const Request& request, const Answer& answer, boo
       status <= TESSERA_CONFLICT || (status == TESSERA_INVALID && request.op == TESSERA_INCREMENT);
   if (definite) return;
   if (!request.id.empty()) key.to_repeat = request;
-  const bool by_faults = status == TESSERA_UNAVAILABLE || status == TESSERA_UNKNOWN || status == TESSERA_LOST;
-  if (status == TESSERA_FULL ? plan_.may_fill : by_faults && !strict) return;
+  const bool by_faults = status == TESSERA_UNAVAILABLE || status == TESSERA_UNKNOWN ||
+                         status == TESSERA_LOST || (status == TESSERA_FULL && cluster_.was_crippled());
+  if ((status == TESSERA_FULL && plan_.may_fill) || (by_faults && !strict)) return;
   cluster_.world.fail(fmt::format("no progress: operation {} on {} ended with status {}: {}",
                                   static_cast<int>(request.op), request.key, static_cast<int>(status),
                                   answer.message));
