@@ -192,7 +192,8 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
     if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) view = *stored;
     // Even then, because a server's owner word may have a term that neither view shows.
     view.term = term + kTermJump;
-    view.revision = std::max(view.revision, stored ? stored->revision : 0) + 1;
+    // Not raised: a keeper may yet publish the next revision, which must then count as ahead of this one.
+    view.revision = std::max(view.revision, stored ? stored->revision : 0);
     if (!co_await coordinator.commit(view_key(view.shard), archive::encode(view),
                                      stored ? entries->front().revision : 0)) {
       co_return etcd_failure(coordinator);
