@@ -1,0 +1,44 @@
+# Bugs that the simulator found
+
+The store's first version passed 40 of 40 seeds without faults, and failed at least 15 of the first 300 with them. Seeds
+change with the code, so none is given: the stories in `tests/sim` keep the cases.
+
+## Lost data or wrong answers
+
+| bug | found by | fix | story |
+|---|---|---|---|
+| With a server paused, a segment put two columns on another. One crash then lost it. | Never whole again, about 1 seed in 30 | Segments get a smaller `k`: see [narrow-segments.md](narrow-segments.md). | `OneIsPausedWhileStripesAreWrittenAndAnotherCrashes` |
+| A paused server's block was rebuilt beside another of its segment, and forgotten. | Reading the code after that | Never rebuild onto such a server. | `OneIsPausedWhileBlocksAreRebuiltAndAnotherCrashes` |
+| Columns also shared a server when the others were full. | Reading the code | Narrow, or wait. | none |
+| A failover during a planned move left the home and its only standby on one server. | Index lost, 1 seed in 7,000 | Count servers, not copies. | `AllButTheHomeAreCutOffDuringAPlannedMove` |
+| A failover put the new standby in the heir's rack. | Index lost, 3 in 7,000 | Rank by the copies that are left. | `AFailoverKeepsTheCopiesInDifferentRacks` |
+| etcd lost its disk before a shard had moved to its new group, and the keeper created the shard again, empty. | A log that was never folded, 1 in 3,500 | Ask every group before creating a shard. | `EtcdIsLostBeforeAShardHasMovedToItsNewGroup` |
+| A keeper died after recording a rebuilt block on the home alone. Status said whole, and two more crashes lost a segment. | Never whole again, 1 in 25,000 | Standbys first. | `AKeeperDiesAsItRecordsARebuiltBlock` |
+| The commit that began a move dropped the old group's empty servers. Its reply was lost, and the keeper folded onto them. No crash was needed. | Never whole again, 1 in 25,000 | Drop only what the committed view no longer uses. | `TheReplyIsLostToTheCommitThatStartsAMove` |
+| Status could call a server drained while one shard had not heard of the drain. | Reading the code after that | It holds data until all have. | none |
+| A slow write whose own expiry passed on the way wrote nothing, so its value vanished early. | The checker, 1 in 8,000 seeds of `changes` | Judge by the clock at the write's start. | `AValueExpiresWhileItsPutIsSlow` |
+| A keeper published a view just after recover-etcd had stored another under that revision, and a member's id then named two servers. | A slot without its record, 1 in 8,000 seeds of `changes` | Recovery does not raise the revision. | none |
+| Claims under a restored etcd raised a stale view's revision until it passed for the servers' newer one. | Reading the code | Compare epoch and term too. | none |
+
+## Stalls and leaks
+
+| bug | found by | fix |
+|---|---|---|
+| An interrupted move left a record in two places, and cleaning copied both for ever: 165,000 segments in one run. | Logs that never drained; a profile | Copy only the one that the live slot points at. |
+| Folding took the last segment, and the cleaner could never make room. | Requests that never ended | Folding leaves a reserve, and cleaning may reopen a segment. |
+| A worker spun inside one turn while a block waited to be moved. | The CPU limit | It always lets a turn pass. |
+| A dropped copy was never freed: after a move that added none, and when its server came back while etcd was away. | The count of extents | Sweep after every new view. |
+| A server that went silent while the index grew counted as full. | A false `TESSERA_FULL` | Survey first. |
+| After etcd was restored, keepers ignored edits of the spec, or were deposed for ever without saying why. | Changes that never ended | Recovery always jumps the serial and the term. |
+
+## Faults of the test itself
+
+| fault | change |
+|---|---|
+| The checker took an update's function to have refused, when it had run in an earlier attempt and the condition failed in the last. | Such a conflict constrains nothing. |
+| The checker gave up on 1 seed in 150, and then on 1 in 20,000. | Ten times the steps, and a bound on one key's open writes. |
+| Any unknown outcome after healing failed the run, although a planned change of home can cause one. | Excused only if a replay overlapped the request. |
+| `TESSERA_FULL` failed the run while more than `m` servers were down. | Excused under faults in such runs. |
+| The last crash could take all of a group that no view had heard of yet. | It counts against every shard. |
+| An idle client outlived every server in its configuration. | The operator gives it the new list. |
+| The first limit on crashes asked for `m` after writes to only two servers. | `n - 1`, as in docs/simulator.md. |

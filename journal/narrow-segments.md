@@ -1,0 +1,21 @@
+# Narrow segments
+
+**Problem.** The promise is to survive any one crash, and a paused server is not a crash. But with fewer than `k+m` servers
+up, a new segment put two columns on one of them. In the simulator 11 of the first 300 seeds never became whole again, and
+those that were traced had lost such a segment to crashes within the limit.
+
+| option | result |
+|---|---|
+| Keep it, and let status say that nothing more can be lost | Honest, but a partition between a keeper and two servers is enough to break the promise. |
+| Stop folding until the servers are back | Not built. A group of exactly `k+m` stops taking writes one log after a loss. |
+| Give each segment its own `k`: the servers that are up, less `m` | Chosen. None of the next 600 seeds lost data. |
+
+A narrow segment keeps its range of addresses and uses only the start of it, so slots and reads are unchanged. It spends more on
+parity (3+1 for 4+1 is 1.33 against 1.25), so the cleaner rewrites it once the servers are back, and a shard's quota counts data
+columns.
+
+**What remains.** A record larger than the narrow segment still doubles columns, because waiting would stop the shard's writes.
+At default sizes that takes a value over 2 MiB. Old segments that have lost a column stay degraded until there is a server for it.
+
+**Wrong guess.** That rebuilding onto a server that already has a column does no harm. For `m = 1` it gains nothing, and it
+forgets a block that may only be paused.
