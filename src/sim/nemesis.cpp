@@ -218,6 +218,7 @@ Nemesis::Undo Nemesis::block(const std::vector<Machine*>& from, const std::vecto
 
 Nemesis::Undo Nemesis::hide_server() {
   std::vector<Machine*> callers;
+  callers.reserve(cluster_.keepers.size() + cluster_.clients.size());
   for (const KeeperProcess& keeper : cluster_.keepers) callers.push_back(&keeper.machine);
   for (const ClientProcess& client : cluster_.clients) {
     if (dice_.one_in(3)) callers.push_back(&client.machine);

@@ -166,7 +166,11 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
     for (uint32_t number = 0; !failure && number < cluster.geometry().shards; ++number) {
       const Shard* shard = cluster.shard(number);
       const auto silent = [&](const Member& member) {
-        return member.up && !answered.contains(member.address);
+        // One that has been drained may be gone for good, with no view having said so.
+        const View& view = shard->view();
+        const bool drained = view.spec.find(member.address)->draining &&
+                             std::ranges::count(view.copies, member.id, &Copy::member) == 0;
+        return member.up && !drained && !answered.contains(member.address);
       };
       if (shard == nullptr || std::ranges::count_if(shard->view().members, silent) > cluster.geometry().m) {
         failure =
