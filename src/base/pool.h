@@ -55,10 +55,7 @@ inline FreeList& list_of(size_t size_class) {
   return (lists != nullptr ? *lists : start_thread())[size_class];
 }
 
-}  // namespace detail
-
 inline void* allocate(size_t bytes) {
-  using namespace detail;
   if (bytes > kLargestBytes || kLargestBytes == 0) return ::operator new(bytes, std::align_val_t{kLineBytes});
   const auto [size_class, size] = class_and_size(bytes);
   FreeList& list = list_of(size_class);
@@ -72,7 +69,6 @@ inline void* allocate(size_t bytes) {
 }
 
 inline void release(void* block, size_t bytes) {
-  using namespace detail;
   if (bytes > kLargestBytes || kLargestBytes == 0)
     return ::operator delete(block, std::align_val_t{kLineBytes});
   const auto [size_class, size] = class_and_size(bytes);
@@ -81,16 +77,22 @@ inline void release(void* block, size_t bytes) {
   list = {new (block) Block{list.head}, list.bytes + size};
 }
 
+}  // namespace detail
+
+using detail::allocate;
+using detail::release;
+
 template <class T>
 struct Allocator {
   using value_type = T;
+  static constexpr size_t kItemBytes = sizeof(T);  // NOLINT(bugprone-sizeof-expression): T may be a pointer.
 
   Allocator() = default;
   template <class Other>
   explicit Allocator(const Allocator<Other>& /*other*/) {}
 
-  T* allocate(size_t count) { return static_cast<T*>(pool::allocate(count * sizeof(T))); }
-  void deallocate(T* block, size_t count) { release(static_cast<void*>(block), count * sizeof(T)); }
+  T* allocate(size_t count) { return static_cast<T*>(pool::allocate(count * kItemBytes)); }
+  void deallocate(T* block, size_t count) { release(static_cast<void*>(block), count * kItemBytes); }
   friend bool operator==(Allocator, Allocator) = default;
 };
 

@@ -22,6 +22,7 @@ struct Column {
   friend bool operator==(const Column&, const Column&) = default;
 };
 
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector to one of its own type never allocates.
 struct Segment {
   uint32_t id = 0;
   uint32_t k = 0;

@@ -42,43 +42,51 @@ Task<> SegmentReader::read_piece(const Segment& segment, CellPiece piece, Mutabl
   if (!co_await read_column(segment, piece.column, piece.extent_offset, part, avoid)) good = false;
 }
 
+// The column itself if it can be reached, or else k others, or else none.
+uint32_t SegmentReader::choose_sources(const Segment& segment, uint32_t column, uint32_t avoid,
+                                       Links& links) {
+  const uint32_t k = segment.k;
+  const uint32_t columns = k + geometry_.m;
+  uint32_t sources = 0;
+  // A server that is down may take long to say nothing, so one that is up is worth a later try.
+  const auto up = [&](const Column& source) { return members_.if_up(source.member) != nullptr; };
+  for (const bool last_resort : {false, true}) {
+    if (last_resort && std::ranges::count_if(segment.columns, up) >= k) break;
+    // Starting at the column itself tries it first, and spreads decoding over the others.
+    for (uint32_t step = 0; step < columns; ++step) {
+      const uint32_t source = (column + step) % columns;
+      if (((avoid | sources) >> source & 1) != 0) continue;
+      const uint32_t member = segment.columns[source].member;
+      links[source] = last_resort ? members_.if_down(member) : members_.if_up(member);
+      if (links[source] == nullptr || links[source]->failed()) continue;
+      if (source == column) return 1U << column;
+      sources |= 1U << source;
+      if (std::cmp_equal(std::popcount(sources), k)) return sources;
+    }
+  }
+  return 0;
+}
+
 Task<bool> SegmentReader::read_column(const Segment& segment, uint32_t column, uint64_t offset,
                                       MutableBytes into, uint32_t avoid) {
   const uint32_t k = segment.k;
   const uint32_t columns = k + geometry_.m;
   for (;;) {
-    std::array<Link*, kMaxColumns> links{};
-    uint32_t sources = 0;
-    const auto consider = [&](uint32_t source, bool last_resort) {
-      if (((avoid | sources) >> source & 1) != 0) return;
-      const uint32_t member = segment.columns[source].member;
-      links[source] = last_resort ? members_.if_down(member) : members_.if_up(member);
-      if (links[source] != nullptr && !links[source]->failed()) sources |= 1U << source;
-    };
-    const auto direct = [&] { return (sources >> column & 1) != 0; };
-    const auto enough = [&] { return direct() || std::cmp_equal(std::popcount(sources), k); };
-    // A server that is down may take long to say nothing, so one that is up is worth a later try.
-    const auto up = [&](const Column& source) { return members_.if_up(source.member) != nullptr; };
-    for (const bool last_resort : {false, true}) {
-      if (last_resort && (enough() || std::ranges::count_if(segment.columns, up) >= k)) break;
-      // Starting at the column itself tries it first, and spreads decoding over the others.
-      for (uint32_t step = 0; step < columns && !enough(); ++step) {
-        consider((column + step) % columns, last_resort);
-      }
-    }
-    if (!enough()) co_return false;
-    if (direct()) sources = 1U << column;
+    Links links{};
+    const uint32_t sources = choose_sources(segment, column, avoid, links);
+    if (sources == 0) co_return false;
+    const bool direct = sources == 1U << column;
 
-    const Buffer others = direct() ? Buffer() : Buffer(k * into.size());
+    const Buffer others = direct ? Buffer() : Buffer(k * into.size());
     boost::container::static_vector<char*, kMaxColumns> from;
     Round round;
     for (uint32_t source = 0; source < columns; ++source) {
       if ((sources >> source & 1) == 0) continue;
-      from.push_back(direct() ? into.data() : others.data() + (from.size() * into.size()));
+      from.push_back(direct ? into.data() : others.data() + (from.size() * into.size()));
       round.read(*links[source], address(segment.columns[source], offset), {from.back(), into.size()});
     }
     if (co_await round) {
-      if (direct()) co_return true;
+      if (direct) co_return true;
       TESSERA_PROBE("decoded from parity");
       ++decoded_reads_;
       code(segment).decode(column, sources, {from.data(), from.size()}, into);

@@ -41,6 +41,9 @@ class SegmentReader {
   uint64_t decoded_reads() const { return decoded_reads_; }
 
  private:
+  using Links = std::array<Link*, kMaxColumns>;
+
+  uint32_t choose_sources(const Segment& segment, uint32_t column, uint32_t avoid, Links& links);
   Task<> read_piece(const Segment& segment, CellPiece piece, MutableBytes into, uint32_t avoid, bool& good);
 
   Env& env_;

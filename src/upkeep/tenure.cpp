@@ -161,7 +161,8 @@ Task<bool> Tenure::publish() {
 
 Link* Tenure::if_up(uint32_t member) {
   const Member* found = view_.member(member);
-  const auto contact = found != nullptr && found->up ? contacts_.find(found->address) : contacts_.end();
+  if (found == nullptr || !found->up) return nullptr;
+  const auto contact = contacts_.find(found->address);
   if (contact == contacts_.end() || !contact->second.link) return nullptr;
   Link& link = *contact->second.link;
   return !link.failed() && link.welcome().incarnation == found->incarnation ? &link : nullptr;
