@@ -1,5 +1,8 @@
 #include "rig/cluster.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <csignal>
 #include <fstream>
 #include <iostream>
@@ -9,7 +12,19 @@ namespace {
 
 void must_run(const Arguments& command) {
   const Ran ran = run(command);
-  if (ran.code != 0) throw std::runtime_error("tessera " + command[1] + " failed: " + ran.out + ran.err);
+  if (ran.code != 0)
+    throw std::runtime_error(command[0] + " " + command[1] + " failed: " + ran.out + ran.err);
+}
+
+// Nodes outlive whoever starts them, so a shell waits for the lock and ends any that are left. It is
+// detached, because a test runner's time-out kills a whole tree of processes.
+net::Descriptor end_with_this_process(const std::string& program, const std::filesystem::path& dir) {
+  const std::string path = dir / "owner";
+  net::Descriptor lock(net::or_throw(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), path));
+  net::or_throw(flock(lock.get(), LOCK_EX), path);
+  must_run({"env", "--chdir=" + dir.string(), "setsid", "--fork", "sh", "-c",
+            R"(exec <owner && flock 0 && [ -e owner ] && "$0" down --dir . && rm -rf "$PWD")", program});
+  return lock;
 }
 
 // A zombie counts as gone once its other threads have ended, because its sockets are closed by then.
@@ -28,6 +43,7 @@ Cluster::Cluster(std::string program, const Arguments& flags)
 
 Cluster::Cluster(std::string program, const std::function<Arguments(const Cluster&)>& choose_flags)
     : program_(std::move(program)) {
+  alive_ = end_with_this_process(program_, dir());
   const Arguments flags = choose_flags(*this);
   Arguments up = {program_, "up", "--dir", dir()};
   up.insert(up.end(), flags.begin(), flags.end());

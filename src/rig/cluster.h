@@ -1,9 +1,10 @@
-// A cluster of real processes, from `tessera up` to `tessera down`.
+// A cluster of real processes, from `tessera up` to `tessera down`. It ends even if its owner is killed.
 // Nodes are named as their pid files are: "memd-3", "keeper-0", "etcd".
 #pragma once
 
 #include <nlohmann/json.hpp>
 
+#include "net/descriptor.h"
 #include "rig/process.h"
 
 namespace tessera::rig {
@@ -49,6 +50,7 @@ class Cluster {
 
  private:
   std::string program_;
+  net::Descriptor alive_;  // Locked until the folder has gone, or this process has.
   TempDir dir_;
 };
 

@@ -1,4 +1,6 @@
 // `tessera chaos` as an operator runs it.
+#include <csignal>
+
 #include "faults/story.h"
 #include "support/local_cluster.h"
 
@@ -22,6 +24,24 @@ TEST_P(RandomFaults, BreakNoPromise) {
       {"--seed=1", "--seconds=25", "--clients=4", "--rate=6000", "--code=4+" + std::to_string(GetParam())});
   EXPECT_EQ(ran.code, 0) << ran;
   EXPECT_THAT(ran.out, ContainsRegex("PASSED: .* [1-9][0-9]* shard failovers"));
+}
+
+TEST(Chaos, LeavesNoClusterBehindWhenItIsKilled) {
+  const rig::TempDir temporary;
+  rig::Process run({"env", "TMPDIR=" + temporary.path().string(), support::program("tessera"), "chaos"});
+  std::filesystem::path pid_file;
+  ASSERT_TRUE(rig::eventually([&] {
+    for (const auto& dir : std::filesystem::directory_iterator(temporary.path())) {
+      if (std::filesystem::exists(dir.path() / "pids/keeper-0.pid"))
+        pid_file = dir.path() / "pids/keeper-0.pid";
+    }
+    return !pid_file.empty();
+  }));
+  const std::string keeper = "/proc/" + std::to_string(std::stoi(rig::read_file(pid_file))) + "/exe";
+  ASSERT_TRUE(std::filesystem::exists(keeper));
+  run.signal(SIGKILL);
+  EXPECT_TRUE(rig::eventually([&] { return !std::filesystem::exists(pid_file); }));
+  EXPECT_FALSE(std::filesystem::exists(keeper));
 }
 
 TEST(Record, CheckSeesWritesThatAreLostBehindItsBack) {
