@@ -36,6 +36,11 @@ class Examples : public testing::Test {
   Client client{{.config_path = cluster.config()}};
 };
 
+TEST(Readme, ShowsTheHelloExample) {
+  const std::string hello = rig::read_file(TESSERA_SOURCE_DIR "/examples/hello.cpp");
+  EXPECT_THAT(rig::read_file(TESSERA_SOURCE_DIR "/README.md"), HasSubstr("```cpp\n" + hello + "```\n"));
+}
+
 TEST_F(Examples, HelloPrintsWhatItStored) { EXPECT_EQ(support::run(example("hello")).out, "sword\n"); }
 
 TEST_F(Examples, ANewOwnerGoesOnFromTheLastSaveAndTheOldOneStops) {
