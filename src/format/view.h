@@ -34,14 +34,17 @@ struct Copy {
   void fields(auto& io) { io(member, salt, complete, extents); }
 };
 
+// Bit i stands for copy i of an epoch's view.
+using CopySet = uint64_t;
+constexpr CopySet kHomeCopy = 1;
+
 // How an epoch ended: on which of its copies the owners of open chunks were cut before any later one was
 // active.
 struct Ending {
   uint32_t epoch = 0;
-  bool cut_on_home = false;
-  bool cut_on_standby = false;
+  CopySet cut_on = 0;
 
-  void fields(auto& io) { io(epoch, cut_on_home, cut_on_standby); }
+  void fields(auto& io) { io(epoch, cut_on); }
 };
 
 struct View {

@@ -108,9 +108,19 @@ void Session::cut(uint64_t connection) {
   reply(Reply::kOk);
   if (connection == id_) {
     phase_ = Phase::kClosing;
-  } else {
-    server_.sessions_.erase(connection);
+  } else if (const auto other = server_.sessions_.find(connection); other != server_.sessions_.end()) {
+    other->second->end_by_cut();
   }
+}
+
+// The notice tells the peer that nothing unanswered was applied, so it is left out where that is untrue.
+void Session::end_by_cut() {
+  if (phase_ == Phase::kServing && run_.left == 0 && unsent_.empty()) {
+    const Reply notice = Reply::kCut;
+    const Bytes piece = bytes_of(notice);
+    stream_->send({&piece, 1});
+  }
+  close();
 }
 
 // ---- Verbs ----

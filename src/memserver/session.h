@@ -43,6 +43,7 @@ class Session final : StreamEvents {
   bool move_run(Bytes& input);
   bool compare_and_swap(uint64_t offset, Bytes& input);
   void cut(uint64_t connection);
+  void end_by_cut();
   void reply(wire::Reply reply);
 
   Server& server_;

@@ -51,6 +51,8 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
 
   const Moment sent = cluster.moment();
   boost::container::small_vector<Signs, 3> signs(route->sites.size());
+  boost::container::small_vector<uint64_t, 3> places;
+  for (size_t i = 0; i < signs.size(); ++i) places.push_back(chunk->link(i).verbs_queued());
   Round logging;
   const Slot published = record.to_slot(fingerprint, chunk->append(logging, frame.writable()));
   if (look_first) logging.read(home, slot_address, mutable_bytes_of(before));
@@ -60,10 +62,17 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
   ++cluster.stats().round_trips;
   Publication unsent{End::kNotSent};
   const bool answered = co_await logging;
-  for (size_t i = 0; i < signs.size() && !answered; ++i) {
-    if (chunk->link(i).failed()) (i == 0 ? unsent.reached_home : unsent.reached_standbys) = false;
+  if (!answered) {
+    unsent.reached = unsent.may_hold = 0;
+    bool lost_a_standby = false;
+    for (size_t i = 0; i < signs.size(); ++i) {
+      const Link& link = chunk->link(i);
+      if (!link.failed_before(places[i])) unsent.reached |= kHomeCopy << i;
+      if (!link.cut_before(places[i])) unsent.may_hold |= kHomeCopy << i;
+      lost_a_standby = lost_a_standby || (i > 0 && link.failed());
+    }
+    if (lost_a_standby) co_return unsent;
   }
-  if (!unsent.reached_standbys) co_return unsent;
   for (size_t i = 1; i < signs.size(); ++i) {
     if (!shard.shows_epoch(*route, signs[i]) && !TESSERA_MUTANT(no_log_epoch)) co_return unsent;
   }
@@ -82,11 +91,13 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
     }
     if (home.failed()) co_return Publication{End::kNotSent};
     // On the connection that owns the chunk, so that it cannot land once the chunk has been folded.
+    const uint64_t place = home.verbs_queued();
     Round publishing;
     publishing.cas(home, slot_address, route->stored(base.slot), route->stored(published), before);
     shard.read_signs(publishing, home, signs[0]);
     ++cluster.stats().round_trips;
-    if (!co_await publishing) co_return Publication{End::kUnanswered};
+    if (!co_await publishing)
+      co_return Publication{home.cut_before(place) ? End::kRefused : End::kUnanswered};
     if (before == route->stored(base.slot)) {
       shard.home_shows_epoch(*route, signs[0]);
       co_return Publication{End::kPublished, {base.index, published}};

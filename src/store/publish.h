@@ -31,13 +31,13 @@ struct Publication {
     kPublished,
     kBeaten,      // Someone else has claimed or written the slot.
     kNotSent,     // The record may be in a log, but no CAS for it was sent or succeeded.
+    kRefused,     // The CAS was sent, and the home says that it cut this client first.
     kUnanswered,  // The CAS may have been applied, or may still be.
   };
   End end;
-  Sighting seen;  // The slot afterwards, if it was published or beaten.
-  // Whether the home, and every standby, answered the append, and so had not cut this client yet.
-  bool reached_home = true;
-  bool reached_standbys = true;
+  Sighting seen;                   // The slot afterwards, if it was published or beaten.
+  CopySet reached = ~CopySet{0};   // They had not cut this client when the write began.
+  CopySet may_hold = ~CopySet{0};  // The others say that they cut it before the append.
 };
 
 // `base` is the word that granted the record's number, and the log must have room for `frame`. A number

@@ -50,8 +50,8 @@ class Write {
     uint64_t number;  // The lowest, if it has logged more than once.
     uint32_t epoch;
     bool unanswered;  // A publish of it may have succeeded unseen.
-    bool reached_home = false;
-    bool reached_standbys = false;
+    CopySet reached = 0;
+    CopySet may_hold = ~CopySet{0};
   };
   // This write's own first reading of a slot.
   struct FirstSight {
@@ -75,6 +75,8 @@ class Write {
   Step overwritten();
   bool saw_newer_put();
   bool has_first_sight(uint32_t index) const;
+  CopySet cut_at_ending() const;
+  bool missed_every_log() const;
   bool began_before(const Record& newest) const;
   bool knows_plain(Sighting seen);
   bool is_other_key(Sighting seen) const;
@@ -301,14 +303,25 @@ bool Write::has_first_sight(uint32_t index) const {
           TESSERA_MUTANT(ow_across_epochs));
 }
 
+// None if the epoch in which this write logged has not ended, or did so too long ago.
+CopySet Write::cut_at_ending() const {
+  const auto& endings = shard_.view().endings;
+  const auto ending = std::ranges::find(endings, logged_->epoch, &Ending::epoch);
+  return ending == endings.end() ? 0 : ending->cut_on;
+}
+
+// Whether no replay can have found the record. A home that was dropped uncut has passed its log to nobody,
+// whereas a standby may have done so in a hand-over that was never committed.
+bool Write::missed_every_log() const {
+  const CopySet cut_on = cut_at_ending();
+  return logged_->may_hold == 0 ||
+         (logged_->may_hold == kHomeCopy && cut_on != 0 && (cut_on & kHomeCopy) == 0);
+}
+
 // Whether `newest`, which is above the version that this write logged on, was certainly published after the
 // write began. It was if it is of a later epoch, and a cut that preceded all of those had yet to come.
 bool Write::began_before(const Record& newest) const {
-  const auto& endings = shard_.view().endings;
-  const auto ending = std::ranges::find(endings, logged_->epoch, &Ending::epoch);
-  return newest.epoch != logged_->epoch % kRecordEpochs && ending != endings.end() &&
-         ((ending->cut_on_home && logged_->reached_home) ||
-          (ending->cut_on_standby && logged_->reached_standbys));
+  return newest.epoch != logged_->epoch % kRecordEpochs && (cut_at_ending() & logged_->reached) != 0;
 }
 
 // Whether `seen_` shows a plain put that was published after this one began.
@@ -360,7 +373,8 @@ Task<Write::Step> Write::resolve() {
   const uint32_t epoch = logged_->epoch;
   const bool replayed = route_->replayed_epoch > epoch;
   // A replay that left the version alone did not find the record, and erased it from the other logs.
-  bool dead = slot.version() == logged_->built_on || (!replayed && !logged_->unanswered);
+  bool dead =
+      slot.version() == logged_->built_on || (!replayed && !logged_->unanswered) || missed_every_log();
   if (!dead) {
     TESSERA_PROBE("write in doubt");
     Record newest{.replaced = slot.deleted_version(), .write_id = slot.deleted_by()};
@@ -524,14 +538,15 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
     co_return step;
   }
 
+  const bool logged_before = logged_.has_value();
   logged_ = {base.index, base.slot.version(),
              logged_ ? std::min(logged_->number, record.version) : record.version, route_->epoch,
              logged_ && logged_->unanswered};
   if (&requests_ == &job_.requests) job_.in_doubt = true;
   const Publication result =
       co_await log_and_publish(shard_, route_, base, record, frame, hash_.fingerprint(), claim == nullptr);
-  logged_->reached_home = result.reached_home;
-  logged_->reached_standbys = result.reached_standbys;
+  logged_->reached = result.reached;
+  if (!logged_before) logged_->may_hold = result.may_hold;
   if (result.end == Publication::End::kBeaten) {
     TESSERA_PROBE("publish beaten");
     contention_.count_loss();
@@ -542,7 +557,8 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
     const bool unanswered = result.end == Publication::End::kUnanswered;
     logged_->unanswered = logged_->unanswered || unanswered;
     // A claim, or the look before a publish, was a reading of the slot too.
-    if ((claim != nullptr || unanswered) && !has_first_sight(base.index)) first_ = {base, route_};
+    const bool looked = claim != nullptr || result.end != Publication::End::kNotSent;
+    if (looked && !has_first_sight(base.index)) first_ = {base, route_};
     if (TESSERA_MUTANT(release_after_log) && claim != nullptr && !shard_.view_is_behind()) claim->release();
     if (TESSERA_MUTANT(release_on_epoch) && claim != nullptr && shard_.view_is_behind()) claim->release();
     co_return Step::kTrouble;

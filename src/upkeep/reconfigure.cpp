@@ -86,6 +86,14 @@ class Reconfiguration {
     copies.insert(copies.end(), change_.standbys.begin(), change_.standbys.end());
     if (!awaits_lease) co_await sleep_for(tenure_.env(), kGrace);
     if (!co_await segments_.load(copies)) co_return false;
+    CopySet cut_on = 0;
+    for (size_t i = 0; i < before.copies.size(); ++i) {
+      const bool goes_on = std::ranges::count(copies, before.copies[i].salt, &Copy::salt) != 0;
+      if (!goes_on && change_.forced) continue;
+      // Nothing reads a dropped log, but a late write that only it took could not tell its fate.
+      if (!goes_on && !co_await seal_log(tenure_, before.copies[i], table_)) co_return false;
+      cut_on |= kHomeCopy << i;
+    }
     for (size_t i = copies.size(); i-- > 0;) {
       if (i > 0 && TESSERA_MUTANT(give_without_cut)) continue;
       if (!co_await seal_log(tenure_, copies[i], table_)) co_return false;
@@ -105,7 +113,7 @@ class Reconfiguration {
     View next = before;
     next.copies = std::move(copies);
     retire_dropped(before, next);
-    note_ending(before, next);
+    note_ending({before.fenced_epoch, cut_on}, next);
     if (replays) {
       // The replay changes the heir's index in place, after which the old home can never be the home again.
       next.must_replay = true;
@@ -133,15 +141,10 @@ class Reconfiguration {
     co_return true;
   }
 
-  // The copies that go on have been sealed. Only the first hand-over after a fence starts from that epoch's
-  // copies.
-  static void note_ending(const View& before, View& next) {
-    if (!next.endings.empty() && next.endings.back().epoch == before.fenced_epoch) return;
-    const auto goes_on = [&](const Copy& copy) {
-      return std::ranges::count(next.copies, copy.salt, &Copy::salt) != 0;
-    };
-    next.endings.push_back({before.fenced_epoch, goes_on(before.copies.front()),
-                            std::ranges::any_of(std::span(before.copies).subspan(1), goes_on)});
+  // Only the first hand-over after a fence starts from that epoch's copies.
+  static void note_ending(Ending ending, View& next) {
+    if (!next.endings.empty() && next.endings.back().epoch == ending.epoch) return;
+    next.endings.push_back(ending);
     if (next.endings.size() > kRecordEpochs) next.endings.erase(next.endings.begin());
   }
 

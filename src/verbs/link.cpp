@@ -111,6 +111,7 @@ void Link::flush_within(Duration delay) {
 void Link::close(Fault fault) {
   if (failed()) return;
   fault_ = fault;
+  verbs_answered_ = verbs_forgotten_ + next_reply_;
   dialing_.answered(*this);
   stream_.reset();
   silence_timer_.cancel();
@@ -147,7 +148,11 @@ void Link::send() {
   if (!silence_timer_.armed()) watch_silence();
   while (!out_.empty() && !blocked_) {
     const Transfer sent = out_.send_some(*stream_, blocked_);
-    if (sent.error != StreamError::kNone) return close(fault_of(sent.error));
+    if (sent.error != StreamError::kNone) {
+      // Reading meets the error too, but only after the replies that have arrived and any notice of a cut.
+      blocked_ = true;
+      return;
+    }
     ++dialing_.traffic.messages;
     dialing_.traffic.bytes_sent += sent.bytes;
   }
@@ -168,11 +173,7 @@ void Link::on_readable() {
   if (got.error != StreamError::kNone) return close(fault_of(got.error));
   if (got.bytes == 0) return;
   dialing_.traffic.bytes_received += got.bytes;
-  if (!direct) {
-    deliver({into.data(), got.bytes});
-  } else if ((received_ += got.bytes) > replies_[next_reply_].length) {
-    finish_reply();
-  }
+  direct ? count_received(got.bytes) : deliver({into.data(), got.bytes});
   if (failed()) return;
 
   if (next_reply_ < replies_owed_) {
@@ -183,6 +184,7 @@ void Link::on_readable() {
   }
   if (next_reply_ * 2 >= replies_.size()) {
     replies_.erase(replies_.begin(), replies_.begin() + static_cast<ptrdiff_t>(next_reply_));
+    verbs_forgotten_ += next_reply_;
     replies_owed_ -= std::exchange(next_reply_, 0);
   }
 }
@@ -190,8 +192,10 @@ void Link::on_readable() {
 void Link::deliver(Bytes bytes) {
   while (!bytes.empty() && !failed()) {
     if (received_ == 0) {
-      if (next_reply_ == replies_owed_ || bytes.front() != static_cast<char>(wire::Reply::kOk))
+      if (next_reply_ == replies_owed_ || bytes.front() != static_cast<char>(wire::Reply::kOk)) {
+        told_of_cut_ = bytes.front() == static_cast<char>(wire::Reply::kCut);
         return close();
+      }
       bytes.remove_prefix(1);
       received_ = 1;
     }
@@ -199,11 +203,13 @@ void Link::deliver(Bytes bytes) {
     const size_t count = std::min<size_t>(bytes.size(), reply.length + 1 - received_);
     if (reply.into != nullptr) std::memcpy(reply.into + received_ - 1, bytes.data(), count);
     bytes.remove_prefix(count);
-    if ((received_ += count) > reply.length) finish_reply();
+    count_received(count);
   }
 }
 
-void Link::finish_reply() {
+inline void Link::count_received(size_t bytes) {
+  received_ += bytes;
+  if (received_ <= replies_[next_reply_].length) return;
   received_ = 0;
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
   if (Round* round = replies_[next_reply_++].round) round->answered();
@@ -214,7 +220,8 @@ void Link::shake_hands() {
       stage_ == Stage::kGreeting ? mutable_bytes_of(greeting_) : mutable_bytes_of(welcome_);
   const Transfer got = stream_->receive(message.subspan(received_));
   if (got.error != StreamError::kNone) return close(fault_of(got.error));
-  if ((received_ += got.bytes) < message.size()) return;
+  received_ += got.bytes;
+  if (received_ < message.size()) return;
   received_ = 0;
 
   if (stage_ == Stage::kGreeting) {

@@ -68,6 +68,13 @@ class Link final : StreamEvents, public ListHook {
   // Whether the server has owed a reply, and said nothing, since before `time`.
   bool quiet_since(Time time) const { return silence_timer_.armed() && heard_at_ < time; }
 
+  // A place in the sequence of this link's verbs, for the two questions below.
+  uint64_t verbs_queued() const { return verbs_forgotten_ + replies_.size(); }
+  // Whether it failed before any verb from `place` on was answered.
+  bool failed_before(uint64_t place) const { return failed() && verbs_answered_ <= place; }
+  // Whether the server has also said that it applied none of them.
+  bool cut_before(uint64_t place) const { return told_of_cut_ && failed_before(place); }
+
   // Verbs that nobody waits for. They leave with the next message.
   void write(uint64_t offset, Bytes bytes);
   void cas(uint64_t offset, Word expected, Word desired);
@@ -102,7 +109,7 @@ class Link final : StreamEvents, public ListHook {
   void on_writable() override;
   void shake_hands();
   void deliver(Bytes bytes);
-  void finish_reply();
+  void count_received(size_t bytes);
   void send();
   void on_flush_timer();
   void watch_silence();
@@ -114,6 +121,7 @@ class Link final : StreamEvents, public ListHook {
   uint64_t step_ = 0;  // That waits for this link's replies.
   bool due_ = false;
   bool blocked_ = false;
+  bool told_of_cut_ = false;
 
   Outbox out_;
 
@@ -121,6 +129,9 @@ class Link final : StreamEvents, public ListHook {
   size_t next_reply_ = 0;
   size_t replies_owed_ = 0;  // Up to here, the verbs have been given to the stream.
   size_t received_ = 0;      // Of the next reply, with its status byte, or of a set-up message.
+
+  uint64_t verbs_forgotten_ = 0;  // Answered, and no longer in `replies_`.
+  uint64_t verbs_answered_ = 0;   // When the link failed.
 
   Time heard_at_;
   Time flush_at_;

@@ -11,7 +11,8 @@
 //   kCut    connection id   0             none                  none
 //
 // kCut belongs to connection set-up, not to memory: once it is answered, no further byte from that
-// connection is applied. Cutting a connection that has gone, or never was, succeeds.
+// connection is applied. Cutting a connection that has gone, or never was, succeeds. If the cut
+// connection is between verbs and has been sent all its replies, it gets a last byte, Reply::kCut.
 #pragma once
 
 #include <array>
@@ -64,6 +65,6 @@ struct [[gnu::packed]] VerbHeader {
 };
 static_assert(sizeof(VerbHeader) == 12);
 
-enum class Reply : uint8_t { kOk = 0, kMalformed = 1, kOutOfRange = 2 };
+enum class Reply : uint8_t { kOk = 0, kMalformed = 1, kOutOfRange = 2, kCut = 3 };
 
 }  // namespace tessera::wire

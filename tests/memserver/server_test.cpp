@@ -174,9 +174,16 @@ TEST_F(MemoryServer, NothingIsAppliedAfterACut) {
   const std::string write = write_verb(0, std::string(32, 'w'));
   net.exchange(ann, write.substr(0, write.size() - 1));
   EXPECT_EQ(net.exchange(bo, cut_verb(ann.welcome.connection)), ok());
-  net.exchange(ann, "w" + write);
+  EXPECT_EQ(net.exchange(ann, "w" + write), "") << "a notice would deny the part that was written";
   EXPECT_TRUE(ann.closed());
   EXPECT_EQ(net.region().substr(16, 16), word(0));
+}
+
+TEST_F(MemoryServer, TellsAConnectionThatIsCutBetweenVerbs) {
+  EXPECT_EQ(net.exchange(bo, cut_verb(ann.welcome.connection)), ok());
+  EXPECT_EQ(net.exchange(ann, write_verb(0, "x")), answer(wire::Reply::kCut));
+  EXPECT_TRUE(ann.closed());
+  EXPECT_EQ(net.region()[0], 0);
 }
 
 TEST_F(MemoryServer, CutsAbsentConnectionsAndItsOwn) {

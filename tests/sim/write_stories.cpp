@@ -53,6 +53,43 @@ void a_doubtful_insert_is_deleted(Stage& stage) {
   expect(stage.finish(slow).status == TESSERA_UNKNOWN, "a write whose fate is hidden says so");
 }
 
+// On a held number, so that the put logs before it has read its slot.
+void put_late_across(Stage& stage, const std::function<void()>& change) {
+  ClientProcess& ann = stage.client("sword", 10s);
+  for (const ServerProcess& server : stage.servers) {
+    stage.hold(ann, server);
+    stage.hold(server, ann);
+  }
+  const auto slow = stage.start(ann, putting("sword", "ann"));
+  stage.world.run_for(1ms);
+  change();
+  ClientProcess& bo = stage.client();
+  for (const char* value : {"bo", "bo again", "bo once more"}) stage.put(bo, "sword", value);
+  for (const ServerProcess& server : stage.servers) {
+    stage.release(ann, server);
+    stage.release(server, ann);
+  }
+  expect(stage.finish(slow).status == TESSERA_OK, "a put that was cut before it logged is written again");
+}
+
+void a_put_is_late_for_a_failover(Stage& stage) {
+  put_late_across(stage, [&] {
+    stage.home().kill();
+    stage.until_failover();
+  });
+}
+
+void a_put_is_late_for_a_planned_move(Stage& stage) {
+  put_late_across(stage, [&] {
+    const std::string leaving = stage.copy_servers(0).at(0);
+    stage.edit([&](Spec& spec) {
+      for (ServerSpec& server : spec.servers) server.draining = server.address == leaving;
+    });
+    stage.await("the home has moved",
+                [&] { return stage.view().active && stage.copy_servers(0).at(0) != leaving; });
+  });
+}
+
 void the_reply_to_a_delete_is_lost(Stage& stage) {
   ClientProcess& ann = stage.client("sword");
   const auto slow = stage.start(ann, {.op = TESSERA_DELETE, .key = "sword"});
@@ -252,6 +289,8 @@ std::vector<Story> write_stories() {
       {"AValueExpiresWhileItsPutIsSlow", a_value_expires_while_its_put_is_slow, {}, {}},
       {"TwoDeletesRace", two_deletes_race, {}, {"delete_by_number"}},
       {"ADoubtfulInsertIsDeleted", a_doubtful_insert_is_deleted, {}, {}},
+      {"APutIsLateForAFailover", a_put_is_late_for_a_failover, {}, {}},
+      {"APutIsLateForAPlannedMove", a_put_is_late_for_a_planned_move, {}, {}},
       {"TheReplyToADeleteIsLost", the_reply_to_a_delete_is_lost, {}, {"doubt_by_key"}},
       {"ADeadInsertsClaimIsInTheWay", a_dead_inserts_claim_is_in_the_way, {.slots = 8}, {"clear_stale"}},
       {"ADeadInsertsClaimIsTakenForAnotherKey",
