@@ -14,7 +14,12 @@
 
 namespace {
 
-using namespace tessera;
+namespace net = tessera::net;
+using namespace std::chrono_literals;
+using tessera::ClientSettings;
+using tessera::Duration;
+using tessera::Store;
+using tessera::Time;
 
 // Waits for a descriptor, at most `limit`.
 void await_readable(int fd, std::optional<Duration> limit) {
@@ -130,7 +135,7 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   const tessera_options given = options != nullptr ? *options : tessera_options{};
 
   std::string problem;
-  auto config = load_config(given.config_path != nullptr ? given.config_path : "", problem);
+  auto config = tessera::load_config(given.config_path != nullptr ? given.config_path : "", problem);
   if (!config) return fail(TESSERA_INVALID, problem);
   ClientSettings& settings = config->client;
   if (given.timeout_ms != 0) settings.timeout = given.timeout_ms * 1ms;
@@ -139,7 +144,7 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   if (given.max_in_flight != 0) settings.max_in_flight = given.max_in_flight;
   try {
     auto opened = std::make_unique<tessera_client>(std::move(settings), given.spin != 0);
-    const Verdict verdict = opened->loop.run(opened->store.open());
+    const tessera::Verdict verdict = opened->loop.run(opened->store.open());
     if (verdict.status != TESSERA_OK) return fail(verdict.status, verdict.message);
     if (given.io_thread != 0) opened->start_thread();
     *client = opened.release();

@@ -82,6 +82,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
   assign_shards(spec);
 
   std::vector<std::string> addresses;
+  addresses.reserve(spec.servers.size());
   for (const ServerSpec& server : spec.servers) addresses.push_back(server.address);
   const auto checked = co_await check_servers(env, addresses, std::move(secret));
   if (Failure alias = find_alias(addresses, checked)) co_return alias;

@@ -83,7 +83,8 @@ class Inspection {
   // Null unless that incarnation has answered.
   const ServerReading* reading_of(const View& view, uint32_t id) const {
     const Member* member = view.member(id);
-    const auto found = member != nullptr ? servers_.find(member->address) : servers_.end();
+    if (member == nullptr) return nullptr;
+    const auto found = servers_.find(member->address);
     return found != servers_.end() && found->second.link->welcome().incarnation == member->incarnation
                ? &found->second
                : nullptr;
