@@ -24,7 +24,12 @@ The runs shared a 32-core machine with a load average of 40 to 200. The last thr
 failover is followed within milliseconds by planned moves, and a client can miss several epochs. And that the doubt arose
 only in the instant of the kill: a client that slept between ticks wrote into sockets that had been closed meanwhile.
 
-**What remains.** A put on a held number whose append nobody answers, and whose key is then overwritten in a later epoch
+**What remains.** A put on a held number whose append gets neither an answer nor a notice of a cut, and whose key is then overwritten in a later epoch
 and left alone for 500 ms, is still unknown. So are other writes that later ones hide, unless they have a request id.
-`Membership.ANewGroupTakesShardsAndTheOldOneCanGo`, which has only planned moves, still saw one unknown put in 22 runs. Its
-cause was not caught. The likely one is a client that is held up for longer than the 3 ms between a move's fence and its cut.
+
+**Late appends.** `Membership.ANewGroupTakesShardsAndTheOldOneCanGo`, which has only planned moves, still saw one unknown put
+in 22 runs. That run's cause was not caught. One way to get there is a client that is held up past the cut, 3 ms after the
+fence: its append is refused, but to the client that looked like an append whose answer was lost. A longer grace would only
+make it rarer. A server now sends a last byte on a connection that it cuts between verbs, so the client knows that nothing
+unanswered was applied, and writes again. A planned move also cuts the copies that it drops, so each copy either answered
+before its cut or refused. The stories `APutIsLateForAFailover` and `APutIsLateForAPlannedMove` cover both.
