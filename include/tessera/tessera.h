@@ -99,7 +99,7 @@ typedef struct tessera_request {
   int64_t delta;
   /* A write whose id this key has applied in the last ten minutes changes nothing more, and ends as
    * TESSERA_OK with `repeated` set. The library's own retry after a fault can set it too. An increment then
-   * returns the counter as it is now. */
+   * returns the counter as it is now. An id of no bytes is no id. */
   tessera_bytes request_id;
   tessera_update_fn update;
   void* update_context;

@@ -38,6 +38,8 @@ def _request(op: int, key: Data, request_id: Data | None = None, ttl: float | No
     if request_id is not None:
         request.request_id = request_id = _encode(request_id)
         request.request_id_size = len(request_id)
+        if not request_id:
+            raise ValueError("the request id is empty; pass None for no id")
     if ttl is not None:
         request.expiry, request.expiry_ms = _abi.EXPIRY_AFTER, _milliseconds("ttl", ttl, 2**63)
     return request

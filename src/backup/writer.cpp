@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <fstream>
 #include <random>
 
 #include "backup/failure.h"
@@ -17,6 +19,12 @@ Writer::Writer(fs::path path, int64_t started_at_ms) : path_(std::move(path)) {
   const fs::file_status existing = fs::symlink_status(path_, absent);
   if (!path_.has_filename() || (fs::exists(existing) && !fs::is_regular_file(existing))) {
     throw Failure(TESSERA_INVALID, path_.string() + " is not a regular file");
+  }
+  // A slip of the hand must not cost the configuration or the secret.
+  std::string start(kMagic.size(), 0);
+  start.resize(std::ifstream(path_, std::ios::binary).read(start.data(), std::ssize(start)).gcount());
+  if (!start.empty() && !std::ranges::equal(start, kMagic)) {
+    throw Failure(TESSERA_INVALID, path_.string() + " exists and is not a Tessera backup");
   }
   std::random_device random;
   header_ = {.started_at_ms = started_at_ms, .id = std::uniform_int_distribution<uint64_t>()(random)};

@@ -214,7 +214,8 @@ class KeyCommand {
         {command_.add_flag("--if-absent", options_->if_absent, "Only if the key has no value"),
          command_.add_flag("--if-present", options_->if_present, "Only if the key has a value"),
          parsed("--if-version", options_->if_version, parse_version, "Only if the key is at this version")});
-    command_.add_option("--request-id", options_->request_id, "Apply it once, however often it is repeated");
+    command_.add_option("--request-id", options_->request_id, "Apply it once, however often it is repeated")
+        ->check([](const std::string& id) { return id.empty() ? "the request id is empty" : ""; });
     return *this;
   }
 

@@ -40,7 +40,7 @@ std::string join_address(const std::string& host, uint16_t port) {
 Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
   settings.address = join_address(flags.bind, flags.port);
-  if (!flags.password_file.empty()) settings.password = net::read_secret(flags.password_file);
+  if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
   if (!is_loopback(flags.bind) && settings.password.empty()) {
     throw std::runtime_error("listening on " + flags.bind +
                              " needs --password-file, because it is not loopback");

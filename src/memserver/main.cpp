@@ -41,7 +41,7 @@ MutableBytes map_region(uint64_t bytes, bool prefault) {
 
 [[noreturn]] void serve(const Flags& flags) {
   net::allow_many_connections();
-  std::string secret = net::read_secret(flags.secret_file);
+  std::string secret = net::read_own_secret(flags.secret_file);
   net::Loop loop;
   Server server(loop, map_region(flags.memory_bytes, flags.prefault), std::move(secret), kTurnBytes);
   const auto listener = loop.listen(flags.listen, [&](const net::OpenStream& open) { server.accept(open); });

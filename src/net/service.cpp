@@ -25,6 +25,13 @@ std::string read_secret(const std::string& path) {
   return secret;
 }
 
+std::string read_own_secret(const std::string& path) {
+  std::string secret = read_secret(path);
+  if (secret.size() < 16)
+    throw std::runtime_error("the secret in " + path + " could be guessed: it needs at least 16 bytes");
+  return secret;
+}
+
 void allow_many_connections() {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);

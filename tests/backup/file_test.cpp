@@ -119,6 +119,8 @@ TEST_F(BackupFile, IsPrivateAndAppearsOnlyWhenComplete) {
 
   fs::create_symlink(path, dir.path() / "link");
   EXPECT_THROW(Writer(dir.path() / "link", 3), Failure);
+  support::write_file(dir.path() / "secret", "not a backup");
+  EXPECT_THROW(Writer(dir.path() / "secret", 3), Failure);
 }
 
 }  // namespace

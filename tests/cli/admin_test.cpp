@@ -16,7 +16,7 @@ TEST(Admin, CreatesAClusterOfProcessesThatWereStartedByHand) {
   const LocalCluster other;  // For its etcd, which the two share under different prefixes.
   const support::TempDir dir;
   const std::string file = dir.path() / "c.toml";
-  support::write_file(dir.path() / "secret", "sesame\n");
+  support::write_file(dir.path() / "secret", "open sesame, open barley\n");
   Config config{.etcd = {other.address("etcd")}, .etcd_prefix = "second/", .secret_file = "secret"};
   local::PortPicker ports;
   for (int i = 0; i < 4; ++i) config.servers.push_back({.address = ports.pick()});

@@ -10,7 +10,7 @@
 
 namespace tessera::memserver {
 
-constexpr Bytes kSecret = "the secret";
+constexpr Bytes kSecret = "the cluster's secret";
 
 inline std::string verb(wire::Verb verb, uint64_t offset, size_t length, Bytes body = {}) {
   const wire::VerbHeader header{verb, offset, static_cast<uint32_t>(length)};

@@ -96,13 +96,14 @@ TEST_F(MemoryServerProgram, NamesWhatIsWrongWithItsFlags) {
   EXPECT_THAT(complaint({program}), HasSubstr("--secret-file"));
   EXPECT_THAT(complaint({program, "--secret-file", dir.path() / "none"}), HasSubstr("No such file"));
   EXPECT_THAT(complaint(command(" \n")), HasSubstr("is empty"));
+  EXPECT_THAT(complaint(command("sesame")), HasSubstr("at least 16 bytes"));
   EXPECT_THAT(complaint(command(std::string(5000, 's'))), HasSubstr("longer than"));
-  EXPECT_THAT(complaint(command("s", "127.0.0.1")), HasSubstr("HOST:PORT"));
-  EXPECT_THAT(complaint(command("s", "127.0.0.1:0", "lots")), HasSubstr("--memory"));
-  EXPECT_THAT(complaint(command("s", "127.0.0.1:0", "0")), HasSubstr("--memory"));
-  const support::Process first(command("s"));
+  EXPECT_THAT(complaint(command(std::string(kSecret), "127.0.0.1")), HasSubstr("HOST:PORT"));
+  EXPECT_THAT(complaint(command(std::string(kSecret), "127.0.0.1:0", "lots")), HasSubstr("--memory"));
+  EXPECT_THAT(complaint(command(std::string(kSecret), "127.0.0.1:0", "0")), HasSubstr("--memory"));
+  const support::Process first(command(std::string(kSecret)));
   const std::string taken = address_of(first);
-  EXPECT_THAT(complaint(command("s", taken)), HasSubstr("already in use"));
+  EXPECT_THAT(complaint(command(std::string(kSecret), taken)), HasSubstr("already in use"));
 }
 
 }  // namespace
