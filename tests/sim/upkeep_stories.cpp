@@ -231,9 +231,12 @@ void the_reply_is_lost_to_the_commit_that_starts_a_move(Stage& stage) {
 
 void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
   put_some(stage);
+  stage.keepers.emplace_back(stage.network.add_machine("k1"), stage.etcd).start();
   const std::vector<ServerProcess*> added = ask_for_a_move_to_a_new_group(stage);
   stage.world.run_for(2s);
   stage.etcd.restore({});
+  // The other keeper remembers the spec, and nothing of the shard.
+  stage.keepers.front().kill();
   for (ServerProcess* server : added) server->machine.resume();
   stage.world.run_for(3s);
   expect(!stage.etcd.disk().items.contains(view_key(0)), "no keeper lays the shard out a second time");
