@@ -29,6 +29,7 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 | A worker spun inside one turn while a block waited to be moved. | The CPU limit | It always lets a turn pass. |
 | A dropped copy was never freed: after a move that added none, and when its server came back while etcd was away. | The count of extents | Sweep after every new view. |
 | A server that went silent while the index grew counted as full. | A false `TESSERA_FULL` | Survey first. |
+| A cleaned segment with a lost column was erased on the home alone. An heir brought it back, unreadable, and the cluster was never whole again. | 1 in 1,500 seeds of `changes` | Erase on the standbys first. |
 | recover-etcd waited for ever for servers that had just been drained and removed. | Changes that never ended | It does not count them. |
 | After etcd was restored, keepers ignored edits of the spec, or were deposed for ever without saying why. | Changes that never ended | Recovery always jumps the serial and the term. |
 

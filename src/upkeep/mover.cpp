@@ -111,7 +111,7 @@ Task<bool> Mover::move_next() {
         static_cast<double>(size * shards_in_group(tenure_.view())) / static_cast<double>(rate);
     not_before_ = start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
   }
-  co_return co_await segments_.save_move(block.segment);
+  co_return co_await segments_.save_home_last(block.segment);
 }
 
 }  // namespace tessera

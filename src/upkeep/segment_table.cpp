@@ -6,6 +6,14 @@
 
 namespace tessera {
 
+namespace {
+
+std::string entry_for(const SegmentState* state) {
+  return state != nullptr ? encode_segment(state->segment) : std::string(kWordBytes, 0);
+}
+
+}  // namespace
+
 void SegmentState::note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms) {
   // Coarser the further off it is, so that the map stays small.
   const auto ahead = static_cast<uint64_t>(std::max<int64_t>(expires_at_ms - wall_ms, 0));
@@ -61,7 +69,7 @@ void SegmentTable::write_entry(Round& round, const Copy& copy, uint32_t id, cons
 
 Task<bool> SegmentTable::write_to(std::vector<Copy> copies) {
   const std::string unused(kWordBytes, 0);
-  // The first copy last, as in save_move().
+  // The first copy last, as in save_home_last().
   for (const Copy& copy : copies | std::views::reverse) {
     Round round;
     for (uint32_t entry = 0; entry < entry_in_use_.size(); ++entry) {
@@ -89,18 +97,16 @@ SegmentState* SegmentTable::add(const Segment& columns) {
 }
 
 Task<bool> SegmentTable::save(uint32_t id) {
-  const SegmentState* state = find(id);
-  const std::string entry = state != nullptr ? encode_segment(state->segment) : std::string(kWordBytes, 0);
+  const std::string entry = entry_for(find(id));
   Round round;
   for (const Copy& copy : tenure_.view().copies) write_entry(round, copy, id, entry);
   if (!co_await round) in_sync_ = false;
   co_return in_sync_;
 }
 
-// Status goes by the home's table. It must not show a block as rebuilt that an heir would still take for
-// lost.
-Task<bool> SegmentTable::save_move(uint32_t id) {
-  const std::string entry = encode_segment(find(id)->segment);
+// Status goes by the home's table, which must not look safer than one that an heir would go by.
+Task<bool> SegmentTable::save_home_last(uint32_t id) {
+  const std::string entry = entry_for(find(id));
   Round round;
   for (const Copy& standby : TESSERA_MUTANT(home_table_first) ? std::span<const Copy>() : tenure_.standbys())
     write_entry(round, standby, id, entry);
@@ -111,7 +117,7 @@ Task<bool> SegmentTable::save_move(uint32_t id) {
 Task<bool> SegmentTable::erase(uint32_t id) {
   segments_.erase(id);
   entry_in_use_[id % entry_in_use_.size()] = false;
-  return save(id);
+  return save_home_last(id);
 }
 
 SegmentState* SegmentTable::find(uint32_t id) {

@@ -45,7 +45,7 @@ class SegmentTable {
   // Null if the table is full. The copies learn of it, as of any change, from save().
   SegmentState* add(const Segment& columns);
   Task<bool> save(uint32_t id);
-  Task<bool> save_move(uint32_t id);
+  Task<bool> save_home_last(uint32_t id);
   Task<bool> erase(uint32_t id);
   SegmentState* find(uint32_t id);
   std::map<uint32_t, SegmentState>& all() { return segments_; }
