@@ -11,7 +11,8 @@ void Peer::hang_up() {
 void Peer::redial() {
   constexpr Duration kBetweenDials = 10ms;
   const Time now = dialing_.env.now();
-  if (link_ && now < dialed_at_ + kBetweenDials) return;
+  if (refused_.armed()) return;
+  if (link_ && now < dialed_at_ + kBetweenDials) return refused_.soon();
   std::erase_if(spent_, [](const auto& link) { return link->drained(); });
   if (link_) spent_.push_back(std::move(link_));
   link_ = std::make_shared<Link>(dialing_, address_, incarnation_);

@@ -10,9 +10,13 @@ namespace tessera {
 class Peer {
  public:
   Peer(Dialing& dialing, std::string address, uint64_t incarnation)
-      : dialing_(dialing), address_(std::move(address)), incarnation_(incarnation) {}
+      : dialing_(dialing),
+        address_(std::move(address)),
+        incarnation_(incarnation),
+        refused_(dialing.env, [] {}) {}
 
   // Dials if the last connection has failed, but not in quick succession: the result may be that failed one.
+  // It stays the same until the caller waits, so a round's last READ vouches for the verbs before it.
   const std::shared_ptr<Link>& shared_link() {
     if (!link_ || link_->failed()) redial();
     return link_;
@@ -31,6 +35,7 @@ class Peer {
   std::string address_;
   uint64_t incarnation_;
   Time dialed_at_;
+  Timer refused_;  // Armed while somebody may be building a round on the failed link.
   std::shared_ptr<Link> link_;
   std::vector<std::shared_ptr<Link>> spent_;  // Failed, with rounds still to be told so.
 };

@@ -1,0 +1,1 @@
+tessera_tests(store tessera_store)
