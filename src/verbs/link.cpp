@@ -7,12 +7,6 @@ namespace {
 
 constexpr size_t kDirectReceiveBytes = 32 * kKiB;
 
-// Replies are copied out at once, so all the links of a thread share one buffer, which stays cached.
-MutableBytes receive_buffer() {
-  thread_local PooledVector<char> buffer(256 * kKiB);
-  return buffer;
-}
-
 Link::Fault fault_of(StreamError error) {
   return error == StreamError::kRefused ? Link::Fault::kRefused : Link::Fault::kBroken;
 }
@@ -161,7 +155,7 @@ void Link::send() {
 void Link::on_readable() {
   if (stage_ != Stage::kOpen) return shake_hands();
 
-  MutableBytes into = receive_buffer();
+  MutableBytes into = dialing_.replies_.writable();
   bool direct = false;
   if (received_ > 0) {
     const Reply& reply = replies_[next_reply_];

@@ -47,6 +47,9 @@ class Dialing {
   uint64_t step_ = 1;
   uint32_t unanswered_ = 0;
   Time stepped_at_;
+  // Replies are copied out at once, so the links share one buffer, which stays cached. Not those of a whole
+  // thread: an update function may drive another client while this is still being read.
+  Buffer replies_{255 * kKiB};
   Timer timer_;
 };
 
