@@ -68,12 +68,10 @@ class Store::Impl {
     std::unique_ptr<Submission> request = make_request(given, cluster_.geometry(), env_, error_);
     if (!request) return TESSERA_INVALID;
     cluster_.hints().prefetch(request->hash);
-    if (!start_timer_.armed()) {
-      start_timer_.soon();
-      batch_began_ = env_.now();
-    }
-    request->submitted = batch_began_;
-    request->deadline = batch_began_ + (given.timeout_ms != 0 ? given.timeout_ms * 1ms : settings_.timeout);
+    if (!start_timer_.armed()) start_timer_.soon();
+    request->submitted = env_.now();
+    request->deadline =
+        request->submitted + (given.timeout_ms != 0 ? given.timeout_ms * 1ms : settings_.timeout);
     next_deadline_ = std::min(next_deadline_, request->deadline);
     ++in_flight_;
     in_flight_bytes_ += request->data.size();
@@ -238,7 +236,6 @@ class Store::Impl {
   List<Submission> taken_;
   size_t in_flight_ = 0;
   uint64_t in_flight_bytes_ = 0;
-  Time batch_began_;
   Time next_deadline_ = Time::max();  // No request's is earlier.
   Timer start_timer_;
   Timer watch_timer_;
