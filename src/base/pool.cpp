@@ -1,5 +1,6 @@
 #include "base/pool.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <mutex>
@@ -23,6 +24,11 @@ Depot& depot() {
   static auto* const depot = new Depot;
   return *depot;
 }
+
+// Otherwise a child could inherit the lock as held by a thread that it does not have.
+void lock_depot() { depot().mutex.lock(); }
+void unlock_depot() { depot().mutex.unlock(); }
+[[maybe_unused]] const int kForksAreGuarded = pthread_atfork(lock_depot, unlock_depot, unlock_depot);
 
 struct AtThreadEnd {
   ~AtThreadEnd() {

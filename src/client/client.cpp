@@ -1,5 +1,6 @@
 // The C interface: a Store on a real event loop, and optionally a thread that turns it.
 #include <poll.h>
+#include <pthread.h>
 #include <sys/eventfd.h>
 
 #include <cstdio>
@@ -20,6 +21,11 @@ using tessera::ClientSettings;
 using tessera::Duration;
 using tessera::Store;
 using tessera::Time;
+
+// Rises in each forked child, which has only one thread at that moment. Unlike getpid() it costs no system
+// call.
+uint64_t forks = 0;
+[[maybe_unused]] const int kForksAreCounted = pthread_atfork(nullptr, nullptr, [] { ++forks; });
 
 // Waits for a descriptor, at most `limit`.
 void await_readable(int fd, std::optional<Duration> limit) {
@@ -43,6 +49,10 @@ struct tessera_client {
     store.leave();
     loop.run_timers();
   }
+
+  // A forked child shares the sockets. Whatever it sent or read there would pair the parent's verbs with the
+  // wrong replies.
+  bool inherited() const { return forks_at_open != forks; }
 
   // Without an I/O thread there is nobody to lock out.
   std::unique_lock<std::mutex> lock() const {
@@ -111,6 +121,7 @@ struct tessera_client {
   Store store;
   bool spin;
   Time polled_at;
+  uint64_t forks_at_open = forks;
 
   mutable std::mutex mutex;
   std::optional<net::Descriptor> ready;  // With an I/O thread: readable while there are results.
@@ -154,18 +165,24 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   }
 }
 
-void tessera_close(tessera_client* client) { delete client; }
+void tessera_close(tessera_client* client) {
+  if (client != nullptr && !client->inherited()) delete client;
+}
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
+  if (client->inherited()) return TESSERA_INVALID;
   const auto guard = client->lock();
   if (client->ready && !std::exchange(client->nudged, true)) client->loop.post([] {});
   return client->store.submit(*request);
 }
 
-const char* tessera_last_error(const tessera_client* client) { return client->store.last_error(); }
+const char* tessera_last_error(const tessera_client* client) {
+  return client->inherited() ? "a client cannot be used after fork: open another"
+                             : client->store.last_error();
+}
 
 size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity, int64_t timeout_us) {
-  return client->poll({results, capacity}, timeout_us);
+  return client->inherited() ? 0 : client->poll({results, capacity}, timeout_us);
 }
 
 int tessera_fd(const tessera_client* client) {
@@ -173,15 +190,18 @@ int tessera_fd(const tessera_client* client) {
 }
 
 int64_t tessera_poll_due_us(const tessera_client* client) {
-  if (client->ready) return -1;
+  if (client->ready || client->inherited()) return -1;
   if (client->store.has_results()) return 0;
   const auto due = client->until_due();
   return due ? std::chrono::ceil<std::chrono::microseconds>(*due).count() : -1;
 }
 
 void tessera_get_stats(const tessera_client* client, tessera_stats* stats) {
-  const auto guard = client->lock();
-  tessera_stats all = client->store.stats();
+  tessera_stats all{};
+  if (!client->inherited()) {
+    const auto guard = client->lock();
+    all = client->store.stats();
+  }
   all.size = std::min<uint32_t>(stats->size, sizeof all);
   std::memcpy(stats, &all, all.size);
 }

@@ -1,7 +1,9 @@
 // Opening a client, and the ways to drive one.
 #include <poll.h>
+#include <sys/wait.h>
 
 #include <numeric>
+#include <thread>
 
 #include "api/fixture.h"
 
@@ -141,6 +143,54 @@ TEST_F(Clients, ABatchSharesMessages) {
   const std::vector<Answer> answers = reader.multi_get(keys);
   for (size_t i = 0; i < keys.size(); ++i) EXPECT_EQ(answers[i].value, keys[i]);
   EXPECT_LT(reader.stats().messages, 200);
+}
+
+TEST_F(Clients, AnUpdateFunctionMayUseAnotherClient) {
+  Client other = open();
+  const std::string price = random_bytes(20'000, 1);
+  ASSERT_THAT(other.put("price", price), is_ok());
+  constexpr uint64_t kKeys = 50;
+  for (uint64_t key = 0; key < kKeys; ++key) ASSERT_THAT(client.put(std::to_string(key), "old"), is_ok());
+
+  const tessera_update_fn look_up_price = [](void* context, tessera_item* item) {
+    const bool found = static_cast<Client*>(context)->get("price").found();
+    item->value = c_bytes(found ? "new" : "no price");
+    return TESSERA_WRITE;
+  };
+  // Together, so that each function runs while the replies for the others are still being read.
+  for (uint64_t key = 0; key < kKeys; ++key)
+    ASSERT_EQ(client.submit(Request::update(std::to_string(key), look_up_price, &other).tag(key)),
+              TESSERA_OK);
+  const uint64_t conflicts = client.stats().write_conflicts;
+  for (const auto& [key, answer] : drain(client)) EXPECT_THAT(answer, is_ok());
+  EXPECT_EQ(client.stats().write_conflicts, conflicts);
+  for (uint64_t key = 0; key < kKeys; ++key) EXPECT_EQ(other.get(std::to_string(key)).value, "new");
+}
+
+TEST_F(Clients, ATimeoutRunsFromItsOwnSubmit) {
+  Client hasty = open({.timeout = 1500ms});
+  ASSERT_EQ(hasty.submit(Request::get("early").tag(1)), TESSERA_OK);
+  std::this_thread::sleep_for(1600ms);
+  ASSERT_EQ(hasty.submit(Request::put("late", "v").tag(2)), TESSERA_OK);
+  EXPECT_THAT(drain(hasty).at(2), is_ok());
+}
+
+TEST_P(Driving, AForkedChildIsRefusedAndLeavesItsParentsConnectionsAlone) {
+  ASSERT_THAT(client.put("k", "parent"), is_ok());
+  const pid_t child = fork();
+  if (child == 0) {
+    alarm(20);
+    const bool refused = client.put("k", "child").status == TESSERA_INVALID;
+    {
+      const Client closed = std::move(client);
+    }
+    _exit(refused ? 0 : 1);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(client.get("k").value, "parent");
+  EXPECT_THAT(client.put("k", "again"), is_ok());
 }
 
 TEST_F(Clients, TheValueCacheNeverHidesAnotherClientsWrite) {
