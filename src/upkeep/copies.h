@@ -41,13 +41,20 @@ struct ChunkBytes {
   // Calls visit(record's bytes, its address) for each frame. Yields whether they filled what the owner used.
   bool for_each_frame(auto visit) const {
     const Bytes all = bytes_in(bytes);
-    uint64_t offset = 0;
-    while (const auto size = RecordCodec::frame_size(all, entry.nonce(), offset)) {
-      visit(all.substr(offset + kFrameMarkBytes, *size - kFrameMarkBytes),
-            address + offset + kFrameMarkBytes);
-      offset += *size;
+    const uint64_t used = std::min<uint64_t>(entry.used().value_or(0), all.size());
+    bool whole = used == entry.used().value_or(0);
+    for (uint64_t offset = 0;;) {
+      if (const auto size = RecordCodec::frame_size(all, entry.nonce(), offset)) {
+        visit(all.substr(offset + kFrameMarkBytes, *size - kFrameMarkBytes),
+              address + offset + kFrameMarkBytes);
+        offset += *size;
+        continue;
+      }
+      if (offset >= used) return whole;
+      // A damaged header hides where the next frame starts, but its mark shows that.
+      whole = false;
+      offset += kRecordAlignment;
     }
-    return offset >= entry.used().value_or(0);
   }
 };
 

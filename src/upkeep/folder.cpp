@@ -135,11 +135,18 @@ Task<Packer::Result> Folder::fold() {
     heads.push_back(closed_.back());
     bytes += chunk_bytes(closed_.back());
   }
-  auto result = Packer::Result::kDamagedRecord;
-  for (const Copy& copy : tenure_.view().copies) {
-    if (result != Packer::Result::kDamagedRecord) break;
-    if (&copy != &tenure_.home()) ++tenure_.report().repairs;
-    result = co_await fold_from(copy, heads);
+  // Where the owner was cut, a damaged frame looks like the chunk's end. Only another copy shows the rest.
+  const bool ends_known = std::ranges::all_of(
+      heads, [&](uint32_t head) { return ChunkEntry(home().table[head]).used().has_value(); });
+  auto result = co_await fold_from(tenure_.home(), heads);
+  for (const Copy& standby : tenure_.standbys()) {
+    if (result == Packer::Result::kDamagedRecord) {
+      ++tenure_.report().repairs;
+      result = co_await fold_from(standby, heads);
+    } else if (result == Packer::Result::kMoved && !ends_known) {
+      const auto more = co_await fold_from(standby, heads);
+      if (more != Packer::Result::kDamagedRecord) result = more;
+    }
   }
   if (result == Packer::Result::kDamagedRecord) {
     tenure_.log(Severity::kError, "part of the log is damaged on every copy");

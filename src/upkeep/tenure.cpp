@@ -141,10 +141,17 @@ void Tenure::set_full(bool full) {
   if (std::exchange(full_, full) != full) published_ = false;
 }
 
+void Tenure::renew_epoch_words() {
+  if (!published_) return;
+  for (const Member& member : view_.members) {
+    if (Link* link = if_up(member.id)) link->write(directory_.signs(shard_), bytes_of(epoch_word()));
+  }
+}
+
 Task<bool> Tenure::publish() {
   if (published_) co_return true;
   const std::string blob = publishable(view_);
-  const EpochWord word{view_.epoch, full_ ? 1U : 0U, view_.revision};
+  const EpochWord word = epoch_word();
   Round round;
   for (const Member& member : view_.members) {
     if (Link* link = if_up(member.id)) {

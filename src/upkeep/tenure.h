@@ -43,6 +43,8 @@ class Tenure final : SegmentReader::Members {
   Task<bool> commit(View next);
   Task<bool> publish();
   void set_full(bool full);
+  // Writes the epoch words again, with each server's next message. A flipped bit there would stop the shard.
+  void renew_epoch_words();
 
   // Null unless the member is up, and this keeper has its owner word.
   Link* if_up(uint32_t member) override;
@@ -91,6 +93,7 @@ class Tenure final : SegmentReader::Members {
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
   Task<bool> store(View next);
+  EpochWord epoch_word() const { return {view_.epoch, full_ ? 1U : 0U, view_.revision}; }
 
   Workplace workplace_;
   uint32_t shard_;

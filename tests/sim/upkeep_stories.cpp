@@ -260,6 +260,43 @@ void flip_a_full_slot(Stage& stage, size_t which_copy) {
   image.server(copy.member)->region()[image.layout.locate(copy, image.layout.slot(index))] ^= 0x10;
 }
 
+// Flips a bit in the header of the record in a copy's log that holds `text`, and whose key comes just before.
+void flip_a_logged_header(Stage& stage, size_t copy_index, const std::string& key, const std::string& text) {
+  const ShardImage image = stage.image();
+  const Copy& copy = stage.view().copies.at(copy_index);
+  const size_t at = image.read(copy, image.layout.log(0), image.geometry.log_bytes).find(key + text);
+  expect(at != std::string::npos, "the record is in the log");
+  image.server(copy.member)->region()[image.layout.locate(copy, image.layout.log(at - 1))] ^= 1;
+}
+
+void the_log_of_a_client_that_died_is_damaged(Stage& stage) {
+  ClientProcess& client = stage.client();
+  stage.put(client, "sword", "sharp");
+  stage.put(client, "shield", "round");
+  client.kill();
+  flip_a_logged_header(stage, 0, "sword", "sharp");
+  stage.await_status("the log is empty", [&](const ClusterStatus& status) { return status.total.keys == 2; });
+}
+
+void the_heirs_log_is_damaged_in_a_dead_record(Stage& stage) {
+  ClientProcess& client = stage.client();
+  stage.put(client, "sword", "blunt");
+  stage.put(client, "sword", "sharp");
+  stage.put(client, "shield", "round");
+  client.leave();
+  stage.world.run_for(200ms);
+  flip_a_logged_header(stage, 1, "sword", "blunt");
+  stage.home().kill();
+  stage.until_failover();
+}
+
+void the_epoch_words_are_damaged(Stage& stage) {
+  ClientProcess& client = stage.client("sword");
+  const uint64_t at = Directory(stage.view().geometry()).signs(0);
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->region()[at] ^= 64;
+  stage.put(client, "sword", "sharp");
+}
+
 void a_data_block_is_damaged(Stage& stage) {
   put_some(stage);
   stage.until_folded();
@@ -366,6 +403,9 @@ std::vector<Story> upkeep_stories() {
        the_reply_is_lost_to_the_commit_that_starts_a_move,
        kFolding,
        {"release_early"}},
+      {"TheLogOfAClientThatDiedIsDamaged", the_log_of_a_client_that_died_is_damaged, kFolding, {}},
+      {"TheHeirsLogIsDamagedInADeadRecord", the_heirs_log_is_damaged_in_a_dead_record, {}, {}},
+      {"TheEpochWordsAreDamaged", the_epoch_words_are_damaged, {}, {}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
       {"ACheckpointIsDamaged", a_checkpoint_is_damaged, kFolding, {}},
