@@ -5,8 +5,10 @@ namespace {
 
 constexpr size_t kMostWaiting = 16384;
 constexpr size_t kAtOnce = 512;
-// A segment is read at once if this share of it has expired, and otherwise one a second.
+// A segment is read at once if this share of it has expired. Others wait a second for each so many bytes of
+// the last: where keys keep expiring, every segment always has a few.
 constexpr uint64_t kWorthPercent = 5;
+constexpr uint64_t kLightBytesPerSecond = 16 * kMiB;
 constexpr int64_t kCheckAgainMs = 3000;
 
 }  // namespace
@@ -30,7 +32,8 @@ bool Reaper::due() {
       chosen = &state;
   }
   if (chosen == nullptr) return false;
-  next_light_walk_ = tenure_.env().now() + 1s;
+  next_light_walk_ =
+      tenure_.env().now() + (1s * divide_up(chosen->filled_bytes(tenure_.geometry()), kLightBytesPerSecond));
   chosen->expiring.clear();
   walk_.begin(chosen->segment.id);
   return true;
