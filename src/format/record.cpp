@@ -84,7 +84,7 @@ std::optional<uint64_t> RecordCodec::frame_size(Bytes chunk, uint64_t nonce, uin
   const char* header = chunk.data() + offset + kFrameMarkBytes;
   if (load<uint64_t>(chunk.data() + offset) != frame_mark(header, nonce, offset)) return std::nullopt;
   const uint64_t size = kFrameMarkBytes + round_up(load<Header>(header).size, kRecordAlignment);
-  if (offset + size > chunk.size()) return std::nullopt;
+  if (size < kFrameMarkBytes + kRecordHeaderBytes || offset + size > chunk.size()) return std::nullopt;
   return size;
 }
 

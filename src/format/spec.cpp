@@ -67,9 +67,11 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
   groups = std::max(groups, 1U);
   k = std::max(k, 1U);
   // A shard is one core's worth of a keeper's work, and what moves when a group is added.
-  g.shards = shards != 0
-                 ? shards
-                 : groups * static_cast<uint32_t>(std::clamp<uint64_t>(region_bytes / (4 * kGiB), 4, 32));
+  // A group's memory must also fit its shards' addresses.
+  const uint64_t usual_per_group = std::max(std::clamp<uint64_t>(region_bytes / (4 * kGiB), 4, 32),
+                                            divide_up(region_bytes * servers / groups, kAddressSpace));
+  g.shards =
+      shards != 0 ? shards : static_cast<uint32_t>(std::min<uint64_t>(groups * usual_per_group, kMaxShards));
   const uint64_t per_group = divide_up(g.shards, groups);
   const uint64_t frame = largest_frame(g.max_value_bytes, g.max_request_ids);
 

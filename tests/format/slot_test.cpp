@@ -1,0 +1,102 @@
+// The words that are swapped whole: slots, chunk entries and extent entries.
+#include "format/slot.h"
+
+#include "format/chunk.h"
+#include "format/directory.h"
+#include "format/record.h"
+#include "format/samples.h"
+#include "tessera/tessera.h"
+
+namespace tessera {
+namespace {
+
+TEST(Slot, KeepsEachFieldWhateverTheOthersHold) {
+  Random random(1);
+  for (int i = 0; i < 100'000; ++i) {
+    const uint64_t version = random_bits(random, 48);
+    const auto fingerprint = static_cast<uint32_t>(random_bits(random, 15));
+    const uint64_t address = random_bits(random, 36) * kRecordAlignment;
+    const uint64_t size = random_bits(random, 9);
+    const auto claims = static_cast<uint32_t>(random_bits(random, 6));
+    const bool blind = random.below(2) == 0;
+    const bool expires = random.below(2) == 0;
+    const Slot first = Slot::of_record(version, fingerprint, random_bits(random, 39), size, blind, expires);
+    const Slot slot = first.with_claims(claims).with_address(address);
+    ASSERT_TRUE(slot.intact() && slot.full());
+    ASSERT_EQ(std::tuple(slot.version(), slot.fingerprint(), slot.address(), slot.length(), slot.claims(),
+                         slot.blind(), slot.expires()),
+              std::tuple(version, fingerprint, address, size, claims, blind, expires));
+    ASSERT_EQ(slot.granted_number(), version + 1 + claims);
+    ASSERT_EQ(slot.with_claims(0).with_address(first.address()), first);
+  }
+}
+
+TEST(Slot, LengthCoversEveryRecordSizeAndWastesLittle) {
+  for (uint64_t size = kRecordHeaderBytes; size <= largest_frame(TESSERA_MAX_VALUE_BYTES, 4096); ++size) {
+    const uint64_t length =
+        Slot::of_record(1, 0, kAddressSpace - kRecordAlignment, size, false, false).length();
+    if (length < size || (length - size) * 250 > size) FAIL() << size << " became " << length;
+  }
+}
+
+TEST(Slot, AnEmptyOneRemembersItsDeleteThroughAClaim) {
+  Random random(2);
+  for (int i = 0; i < 100'000; ++i) {
+    const uint64_t replaced = random_bits(random, 47);
+    const uint64_t version = replaced + 1 + random_bits(random, 6);
+    const uint64_t write_id = random_bits(random, kWriteIdBits);
+    const Slot empty = Slot::of_tombstone(version, replaced, write_id);
+    const Slot claimed =
+        empty.with_claims(1).with_fingerprint(static_cast<uint32_t>(random_bits(random, 15)));
+    ASSERT_TRUE(claimed.intact() && !claimed.full());
+    ASSERT_EQ(std::tuple(claimed.version(), claimed.deleted_version(), claimed.deleted_by()),
+              std::tuple(version, replaced, write_id));
+    ASSERT_EQ(claimed.with_claims(0), empty);
+  }
+}
+
+// Calls visit(word) for every change within one byte.
+void for_each_damage(Word word, auto visit) {
+  for (size_t at = 0; at < kWordBytes; ++at) {
+    for (int change = 1; change < 256; ++change) {
+      Word damaged = word;
+      mutable_bytes_of(damaged)[at] = static_cast<char>(bytes_of(word)[at] ^ change);
+      visit(damaged);
+    }
+  }
+}
+
+TEST(Slot, ShowsAnyChangeWithinOneByte) {
+  for (const Slot slot : {Slot::unused(0), Slot::of_record(7, 99, 4096, 1200, true, false)})
+    for_each_damage(slot.word(), [](Word word) { ASSERT_FALSE(Slot(word).intact()); });
+}
+
+TEST(ChunkEntry, KeepsItsChunkWhenItIsClosed) {
+  Random random(3);
+  for (int i = 0; i < 10'000; ++i) {
+    const uint64_t nonce = random_bits(random, ChunkEntry::kNonceBits);
+    const auto units = static_cast<uint32_t>(random_bits(random, 16));
+    const uint64_t connection = random.next();
+    const ChunkEntry open = ChunkEntry::opened(nonce, units, connection);
+    ASSERT_TRUE(open.open() && !open.free() && !open.used());
+    ASSERT_EQ(open.connection(), connection);
+    for (const auto used : {std::optional<uint64_t>(), {0}, {random_bits(random, 32)}}) {
+      const ChunkEntry closed = open.closed(used);
+      ASSERT_FALSE(closed.open() || closed.free());
+      ASSERT_EQ(std::tuple(closed.nonce(), closed.units(), closed.used()), std::tuple(nonce, units, used));
+    }
+  }
+}
+
+TEST(ExtentEntry, BelongsToOneShardOrIfDamagedToNone) {
+  const ExtentEntry entry(kMaxShards - 1, ExtentEntry::Use::kFirstOfCopy, 0x1234);
+  for (uint32_t shard = 0; shard < kMaxShards; ++shard)
+    EXPECT_EQ(entry.belongs_to(shard), shard == kMaxShards - 1);
+  EXPECT_FALSE(ExtentEntry().belongs_to(0));
+  for_each_damage(entry.word(), [](Word word) {
+    ASSERT_FALSE(std::bit_cast<ExtentEntry>(word).belongs_to(static_cast<uint32_t>(low_bits(word.low, 16))));
+  });
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,131 @@
+// Geometries from a laptop's to a fleet's, the sharing of shards among groups, and views.
+#include <map>
+
+#include "format/archive.h"
+#include "format/layout.h"
+#include "format/samples.h"
+
+namespace tessera {
+namespace {
+
+TEST(Geometry, WhatIsPlannedIsValidAndAddressesAllTheMemory) {
+  for (const uint64_t region_bytes : {256 * kMiB, 3 * kGiB, 16 * kGiB, 200 * kGiB, 1024 * kGiB}) {
+    for (const auto [k, m] : {std::pair(1U, 1U), {2, 1}, {4, 1}, {8, 1}, {8, 2}, {16, 4}}) {
+      for (const uint32_t groups : {1, 4, 16}) {
+        const uint32_t each = k + (2 * m);
+        const Geometry geometry = plan_geometry(k, m, each * groups, groups, region_bytes);
+        SCOPED_TRACE(testing::Message()
+                     << groups << " groups of " << k << "+" << m << " on " << region_bytes);
+        EXPECT_EQ(find_fault(spec_of_groups(std::vector(groups, each), geometry)), std::nullopt);
+        const uint64_t share = region_bytes * each / (k + m) * k / (geometry.shards / groups);
+        EXPECT_GE(geometry.max_segments * geometry.segment_bytes(), share);
+        const SegmentPlace last{segment_ids(geometry) - 1, geometry.segment_bytes() - 1};
+        EXPECT_LT(segment_address(geometry, last), kAddressSpace);
+        const SegmentPlace read = segment_place(geometry, segment_address(geometry, last));
+        EXPECT_EQ(std::pair(read.id, read.offset), std::pair(last.id, last.offset));
+      }
+    }
+  }
+}
+
+TEST(CopyLayout, BucketsStayInTheirLevelAndInOneExtentUpToTheLargestIndex) {
+  const Geometry geometry = plan_geometry(8, 1, 40, 4, 200 * kGiB);
+  Random random(1);
+  uint64_t level_start = 0;
+  for (uint32_t levels = 1; CopyLayout(geometry, levels).slots() < uint64_t{1} << 32; ++levels) {
+    const CopyLayout layout(geometry, levels);
+    Copy copy;
+    while (copy.extents.size() < layout.extents()) copy.extents.push_back(3199 - copy.extents.size());
+    for (int key = 0; key < 2000; ++key) {
+      for (const uint32_t start : layout.buckets(KeyHash(random_bytes(random, 8), 1), levels - 1)) {
+        ASSERT_TRUE(start >= level_start && start + kBucketSlots <= layout.slots()) << start;
+        const uint64_t first = layout.locate(copy, layout.slot(start));
+        ASSERT_EQ(first / geometry.extent_bytes, 3199 - (layout.slot(start) / geometry.extent_bytes));
+        ASSERT_EQ(layout.locate(copy, layout.slot(start + kBucketSlots - 1)), first + (7 * kWordBytes));
+      }
+    }
+    level_start = layout.slots();
+  }
+  EXPECT_GT(level_start, uint64_t{1} << 31);
+}
+
+std::map<uint32_t, int> shards_by_group(const Spec& spec) {
+  std::map<uint32_t, int> counts;
+  for (const uint32_t group : spec.shard_groups) ++counts[group];
+  return counts;
+}
+
+TEST(AssignShards, SharesFollowSizesAndOnlyTheSurplusMoves) {
+  Random random(2);
+  for (int i = 0; i < 300; ++i) {
+    std::vector<uint32_t> sizes(2 + random.below(5));
+    for (uint32_t& size : sizes) size = 6 + static_cast<uint32_t>(random.below(8));
+    Spec spec = spec_of_groups(sizes, {.shards = 16 + static_cast<uint32_t>(random.below(100))});
+    const auto leaving = static_cast<uint32_t>(random.below(sizes.size()));
+    for (const bool draining : {true, false, false, true}) {
+      for (ServerSpec& server : spec.servers) server.draining = draining && server.group == leaving;
+      const Spec before = spec;
+      assign_shards(spec);
+      ASSERT_EQ(spec.shard_groups.size(), spec.geometry.shards);
+
+      auto had = shards_by_group(before);
+      auto has = shards_by_group(spec);
+      const auto servers =
+          static_cast<double>(std::ranges::count(spec.servers, false, &ServerSpec::draining));
+      int surplus = 0;
+      for (uint32_t group = 0; group < sizes.size(); ++group) {
+        const bool gone = draining && group == leaving;
+        ASSERT_NEAR(has[group], gone ? 0 : spec.geometry.shards * sizes[group] / servers, gone ? 0 : 1.5);
+        surplus += std::max(had[group] - has[group], 0);
+      }
+      int moved = 0;
+      for (size_t shard = 0; shard < before.shard_groups.size(); ++shard)
+        moved += before.shard_groups[shard] != spec.shard_groups[shard] ? 1 : 0;
+      ASSERT_EQ(moved, surplus);
+    }
+  }
+}
+
+// A shard that moves between two groups of the largest size, with an index of 2^32 slots and two failovers
+// behind it.
+View largest_view() {
+  View view{.spec =
+                spec_of_groups(std::vector(4, kMaxGroupServers), plan_geometry(8, 2, 256, 4, 200 * kGiB))};
+  assign_shards(view.spec);
+  for (uint32_t id = 1; id <= 2 * kMaxGroupServers; ++id)
+    view.members.push_back({id, view.spec.servers[id].address, mix(id), id, true});
+  const Copy copy{.member = 1, .extents = std::vector<uint32_t>(64 * kGiB / view.geometry().extent_bytes, 7)};
+  view.copies.assign(6, copy);
+  view.retired.assign(2, copy);
+  view.endings.resize(8);
+  return view;
+}
+
+TEST(View, TheLargestFitsADirectoryAndIsReadBack) {
+  const View view = largest_view();
+  ASSERT_EQ(find_fault(view.spec), std::nullopt);
+  const std::string bytes = publishable(view);
+  EXPECT_LE(bytes.size(), view.geometry().view_bytes);
+  EXPECT_EQ(published_size(load<Word>(bytes.data())), bytes.size());
+  EXPECT_TRUE(publishable(parse_published(bytes + "left by a longer view").value_or(View{})) == bytes);
+}
+
+TEST(View, OneThatIsTornCutShortOrOfAnotherVersionIsRefused) {
+  const View view{.keeper = "keeper", .members = {{1, "a:1"}}, .copies = {{.member = 1, .extents = {4, 5}}}};
+  const std::string bytes = publishable(view);
+  for (size_t at = 0; at < bytes.size(); ++at) {
+    std::string torn = bytes;
+    ++torn[at];
+    EXPECT_FALSE(parse_published(torn)) << at;
+    EXPECT_FALSE(parse_published(bytes.substr(0, at))) << at;
+  }
+  std::string stored = archive::encode(view);
+  for (size_t size = 0; size < stored.size(); ++size)
+    EXPECT_FALSE(archive::decode<View>(stored.substr(0, size)));
+  EXPECT_FALSE(archive::decode<View>(stored + '\0'));
+  ++stored[0];
+  EXPECT_FALSE(archive::decode<View>(stored));
+}
+
+}  // namespace
+}  // namespace tessera
