@@ -109,7 +109,7 @@ Findings run_campaign(const Campaign& campaign) {
     Board::Job& job = *ended.mapped();
     findings.failures.push_back({job.seed, explain(job, status)});
     if (campaign.on_failure) campaign.on_failure(findings.failures.back());
- if (findings.failures.size() >= campaign.most_failures) board->stop = true;
+    if (findings.failures.size() >= campaign.most_failures) board->stop = true;
     if (!board->stop) running.emplace(start_job(campaign, *board, job), &job);
   }
 

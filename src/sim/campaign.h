@@ -5,7 +5,10 @@
 
 namespace tessera::sim {
 
-struct FailedSeed { uint64_t seed = 0; std::string why; };
+struct FailedSeed {
+  uint64_t seed = 0;
+  std::string why;
+};
 
 struct Campaign {
   uint64_t first_seed = 1;
@@ -15,10 +18,8 @@ struct Campaign {
   Detail detail = Detail::kNothing;
   uint32_t jobs = 1;
   uint32_t most_failures = 1;  // It starts no more seeds after this many.
- std::function<void(const FailedSeed&)> on_failure;
+  std::function<void(const FailedSeed&)> on_failure;
 };
-
-
 
 struct Findings {
   Totals totals;

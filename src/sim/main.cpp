@@ -58,10 +58,13 @@ int run(int argc, char** argv) {
   campaign.profile = find_profile(profile);
   if (campaign.detail != Detail::kNothing) campaign.jobs = 1;
 
-  campaign.on_failure = [&](const FailedSeed& failure) { fmt::print("{}\n\n", describe(campaign, failure)); std::fflush(stdout); };
-const auto start = std::chrono::steady_clock::now();
+  campaign.on_failure = [&](const FailedSeed& failure) {
+    fmt::print("{}\n\n", describe(campaign, failure));
+    std::fflush(stdout);
+  };
+  const auto start = std::chrono::steady_clock::now();
   const Findings findings = run_campaign(campaign);
-  
+
   const Totals& totals = findings.totals;
   if (counts_probes || totals.runs >= 1000) print_probes(findings, counts_probes);
   fmt::print(
