@@ -1,116 +1,18 @@
 #include "store/write.h"
 
 #include "base/check.h"
-#include "store/contention.h"
-#include "store/plan.h"
-#include "store/publish.h"
+#include "store/write_steps.h"
 
 namespace tessera {
 namespace {
-
-using Trust = Shard::Trust;
 
 constexpr Cause kUnknown{TESSERA_UNKNOWN,
                          "a fault interrupted the write, and later writes hide whether it was applied"};
 constexpr Cause kLogFull{TESSERA_UNAVAILABLE,
                          "the log is full: no keeper is folding it, or they cannot keep up"};
-constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
 constexpr Cause kContended{TESSERA_UNAVAILABLE, "other writers of the key kept winning until the deadline"};
-// How long a put whose fate is hidden waits for another put to make that fate irrelevant.
-constexpr Duration kHopeForOverwrite = 500ms;
 
-class Write {
- public:
-  Write(Shard& shard, Job& job, List<Submission>& requests, Bytes key, KeyHash hash)
-      : shard_(shard),
-        cluster_(shard.cluster()),
-        job_(job),
-        requests_(requests),
-        key_(key),
-        hash_(hash),
-        write_id_(1 + cluster_.random().below((uint64_t{1} << kWriteIdBits) - 1)),
-        contention_(shard, hash, write_id_) {}
-
-  Task<Cause> run();
-
- private:
-  enum class Step : uint8_t {
-    kLookUp,  // Find the slot afresh.
-    kSeen,    // `seen_` is what the home has just shown.
-    kTrouble,
-    kDone,
-    kUnknown,
-  };
-  enum class Identity : uint8_t { kMine, kOther, kChanged, kTrouble };
-
-  // A record of this write that a replay could still find.
-  struct Logged {
-    uint32_t index;
-    uint64_t built_on;
-    uint64_t number;  // The lowest, if it has logged more than once.
-    uint32_t epoch;
-    bool unanswered;  // A publish of it may have succeeded unseen.
-    CopySet reached = 0;
-    CopySet may_hold = ~CopySet{0};
-  };
-  // This write's own first reading of a slot.
-  struct FirstSight {
-    Sighting seen;
-    std::shared_ptr<Route> route;
-  };
-
-  Task<Step> look_up();
-  Task<Step> place_absent_key(const Buckets& buckets);
-  Task<Step> act();
-  Task<Step> resolve();
-  Task<Step> finish_if_overwritten();
-  Task<Step> update();
-  Task<Step> insert();
-  Task<Step> commit(Sighting base, const Claim* claim);
-  Task<Step> read_slot(uint32_t index);
-  Task<Step> wait_for_others();
-  Task<Step> make_room(uint64_t bytes);
-  Task<Step> finish_unchanged();
-  Task<Identity> identify(Sighting seen, RecordRead& read, bool answered, bool whole = false);
-  Step overwritten();
-  bool saw_newer_put();
-  bool has_first_sight(uint32_t index) const;
-  CopySet cut_at_ending() const;
-  bool missed_every_log() const;
-  bool began_before(const Record& newest) const;
-  bool knows_plain(Sighting seen);
-  bool is_other_key(Sighting seen) const;
-  void plan(const Fetched* current, Sighting seen);
-  void forget_record();
-  Step applied(tessera_version version);
-  Step damaged();
-  Link& home() const { return route_->home().peer->link(); }
-  Task<bool> exchange(Round& round, bool* answered = nullptr);
-
-  Shard& shard_;
-  Cluster& cluster_;
-  Job& job_;
-  List<Submission>& requests_;
-  Bytes key_;
-  KeyHash hash_;
-  uint64_t write_id_;
-  // Before any READ. A plan that takes a value for expired at once writes nothing, and so counts from its
-  // READ.
-  int64_t began_ms_ = cluster_.env().wall_ms();
-  Contention contention_;
-
-  std::shared_ptr<Route> route_;
-  Sighting seen_;
-  Fetched current_;
-  Plan plan_;
-  bool inserting_ = false;      // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
-  bool surely_writes_ = false;  // An unclaimed reading of the record has shown that.
-  bool maybe_applied_ = false;  // An earlier record's fate was hidden, and planning afresh is safe.
-  std::optional<Logged> logged_;
-  std::optional<FirstSight> first_;
-  std::optional<Time> hidden_since_;
-  std::vector<Sighting> other_keys_;
-};
+}  // namespace
 
 Task<Cause> Write::run() {
   Step step = Step::kLookUp;
@@ -176,87 +78,6 @@ Task<Write::Step> Write::wait_for_others() {
   co_return Step::kSeen;
 }
 
-Task<Write::Step> Write::look_up() {
-  // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
-  if (logged_ && !TESSERA_MUTANT(doubt_by_key)) co_return co_await read_slot(logged_->index);
-  if (logged_ && TESSERA_MUTANT(doubt_by_key)) cluster_.hints().forget(hash_);
-  inserting_ = false;
-  shard_.log().prepare(route_);
-
-  if (Hint* hint = cluster_.hints().find(hash_); hint != nullptr && hint->index < route_->layout.slots()) {
-    const Sighting remembered = hint->sighting();
-    if (TESSERA_MUTANT(ow_from_cache) && !first_) first_ = {remembered, route_};
-    if (TESSERA_MUTANT(held_on_empty) && !remembered.slot.full()) {
-      const bool held = hint->held_epoch == route_->epoch && all_blind(requests_);
-      hint->held_epoch = 0;
-      plan(nullptr, {});
-      inserting_ = held && plan_.kind == Plan::Kind::kRecord;
-      co_return inserting_ ? co_await commit(remembered, nullptr) : Step::kLookUp;
-    }
-    // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
-    const bool shortcut = (!cluster_.batching() || hint->usual_writer) && !first_ && !shard_.full() &&
-                          likely_to_write(requests_, remembered) && !contention_.must_stand_back(*route_);
-    seen_ = remembered;
-    if (shortcut && hint->held_epoch == route_->epoch && hint->plain &&
-        !need_record(requests_, remembered.slot)) {
-      current_ = {};
-      plan(&current_, remembered);
-      if (plan_.kind != Plan::Kind::kNothing) {
-        hint->held_epoch = 0;  // A number is used for one record only.
-        co_return co_await commit({remembered.index, remembered.slot.with_claims(0)}, nullptr);
-      }
-    } else if (shortcut && remembered.slot.claims() == 0) {
-      // If the slot has changed, the claim fails and serves as the READ.
-      co_return co_await update();
-    }
-    co_return co_await read_slot(remembered.index);
-  }
-
-  Buckets buckets;
-  Round round;
-  buckets.read(round, home(), *route_, hash_);
-  if (!co_await exchange(round)) co_return Step::kTrouble;
-  for (size_t i = 0; i < buckets.size(); ++i) {
-    if (!may_hold(buckets[i].slot, hash_) || is_other_key(buckets[i])) continue;
-    seen_ = buckets[i];
-    // Another key with this fingerprint may change faster than it can be ruled out, one look at a time.
-    if (other_keys_.empty()) co_return Step::kSeen;
-    RecordRead unread;
-    const Identity identity = co_await identify(seen_, unread, false);
-    if (identity == Identity::kMine) co_return Step::kSeen;
-    if (identity != Identity::kOther)
-      co_return identity == Identity::kChanged ? Step::kLookUp : Step::kTrouble;
-  }
-  co_return buckets.intact() ? co_await place_absent_key(buckets) : damaged();
-}
-
-Task<Write::Step> Write::place_absent_key(const Buckets& buckets) {
-  plan(nullptr, {});
-  if (plan_.kind == Plan::Kind::kNothing) co_return co_await finish_unchanged();
-
-  std::optional<Sighting> target;
-  std::optional<Sighting> foreign_claim;
-  for (size_t i = 0; i < buckets.size() && !target; ++i) {
-    const Sighting seen = buckets[i];
-    if (seen.slot.full() || seen.slot.claims() == 0) continue;
-    // A claim with this fingerprint may be for this key, so there is no going round it.
-    (seen.slot.fingerprint() == hash_.fingerprint() ? target : foreign_claim) = seen;
-  }
-  if (!target || TESSERA_MUTANT(ignore_claims)) target = buckets.free_slot(hash_);
-  if (!target && TESSERA_MUTANT(change_fp)) target = foreign_claim;
-  if (target) {
-    seen_ = *target;
-    inserting_ = true;
-    co_return Step::kSeen;
-  }
-  TESSERA_PROBE("no free slot");
-  if (foreign_claim && contention_.is_stale(*foreign_claim))
-    co_await bury_claim(shard_, route_, *foreign_claim);
-  shard_.call_keeper(*route_, Call::kGrowIndex);
-  job_.delay = kIndexFull;
-  co_return Step::kTrouble;
-}
-
 Task<Write::Step> Write::act() {
   if (!seen_.slot.intact()) co_return damaged();
   if (saw_newer_put()) {
@@ -294,133 +115,6 @@ Task<Write::Step> Write::act() {
   // A slow writer may never see a claim, and still lose every race for one.
   contention_.press(*route_, job_.begin.time);
   co_return co_await (slot.full() ? update() : insert());
-}
-
-bool Write::has_first_sight(uint32_t index) const {
-  // A reading from an older epoch counts only if its home was certainly still the home.
-  return first_ && first_->seen.index == index &&
-         (first_->route == route_ || shard_.confirmed(*first_->route, job_.begin, Trust::kExact) ||
-          TESSERA_MUTANT(ow_across_epochs));
-}
-
-// None if the epoch in which this write logged has not ended, or did so too long ago.
-CopySet Write::cut_at_ending() const {
-  const auto& endings = shard_.view().endings;
-  const auto ending = std::ranges::find(endings, logged_->epoch, &Ending::epoch);
-  return ending == endings.end() ? 0 : ending->cut_on;
-}
-
-// Whether no replay can have found the record. A home that was dropped uncut has passed its log to nobody,
-// whereas a standby may have done so in a hand-over that was never committed.
-bool Write::missed_every_log() const {
-  const CopySet cut_on = cut_at_ending();
-  return logged_->may_hold == 0 ||
-         (logged_->may_hold == kHomeCopy && cut_on != 0 && (cut_on & kHomeCopy) == 0);
-}
-
-// Whether `newest`, which is above the version that this write logged on, was certainly published after the
-// write began. It was if it is of a later epoch, and a cut that preceded all of those had yet to come.
-bool Write::began_before(const Record& newest) const {
-  return newest.epoch != logged_->epoch % kRecordEpochs && (cut_at_ending() & logged_->reached) != 0;
-}
-
-// Whether `seen_` shows a plain put that was published after this one began.
-bool Write::saw_newer_put() {
-  if (!all_blind(requests_) || shard_.full()) return false;
-  if (!has_first_sight(seen_.index)) {
-    first_ = {seen_, route_};
-    return false;
-  }
-  if (TESSERA_MUTANT(ow_after_log))
-    return logged_ && seen_.slot.version() > first_->seen.slot.version() && seen_.slot.blind();
-  const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
-  return seen_.slot.version() > first_->seen.slot.version() && own_record_settled &&
-         may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
-}
-
-// This put can be ordered just before that one, where nobody could have seen it.
-Task<Write::Step> Write::finish_if_overwritten() {
-  // Another key could enter the slot only by a delete and an insert, which raise the version by three.
-  const Hint* hint = cluster_.hints().find(hash_);
-  const bool same_key = hint != nullptr && hint->index == seen_.index &&
-                        seen_.slot.version() >= hint->slot.version() &&
-                        seen_.slot.version() - hint->slot.version() < 3;
-  if (!same_key) {
-    RecordRead read;
-    Round round(cluster_.batching() ? Round::kUntilIdle : Duration::zero());
-    read.start(round, shard_, *route_, seen_.slot, kRecordHeaderBytes + key_.size());
-    shard_.start_confirming(route_, job_.begin, Trust::kExact);
-    const bool answered = co_await round;
-    const Identity identity = co_await identify(seen_, read, answered);
-    if (identity == Identity::kOther) co_return Step::kSeen;
-    if (identity != Identity::kMine)
-      co_return identity == Identity::kChanged ? Step::kLookUp : Step::kTrouble;
-  }
-  const bool confirmed = shard_.confirmed(*first_->route, job_.begin, Trust::kExact) ||
-                         co_await shard_.confirm(route_, job_.begin, Trust::kExact);
-  co_return confirmed ? overwritten() : Step::kTrouble;
-}
-
-Write::Step Write::overwritten() {
-  TESSERA_PROBE("put overwritten");
-  for (Submission& request : requests_) request.result = {.tag = request.result.tag, .message = ""};
-  return Step::kDone;
-}
-
-// Learns the fate of the logged record. If it is dead, forgets it and returns kSeen.
-Task<Write::Step> Write::resolve() {
-  const Slot slot = seen_.slot;
-  const uint32_t epoch = logged_->epoch;
-  const bool replayed = route_->replayed_epoch > epoch;
-  // A replay that left the version alone did not find the record, and erased it from the other logs.
-  bool dead =
-      slot.version() == logged_->built_on || (!replayed && !logged_->unanswered) || missed_every_log();
-  if (!dead) {
-    TESSERA_PROBE("write in doubt");
-    Record newest{.replaced = slot.deleted_version(), .write_id = slot.deleted_by()};
-    if (slot.full()) {
-      const Fetch result = co_await fetch(shard_, route_, job_, seen_, current_);
-      if (result != Fetch::kFound) co_return result == Fetch::kChanged ? Step::kLookUp : Step::kTrouble;
-      newest = current_.record;
-    } else if (TESSERA_MUTANT(delete_by_number) && plan_.kind == Plan::Kind::kTombstone) {
-      newest.write_id = write_id_;
-    }
-    if (newest.write_id == write_id_) {
-      TESSERA_PROBE("doubt ended: applied");
-      co_return applied(version_of(seen_));
-    }
-    // Only the writer of a version holds the number after it, so that record was this write's.
-    if (newest.replaced == logged_->number && logged_->number == logged_->built_on + 1) {
-      TESSERA_PROBE("doubt ended: applied and replaced");
-      co_return applied(version_of({seen_.index, Slot::unused(logged_->number)}));
-    }
-    // Had the record won the replay, all that followed it would be of later epochs.
-    const bool predates_replay = slot.full() && !logged_->unanswered &&
-                                 route_->epoch - epoch < kRecordEpochs &&
-                                 newest.epoch == epoch % kRecordEpochs;
-    dead = newest.replaced < logged_->number || predates_replay;
-    if (!dead && slot.full() && slot.blind() && newest.key == key_ && all_blind(requests_) &&
-        !shard_.full() && began_before(newest)) {
-      co_return overwritten();
-    }
-  }
-  if (!dead && !plan_.repeatable) {
-    TESSERA_PROBE("doubt hidden by later writes");
-    if (!hidden_since_) hidden_since_ = cluster_.env().now();
-    if (!all_blind(requests_) || cluster_.env().now() - *hidden_since_ > kHopeForOverwrite)
-      co_return Step::kUnknown;
-    co_await sleep_for(cluster_.env(), contention_.back_off(job_.begin.time));
-    co_return Step::kLookUp;
-  }
-  maybe_applied_ = maybe_applied_ || !dead;
-  forget_record();
-  inserting_ = false;
-  co_return Step::kSeen;
-}
-
-void Write::forget_record() {
-  logged_.reset();
-  if (&requests_ == &job_.requests) job_.in_doubt = maybe_applied_;
 }
 
 Task<Write::Step> Write::update() {
@@ -593,39 +287,6 @@ Task<Write::Step> Write::finish_unchanged() {
   co_return applied({});
 }
 
-// Learns whose key a slot holds. Leaves the record in `current_`, unless its start says enough.
-Task<Write::Identity> Write::identify(Sighting seen, RecordRead& read, bool answered, bool whole) {
-  if (answered && !whole && RecordCodec::starts_plain(read.bytes(), seen, key_, hash_)) {
-    cluster_.hints().note(hash_, seen, true);
-    co_return Identity::kMine;
-  }
-  if (!answered || !read.finish(shard_, seen, current_)) {
-    const Fetch result = co_await fetch(shard_, route_, job_, seen, current_);
-    if (result != Fetch::kFound)
-      co_return result == Fetch::kChanged ? Identity::kChanged : Identity::kTrouble;
-  }
-  if (current_.record.key != key_) {
-    TESSERA_PROBE("fingerprint of another key");
-    std::erase_if(other_keys_, [&](const Sighting& other) { return other.index == seen.index; });
-    other_keys_.push_back(seen);
-    co_return Identity::kOther;
-  }
-  cluster_.hints().note(hash_, seen, current_.record.request_ids.empty());
-  co_return Identity::kMine;
-}
-
-bool Write::knows_plain(Sighting seen) {
-  const Hint* hint = cluster_.hints().find(hash_);
-  return hint != nullptr && hint->plain && hint->index == seen.index &&
-         hint->slot.version() == seen.slot.version();
-}
-
-bool Write::is_other_key(Sighting seen) const {
-  return std::ranges::any_of(other_keys_, [&](const Sighting& other) {
-    return other.index == seen.index && other.slot.version() == seen.slot.version();
-  });
-}
-
 void Write::plan(const Fetched* current, Sighting seen) {
   job_.lost_a_request = false;
   plan_ = make_plan(requests_, {.current = current,
@@ -648,8 +309,6 @@ Write::Step Write::damaged() {
   job_.delay = kDamagedIndex;
   return Step::kTrouble;
 }
-
-}  // namespace
 
 Task<Cause> write(Shard& shard, Job& job) {
   Write write(shard, job, job.requests, job.key, job.hash);
