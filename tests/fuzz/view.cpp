@@ -1,6 +1,8 @@
 // Reads arbitrary bytes as a view and as a spec, from a server's directory and from etcd.
 #include "format/view.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "format/archive.h"
 
