@@ -29,7 +29,7 @@ typedef enum tessera_status {
   TESSERA_BUSY = 5,        /* Too much is in flight. Poll, then submit again. */
   TESSERA_UNAVAILABLE = 6, /* The deadline passed, or no server answers. Safe to repeat. */
   TESSERA_LOST = 7,        /* The key's data is on more failed servers than the code covers, or damaged. */
-  TESSERA_UNKNOWN = 8,     /* Repeat it only with a request id, or under a condition. */
+  TESSERA_UNKNOWN = 8,     /* Repeat it only with a request id, or under TESSERA_IF_VERSION. */
   TESSERA_DENIED = 9       /* Wrong secret or format version. */
 } tessera_status;
 

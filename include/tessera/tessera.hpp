@@ -32,7 +32,7 @@ inline namespace v1 {
 enum class [[nodiscard]] Outcome : std::uint8_t {
   kApplied,     // It took effect, once.
   kNotApplied,  // It did not take effect and never will.
-  kUnknown,     // It may have taken effect, or may still. Repeat it only with a request id or a condition.
+  kUnknown,     // It may have taken effect, or may still. Repeat it only with a request id or a version.
 };
 
 constexpr Outcome outcome_of(std::uint32_t status) {

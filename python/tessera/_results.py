@@ -32,7 +32,7 @@ class Error(Exception):
 
 
 class OutcomeUnknown(Error):
-    """The write may have been applied, or may still be. Repeat it only with a request id or a condition."""
+    """The write may have been applied, or may still be. Repeat it only with a request id or if_version."""
 
 
 class Version(NamedTuple):
