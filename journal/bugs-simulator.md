@@ -42,5 +42,6 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 | Any unknown outcome after healing failed the run, although a planned change of home can cause one. | Excused only if a replay overlapped the request. |
 | `TESSERA_FULL` failed the run while more than `m` servers were down. | Excused under faults in such runs. |
 | The last crash could take all of a group that no view had heard of yet. | It counts against every shard. |
+| A commit that was on its way to etcd was applied by the etcd that replaced it. | Such requests are lost. |
 | An idle client outlived every server in its configuration. | The operator gives it the new list. |
 | The first limit on crashes asked for `m` after writes to only two servers. | `n - 1`, as in docs/simulator.md. |

@@ -34,7 +34,11 @@ class Etcd {
   std::unique_ptr<Coordinator> connect(Thread& thread);
 
   const Disk& disk() const { return disk_; }
-  void restore(Disk copy) { disk_ = std::move(copy); }
+  // As a new process, which requests on their way to the old one never reach.
+  void restore(Disk copy) {
+    disk_ = std::move(copy);
+    ++restores_;
+  }
   // As a new leader does.
   void restart_leases();
 
@@ -50,6 +54,7 @@ class Etcd {
 
   Machine& machine_;
   Disk disk_;
+  uint32_t restores_ = 0;
 };
 
 }  // namespace tessera::sim
