@@ -12,6 +12,19 @@ bool same_but_for_address(Slot a, Slot b) {
   return a.full() && a.with_address(0) == b.with_address(0) && a.intact();
 }
 
+// Where the verbs of an append begin, on the link to each copy.
+using Places = boost::container::small_vector<uint64_t, 3>;
+
+// What the links tell of an append that was not answered in full.
+Publication interrupted(const Chunk& chunk, const Places& places) {
+  Publication unsent{.end = End::kNotSent, .reached = 0, .may_hold = 0};
+  for (size_t i = 0; i < places.size(); ++i) {
+    if (!chunk.link(i).failed_before(places[i])) unsent.reached |= kHomeCopy << i;
+    if (!chunk.link(i).cut_before(places[i])) unsent.may_hold |= kHomeCopy << i;
+  }
+  return unsent;
+}
+
 }  // namespace
 
 Claim::Claim(const Route& route, Sighting seen, uint32_t fingerprint)
@@ -51,7 +64,7 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
 
   const Moment sent = cluster.moment();
   boost::container::small_vector<Signs, 3> signs(route->sites.size());
-  boost::container::small_vector<uint64_t, 3> places;
+  Places places;
   for (size_t i = 0; i < signs.size(); ++i) places.push_back(chunk->link(i).verbs_queued());
   Round logging;
   const Slot published = record.to_slot(fingerprint, chunk->append(logging, frame.writable()));
@@ -60,18 +73,10 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
   for (size_t i = look_first ? 0 : 1; i < signs.size(); ++i)
     shard.read_signs(logging, chunk->link(i), signs[i]);
   ++cluster.stats().round_trips;
-  Publication unsent{End::kNotSent};
   const bool answered = co_await logging;
-  if (!answered) {
-    unsent.reached = unsent.may_hold = 0;
-    bool lost_a_standby = false;
-    for (size_t i = 0; i < signs.size(); ++i) {
-      const Link& link = chunk->link(i);
-      if (!link.failed_before(places[i])) unsent.reached |= kHomeCopy << i;
-      if (!link.cut_before(places[i])) unsent.may_hold |= kHomeCopy << i;
-      lost_a_standby = lost_a_standby || (i > 0 && link.failed());
-    }
-    if (lost_a_standby) co_return unsent;
+  const Publication unsent = answered ? Publication{End::kNotSent} : interrupted(*chunk, places);
+  for (size_t i = 1; i < signs.size() && !answered; ++i) {
+    if (chunk->link(i).failed()) co_return unsent;
   }
   for (size_t i = 1; i < signs.size(); ++i) {
     if (!shard.shows_epoch(*route, signs[i]) && !TESSERA_MUTANT(no_log_epoch)) co_return unsent;
