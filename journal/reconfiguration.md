@@ -19,6 +19,6 @@ The rules named `no_freeze`, `no_fold_old` and `give_without_cut` keep their mut
 giving of the log. The model's search does not cover this procedure. The simulator does.
 
 **Wrong guesses.** That the pause is the longest wait. After a silence of 750 ms, the longest was 1.4 s: every client took
-a large chunk for its backlog and another ahead, and filled the log. Chunks now shrink when the log is crowded. It had been
-up to 2.7 s before that, when a decode that met one broken connection fell back on the silent server, and waited out its
-own timeout there.
+a large chunk for its backlog and another ahead, and filled the log. Chunks now shrink when the log is crowded. Both causes were read
+from the code and not caught in the act. The other: a decode that met one broken connection fell back on the silent
+server, and waited out its own timeout there.
