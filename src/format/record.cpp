@@ -132,6 +132,11 @@ std::optional<Record> RecordCodec::decode(Bytes bytes, Place place) const {
   return record;
 }
 
+Bytes RecordCodec::peek_key(Bytes start) {
+  if (start.size() < kRecordHeaderBytes) return {};
+  return start.substr(kRecordHeaderBytes, load<Header>(start.data()).key_length);
+}
+
 bool RecordCodec::starts_plain(Bytes start, Sighting sighting, Bytes key, KeyHash hash) {
   if (start.size() < kRecordHeaderBytes + key.size()) return false;
   const auto header = load<Header>(start.data());

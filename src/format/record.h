@@ -71,6 +71,8 @@ class RecordCodec {
   std::optional<Record> decode(Bytes bytes, Place place) const;
   // The header's fields, unchecked.
   static Record peek(const char* header);
+  // As much of the key as these first bytes hold, unchecked.
+  static Bytes peek_key(Bytes start);
   // Whether these first bytes of a record show `key` at the sighted version, with no request ids.
   static bool starts_plain(Bytes start, Sighting sighting, Bytes key, KeyHash hash);
   static void move_to_stripe(char* record);

@@ -76,11 +76,14 @@ uint64_t Chunk::append(Round& round, MutableBytes frame) {
   RecordCodec::mark_frame(frame, nonce_, used_);
   const uint64_t address = (first_unit_ * unit_bytes_) + used_;
   used_ += frame.size();
+  // A long frame goes to the home at once too, from where it lies, and not by way of a copy.
+  const bool waits = frame.size() < 32 * kKiB;
   for (size_t i = 0; i < links_.size(); ++i) {
     route_->layout.for_each_part(route_->sites[i].copy, route_->layout.log(address), frame.size(),
                                  [&](uint64_t at, uint64_t offset, uint64_t length) {
                                    const Bytes part(frame.data() + offset, length);
-                                   i == 0 ? links_[i]->write(at, part) : round.write(*links_[i], at, part);
+                                   i == 0 && waits ? links_[i]->write(at, part)
+                                                   : round.write(*links_[i], at, part);
                                  });
   }
   return address + kFrameMarkBytes;

@@ -51,6 +51,7 @@ class RecordRead {
   // The record, if what came back is all of it, at the sighted version.
   bool finish(const Shard& shard, Sighting seen, Fetched& fetched);
   Bytes bytes() const { return bytes_ ? bytes_.bytes() : Bytes(); }
+  const Buffer& buffer() const { return bytes_; }
 
  private:
   Buffer bytes_;

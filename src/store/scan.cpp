@@ -6,13 +6,23 @@ namespace {
 
 constexpr uint64_t kPageBytes = 2 * kMiB;
 constexpr uint64_t kMostSlots = 16384;
+constexpr uint64_t kStartBytes = kRecordHeaderBytes + kMaxKeyBytes;
 
 struct Item {
   Sighting seen;
   RecordRead read;
   Fetched fetched;
   Fetch result = Fetch::kFound;
+  bool key_only = false;  // Only the start of the record is read.
 };
+
+bool finish_read(const Shard& shard, Item& item) {
+  if (!item.key_only) return item.read.finish(shard, item.seen, item.fetched);
+  const Bytes key = RecordCodec::peek_key(item.read.bytes());
+  const KeyHash hash(key, shard.geometry().hash_seed);
+  item.fetched = {item.read.buffer(), {.key = key}};
+  return may_hold(item.seen.slot, hash) && RecordCodec::starts_plain(item.read.bytes(), item.seen, key, hash);
+}
 
 // Gets whatever the slot holds by now, for a record that could not simply be read.
 Task<> settle(Shard& shard, std::shared_ptr<Route> route, Job& job, Item& item) {
@@ -37,8 +47,8 @@ Task<> settle(Shard& shard, std::shared_ptr<Route> route, Job& job, Item& item) 
 }
 
 // Reads the page that starts at slot `next`, and moves `next` past it.
-Task<bool> read_page(Shard& shard, std::shared_ptr<Route> route, Job& job, uint32_t count, uint64_t& next,
-                     std::vector<Item>& items) {
+Task<bool> read_page(Shard& shard, std::shared_ptr<Route> route, Job& job, uint32_t count, bool with_values,
+                     uint64_t& next, std::vector<Item>& items) {
   Link& home = route->home().peer->link();
   const uint64_t first = std::min(next, route->layout.slots());
   std::vector<Word> words(std::min({route->layout.slots() - first, uint64_t{count} * 8, kMostSlots}));
@@ -62,19 +72,23 @@ Task<bool> read_page(Shard& shard, std::shared_ptr<Route> route, Job& job, uint3
       co_return false;
     }
     if (!slot.full()) continue;
-    items.push_back({.seen = {static_cast<uint32_t>(end), slot}});
-    bytes += slot.length();
+    const bool key_only = !with_values && !slot.expires() && slot.length() > kStartBytes;
+    items.push_back({.seen = {static_cast<uint32_t>(end), slot}, .key_only = key_only});
+    // Its start may not say enough, so it still counts for something.
+    bytes += key_only ? slot.length() / 32 : slot.length();
   }
 
   Round reading;
-  for (Item& item : items) item.read.start(reading, shard, *route, item.seen.slot);
+  for (Item& item : items) {
+    item.read.start(reading, shard, *route, item.seen.slot,
+                    item.key_only ? kStartBytes : item.seen.slot.length());
+  }
   shard.cluster().stats().round_trips += 2;
   const bool answered = co_await reading;
   const int64_t wall_ms = shard.cluster().env().wall_ms();
   TaskGroup stragglers(shard.cluster().env());
   for (Item& item : items) {
-    if (!answered || !item.read.finish(shard, item.seen, item.fetched) ||
-        item.fetched.record.expired(wall_ms)) {
+    if (!answered || !finish_read(shard, item) || item.fetched.record.expired(wall_ms)) {
       stragglers.spawn(settle(shard, route, job, item));
     }
   }
@@ -91,10 +105,11 @@ Task<Cause> scan(Shard& shard, Job& job) {
   std::vector<Item> items;
   uint64_t next = low_bits(job.requests.front().page->cursor, 32);
   const uint32_t count = job.requests.front().page->count;
+  const bool with_values = job.requests.front().page->with_values;
   for (;;) {
     items.clear();
     const std::shared_ptr<Route> route = shard.route();
-    const bool read = route && co_await read_page(shard, route, job, count, next, items);
+    const bool read = route && co_await read_page(shard, route, job, count, with_values, next, items);
     if (job.abandoned()) co_return job.delay;
     if (read) break;
     if (!co_await ride_out(shard, route.get(), job)) co_return job.delay;

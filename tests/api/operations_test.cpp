@@ -223,5 +223,22 @@ TEST_F(Operations, AScanFindsEachLastingKeyWhileOthersChange) {
   EXPECT_TRUE(all.contains("in"));
 }
 
+TEST_F(Operations, AScanForKeysLeavesLargeValuesUnread) {
+  const std::string value = random_bytes(1 << 20, 1);
+  const std::set<std::string> keys = {"", "short", std::string(TESSERA_MAX_KEY_BYTES, 'k'), "with an id"};
+  for (const std::string& key : keys) {
+    ASSERT_THAT(client.call(Request::put(key, value).request_id(key == "with an id" ? "id" : "")), is_ok());
+  }
+  const uint64_t before = client.stats().bytes_received;
+  std::set<std::string> seen;
+  EXPECT_THAT(client.scan("", [&](const ScanEntry& entry) { seen.insert(entry.key + entry.value); }),
+              is_ok());
+  EXPECT_EQ(seen, keys);
+  // A record with request ids is read whole, and so is the index.
+  const uint64_t with_values = client.stats().bytes_received;
+  EXPECT_THAT(client.scan("", [](const ScanEntry&) {}, true), is_ok());
+  EXPECT_GT(client.stats().bytes_received - with_values, with_values - before + (2 * value.size()));
+}
+
 }  // namespace
 }  // namespace tessera
