@@ -171,15 +171,35 @@ bool Extents::group_is_complete() const {
   });
 }
 
+uint32_t Extents::homes(const View& view) const {
+  uint64_t room = 0;
+  for (const Member& member : view.members) {
+    if (is_eligible(view, member.id)) room = std::max(room, tenure_.extents_at(member.address) / 3);
+  }
+  const uint64_t copies = view.geometry().m + 1;
+  const uint64_t servers =
+      room == 0 ? 0 : divide_up(shards_in_group(view) * copies * tenure_.layout().extents(), room);
+  return static_cast<uint32_t>(std::max<uint64_t>(view.spec.tuning.homes, servers > copies ? servers : 1));
+}
+
 std::optional<uint64_t> Extents::quota() const {
   const auto unread = [&](const Member& member) { return member.up && !tables_.contains(member.id); };
   if (std::ranges::any_of(tenure_.view().members, unread)) return std::nullopt;
   const Geometry& geometry = tenure_.geometry();
+  const View& view = tenure_.view();
+  // By where the group's copies belong, and not where they are. A move holds more for a while, and
+  // unevenly, which borrows the room that is kept for a lost server and must refuse no put.
+  std::map<uint32_t, uint64_t> for_copies;
+  for (uint32_t shard = 0; shard < geometry.shards; ++shard) {
+    if (view.spec.shard_groups[shard] != view.spec.shard_groups[view.shard]) continue;
+    std::vector<uint32_t> sites = rank_sites(view, shard, homes(view));
+    sites.resize(std::min<size_t>(sites.size(), geometry.m + 1));
+    for (const uint32_t member : sites) for_copies[member] += tenure_.layout().extents();
+  }
   std::vector<uint64_t> rooms;
   for (const auto& [member, table] : tables_) {
-    if (!is_eligible(tenure_.view(), member)) continue;
-    rooms.push_back(
-        table.count([](const ExtentEntry& entry) { return entry.free() || entry.use() == Use::kBlock; }));
+    if (is_eligible(view, member))
+      rooms.push_back(extents_of(member) - std::min(extents_of(member), for_copies[member]));
   }
   const uint64_t shards = shards_in_group(tenure_.view());
   uint64_t fits = segments_that_fit(geometry, rooms, shards * geometry.max_segments);

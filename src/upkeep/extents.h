@@ -26,6 +26,8 @@ class Extents {
   void ask_for_sweep() { sweep_due_ = true; }
   bool has_extents_on(uint32_t member) const;
 
+  // The setting, or more if the indexes would otherwise take over a third of their servers' memory.
+  uint32_t homes(const View& view) const;
   // How many segments the shard may have, so that cleaning and folding never lack room, even after the loss
   // of one server.
   // Nothing, if a server that is up was out of reach: its room is then unknown, not zero.

@@ -25,7 +25,7 @@ uint32_t shards_in_group(const View& view) {
       std::ranges::count(view.spec.shard_groups, view.spec.shard_groups[view.shard]));
 }
 
-std::vector<uint32_t> rank_sites(const View& view, uint32_t homes) {
+std::vector<uint32_t> rank_sites(const View& view, uint32_t shard, uint32_t homes) {
   std::vector<const Member*> members;
   std::vector<const Member*> leaving;
   for (const Member& member : view.members) {
@@ -37,7 +37,7 @@ std::vector<uint32_t> rank_sites(const View& view, uint32_t homes) {
   if (!members.empty()) {
     const auto& groups = view.spec.shard_groups;
     const auto ordinal =
-        static_cast<size_t>(std::count(groups.begin(), groups.begin() + view.shard, groups[view.shard]));
+        static_cast<size_t>(std::count(groups.begin(), groups.begin() + shard, groups[shard]));
     const size_t ring = std::min<size_t>(std::max(homes, view.geometry().m + 1), members.size());
     std::ranges::rotate(
         std::span(members).first(ring),

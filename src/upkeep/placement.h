@@ -13,9 +13,9 @@ namespace tessera {
 bool is_eligible(const View& view, uint32_t member);
 uint32_t shards_in_group(const View& view);
 
-// The members that should hold the home and the standbys, and then every other that could. Each shard's
-// keeper works this out alone, and they agree because the order is by seniority.
-std::vector<uint32_t> rank_sites(const View& view, uint32_t homes);
+// The members that should hold the home and the standbys of a shard of the view's group, and then every other
+// that could. Each shard's keeper works this out alone, and they agree because the order is by seniority.
+std::vector<uint32_t> rank_sites(const View& view, uint32_t shard, uint32_t homes);
 
 // How badly a column on this member would share its fate with the others: 0 if not at all.
 uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member);

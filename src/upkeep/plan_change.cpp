@@ -81,7 +81,7 @@ bool is_stranded(const View& view) {
 
 std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home) {
   if (is_stranded(view)) return std::nullopt;
-  std::vector<uint32_t> ranked = rank_sites(view, homes);
+  std::vector<uint32_t> ranked = rank_sites(view, view.shard, homes);
   if (auto change = plan_recovery(view, ranked)) return change;
 
   ranked.resize(std::min<size_t>(ranked.size(), view.geometry().m + 1));

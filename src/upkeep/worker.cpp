@@ -82,7 +82,8 @@ class Worker final : public KeeperHost::Running {
     const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
                          next.stranded != view.stranded;
     if (changed) tell_of_members(next);
-    auto change = plan_change(next, homes(next), !next.copies.empty() && chores_->wants_new_home());
+    auto change =
+        plan_change(next, chores_->extents().homes(next), !next.copies.empty() && chores_->wants_new_home());
     const bool feasible = change && change->survives_a_crash(change->wanted);
     const bool now = feasible && (change->forced || (!changed && env_.now() >= next_move_));
     if (!now || env_.now() < next_failover_) {
@@ -109,19 +110,6 @@ class Worker final : public KeeperHost::Running {
     });
   }
 
-  // Indexes spread beyond the setting when they would take over a third of their servers' memory.
-  uint32_t homes(const View& view) {
-    uint64_t room = view.copies.empty() ? 0 : chores_->extents().extents_of(view.copies.front().member) / 3;
-    // A first layout that ignored this would leave a small cluster full until its shards had moved.
-    if (view.copies.empty() && !view.members.empty())
-      room = tenure_.extents_at(view.members.front().address) / 3;
-    const uint64_t copies = view.geometry().m + 1;
-    if (room > 0)
-      servers_for_copies_ = divide_up(shards_in_group(view) * copies * tenure_.layout().extents(), room);
-    return static_cast<uint32_t>(
-        std::max<uint64_t>(view.spec.tuning.homes, servers_for_copies_ > copies ? servers_for_copies_ : 1));
-  }
-
   void tell_of_members(const View& next) {
     for (const Member& member : tenure_.view().members) {
       const Member* now = next.member(member.id);
@@ -141,7 +129,7 @@ class Worker final : public KeeperHost::Running {
   Time next_claim_;
   Time next_move_;
   Time next_failover_;
-  uint64_t servers_for_copies_ = 0;
+
   Scope tasks_;
 };
 

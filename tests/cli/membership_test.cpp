@@ -46,7 +46,7 @@ TEST(Membership, DataSpreadsOntoAddedServers) {
 }
 
 TEST(Membership, ANewGroupTakesShardsAndTheOldOneCanGo) {
-  const LocalCluster cluster({"--servers", "4", "--code", "2+1", "--memory", "512MiB"});
+  const LocalCluster cluster({"--servers", "4", "--code", "2+1", "--memory", "256MiB"});
   const RestingData data(cluster);
   const Arguments old = {cluster.address("memd-0"), cluster.address("memd-1"), cluster.address("memd-2"),
                          cluster.address("memd-3")};
