@@ -9,7 +9,7 @@
 #include "backup/failure.h"
 #include "backup/restore.h"
 #include "backup/save.h"
-#include "cli/options.h"
+#include "command/options.h"
 
 namespace tessera::backup {
 namespace {

@@ -9,7 +9,7 @@
 #include "bench/failover.h"
 #include "bench/scenario.h"
 #include "bench/tessera_driver.h"
-#include "cli/options.h"
+#include "command/options.h"
 
 namespace tessera::bench {
 namespace {

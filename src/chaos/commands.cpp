@@ -7,7 +7,7 @@
 #include "chaos/findings.h"
 #include "chaos/interruption.h"
 #include "chaos/recorder.h"
-#include "cli/options.h"
+#include "command/options.h"
 
 namespace tessera::chaos {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/options.h"
+#include "command/options.h"
 
 namespace tessera::cli {
 

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/options.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
+#include "command/options.h"
 #include "keeper/commands.h"
 
 namespace tessera::cli {

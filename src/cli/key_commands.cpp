@@ -5,7 +5,7 @@
 #include <cstdio>
 
 #include "cli/commands.h"
-#include "cli/options.h"
+#include "command/options.h"
 #include "tessera/tessera.hpp"
 
 namespace tessera::cli {

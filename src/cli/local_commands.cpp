@@ -6,10 +6,10 @@
 
 #include "cli/admin.h"
 #include "cli/commands.h"
-#include "cli/options.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
+#include "command/options.h"
 #include "local/cluster_dir.h"
 
 namespace tessera::cli {

@@ -5,7 +5,7 @@
 #include "bench/commands.h"
 #include "chaos/commands.h"
 #include "cli/commands.h"
-#include "cli/options.h"
+#include "command/options.h"
 #include "gateway/commands.h"
 #include "keeper/commands.h"
 #include "net/service.h"

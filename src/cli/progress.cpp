@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "cli/options.h"
 #include "cli/status_text.h"
+#include "command/options.h"
 
 namespace tessera::cli {
 namespace {

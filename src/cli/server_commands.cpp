@@ -2,9 +2,9 @@
 #include <algorithm>
 
 #include "cli/commands.h"
-#include "cli/options.h"
 #include "cli/progress.h"
 #include "cli/status_text.h"
+#include "command/options.h"
 #include "keeper/commands.h"
 
 namespace tessera::cli {

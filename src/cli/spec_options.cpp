@@ -6,7 +6,7 @@
 #include <regex>
 #include <set>
 
-#include "cli/options.h"
+#include "command/options.h"
 
 namespace tessera::cli {
 namespace {

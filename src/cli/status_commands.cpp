@@ -1,9 +1,9 @@
 // Commands that only look. They work without etcd and without keepers.
 #include "cli/commands.h"
-#include "cli/options.h"
 #include "cli/progress.h"
 #include "cli/status_json.h"
 #include "cli/status_text.h"
+#include "command/options.h"
 #include "keeper/commands.h"
 
 namespace tessera::cli {

@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "cli/options.h"
+#include "command/options.h"
 #include "gateway/server.h"
 #include "metrics/endpoint.h"
 #include "net/service.h"

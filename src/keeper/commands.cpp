@@ -7,7 +7,7 @@
 #include <csignal>
 #include <future>
 
-#include "cli/options.h"
+#include "command/options.h"
 #include "keeper/cluster_metrics.h"
 #include "keeper/etcd_coordinator.h"
 #include "keeper/thread_host.h"
