@@ -14,8 +14,8 @@ A narrow segment keeps its range of addresses and uses only the start of it, so 
 parity (3+1 for 4+1 is 1.33 against 1.25), so the cleaner rewrites it once the servers are back, and a shard's quota counts data
 columns.
 
-**What remains.** A record larger than the narrow segment still doubles columns, because waiting would stop the shard's writes.
-At default sizes that takes a value over 2 MiB. Old segments that have lost a column stay degraded until there is a server for it.
+**What remains.** A record larger than the narrow segment at first still doubled columns. That could lose it, so it now waits
+in the log, and the shard's writes stop when the log is full. Extents are sized so that this takes more than `m` servers down. Old segments that have lost a column stay degraded until there is a server for it.
 
 **Wrong guess.** That rebuilding onto a server that already has a column does no harm. For `m = 1` it gains nothing, and it
 forgets a block that may only be paused.

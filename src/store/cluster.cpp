@@ -163,7 +163,7 @@ void Cluster::adopt(View view) {
 void Cluster::leave() {
   peers_.dialing().lockstep = 0us;
   for (const auto& shard : shards_) {
-    if (shard) shard->log().leave_chunks();
+    if (shard) shard->log().leave();
   }
   peers_.for_each([](const Peer& peer) {
     if (peer.current() != nullptr) peer.current()->flush();

@@ -47,7 +47,8 @@ void Chunk::for_each_entry(auto visit) const {
   }
 }
 
-Chunk::~Chunk() {
+void Chunk::close() {
+  if (std::exchange(closed_, true)) return;
   for_each_entry([&](Link& link, uint64_t address, Word mask, ChunkEntry open) {
     link.cas(address, open.word() ^ mask, open.closed(used_).word() ^ mask);
   });
@@ -90,13 +91,18 @@ uint64_t Chunk::append(Round& round, MutableBytes frame) {
 }
 
 bool Chunk::broken() const {
-  return std::ranges::any_of(links_, [](const auto& link) { return link->failed(); });
+  return closed_ || std::ranges::any_of(links_, [](const auto& link) { return link->failed(); });
 }
 
 LogWriter::LogWriter(Env& env, Shard& shard)
     : env_(env), shard_(shard), taken_(env), expiry_(env, [this] { on_expiry(); }) {}
 
 Duration LogWriter::lifetime() const { return shard_.view().spec.tuning.open_chunk_ms * 1ms / 3; }
+
+void LogWriter::leave() {
+  leave_chunks();
+  if (const auto chunk = being_taken_.lock()) chunk->close();
+}
 
 void LogWriter::leave_chunks() {
   current_ = next_ = nullptr;
@@ -218,6 +224,7 @@ Task<LogWriter::Room> LogWriter::try_take(std::shared_ptr<Route> route, bool ahe
     chunk = std::make_shared<Chunk>(route, links, first + run.start, run.units, geometry.log_unit_bytes,
                                     low_bits(random.next(), ChunkEntry::kNonceBits));
     chunk->take(taking, before);
+    being_taken_ = chunk;
   }
   // Behind the CASes: a keeper that has fenced this epoch either sees the chunk, or is seen here.
   for (size_t i = 0; i < links.size(); ++i) shard_.read_signs(taking, *links[i], signs[i]);
@@ -225,6 +232,7 @@ Task<LogWriter::Room> LogWriter::try_take(std::shared_ptr<Route> route, bool ahe
   const auto shows_epoch = [&](const Signs& shown) { return shard_.shows_epoch(*route, shown); };
   if (!std::ranges::all_of(signs, shows_epoch) && !TESSERA_MUTANT(no_take_epoch)) co_return Room::kTrouble;
   if (route != shard_.route()) co_return Room::kTrouble;
+  being_taken_.reset();
   if (!chunk || !chunk->was_free(before)) {
     TESSERA_PROBE("no chunk to be had");
     co_return Room::kLogFull;

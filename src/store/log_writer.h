@@ -15,7 +15,8 @@ class Chunk {
   Chunk(std::shared_ptr<Route> route, std::vector<std::shared_ptr<Link>> links, uint32_t first_unit,
         uint32_t units, uint64_t unit_bytes, uint64_t nonce);
   Chunk(const Chunk&) = delete;
-  ~Chunk();
+  ~Chunk() { close(); }
+  void close();
 
   // The CASes that take it. They have all succeeded if `before` comes back free.
   void take(Round& round, std::vector<Word>& before) const;
@@ -41,6 +42,7 @@ class Chunk {
   uint64_t unit_bytes_;
   uint64_t nonce_;
   uint64_t used_ = 0;
+  bool closed_ = false;
 };
 
 class LogWriter {
@@ -57,6 +59,8 @@ class LogWriter {
   // Call it straight after has_room().
   std::shared_ptr<Chunk> chunk_for(uint64_t bytes);
   void leave_chunks();
+  // Also one that is being taken, whose answer a client that is closing will not wait for.
+  void leave();
 
  private:
   Task<> take(std::shared_ptr<Route> route, bool ahead);
@@ -69,6 +73,7 @@ class LogWriter {
   Shard& shard_;
   std::shared_ptr<Chunk> current_;
   std::shared_ptr<Chunk> next_;
+  std::weak_ptr<Chunk> being_taken_;
   Time current_taken_at_;
   Time next_taken_at_;
   uint64_t usual_bytes_ = 0;   // The size that this writer fills in good time.

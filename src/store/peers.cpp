@@ -8,10 +8,15 @@ void Peer::hang_up() {
   dialed_at_ = Time::min();
 }
 
+void Peer::give_up() {
+  link().close();
+  given_up_ = true;
+}
+
 void Peer::redial() {
   constexpr Duration kBetweenDials = 10ms;
   const Time now = dialing_.env.now();
-  if (refused_.armed()) return;
+  if (given_up_ || refused_.armed()) return;
   if (link_ && now < dialed_at_ + kBetweenDials) return refused_.soon();
   std::erase_if(spent_, [](const auto& link) { return link->drained(); });
   if (link_) spent_.push_back(std::move(link_));

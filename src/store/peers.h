@@ -26,6 +26,8 @@ class Peer {
   Link* current() const { return link_.get(); }
   // The next use dials again at once.
   void hang_up();
+  // From now on its link is one that has failed.
+  void give_up();
   const std::string& address() const { return address_; }
 
  private:
@@ -34,6 +36,7 @@ class Peer {
   Dialing& dialing_;
   std::string address_;
   uint64_t incarnation_;
+  bool given_up_ = false;
   Time dialed_at_;
   Timer refused_;  // Armed while somebody may be building a round on the failed link.
   std::shared_ptr<Link> link_;
@@ -47,6 +50,12 @@ class Peers {
   // Incarnation 0 stands for whichever server is there now.
   Peer& at(const std::string& address, uint64_t incarnation = 0) {
     return peers_.try_emplace({address, incarnation}, dialing_, address, incarnation).first->second;
+  }
+  // A stand-in for that server, to which every verb fails at once.
+  Peer& given_up(const std::string& address) {
+    Peer& peer = at(address, ~uint64_t{0});
+    peer.give_up();
+    return peer;
   }
   void for_each(auto visit) {
     for (auto& [name, peer] : peers_) visit(peer);

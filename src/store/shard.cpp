@@ -41,6 +41,10 @@ void Shard::adopt(View view) {
                       });
   if (!usable || !route_ || route_->epoch != view_.epoch) {
     log_.leave_chunks();
+    // Steps that are still on the old route must not dial a silent server again, and wait for it.
+    for (Site& site : route_ ? std::span(route_->sites) : std::span<Site>()) {
+      if (!view_.is_up(site.copy.member)) site.peer = &cluster_.peers().given_up(site.peer->address());
+    }
     route_ = usable ? std::make_shared<Route>(cluster_.env(), view_) : nullptr;
     for (size_t i = 0; usable && i < view_.copies.size(); ++i) {
       const Copy& copy = view_.copies[i];

@@ -85,9 +85,11 @@ std::optional<Segment> Packer::plan_segment(uint64_t record_bytes) const {
   const View& view = tenure_.view();
   const Geometry& geometry = tenure_.geometry();
   auto free = extents_.free_extents();
-  // Only a record too large for a narrower segment makes one server take two columns.
-  const auto least_k = static_cast<uint32_t>(divide_up(record_bytes, geometry.extent_bytes));
-  auto segment = place_segment(view, std::max(widest_k(view, free), least_k), free);
+  // A record that is too large for so few servers stays in the log, where it is safe. Two columns on one
+  // server would not be.
+  const uint32_t k = widest_k(view, free);
+  if (record_bytes > k * geometry.extent_bytes) return std::nullopt;
+  auto segment = place_segment(view, k, free);
   size_t entries = segments_.all().size() + 1;
   for (uint32_t spare_k = 0; segment && reserve_ == Reserve::kLeave && spare_k < geometry.k; ++entries) {
     const auto spare = place_segment(view, widest_k(view, free), free);
