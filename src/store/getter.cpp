@@ -42,6 +42,8 @@ struct Getter::Get {
 
 // The gets of one turn whose shards have one home. A server that is silent holds up no other's.
 struct Getter::Batch : Pooled {
+  explicit Batch(Peer* its_home) : home(its_home) {}
+
   Peer* home;
   PooledVector<Get> gets;
 };
@@ -69,7 +71,7 @@ void Getter::start() {
       Peer* home = shard->route()->home().peer;
       auto batch = std::ranges::find(batches, home, &Batch::home);
       if (batch == batches.end()) {
-        batch = batches.insert(batch, std::make_unique<Batch>(Pooled{}, home));
+        batch = batches.insert(batch, std::make_unique<Batch>(home));
         (*batch)->gets.reserve(count / batches.size());
       }
       (*batch)->gets.push_back({.job = &job, .shard = shard});
@@ -170,7 +172,8 @@ Task<> Getter::read_records(Get* first) {
   while (first != nullptr) {
     Get& get = *std::exchange(first, first->next);
     Fetched fetched;
-    answered&& get.read.finish(*get.shard, get.seen, fetched) ? conclude(get, &fetched) : look_closer(get);
+    const bool read = answered && get.read.finish(*get.shard, get.seen, fetched);
+    read ? conclude(get, &fetched) : look_closer(get);
   }
 }
 
