@@ -39,7 +39,10 @@ class Reconfiguration {
       if (auto copy = co_await extents_.new_copy(member, tenure_.layout().extents()))
         fresh_.push_back(std::move(*copy));
     }
-    co_return true;
+    // Settling for fewer copies gives up the dropped ones. A broken connection is no reason for that: the
+    // next survey mends it, or finds its server down.
+    const auto reached = [&](uint32_t member) { return tenure_.if_up(member) != nullptr; };
+    co_return fresh_.size() == change_.wanted || std::ranges::all_of(change_.sites, reached);
   }
 
   // From here on no write of the old epoch is acknowledged unless its record is already in these logs.
