@@ -15,6 +15,9 @@ Each test below failed before its fix.
 | Epoch words were written once for each view. | One flipped bit stopped the shard for good. | They ride on the keeper's reading of the extent tables, each second. | `TheEpochWordsAreDamaged` |
 | The default was at most 32 shards a group. | A group of more than 16 TiB could not address its memory. | The default covers it. | `Geometry.*` |
 
+A planned move, or a failover at `m` = 2, also undid a write whose record was damaged in the heir's log, although another copy had it.
+Such records are now mended before the replay (`TheHeirsLogIsDamagedBeforeAPlannedMove`).
+
 Two fixes come from arithmetic or from reading alone:
 
 - The reaper read one segment a second while any key had expired. With 200 GB servers that is 512 MiB a second for each of 32 shards.

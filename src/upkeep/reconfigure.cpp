@@ -90,12 +90,14 @@ class Reconfiguration {
     if (!awaits_lease) co_await sleep_for(tenure_.env(), kGrace);
     if (!co_await segments_.load(copies)) co_return false;
     CopySet cut_on = 0;
+    std::vector<Copy> witnesses;
     for (size_t i = 0; i < before.copies.size(); ++i) {
       const bool goes_on = std::ranges::count(copies, before.copies[i].salt, &Copy::salt) != 0;
       if (!goes_on && change_.forced) continue;
       // Nothing reads a dropped log, but a late write that only it took could not tell its fate.
       if (!goes_on && !co_await seal_log(tenure_, before.copies[i], table_)) co_return false;
       cut_on |= kHomeCopy << i;
+      if (replays && before.copies[i].salt != home.salt) witnesses.push_back(before.copies[i]);
     }
     for (size_t i = copies.size(); i-- > 0;) {
       if (i > 0 && TESSERA_MUTANT(give_without_cut)) continue;
@@ -106,7 +108,8 @@ class Reconfiguration {
     if (replays && !TESSERA_MUTANT(no_give))
       receivers.insert(receivers.end(), change_.standbys.begin(), change_.standbys.end());
     const bool collects = replays && !TESSERA_MUTANT(read_log_first);
-    if (!co_await give_log(tenure_, home, table_, receivers, collects ? &found_ : nullptr)) co_return false;
+    if (!co_await give_log(tenure_, home, table_, receivers, collects ? &found_ : nullptr, witnesses))
+      co_return false;
     for (const Copy& copy : TESSERA_MUTANT(no_fold_old) ? fresh_ : std::vector<Copy>()) {
       co_await write_words(tenure_, copy, CopyLayout::chunk_entry(0), ChunkTable(table_.size()));
     }

@@ -18,6 +18,37 @@ void collect(Tenure& tenure, const ChunkBytes& chunk, std::vector<Sighting>& fou
   });
 }
 
+bool is_whole(Tenure& tenure, Bytes record) {
+  return tenure.codec().decode(record, RecordCodec::Place::kLog).has_value();
+}
+
+// A damaged record would pass for a torn one, and its write be undone. So where there may be damage, each
+// record that another copy has whole is put back. Any record that was logged is safe to keep.
+Task<bool> mend(Tenure& tenure, const Copy& source, const ChunkBytes& chunk,
+                std::span<const Copy> witnesses) {
+  bool sound = chunk.entry.used().has_value();
+  const bool filled =
+      chunk.for_each_frame([&](Bytes record, uint64_t) { sound = sound && is_whole(tenure, record); });
+  if (sound && filled) co_return true;
+  const uint64_t offset = tenure.layout().log(chunk.address);
+  std::string theirs(chunk.bytes.size(), 0);
+  for (const Copy& witness : witnesses) {
+    Round reading;
+    read_range(reading, tenure, witness, offset, theirs);
+    if (!co_await reading) co_return false;
+    Round writing;
+    ChunkBytes{chunk.address, chunk.entry, theirs}.for_each_frame([&](Bytes record, uint64_t address) {
+      const uint64_t at = address - kFrameMarkBytes - chunk.address;
+      const Bytes frame = Bytes(theirs).substr(at, kFrameMarkBytes + record.size());
+      if (bytes_in(chunk.bytes).substr(at, frame.size()) == frame || !is_whole(tenure, record)) return;
+      append(&chunk.bytes[at], frame);
+      write_range(writing, tenure, source, offset + at, frame);
+    });
+    if (!co_await writing) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace
 
 Task<bool> seal_log(Tenure& tenure, const Copy& copy, ChunkTable& table) {
@@ -30,7 +61,7 @@ Task<bool> seal_log(Tenure& tenure, const Copy& copy, ChunkTable& table) {
 }
 
 Task<bool> give_log(Tenure& tenure, const Copy& source, const ChunkTable& table, std::vector<Copy> others,
-                    std::vector<Sighting>* found) {
+                    std::vector<Sighting>* found, std::vector<Copy> witnesses) {
   Scratch scratch;
   std::vector<ChunkBytes> chunks;
   for (uint32_t unit = 0; unit < table.size() && (found != nullptr || !others.empty());) {
@@ -43,6 +74,9 @@ Task<bool> give_log(Tenure& tenure, const Copy& source, const ChunkTable& table,
     // Whole chunks, so that they also erase records that only another copy has. Published records are the
     // same bytes in both, so that copy stays good if this keeper dies part of the way.
     if (!co_await read_chunks(tenure, source, table, heads, true, scratch, chunks)) co_return false;
+    for (const ChunkBytes& chunk : chunks) {
+      if (!witnesses.empty() && !co_await mend(tenure, source, chunk, witnesses)) co_return false;
+    }
     Round round;
     for (const ChunkBytes& chunk : chunks) {
       if (found != nullptr) collect(tenure, chunk, *found);

@@ -9,9 +9,9 @@ namespace tessera {
 Task<bool> seal_log(Tenure& tenure, const Copy& copy, ChunkTable& table);
 
 // Makes the logs of `others` the same as the source's. Adds the slot that each of its records would publish
-// to `found`, if that is given.
+// to `found`, if that is given. `witnesses` are sealed copies from which damaged records are mended first.
 Task<bool> give_log(Tenure& tenure, const Copy& source, const ChunkTable& table, std::vector<Copy> others,
-                    std::vector<Sighting>* found);
+                    std::vector<Sighting>* found, std::vector<Copy> witnesses = {});
 
 // Writes each of these slots that is newer than the index's. Numbers are claimed before they are logged,
 // so the highest is always safe to keep.

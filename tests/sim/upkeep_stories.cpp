@@ -290,6 +290,21 @@ void the_heirs_log_is_damaged_in_a_dead_record(Stage& stage) {
   stage.until_failover();
 }
 
+void the_heirs_log_is_damaged_before_a_planned_move(Stage& stage) {
+  ClientProcess& client = stage.client();
+  stage.put(client, "sword", "blunt");
+  stage.put(client, "sword", "sharp");
+  client.leave();
+  stage.world.run_for(200ms);
+  flip_a_logged_header(stage, 1, "sword", "sharp");
+  const View before = stage.view();
+  stage.edit([leaving = before.member(before.copies.front().member)->address](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == leaving;
+  });
+  stage.await_status("the home has moved",
+                     [&](const ClusterStatus&) { return stage.view().replayed_epoch > before.epoch; });
+}
+
 void the_epoch_words_are_damaged(Stage& stage) {
   ClientProcess& client = stage.client("sword");
   const uint64_t at = Directory(stage.view().geometry()).signs(0);
@@ -405,6 +420,7 @@ std::vector<Story> upkeep_stories() {
        {"release_early"}},
       {"TheLogOfAClientThatDiedIsDamaged", the_log_of_a_client_that_died_is_damaged, kFolding, {}},
       {"TheHeirsLogIsDamagedInADeadRecord", the_heirs_log_is_damaged_in_a_dead_record, {}, {}},
+      {"TheHeirsLogIsDamagedBeforeAPlannedMove", the_heirs_log_is_damaged_before_a_planned_move, {}, {}},
       {"TheEpochWordsAreDamaged", the_epoch_words_are_damaged, {}, {}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
