@@ -19,16 +19,14 @@ TEST(Space, AMillionValuesTakeUnderOneAndAHalfTimesTheirSize) {
 }
 
 TEST(Space, TheMainJobWritesSeveralTimesTheMemory) {
-  constexpr uint64_t kClusterBytes = kMiB * 6 * 160;
-  Story story({.memory = "160MiB"});
+  constexpr uint64_t kClusterBytes = kMiB * 6 * 176;
+  Story story({.memory = "176MiB"});
   story.store_in_stripes();
 
-  // The main job, with its reads left out and its keys cut down to two thirds of what this cluster takes.
-  const uint64_t keys =
-      story.cluster.status().at("usable_bytes").get<uint64_t>() * 2 / 3 / 1200 - story.stored.keys().size();
+  // The main job, with its reads left out and its keys cut down to about 70% of what this cluster takes.
   for (uint64_t written = 0; written < 3 * kClusterBytes;) {
-    const json run = json::parse(story.tessera({"bench", "--keys=" + std::to_string(keys), "--reads=0",
-                                                "--clients=4", "--shape=closed", "--seconds=4", "--json"}));
+    const json run = json::parse(story.tessera(
+        {"bench", "--keys=100000", "--reads=0", "--clients=4", "--shape=closed", "--seconds=4", "--json"}));
     ASSERT_EQ(run.at("failed"), 0) << run;
     ASSERT_GT(run.at("ops"), 0) << run;
     written += run.at("ops").get<uint64_t>() * 1200;

@@ -1,4 +1,6 @@
 // A second server fails before the cluster has recovered from the first.
+#include <algorithm>
+#include <functional>
 #include <thread>
 
 #include "faults/story.h"
@@ -75,6 +77,22 @@ TEST(TwoParitiesInTurn, NewHomeDiesDuringRebuild) {
   story.expect_promises_kept();
 }
 
+// Roles change when the sleeper is dropped, so the victim is picked after that.
+void crash_while_paused_one_is_rebuilt(Story& story, const std::string& sleeper,
+                                       const std::function<std::string()>& pick_victim) {
+  story.cluster.stop(sleeper);
+  wait_until_rebuilding(story, sleeper);
+  story.cluster.kill(pick_victim());
+  story.cluster.wait_for([](const json& status) { return status.at("can_lose") < 0; });
+  std::this_thread::sleep_for(1s);  // For the keepers and clients to act on what looks like a loss.
+
+  story.cluster.cont(sleeper);
+  story.tessera({"tune", "--rebuild-mib-per-s=0"});
+  story.cluster.wait_until_whole();
+  story.work();
+  story.expect_nothing_lost();
+}
+
 class OneParity : public testing::TestWithParam<Role> {};
 
 INSTANTIATE_TEST_SUITE_P(ThenCrashOf, OneParity,
@@ -88,25 +106,31 @@ TEST_P(OneParity, PausedHomeWakesAndNothingIsLost) {
   story.start_load();
 
   const std::string sleeper = story.testbed.roles().home;
-  story.cluster.stop(sleeper);
-  wait_until_rebuilding(story, sleeper);
-  Roles roles = story.testbed.roles();
-  roles.block_holders = story.testbed.servers();  // As far as the first shard goes.
-  for (const std::string& server : {sleeper, roles.home, roles.standbys.at(0)})
-    std::erase(roles.block_holders, server);
-  story.cluster.kill(server_in(roles, GetParam()));
-  story.cluster.wait_for([](const json& status) { return status.at("can_lose") < 0; });
-  std::this_thread::sleep_for(1s);  // For the keepers and clients to act on what looks like a loss.
-
-  story.cluster.cont(sleeper);
-  story.tessera({"tune", "--rebuild-mib-per-s=0"});
-  story.cluster.wait_until_whole();
-  story.work();
-  story.expect_nothing_lost();
+  crash_while_paused_one_is_rebuilt(story, sleeper, [&] {
+    Roles roles = story.testbed.roles();
+    roles.block_holders = story.testbed.servers();  // As far as the first shard goes.
+    for (const std::string& server : {sleeper, roles.home, roles.standbys.at(0)})
+      std::erase(roles.block_holders, server);
+    return server_in(roles, GetParam());
+  });
 }
 
-TEST(OneParityInTurn, NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes) {
-  Story story({.more_flags = {"--shards=1"}}, 100'000);
+// The default layout, in which a server holds blocks or indexes but not both, and one is to spare.
+TEST(OneParityAmongBlockHolders, PausedOneWakesAndNothingIsLost) {
+  Story story({.servers = 7, .more_flags = {"--rebuild-mib-per-s=1"}}, 100'000);
+  story.store_in_stripes();
+  story.start_load();
+
+  const std::vector<std::string> holders = story.testbed.roles().block_holders;
+  crash_while_paused_one_is_rebuilt(story, holders.at(0), [&] { return holders.at(1); });
+}
+
+class OneParityInTurn : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Shards, OneParityInTurn, testing::Values(1, 4), testing::PrintToStringParamName());
+
+TEST_P(OneParityInTurn, NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes) {
+  Story story({.more_flags = {"--shards=" + std::to_string(GetParam())}}, 100'000);
   story.store_in_stripes();
   story.start_load();
 
@@ -121,8 +145,10 @@ TEST(OneParityInTurn, NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes) {
   story.load.advance(100);  // Writes that the paused home knows nothing of.
   story.cluster.kill(roles.standbys.at(0));
   story.network.heal();
-  story.cluster.wait_for(
-      [](const json& status) { return status.at("shards").at(0).at("index_lost") == true; });
+  story.cluster.wait_for([](const json& status) {
+    return std::ranges::any_of(status.at("shards"),
+                               [](const json& shard) { return shard.at("index_lost") == true; });
+  });
 
   story.cluster.cont(roles.home);
   story.cluster.wait_until_whole();
