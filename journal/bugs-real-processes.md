@@ -13,11 +13,11 @@ None gave a wrong answer or lost an acknowledged write.
 
 | test | wrong guess | now |
 |---|---|---|
-| `OneParity.*` | That a home holds blocks. With spare servers it holds none, so there was no rebuild to interrupt. | Every server is a home. |
-| `OneParityInTurn.*` | That the shards' index copies overlap in time. | One shard. |
+| `OneParity.*` | That a home holds blocks. With spare servers it holds none, so there was no rebuild to interrupt. | Every server is a home. `OneParityAmongBlockHolders.*` keeps the default layout. |
+| `OneParityInTurn.*` | That the shards' index copies overlap in time. | It runs with one shard and with four, and waits for any shard. |
 | `Scrub.DamagedCheckpoint*` | That an index is mostly zeros. Empty slots are salted, so it damaged two pages. | It finds index pages by their repeated words. |
 | `Scrub.DamagedBlocks*` | That damage waits for the command. Readers report it, and the keeper may repair it first. | It damages twice: once for the command alone, and once for readers. |
-| `Space.TheMainJob*` | That 128 MiB servers can start, and hold 100,000 keys. | Its keys are two thirds of `usable_bytes`. |
+| `Space.TheMainJob*` | That 128 MiB servers can start, and hold 100,000 keys. | The same keys, on 176 MiB servers. |
 | The full-log benchmark | That records can fill a whole log. Small ones get three quarters. | It fills two thirds, and its load the rest. |
 
 ## What these tests do not catch
