@@ -6,6 +6,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenLooks = 10ms;
+constexpr Duration kMostBetweenLooks = 160ms;
 constexpr Duration kStalled = 100ms;
 
 }  // namespace
@@ -28,14 +29,18 @@ Task<Verdict> Cluster::open() {
            std::ranges::all_of(shards_, [](const auto& shard) { return shard != nullptr; });
   };
   // One server usually knows all, so a fleet that starts at once asks one each, and more only if need be.
+  // Slow answers may mean that it is starting now, so each wait is longer than the last.
   size_t asked = 0;
+  Duration patience = 50ms;
   for (size_t at_once = 1; !complete() && env_.now() < deadline;
        at_once = std::min(at_once * 2, addresses_.size())) {
     if (asked == addresses_.size() && asking_.empty()) break;
     for (size_t i = 0; i < at_once && asked < addresses_.size(); ++i, ++asked) {
       start_asking(addresses_[(next_address_ + asked) % addresses_.size()]);
     }
-    co_await answered_.wait_at_most(50ms);
+    co_await answered_.wait_at_most(
+        std::min({patience, settings_.connect_timeout / 6, deadline - env_.now()}));
+    patience = std::min<Duration>(4 * patience, settings_.connect_timeout);
   }
   co_return shards_.empty() ? explain() : Verdict{};
 }
@@ -58,10 +63,21 @@ Task<std::set<std::string>> Cluster::ask_everyone() {
   co_return answering_;
 }
 
-void Cluster::look_for_views(const Shard& troubled) {
+// Every client of a fleet meets the same trouble at once, and the servers that they ask are those that the
+// keeper needs to end it. So the longer it has lasted, the less often each asks, unless there is news.
+bool Cluster::may_look(bool news) {
   const Time now = env_.now();
-  if (now < next_look_) return;
-  next_look_ = now + kBetweenLooks;
+  if (now > wanted_look_at_ + kStalled) troubled_since_ = now;
+  wanted_look_at_ = now;
+  const Duration gap =
+      news ? kBetweenLooks : std::clamp((now - troubled_since_) / 3, kBetweenLooks, kMostBetweenLooks);
+  if (now < looked_at_ + gap) return false;
+  looked_at_ = now;
+  return true;
+}
+
+void Cluster::look_for_views(const Shard& troubled) {
+  if (!may_look(troubled.view_is_behind())) return;
   // Whichever copy is lost, the other survives. If this view is ancient, the rotation finds the shard.
   const View& view = troubled.view();
   for (size_t i = 0; i < std::min<size_t>(view.copies.size(), 2); ++i) {
@@ -84,10 +100,7 @@ void Cluster::look_if_stalled() {
 }
 
 Task<> Cluster::await_missing_shard() {
-  if (env_.now() >= next_look_) {
-    next_look_ = env_.now() + kBetweenLooks;
-    start_asking(addresses_[next_address_++ % addresses_.size()]);
-  }
+  if (may_look(false)) start_asking(addresses_[next_address_++ % addresses_.size()]);
   co_await sleep_for(env_, 2 * kBetweenLooks);
 }
 

@@ -46,6 +46,7 @@ class Cluster {
   }
 
  private:
+  bool may_look(bool news);
   void start_asking(const std::string& address);
   Task<> ask(std::string address);
   void adopt(View view);
@@ -65,7 +66,9 @@ class Cluster {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::string> addresses_;
   size_t next_address_ = 0;
-  Time next_look_;
+  Time troubled_since_;
+  Time wanted_look_at_;
+  Time looked_at_;
   std::set<std::string> asking_;
   std::set<std::string> answering_;
   std::map<std::string, Verdict> problems_;
