@@ -4,6 +4,7 @@
 #   benchmarks/all.sh [PART...]
 #
 # The parts are: compare failover rebuild memory sizes churn contention idle calls. The default is all of them.
+# A further part, growth, must be named.
 # TESSERA names the program, and VALKEY the Valkey server or its folder.
 set -uo pipefail
 
@@ -28,6 +29,11 @@ part() {
     rebuild) # Over 4 GB on the dead server, rebuilt at full speed and then paced to last a minute.
       run measure failover --keys 23000000
       run measure failover --keys 23000000 -- --rebuild-mib-per-s 64
+      ;;
+    growth) # From 0.1 GB to over 8 GB on the dead server. It takes 55 GB, so it is not in the default.
+      for keys in 300000 3000000 10000000 30000000; do
+        run measure failover --servers 6 --code 4+1 --rate 77500 --keys "$keys"
+      done
       ;;
     sizes)
       run measure sizes
