@@ -13,6 +13,44 @@ uint32_t k_for(const Geometry& geometry, size_t servers) {
   return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
 }
 
+// Puts first the members that share the homes, starting with this shard's. A server's seat follows from its
+// place in the spec, so the loss or return of one moves no shard between the others.
+std::vector<const Member*> seat_members(const View& view, uint32_t shard, uint32_t homes,
+                                        std::vector<const Member*> by_seniority) {
+  const auto& groups = view.spec.shard_groups;
+  std::map<std::string_view, size_t> places;
+  for (const ServerSpec& server : view.spec.servers) {
+    if (server.group == groups[shard]) places.emplace(server.address, places.size());
+  }
+  if (places.size() < 2) return by_seniority;
+  std::vector<const Member*> seats(std::min<size_t>(std::max(homes, view.geometry().m + 1), places.size()),
+                                   nullptr);
+  std::vector<const Member*> spares;
+  for (const Member* member : by_seniority) {
+    const Member*& seat = seats[places.at(member->address) % seats.size()];
+    if (seat == nullptr) {
+      seat = member;
+    } else {
+      spares.push_back(member);
+    }
+  }
+  for (const Member*& seat : seats) {
+    if (seat != nullptr || spares.empty()) continue;
+    seat = spares.front();
+    spares.erase(spares.begin());
+  }
+
+  const auto ordinal = std::count(groups.begin(), groups.begin() + shard, groups[shard]);
+  const auto sharing = std::min<ptrdiff_t>(homes, std::ssize(seats));
+  std::ranges::rotate(seats, seats.begin() + (ordinal % sharing));
+  // One home's shards have different standbys, so that no single server inherits them all.
+  const auto standbys = std::span(seats).subspan(1);
+  std::ranges::rotate(standbys, standbys.begin() + (ordinal / sharing % std::ssize(standbys)));
+  std::erase(seats, nullptr);
+  seats.insert(seats.end(), spares.begin(), spares.end());
+  return seats;
+}
+
 }  // namespace
 
 bool is_eligible(const View& view, uint32_t member) {
@@ -34,15 +72,7 @@ std::vector<uint32_t> rank_sites(const View& view, uint32_t shard, uint32_t home
   std::ranges::sort(members, {},
                     [](const Member* member) { return std::tie(member->joined_at_ms, member->address); });
 
-  if (!members.empty()) {
-    const auto& groups = view.spec.shard_groups;
-    const auto ordinal =
-        static_cast<size_t>(std::count(groups.begin(), groups.begin() + shard, groups[shard]));
-    const size_t ring = std::min<size_t>(std::max(homes, view.geometry().m + 1), members.size());
-    std::ranges::rotate(
-        std::span(members).first(ring),
-        std::span(members).begin() + static_cast<ptrdiff_t>(ordinal % std::min<size_t>(homes, ring)));
-  }
+  if (homes > 1) members = seat_members(view, shard, homes, std::move(members));
   std::vector<uint32_t> ranked;
   std::vector<uint32_t> crowded;
   std::set<std::string> domains;
