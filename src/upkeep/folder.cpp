@@ -6,6 +6,8 @@ namespace tessera {
 namespace {
 
 constexpr uint64_t kRoundBytes = 2 * kMiB;
+// A fold takes several round trips, which are long when the servers are busy. One that is behind takes more.
+constexpr uint64_t kCatchUpBytes = 8 * kMiB;
 // When an eighth of the log fills this fast, records could not age long enough to matter.
 constexpr Duration kFlood = 20ms;
 
@@ -131,7 +133,11 @@ bool Folder::due() const {
 Task<Packer::Result> Folder::fold() {
   std::vector<uint32_t> heads;
   uint64_t bytes = 0;
-  for (; !closed_.empty() && bytes < kRoundBytes; closed_.pop_back()) {
+  const uint64_t log_bytes = tenure_.geometry().log_bytes;
+  const uint64_t most = tenure_.report().log_bytes > log_bytes / 2
+                            ? std::clamp(log_bytes / 8, kRoundBytes, kCatchUpBytes)
+                            : kRoundBytes;
+  for (; !closed_.empty() && bytes < most; closed_.pop_back()) {
     heads.push_back(closed_.back());
     bytes += chunk_bytes(closed_.back());
   }
