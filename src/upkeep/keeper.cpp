@@ -111,11 +111,21 @@ class Keeper::Impl {
     return undecided;
   }
 
+  // Each group may lose m at once, and the keeper that notices first must not take itself for cut off.
+  size_t most_in_one_group(const std::vector<std::string>& addresses) const {
+    std::map<uint32_t, size_t> counts;
+    size_t most = 0;
+    for (const std::string& address : addresses) {
+      if (const ServerSpec* server = spec_->find(address)) most = std::max(most, ++counts[server->group]);
+    }
+    return most;
+  }
+
   // Every keeper works out the same division. Two that briefly disagree are kept apart by their terms.
   void share_shards(const Presence& mine) {
     std::map<std::string, Presence> keepers = others_;
     keepers[settings_.name] = mine;
-    const auto blind_to = [](const auto& keeper) { return keeper.second.suspects.size(); };
+    const auto blind_to = [&](const auto& keeper) { return most_in_one_group(keeper.second.suspects); };
     const size_t fewest = blind_to(*std::ranges::min_element(keepers, {}, blind_to));
     // One that is cut off from servers that others reach should leave the work to them.
     std::erase_if(keepers, [&](const auto& keeper) { return blind_to(keeper) > fewest + spec_->geometry.m; });
