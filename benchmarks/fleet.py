@@ -57,6 +57,9 @@ def kill_a_home_in_every_group(folder, pids):
 
 def measure(folder, options, clients):
     pids = {file.stem: int(file.read_text()) for file in (folder / "pids").iterdir()}
+    if options.connect_timeout_ms:
+        with open(folder / "cluster.toml", "a") as config:
+            config.write(f"\n[client]\nconnect_timeout_ms = {options.connect_timeout_ms}\n")
     job = ["bench", "--json", "--keys", options.keys, "--rate", options.rate]
     tessera(*job, "--clients", 8, "--seconds", 0.05)
     time.sleep(4)  # The load is folded, so what the log holds from here on is the job's.
@@ -79,7 +82,10 @@ def measure(folder, options, clients):
         resident, sockets = zip(*map(footprint, children[:64]))
         killed_at = time.time()
         until_whole = kill_a_home_in_every_group(folder, pids) if options.kill else None
-        result = json.loads(bench.communicate()[0])
+        output = bench.communicate()[0]
+    if not output:
+        sys.exit(bench.returncode)
+    result = json.loads(output)
 
     def seconds(start, end):
         return result["series"][max(int(start - result["started_at"]), 0) : int(end - result["started_at"])]
@@ -108,9 +114,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, nargs="+", default=[10, 20, 40])
     parser.add_argument("--clients", type=int, nargs="+", default=[64, 1800])
-    parser.add_argument("--rate", type=int, default=100_000, help="operations a second, of all clients together")
+    parser.add_argument("--rate", type=int, default=18_000, help="operations a second, of all clients together")
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--kill", action="store_true", help="end by killing a home in every group at once")
+    parser.add_argument("--connect-timeout-ms", type=int, help="for a machine that 1,800 starts overwhelm")
     parser.add_argument("up_flags", nargs="*")
     options = parser.parse_args()
     wrong = 0
