@@ -39,6 +39,13 @@ bool Cleaner::due(Mood mood) {
     const uint64_t cost =
         state.live_bytes == 0 ? 0 : (2 * geometry.stripe_bytes()) + (state.live_bytes * kLeastPercent / 100);
     if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) continue;
+    // Narrower segments take more entries of the table. If they took the last, nothing could be cleaned
+    // again.
+    const uint64_t entries = divide_up(state.live_bytes, k * geometry.extent_bytes);
+    if (state.segment.k > k && segments_.all().size() + entries + geometry.k > geometry.max_segments &&
+        state.live_bytes > 0) {
+      continue;
+    }
     // What has lasted long will last longer, so its free space is worth more than a young segment's.
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
     const double worth =
