@@ -105,7 +105,13 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
     best = member;
     least = cost;
   }
-  return best;
+  // The view may lag, as it does without etcd. A rack is not shared while it says that there is no need.
+  const auto better_but_out_of_reach = [&](const Member& member) {
+    return !free_extents.contains(member.id) && is_eligible(view, member.id) &&
+           crowding(view, others, member.id) < least.first;
+  };
+  return best && least.first > 0 && std::ranges::any_of(view.members, better_but_out_of_reach) ? std::nullopt
+                                                                                               : best;
 }
 
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents) {
