@@ -12,6 +12,8 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 | Columns also shared a server when the others were full. | Reading the code | Narrow, or wait. | none |
 | A failover during a planned move left the home and its only standby on one server. | Index lost, 1 seed in 7,000 | Count servers, not copies. | `AllButTheHomeAreCutOffDuringAPlannedMove` |
 | A failover put the new standby in the heir's rack. | Index lost, 3 in 7,000 | Rank by the copies that are left. | `AFailoverKeepsTheCopiesInDifferentRacks` |
+| Without etcd, a keeper that reached few servers put two columns in one rack. | Segment lost, 1 in 300 of `full` | Wait while the view names a better server. | none |
+| The cleaner narrowed wide segments until the segment table was full. | Folding stopped for good, 1 in 300 of `full` | Narrow only while entries are spare. | none |
 | etcd lost its disk before a shard had moved to its new group, and the keeper created the shard again, empty. | A log that was never folded, 1 in 3,500 | Ask every group before creating a shard. | `EtcdIsLostBeforeAShardHasMovedToItsNewGroup` |
 | A keeper died after recording a rebuilt block on the home alone. Status said whole, and two more crashes lost a segment. | Never whole again, 1 in 25,000 | Standbys first. | `AKeeperDiesAsItRecordsARebuiltBlock` |
 | The commit that began a move dropped the old group's empty servers. Its reply was lost, and the keeper folded onto them. No crash was needed. | Never whole again, 1 in 25,000 | Drop only what the committed view no longer uses. | `TheReplyIsLostToTheCommitThatStartsAMove` |
