@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Many servers and clients on one machine: the figures of docs/scale.md, a line of JSON for each run.
 
-Each run starts a cluster in groups of ten at 8+1, starts all of its clients at once, and runs the main job at the
-given rate. Flags after -- go to `tessera up`. TESSERA names the program.
+Each run starts a cluster in groups of ten at 8+1, starts all of its clients at once, and runs the main job
+at the given rate. Flags after -- go to `tessera up`. TESSERA names the program.
 """
 
 import argparse
@@ -15,36 +15,39 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 TESSERA = os.environ.get("TESSERA", str(Path(__file__).parent.parent / "build/release/bin/tessera"))
 WARMUP_SECONDS = 10
 SECONDS = 10
 
 
-def tessera(*args):
+def tessera(*args: object) -> str:
     return subprocess.run([TESSERA, *map(str, args)], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def status():
+def status() -> Any:
     return json.loads(tessera("status", "--json"))
 
 
-def cpu_seconds(pid):
+def cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def footprint(pid):
+def footprint(pid: int) -> tuple[int, int]:
     """Resident bytes, without the record that the generator's processes share, and open sockets."""
     lines = Path(f"/proc/{pid}/status").read_text().splitlines()
     resident = sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(("RssAnon", "RssFile")))
     return resident, sum(os.readlink(fd).startswith("socket:") for fd in Path(f"/proc/{pid}/fd").iterdir())
 
 
-def kill_a_home_in_every_group(folder, pids):
+def kill_a_home_in_every_group(folder: Path, pids: dict[str, int]) -> float | None:
     """Returns the seconds until the cluster is whole."""
     nodes = {json.loads(file.read_text())["address"]: file.stem for file in (folder / "nodes").iterdir()}
-    victims = {server["group"]: nodes[server["address"]] for server in status()["servers"] if server["homes"] > 0}
+    victims = {
+        server["group"]: nodes[server["address"]] for server in status()["servers"] if server["homes"] > 0
+    }
     for node in victims.values():
         os.kill(pids[node], signal.SIGKILL)
     killed_at = time.time()
@@ -55,7 +58,7 @@ def kill_a_home_in_every_group(folder, pids):
     return None
 
 
-def measure(folder, options, clients):
+def measure(folder: Path, options: argparse.Namespace, clients: int) -> dict[str, Any]:
     pids = {file.stem: int(file.read_text()) for file in (folder / "pids").iterdir()}
     if options.connect_timeout_ms:
         with open(folder / "cluster.toml", "a") as config:
@@ -66,11 +69,14 @@ def measure(folder, options, clients):
     job += ["--no-load", "--clients", clients, "--warmup", 0, "--seconds", WARMUP_SECONDS + 2 * SECONDS]
     with subprocess.Popen([TESSERA, *map(str, job)], stdout=subprocess.PIPE, text=True) as bench:
         time.sleep(WARMUP_SECONDS)
-        children = Path(f"/proc/{bench.pid}/task/{bench.pid}/children").read_text().split()
-        roles = {role: [pid for node, pid in pids.items() if node.startswith(role)] for role in ("memd", "keeper", "etcd")}
+        children = list(map(int, Path(f"/proc/{bench.pid}/task/{bench.pid}/children").read_text().split()))
+        roles = {
+            role: [pid for node, pid in pids.items() if node.startswith(role)]
+            for role in ("memd", "keeper", "etcd")
+        }
         roles["client"] = children
 
-        def read_clocks():
+        def read_clocks() -> tuple[dict[str, float], float]:
             return {role: sum(map(cpu_seconds, members)) for role, members in roles.items()}, time.time()
 
         before, began = read_clocks()
@@ -87,7 +93,7 @@ def measure(folder, options, clients):
         sys.exit(bench.returncode)
     result = json.loads(output)
 
-    def seconds(start, end):
+    def seconds(start: float, end: float) -> Any:
         return result["series"][max(int(start - result["started_at"]), 0) : int(end - result["started_at"])]
 
     steady = seconds(began, ended)
@@ -95,7 +101,9 @@ def measure(folder, options, clients):
     figures = {key: result[key] for key in ("wrong", "failed", "unknown", "first_failure") if key in result}
     figures |= {
         "ops_per_second": round(rate),
-        "cpu_us": {role: round((after[role] - before[role]) / (ended - began) / rate * 1e6, 2) for role in roles},
+        "cpu_us": {
+            role: round((after[role] - before[role]) / (ended - began) / rate * 1e6, 2) for role in roles
+        },
         "messages_per_op": round(result["per_op"]["messages"], 2),
         "p99_ms": round(statistics.median(second["p99_us"] for second in steady) / 1e3, 1),
         "longest_at_start_ms": round(max(second["max_us"] for second in seconds(0, began)) / 1e3),
@@ -110,11 +118,13 @@ def measure(folder, options, clients):
     return figures
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, nargs="+", default=[10, 20, 40])
     parser.add_argument("--clients", type=int, nargs="+", default=[64, 1800])
-    parser.add_argument("--rate", type=int, default=18_000, help="operations a second, of all clients together")
+    parser.add_argument(
+        "--rate", type=int, default=18_000, help="operations a second, of all clients together"
+    )
     parser.add_argument("--keys", type=int, default=1_000_000)
     parser.add_argument("--kill", action="store_true", help="end by killing a home in every group at once")
     parser.add_argument("--connect-timeout-ms", type=int, help="for a machine that 1,800 starts overwhelm")
@@ -124,8 +134,18 @@ def main():
     for servers in options.servers:
         for clients in options.clients:
             with tempfile.TemporaryDirectory() as folder:
-                tessera("up", "--dir", folder, "--servers", servers, "--groups", servers // 10, "--code", "8+1",
-                        *options.up_flags)
+                tessera(
+                    "up",
+                    "--dir",
+                    folder,
+                    "--servers",
+                    servers,
+                    "--groups",
+                    servers // 10,
+                    "--code",
+                    "8+1",
+                    *options.up_flags,
+                )
                 os.environ["TESSERA_CONFIG"] = f"{folder}/cluster.toml"
                 try:
                     figures = measure(Path(folder), options, clients)
