@@ -91,14 +91,8 @@ class Reconfiguration {
     if (!co_await segments_.load(copies)) co_return false;
     CopySet cut_on = 0;
     std::vector<Copy> witnesses;
-    for (size_t i = 0; i < before.copies.size(); ++i) {
-      const bool goes_on = std::ranges::count(copies, before.copies[i].salt, &Copy::salt) != 0;
-      if (!goes_on && change_.forced) continue;
-      // Nothing reads a dropped log, but a late write that only it took could not tell its fate.
-      if (!goes_on && !co_await seal_log(tenure_, before.copies[i], table_)) co_return false;
-      cut_on |= kHomeCopy << i;
-      if (replays && before.copies[i].salt != home.salt) witnesses.push_back(before.copies[i]);
-    }
+    if (!co_await seal_dropped(before, copies, cut_on, witnesses)) co_return false;
+    if (!replays) witnesses.clear();
     for (size_t i = copies.size(); i-- > 0;) {
       if (i > 0 && TESSERA_MUTANT(give_without_cut)) continue;
       if (!co_await seal_log(tenure_, copies[i], table_)) co_return false;
@@ -144,6 +138,21 @@ class Reconfiguration {
     tenure_.report().failovers += change_.forced ? 1 : 0;
     tenure_.log(change_.forced ? Severity::kWarning : Severity::kInfo,
                 story + "; paused for " + std::to_string((tenure_.env().now() - began_) / 1ms) + " ms");
+    co_return true;
+  }
+
+  // Notes in `cut_on` those copies and the ones that go on, and in `witnesses` all of them but the new home.
+  Task<bool> seal_dropped(const View& before, const std::vector<Copy>& copies, CopySet& cut_on,
+                          std::vector<Copy>& witnesses) {
+    for (size_t i = 0; i < before.copies.size(); ++i) {
+      const Copy& copy = before.copies[i];
+      const bool goes_on = std::ranges::count(copies, copy.salt, &Copy::salt) != 0;
+      if (!goes_on && change_.forced) continue;
+      // A late write that only a dropped copy took could not tell its fate.
+      if (!goes_on && !co_await seal_log(tenure_, copy, table_)) co_return false;
+      cut_on |= kHomeCopy << i;
+      if (copy.salt != copies.front().salt) witnesses.push_back(copy);
+    }
     co_return true;
   }
 
