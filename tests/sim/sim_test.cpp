@@ -98,8 +98,7 @@ TEST(Simulator, ReachesEveryProbe) {
 const Profile* hunting_ground(std::string_view mutant) {
   const std::map<std::string_view, std::vector<std::string_view>> grounds{
       {"stale",
-       {"no_get_home_epoch", "no_get_standby_epoch", "no_lease_wait", "no_take_epoch", "read_log_first",
-        "free_without_cut"}},
+       {"no_get_home_epoch", "no_get_standby_epoch", "no_lease_wait", "no_take_epoch", "read_log_first"}},
       {"inserts", {"ignore_claims", "no_recheck", "held_on_empty"}},
       {"folding",
        {"no_keeper_cut", "drop_tombstones", "free_before_ckpt", "ckpt_strictly_higher", "blind_free"}},

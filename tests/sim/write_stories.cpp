@@ -246,6 +246,15 @@ void a_reader_sleeps_while_the_log_is_reused(Stage& stage) {
   stage.finish(slow);
 }
 
+// The standby is dropped, its extents are freed, and it gets a new copy.
+void drop_and_take_back(Stage& stage, ServerProcess& standby) {
+  stage.hold(stage.keeper(), standby);
+  stage.until_failover();
+  stage.release(stage.keeper(), standby);
+  stage.world.run_for(8s);
+  expect(&stage.standby() == &standby, "the copy moves back");
+}
+
 void a_chunk_is_taken_in_memory_that_was_reused(Stage& stage) {
   ClientProcess& ann = stage.client("ann", 30s);
   ServerProcess& standby = stage.standby();
@@ -254,17 +263,32 @@ void a_chunk_is_taken_in_memory_that_was_reused(Stage& stage) {
   stage.start(ann, putting("sword", "ann"));
   stage.world.run_for(1ms);
   ann.machine.pause();
-  // The standby is dropped, and then gets a new copy in the same extents.
-  stage.hold(stage.keeper(), standby);
-  stage.until_failover();
-  stage.release(stage.keeper(), standby);
-  stage.world.run_for(8s);
-  expect(&stage.standby() == &standby, "the copy moves back");
+  drop_and_take_back(stage, standby);
   const auto chunk_table = [&] { return stage.image().read(stage.view().copies[1], 0, 32 * kWordBytes); };
   const std::string before = chunk_table();
   stage.release(ann, standby);
   stage.world.run_for(25ms);
   expect(chunk_table() == before, "a verb that arrives late changes nothing");
+}
+
+void an_append_lands_in_freed_memory(Stage& stage) {
+  ClientProcess& ann = stage.client("sword", 30s);
+  ServerProcess& standby = stage.standby();
+  const Copy dropped = stage.view().copies[1];
+  stage.hold(ann, stage.home());
+  stage.hold(ann, standby);
+  stage.start(ann, putting("sword", "ann"));
+  stage.world.run_for(1ms);
+  ann.machine.pause();
+  drop_and_take_back(stage, standby);
+  const auto log = [&] {
+    ShardImage image = stage.image();
+    return image.read(dropped, image.layout.log(0), stage.view().geometry().log_bytes);
+  };
+  const std::string before = log();
+  stage.release(ann, standby);
+  stage.world.run_for(25ms);
+  expect(log() == before, "an append that arrives late changes nothing");
 }
 
 void a_dead_record_lies_in_a_reused_chunk(Stage& stage) {
@@ -317,6 +341,10 @@ std::vector<Story> write_stories() {
        a_chunk_is_taken_in_memory_that_was_reused,
        {.fold_age_ms = 10},
        {"no_salt"}},
+      {"AnAppendLandsInFreedMemory",
+       an_append_lands_in_freed_memory,
+       {.fold_age_ms = 10},
+       {"free_without_cut"}},
       {"ADeadRecordLiesInAReusedChunk",
        a_dead_record_lies_in_a_reused_chunk,
        {.fold_age_ms = 10, .open_chunk_ms = 150},
