@@ -77,14 +77,14 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
 
   g.view_bytes = 64 * kKiB;
   g.cell_bytes = 16 * kKiB;
-  // The largest record should also fit the narrower segments of a group that has lost m servers. Very small
+  // The largest record should also fit the narrower segments of a group that has lost m servers. Small
   // servers cannot afford that, and there it would wait in the log.
   const auto narrowest =
       static_cast<uint64_t>(std::clamp<int64_t>(int64_t{servers / groups} - (2 * int64_t{m}), 1, k));
   g.extent_bytes =
       std::max({std::clamp(std::bit_floor(region_bytes / 1024), 2 * kMiB, 64 * kMiB),
                 std::bit_ceil(divide_up(frame, k)),
-                std::min(std::bit_ceil(divide_up(frame, narrowest)), std::bit_floor(region_bytes / 64))});
+                std::min(std::bit_ceil(divide_up(frame, narrowest)), std::bit_floor(region_bytes / 256))});
   // The cap keeps a replay well under a second.
   g.log_bytes = log_bytes != 0 ? log_bytes
                                : std::clamp(std::bit_floor(region_bytes / 32 / per_group),

@@ -81,7 +81,8 @@ class Worker final : public KeeperHost::Running {
     const View& view = tenure_.view();
     const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
                          next.stranded != view.stranded;
-    if (changed) tell_of_members(next);
+    // Without etcd the view stays as it is, and the same news would be told at every step.
+    if (changed && tenure_.workplace().board.read()->in_touch) tell_of_members(next);
     auto change =
         plan_change(next, chores_->extents().homes(next), !next.copies.empty() && chores_->wants_new_home());
     const bool feasible = change && change->survives_a_crash(change->wanted);
