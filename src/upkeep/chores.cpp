@@ -34,6 +34,15 @@ Task<Time> Chores::step() {
                   : std::max(std::min(folder_.next_poll(), mover_.due().value_or(Time::max())), now + 1ms);
 }
 
+bool Chores::may_be_on(uint32_t member) {
+  const auto& copies = tenure_.view().copies;
+  const auto has_column = [member](const auto& entry) {
+    return std::ranges::count(entry.second.segment.columns, member, &Column::member) != 0;
+  };
+  return std::ranges::count(copies, member, &Copy::member) != 0 || (!copies.empty() && !segments_.loaded()) ||
+         std::ranges::any_of(segments_.all(), has_column);
+}
+
 Task<bool> Chores::work() {
   const auto& copies = tenure_.view().copies;
   if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
@@ -70,6 +79,10 @@ Task<bool> Chores::work() {
     finished &= co_await segments_.count_more();
   if (tenure_.view().retired.empty() && segments_.counted_copy() != nullptr) {
     if (segments_.in_sync()) finished &= co_await reclaim_and_fold();
+    if (segments_.in_sync() && segments_.counted() && !indexer_.copy_due() &&
+        std::exchange(look_for_unused_, false)) {
+      finished &= co_await forget_unused(tenure_, segments_, extents_);
+    }
     if (due(tenure_.view().spec.losses_accepted > tenure_.view().losses_accepted && tenure_.certain())) {
       finished &= co_await give_up_records(tenure_, segments_, extents_);
     }
@@ -133,6 +146,7 @@ Task<bool> Chores::take_stock() {
     stock_revision_ = tenure_.view().revision;
     quota_ = extents_.quota().value_or(quota_);
     mover_.plan();
+    look_for_unused_ = true;
   }
   if (std::exchange(stock_segments_, segments_.all().size()) != segments_.all().size() ||
       now + kStockInterval == next_stock_) {

@@ -20,6 +20,8 @@ class Chores {
 
   // Whether a standby should replace the home, whose index needs a replay.
   bool wants_new_home() const { return replace_home_ == tenure_.home().salt; }
+  // Whether a member has a copy or a block of the shard, or that is not known yet.
+  bool may_be_on(uint32_t member);
   SegmentTable& segments() { return segments_; }
   Extents& extents() { return extents_; }
 
@@ -43,6 +45,7 @@ class Chores {
   Scrubber scrubber_;
 
   bool busy_ = false;
+  bool look_for_unused_ = false;
   uint64_t replace_home_ = 0;
   uint64_t quota_ = tenure_.geometry().max_segments;
   bool room_for_copy_ = true;

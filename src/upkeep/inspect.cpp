@@ -1,5 +1,6 @@
 #include "upkeep/inspect.h"
 
+#include "base/check.h"
 #include "store/cluster.h"
 #include "upkeep/placement.h"
 #include "upkeep/segment_table.h"
@@ -90,6 +91,16 @@ class Inspection {
                : nullptr;
   }
 
+  // While a block is being moved the copies' tables differ, and either could be the one that lasts.
+  static void merge(const std::vector<Segment>& table, std::optional<std::vector<Segment>>& all) {
+    if (!all) all.emplace();
+    std::map<uint32_t, Segment> known;
+    for (const Segment& segment : *all) known[segment.id] = segment;
+    for (const Segment& segment : table) {
+      if (known[segment.id].columns != segment.columns) all->push_back(segment);
+    }
+  }
+
   Task<> read_shard(const View& view) {
     for (const Copy& copy : view.copies) {
       const ServerReading* server = reading_of(view, copy.member);
@@ -98,13 +109,14 @@ class Inspection {
       Round round;
       if (&copy == view.copies.data())
         round.read(*server->link, Directory(status_.geometry).report(view.shard), mutable_bytes_of(report));
-      if (co_await round) status_.shards[view.shard].report = report;
-      segments_[view.shard] = co_await read_segments(*server->link, view, copy);
+      if (co_await round && &copy == view.copies.data()) status_.shards[view.shard].report = report;
+      if (const auto table = co_await read_segments(*server->link, view, copy))
+        merge(*table, segments_[view.shard]);
       EpochWord latest;
       Round behind;
       behind.read(*server->link, Directory(status_.geometry).signs(view.shard), mutable_bytes_of(latest));
       if (co_await behind && latest.revision > view.revision) overtaken_ = true;
-      if (segments_[view.shard]) break;
+      if (TESSERA_MUTANT(home_table_first) && segments_[view.shard]) break;
     }
   }
 

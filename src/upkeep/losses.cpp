@@ -10,6 +10,11 @@ namespace {
 // More than any slot's version reaches in days of being written flat out.
 constexpr uint64_t kVersionJump = uint64_t{1} << 40;
 
+bool is_lost(const View& view, const Segment& segment) {
+  return std::ranges::count_if(segment.columns,
+                               [&](const Column& column) { return view.is_up(column.member); }) < segment.k;
+}
+
 // Empties a slot at a version above every number that it can have granted. The live slot goes first: if
 // this keeper dies before the checkpoints follow, the key is merely unreadable again.
 Task<bool> erase_slot(Tenure& tenure, Sighting seen, uint64_t& erased) {
@@ -52,6 +57,34 @@ View give_up_index(View view) {
   view.first_version += kVersionJump;
   view.losses_accepted = view.spec.losses_accepted;
   return view;
+}
+
+Task<bool> forget_unused(Tenure& tenure, SegmentTable& segments, Extents& extents) {
+  std::set<uint32_t> unused;
+  for (const auto& [id, state] : segments.all()) {
+    if (state.live_bytes == 0 && !state.searched_for && is_lost(tenure.view(), state.segment))
+      unused.insert(id);
+  }
+  const std::set<uint32_t> suspects = unused;
+  std::vector<Word> words;
+  for (const Copy& copy : tenure.view().copies) {
+    for (uint64_t first = 0; first < tenure.layout().slots() && !unused.empty(); first += kSlotsPerStep) {
+      words.resize(std::min(tenure.layout().slots() - first, kSlotsPerStep));
+      if (!co_await read_words(tenure, copy, tenure.layout().slot(first), words)) co_return false;
+      for (const Word word : words) {
+        const Slot slot(word);
+        if (!slot.intact()) unused.clear();
+        if (slot.full() && !in_log(tenure.geometry(), slot.address()))
+          unused.erase(segment_place(tenure.geometry(), slot.address()).id);
+      }
+    }
+  }
+  for (const uint32_t id : suspects) segments.find(id)->searched_for = true;
+  for (const uint32_t id : unused) {
+    extents.ask_for_sweep();
+    if (!co_await segments.erase(id)) co_return false;
+  }
+  co_return true;
 }
 
 Task<bool> give_up_records(Tenure& tenure, SegmentTable& segments, Extents& extents) {

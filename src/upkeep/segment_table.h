@@ -10,9 +10,10 @@ namespace tessera {
 struct SegmentState {
   Segment segment;
   Time born;
-  bool open = false;     // Stripes are still being added.
-  bool doomed = false;   // Its records are being moved out, so none may be added.
-  bool damaged = false;  // A record in it is beyond repair, so it cannot be cleaned.
+  bool open = false;          // Stripes are still being added.
+  bool doomed = false;        // Its records are being moved out, so none may be added.
+  bool searched_for = false;  // It was unreadable, and the indexes have been searched for it.
+  bool damaged = false;       // A record in it is beyond repair, so it cannot be cleaned.
   // By the checkpoint. It guides cleaning, and nothing is ever freed on its word.
   uint64_t live_bytes = 0;
   std::map<int64_t, uint64_t> expiring;  // Bytes, by a time at which they will have expired.
@@ -39,6 +40,7 @@ class SegmentTable {
   Task<bool> load(std::vector<Copy> copies);
   // Writes all of it. Until that has succeeded, the copies may differ from each other and from this table.
   Task<bool> write_to(std::vector<Copy> copies);
+  bool loaded() const { return !entry_in_use_.empty(); }
   bool in_sync() const { return in_sync_; }
   void doubt_copies() { in_sync_ = false; }
 

@@ -74,6 +74,8 @@ Task<bool> Tenure::servers_allow(const View& view) {
   }
   co_await reads.join();
   const auto is_behind = [&](const View& stored) {
+    // This keeper's own view counts too, unless etcd has since been recovered under a higher term.
+    if (stored.term <= view_.term && stored.revision < view_.revision) return true;
     return stored.revision < highest.revision || stored.epoch < highest.epoch || stored.term < highest.term;
   };
   std::map<uint32_t, uint32_t> silent;  // By group.
@@ -202,10 +204,26 @@ bool Tenure::disturbed() {
   });
 }
 
-Task<View> Tenure::survey() {
+// A server that holds data leaves by being drained. A spec that simply lacks it, as one from an old copy of
+// etcd can, would have its data forgotten for good.
+bool Tenure::may_follow(const Spec& spec, const Holds& holds) {
+  for (const Member& member : view_.members) {
+    const ServerSpec* known = view_.spec.find(member.address);
+    if (spec.find(member.address) != nullptr || !member.up || known == nullptr || known->draining ||
+        !holds(member.id))
+      continue;
+    complain("the spec in etcd lacks " + member.address +
+             ", which holds data; add it again with `tessera add-server`");
+    return false;
+  }
+  return true;
+}
+
+Task<View> Tenure::survey(Holds holds) {
   surveyed_ = workplace_.board.read();
   View next = view_;
-  if (surveyed_->spec.serial > next.spec.serial) next.spec = surveyed_->spec;
+  if (surveyed_->spec.serial > next.spec.serial && may_follow(surveyed_->spec, holds))
+    next.spec = surveyed_->spec;
   const auto matters = [&](const std::string& address) {
     const ServerSpec* server = next.spec.find(address);
     return server != nullptr && (next.member_at(address) != nullptr ||

@@ -33,7 +33,8 @@ class Tenure final : SegmentReader::Members {
   bool deposed() const { return deposed_; }
 
   // Takes over each server that it can, and returns the view with its spec and members brought up to date.
-  Task<View> survey();
+  using Holds = std::function<bool(uint32_t member)>;
+  Task<View> survey(Holds holds);
   // Whether a survey might now find something new. It also ends waits on dead servers.
   bool disturbed();
   // Whether a server was taken over since the last call.
@@ -90,6 +91,7 @@ class Tenure final : SegmentReader::Members {
   Link* if_down(uint32_t /*member*/) override { return nullptr; }
   Task<bool> servers_allow(const View& view);
   Task<> read_revision(std::string address, Newest& highest, std::set<std::string>& answered);
+  bool may_follow(const Spec& spec, const Holds& holds);
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
   Task<bool> store(View next);

@@ -54,7 +54,7 @@ class Worker final : public KeeperHost::Running {
     }
     if (!chores_) co_return next_claim_;
 
-    View next = co_await tenure_.survey();
+    View next = co_await tenure_.survey([this](uint32_t member) { return chores_->may_be_on(member); });
     if (tenure_.deposed()) co_return env_.now();
     co_await follow(std::move(next));
     const View& view = tenure_.view();
