@@ -35,6 +35,25 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 | recover-etcd waited for ever for servers that had just been drained and removed. | Changes that never ended | It does not count them. |
 | After etcd was restored, keepers ignored edits of the spec, or were deposed for ever without saying why. | Changes that never ended | Recovery always jumps the serial and the term. |
 
+## The first million seeds
+
+On c2e9cf7, 38 of 1,008,000 seeds failed. None gave a wrong answer.
+
+| seeds, for example | cause | fix |
+|---|---|---|
+| 284025, 13368 | A keeper died with a segment half added or half erased. It later lost its servers, and though nothing used it, the cluster was never whole. | Unreadable segments that no slot points into are freed. |
+| 789643 | A second `recover-etcd` brought back a spec without a new group. The keeper forgot those servers, and the shard's data with them. | A keeper ignores a spec that lacks an undrained server with its data. |
+| 262056 | After etcd was restored, a keeper that reached only a dropped server went back to an old view. | It compares with the view that it had. A keeper that had none can still do this, so the runbook stops keepers first. |
+| 956846 | Status said whole while a moved block was recorded only on the standbys. Inferred from the trace. | Status reads every copy's table. The `home_table_first` mutant takes out both guards. |
+
+These have no stories yet. The last fix reshuffled every seed, so the seeds above replay only on c2e9cf7.
+
+**Wrong guess.** That a keeper should take no shard while a copy and more than `m` servers are unheard. It made 4,400 of the next
+million seeds fail, because the loss of one rack looks just like that. It was taken out again.
+
+A real-process test then showed a get that reported its key as lost. The likely cause was another key with the same fingerprint,
+whose record was lost and came first. A get now looks at the remaining slots.
+
 ## Faults of the test itself
 
 | fault | change |

@@ -192,13 +192,17 @@ void Getter::conclude(Get& get, const Fetched* found) {
 Task<> Getter::go_on_alone(Get get, std::shared_ptr<Route> route, std::optional<Fetched> found) {
   Job& job = *get.job;
   Shard& shard = *get.shard;
+  bool unreadable = false;
   while (!found || found->record.key != job.key) {
     found.reset();
     if (!get.advance(*route)) break;
     const Fetch result = co_await fetch(shard, route, job, get.seen, found.emplace());
     if (result == Fetch::kChanged) co_return add(job);
-    if (result == Fetch::kTrouble) co_return co_await retry_later(job, &shard, route.get());
+    // That may be another key's record, so the rest are still worth a look.
+    if (result == Fetch::kTrouble) found.reset();
+    unreadable = unreadable || result == Fetch::kTrouble;
   }
+  if (!found && unreadable) co_return co_await retry_later(job, &shard, route.get());
   if (!found && !get.buckets) {
     cluster_.hints().forget(job.hash);
     co_return add(job);
