@@ -10,10 +10,14 @@ from runs of 5 or 6 seconds. Runs of one build differ by about 10%, and the firs
 | The first version: a coroutine for each request | 43154e0 | 14.3 | 123,000 and 129,000 |
 | A turn's gets run together; messages leave in lockstep; blocks come from huge pages; no timers in a batch; parity on the homes | ddf149c | 11.1 | 142,000 to 173,000 |
 | A sixth fewer instructions in the client, by callgrind | 793d1cf | 11.1 | 167,000, with Valkey at 130,000 in that run |
+| The same with later fixes, timed for 30 s after 20 s of warm-up | 2b6dd7c | | 134,000 to 147,000, with Valkey at 120,000 to 131,000 |
+
+The short runs flatter Tessera, because cleaning has not settled: 1.29 times Valkey became 1.12. Some of that fall may also be
+the later fixes, which added a clock reading to each submit and a look at the sockets before each tick. They were not timed apart.
 
 ## What is left
 
-Twice Valkey means about 930 us a tick. It takes about 1,450.
+Twice Valkey means about 930 us a tick. In the short runs it took about 1,450.
 
 | part | us a tick | how that is known |
 |---|---|---|
@@ -49,7 +53,7 @@ The bare-TCP program is `benchmarks/exchange.cpp` in commit 793d1cf.
 - **Reading records in place in the receive buffer:** perhaps 3%.
 - **More garbage when memory is plentiful:** perhaps 3%, for a memory ratio of 1.8 in place of 1.6.
 
-Together those might reach 1.6 times Valkey, and not 2.
+Together those might reach 1.4 times Valkey, and not 2.
 
 **Wrong guesses.** That an exchange would cost 15 us: it costs 45. That a request's own code would cost 0.3 us: a client
 that sleeps for 50 ms wakes with nothing cached, and the first version spent 2 us on the 4 KB that each get touched. That
