@@ -21,3 +21,14 @@ Only the third was built. Against one local etcd on a busy 32-core machine, a li
 
 **Checked against etcd 3.4.23** (`tests/keeper`): a keep-alive of a lapsed lease answers 200 with no `TTL`; a failed
 transaction has no `succeeded`; an empty value has no `value`.
+
+**Read against the sources of 3.4.45, 3.5.33, 3.6.14 and 3.7.1.** Three assumptions were wrong.
+
+| assumed | fact | effect, before the fix |
+|---|---|---|
+| An error has an `error` field. | From 3.6 the gateway is grpc-gateway 2, whose errors have only `code` and `message`. | A full etcd read as "not etcd's", and a lapsed lease as "no /v3/ gateway". |
+| A keep-alive's reply is one JSON object. | It is a stream, and an error may follow the answer on the next line. | A good renewal counted as a failure. |
+| A live lease means that its key holds the last value put. | Deleting the key leaves the lease, and a put that timed out can land after a later one. | The keeper never announced itself again. It now compares its key with each list that it reads. |
+
+Only 3.4.16 and 3.4.23 were run. The newer forms of reply are tested against a scripted server.
+Idle, with 8 servers and 2 keepers, etcd takes 0.9 to 1.1% of a core, each keeper 0.7 to 0.8%, and the servers 0.8% together.

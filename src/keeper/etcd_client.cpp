@@ -4,6 +4,7 @@
 #include <httplib.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
@@ -42,13 +43,20 @@ std::string end_of(std::string prefix) {
   return prefix;
 }
 
+// A stream has one message a line, and may end with an error after a good answer.
+json first_message(const std::string& body) {
+  return json::parse(body.substr(0, body.find('\n')), nullptr, false);
+}
+
 // Why this is not an answer, if it is not one.
 std::optional<std::string> find_problem(const httplib::Result& reply, const json& body) {
   if (!reply) {
     return reply.error() == httplib::Error::Connection ? "cannot connect" : "no answer";
   }
-  // A streamed reply carries its error under status 200.
-  if (body.contains("error")) return body.at("error").dump().substr(0, 200);
+  // A streamed reply carries its "error" under status 200. From 3.6 on, other errors have only a "message".
+  for (const char* field : {"error", "message"}) {
+    if (body.contains(field)) return body.at(field).dump().substr(0, 200);
+  }
   if (reply->status == 404) return "it has no /v3/ gateway; set enable-grpc-gateway: true";
   if (reply->status != 200 || !(body.contains("header") || body.contains("result"))) {
     return "the answer (HTTP " + std::to_string(reply->status) + ") is not etcd's";
@@ -84,7 +92,7 @@ json EtcdClient::post(const std::string& path, const json& request) {
   for (size_t tried = 0; tried < endpoints_.size() && !aborted_; ++tried) {
     const Endpoint& endpoint = endpoints_[current_];
     const httplib::Result reply = endpoint.http->Post(path, headers, request.dump(), "application/json");
-    json body = reply ? json::parse(reply->body, nullptr, false) : json();
+    json body = reply ? first_message(reply->body) : json();
     const std::optional<std::string> problem = find_problem(reply, body);
     if (!problem) return body;
     problems += (problems.empty() ? "etcd at " : "; at ") + endpoint.address + ": " + *problem;
@@ -102,6 +110,11 @@ std::vector<Coordinator::Entry> EtcdClient::list(const std::string& prefix) {
     entries.push_back({decode(pair.at("key")).substr(key_prefix_.size()), decode(pair.value("value", "")),
                        integer(pair, "mod_revision")});
   }
+  // A lease outlives its key's deletion, and a put that timed out may land after a later one.
+  const auto stands = [&](const auto& entry) {
+    return entry.key == announced_.key && entry.value == announced_.value;
+  };
+  if (announced_.key.starts_with(prefix) && std::ranges::none_of(entries, stands)) announced_.value.reset();
   return entries;
 }
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <httplib.h>
 
 #include <csignal>
 
@@ -95,6 +96,15 @@ TEST_F(Etcd, AnnouncesWithoutWritingAgainAndAfterALapse) {
   EXPECT_EQ(list("k/").at(0).value, "2");
 }
 
+TEST_F(Etcd, AnnouncesAgainWhenItsKeyWasChangedUnderALiveLease) {
+  start(1);
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "new", 60s)));
+  ASSERT_TRUE(loop.run(etcd->commit("k/a", "stale", list("k/").at(0).revision)));
+  ASSERT_EQ(list("k/").at(0).value, "stale");
+  ASSERT_TRUE(loop.run(etcd->announce("k/a", "new", 60s)));
+  EXPECT_EQ(list("k/").at(0).value, "new");
+}
+
 TEST_F(Etcd, GivesUpOnAFrozenEtcdAndDropsAbandonedCalls) {
   start(1);
   members[0].signal(SIGSTOP);
@@ -136,6 +146,55 @@ TEST_F(Etcd, SaysWhyAnEndpointIsOfNoUse) {
   EXPECT_FALSE(loop.run(etcd->list("")));
   EXPECT_THAT(etcd->last_error(), HasSubstr(config.etcd[0] + ": cannot connect"));
   EXPECT_THAT(etcd->last_error(), HasSubstr(config.etcd[1] + ": the answer (HTTP 413) is not etcd's"));
+}
+
+// Gives fixed replies, in forms that the installed etcd does not.
+class ScriptedEtcd : public Etcd {
+ protected:
+  ~ScriptedEtcd() override {
+    etcd.reset();
+    server.stop();
+  }
+
+  void reply(const std::string& path, int status, const std::string& body) {
+    server.Post(path, [=](const httplib::Request&, httplib::Response& response) {
+      response.status = status;
+      response.set_content(body, "application/json");
+    });
+  }
+
+  void serve() {
+    config.etcd = {"127.0.0.1:" + std::to_string(server.bind_to_any_port("127.0.0.1"))};
+    thread = std::jthread([this] { server.listen_after_bind(); });
+    ASSERT_TRUE(eventually([&] { return server.is_running(); }));
+    etcd.emplace(loop, config);
+  }
+
+  httplib::Server server;
+  std::jthread thread;
+};
+
+TEST_F(ScriptedEtcd, QuotesErrorsInTheFormOfVersion36) {
+  reply("/v3/kv/txn", 429, R"({"code":8, "message":"etcdserver: mvcc: database space exceeded"})");
+  reply("/v3/lease/grant", 200, R"({"header":{}, "ID":"7", "TTL":"2"})");
+  reply("/v3/kv/put", 404, R"({"code":5, "message":"etcdserver: requested lease not found"})");
+  serve();
+  EXPECT_FALSE(loop.run(etcd->commit("k", "v", 0)));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("database space exceeded"));
+  EXPECT_FALSE(loop.run(etcd->announce("k", "v", 2s)));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("lease not found"));
+}
+
+TEST_F(ScriptedEtcd, TakesARenewalWhoseStreamThenEndsWithAnError) {
+  reply("/v3/lease/grant", 200, R"({"header":{}, "ID":"7", "TTL":"2"})");
+  reply("/v3/kv/put", 200, R"({"header":{}})");
+  reply("/v3/lease/keepalive", 200,
+        R"({"result":{"header":{}, "ID":"7", "TTL":"2"}})"
+        "\n"
+        R"({"error":{"code":1, "message":"context canceled"}})");
+  serve();
+  ASSERT_TRUE(loop.run(etcd->announce("k", "v", 2s)));
+  EXPECT_TRUE(loop.run(etcd->announce("k", "v", 2s))) << etcd->last_error();
 }
 
 }  // namespace
