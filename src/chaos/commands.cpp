@@ -27,7 +27,8 @@ void add_key_options(CLI::App& command, KeySpace& keys) {
   add_number(command, "--keys", keys.cold_keys, 1, 100'000'000, "Keys that are seldom written");
   add_number(command, "--hot-keys", keys.hot_keys, 0, 10'000, "Keys that every client gets and puts at once");
   add_number(command, "--mixed-keys", keys.mixed_keys, 0, 10'000, "Keys that get every kind of operation");
-  add_number(command, "--value-size", keys.value_bytes, 0, 65'536, "The usual size of a value, in bytes");
+  add_number(command, "--value-size", keys.value_bytes, 0, TESSERA_MAX_VALUE_BYTES / 2,
+             "The usual size of a value, in bytes");
 }
 
 void add_record(CLI::App& chaos) {

@@ -1,6 +1,6 @@
 // The start of every server's region. These addresses are never reused.
 //
-//   region header | for each shard: signs, call, owner, report, view | extent table
+//   region header | for each shard: signs, call, owner, report, priority words, view | extent table
 #pragma once
 
 #include <optional>
@@ -40,11 +40,11 @@ struct PriorityWord {
   uint32_t since_ms = 0;
   uint64_t ticket = 0;  // 0: nobody asks.
 };
+constexpr uint32_t kPriorityWords = 32;  // Of a shard.
 
 // What a client reads behind its other verbs.
 struct Signs {
   EpochWord epoch;
-  PriorityWord priority;
 };
 
 // What clients ask of the keeper, in the call word.
@@ -93,10 +93,10 @@ class Directory {
   explicit Directory(const Geometry& geometry) : Directory(geometry.shards, geometry.view_bytes) {}
 
   uint64_t signs(uint32_t shard) const { return kShardsAt + (shard * stride_); }
-  uint64_t priority(uint32_t shard) const { return signs(shard) + offsetof(Signs, priority); }
   uint64_t call(uint32_t shard) const { return signs(shard) + sizeof(Signs); }
   uint64_t owner(uint32_t shard) const { return call(shard) + kWordBytes; }
   uint64_t report(uint32_t shard) const { return owner(shard) + kWordBytes; }
+  uint64_t priorities(uint32_t shard) const { return signs(shard) + kPrioritiesAt; }
   uint64_t view(uint32_t shard) const { return signs(shard) + kViewAt; }
   uint64_t extent_entry(uint64_t extent) const { return signs(shards_) + (extent * kWordBytes); }
 
@@ -107,8 +107,9 @@ class Directory {
 
  private:
   static constexpr uint64_t kShardsAt = 64;
-  static constexpr uint64_t kViewAt = 384;
-  static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) <= kViewAt);
+  static constexpr uint64_t kPrioritiesAt = 384;
+  static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
+  static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) <= kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t stride_;

@@ -21,21 +21,24 @@ bool Contention::is_stale(Sighting seen) {
   if (watched == watched_.end()) watched = watched_.insert(watched_.end(), {seen.index, 0, now});
   if (watched->number != seen.slot.granted_number()) *watched = {seen.index, seen.slot.granted_number(), now};
   // Each claim over another doubles the wait, so that slow writers do not overtake each other for ever.
-  const Duration patience =
-      (kLeastPatience + (4 * round_trip_)) * (1 << std::min(seen.slot.claims() - 1, 7U));
-  return now - watched->since >= std::min(patience, kMostPatience + (8 * round_trip_));
+  const Duration round_trip = shard_.priorities().round_trip();
+  const Duration patience = (kLeastPatience + (4 * round_trip)) * (1 << std::min(seen.slot.claims() - 1, 7U));
+  return now - watched->since >= std::min(patience, kMostPatience + (8 * round_trip));
 }
 
+// Its holder sits out the write that is under way, looks, and then makes its own.
 bool Contention::priority_is_stale() const {
-  return shard_.cluster().env().now() - shard_.priority_since() > kMostPatience;
+  const Priorities& priorities = shard_.priorities();
+  return shard_.cluster().env().now() - priorities.of(key_).since >
+         kMostPatience + (12 * priorities.round_trip());
 }
 
 bool Contention::must_stand_back(const Route& route) {
-  const PriorityWord& priority = shard_.priority();
+  const PriorityWord& priority = this->priority();
   if (priority.ticket == 0 || priority.ticket == ticket_ || priority.key != key_) return false;
   if (!priority_is_stale()) return true;
   TESSERA_PROBE("stale priority cleared");
-  shard_.swap_priority(route, priority, {});
+  shard_.priorities().swap(route, key_, priority, {});
   return false;
 }
 
@@ -46,32 +49,42 @@ void Contention::count_loss() {
 
 // The more writers there are, the longer each has waited. So together they look at a steady rate, and do
 // not swamp the home that the winner needs.
-Duration Contention::back_off(Time begin) {
+Duration Contention::back_off() {
   count_loss();
-  const Duration age = shard_.cluster().env().now() - begin;
+  const Duration age = shard_.cluster().env().now() - begin_;
   Duration most = std::clamp<Duration>(age / 2, 300us, kLongestPause);
   if (age > kOverdue) most /= 4;
-  if (shard_.priority().ticket == ticket_) most = 100us;
+  if (priority().ticket == ticket_) most = 100us;
   return (most / 2) + Duration(shard_.cluster().random().below(static_cast<uint64_t>(most.count() / 2)));
 }
 
-bool Contention::press(const Route& route, Time begin) {
+bool Contention::press(const Route& route) {
   Env& env = shard_.cluster().env();
-  const PriorityWord& priority = shard_.priority();
+  const PriorityWord& priority = this->priority();
   if (losses_ == 0 || priority.ticket == ticket_) return false;
-  const Duration age = env.now() - begin;
+  const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;
   if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket_};
   // Taking it from a writer of about the same age would only waste that one's turn.
   const bool much_older = static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > age / 4;
   if (priority.ticket != 0 && !much_older && !priority_is_stale()) return false;
   TESSERA_PROBE("priority asked for");
-  shard_.swap_priority(route, priority, *asked_);
+  shard_.priorities().swap(route, key_, priority, *asked_);
   return true;
 }
 
+void Contention::look(Round& round, const Route& route) {
+  looked_at_ = shard_.cluster().env().now();
+  shard_.priorities().read(round, route, key_, shown_);
+}
+
+void Contention::looked() {
+  shard_.priorities().note(key_, shown_);
+  shard_.priorities().note_round_trip(shard_.cluster().env().now() - looked_at_);
+}
+
 void Contention::withdraw(const Route& route) {
-  if (asked_) shard_.swap_priority(route, *asked_, {});
+  if (asked_) shard_.priorities().swap(route, key_, *asked_, {});
 }
 
 }  // namespace tessera

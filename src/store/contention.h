@@ -7,8 +7,8 @@ namespace tessera {
 
 class Contention {
  public:
-  Contention(Shard& shard, KeyHash hash, uint64_t ticket)
-      : shard_(shard), key_(static_cast<uint32_t>(hash.low)), ticket_(ticket) {}
+  Contention(Shard& shard, KeyHash hash, uint64_t ticket, Time begin)
+      : shard_(shard), key_(static_cast<uint32_t>(hash.low)), ticket_(ticket), begin_(begin) {}
 
   // Whether this claim has stood unchanged for so long that its holder is presumably dead.
   bool is_stale(Sighting seen);
@@ -17,12 +17,14 @@ class Contention {
 
   void count_loss();
   uint32_t losses() const { return losses_; }
-  // Counts a loss, and returns how long a writer that began at `begin` should wait before it looks again.
-  Duration back_off(Time begin);
+  // Counts a loss, and returns how long to wait before looking again.
+  Duration back_off();
   // Asks for priority if it has been losing for a while, and says whether it did.
-  bool press(const Route& route, Time begin);
+  bool press(const Route& route);
   void withdraw(const Route& route);
-  void note_round_trip(Duration time) { round_trip_ = time; }
+  // Adds the key's priority word to a look at its slot, and takes note of both once they are answered.
+  void look(Round& round, const Route& route);
+  void looked();
 
  private:
   struct Watched {
@@ -30,13 +32,16 @@ class Contention {
     uint64_t number;
     Time since;
   };
+  const PriorityWord& priority() const { return shard_.priorities().of(key_).word; }
   bool priority_is_stale() const;
 
   Shard& shard_;
   uint32_t key_;
   uint64_t ticket_;
+  Time begin_;
   uint32_t losses_ = 0;
-  Duration round_trip_{0};
+  Time looked_at_;
+  PriorityWord shown_;
   std::optional<PriorityWord> asked_;
   std::vector<Watched> watched_;
 };

@@ -16,6 +16,7 @@ Shard::Shard(Cluster& cluster, View view)
       geometry_(view.geometry()),
       directory_(geometry_),
       codec_(geometry_.hash_seed, view.shard),
+      priorities_(cluster.env(), directory_.priorities(view.shard)),
       reader_(cluster.env(), geometry_, *this),
       view_changed_(cluster.env()),
       log_(cluster.env(), *this) {
@@ -70,15 +71,7 @@ bool Shard::shows_epoch(const Route& route, const Signs& signs) {
 bool Shard::home_shows_epoch(const Route& route, const Signs& signs) {
   if (!shows_epoch(route, signs)) return TESSERA_MUTANT(no_get_home_epoch) && signs.epoch.epoch != 0;
   full_ = signs.epoch.full != 0;
-  if (signs.priority.ticket != priority_.ticket) priority_since_ = cluster_.env().now();
-  priority_ = signs.priority;
   return true;
-}
-
-void Shard::swap_priority(const Route& route, PriorityWord from, PriorityWord to) {
-  Link& home = route.home().peer->link();
-  home.cas(directory_.priority(view_.shard), as_word(from), as_word(to));
-  home.flush();
 }
 
 void Shard::call_keeper(const Route& route, Call call) {

@@ -6,6 +6,7 @@
 #include "format/directory.h"
 #include "format/record.h"
 #include "store/log_writer.h"
+#include "store/priorities.h"
 #include "store/route.h"
 #include "store/segment_reader.h"
 
@@ -34,9 +35,7 @@ class Shard final : SegmentReader::Members {
   bool shows_epoch(const Route& route, const Signs& signs);
   bool home_shows_epoch(const Route& route, const Signs& signs);
   bool full() const { return full_; }
-  const PriorityWord& priority() const { return priority_; }
-  Time priority_since() const { return priority_since_; }
-  void swap_priority(const Route& route, PriorityWord from, PriorityWord to);
+  Priorities& priorities() { return priorities_; }
   void call_keeper(const Route& route, Call call);
 
   // Whether the route's home was still the shard's home when a request began. kExact trusts no clock.
@@ -79,8 +78,7 @@ class Shard final : SegmentReader::Members {
   std::shared_ptr<Route> route_;
   uint64_t heard_revision_ = 0;
   bool full_ = false;
-  PriorityWord priority_;
-  Time priority_since_;
+  Priorities priorities_;
   struct Known {
     Segment segment;
     Time refresh_at;

@@ -50,14 +50,28 @@ Task<Write::Step> Write::read_slot(uint32_t index) {
   co_return Step::kSeen;
 }
 
+// A write that arrived meanwhile would otherwise wait for this one's turn, and then for its own.
+void Write::admit_queued() {
+  if (job_.queued.empty() || &requests_ != &job_.requests || logged_ || maybe_applied_) return;
+  // Among plain puts, one ends sooner by being overwritten, which it must see happen after it began.
+  if (seen_.slot.blind() && all_blind(requests_)) return;
+  TESSERA_PROBE("queued writes joined a waiting one");
+  requests_.splice(requests_.end(), job_.queued);
+  job_.begin = cluster_.moment();
+  began_ms_ = cluster_.env().wall_ms();
+  first_.reset();
+  inserting_ = surely_writes_ = false;
+}
+
 Task<Write::Step> Write::wait_for_others() {
   Env& env = cluster_.env();
   job_.delay = kContended;
-  const Duration pause = contention_.back_off(job_.begin.time);
+  const Duration pause = contention_.back_off();
   // In a batch the first looks ride on its other rounds. One that has just asked for priority looks at once.
   const bool rides = cluster_.batching() && contention_.losses() <= 4;
-  if (!contention_.press(*route_, job_.begin.time) && !rides) co_await sleep_for(env, pause);
+  if (!contention_.press(*route_) && !rides) co_await sleep_for(env, pause);
 
+  admit_queued();
   const Sighting old = seen_;
   Word word;
   Signs signs;
@@ -68,11 +82,11 @@ Task<Write::Step> Write::wait_for_others() {
     read.start(round, shard_, *route_, old.slot, kRecordHeaderBytes + key_.size());
   }
   round.read(home(), route_->slot_address(old.index), mutable_bytes_of(word));
+  contention_.look(round, *route_);
   shard_.read_signs(round, home(), signs);
   ++cluster_.stats().round_trips;
-  const Time start = env.now();
   if (!co_await round || !shard_.home_shows_epoch(*route_, signs)) co_return Step::kTrouble;
-  contention_.note_round_trip(env.now() - start);
+  contention_.looked();
   if (RecordCodec::starts_plain(read.bytes(), old, key_, hash_)) cluster_.hints().note(hash_, old, true);
   seen_.slot = route_->loaded(word);
   co_return Step::kSeen;
@@ -113,7 +127,7 @@ Task<Write::Step> Write::act() {
   }
   if (slot.claims() > 0) TESSERA_PROBE("claimed over");
   // A slow writer may never see a claim, and still lose every race for one.
-  contention_.press(*route_, job_.begin.time);
+  contention_.press(*route_);
   co_return co_await (slot.full() ? update() : insert());
 }
 
@@ -202,7 +216,7 @@ Task<Write::Step> Write::insert() {
     TESSERA_PROBE("insert met a rival claim");
     claim.release();
     if (contention_.is_stale(rival)) co_await bury_claim(shard_, route_, rival);
-    co_await sleep_for(cluster_.env(), contention_.back_off(job_.begin.time));
+    co_await sleep_for(cluster_.env(), contention_.back_off());
     co_return Step::kLookUp;
   }
   co_return co_await commit(claim.claimed(), &claim);

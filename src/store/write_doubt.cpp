@@ -123,7 +123,7 @@ Task<Write::Step> Write::resolve() {
     if (!hidden_since_) hidden_since_ = cluster_.env().now();
     if (!all_blind(requests_) || cluster_.env().now() - *hidden_since_ > kHopeForOverwrite)
       co_return Step::kUnknown;
-    co_await sleep_for(cluster_.env(), contention_.back_off(job_.begin.time));
+    co_await sleep_for(cluster_.env(), contention_.back_off());
     co_return Step::kLookUp;
   }
   maybe_applied_ = maybe_applied_ || !dead;

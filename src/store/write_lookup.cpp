@@ -15,6 +15,7 @@ Task<Write::Step> Write::look_up() {
   if (logged_ && TESSERA_MUTANT(doubt_by_key)) cluster_.hints().forget(hash_);
   inserting_ = false;
   shard_.log().prepare(route_);
+  shard_.priorities().refresh(*route_);
 
   if (Hint* hint = cluster_.hints().find(hash_); hint != nullptr && hint->index < route_->layout.slots()) {
     const Sighting remembered = hint->sighting();

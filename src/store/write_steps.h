@@ -21,7 +21,7 @@ class Write {
         key_(key),
         hash_(hash),
         write_id_(1 + cluster_.random().below((uint64_t{1} << kWriteIdBits) - 1)),
-        contention_(shard, hash, write_id_) {}
+        contention_(shard, hash, write_id_, job.begin.time) {}
 
   Task<Cause> run();
 
@@ -63,6 +63,7 @@ class Write {
   Task<Step> commit(Sighting base, const Claim* claim);
   Task<Step> read_slot(uint32_t index);
   Task<Step> wait_for_others();
+  void admit_queued();
   Task<Step> make_room(uint64_t bytes);
   Task<Step> finish_unchanged();
   Task<Identity> identify(Sighting seen, RecordRead& read, bool answered, bool whole = false);

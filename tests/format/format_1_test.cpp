@@ -50,8 +50,8 @@ TEST(Format1, Words) {
   expect_sample("closed-chunk", bytes_of(chunk.closed(5000)));
   expect_sample("extent-entry", bytes_of(ExtentEntry(7, ExtentEntry::Use::kFirstOfCopy, 99)));
   expect_sample("region-header", bytes_of(RegionHeader::of(kGeometry)));
-  expect_sample("signs", bytes_of(Signs{{.epoch = 1, .full = 1, .revision = 2},
-                                        {.key = 3, .since_ms = 4, .ticket = 5}}));
+  expect_sample("signs", bytes_of(Signs{{.epoch = 1, .full = 1, .revision = 2}}));
+  expect_sample("priority", bytes_of(PriorityWord{.key = 3, .since_ms = 4, .ticket = 5}));
   expect_sample("owner", bytes_of(OwnerWord{.term = 6, .connection = 7}));
   expect_sample("mask", bytes_of(Copy{.salt = 99}.mask()));
 }
@@ -73,6 +73,7 @@ TEST(Format1, WhereThingsLie) {
                                       directory.call(5),
                                       directory.owner(5),
                                       directory.report(5),
+                                      directory.priorities(5),
                                       directory.view(5),
                                       directory.extent_entry(9),
                                       segment_address(kGeometry, {1007, 24})};
