@@ -38,6 +38,11 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   return status == TESSERA_OK ? status : refuse(status, backend_.client().last_error());
 }
 
+bool Channel::submit_again(tessera_request& request, Waiter& waiter) {
+  request.timeout_ms = shared_.settings.timeout_ms;
+  return backend_.submit(request, waiter) == TESSERA_OK;
+}
+
 void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (result.status != TESSERA_UNAVAILABLE && result.status != TESSERA_UNKNOWN) return;
   ++(result.status == TESSERA_UNKNOWN ? shared_.unknown : shared_.unavailable);

@@ -17,6 +17,8 @@ class Channel {
 
   // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: try again. Otherwise refusal() is the result.
   tessera_status submit(tessera_request& request, Waiter& waiter);
+  // For a command that is under way already, and so is never refused. False: try again.
+  bool submit_again(tessera_request& request, Waiter& waiter);
   const tessera_result& refusal() const { return refusal_; }
   // To be told of each result that a waiter gets.
   void observe(const tessera_result& result, Time submitted_at);

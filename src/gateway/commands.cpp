@@ -107,8 +107,8 @@ void add_commands(CLI::App& app) {
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::Range(16 * kMiB, kGiB * kKiB).description("at least 16MiB"))
       ->default_str("1GiB");
-  command.add_flag("--ordered", flags->settings.ordered,
-                   "Run a connection's pipelined commands one at a time, even on different keys");
+  command.add_flag("--unordered", flags->settings.unordered,
+                   "Let pipelined commands on different keys take effect in any order, which is faster");
   command.callback([flags] {
     try {
       serve(*flags);

@@ -27,6 +27,9 @@ struct Pipeline::Operation final : Waiter {
   Operation* follower = nullptr;  // The next read that shares this one's answer.
   bool last = false;              // Of its command.
   bool done = false;
+  uint64_t asked_at = 0;      // When it last went to the store, on the pipeline's clock.
+  uint64_t answered_at = 0;   // When it first got the answer that it has.
+  tessera_version version{};  // Of that answer, if it is a value.
   uint32_t status = TESSERA_OK;
   size_t held_bytes = 0;
   OwnedArgs args;
@@ -90,8 +93,12 @@ Pipeline::Pipeline(Session& session, Timer& wake)
 Pipeline::~Pipeline() = default;
 
 bool Pipeline::start(const Command& command, Args args) {
-  if (session_.shared.settings.ordered && next_arg_ == 0 && running_ > 0) return false;
   const size_t stride = command.stride(args);
+  if (next_arg_ == 0 && !session_.shared.settings.unordered) {
+    if (!queue_.empty() && !may_overlap(command, args)) return false;
+    reading_ = command.read != nullptr;
+    written_key_ = !reading_ && stride == args.size() ? std::optional<Bytes>(args[0]) : std::nullopt;
+  }
   for (; next_arg_ < args.size(); next_arg_ += stride) {
     if (!has_room() || !start_key(command, args.from(next_arg_, stride), next_arg_ + stride == args.size())) {
       return false;
@@ -99,6 +106,11 @@ bool Pipeline::start(const Command& command, Args args) {
   }
   next_arg_ = 0;
   return true;
+}
+
+bool Pipeline::may_overlap(const Command& command, Args args) const {
+  if (command.read != nullptr) return reading_;
+  return written_key_ == args[0] && command.stride(args) == args.size();
 }
 
 bool Pipeline::has_room() const {
@@ -118,7 +130,8 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
   // The client keeps the order of writes to one key, and no other. A read may share an earlier read's
   // answer only if it had arrived before that one began, or it could miss a write acknowledged in between.
   const uint64_t key_hash = std::hash<Bytes>()(args[0]);
-  Operation* const earlier = running_near(key_hash) > 0 ? running_on(key_hash) : nullptr;
+  const bool unordered = session_.shared.settings.unordered;
+  Operation* const earlier = unordered && running_near(key_hash) > 0 ? running_on(key_hash) : nullptr;
   const bool follows = earlier != nullptr && command.read != nullptr && earlier->op == TESSERA_GET &&
                        earlier->arrival == arrival_ && earlier->args.view()[0] == args[0];
   if (earlier != nullptr && !follows && (command.read != nullptr || earlier->op == TESSERA_GET)) return false;
@@ -131,10 +144,9 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
   operation->op = request.op;
   operation->key_hash = key_hash;
   operation->arrival = arrival_;
-  operation->submitted_at = session_.channel.env().now();
   operation->follower = nullptr;
   operation->last = last;
-  operation->done = false;
+  operation->version = {};
   operation->args.assign(operation->fetches() ? args : Args());
   operation->held_bytes = operation->args.bytes() + request.value.size;
   if (request.op == TESSERA_UPDATE) {
@@ -148,22 +160,32 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
     return false;
   }
   if (follows) earlier->follower = operation.get();
-  ++running_;
-  ++running_near(key_hash);
-  fetching_ += operation->fetches() ? 1 : 0;
+  note_running(*operation);
   held_bytes_ += operation->held_bytes;
   if (status != TESSERA_OK) finish(*operation, session_.channel.refusal());
   queue_.push_back(std::move(operation));
   return true;
 }
 
+void Pipeline::note_running(Operation& operation) {
+  operation.done = false;
+  operation.submitted_at = session_.channel.env().now();
+  operation.asked_at = clock_;
+  ++running_;
+  ++running_near(operation.key_hash);
+  fetching_ += operation.fetches() ? 1 : 0;
+}
+
 void Pipeline::finish(Operation& operation, const tessera_result& result) {
+  const bool confirmed = operation.version != tessera_version{} && operation.version == result.version;
+  if (!confirmed) operation.answered_at = ++clock_;
+  operation.version = result.version;
   if (failed(result.status)) {
     operation.reply = error_for(result);
-  } else if (operation.op == TESSERA_GET) {
+  } else if (operation.op == TESSERA_GET && !confirmed) {
     operation.cell.load(result);
     operation.run_on_cell();
-  } else if (operation.op != TESSERA_UPDATE) {
+  } else if (!operation.fetches()) {
     operation.reply.clear();
     Reply reply(operation.reply, operation.protocol);
     operation.op == TESSERA_PUT ? reply.ok() : reply.integer(result.status == TESSERA_OK ? 1 : 0);
@@ -182,8 +204,47 @@ void Pipeline::finish(Operation& operation, const tessera_result& result) {
   wake_.soon();
 }
 
+// Whether the answer of the first operation in the queue is final. A read's is if it was asked for, or
+// asked for again, after all earlier commands had theirs: the key then held that value no earlier than
+// they took effect.
+bool Pipeline::settle(Operation& operation) {
+  if (!operation.done) return false;
+  const bool too_early = operation.op == TESSERA_GET && operation.asked_at < settled_before_;
+  if (too_early && !failed(operation.status) && !session_.shared.settings.unordered) return false;
+  settled_at_ = std::max(settled_at_, operation.answered_at);
+  if (operation.last) settled_before_ = settled_at_;
+  ++settled_lately_;
+  return true;
+}
+
+// A read that finds its version again keeps the moment of its first answer, so one such round settles a
+// whole run of them. One that gets a new answer wastes the round for all behind it. So a round ends at an
+// absent key, which has no version, and does not reach much further than the last one got.
+void Pipeline::read_again() {
+  size_t reach = std::exchange(rereading_, true) ? 2 * settled_lately_ + 1 : kMaxOperations;
+  settled_lately_ = 0;
+  for (const std::unique_ptr<Operation>& operation : queue_) {
+    if (operation->status == TESSERA_ABSENT) reach = 1;
+    if (!failed(operation->status)) {
+      tessera_request request = Request::get(operation->args.view()[0]);
+      if (!session_.channel.submit_again(request, *operation)) {
+        if (!wake_.armed()) wake_.after(Channel::kRetryAfter);
+        return;
+      }
+      operation->held_bytes -= operation->reply.size();
+      held_bytes_ -= operation->reply.size();
+      note_running(*operation);
+    }
+    if (reach > 1) {
+      --reach;
+    } else if (operation->last) {
+      return;
+    }
+  }
+}
+
 void Pipeline::retire(Buffer& out) {
-  for (; !queue_.empty() && queue_.front()->done; queue_.pop_front()) {
+  for (; !queue_.empty() && settle(*queue_.front()); queue_.pop_front()) {
     const Operation& operation = *queue_.front();
     if (operation.command->join == Join::kNone && !failed(operation.status)) {
       out.append(operation.reply);
@@ -193,6 +254,11 @@ void Pipeline::retire(Buffer& out) {
     held_bytes_ -= operation.held_bytes;
     retired_arrival_ = operation.arrival;
     Operation::give_back(std::move(queue_.front()));
+  }
+  if (queue_.empty()) {
+    rereading_ = false;
+  } else if (running_ == 0) {
+    read_again();
   }
 }
 

@@ -1,5 +1,6 @@
-// One connection's commands on keys, while they are in flight. Those on different keys run side by side,
-// those on one key keep their order, and the replies leave in order.
+// One connection's commands on keys, while they are in flight. They take effect in their order, and overlap
+// where that cannot show: writes to one key, and reads, which are confirmed afterwards. With the `unordered`
+// setting only those on one key keep their order. The replies always leave in order.
 #pragma once
 
 #include <array>
@@ -44,7 +45,11 @@ class Pipeline {
 
   bool start_key(const Command& command, Args args, bool last);
   bool has_room() const;
+  bool may_overlap(const Command& command, Args args) const;
+  bool settle(Operation& operation);
+  void read_again();
   Operation* running_on(uint64_t key_hash) const;
+  void note_running(Operation& operation);
   void finish(Operation& operation, const tessera_result& result);
   void join(const Operation& operation, Buffer& out);
   uint16_t& running_near(uint64_t key_hash) { return running_by_hash_[key_hash % running_by_hash_.size()]; }
@@ -61,6 +66,14 @@ class Pipeline {
   uint64_t arrival_ = 0;
   uint64_t retired_arrival_ = 0;
   Joined joined_;
+
+  std::optional<std::string> written_key_;  // Of the last command, if it writes one key.
+  bool reading_ = false;                    // The last command is a read.
+  uint64_t clock_ = 0;                      // Counts answers.
+  uint64_t settled_at_ = 0;                 // By when every command that is settled had its answer.
+  uint64_t settled_before_ = 0;             // The same, without the command that is partly settled.
+  size_t settled_lately_ = 0;               // Since reads were last sent again.
+  bool rereading_ = false;
 };
 
 }  // namespace tessera::gateway

@@ -14,7 +14,7 @@ struct Settings {
   uint64_t max_connections = 10'000;
   uint64_t buffer_bytes = kGiB;
   uint32_t timeout_ms = 2000;
-  bool ordered = false;  // Whether a connection's commands on different keys wait for each other too.
+  bool unordered = false;  // Whether a connection's commands on different keys may overtake each other.
 
   Duration timeout() const { return std::chrono::milliseconds(timeout_ms); }
 };

@@ -14,8 +14,14 @@ std::string repeat(const std::string& text, size_t count) {
   return all;
 }
 
-TEST(Order, PipelinedCommandsOnOneKeyActAsIfSentOneByOne) {
-  const InProcess gateway;
+// The parameter is the `unordered` setting.
+class EitherOrder : public testing::TestWithParam<bool> {
+ protected:
+  const InProcess gateway{{.unordered = GetParam()}};
+};
+INSTANTIATE_TEST_SUITE_P(Order, EitherOrder, testing::Bool());
+
+TEST_P(EitherOrder, PipelinedCommandsOnOneKeyActAsIfSentOneByOne) {
   RawClient redis = gateway.connect();
   Random random(1);
   std::map<std::string, int64_t> model;
@@ -53,8 +59,7 @@ TEST(Order, PipelinedCommandsOnOneKeyActAsIfSentOneByOne) {
   for (size_t i = 0; i < expected.size(); ++i) ASSERT_EQ(redis.reply(), expected[i]) << "command " << i;
 }
 
-TEST(Order, PipelinedReadsNeverGoBack) {
-  const InProcess gateway;
+TEST_P(EitherOrder, PipelinedReadsNeverGoBack) {
   RawClient reader = gateway.connect();
   reader("SET n 0");
   const std::jthread writer([&](const std::stop_token& stop) {
@@ -79,11 +84,46 @@ void expect_data_before_flag(const InProcess& gateway, const std::string& comman
 }
 
 TEST(Order, PingHoldsBackOtherKeys) {
-  expect_data_before_flag(InProcess(), "SET slow:data 1\r\nPING\r\nSET flag 1\r\n");
+  expect_data_before_flag(InProcess({.unordered = true}), "SET slow:data 1\r\nPING\r\nSET flag 1\r\n");
 }
 
-TEST(Order, TheOrderedSettingHoldsBackOtherKeys) {
-  expect_data_before_flag(InProcess({.ordered = true}), "SET slow:data 1\r\nSET flag 1\r\n");
+TEST(Order, AWriteHoldsBackOtherKeys) {
+  expect_data_before_flag(InProcess(), "SET slow:data 1\r\nSET flag 1\r\n");
+}
+
+TEST(Order, AReadIsNoOlderThanThoseBeforeIt) {
+  const InProcess gateway;
+  RawClient reader = gateway.connect();
+  // Each pass raises "data" before it raises "flag".
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (RawClient redis = gateway.connect(); !stop.stop_requested();) {
+      for (const std::string line : {"INCR data", "INCR flag"}) redis(line);
+    }
+  });
+  const auto number = [&] {
+    const std::string reply = reader.reply();
+    return reply == kNull ? 0 : std::stoi(reply.substr(reply.find('\n')));
+  };
+  for (int latest = 0; latest < 2000;) {
+    reader.send(repeat("GET flag\r\nGET data\r\n", 8) + "GET none\r\nGET flag\r\nGET data\r\n");
+    for (int i = 0; i < 9; ++i) {
+      if (i == 8) ASSERT_EQ(reader.reply(), kNull);
+      const int flag = number();
+      const int data = number();
+      ASSERT_GE(data, flag);
+      ASSERT_GE(flag, std::exchange(latest, data) - 1);
+    }
+  }
+}
+
+TEST(Order, ReadsOverlap) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis("MSET slow:a 1 slow:b 2");
+  const Clock::time_point started = Clock::now();
+  redis.send(repeat("GET slow:a\r\nGET slow:b\r\n", 100));
+  for (int i = 0; i < 200; ++i) ASSERT_EQ(redis.reply(), bulk(i % 2 == 0 ? "1" : "2"));
+  EXPECT_LT(Clock::now() - started, 100 * 100ms);
 }
 
 TEST(Outcomes, TryagainMeansThatNothingChanged) {
