@@ -77,6 +77,6 @@ groups:
         annotations: {summary: Bytes in a server's memory had changed and were repaired.}
 
       - alert: TesseraDamageBeyondRepair
-        expr: max by (job) (tessera_shard_damaged_segments) > 0
+        expr: max by (job) (tessera_shard_damaged_segments > 0 or tessera_shard_lost_keys > 0)
         labels: {severity: page}
         annotations: {summary: Some records are damaged beyond what parity can repair.}

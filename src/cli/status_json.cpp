@@ -45,6 +45,7 @@ Json shard_json(const ShardStatus& shard) {
                       {"moving", shard.moving},
                       {"can_lose", shard.can_lose},
                       {"index_lost", shard.index_lost},
+                      {"log_lost", shard.log_lost},
                       {"lost_segments", shard.lost_segments}},
                      shard.report);
 }

@@ -142,9 +142,18 @@ std::string losses_text(const ClusterStatus& status) {
     const uint64_t segments = shard.lost_segments + shard.report.damaged_segments;
     if (shard.index_lost) {
       text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);
+    } else if (shard.log_lost) {
+      text += fmt::format(
+          "shard {}: all its keys, because its log is damaged. Giving that part up "
+          "returns the keys in it to older values\n",
+          shard.shard);
     } else if (segments != 0) {
       text += fmt::format("shard {}: keys in {}, at most {}\n", shard.shard, count_text(segments, "segment"),
                           size_text(segments * status.geometry.segment_bytes()));
+    }
+    if (shard.report.lost_keys != 0) {
+      text += fmt::format("shard {}: {}, damaged on every copy\n", shard.shard,
+                          count_text(shard.report.lost_keys, "key"));
     }
   }
   return text;

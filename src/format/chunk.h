@@ -1,4 +1,7 @@
 // One entry of a log's chunk table. Each unit of the log has one, and a chunk is a run with one nonce.
+//
+//   low    nonce 44 | units 16 | unknown | patched | open | closed
+//   high   the owner's connection, or once closed the bytes used + 1, 48 | check 16
 #pragma once
 
 #include <optional>
@@ -10,6 +13,7 @@ namespace tessera {
 class ChunkEntry {
  public:
   static constexpr int kNonceBits = 44;
+  static constexpr int kConnectionBits = 48;
   static constexpr uint32_t kMaxUnits = 65535;
 
   ChunkEntry() = default;  // Free.
@@ -17,26 +21,41 @@ class ChunkEntry {
 
   // `units` is the chunk's length in its first entry, and 0 in the others.
   static ChunkEntry opened(uint64_t nonce, uint32_t units, uint64_t connection) {
-    return ChunkEntry({nonce | (uint64_t{units} << kNonceBits) | kOpen, connection});
+    return sealed(nonce | (uint64_t{units} << kNonceBits) | kOpen, connection);
   }
   // Only an owner that closes its own chunk knows how many bytes it wrote.
   ChunkEntry closed(std::optional<uint64_t> used) const {
-    return ChunkEntry({(word_.low & ~kOpen) | kClosed, used ? *used + 1 : 0});
+    return sealed((word_.low & ~kOpen) | kClosed, used ? *used + 1 : 0);
   }
+  // Closed, over bytes that may come from several copies. A gap between its frames is then no sign of damage.
+  ChunkEntry as_patched() const { return sealed((word_.low & ~kOpen) | kClosed | kPatched, 0); }
+  // Stands in for an entry that nothing could repair.
+  static ChunkEntry of_unknown() { return sealed(kClosed | kUnknown, 0); }
 
   Word word() const { return word_; }
+  // Fails for up to three flipped bits, and for most other changes.
+  bool intact() const { return sealed(word_.low, word_.high).word_ == word_; }
+  // The intact entry that is at most one bit away.
+  std::optional<ChunkEntry> corrected() const;
+
   bool free() const { return word_ == Word{}; }
   bool open() const { return (word_.low & kOpen) != 0; }
+  bool patched() const { return (word_.low & kPatched) != 0; }
+  bool unknown() const { return (word_.low & kUnknown) != 0; }
   uint64_t nonce() const { return low_bits(word_.low, kNonceBits); }
   uint32_t units() const { return static_cast<uint32_t>(low_bits(word_.low >> kNonceBits, 16)); }
-  uint64_t connection() const { return word_.high; }
+  uint64_t connection() const { return low_bits(word_.high, kConnectionBits); }
   std::optional<uint64_t> used() const {
-    return open() || word_.high == 0 ? std::nullopt : std::optional(word_.high - 1);
+    return open() || connection() == 0 ? std::nullopt : std::optional(connection() - 1);
   }
 
  private:
+  static constexpr uint64_t kUnknown = uint64_t{1} << 60;
+  static constexpr uint64_t kPatched = uint64_t{1} << 61;
   static constexpr uint64_t kOpen = uint64_t{1} << 62;
   static constexpr uint64_t kClosed = uint64_t{1} << 63;
+
+  static ChunkEntry sealed(uint64_t low, uint64_t high);
 
   Word word_;
 };

@@ -1,5 +1,7 @@
 #include "format/record.h"
 
+#include <isa-l/crc.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -29,6 +31,12 @@ uint64_t frame_mark(const char* header, uint64_t nonce, uint64_t offset) {
 
 }  // namespace
 
+FrameTrailer FrameTrailer::of(Bytes record, uint64_t nonce, uint64_t offset) {
+  auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(record.data()));
+  const auto place = static_cast<uint32_t>(mix(mix(~nonce) + offset));
+  return {crc32_iscsi(bytes, static_cast<int>(record.size()), place), tag_of(nonce)};
+}
+
 uint64_t Record::size() const {
   return kRecordHeaderBytes + key.size() + value.size() + (expires_at_ms != 0 ? sizeof expires_at_ms : 0) +
          (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t));
@@ -41,8 +49,7 @@ Slot Record::to_slot(uint32_t fingerprint, uint64_t address) const {
 
 uint64_t largest_frame(uint64_t max_value_bytes, uint64_t max_request_ids) {
   const uint64_t trailer = sizeof(int64_t) + (max_request_ids * sizeof(RequestId)) + sizeof(uint32_t);
-  return round_up(kFrameMarkBytes + kRecordHeaderBytes + kMaxKeyBytes + max_value_bytes + trailer,
-                  kRecordAlignment);
+  return frame_bytes(kRecordHeaderBytes + kMaxKeyBytes + max_value_bytes + trailer);
 }
 
 uint64_t RecordCodec::seal(Bytes record, Place place) const {
@@ -50,7 +57,7 @@ uint64_t RecordCodec::seal(Bytes record, Place place) const {
 }
 
 Buffer RecordCodec::encode_frame(const Record& record) const {
-  Buffer frame(kFrameMarkBytes + record.stored_size());
+  Buffer frame(frame_bytes(record.size()));
   char* const start = frame.data() + kFrameMarkBytes;
   const uint64_t flags = (record.tombstone ? kTombstone : 0) | (record.blind ? kBlind : 0) |
                          (record.ghost ? kGhost : 0) | (record.expires_at_ms != 0 ? kHasExpiry : 0) |
@@ -77,14 +84,16 @@ Buffer RecordCodec::encode_frame(const Record& record) const {
 
 void RecordCodec::mark_frame(MutableBytes frame, uint64_t nonce, uint64_t offset) {
   store(frame.data(), frame_mark(frame.data() + kFrameMarkBytes, nonce, offset));
+  store(&frame[frame.size() - sizeof(FrameTrailer)],
+        FrameTrailer::of(record_of_frame(bytes_in(frame)), nonce, offset));
 }
 
 std::optional<uint64_t> RecordCodec::frame_size(Bytes chunk, uint64_t nonce, uint64_t offset) {
   if (offset + kFrameMarkBytes + kRecordHeaderBytes > chunk.size()) return std::nullopt;
   const char* header = chunk.data() + offset + kFrameMarkBytes;
   if (load<uint64_t>(chunk.data() + offset) != frame_mark(header, nonce, offset)) return std::nullopt;
-  const uint64_t size = kFrameMarkBytes + round_up(load<Header>(header).size, kRecordAlignment);
-  if (size < kFrameMarkBytes + kRecordHeaderBytes || offset + size > chunk.size()) return std::nullopt;
+  const uint64_t size = frame_bytes(peek_size(header));
+  if (size < frame_bytes(kRecordHeaderBytes) || offset + size > chunk.size()) return std::nullopt;
   return size;
 }
 
@@ -99,6 +108,15 @@ Record RecordCodec::peek(const char* header) {
           .tombstone = (fields.flags & kTombstone) != 0,
           .blind = (fields.flags & kBlind) != 0,
           .ghost = (fields.flags & kGhost) != 0};
+}
+
+uint64_t RecordCodec::peek_size(const char* header) { return load<Header>(header).size; }
+
+Slot RecordCodec::peek_slot(const char* header, uint32_t fingerprint, uint64_t address) {
+  const Record record = peek(header);
+  if (record.tombstone) return record.to_slot(fingerprint, address);
+  return Slot::of_record(record.version, fingerprint, address, peek_size(header), record.blind,
+                         (load<Header>(header).flags & kHasExpiry) != 0);
 }
 
 std::optional<Record> RecordCodec::decode(Bytes bytes, Place place) const {

@@ -6,7 +6,7 @@
 //   write id 42 | key tag 22
 //   key, value, [expiry 64], [request ids 128 each, their count 32]
 //
-// In the log, a frame puts 64 bits before it that tie it to its chunk's nonce and its offset.
+// In the log, a frame puts a mark before it and a trailer behind it. Both tie it to its chunk and its offset.
 #pragma once
 
 #include <optional>
@@ -21,6 +21,23 @@ constexpr uint64_t kRecordHeaderBytes = 32;
 constexpr uint64_t kFrameMarkBytes = 8;
 constexpr uint64_t kMaxKeyBytes = 1024;
 constexpr uint32_t kRecordEpochs = 8;
+
+// It shows that the whole frame arrived, and where in the record a few bits have flipped since.
+struct FrameTrailer {
+  uint32_t crc;
+  uint32_t tag;  // The same throughout a chunk.
+
+  static uint32_t tag_of(uint64_t nonce) { return static_cast<uint32_t>(mix(~nonce) >> 32) | 1; }
+  static FrameTrailer of(Bytes record, uint64_t nonce, uint64_t offset);
+};
+
+constexpr uint64_t frame_bytes(uint64_t record_bytes) {
+  return kFrameMarkBytes + round_up(record_bytes, kRecordAlignment) + sizeof(FrameTrailer);
+}
+// With its alignment.
+inline Bytes record_of_frame(Bytes frame) {
+  return frame.substr(kFrameMarkBytes, frame.size() - frame_bytes(0));
+}
 
 struct RequestId {
   uint64_t low = 0;
@@ -50,7 +67,7 @@ struct Record {
   Slot to_slot(uint32_t fingerprint, uint64_t address) const;
 };
 
-// The size of the largest record, with its frame mark.
+// The size of the largest record, with its frame.
 uint64_t largest_frame(uint64_t max_value_bytes, uint64_t max_request_ids);
 
 // Checksums differ by cluster and shard, and between the log and stripes. So a record that was logged and
@@ -71,6 +88,8 @@ class RecordCodec {
   std::optional<Record> decode(Bytes bytes, Place place) const;
   // The header's fields, unchecked.
   static Record peek(const char* header);
+  static uint64_t peek_size(const char* header);
+  static Slot peek_slot(const char* header, uint32_t fingerprint, uint64_t address);
   // As much of the key as these first bytes hold, unchecked.
   static Bytes peek_key(Bytes start);
   // Whether these first bytes of a record show `key` at the sighted version, with no request ids.

@@ -18,6 +18,7 @@ struct Report {
   uint64_t scrubs_done = 0;    // The Spec::scrubs_requested that the last finished scrub answers.
   uint64_t scrub_percent = 0;
   uint64_t damaged_segments = 0;  // That hold records which parity could not repair.
+  uint64_t lost_keys = 0;         // Whose records or slots were damaged on every copy.
   uint64_t counted = 0;           // 0 while a new keeper is still counting keys and live bytes.
   uint64_t full = 0;
 

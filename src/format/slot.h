@@ -4,7 +4,11 @@
 //   high   fingerprint 8 | address 36, length class 12 | check 8
 //
 // An empty slot keeps, in place of the address and length, which delete emptied it: write id 42, gap 6.
+// A length that no record has says that the record is lost.
 #pragma once
+
+#include <array>
+#include <optional>
 
 #include "base/bytes.h"
 
@@ -33,9 +37,29 @@ class Slot {
   }
   static Slot unused(uint64_t version) { return sealed(version, 0); }
 
+  // Its key answers "lost". If not even the fingerprint is known, so does every key that might be here.
+  static Slot of_lost(uint64_t version, std::optional<uint32_t> fingerprint, uint64_t address) {
+    return of_record(version, fingerprint.value_or(0), address, fingerprint ? kLost : kLostWithKey, false,
+                     false);
+  }
+
   Word word() const { return word_; }
   // Fails for any change within one byte, and for most others.
   bool intact() const { return fold(word_.low ^ word_.high) == 0; }
+  bool lost() const { return full() && length() <= kLost; }
+  // Whether a key with another fingerprint is certainly not here.
+  bool tells_key() const { return intact() && !(full() && length() == kLostWithKey); }
+  // The intact slots that differ from a damaged one in one byte.
+  std::array<Slot, kWordBytes> neighbours() const {
+    std::array<Slot, kWordBytes> all;
+    for (size_t byte = 0; byte < all.size(); ++byte) {
+      const uint64_t flips = fold(word_.low ^ word_.high) << (byte % 8 * 8);
+      all[byte] = Slot(word_ ^ (byte < 8 ? Word{flips, 0} : Word{0, flips}));
+    }
+    return all;
+  }
+  // With no flags, claims or fingerprint, which damage to a full one is most unlikely to leave.
+  bool plainly_empty() const { return word_.low == version() && fingerprint() == 0; }
 
   uint64_t version() const { return low_bits(word_.low, 48); }
   uint32_t claims() const { return static_cast<uint32_t>(low_bits(word_.low >> 48, 6)); }
@@ -76,6 +100,8 @@ class Slot {
   static constexpr uint64_t kFull = uint64_t{1} << 54;
   static constexpr uint64_t kBlind = uint64_t{1} << 55;
   static constexpr uint64_t kExpires = uint64_t{1} << 56;
+  static constexpr uint64_t kLostWithKey = 1;
+  static constexpr uint64_t kLost = 2;
 
   static uint64_t length_class(uint64_t size) {
     if (size < 512) return size;

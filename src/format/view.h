@@ -59,6 +59,7 @@ struct View {
   uint32_t replayed_epoch = 0;  // The latest that began with a replay.
   uint32_t fenced_epoch = 0;    // The latest that was active when it was fenced.
   bool stranded = false;        // No copy that could become the home is up.
+  CopySet unreadable_logs = 0;  // Copies whose logs, taken together, lack records that nobody can name.
 
   uint32_t levels = 1;
   uint64_t first_version = 0;  // Of unused slots. It jumps when the index is given up, so no version repeats.
@@ -77,13 +78,15 @@ struct View {
   const Member* member(uint32_t id) const;
   const Member* member_at(const std::string& address) const;
   bool is_up(uint32_t id) const;
+  // Whether the operator has accepted a loss that this shard has yet to act on.
+  bool accepts_losses() const { return spec.losses_accepted > losses_accepted; }
   // The rack, or the address of a server that names none.
   const std::string& failure_domain(const Member& member) const;
 
   void fields(auto& io) {
     io(shard, revision, term, keeper, epoch, active, must_replay, replayed_epoch, fenced_epoch, stranded,
-       levels, first_version, losses_accepted, scrubs_done, last_member, members, copies, retired, endings,
-       spec);
+       unreadable_logs, levels, first_version, losses_accepted, scrubs_done, last_member, members, copies,
+       retired, endings, spec);
   }
 };
 

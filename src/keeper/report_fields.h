@@ -28,6 +28,7 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"scrubs_done", &Report::scrubs_done, "The last requested scrub that has finished."},
     {"scrub_percent", &Report::scrub_percent, "Progress of the running scrub."},
     {"damaged_segments", &Report::damaged_segments, "Segments with records that parity could not repair."},
+    {"lost_keys", &Report::lost_keys, "Keys whose records or slots were damaged on every copy."},
     {"counted", &Report::counted, "0 while a new keeper is still counting keys and live bytes."},
     {"full", &Report::full, "Above 0 while puts are refused for lack of memory."},
     {"folded_bytes", &Report::folded_bytes, "Bytes moved from the log into stripes.", true},

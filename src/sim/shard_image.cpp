@@ -54,7 +54,7 @@ std::vector<std::string> ShardImage::logged(const Copy& copy) const {
     const std::string chunk =
         read(copy, layout.log(unit * geometry.log_unit_bytes), entry.units() * geometry.log_unit_bytes);
     for (uint64_t at = 0; const auto size = RecordCodec::frame_size(chunk, entry.nonce(), at); at += *size) {
-      const Bytes bytes = Bytes(chunk).substr(at + kFrameMarkBytes, *size - kFrameMarkBytes);
+      const Bytes bytes = record_of_frame(Bytes(chunk).substr(at, *size));
       if (decode(bytes, 0)) records.emplace_back(bytes);
     }
   }

@@ -106,7 +106,7 @@ void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
 }
 
 bool Buckets::intact() const {
-  return std::ranges::all_of(words_, [&](Word word) { return Slot(word ^ mask_).intact(); });
+  return std::ranges::all_of(words_, [&](Word word) { return Slot(word ^ mask_).tells_key(); });
 }
 
 std::optional<Sighting> Buckets::free_slot(KeyHash hash) const {
@@ -177,7 +177,8 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, Sighting
 }
 
 Task<bool> ride_out(Shard& shard, const Route* tried, Job& job) {
-  if (shard.view().stranded) job.delay = {TESSERA_LOST, "every server that holds this key's index is lost"};
+  if (shard.view().stranded)
+    job.delay = {TESSERA_LOST, "no server that is up has this key's index and log intact"};
   if (job.delay.status == TESSERA_LOST && shard.cluster().env().now() - job.begin.time > kLostAfter &&
       job.setbacks > 8) {
     co_return false;

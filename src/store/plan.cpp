@@ -211,7 +211,7 @@ bool likely_to_write(const List<Submission>& requests, Sighting seen) {
 }
 
 uint64_t likely_frame_bytes(const List<Submission>& requests, Slot slot) {
-  constexpr uint64_t kOverhead = kFrameMarkBytes + kRecordHeaderBytes + 16;
+  constexpr uint64_t kOverhead = frame_bytes(kRecordHeaderBytes) + 16;
   if (requests.empty() || requests.back().op == TESSERA_DELETE) return kOverhead;
   const Submission& last = requests.back();
   return kOverhead + (last.op == TESSERA_PUT || !slot.full() ? last.data.size() : slot.length());

@@ -112,7 +112,7 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
 
 Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Sighting seen) {
   TESSERA_PROBE("stale claim buried");
-  constexpr uint64_t kFrameBytes = kFrameMarkBytes + kRecordHeaderBytes;
+  constexpr uint64_t kFrameBytes = frame_bytes(kRecordHeaderBytes);
   if (seen.slot.claims() == kMaxClaims) co_return shard.call_keeper(*route, Call::kClearClaims);
   if (co_await shard.log().make_room(route, kFrameBytes) != LogWriter::Room::kYes) co_return;
 

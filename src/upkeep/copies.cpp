@@ -3,6 +3,53 @@
 #include "base/check.h"
 
 namespace tessera {
+namespace {
+
+// What the other copies say of a unit. Entries name connections to their own servers, so an open one is of
+// no use here: its owner is cut there, which ends its writes to every copy.
+Task<bool> borrow_entry(Tenure& tenure, const Copy& copy, uint32_t unit, ChunkEntry& entry) {
+  entry = ChunkEntry::of_unknown();
+  for (const Copy& other : tenure.view().copies) {
+    if (other.salt == copy.salt || !tenure.view().is_up(other.member)) continue;
+    Word word;
+    if (!tenure.reaches(other) ||
+        !co_await read_words(tenure, other, CopyLayout::chunk_entry(unit), {&word, 1}))
+      co_return false;
+    const auto theirs = ChunkEntry(word).corrected();
+    if (!theirs) continue;
+    entry = theirs->free() ? *theirs : theirs->as_patched();
+    if (entry.free()) continue;
+    Round round;
+    if (theirs->open()) round.cut(tenure.link(other), theirs->connection());
+    co_return co_await round;
+  }
+  co_return true;
+}
+
+Task<bool> repair_entry(Tenure& tenure, const Copy& copy, uint32_t unit, Word& word) {
+  const ChunkEntry damaged(word);
+  std::optional<ChunkEntry> entry = damaged.corrected();
+  Round round;
+  if (!entry) {
+    TESSERA_PROBE("chunk entry taken from another copy");
+    if (!co_await borrow_entry(tenure, copy, unit, entry.emplace())) co_return false;
+    // The damage may have spared the owner's name. A cut of anyone else costs them a new connection.
+    if (damaged.connection() != tenure.link(copy).welcome().connection)
+      round.cut(tenure.link(copy), damaged.connection());
+  }
+  word = entry->word();
+  Word before;
+  // An unknown entry is left as it is, for a copy that comes back to repair.
+  if (!entry->unknown()) {
+    TESSERA_PROBE("chunk entry repaired");
+    round.cas(tenure.link(copy), tenure.layout().locate(copy, CopyLayout::chunk_entry(unit)),
+              damaged.word() ^ copy.mask(), word ^ copy.mask(), before);
+    ++tenure.report().repairs;
+  }
+  co_return co_await round;
+}
+
+}  // namespace
 
 void read_range(Round& round, Tenure& tenure, const Copy& copy, uint64_t offset, MutableBytes into) {
   Link& link = tenure.link(copy);
@@ -44,6 +91,14 @@ void write_slot(Round& round, Tenure& tenure, Link& link, const Copy& copy, uint
               bytes_of(slot.word() ^ copy.mask()));
 }
 
+Task<bool> IndexWalk::read(const Copy& copy) {
+  std::vector<Word> words(std::min(tenure_.layout().slots() - first_, kSlotsPerStep));
+  if (!co_await read_words(tenure_, copy, tenure_.layout().slot(first_), words)) co_return false;
+  slots_.resize(words.size());
+  for (size_t i = 0; i < words.size(); ++i) slots_[i] = {static_cast<uint32_t>(first_ + i), Slot(words[i])};
+  co_return true;
+}
+
 Task<bool> clear_slots(Tenure& tenure, const Copy& copy, uint64_t first, uint64_t end, uint64_t version) {
   for (; first < end; first += kSlotsPerStep) {
     std::vector<Word> words(std::min(end - first, kSlotsPerStep), Slot::unused(version).word());
@@ -73,7 +128,15 @@ Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, ui
 
 Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table) {
   table.resize(tenure.geometry().log_units());
-  return read_words(tenure, copy, CopyLayout::chunk_entry(0), table);
+  if (!co_await read_words(tenure, copy, CopyLayout::chunk_entry(0), table)) co_return false;
+  Word checked;
+  for (uint32_t unit = 0; unit < table.size(); ++unit) {
+    if (table[unit] == checked || table[unit] == Word{} || TESSERA_MUTANT(no_entry_check)) continue;
+    if (!ChunkEntry(table[unit]).intact() && !co_await repair_entry(tenure, copy, unit, table[unit]))
+      co_return false;
+    checked = table[unit];
+  }
+  co_return true;
 }
 
 Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units) {

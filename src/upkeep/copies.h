@@ -1,7 +1,7 @@
 // A keeper's reads and writes of a shard's copies: ranges, slots and chunk tables.
 #pragma once
 
-#include "format/chunk.h"
+#include "format/frames.h"
 #include "upkeep/tenure.h"
 
 namespace tessera {
@@ -20,6 +20,24 @@ Task<bool> write_words(Tenure& tenure, const Copy& copy, uint64_t offset, std::v
 void read_slot(Round& round, Tenure& tenure, Link& link, const Copy& copy, uint32_t index, Word& stored);
 void write_slot(Round& round, Tenure& tenure, Link& link, const Copy& copy, uint32_t index, Slot slot);
 
+// A pass over an index, kSlotsPerStep slots at a time.
+class IndexWalk {
+ public:
+  explicit IndexWalk(Tenure& tenure, uint64_t first = 0) : tenure_(tenure), first_(first) {}
+
+  bool more() const { return first_ < tenure_.layout().slots(); }
+  // Reads this step's slots on one copy.
+  Task<bool> read(const Copy& copy);
+  std::span<Sighting> slots() { return slots_; }
+  // Returns where the next step starts.
+  uint64_t advance() { return first_ += slots_.size(); }
+
+ private:
+  Tenure& tenure_;
+  uint64_t first_;
+  std::vector<Sighting> slots_;
+};
+
 // Fills slots [first, end) with unused ones.
 Task<bool> clear_slots(Tenure& tenure, const Copy& copy, uint64_t first, uint64_t end, uint64_t version);
 
@@ -27,6 +45,8 @@ Task<bool> clear_slots(Tenure& tenure, const Copy& copy, uint64_t first, uint64_
 Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, uint64_t first);
 
 using ChunkTable = std::vector<Word>;
+// Repairs damaged entries, by their checks or from the other copies. One that is beyond both reads as
+// unknown.
 Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table);
 
 // Cuts the owners of these open entries, and closes them.
@@ -38,23 +58,23 @@ struct ChunkBytes {
   ChunkEntry entry;
   MutableBytes bytes;
 
-  // Calls visit(record's bytes, its address) for each frame. Yields whether they filled what the owner used.
-  bool for_each_frame(auto visit) const {
-    const Bytes all = bytes_in(bytes);
-    const uint64_t used = std::min<uint64_t>(entry.used().value_or(0), all.size());
-    bool whole = used == entry.used().value_or(0);
-    for (uint64_t offset = 0;;) {
-      if (const auto size = RecordCodec::frame_size(all, entry.nonce(), offset)) {
-        visit(all.substr(offset + kFrameMarkBytes, *size - kFrameMarkBytes),
-              address + offset + kFrameMarkBytes);
-        offset += *size;
-        continue;
-      }
-      if (offset >= used) return whole;
-      // A damaged header hides where the next frame starts, but its mark shows that.
-      whole = false;
-      offset += kRecordAlignment;
+  uint64_t address_of(const Frame& frame) const { return address + frame.offset + kFrameMarkBytes; }
+
+  // Calls visit(record's bytes, its address) for each frame with a good header. False if it saw damage.
+  // Without `repair` it checks only headers, as long as they fill what the owner used.
+  bool for_each_record(const RecordCodec& codec, bool repair, auto visit) const {
+    uint64_t offset = 0;
+    if (!repair && entry.used()) {
+      for (; const auto size = RecordCodec::frame_size(bytes_in(bytes), entry.nonce(), offset);
+           offset += *size)
+        visit(record_of_frame(bytes_in(bytes).substr(offset, *size)), address + offset + kFrameMarkBytes);
+      return offset == entry.used();
     }
+    const std::vector<Frame> frames = examine_chunk(codec, entry, bytes);
+    for (const Frame& frame : frames) {
+      if (frame.state != Frame::State::kUnreadable) visit(frame.record(), address_of(frame));
+    }
+    return std::ranges::none_of(frames, &Frame::lost);
   }
 };
 

@@ -145,12 +145,13 @@ Task<bool> Extents::sweep_member(uint32_t member, const std::set<std::pair<uint3
   for (const uint32_t extent : orphans) {
     if (!first_of_copy(extent)) continue;
     const Copy dropped{.member = member, .salt = table.entries[extent].salt(), .extents = {extent}};
-    ChunkTable chunks;
-    if (!co_await read_chunk_table(tenure_, dropped, chunks)) co_return false;
+    ChunkTable chunks(tenure_.geometry().log_units());
+    if (!co_await read_words(tenure_, dropped, CopyLayout::chunk_entry(0), chunks)) co_return false;
     Round cuts;
     for (const Word word : chunks) {
-      if (ChunkEntry(word).open() && !TESSERA_MUTANT(free_without_cut))
-        cuts.cut(*link, ChunkEntry(word).connection());
+      // A copy that was never laid out has no good entry at all.
+      const ChunkEntry entry = ChunkEntry(word).corrected().value_or(ChunkEntry());
+      if (entry.open() && !TESSERA_MUTANT(free_without_cut)) cuts.cut(*link, entry.connection());
     }
     if (!co_await cuts) co_return false;
   }

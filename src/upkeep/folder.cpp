@@ -1,6 +1,7 @@
 #include "upkeep/folder.h"
 
 #include "base/check.h"
+#include "upkeep/losses.h"
 
 namespace tessera {
 namespace {
@@ -141,21 +142,22 @@ Task<Packer::Result> Folder::fold() {
     heads.push_back(closed_.back());
     bytes += chunk_bytes(closed_.back());
   }
-  // Where the owner was cut, a damaged frame looks like the chunk's end. Only another copy shows the rest.
+  auto result = co_await fold_from(tenure_.home(), heads, false);
+  // Where the owner was cut, a last frame that is wiped out looks like the end. Only another copy shows it.
   const bool ends_known = std::ranges::all_of(
       heads, [&](uint32_t head) { return ChunkEntry(home().table[head]).used().has_value(); });
-  auto result = co_await fold_from(tenure_.home(), heads);
-  for (const Copy& standby : tenure_.standbys()) {
+  if (result == Packer::Result::kDamagedRecord) ++tenure_.report().repairs;
+  for (const Copy& copy : tenure_.view().copies) {
     if (result == Packer::Result::kDamagedRecord) {
-      ++tenure_.report().repairs;
-      result = co_await fold_from(standby, heads);
-    } else if (result == Packer::Result::kMoved && !ends_known) {
-      const auto more = co_await fold_from(standby, heads);
+      result = co_await fold_from(copy, heads, true);
+    } else if (result == Packer::Result::kMoved && !ends_known && &copy != &tenure_.home()) {
+      const auto more = co_await fold_from(copy, heads, true);
       if (more != Packer::Result::kDamagedRecord) result = more;
     }
   }
   if (result == Packer::Result::kDamagedRecord) {
-    tenure_.log(Severity::kError, "part of the log is damaged on every copy");
+    if (!co_await write_off_chunks(tenure_, segments_, home().table, heads))
+      co_return Packer::Result::kInterrupted;
   } else if (result != Packer::Result::kMoved) {
     co_return result;
   }
@@ -177,15 +179,16 @@ Task<Packer::Result> Folder::fold() {
   co_return co_await round ? Packer::Result::kMoved : Packer::Result::kInterrupted;
 }
 
-Task<Packer::Result> Folder::fold_from(const Copy& copy, std::span<const uint32_t> heads) {
+Task<Packer::Result> Folder::fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair) {
   std::vector<ChunkBytes> chunks;
   if (!co_await read_chunks(tenure_, copy, home().table, heads, false, scratch_, chunks))
     co_return Packer::Result::kInterrupted;
   std::vector<Candidate> candidates;
   bool whole = true;
   for (const ChunkBytes& chunk : chunks) {
-    whole &=
-        chunk.for_each_frame([&](Bytes bytes, uint64_t address) { candidates.push_back({bytes, address}); });
+    whole &= chunk.for_each_record(tenure_.codec(), repair, [&](Bytes bytes, uint64_t address) {
+      candidates.push_back({bytes, address});
+    });
   }
   const Packer::Result result = co_await packer_.move_live(candidates);
   co_return result == Packer::Result::kMoved && !whole ? Packer::Result::kDamagedRecord : result;

@@ -9,6 +9,7 @@ class Folder {
  public:
   Folder(Tenure& tenure, SegmentTable& segments, Extents& extents)
       : tenure_(tenure),
+        segments_(segments),
         packer_(tenure, segments, extents, tenure.report().folded_bytes, Packer::Reserve::kLeave) {}
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
@@ -30,12 +31,13 @@ class Folder {
   Task<bool> watch(const Copy& copy);
   Task<bool> free_leftovers();
   void free_entry(Round& round, const Copy& copy, uint32_t unit);
-  Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads);
+  Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair);
   void schedule_poll();
   uint64_t chunk_bytes(uint32_t head) const;
   const Watch& home() const { return watches_.at(tenure_.home().salt); }
 
   Tenure& tenure_;
+  SegmentTable& segments_;
   Packer packer_;
   uint32_t epoch_ = 0;
   std::map<uint64_t, Watch> watches_;  // By the copy's salt.

@@ -157,12 +157,15 @@ class Inspection {
       shard.moving = shard.moving || (view.is_up(copy.member) && !is_eligible(view, copy.member));
     }
     shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, alive) < 0;
+    shard.log_lost = view.stranded && view.unreadable_logs != 0;
+    std::set<uint32_t> lost;  // A segment is listed twice while the copies' tables differ.
     for (const Segment& segment : segments_[view.shard].value_or(std::vector<Segment>())) {
-      shard.lost_segments += segment_can_lose(view, segment, alive) < 0 ? 1 : 0;
+      if (segment_can_lose(view, segment, alive) < 0) lost.insert(segment.id);
       for (const Column& column : segment.columns)
         shard.moving = shard.moving || (view.is_up(column.member) && !is_eligible(view, column.member));
     }
-    shard.can_lose = can_lose(view, alive);
+    shard.lost_segments = lost.size();
+    shard.can_lose = shard.log_lost ? -1 : can_lose(view, alive);
     if (shard.can_lose > 0) shard.can_lose = std::min(shard.can_lose, next_segment_can_lose(view, alive));
     shard.whole = shard.serving && std::cmp_greater_equal(shard.can_lose, status_.geometry.m);
   }
@@ -219,9 +222,9 @@ class Inspection {
       for (const auto field :
            {&Report::keys, &Report::live_bytes, &Report::used_bytes, &Report::allocated_bytes,
             &Report::usable_bytes, &Report::garbage_bytes, &Report::log_bytes, &Report::index_slots,
-            &Report::to_move_bytes, &Report::damaged_segments, &Report::full, &Report::folded_bytes,
-            &Report::cleaned_bytes, &Report::moved_bytes, &Report::repairs, &Report::expired_keys,
-            &Report::clients_cut, &Report::failovers}) {
+            &Report::to_move_bytes, &Report::damaged_segments, &Report::lost_keys, &Report::full,
+            &Report::folded_bytes, &Report::cleaned_bytes, &Report::moved_bytes, &Report::repairs,
+            &Report::expired_keys, &Report::clients_cut, &Report::failovers}) {
         total.*field += shard.report.*field;
       }
       for (const auto field : {&Report::scrubs_done, &Report::scrub_percent, &Report::counted}) {

@@ -37,6 +37,7 @@ struct ShardStatus {
   bool moving = false;         // A planned move is under way.
   int can_lose = 0;            // -1 if something is unreadable now.
   bool index_lost = false;     // No copy of its index answers: all its keys are affected.
+  bool log_lost = false;       // Its log lacks writes that nobody can name: all its keys are affected.
   uint32_t lost_segments = 0;  // With more than m blocks missing.
   Report report;
 };

@@ -2,31 +2,47 @@
 
 #include <deque>
 
+#include "base/check.h"
 #include "upkeep/placement.h"
+#include "upkeep/slot_repair.h"
 
 namespace tessera {
 namespace {
-
-// More than any slot's version reaches in days of being written flat out.
-constexpr uint64_t kVersionJump = uint64_t{1} << 40;
 
 bool is_lost(const View& view, const Segment& segment) {
   return std::ranges::count_if(segment.columns,
                                [&](const Column& column) { return view.is_up(column.member); }) < segment.k;
 }
 
+CopySet copies_up(const View& view) {
+  CopySet up = 0;
+  for (size_t i = 0; i < view.copies.size(); ++i)
+    up |= view.is_up(view.copies[i].member) ? kHomeCopy << i : 0;
+  return up;
+}
+
+Slot as_lost(Slot slot) {
+  if (!slot.full() || slot.lost()) return slot;
+  return Slot::of_lost(slot.version(), slot.fingerprint(), slot.address()).with_claims(slot.claims());
+}
+
+// False too if the slot has changed since it was seen.
+Task<bool> swap_live_slot(Tenure& tenure, Sighting seen, Slot desired) {
+  const Copy& home = tenure.home();
+  Word before;
+  Round round;
+  round.cas(tenure.link(home), tenure.layout().locate(home, tenure.layout().slot(seen.index)),
+            seen.slot.word() ^ home.mask(), desired.word() ^ home.mask(), before);
+  co_return co_await round&& before == (seen.slot.word() ^ home.mask());
+}
+
 // Empties a slot at a version above every number that it can have granted. The live slot goes first: if
 // this keeper dies before the checkpoints follow, the key is merely unreadable again.
 Task<bool> erase_slot(Tenure& tenure, Sighting seen, uint64_t& erased) {
-  const Copy& home = tenure.home();
   const uint64_t version =
       seen.slot.intact() ? seen.slot.version() + kMaxClaims + 2 : tenure.view().first_version + kVersionJump;
   const Slot empty = Slot::unused(version);
-  Word before;
-  Round swapping;
-  swapping.cas(tenure.link(home), tenure.layout().locate(home, tenure.layout().slot(seen.index)),
-               seen.slot.word() ^ home.mask(), empty.word() ^ home.mask(), before);
-  if (!co_await swapping || before != (seen.slot.word() ^ home.mask())) co_return false;
+  if (!co_await swap_live_slot(tenure, seen, empty)) co_return false;
   Round round;
   for (const Copy& standby : tenure.standbys())
     write_slot(round, tenure, tenure.link(standby), standby, seen.index, empty);
@@ -34,23 +50,54 @@ Task<bool> erase_slot(Tenure& tenure, Sighting seen, uint64_t& erased) {
   co_return co_await round;
 }
 
-Task<bool> salvage(Tenure& tenure, const Segment& segment, Sighting seen, std::string& bytes) {
-  const uint64_t offset = segment_place(tenure.geometry(), seen.slot.address()).offset;
-  bytes.resize(
-      std::min(round_up(seen.slot.length(), kRecordAlignment), tenure.geometry().segment_bytes() - offset));
-  for (uint32_t without = 0; without <= segment.k; ++without) {
-    if (!co_await tenure.reader().read(segment, offset, bytes, (1U << without) >> 1)) continue;
-    const auto record = tenure.codec().decode(bytes, RecordCodec::Place::kStripe);
-    if (!record || record->slot != seen.index || record->version != seen.slot.version()) continue;
-    bytes.resize(record->stored_size());
-    co_return true;
-  }
-  co_return false;
-}
-
 }  // namespace
 
+View with_unreadable_logs(Tenure& tenure) {
+  tenure.log(Severity::kError,
+             "its log is damaged on every copy that is up, and some writes cannot be named");
+  View next = tenure.view();
+  next.unreadable_logs = copies_up(next);
+  next.stranded = true;
+  return next;
+}
+
+bool awaits_a_readable_log(const View& view) {
+  return view.unreadable_logs != 0 && (copies_up(view) & ~view.unreadable_logs) == 0 &&
+         !view.accepts_losses();
+}
+
+Task<bool> write_off_chunks(Tenure& tenure, SegmentTable& segments, const ChunkTable& table,
+                            std::span<const uint32_t> heads) {
+  const auto in_chunks = [&](Slot slot) {
+    const uint64_t unit = slot.address() / tenure.geometry().log_unit_bytes;
+    return std::ranges::any_of(
+        heads, [&](uint32_t head) { return unit >= head && unit < head + ChunkEntry(table[head]).units(); });
+  };
+  segments.recount();
+  for (IndexWalk walk(tenure); walk.more(); walk.advance()) {
+    if (!co_await walk.read(tenure.home())) co_return false;
+    Round round;
+    std::vector<Sighting> lost;
+    for (const Sighting seen : walk.slots()) {
+      // Nothing says which tombstones were there, so every empty slot is saved.
+      if (!seen.slot.intact() || (seen.slot.full() && !in_chunks(seen.slot))) continue;
+      for (const Copy& standby : tenure.standbys())
+        write_slot(round, tenure, tenure.link(standby), standby, seen.index,
+                   as_lost(seen.slot).with_claims(0));
+      if (seen.slot != as_lost(seen.slot)) lost.push_back(seen);
+    }
+    if (!co_await round) co_return false;
+    for (const Sighting seen : lost) {
+      TESSERA_PROBE("logged record written off");
+      if (!co_await swap_live_slot(tenure, seen, as_lost(seen.slot))) co_return false;
+      tenure.log(Severity::kError, "a record is damaged on every copy of the log, and its key is lost");
+    }
+  }
+  co_return true;
+}
+
 View give_up_index(View view) {
+  view.unreadable_logs = 0;
   view.copies.clear();
   view.retired.clear();
   view.active = view.stranded = view.must_replay = false;
@@ -66,13 +113,10 @@ Task<bool> forget_unused(Tenure& tenure, SegmentTable& segments, Extents& extent
       unused.insert(id);
   }
   const std::set<uint32_t> suspects = unused;
-  std::vector<Word> words;
   for (const Copy& copy : tenure.view().copies) {
-    for (uint64_t first = 0; first < tenure.layout().slots() && !unused.empty(); first += kSlotsPerStep) {
-      words.resize(std::min(tenure.layout().slots() - first, kSlotsPerStep));
-      if (!co_await read_words(tenure, copy, tenure.layout().slot(first), words)) co_return false;
-      for (const Word word : words) {
-        const Slot slot(word);
+    for (IndexWalk walk(tenure); walk.more() && !unused.empty(); walk.advance()) {
+      if (!co_await walk.read(copy)) co_return false;
+      for (const auto [index, slot] : walk.slots()) {
         if (!slot.intact()) unused.clear();
         if (slot.full() && !in_log(tenure.geometry(), slot.address()))
           unused.erase(segment_place(tenure.geometry(), slot.address()).id);
@@ -99,14 +143,12 @@ Task<bool> give_up_records(Tenure& tenure, SegmentTable& segments, Extents& exte
   }
   Packer packer(tenure, segments, extents, tenure.report().cleaned_bytes);
   uint64_t erased = 0;
-  for (uint64_t first = 0; first < tenure.layout().slots(); first += kSlotsPerStep) {
-    std::vector<Word> words(std::min(tenure.layout().slots() - first, kSlotsPerStep));
-    if (!co_await read_words(tenure, tenure.home(), tenure.layout().slot(first), words)) co_return false;
+  for (IndexWalk walk(tenure); walk.more(); walk.advance()) {
+    if (!co_await walk.read(tenure.home())) co_return false;
     std::deque<std::string> saved;
     std::vector<Candidate> candidates;
-    for (size_t i = 0; i < words.size(); ++i) {
-      const Sighting seen{static_cast<uint32_t>(first + i), Slot(words[i])};
-      if (seen.slot.intact()) {
+    for (const Sighting seen : walk.slots()) {
+      if (seen.slot.intact() && !seen.slot.lost()) {
         if (!seen.slot.full() || in_log(tenure.geometry(), seen.slot.address())) continue;
         const uint32_t id = segment_place(tenure.geometry(), seen.slot.address()).id;
         if (!hopeless.contains(id)) continue;

@@ -1,9 +1,19 @@
-// Gives up what can no longer be read, when an operator has said so.
+// Marks what can no longer be read as lost, and gives it up when an operator has said so.
 #pragma once
 
 #include "upkeep/packer.h"
 
 namespace tessera {
+
+// A replay has met damage that hides which keys it hit. Any key might come back with an old value, so the
+// shard waits for another copy, or for the operator.
+View with_unreadable_logs(Tenure& tenure);
+bool awaits_a_readable_log(const View& view);
+
+// For chunks that are damaged on every copy, before they are freed: marks the records that are still live in
+// them as lost, and brings the checkpoints up to date, so that no replay goes back to an older version.
+Task<bool> write_off_chunks(Tenure& tenure, SegmentTable& segments, const ChunkTable& table,
+                            std::span<const uint32_t> heads);
 
 // The view of a stranded shard, changed so that it starts again with no keys.
 View give_up_index(View view);

@@ -1,3 +1,4 @@
+#include "upkeep/losses.h"
 #include "upkeep/placement.h"
 #include "upkeep/reconfigure.h"
 
@@ -75,6 +76,7 @@ std::optional<Change> plan_move(const View& view, std::vector<uint32_t> sites, b
 }  // namespace
 
 bool is_stranded(const View& view) {
+  if (awaits_a_readable_log(view)) return true;
   return !view.copies.empty() &&
          index_can_lose(view, [&](uint32_t member) { return view.is_up(member); }) < 0;
 }

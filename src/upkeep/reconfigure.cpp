@@ -1,6 +1,7 @@
 #include "upkeep/reconfigure.h"
 
 #include "base/check.h"
+#include "upkeep/losses.h"
 #include "upkeep/replay.h"
 
 namespace tessera {
@@ -99,11 +100,13 @@ class Reconfiguration {
     }
     // A replay publishes records that only this log has, and must never be contradicted by a later one.
     std::vector<Copy> receivers = fresh_;
-    if (replays && !TESSERA_MUTANT(no_give))
+    if ((replays && !TESSERA_MUTANT(no_give)) || before.unreadable_logs != 0)
       receivers.insert(receivers.end(), change_.standbys.begin(), change_.standbys.end());
     const bool collects = replays && !TESSERA_MUTANT(read_log_first);
-    if (!co_await give_log(tenure_, home, table_, receivers, collects ? &found_ : nullptr, witnesses))
+    if (!co_await give_log(tenure_, home, table_, receivers, collects ? &found_ : nullptr, witnesses)) {
+      if (found_.unreadable) co_await tenure_.commit(with_unreadable_logs(tenure_));
       co_return false;
+    }
     for (const Copy& copy : TESSERA_MUTANT(no_fold_old) ? fresh_ : std::vector<Copy>()) {
       co_await write_words(tenure_, copy, CopyLayout::chunk_entry(0), ChunkTable(table_.size()));
     }
@@ -112,6 +115,7 @@ class Reconfiguration {
 
     View next = before;
     next.copies = std::move(copies);
+    next.unreadable_logs = 0;
     retire_dropped(before, next);
     note_ending({before.fenced_epoch, cut_on}, next);
     if (replays) {
@@ -121,7 +125,7 @@ class Reconfiguration {
       TESSERA_PROBE("heir committed");
       next = tenure_.view();
       if (!home.complete && !co_await fill_from_retired(home)) co_return false;
-      if (!co_await replay(tenure_, home, found_)) co_return false;
+      if (!co_await replay(tenure_, segments_, home, found_.slots)) co_return false;
       TESSERA_PROBE("replayed");
       // An eighth more, for clocks that run up to 5% fast or slow.
       const Time lease_end = fenced_at_ + (Duration(tenure_.geometry().lease_ms * 1ms) * 9 / 8);
@@ -195,7 +199,7 @@ class Reconfiguration {
     }
     for (const Copy& copy : next.copies)
       story += (&copy == next.copies.data() ? "home " : ", standby ") + tenure_.address_of(copy);
-    return story + "; " + std::to_string(found_.size()) + " records replayed";
+    return story + "; " + std::to_string(found_.slots.size()) + " records replayed";
   }
 
   Tenure& tenure_;
@@ -206,7 +210,7 @@ class Reconfiguration {
   Time fenced_at_;
   std::vector<Copy> fresh_;
   ChunkTable table_;
-  std::vector<Sighting> found_;
+  Findings found_;
 };
 
 }  // namespace

@@ -1,53 +1,175 @@
 #include "upkeep/replay.h"
 
 #include "base/check.h"
+#include "upkeep/slot_repair.h"
 
 namespace tessera {
 namespace {
 
 constexpr uint64_t kBatchBytes = 2 * kMiB;
 
-void collect(Tenure& tenure, const ChunkBytes& chunk, std::vector<Sighting>& found) {
-  chunk.for_each_frame([&](Bytes bytes, uint64_t address) {
-    const auto record = tenure.codec().decode(bytes, RecordCodec::Place::kLog);
-    if (!record) return TESSERA_PROBE("torn record in a replay");
-    if (record->slot >= tenure.layout().slots()) return;
-    found.push_back(
-        {record->slot,
-         record->to_slot(KeyHash(record->key, tenure.geometry().hash_seed).fingerprint(), address)});
-  });
+// A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
+bool holds_its_units(const ChunkTable& table, uint32_t head) {
+  const ChunkEntry entry(table[head]);
+  return head + entry.units() <= table.size() &&
+         std::ranges::all_of(std::span(table).subspan(head, entry.units()),
+                             [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
 }
 
-bool is_whole(Tenure& tenure, Bytes record) {
-  return tenure.codec().decode(record, RecordCodec::Place::kLog).has_value();
-}
+class Giving {
+ public:
+  Giving(Tenure& tenure, const Copy& source, ChunkTable table, std::vector<Copy> others, Findings* found,
+         std::vector<Copy> witnesses)
+      : tenure_(tenure),
+        source_(source),
+        table_(std::move(table)),
+        others_(std::move(others)),
+        found_(found),
+        witnesses_(std::move(witnesses)) {}
 
-// A damaged record would pass for a torn one, and its write be undone. So where there may be damage, each
-// record that another copy has whole is put back. Any record that was logged is safe to keep.
-Task<bool> mend(Tenure& tenure, const Copy& source, const ChunkBytes& chunk,
-                std::span<const Copy> witnesses) {
-  bool sound = chunk.entry.used().has_value();
-  const bool filled =
-      chunk.for_each_frame([&](Bytes record, uint64_t) { sound = sound && is_whole(tenure, record); });
-  if (sound && filled) co_return true;
-  const uint64_t offset = tenure.layout().log(chunk.address);
-  std::string theirs(chunk.bytes.size(), 0);
-  for (const Copy& witness : witnesses) {
-    Round reading;
-    read_range(reading, tenure, witness, offset, theirs);
-    if (!co_await reading) co_return false;
-    Round writing;
-    ChunkBytes{chunk.address, chunk.entry, theirs}.for_each_frame([&](Bytes record, uint64_t address) {
-      const uint64_t at = address - kFrameMarkBytes - chunk.address;
-      const Bytes frame = Bytes(theirs).substr(at, kFrameMarkBytes + record.size());
-      if (bytes_in(chunk.bytes).substr(at, frame.size()) == frame || !is_whole(tenure, record)) return;
-      append(&chunk.bytes[at], frame);
-      write_range(writing, tenure, source, offset + at, frame);
-    });
-    if (!co_await writing) co_return false;
+  Task<bool> run() {
+    for (const Copy& copy : others_) {
+      const bool in_view = std::ranges::count(tenure_.view().copies, copy.salt, &Copy::salt) != 0;
+      if (in_view && !co_await mark_as_patched(copy)) co_return false;
+    }
+    for (uint32_t unit = 0, end_of_chunk = 0; unit < table_.size();) {
+      std::vector<uint32_t> heads;
+      for (uint64_t bytes = 0; unit < table_.size() && bytes < kBatchBytes; ++unit) {
+        const ChunkEntry entry(table_[unit]);
+        if (entry.unknown() && unit >= end_of_chunk && !may_do_without(unit)) co_return false;
+        if (entry.units() == 0) continue;
+        if (!entry.open() && !holds_its_units(table_, unit)) table_[unit] = entry.as_patched().word();
+        heads.push_back(unit);
+        end_of_chunk = unit + entry.units();
+        bytes += entry.units() * tenure_.geometry().log_unit_bytes;
+      }
+      if (!co_await give(heads)) co_return false;
+    }
+    for (const Copy& copy : others_) {
+      if (!co_await write_words(tenure_, copy, CopyLayout::chunk_entry(0), table_)) co_return false;
+    }
+    co_return true;
   }
-  co_return true;
-}
+
+ private:
+  // Should this keeper die part of the way, the copy's chunks are a mix of two logs that end differently.
+  Task<bool> mark_as_patched(const Copy& copy) {
+    ChunkTable theirs;
+    if (!co_await read_chunk_table(tenure_, copy, theirs)) co_return false;
+    Round round;
+    for (uint32_t unit = 0; unit < theirs.size(); ++unit) {
+      const ChunkEntry entry(theirs[unit]);
+      if (entry.units() == 0 || entry.open() || (entry.used() && theirs[unit] == table_[unit])) continue;
+      write_range(round, tenure_, copy, CopyLayout::chunk_entry(unit),
+                  bytes_of(entry.as_patched().word() ^ copy.mask()));
+    }
+    co_return co_await round;
+  }
+
+  // Whole chunks, so that they also erase records that only another copy has. Published records are the
+  // same bytes in both, so that copy stays good if this keeper dies part of the way.
+  Task<bool> give(std::span<const uint32_t> heads) {
+    std::vector<ChunkBytes> chunks;
+    if (!co_await read_chunks(tenure_, source_, table_, heads, true, scratch_, chunks)) co_return false;
+    std::vector<std::vector<Frame>> frames(chunks.size());
+    for (size_t i = 0; i < chunks.size(); ++i) {
+      if (!co_await repair(chunks[i], frames[i])) co_return false;
+      if (found_ != nullptr && !collect(chunks[i], heads[i], frames[i])) co_return false;
+    }
+    Round round;
+    for (const ChunkBytes& chunk : chunks) {
+      for (const Copy& copy : others_)
+        write_range(round, tenure_, copy, tenure_.layout().log(chunk.address), bytes_in(chunk.bytes));
+    }
+    co_return co_await round;
+  }
+
+  Task<bool> repair(const ChunkBytes& chunk, std::vector<Frame>& frames) {
+    const uint64_t start = tenure_.layout().log(chunk.address);
+    frames = examine_chunk(tenure_.codec(), chunk.entry, chunk.bytes);
+    if (TESSERA_MUTANT(damage_as_tear))
+      std::erase_if(frames, [](const Frame& frame) { return frame.state != Frame::State::kWhole; });
+    Round round;
+    for (const Frame& frame : frames) {
+      if (frame.state != Frame::State::kRepaired) continue;
+      TESSERA_PROBE("frame repaired by its trailer");
+      write_range(round, tenure_, source_, start + frame.offset, bytes_in(frame.bytes));
+      ++tenure_.report().repairs;
+    }
+    if (!co_await round) co_return false;
+    for (const Copy& witness : witnesses_) {
+      if (chunk.entry.used() && std::ranges::all_of(frames, &Frame::good)) break;
+      if (!co_await mend_from(witness, chunk, frames)) co_return false;
+    }
+    co_return true;
+  }
+
+  // Puts back each record that the witness has whole. Any record that was logged is safe to keep.
+  Task<bool> mend_from(const Copy& witness, const ChunkBytes& chunk, std::vector<Frame>& frames) {
+    const uint64_t start = tenure_.layout().log(chunk.address);
+    std::string theirs(chunk.bytes.size(), 0);
+    Round reading;
+    read_range(reading, tenure_, witness, start, theirs);
+    if (!co_await reading) co_return false;
+    // It must leave no gap behind the frames that arrived, which would look like damage.
+    uint64_t arrived = 0;
+    for (const Frame& frame : frames) arrived = frame.state == Frame::State::kTorn ? arrived : frame.end();
+    bool changed = false;
+    Round writing;
+    for (const Frame& frame : examine_chunk(tenure_.codec(), chunk.entry, theirs)) {
+      if (!frame.good() || (frame.offset > arrived && !chunk.entry.patched())) continue;
+      arrived = std::max(arrived, frame.end());
+      if (bytes_in(chunk.bytes).substr(frame.offset, frame.bytes.size()) == bytes_in(frame.bytes)) continue;
+      append(&chunk.bytes[frame.offset], bytes_in(frame.bytes));
+      write_range(writing, tenure_, source_, start + frame.offset, bytes_in(frame.bytes));
+      changed = true;
+    }
+    if (changed) frames = examine_chunk(tenure_.codec(), chunk.entry, chunk.bytes);
+    co_return co_await writing;
+  }
+
+  bool collect(const ChunkBytes& chunk, uint32_t head, std::span<const Frame> frames) {
+    for (const Frame& frame : frames) {
+      if (frame.state == Frame::State::kUnreadable) {
+        if (!may_do_without(head)) return false;
+      } else if (frame.state == Frame::State::kTorn) {
+        TESSERA_PROBE("torn record in a replay");
+      } else if (const uint32_t slot = RecordCodec::peek(frame.record().data()).slot;
+                 slot < tenure_.layout().slots()) {
+        found_->slots.push_back({slot, slot_of(frame, chunk.address_of(frame))});
+      }
+    }
+    return true;
+  }
+
+  Slot slot_of(const Frame& frame, uint64_t address) const {
+    const KeyHash hash(RecordCodec::peek_key(frame.record()), tenure_.geometry().hash_seed);
+    if (frame.good()) return RecordCodec::peek_slot(frame.record().data(), hash.fingerprint(), address);
+    TESSERA_PROBE("lost record in a replay");
+    const Record header = RecordCodec::peek(frame.record().data());
+    const bool has_key = hash.tag() == header.key_tag;
+    return Slot::of_lost(header.version, has_key ? std::optional(hash.fingerprint()) : std::nullopt, address);
+  }
+
+  // Whether to go on although the chunk at `unit` has lost records of unknown keys.
+  bool may_do_without(uint32_t unit) {
+    if (found_ == nullptr) return true;  // The home stays, and its index knows them.
+    TESSERA_PROBE("unreadable log in a replay");
+    found_->unreadable = !tenure_.view().accepts_losses();
+    if (found_->unreadable) return false;
+    tenure_.log(Severity::kWarning, "gave up a damaged part of its log, so some keys may have older values");
+    table_[unit] = ChunkEntry(table_[unit]).unknown() ? Word{} : ChunkEntry(table_[unit]).as_patched().word();
+    return true;
+  }
+
+  Tenure& tenure_;
+  const Copy& source_;
+  ChunkTable table_;
+  std::vector<Copy> others_;
+  Findings* found_;
+  std::vector<Copy> witnesses_;
+  Scratch scratch_;
+};
 
 }  // namespace
 
@@ -60,38 +182,15 @@ Task<bool> seal_log(Tenure& tenure, const Copy& copy, ChunkTable& table) {
   co_return TESSERA_MUTANT(no_freeze) || co_await close_chunks(tenure, copy, table, std::move(open));
 }
 
-Task<bool> give_log(Tenure& tenure, const Copy& source, const ChunkTable& table, std::vector<Copy> others,
-                    std::vector<Sighting>* found, std::vector<Copy> witnesses) {
-  Scratch scratch;
-  std::vector<ChunkBytes> chunks;
-  for (uint32_t unit = 0; unit < table.size() && (found != nullptr || !others.empty());) {
-    std::vector<uint32_t> heads;
-    for (uint64_t bytes = 0; unit < table.size() && bytes < kBatchBytes; ++unit) {
-      const uint32_t units = ChunkEntry(table[unit]).units();
-      if (units > 0) heads.push_back(unit);
-      bytes += units * tenure.geometry().log_unit_bytes;
-    }
-    // Whole chunks, so that they also erase records that only another copy has. Published records are the
-    // same bytes in both, so that copy stays good if this keeper dies part of the way.
-    if (!co_await read_chunks(tenure, source, table, heads, true, scratch, chunks)) co_return false;
-    for (const ChunkBytes& chunk : chunks) {
-      if (!witnesses.empty() && !co_await mend(tenure, source, chunk, witnesses)) co_return false;
-    }
-    Round round;
-    for (const ChunkBytes& chunk : chunks) {
-      if (found != nullptr) collect(tenure, chunk, *found);
-      for (const Copy& copy : others)
-        write_range(round, tenure, copy, tenure.layout().log(chunk.address), bytes_in(chunk.bytes));
-    }
-    if (!co_await round) co_return false;
-  }
-  for (const Copy& copy : others) {
-    if (!co_await write_words(tenure, copy, CopyLayout::chunk_entry(0), table)) co_return false;
-  }
-  co_return true;
+Task<bool> give_log(Tenure& tenure, const Copy& source, ChunkTable table, std::vector<Copy> others,
+                    Findings* found, std::vector<Copy> witnesses) {
+  if (found == nullptr && others.empty()) co_return true;
+  Giving giving(tenure, source, std::move(table), std::move(others), found, std::move(witnesses));
+  co_return co_await giving.run();
 }
 
-Task<bool> replay(Tenure& tenure, const Copy& copy, std::vector<Sighting> found) {
+Task<bool> replay(Tenure& tenure, SegmentTable& segments, const Copy& copy, std::vector<Sighting> found) {
+  for (const uint32_t index : tenure.damaged_slots()) found.push_back({index, Slot()});
   std::ranges::sort(found, {},
                     [](const Sighting& seen) { return std::pair(seen.index, ~seen.slot.version()); });
   found.erase(std::ranges::unique(found, {}, &Sighting::index).begin(), found.end());
@@ -106,14 +205,30 @@ Task<bool> replay(Tenure& tenure, const Copy& copy, std::vector<Sighting> found)
     for (size_t i = 0; i < batch.size(); ++i)
       read_slot(reading, tenure, link, copy, batch[i].index, stored[i]);
     if (!co_await reading) co_return false;
-    Round writing;
+    std::vector<Sighting> newer;
+    std::vector<Sighting> repaired;
     for (size_t i = 0; i < batch.size(); ++i) {
-      const Slot slot(stored[i] ^ mask);
-      if (batch[i].slot.version() > slot.version() || !slot.intact())
-        write_slot(writing, tenure, link, copy, batch[i].index, batch[i].slot);
+      Sighting newest{batch[i].index, Slot(stored[i] ^ mask)};
+      const uint64_t logged = batch[i].slot.version();
+      // The log may be behind the checkpoint, so it cannot simply replace a damaged slot.
+      if (!newest.slot.intact() && TESSERA_MUTANT(replay_over_damage)) newest = batch[i];
+      if (!newest.slot.intact() && !co_await repair_slot(tenure, segments, copy, newest, logged))
+        co_return false;
+      if (logged > newest.slot.version()) newest = batch[i];
+      if (newest.slot.word() != (stored[i] ^ mask)) newer.push_back(newest);
+      if (!Slot(stored[i] ^ mask).intact()) repaired.push_back(newest);
+    }
+    Round writing;
+    for (const auto [index, slot] : newer) write_slot(writing, tenure, link, copy, index, slot);
+    // The damage may have been copied to them.
+    for (const auto [index, slot] : repaired) {
+      for (const Copy& standby : tenure.standbys())
+        write_slot(writing, tenure, tenure.link(standby), standby, index, slot);
+      segments.recount();
     }
     if (!co_await writing) co_return false;
   }
+  tenure.damaged_slots().clear();
   co_return true;
 }
 

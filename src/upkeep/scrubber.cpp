@@ -52,32 +52,31 @@ Task<bool> Scrubber::scrub_more() {
 }
 
 Task<bool> Scrubber::scrub_slots() {
-  const uint64_t first = pass_->next_slot;
-  std::vector<Word> live(std::min(tenure_.layout().slots() - first, kSlotsPerStep));
-  std::vector<Word> checkpoint(live.size());
-  if (!co_await read_words(tenure_, tenure_.home(), tenure_.layout().slot(first), live)) co_return false;
+  IndexWalk live(tenure_, pass_->next_slot);
+  IndexWalk checkpoint(tenure_, pass_->next_slot);
+  if (!co_await live.read(tenure_.home())) co_return false;
   for (const Copy& standby : tenure_.standbys()) {
     if (!standby.complete) continue;
-    if (!co_await read_words(tenure_, standby, tenure_.layout().slot(first), checkpoint)) co_return false;
+    if (!co_await checkpoint.read(standby)) co_return false;
     Round round;
-    for (size_t i = 0; i < live.size(); ++i) {
-      const Slot now(live[i]);
-      const Slot then(checkpoint[i]);
+    for (size_t i = 0; i < live.slots().size(); ++i) {
+      const auto [index, now] = live.slots()[i];
+      const Slot then = checkpoint.slots()[i].slot;
       if (!now.intact()) {
         TESSERA_PROBE("live slot damaged");
-        needs_new_home_ = needs_new_home_ || then.intact();
+        needs_new_home_ = true;
+        if (!then.intact()) tenure_.damaged_slots().insert(index);
         tenure_.report().repairs += then.intact() ? 1 : 0;
       } else if (!then.intact() || then.version() > now.version()) {
         TESSERA_PROBE("checkpoint slot repaired");
-        write_slot(round, tenure_, tenure_.link(standby), standby, static_cast<uint32_t>(first + i),
-                   now.with_claims(0));
+        write_slot(round, tenure_, tenure_.link(standby), standby, index, now.with_claims(0));
         ++tenure_.report().repairs;
         segments_.recount();
       }
     }
     if (!co_await round) co_return false;
   }
-  pass_->next_slot += live.size();
+  pass_->next_slot = live.advance();
   co_return true;
 }
 

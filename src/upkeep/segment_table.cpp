@@ -143,7 +143,7 @@ const Copy* SegmentTable::counted_copy() {
 }
 
 void SegmentTable::recount() {
-  counted_slots_ = keys_ = live_bytes_ = 0;
+  counted_slots_ = keys_ = lost_keys_ = live_bytes_ = 0;
   tenure_.report().counted = 0;
   for (auto& [id, state] : segments_) state.live_bytes = 0;
 }
@@ -151,18 +151,17 @@ void SegmentTable::recount() {
 Task<bool> SegmentTable::count_more() {
   const Copy* copy = counted_copy();
   if (copy == nullptr || counted()) co_return true;
-  std::vector<Word> words(std::min(tenure_.layout().slots() - counted_slots_, kSlotsPerStep));
-  if (!co_await read_words(tenure_, *copy, tenure_.layout().slot(counted_slots_), words)) co_return false;
-  for (const Word word : words) {
-    const Slot slot(word);
+  IndexWalk walk(tenure_, counted_slots_);
+  if (!co_await walk.read(*copy)) co_return false;
+  for (const auto [index, slot] : walk.slots()) {
     count(slot, true);
     // When it expires is only in the record, so have the segment read.
     if (!slot.expires() || in_log(tenure_.geometry(), slot.address())) continue;
     if (SegmentState* state = find(segment_place(tenure_.geometry(), slot.address()).id))
       state->expiring[0] = 1;
   }
-  counted_slots_ += words.size();
-  if (counted_slots_ == tenure_.layout().slots()) counted_slots_ = kAllSlots;
+  counted_slots_ = walk.advance();
+  if (!walk.more()) counted_slots_ = kAllSlots;
   replace(0, {}, {});
   co_return true;
 }
@@ -174,6 +173,7 @@ void SegmentTable::replace(uint32_t index, Slot before, Slot after) {
   if (!counted()) return;
   Report& report = tenure_.report();
   report.keys = keys_;
+  report.lost_keys = lost_keys_;
   report.live_bytes = live_bytes_;
   report.counted = 1;
 }
@@ -184,6 +184,7 @@ void SegmentTable::count(Slot slot, bool add) {
     total = add ? total + amount : total - std::min(total, amount);
   };
   change(keys_, 1);
+  change(lost_keys_, slot.lost() ? 1 : 0);
   change(live_bytes_, slot.length() - std::min(slot.length(),
                                                kRecordHeaderBytes + (slot.expires() ? sizeof(int64_t) : 0)));
   if (in_log(tenure_.geometry(), slot.address())) return;

@@ -74,6 +74,7 @@ class SegmentTable {
   uint64_t counted_salt_ = 0;
   uint64_t counted_slots_ = 0;
   uint64_t keys_ = 0;
+  uint64_t lost_keys_ = 0;
   uint64_t live_bytes_ = 0;
 };
 

@@ -68,6 +68,8 @@ class Tenure final : SegmentReader::Members {
   const RecordCodec& codec() const { return codec_; }
   SegmentReader& reader() { return reader_; }
   Report& report() { return report_; }
+  // That a scrub found damaged in a checkpoint and in the live index. The next replay repairs them.
+  std::set<uint32_t>& damaged_slots() { return damaged_slots_; }
   std::string address_of(const Copy& copy) const;
   void log(Severity severity, const std::string& line) const;
   // Says nothing if it was the last complaint too.
@@ -118,6 +120,7 @@ class Tenure final : SegmentReader::Members {
   std::map<std::string, Contact> contacts_;
   std::string last_complaint_;
   Report report_;
+  std::set<uint32_t> damaged_slots_;
 };
 
 }  // namespace tessera

@@ -99,7 +99,7 @@ TEST(Format1, Records) {
   EXPECT_EQ(RecordCodec::frame_size(chunk, 0xabcdef01234, 0), chunk.size());
 
   RecordCodec::move_to_stripe(frame.data() + kFrameMarkBytes);
-  const std::string stripe = expect_sample("record-in-stripe", frame.bytes().substr(kFrameMarkBytes));
+  const std::string stripe = expect_sample("record-in-stripe", record_of_frame(frame.bytes()));
   const Record record = codec.decode(stripe, RecordCodec::Place::kStripe).value_or(Record{});
   EXPECT_EQ(std::tuple(record.key, record.value, record.version, record.expires_at_ms, record.request_ids),
             std::tuple("player:42", "gold=7", 1234, 1'800'000'000'000, bytes_of(id)));

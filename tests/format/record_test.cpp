@@ -14,7 +14,7 @@ auto fields_of(const Record& r) {
                     r.ghost, r.expires_at_ms, r.key, r.value, r.request_ids);
 }
 
-Bytes record_in(const Buffer& frame) { return frame.bytes().substr(kFrameMarkBytes); }
+Bytes record_in(const Buffer& frame) { return record_of_frame(frame.bytes()); }
 
 TEST(Record, DecodesToWhatWasEncoded) {
   Random random(1);
@@ -40,8 +40,7 @@ TEST(Record, DecodesToWhatWasEncoded) {
                         .value = some(largest ? bytes.size() : random_bits(random, 16)),
                         .request_ids = some(sizeof(RequestId) * (largest ? 4096 : random_bits(random, 2)))};
     const Buffer frame = codec.encode_frame(record);
-    ASSERT_EQ(frame.size(),
-              largest ? largest_frame(bytes.size(), 4096) : kFrameMarkBytes + record.stored_size());
+    ASSERT_EQ(frame.size(), largest ? largest_frame(bytes.size(), 4096) : frame_bytes(record.stored_size()));
     // A slot's length is rounded up, so a reader has some bytes too many.
     const std::string read = std::string(record_in(frame)).append(some(random.below(40)));
     ASSERT_TRUE(fields_of(codec.decode(read, Place::kLog).value_or(Record{})) == fields_of(record)) << i;

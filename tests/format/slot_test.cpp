@@ -76,7 +76,7 @@ TEST(ChunkEntry, KeepsItsChunkWhenItIsClosed) {
   for (int i = 0; i < 10'000; ++i) {
     const uint64_t nonce = random_bits(random, ChunkEntry::kNonceBits);
     const auto units = static_cast<uint32_t>(random_bits(random, 16));
-    const uint64_t connection = random.next();
+    const uint64_t connection = random_bits(random, ChunkEntry::kConnectionBits);
     const ChunkEntry open = ChunkEntry::opened(nonce, units, connection);
     ASSERT_TRUE(open.open() && !open.free() && !open.used());
     ASSERT_EQ(open.connection(), connection);
@@ -84,6 +84,21 @@ TEST(ChunkEntry, KeepsItsChunkWhenItIsClosed) {
       const ChunkEntry closed = open.closed(used);
       ASSERT_FALSE(closed.open() || closed.free());
       ASSERT_EQ(std::tuple(closed.nonce(), closed.units(), closed.used()), std::tuple(nonce, units, used));
+    }
+  }
+}
+
+TEST(ChunkEntry, CorrectsOneFlippedBitAndNeverMistakesTwo) {
+  const auto bit = [](int at) { return at < 64 ? Word{1ULL << at, 0} : Word{0, 1ULL << (at - 64)}; };
+  const ChunkEntry open = ChunkEntry::opened(0xabcdef01234, 3, 77);
+  for (const ChunkEntry entry : {ChunkEntry(), open, open.closed(5000), open.as_patched()}) {
+    ASSERT_TRUE(entry.intact());
+    for (int first = 0; first < 128; ++first) {
+      const ChunkEntry flipped(entry.word() ^ bit(first));
+      ASSERT_FALSE(flipped.intact());
+      ASSERT_EQ(flipped.corrected().value_or(flipped).word(), entry.word());
+      for (int second = 0; second < first; ++second)
+        ASSERT_FALSE(ChunkEntry(flipped.word() ^ bit(second)).corrected());
     }
   }
 }

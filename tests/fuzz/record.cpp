@@ -2,6 +2,7 @@
 #include "format/record.h"
 
 #include "base/check.h"
+#include "format/frames.h"
 
 namespace tessera {
 namespace {
@@ -23,21 +24,43 @@ void read_record(const RecordCodec& codec, Bytes bytes) {
                 "a record is not what its fields encode to");
 }
 
+void examine(const RecordCodec& codec, std::vector<char> chunk) {
+  uint64_t end = 0;
+  for (const Frame& frame :
+       examine_chunk(codec, ChunkEntry::opened(kNonce, 1, 1).closed(std::nullopt), chunk)) {
+    TESSERA_CHECK(frame.offset == end && frame.end() <= chunk.size(),
+                  "frames overlap, or overrun their chunk");
+    TESSERA_CHECK(!frame.good() || codec.decode(frame.record(), RecordCodec::Place::kLog),
+                  "a good frame is not whole");
+    end = frame.end();
+  }
+}
+
 void fuzz(std::vector<char> chunk) {
   constexpr uint64_t kSeed = 7;
   const RecordCodec codec(kSeed, 0);
   read_record(codec, bytes_in(chunk));
-  for (uint64_t offset = 0; offset + kFrameMarkBytes + kRecordHeaderBytes <= chunk.size();) {
-    const MutableBytes frame = MutableBytes(chunk).subspan(offset);
+  const std::vector<char> input = chunk;
+  for (uint64_t offset = 0; offset + frame_bytes(kRecordHeaderBytes) <= chunk.size();) {
+    MutableBytes frame = MutableBytes(chunk).subspan(offset);
+    const uint64_t claimed = frame_bytes(RecordCodec::peek_size(&frame[kFrameMarkBytes]));
+    frame = frame.first(std::clamp(claimed, frame_bytes(kRecordHeaderBytes), frame.size()));
     forge_checksum(frame.subspan(kFrameMarkBytes), kSeed);
     RecordCodec::mark_frame(frame, kNonce, offset);
     const auto size = RecordCodec::frame_size(bytes_in(chunk), kNonce, offset);
-    if (!size) return;
-    TESSERA_CHECK(*size >= kFrameMarkBytes + kRecordHeaderBytes && *size <= frame.size(),
-                  "a frame lacks a header, or overruns its chunk");
-    read_record(codec, bytes_in(frame).substr(kFrameMarkBytes, *size - kFrameMarkBytes));
+    if (!size) break;
+    TESSERA_CHECK(*size == frame.size(), "a frame lacks a header, or overruns its chunk");
+    read_record(codec, record_of_frame(bytes_in(frame)));
     offset += *size;
   }
+  examine(codec, chunk);
+  // The input's last bytes say where to damage it.
+  if (chunk.size() < 4) return;
+  const size_t at = load<uint16_t>(&input[input.size() - 2]) % chunk.size();
+  for (size_t i = at; i < std::min<size_t>(chunk.size(), at + static_cast<uint8_t>(input[input.size() - 3]));
+       ++i)
+    chunk[i] = static_cast<char>(~chunk[i]);
+  examine(codec, chunk);
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ constexpr uint64_t kStorySeeds = kSanitized ? 2 : 10;
 std::vector<Story> stories() {
   std::vector<Story> all = write_stories();
   std::ranges::move(upkeep_stories(), std::back_inserter(all));
+  std::ranges::move(damage_stories(), std::back_inserter(all));
   return all;
 }
 

@@ -18,6 +18,8 @@ struct Story {
 std::vector<Story> write_stories();
 // Servers and keepers that fail, and damaged memory.
 std::vector<Story> upkeep_stories();
+// Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
+std::vector<Story> damage_stories();
 
 inline void expect(bool holds, const std::string& what) {
   if (!holds) throw Violation("broken promise: " + what);

@@ -1,0 +1,243 @@
+#include "flips.h"
+#include "sim/audit.h"
+#include "stories.h"
+
+namespace tessera::sim {
+namespace {
+
+const std::string kSharp = "sharp" + std::string(100, '!');
+
+// Leaves "sword" folded as blunt, and logged as sharp in the last frame of a chunk that is still open.
+ClientProcess& sharpen(Stage& stage) {
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "blunt");
+  smith.leave();
+  stage.until_folded();
+  ClientProcess& client = stage.client("shield");
+  stage.put(client, "sword", kSharp);
+  return client;
+}
+
+void close_chunk(Stage& stage, ClientProcess& client) {
+  client.leave();
+  stage.world.run_for(200ms);
+}
+
+// The frame of the sharp sword on a copy.
+Stretch sharp_frame(Stage& stage, size_t copy) {
+  const ShardImage image = stage.image();
+  const size_t key = image.read(stage.view().copies.at(copy), image.layout.log(0), image.geometry.log_bytes)
+                         .find("sword" + kSharp);
+  expect(key != std::string::npos, "the record is in the log");
+  return {copy, image.layout.log(key - kRecordHeaderBytes - kFrameMarkBytes),
+          frame_bytes(kRecordHeaderBytes + 5 + kSharp.size())};
+}
+
+Stretch entry_of(Stage& stage, Stretch frame) {
+  const uint64_t unit = (frame.offset - stage.image().layout.log(0)) / stage.view().geometry().log_unit_bytes;
+  return {frame.copy, CopyLayout::chunk_entry(unit), kWordBytes};
+}
+
+Stretch slot_of_sword(Stage& stage, size_t copy) {
+  const ShardImage image = stage.image();
+  const uint32_t fingerprint = KeyHash("sword", image.geometry.hash_seed).fingerprint();
+  const std::vector<Slot> slots = image.slots(stage.view().copies.front());
+  const uint64_t index = std::ranges::find(slots, fingerprint, &Slot::fingerprint) - slots.begin();
+  return {copy, image.layout.slot(index), kWordBytes};
+}
+
+Stretch header_of(Stretch frame) { return frame.part(kFrameMarkBytes, kRecordHeaderBytes); }
+Stretch key_of(Stretch frame) { return frame.part(kFrameMarkBytes + kRecordHeaderBytes, 5); }
+Stretch value_of(Stretch frame) {
+  return frame.part(kFrameMarkBytes + kRecordHeaderBytes + 5, kSharp.size());
+}
+
+void kill_home(Stage& stage) {
+  stage.home().kill();
+  stage.until_failover();
+}
+
+void expect_lost(Stage& stage, const std::string& key) {
+  expect(stage.finish(stage.start(stage.client(), {.key = key})).status == TESSERA_LOST, key + " is lost");
+}
+
+// Through a fold and another failover, which must not bring the blunt one back.
+void expect_only_the_sword_lost(Stage& stage) {
+  expect_lost(stage, "sword");
+  stage.get(stage.client(), "shield");
+  stage.await_status("status counts the key", [](const ClusterStatus& status) {
+    return status.whole && status.total.log_bytes == 0 && status.total.lost_keys == 1;
+  });
+  kill_home(stage);
+  expect_lost(stage, "sword");
+  stage.check_history();
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
+  stage.ledger.history.clear();
+  ClientProcess& client = stage.client();
+  expect(stage.get(client, "sword").status == TESSERA_ABSENT, "a key that was given up is absent");
+  stage.put(client, "sword", "new");
+}
+
+template <Stretch (*Part)(Stretch)>
+void a_bit_flips_in_the_heirs_last_frame(Stage& stage) {
+  sharpen(stage);
+  flip_a_bit(stage, Part(sharp_frame(stage, 1)));
+  kill_home(stage);
+}
+Stretch mark_of(Stretch frame) { return frame.part(0, kFrameMarkBytes); }
+
+void a_bit_flips_in_the_homes_log_and_the_standby_dies(Stage& stage) {
+  sharpen(stage);
+  flip_a_bit(stage, value_of(sharp_frame(stage, 0)));
+  stage.standby().kill();
+  stage.until_failover();
+}
+
+void bits_flip_in_one_record_on_every_copy(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  for (const size_t copy : {0, 1}) flip_a_bit(stage, value_of(sharp_frame(stage, copy)));
+  stage.until_folded();
+}
+
+template <Stretch (*Part)(Stretch)>
+void part_of_the_heirs_last_frame_is_wiped(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, Part(sharp_frame(stage, 1)));
+  kill_home(stage);
+  expect_only_the_sword_lost(stage);
+}
+
+void a_value_is_wiped_on_every_copy(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  for (const size_t copy : {0, 1}) wipe(stage, value_of(sharp_frame(stage, copy)));
+  expect_only_the_sword_lost(stage);
+}
+
+void a_frame_is_wiped_on_the_heir_but_not_on_the_other_standby(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, sharp_frame(stage, 1));
+  kill_home(stage);
+}
+
+void a_frame_is_wiped_on_the_heir_and_the_paused_home_wakes(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  wipe(stage, sharp_frame(stage, 1));
+  ServerProcess& home = stage.home();
+  home.machine.pause();
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  home.machine.resume();
+  stage.await_whole();
+}
+
+void expect_the_shard_to_wait_for_the_operator(Stage& stage) {
+  stage.home().kill();
+  expect_lost(stage, "sword");
+  stage.check_history();
+  expect(stage.run(stage.inspect()).shards.front().log_lost, "status names the shard");
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await_whole();
+  stage.ledger.history.clear();
+  expect(stage.get(stage.client(), "sword").value == "blunt", "what was folded is kept");
+  stage.ledger.history.clear();
+  await_rest(stage);
+}
+
+void the_heirs_last_header_is_wiped(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  wipe(stage, header_of(sharp_frame(stage, 1)));
+  expect_the_shard_to_wait_for_the_operator(stage);
+}
+
+void a_bit_flips_in_the_heirs_chunk_entry(Stage& stage) {
+  sharpen(stage);
+  flip_a_bit(stage, entry_of(stage, sharp_frame(stage, 1)).part(0, 5));
+  kill_home(stage);
+}
+
+template <size_t kCopy>
+void a_chunk_entry_is_wiped(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, entry_of(stage, sharp_frame(stage, kCopy)));
+  stage.world.run_for(300ms);
+  kCopy == 0 ? stage.until_folded() : void();
+  kill_home(stage);
+}
+
+void the_heirs_chunk_entry_is_wiped_as_the_home_dies(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, entry_of(stage, sharp_frame(stage, 1)));
+  expect_the_shard_to_wait_for_the_operator(stage);
+}
+
+// The log still has the blunt sword, in a chunk that its owner has kept open.
+void a_bit_flips_in_a_checkpoint_that_is_ahead_of_the_log(Stage& stage) {
+  ClientProcess& slow = stage.client();
+  stage.put(slow, "sword", "blunt");
+  slow.machine.pause();
+  ClientProcess& quick = stage.client();
+  stage.put(quick, "sword", kSharp);
+  quick.leave();
+  stage.until_probe("checkpoints written");
+  stage.world.run_for(5ms);
+  flip_a_bit(stage, slot_of_sword(stage, 1));
+  kill_home(stage);
+}
+
+void a_bit_flips_in_the_heirs_checkpoint(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  stage.until_folded();
+  flip_a_bit(stage, slot_of_sword(stage, 1));
+  kill_home(stage);
+  stage.get(stage.client(), "sword");
+}
+
+void a_slot_is_wiped_in_the_heirs_checkpoint(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, slot_of_sword(stage, 1));
+  kill_home(stage);
+  expect_only_the_sword_lost(stage);
+}
+
+}  // namespace
+
+std::vector<Story> damage_stories() {
+  constexpr Stage::Cast kSlow{.fold_age_ms = 1000};
+  return {
+      {"ABitFlipsInTheHeirsLastMark", a_bit_flips_in_the_heirs_last_frame<mark_of>, kSlow, {}},
+      {"ABitFlipsInTheHeirsLastHeader", a_bit_flips_in_the_heirs_last_frame<header_of>, kSlow, {}},
+      {"ABitFlipsInTheHeirsLastValue",
+       a_bit_flips_in_the_heirs_last_frame<value_of>,
+       kSlow,
+       {"damage_as_tear"}},
+      {"ABitFlipsInTheHomesLogAndTheStandbyDies",
+       a_bit_flips_in_the_homes_log_and_the_standby_dies,
+       kSlow,
+       {}},
+      {"BitsFlipInOneRecordOnEveryCopy", bits_flip_in_one_record_on_every_copy, kSlow, {}},
+      {"TheHeirsLastValueIsWiped", part_of_the_heirs_last_frame_is_wiped<value_of>, kSlow, {}},
+      {"TheHeirsLastKeyIsWiped", part_of_the_heirs_last_frame_is_wiped<key_of>, kSlow, {}},
+      {"TheHeirsLastHeaderIsWiped", the_heirs_last_header_is_wiped, kSlow, {}},
+      {"AValueIsWipedOnEveryCopy", a_value_is_wiped_on_every_copy, kSlow, {}},
+      {"AFrameIsWipedOnTheHeirButNotOnTheOtherStandby",
+       a_frame_is_wiped_on_the_heir_but_not_on_the_other_standby,
+       {.m = 2, .fold_age_ms = 1000},
+       {}},
+      {"AFrameIsWipedOnTheHeirAndThePausedHomeWakes",
+       a_frame_is_wiped_on_the_heir_and_the_paused_home_wakes,
+       kSlow,
+       {}},
+      {"ABitFlipsInTheHeirsChunkEntry", a_bit_flips_in_the_heirs_chunk_entry, kSlow, {"no_entry_check"}},
+      {"TheHomesChunkEntryIsWiped", a_chunk_entry_is_wiped<0>, kSlow, {}},
+      {"TheStandbysChunkEntryIsWiped", a_chunk_entry_is_wiped<1>, kSlow, {}},
+      {"TheHeirsChunkEntryIsWipedAsTheHomeDies", the_heirs_chunk_entry_is_wiped_as_the_home_dies, kSlow, {}},
+      {"ABitFlipsInACheckpointThatIsAheadOfTheLog",
+       a_bit_flips_in_a_checkpoint_that_is_ahead_of_the_log,
+       {.fold_age_ms = 10},
+       {"replay_over_damage"}},
+      {"ABitFlipsInTheHeirsCheckpoint", a_bit_flips_in_the_heirs_checkpoint, kSlow, {}},
+      {"ASlotIsWipedInTheHeirsCheckpoint", a_slot_is_wiped_in_the_heirs_checkpoint, kSlow, {}},
+  };
+}
+
+}  // namespace tessera::sim
