@@ -1,6 +1,7 @@
 // The start of every server's region. These addresses are never reused.
 //
-//   region header | for each shard: signs, call, owner, report, priority words, view | extent table
+//   region header | for each shard: signs, call, owner, report, log signs, priority words, view | extent
+//   table
 #pragma once
 
 #include <optional>
@@ -45,6 +46,24 @@ constexpr uint32_t kPriorityWords = 32;  // Of a shard.
 // What a client reads behind its other verbs.
 struct Signs {
   EpochWord epoch;
+};
+
+// A writer whose frame finds no run of the log long enough asks others to keep out of one. Only fairness
+// rests on it.
+struct Reservation {
+  uint16_t first = 0;  // In units.
+  uint16_t units = 0;
+  uint32_t waited_ms = 0;
+  uint64_t ticket = 0;  // 0: nobody asks.
+};
+
+// What a client reads as it looks for room in the log.
+struct LogSigns {
+  static constexpr uint64_t kLongestPaceUs = 400'000;
+
+  Reservation reservation;
+  uint64_t pace_us = 0;  // From the keeper: how long each client should leave between two chunks.
+  uint64_t unused = 0;
 };
 
 // What clients ask of the keeper, in the call word.
@@ -96,6 +115,7 @@ class Directory {
   uint64_t call(uint32_t shard) const { return signs(shard) + sizeof(Signs); }
   uint64_t owner(uint32_t shard) const { return call(shard) + kWordBytes; }
   uint64_t report(uint32_t shard) const { return owner(shard) + kWordBytes; }
+  uint64_t log_signs(uint32_t shard) const { return priorities(shard) - sizeof(LogSigns); }
   uint64_t priorities(uint32_t shard) const { return signs(shard) + kPrioritiesAt; }
   uint64_t view(uint32_t shard) const { return signs(shard) + kViewAt; }
   uint64_t extent_entry(uint64_t extent) const { return signs(shards_) + (extent * kWordBytes); }
@@ -109,7 +129,7 @@ class Directory {
   static constexpr uint64_t kShardsAt = 64;
   static constexpr uint64_t kPrioritiesAt = 384;
   static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
-  static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) <= kPrioritiesAt);
+  static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t stride_;

@@ -38,6 +38,7 @@ void ClientProcess::destroy() {
   scope_.reset();
   store_.reset();
   flights_.clear();
+  told_to_wait_.clear();
 }
 
 Task<> ClientProcess::open() {
@@ -100,7 +101,11 @@ void ClientProcess::submit(Request request, Done done) {
 }
 
 void ClientProcess::send(const tessera_request& raw) {
-  if (store_->submit(raw) != TESSERA_OK) {
+  const bool writes = raw.op != TESSERA_GET && raw.op != TESSERA_SCAN;
+  const tessera_status status = writes && !told_to_wait_.empty() ? TESSERA_BUSY : store_->submit(raw);
+  if (writes && status == TESSERA_BUSY) {
+    told_to_wait_.push_back(raw);
+  } else if (status != TESSERA_OK) {
     machine.world.fail(fmt::format("{} refused a request: {}", machine.name, store_->last_error()));
   }
   thread().wake();
@@ -127,6 +132,7 @@ void ClientProcess::take_results() {
   while (store_->has_results()) {
     std::array<tessera_result, 16> results;
     for (const tessera_result& result : std::span(results).first(store_->take(results))) finish(result);
+    for (const tessera_request& raw : std::exchange(told_to_wait_, {})) send(raw);
   }
 }
 

@@ -66,6 +66,7 @@ class ClientProcess final : public Process {
   // Only while it is open. A scan goes on to its last page. `done` is not called if the client is killed.
   void submit(Request request, Done done);
   size_t in_flight() const { return flights_.size(); }
+  size_t told_to_wait() const { return told_to_wait_.size(); }
   // Closes its chunks and exits.
   void leave();
   // Restarts it with a new list of servers.
@@ -100,6 +101,7 @@ class ClientProcess final : public Process {
   uint64_t last_tag_ = 0;
   bool open_ = false;
   std::map<uint64_t, Flight> flights_;
+  std::vector<tessera_request> told_to_wait_;  // Writes that were refused as busy, and those behind them.
   std::optional<Store> store_;
   std::optional<Scope> scope_;
 };

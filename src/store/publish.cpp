@@ -110,11 +110,12 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
   }
 }
 
-Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Sighting seen) {
+Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Job& job, Sighting seen) {
   TESSERA_PROBE("stale claim buried");
   constexpr uint64_t kFrameBytes = frame_bytes(kRecordHeaderBytes);
   if (seen.slot.claims() == kMaxClaims) co_return shard.call_keeper(*route, Call::kClearClaims);
-  if (co_await shard.log().make_room(route, kFrameBytes) != LogWriter::Room::kYes) co_return;
+  LogWriter::Ticket ticket(shard.log(), job);
+  if (!co_await shard.log().make_room(route, kFrameBytes, ticket)) co_return;
 
   Claim claim(*route, seen, seen.slot.fingerprint());
   Signs signs;
@@ -128,7 +129,8 @@ Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Sighting seen) {
   shard.read_signs(round, route->home().peer->link(), signs);
   co_await round;
   if (!shard.home_shows_epoch(*route, signs) || !claim.granted()) co_return;
-  if (!shard.log().has_room(route, kFrameBytes)) co_return claim.release();
+  if (!shard.log().has_room(route, kFrameBytes, ticket)) co_return claim.release();
+  ticket.give_back();
   const Record tombstone{.slot = seen.index,
                          .version = claim.claimed().slot.granted_number(),
                          .replaced = seen.slot.version(),

@@ -46,6 +46,6 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
                                   const Record& record, Buffer frame, uint32_t fingerprint, bool look_first);
 
 // Ends a stale claim on an empty slot. Its holder may have logged, so it is overtaken by a tombstone.
-Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Sighting seen);
+Task<> bury_claim(Shard& shard, std::shared_ptr<Route> route, Job& job, Sighting seen);
 
 }  // namespace tessera

@@ -61,12 +61,23 @@ class Store::Impl {
   }
 
   tessera_status submit(const tessera_request& given) {
-    if (in_flight_ >= settings_.max_in_flight || in_flight_bytes_ >= settings_.max_in_flight_bytes) {
+    const bool writes = given.op != TESSERA_GET && given.op != TESSERA_SCAN;
+    // Writes may wait for the log, so they leave an eighth to gets.
+    const auto reaches = [writes](uint64_t used, uint64_t most) {
+      return used >= most - (writes ? most / 8 : 0);
+    };
+    if (reaches(in_flight_, settings_.max_in_flight) ||
+        reaches(in_flight_bytes_, settings_.max_in_flight_bytes)) {
       error_ = "too much is in flight; poll for results before submitting more";
       return TESSERA_BUSY;
     }
     std::unique_ptr<Submission> request = make_request(given, cluster_.geometry(), env_, error_);
     if (!request) return TESSERA_INVALID;
+    Shard* shard = writes ? cluster_.shard(request->hash.shard(cluster_.geometry().shards)) : nullptr;
+    if (shard != nullptr && shard->log().backed_up()) {
+      error_ = "the log is full, and earlier writes wait for it to be folded; poll for their results first";
+      return TESSERA_BUSY;
+    }
     cluster_.hints().prefetch(request->hash);
     if (!start_timer_.armed()) start_timer_.soon();
     request->submitted = env_.now();
@@ -76,7 +87,6 @@ class Store::Impl {
     ++in_flight_;
     in_flight_bytes_ += request->data.size();
 
-    const bool writes = request->op != TESSERA_GET && request->op != TESSERA_SCAN;
     Job* job = request->op == TESSERA_SCAN ? nullptr : table_.find(*request, writes);
     if (job == nullptr) {
       job = new Job(*request, writes);

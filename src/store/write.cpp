@@ -8,8 +8,6 @@ namespace {
 
 constexpr Cause kUnknown{TESSERA_UNKNOWN,
                          "a fault interrupted the write, and later writes hide whether it was applied"};
-constexpr Cause kLogFull{TESSERA_UNAVAILABLE,
-                         "the log is full: no keeper is folding it, or they cannot keep up"};
 constexpr Cause kContended{TESSERA_UNAVAILABLE, "other writers of the key kept winning until the deadline"};
 
 }  // namespace
@@ -18,6 +16,7 @@ Task<Cause> Write::run() {
   Step step = Step::kLookUp;
   while (step != Step::kDone && step != Step::kUnknown && !job_.abandoned()) {
     if (step == Step::kTrouble || !shard_.route()) {
+      ticket_.give_back();
       if (!co_await ride_out(shard_, route_.get(), job_)) break;
       step = Step::kLookUp;
       continue;
@@ -136,7 +135,7 @@ Task<Write::Step> Write::update() {
   const bool claiming = logged_ || surely_writes_ || likely_to_write(requests_, seen);
   // Before the claim, so that a full log does not leave claims standing.
   if (const uint64_t bytes = likely_frame_bytes(requests_, seen.slot);
-      claiming && !shard_.log().has_room(route_, bytes)) {
+      claiming && !shard_.log().has_room(route_, bytes, ticket_)) {
     if (const Step step = co_await make_room(bytes); step != Step::kSeen) co_return step;
   }
   const bool whole = need_record(requests_, seen.slot);
@@ -181,7 +180,7 @@ Task<Write::Step> Write::update() {
 Task<Write::Step> Write::insert() {
   const Sighting target = seen_;
   if (const uint64_t bytes = likely_frame_bytes(requests_, target.slot);
-      !shard_.log().has_room(route_, bytes)) {
+      !shard_.log().has_room(route_, bytes, ticket_)) {
     if (const Step step = co_await make_room(bytes); step != Step::kSeen) co_return step;
   }
   // Of two inserts of one key, the later claim is followed by a READ that shows the earlier.
@@ -215,7 +214,7 @@ Task<Write::Step> Write::insert() {
     if (rival.slot.claims() == 0 || TESSERA_MUTANT(ignore_claims)) continue;
     TESSERA_PROBE("insert met a rival claim");
     claim.release();
-    if (contention_.is_stale(rival)) co_await bury_claim(shard_, route_, rival);
+    if (contention_.is_stale(rival)) co_await bury_claim(shard_, route_, job_, rival);
     co_await sleep_for(cluster_.env(), contention_.back_off());
     co_return Step::kLookUp;
   }
@@ -238,7 +237,8 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
                       .value = plan_.value,
                       .request_ids = bytes_in(plan_.ids)};
   const Buffer frame = shard_.codec().encode_frame(record);
-  Step step = shard_.log().has_room(route_, frame.size()) ? Step::kSeen : co_await make_room(frame.size());
+  Step step =
+      shard_.log().has_room(route_, frame.size(), ticket_) ? Step::kSeen : co_await make_room(frame.size());
   // A request that has been told "not applied" must not be in the record.
   if (step == Step::kSeen && (job_.abandoned() || (job_.lost_a_request && !logged_))) step = Step::kLookUp;
   if (step != Step::kSeen) {
@@ -251,6 +251,7 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
              logged_ ? std::min(logged_->number, record.version) : record.version, route_->epoch,
              logged_ && logged_->unanswered};
   if (&requests_ == &job_.requests) job_.in_doubt = true;
+  ticket_.give_back();
   const Publication result =
       co_await log_and_publish(shard_, route_, base, record, frame, hash_.fingerprint(), claim == nullptr);
   logged_->reached = result.reached;
@@ -289,9 +290,7 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
 }
 
 Task<Write::Step> Write::make_room(uint64_t bytes) {
-  const LogWriter::Room room = co_await shard_.log().make_room(route_, bytes);
-  if (room == LogWriter::Room::kLogFull) job_.delay = kLogFull;
-  co_return room == LogWriter::Room::kYes ? Step::kSeen : Step::kTrouble;
+  co_return co_await shard_.log().make_room(route_, bytes, ticket_) ? Step::kSeen : Step::kTrouble;
 }
 
 // The results rest on the home's bytes alone, like a get's.

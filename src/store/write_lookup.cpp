@@ -14,7 +14,7 @@ Task<Write::Step> Write::look_up() {
   if (logged_ && !TESSERA_MUTANT(doubt_by_key)) co_return co_await read_slot(logged_->index);
   if (logged_ && TESSERA_MUTANT(doubt_by_key)) cluster_.hints().forget(hash_);
   inserting_ = false;
-  shard_.log().prepare(route_);
+  shard_.log().prepare();
   shard_.priorities().refresh(*route_);
 
   if (Hint* hint = cluster_.hints().find(hash_); hint != nullptr && hint->index < route_->layout.slots()) {
@@ -85,7 +85,7 @@ Task<Write::Step> Write::place_absent_key(const Buckets& buckets) {
   }
   TESSERA_PROBE("no free slot");
   if (foreign_claim && contention_.is_stale(*foreign_claim))
-    co_await bury_claim(shard_, route_, *foreign_claim);
+    co_await bury_claim(shard_, route_, job_, *foreign_claim);
   shard_.call_keeper(*route_, Call::kGrowIndex);
   job_.delay = kIndexFull;
   co_return Step::kTrouble;

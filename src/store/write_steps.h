@@ -93,6 +93,7 @@ class Write {
   // READ.
   int64_t began_ms_ = cluster_.env().wall_ms();
   Contention contention_;
+  LogWriter::Ticket ticket_{shard_.log(), job_};
 
   std::shared_ptr<Route> route_;
   Sighting seen_;

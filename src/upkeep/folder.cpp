@@ -6,9 +6,9 @@
 namespace tessera {
 namespace {
 
-constexpr uint64_t kRoundBytes = 2 * kMiB;
-// A fold takes several round trips, which are long when the servers are busy. One that is behind takes more.
-constexpr uint64_t kCatchUpBytes = 8 * kMiB;
+// A fold costs about twenty messages, however little it takes. But the room that it frees comes back all at
+// once, so it takes only a part of the log.
+uint64_t round_bytes(const Geometry& geometry) { return std::min(geometry.log_bytes / 6, 8 * kMiB); }
 // When an eighth of the log fills this fast, records could not age long enough to matter.
 constexpr Duration kFlood = 20ms;
 
@@ -71,7 +71,23 @@ Task<bool> Folder::poll() {
                     [&](uint32_t head) { return std::pair(home().since[head], head); });
   tenure_.report().log_bytes = units * tenure_.geometry().log_unit_bytes;
   schedule_poll();
-  co_return true;
+  co_return co_await pace_writers();
+}
+
+Task<bool> Folder::pace_writers() {
+  const auto closed = static_cast<double>(std::ranges::count_if(home().table, is_closed));
+  const auto free = static_cast<double>(std::ranges::count(home().table, Word{}));
+  // Most writers keep out of the last quarter.
+  const double room = std::max(closed + free - (tenure_.geometry().log_units() / 4.0), 1.0);
+  pacer_.observe(tenure_.env().now(), closed / room, std::exchange(folded_, false));
+
+  Link& link = tenure_.link(tenure_.home());
+  const uint64_t address = tenure_.directory().log_signs(tenure_.shard());
+  const uint64_t pace_us = pacer_.pace_us();
+  Round round;
+  round.write(link, address + offsetof(LogSigns, pace_us), bytes_of(pace_us));
+  round.read(link, address, mutable_bytes_of(reservation_));
+  co_return co_await round;
 }
 
 // Often enough that writers fill no more than an eighth of the log between two polls.
@@ -89,7 +105,8 @@ void Folder::schedule_poll() {
   }
   // Writers that wait for room take nothing, which must not look like a lull.
 
-  if (now < flooded_until_ || tenure_.report().log_bytes > tenure_.geometry().log_bytes / 8 * 5)
+  if (now < flooded_until_ || pacer_.pace_us() > 0 ||
+      tenure_.report().log_bytes > tenure_.geometry().log_bytes / 8 * 5)
     interval = std::min(interval, kFlood / 4);
   taken_bytes_ = 0;
   polled_at_ = now;
@@ -126,7 +143,7 @@ Task<bool> Folder::free_leftovers() {
 // Records are left to age, because those that are overwritten meanwhile are never coded.
 bool Folder::due() const {
   if (closed_.empty() || epoch_ != tenure_.view().epoch) return false;
-  return tenure_.env().now() < flooded_until_ ||
+  return tenure_.env().now() < flooded_until_ || reservation_.ticket != 0 ||
          tenure_.report().log_bytes > tenure_.geometry().log_bytes * 3 / 8 ||
          tenure_.env().now() - home().since[closed_.back()] >= tenure_.tuning().fold_age_ms * 1ms;
 }
@@ -134,11 +151,7 @@ bool Folder::due() const {
 Task<Packer::Result> Folder::fold() {
   std::vector<uint32_t> heads;
   uint64_t bytes = 0;
-  const uint64_t log_bytes = tenure_.geometry().log_bytes;
-  const uint64_t most = tenure_.report().log_bytes > log_bytes / 2
-                            ? std::clamp(log_bytes / 8, kRoundBytes, kCatchUpBytes)
-                            : kRoundBytes;
-  for (; !closed_.empty() && bytes < most; closed_.pop_back()) {
+  for (; !closed_.empty() && bytes < round_bytes(tenure_.geometry()); closed_.pop_back()) {
     heads.push_back(closed_.back());
     bytes += chunk_bytes(closed_.back());
   }
@@ -175,6 +188,7 @@ Task<Packer::Result> Folder::fold() {
       }
     }
   }
+  folded_ = true;
   tenure_.report().log_bytes -= std::min(tenure_.report().log_bytes, bytes);
   co_return co_await round ? Packer::Result::kMoved : Packer::Result::kInterrupted;
 }

@@ -1,6 +1,7 @@
 // Keeps a shard's log short: it folds closed chunks into stripes, and cuts clients that leave one open.
 #pragma once
 
+#include "upkeep/pacer.h"
 #include "upkeep/packer.h"
 
 namespace tessera {
@@ -33,6 +34,7 @@ class Folder {
   void free_entry(Round& round, const Copy& copy, uint32_t unit);
   Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair);
   void schedule_poll();
+  Task<bool> pace_writers();
   uint64_t chunk_bytes(uint32_t head) const;
   const Watch& home() const { return watches_.at(tenure_.home().salt); }
 
@@ -47,6 +49,9 @@ class Folder {
   Time next_poll_;
   Time last_write_;
   Time flooded_until_;
+  Reservation reservation_;
+  Pacer pacer_;
+  bool folded_ = false;  // Since the last poll.
   Scratch scratch_;
 };
 

@@ -20,7 +20,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .extent_bytes = 4 * kKiB,
                           .cell_bytes = 64,
                           .log_bytes = 16 * kKiB,
-                          .log_unit_bytes = 512,
+                          .log_unit_bytes = cast.log_unit_bytes,
                           .first_level_slots = cast.slots};
   layout.spec.tuning = {
       .silence_ms = 100, .open_chunk_ms = cast.open_chunk_ms, .fold_age_ms = cast.fold_age_ms};

@@ -20,6 +20,8 @@ std::vector<Story> write_stories();
 std::vector<Story> upkeep_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
 std::vector<Story> damage_stories();
+// Writers that outrun folding.
+std::vector<Story> overload_stories();
 
 inline void expect(bool holds, const std::string& what) {
   if (!holds) throw Violation("broken promise: " + what);

@@ -257,6 +257,7 @@ void drop_and_take_back(Stage& stage, ServerProcess& standby) {
 
 void a_chunk_is_taken_in_memory_that_was_reused(Stage& stage) {
   ClientProcess& ann = stage.client("ann", 30s);
+  stage.remove(ann, "ann");  // So that no segment takes the extents that the copy gives up.
   ServerProcess& standby = stage.standby();
   stage.until_folded();
   stage.hold(ann, standby);

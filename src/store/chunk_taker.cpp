@@ -1,0 +1,194 @@
+#include "store/chunk_taker.h"
+
+#include "base/check.h"
+#include "store/cluster.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint32_t kWindowUnits = 64;
+constexpr Duration kBeforeReserving = 10ms;
+// Its holder changes the word at every try, so one that stays the same has been left behind.
+constexpr Duration kReservationLapses = 1s;
+
+}  // namespace
+
+uint32_t ChunkTaker::units_for(uint64_t bytes) const {
+  return static_cast<uint32_t>(std::max<uint64_t>(divide_up(bytes, shard_.geometry().log_unit_bytes), 1));
+}
+
+bool ChunkTaker::is_large(uint32_t units) const {
+  return units > units_for(shard_.geometry().log_bytes / 64);
+}
+
+void ChunkTaker::choose_window(const Demand& demand) {
+  const uint32_t units = shard_.geometry().log_units();
+  const uint32_t needed = units_for(demand.frame_bytes);
+  if (holds_reservation() && reservation_.units == needed) return;
+  // Small chunks keep out of the last quarter, so that longer frames seldom need to reserve.
+  uint32_t begin = 0;
+  uint32_t end = is_large(needed) ? units : units / 4 * 3;
+  if (!is_large(needed) && needed > 1 && misses_ % 3 == 2) begin = std::exchange(end, units);
+  const uint32_t span =
+      is_large(needed) ? units : std::min(end - begin, std::max(kWindowUnits, 4 * wanted_units(demand)));
+  first_ = begin + static_cast<uint32_t>(shard_.cluster().random().below(end - begin - span + 1));
+  window_.resize(span);
+}
+
+Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
+  choose_window(demand);
+  links_.clear();
+  for (const Site& site : route->sites) links_.push_back(site.peer->shared_link());
+  // A log that stays full may be that of an epoch which has ended.
+  boost::container::small_vector<Signs, 3> signs(misses_ % 4 == 1 ? links_.size() : 0);
+  LogSigns shown;
+  Round round(demand.ahead ? kRideAlong : Duration::zero());
+  round.read(*links_[0], route->layout.locate(route->home().copy, CopyLayout::chunk_entry(first_)),
+             mutable_bytes_in(window_));
+  round.read(*links_[0], Directory(shard_.geometry()).log_signs(shard_.view().shard),
+             mutable_bytes_of(shown));
+  for (size_t i = 0; i < links_.size(); ++i) {
+    if (i < signs.size()) shard_.read_signs(round, *links_[i], signs[i]);
+    if (!links_[i]->open()) round.ping(*links_[i]);
+  }
+  if (!co_await round) co_return false;
+  if (!std::ranges::all_of(signs, [&](const Signs& each) { return shard_.shows_epoch(*route, each); }))
+    co_return false;
+
+  for (Word& word : window_) word = word ^ route->home().mask;
+  if (as_word(shown.reservation) != as_word(reservation_)) reservation_since_ = shard_.cluster().env().now();
+  reservation_ = shown.reservation;
+  pace_ = std::min(shown.pace_us, LogSigns::kLongestPaceUs) * 1us;
+  crowded_ = pace_ > 0ns || static_cast<size_t>(std::ranges::count(window_, Word{})) * 3 < window_.size();
+  heed_reservation();
+  co_return true;
+}
+
+// The pace is for a chunk of the usual size. A larger one counts for more, but not so much that its writer
+// would have to wait for seconds.
+Time ChunkTaker::next_turn() const {
+  const int64_t usual = units_for(shard_.geometry().log_bytes / 256);
+  return taken_at_ + (pace_ * std::min<int64_t>(taken_units_, 4 * usual) / usual);
+}
+
+// Room that is taken for later is kept from others, which matters when the log is crowded.
+uint32_t ChunkTaker::wanted_units(const Demand& demand) const {
+  const uint64_t log_bytes = shard_.geometry().log_bytes;
+  const uint64_t later = std::min(demand.usual_bytes, log_bytes / (crowded_ ? 1024 : 256));
+  const uint64_t due = std::min(demand.due_bytes, log_bytes / (crowded_ ? 256 : 64));
+  return units_for(std::max({demand.frame_bytes, later, due}));
+}
+
+// The first of `wanted` units, or else the longest.
+ChunkTaker::Run ChunkTaker::find_free_run(uint32_t from, uint32_t wanted) const {
+  Run best;
+  Run run{from, 0};
+  for (uint32_t i = from; i < window_.size() && best.units < wanted; ++i) {
+    run = ChunkEntry(window_[i]).free() ? Run{run.start, run.units + 1} : Run{i + 1, 0};
+    if (run.units > best.units) best = run;
+  }
+  return best;
+}
+
+Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand demand,
+                                          std::shared_ptr<Chunk>& chunk) {
+  if (pace_ > 0ns && shard_.cluster().env().now() < next_turn()) {
+    TESSERA_PROBE("take held back");
+    co_return Result::kHeldBack;
+  }
+  ++misses_;
+  const uint32_t needed = units_for(demand.frame_bytes);
+  const uint32_t wanted = wanted_units(demand);
+  Random& random = shard_.cluster().random();
+  // Writers of large records all read the whole table, so each starts its search somewhere else.
+  Run run = find_free_run(is_large(needed) ? static_cast<uint32_t>(random.below(window_.size())) : 0, wanted);
+  if (run.units < needed && is_large(needed)) run = find_free_run(0, wanted);
+  if (run.units < needed) {
+    TESSERA_PROBE("no chunk to be had");
+    if (needed > 1 && needed <= window_.size() && misses_ > 3 && demand.waited >= kBeforeReserving)
+      reserve(needed, demand.waited);
+    co_return Result::kNoRoom;
+  }
+
+  const auto taken =
+      std::make_shared<Chunk>(route, links_, first_ + run.start, run.units, shard_.geometry().log_unit_bytes,
+                              low_bits(random.next(), ChunkEntry::kNonceBits));
+  being_taken_ = taken;
+  std::vector<Word> before;
+  boost::container::small_vector<Signs, 3> signs(links_.size());
+  Round round(demand.ahead ? kRideAlong : Duration::zero());
+  taken->take(round, before);
+  // Behind the CASes: a keeper that has fenced this epoch either sees the chunk, or is seen here.
+  for (size_t i = 0; i < links_.size(); ++i) shard_.read_signs(round, *links_[i], signs[i]);
+  if (!co_await round) co_return Result::kTrouble;
+  being_taken_.reset();
+  const auto shows_epoch = [&](const Signs& shown) { return shard_.shows_epoch(*route, shown); };
+  if (!std::ranges::all_of(signs, shows_epoch) && !TESSERA_MUTANT(no_take_epoch)) co_return Result::kTrouble;
+  if (route != shard_.route()) co_return Result::kTrouble;
+  if (!taken->was_free(before)) co_return Result::kNoRoom;
+  chunk = taken;
+  taken_at_ = shard_.cluster().env().now();
+  taken_units_ = run.units;
+  withdraw();
+  co_return Result::kTaken;
+}
+
+// Makes another client's run look taken.
+void ChunkTaker::heed_reservation() {
+  if (as_word(reservation_) == Word{} || holds_reservation()) return;
+  if (shard_.cluster().env().now() - reservation_since_ > kReservationLapses) return swap_reservation({});
+  const uint64_t end = std::min<uint64_t>(reservation_.first + reservation_.units, first_ + window_.size());
+  for (uint32_t unit = std::max<uint32_t>(reservation_.first, first_); unit < end; ++unit) {
+    if (ChunkEntry(window_[unit - first_]).free())
+      window_[unit - first_] = ChunkEntry::opened(0, 0, 0).word();
+  }
+}
+
+// The word goes to whoever has waited clearly longest.
+void ChunkTaker::reserve(uint32_t units, Duration waited) {
+  const auto waited_ms = static_cast<uint32_t>(waited / 1ms);
+  const bool another_holds = reservation_.ticket != 0 && !holds_reservation();
+  if (another_holds && waited_ms < (2 * uint64_t{reservation_.waited_ms}) + 100) return;
+  TESSERA_PROBE("run of the log reserved");
+  const bool goes_on = holds_reservation() && reservation_.units == units;
+  if (ticket_ == 0) ticket_ = shard_.cluster().random().next() | 1;
+  swap_reservation(
+      {.first = goes_on ? reservation_.first : static_cast<uint16_t>(first_ + soonest_free(units)),
+       .units = static_cast<uint16_t>(units),
+       .waited_ms = waited_ms,
+       .ticket = ticket_});
+}
+
+// An open chunk may stay for a second, and a closed one only until the next fold.
+uint32_t ChunkTaker::soonest_free(uint32_t units) const {
+  const auto weight = [&](uint32_t i) -> uint64_t {
+    const ChunkEntry entry(window_[i]);
+    return entry.open() ? ChunkEntry::kMaxUnits : entry.free() ? 0 : 1;
+  };
+  std::pair<uint64_t, uint32_t> best{~uint64_t{0}, 0};
+  uint64_t sum = 0;
+  for (uint32_t i = 0; i < window_.size(); ++i) {
+    sum += weight(i) - (i >= units ? weight(i - units) : 0);
+    if (i + 1 >= units) best = std::min(best, std::pair(sum, i + 1 - units));
+  }
+  return best.second;
+}
+
+void ChunkTaker::swap_reservation(Reservation to) {
+  links_[0]->cas(Directory(shard_.geometry()).log_signs(shard_.view().shard),
+                 as_word(std::exchange(reservation_, to)), as_word(to));
+  links_[0]->flush();
+}
+
+void ChunkTaker::withdraw() {
+  if (holds_reservation()) swap_reservation({});
+  ticket_ = 0;
+  misses_ = 0;
+}
+
+void ChunkTaker::leave() {
+  withdraw();
+  if (const auto chunk = being_taken_.lock()) chunk->close();
+}
+
+}  // namespace tessera

@@ -1,0 +1,110 @@
+#include "stories.h"
+
+namespace tessera::sim {
+namespace {
+
+// Clients that each keep some puts in flight, on keys of their own, until it is stopped.
+class Flood {
+ public:
+  Flood(Stage& stage, size_t clients, size_t depth, size_t value_bytes) : stage_(stage), applied_(clients) {
+    std::vector<ClientProcess*> all;
+    while (all.size() < clients) all.push_back(&stage.client());
+    for (size_t i = 0; i < clients * depth; ++i) {
+      ++in_flight_;
+      put(*all[i % clients], i % clients, fmt::format("flood{}.{}", value_bytes, i), value_bytes);
+    }
+  }
+
+  void stop() {
+    stopping_ = true;
+    stage_.await("the flood has ended", [&] { return in_flight_ == 0; });
+    expect(failure_.empty(), "a put failed: " + failure_);
+  }
+  const std::vector<uint64_t>& applied() const { return applied_; }
+
+ private:
+  void put(ClientProcess& client, size_t index, const std::string& key, size_t value_bytes) {
+    std::string value = std::to_string(++puts_);
+    value.resize(value_bytes, '.');
+    client.submit(putting(key, value), [=, this, &client](const Request&, const Answer& answer) {
+      if (answer.status != TESSERA_OK) failure_ = answer.message;
+      ++applied_[index];
+      stopping_ ? void(--in_flight_) : put(client, index, key, value_bytes);
+    });
+  }
+
+  Stage& stage_;
+  std::vector<uint64_t> applied_;
+  uint64_t puts_ = 0;
+  size_t in_flight_ = 0;
+  bool stopping_ = false;
+  std::string failure_;
+};
+
+void slow_down_folding(Stage& stage) { stage.keeper().threads().back()->turn_cost = 10ms; }
+
+void writes_are_told_to_wait_and_gets_are_not(Stage& stage) {
+  ClientProcess& client = stage.add_client({.max_in_flight = 64});
+  client.start();
+  stage.await("a client has opened", [&] { return client.is_open(); });
+  stage.put(client, "score", "7");
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
+  stage.world.run_for(1s);
+
+  std::vector<Stage::Pending> puts;
+  const auto put_more = [&](int count) {
+    while (count-- > 0)
+      puts.push_back(stage.start(client, putting(fmt::format("k{}", puts.size()), std::string(400, 'v'))));
+  };
+  put_more(40);
+  stage.world.run_for(2s);
+  expect(client.told_to_wait() == 0 && client.in_flight() > 0, "the log did not fill");
+  put_more(1);
+  expect(client.told_to_wait() == 1, "a put joined a line that had stood still for a second");
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 0; });
+  stage.await("the puts have ended", [&] { return client.in_flight() == 0; });
+
+  put_more(64);
+  expect(client.told_to_wait() > 0, "puts took all the room for requests");
+  expect(stage.get(client, "score").value == "7", "a get was wrong");
+  for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
+}
+
+void flooding_clients_share_the_log(Stage& stage) {
+  slow_down_folding(stage);
+  Flood flood(stage, 8, 6, 100);
+  stage.world.run_for(8s);
+  flood.stop();
+  const auto [least, most] = std::ranges::minmax(flood.applied());
+  expect(least * 2 > most, fmt::format("one client made {} puts, and another {}", least, most));
+}
+
+void a_large_value_gets_through_a_flood_of_small_ones(Stage& stage) {
+  slow_down_folding(stage);
+  ClientProcess& client = stage.client();
+  // The second keeps the last quarter of the log in pieces too.
+  Flood small(stage, 4, 4, 10);
+  Flood middling(stage, 12, 2, 300);
+  stage.world.run_for(1s);
+  for (char fill = 'a'; fill < 'f'; ++fill) {
+    Request put = putting(std::string(kMaxKeyBytes, 'k'), std::string(600, fill));
+    put.timeout = 2s;
+    const Answer answer = stage.finish(stage.start(client, put));
+    expect(answer.status == TESSERA_OK, "a large put starved: " + answer.message);
+  }
+  small.stop();
+  middling.stop();
+}
+
+}  // namespace
+
+std::vector<Story> overload_stories() {
+  const Stage::Cast cast{.slots = 256, .log_unit_bytes = 64};
+  return {
+      {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
+      {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
+      {"ALargeValueGetsThroughAFloodOfSmallOnes", a_large_value_gets_through_a_flood_of_small_ones, cast, {}},
+  };
+}
+
+}  // namespace tessera::sim
