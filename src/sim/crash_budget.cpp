@@ -4,26 +4,33 @@
 
 namespace tessera::sim {
 
-std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
-  if (!server.running()) return {};
+std::vector<uint32_t> CrashBudget::shards_hurt_by(const std::vector<ServerProcess*>& victims) const {
   std::vector<uint32_t> hurt;
-  bool whole_rack = true;
   for (const auto& [shard, view] : cluster_.views()) {
     // The shard may be about to move to a server that its view has yet to hear of.
-    const bool in_group =
-        view.spec.shard_groups[shard] == server.role.group || view.spec.find(server.role.address) == nullptr;
-    if (!in_group && view.member_at(server.role.address) == nullptr) continue;
-    if (debts_[shard].crashes >= view.geometry().m) return {};
-    whole_rack = whole_rack && !debts_[shard].crowded;
-    hurt.push_back(shard);
+    const auto matters = [&](const ServerProcess* server) {
+      return view.spec.shard_groups[shard] == server->role.group ||
+             view.spec.find(server->role.address) == nullptr ||
+             view.member_at(server->role.address) != nullptr;
+    };
+    if (std::ranges::any_of(victims, matters)) hurt.push_back(shard);
   }
-  for (const uint32_t shard : hurt) ++debts_[shard].crashes;
-  ++changes_;
+  return hurt;
+}
+
+std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
+  if (!server.running()) return {};
+  const auto spent = [&](uint32_t shard) { return debts_[shard].crashes >= cluster_.layout.spec.geometry.m; };
+  const auto by_rack = [&](uint32_t shard) { return !spent(shard) && !debts_[shard].crowded; };
   std::vector<ServerProcess*> victims;
   for (ServerProcess& other : cluster_.servers) {
-    if (&other == &server || (whole_rack && other.running() && other.domain() == server.domain()))
-      victims.push_back(&other);
+    if (other.running() && other.domain() == server.domain()) victims.push_back(&other);
   }
+  if (!std::ranges::all_of(shards_hurt_by(victims), by_rack)) victims = {&server};
+  const std::vector<uint32_t> hurt = shards_hurt_by(victims);
+  if (std::ranges::any_of(hurt, spent)) return {};
+  for (const uint32_t shard : hurt) ++debts_[shard].crashes;
+  ++changes_;
   return victims;
 }
 

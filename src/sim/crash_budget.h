@@ -26,6 +26,8 @@ class CrashBudget {
     bool crowded = false;
   };
 
+  std::vector<uint32_t> shards_hurt_by(const std::vector<ServerProcess*>& victims) const;
+
   Cluster& cluster_;
   std::map<uint32_t, Debt> debts_;  // By shard.
   uint64_t changes_ = 0;

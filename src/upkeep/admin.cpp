@@ -5,8 +5,13 @@
 namespace tessera {
 namespace {
 
-// Above the term of any keeper that took a shard and had not yet told the servers.
-constexpr uint64_t kTermJump = 1000;
+// A term or a serial above any that a keeper was given and has not yet told the servers of. That may be one
+// from an earlier recovery, which etcd has lost too, so only the clock can tell. If it is behind, keepers ask
+// for another recovery.
+uint64_t jump_above(uint64_t known, Env& env) {
+  constexpr uint64_t kJump = 1000;
+  return std::max(known + kJump, static_cast<uint64_t>(env.wall_ms()) * kJump);
+}
 
 struct Checked {
   Failure failure;
@@ -156,6 +161,8 @@ Task<Failure> edit_spec(Coordinator& coordinator, std::function<Failure(Spec&)> 
 }
 
 Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings) {
+  const auto before = co_await coordinator.list(kViewPrefix);
+  if (!before) co_return etcd_failure(coordinator);
   std::vector<View> views;
   Failure failure;
   {
@@ -194,9 +201,15 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
       co_return "etcd holds another cluster under this prefix";
     // Keepers that claimed the shard under a stale view have raised its revision, but never its epoch.
     const uint64_t term = std::max(view.term, stored ? stored->term : 0);
-    if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) view = *stored;
+    const auto earlier = std::ranges::find(*before, view_key(view.shard), &Coordinator::Entry::key);
+    if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) {
+      view = *stored;
+    } else if (earlier != before->end() && (!stored || earlier->value != entries->front().value)) {
+      // Keepers may have gone on since the servers were read.
+      co_return "etcd changed while the servers were read; run this again";
+    }
     // Even then, because a server's owner word may have a term that neither view shows.
-    view.term = term + kTermJump;
+    view.term = jump_above(term, env);
     // Not raised: a keeper may yet publish the next revision, which must then count as ahead of this one.
     view.revision = std::max(view.revision, stored ? stored->revision : 0);
     if (!co_await coordinator.commit(view_key(view.shard), archive::encode(view),
@@ -209,7 +222,7 @@ Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSett
   const auto stored = entries->empty() ? std::nullopt : archive::decode<Spec>(entries->front().value);
   if (stored && stored->serial >= spec.serial) spec = *stored;
   // Even then: a keeper may know a later spec than any server does, and would ignore the next edits.
-  spec.serial += kTermJump;
+  spec.serial = jump_above(spec.serial, env);
   if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), stored ? entries->front().revision : 0))
     co_return etcd_failure(coordinator);
   co_return std::nullopt;

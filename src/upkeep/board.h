@@ -12,8 +12,10 @@ namespace tessera {
 
 struct Outlook {
   Spec spec;
-  std::set<std::string> dead;  // Addresses that refuse connections, or whose silence has been agreed on.
-  bool in_touch = false;       // With etcd.
+  std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
+  std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
+  bool in_touch = false;           // With etcd.
+  bool spec_lost = false;          // etcd has an older spec than this one, or none.
 };
 
 class Board {

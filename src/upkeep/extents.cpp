@@ -104,27 +104,38 @@ Task<bool> Extents::take_block(Column& column) {
   co_return true;
 }
 
-Task<bool> Extents::sweep(SegmentTable& segments) {
-  TESSERA_CHECK(segments.in_sync(), "a copy's table may still name what would be freed");
-  std::set<std::pair<uint32_t, uint32_t>> named;
-  for (const auto& [id, state] : segments.all()) {
-    for (const Column& column : state.segment.columns) named.emplace(column.member, column.extent);
-  }
+Extents::Places Extents::places_of_copies() const {
+  Places places;
   for (const auto* copies : {&tenure_.view().copies, &tenure_.view().retired}) {
     for (const Copy& copy : *copies) {
-      for (const uint32_t extent : copy.extents) named.emplace(copy.member, extent);
+      for (const uint32_t extent : copy.extents) places.emplace(copy.member, extent);
     }
+  }
+  return places;
+}
+
+Task<> Extents::sweep_copies() {
+  const Places named = places_of_copies();
+  co_await refresh();
+  for (const auto& [member, table] : tables_) co_await sweep_member(member, named, false);
+}
+
+Task<bool> Extents::sweep(SegmentTable& segments) {
+  TESSERA_CHECK(segments.in_sync(), "a copy's table may still name what would be freed");
+  Places named = places_of_copies();
+  for (const auto& [id, state] : segments.all()) {
+    for (const Column& column : state.segment.columns) named.emplace(column.member, column.extent);
   }
   co_await refresh();
   // A member that is missed here is swept when it is next taken over.
   sweep_due_ = false;
   for (const auto& [member, table] : tables_) {
-    if (!co_await sweep_member(member, named)) sweep_due_ = true;
+    if (!co_await sweep_member(member, named, true)) sweep_due_ = true;
   }
   co_return true;
 }
 
-Task<bool> Extents::sweep_member(uint32_t member, const std::set<std::pair<uint32_t, uint32_t>>& named) {
+Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool blocks_too) {
   Link* link = tenure_.if_up(member);
   if (link == nullptr) co_return false;
   Table& table = tables_[member];
@@ -133,7 +144,7 @@ Task<bool> Extents::sweep_member(uint32_t member, const std::set<std::pair<uint3
     const ExtentEntry& entry = table.entries[extent];
     // A commit whose outcome is unknown may name a copy's extents.
     if (entry.belongs_to(tenure_.shard()) && !named.contains({member, extent}) &&
-        (entry.use() == Use::kBlock || tenure_.certain())) {
+        (entry.use() == Use::kBlock ? blocks_too : tenure_.certain())) {
       orphans.push_back(extent);
     }
   }
@@ -188,6 +199,8 @@ std::optional<uint64_t> Extents::quota() const {
   if (std::ranges::any_of(tenure_.view().members, unread)) return std::nullopt;
   const Geometry& geometry = tenure_.geometry();
   const View& view = tenure_.view();
+  // So is that of a group which the shard has yet to enter, and whose servers have not all been heard.
+  if (!is_eligible(view, tenure_.home().member) && !group_is_complete()) return std::nullopt;
   // By where the group's copies belong, and not where they are. A move holds more for a while, and
   // unevenly, which borrows the room that is kept for a lost server and must refuse no put.
   std::map<uint32_t, uint64_t> for_copies;

@@ -22,6 +22,9 @@ class Extents {
 
   // Frees every extent of this shard that neither the view nor the table names. Both must be in force.
   Task<bool> sweep(SegmentTable& segments);
+  // Frees only the copies that the view does not name, and leaves the tables fresh. A shard that is not
+  // serving never sweeps, and each failover that is interrupted leaves some.
+  Task<> sweep_copies();
   bool sweep_due() const { return sweep_due_; }
   void ask_for_sweep() { sweep_due_ = true; }
   bool has_extents_on(uint32_t member) const;
@@ -46,7 +49,9 @@ class Extents {
   };
 
   Task<bool> take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken);
-  Task<bool> sweep_member(uint32_t member, const std::set<std::pair<uint32_t, uint32_t>>& named);
+  using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
+  Places places_of_copies() const;
+  Task<bool> sweep_member(uint32_t member, const Places& named, bool blocks_too);
   bool group_is_complete() const;
 
   Tenure& tenure_;

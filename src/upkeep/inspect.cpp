@@ -167,7 +167,10 @@ class Inspection {
     shard.lost_segments = lost.size();
     shard.can_lose = shard.log_lost ? -1 : can_lose(view, alive);
     if (shard.can_lose > 0) shard.can_lose = std::min(shard.can_lose, next_segment_can_lose(view, alive));
-    shard.whole = shard.serving && std::cmp_greater_equal(shard.can_lose, status_.geometry.m);
+    // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
+    const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
+    shard.whole = shard.serving && std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
+                  std::ranges::all_of(view.members, noted);
   }
 
   void judge_server(const ServerSpec& spec) {
@@ -188,6 +191,12 @@ class Inspection {
       const uint32_t id = member != nullptr ? member->id : ~0U;
       if (spec_.shard_groups[view.shard] == spec.group)
         server.joined = server.joined && view.is_up(id) && reading_of(view, id) != nullptr;
+      // A shard whose view is unread may be anywhere, and one that has not heard of the drain may go there.
+      const ServerSpec* known = view.spec.find(spec.address);
+      const bool unaware = spec.draining && (known == nullptr || !known->draining);
+      if ((view.revision == 0 || unaware) && (member != nullptr || !TESSERA_MUTANT(drained_unseen)))
+        server.holds_data = true;
+      if (view.revision == 0) server.ok_to_stop = false;
       if (member == nullptr) continue;
       for (const Copy& copy : view.copies) {
         if (copy.member == id) ++(&copy == view.copies.data() ? server.homes : server.standbys);
@@ -198,9 +207,7 @@ class Inspection {
       const bool involved = !segments_[view.shard] || std::ranges::any_of(*segments_[view.shard], holds) ||
                             std::ranges::count(view.copies, id, &Copy::member) != 0 ||
                             std::ranges::count(view.retired, id, &Copy::member) != 0;
-      // A keeper that has not heard of the drain may yet put something there.
-      const bool unaware = spec.draining && !view.spec.find(spec.address)->draining;
-      server.holds_data = server.holds_data || involved || unaware;
+      server.holds_data = server.holds_data || involved;
       const IsAlive others = [&](uint32_t other) {
         return other != id && view.is_up(other) && reading_of(view, other) != nullptr;
       };

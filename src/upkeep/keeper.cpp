@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kPresenceTtl = 2s;  // The least that etcd grants.
 constexpr Duration kHeartbeat = 600ms;
 constexpr Duration kWhileUndecided = 25ms;
+// How long the others get to notice a large loss, before the first to do so counts as cut off.
+constexpr Duration kToCatchUp = 500ms;
 
 // What a keeper announces in etcd.
 struct Presence {
@@ -62,6 +64,7 @@ class Keeper::Impl {
 
   void learn(const std::vector<Coordinator::Entry>& entries) {
     others_.clear();
+    const uint64_t serial_before = std::exchange(stored_serial_, 0);
     for (const auto& [key, value, revision] : entries) {
       if (key == kSpecKey) {
         learn_spec(value);
@@ -70,11 +73,16 @@ class Keeper::Impl {
         others_[key.substr(std::string_view(kKeeperPrefix).size())] = std::move(*presence);
       }
     }
+    if (spec_lost() && stored_serial_ != serial_before)
+      host_.log(Severity::kError, "etcd has lost the latest spec; run `tessera recover-etcd`");
   }
+
+  bool spec_lost() const { return spec_ && stored_serial_ < spec_->serial; }
 
   void learn_spec(const std::string& value) {
     auto spec = archive::decode<Spec>(value);
     if (!spec) return host_.log(Severity::kError, "the cluster in etcd has another format version");
+    stored_serial_ = spec->serial;
     if (spec_ && spec_->geometry.cluster_id != spec->geometry.cluster_id) {
       workers_.clear();
     } else if (spec_ && spec->serial <= spec_->serial) {
@@ -95,7 +103,7 @@ class Keeper::Impl {
   // Returns whether a silent server still waits for a second opinion.
   bool post_outlook() {
     if (!spec_) return false;
-    Outlook outlook{.spec = *spec_, .in_touch = in_touch_};
+    Outlook outlook{.spec = *spec_, .in_touch = in_touch_, .spec_lost = spec_lost()};
     for (const auto& [address, suspicion] : prober_.suspects()) {
       const auto agrees = [&](const auto& other) {
         return std::ranges::count(other.second.suspects, address) != 0;
@@ -105,6 +113,7 @@ class Keeper::Impl {
       if (suspicion.refused || others_.empty() || long_enough || std::ranges::any_of(others_, agrees)) {
         outlook.dead.insert(address);
       }
+      if (suspicion.refused) outlook.refusing.insert(address);
     }
     const bool undecided = outlook.dead.size() < prober_.suspects().size();
     board_.post(std::move(outlook));
@@ -128,7 +137,15 @@ class Keeper::Impl {
     const auto blind_to = [&](const auto& keeper) { return most_in_one_group(keeper.second.suspects); };
     const size_t fewest = blind_to(*std::ranges::min_element(keepers, {}, blind_to));
     // One that is cut off from servers that others reach should leave the work to them.
-    std::erase_if(keepers, [&](const auto& keeper) { return blind_to(keeper) > fewest + spec_->geometry.m; });
+    std::map<std::string, Time> blind;
+    for (const auto& keeper : keepers) {
+      if (blind_to(keeper) > fewest + spec_->geometry.m)
+        blind[keeper.first] = blind_since_.try_emplace(keeper.first, env_.now()).first->second;
+    }
+    blind_since_ = std::move(blind);
+    for (const auto& [name, since] : blind_since_) {
+      if (env_.now() - since >= kToCatchUp) keepers.erase(name);
+    }
 
     const auto rank = static_cast<size_t>(std::distance(keepers.begin(), keepers.find(settings_.name)));
     for (uint32_t shard = 0; shard < spec_->geometry.shards; ++shard) {
@@ -153,7 +170,9 @@ class Keeper::Impl {
   bool in_touch_ = false;
   bool suspects_changed_ = false;
   std::optional<Spec> spec_;
+  uint64_t stored_serial_ = 0;  // Of the spec in etcd.
   std::map<std::string, Presence> others_;
+  std::map<std::string, Time> blind_since_;
   std::map<uint32_t, std::unique_ptr<KeeperHost::Running>> workers_;
   Scope tasks_;
 };

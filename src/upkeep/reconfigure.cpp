@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "upkeep/losses.h"
+#include "upkeep/placement.h"
 #include "upkeep/replay.h"
 
 namespace tessera {
@@ -34,16 +35,27 @@ class Reconfiguration {
 
  private:
   Task<bool> allocate() {
-    co_await extents_.refresh();
+    co_await extents_.sweep_copies();
+    // A broken connection is no reason to settle for a shared rack, or for fewer copies: the next survey
+    // mends it, or finds its server down.
+    bool missed_one = false;
     for (const uint32_t member : change_.sites) {
       if (fresh_.size() == change_.wanted) break;
+      if (missed_one && shares_a_rack(member) && !TESSERA_MUTANT(settle_for_rack)) co_return false;
       if (auto copy = co_await extents_.new_copy(member, tenure_.layout().extents()))
         fresh_.push_back(std::move(*copy));
+      missed_one = missed_one || tenure_.if_up(member) == nullptr;
     }
-    // Settling for fewer copies gives up the dropped ones. A broken connection is no reason for that: the
-    // next survey mends it, or finds its server down.
-    const auto reached = [&](uint32_t member) { return tenure_.if_up(member) != nullptr; };
-    co_return fresh_.size() == change_.wanted || std::ranges::all_of(change_.sites, reached);
+    co_return fresh_.size() == change_.wanted || !missed_one;
+  }
+
+  bool shares_a_rack(uint32_t member) const {
+    std::vector<Column> others;
+    if (change_.home) others.push_back({change_.home->member});
+    for (const auto* copies : {&change_.standbys, &fresh_}) {
+      for (const Copy& copy : *copies) others.push_back({copy.member});
+    }
+    return crowding(tenure_.view(), others, member) > 0;
   }
 
   // From here on no write of the old epoch is acknowledged unless its record is already in these logs.

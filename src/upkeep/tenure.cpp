@@ -1,6 +1,7 @@
 #include "upkeep/tenure.h"
 
 #include "base/check.h"
+#include "upkeep/witnesses.h"
 
 namespace tessera {
 
@@ -49,67 +50,42 @@ Task<bool> Tenure::claim() {
   if (!co_await store(std::move(*view))) co_return false;
   inherited_revision_ = inherited;
   deposed_ = false;
+  vouched_ = true;
+  offered_.clear();
   last_complaint_.clear();
   contacts_.clear();
   co_return true;
 }
 
+Task<> Tenure::vouch() { vouched_ = co_await servers_allow(view_); }
+
 // Acting on an old view would undo failovers, and free memory that is in use.
 Task<bool> Tenure::servers_allow(const View& view) {
   const auto outlook = workplace_.board.read();
-  std::set<std::string> addresses;
-  for (const Member& member : view.members) addresses.insert(member.address);
-  // A shard that etcd does not know may still be in a group that it was to leave.
-  const bool unknown = view.epoch == 0 && !TESSERA_MUTANT(lay_out_twice);
-  for (const ServerSpec& server : outlook->spec.servers) {
-    if (unknown || server.group == outlook->spec.shard_groups[shard_]) addresses.insert(server.address);
-  }
-  Newest highest;
-  std::set<std::string> answered;
-  TaskGroup reads(env());
-  for (const std::string& address : addresses) {
-    if (!outlook->dead.contains(address) && outlook->spec.find(address) != nullptr) {
-      reads.spawn(read_revision(address, highest, answered));
-    }
-  }
-  co_await reads.join();
+  Witnesses witnesses(view, *outlook);
+  co_await witnesses.ask(env(), peers_);
   const auto is_behind = [&](const View& stored) {
     // This keeper's own view counts too, unless etcd has since been recovered under a higher term.
-    if (stored.term <= view_.term && stored.revision < view_.revision) return true;
-    return stored.revision < highest.revision || stored.epoch < highest.epoch || stored.term < highest.term;
+    const bool remembered = stored.term <= view_.term && stored.revision < view_.revision;
+    return (remembered && !TESSERA_MUTANT(forget_own_view)) || witnesses.contradict(stored);
   };
-  std::map<uint32_t, uint32_t> silent;  // By group.
-  bool sure = !answered.empty();
-  for (const ServerSpec& server : outlook->spec.servers) {
-    if (unknown && !answered.contains(server.address) && ++silent[server.group] > geometry_.m) sure = false;
+  if (!is_behind(view)) {
+    // A keeper that has held the shard throughout is its own witness.
+    const bool held = vouched_ && !deposed_ && view.term == view_.term && view.keeper == view_.keeper;
+    if (held || witnesses.suffice()) co_return true;
+    complain("too few of its servers answer to be sure of its latest view");
+    co_return false;
   }
-  if (!is_behind(view)) co_return sure;
   TESSERA_PROBE("servers are ahead of etcd");
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
   if (entries && latest && is_behind(*latest)) {
-    complain(
-        "the servers hold a newer view than etcd, which must have lost data; run `tessera recover-etcd`");
+    // With the term, so that it is said again after a recovery that fell short.
+    complain("the servers hold a newer view than etcd (term " + std::to_string(latest->term) +
+             "), which must have lost data; run `tessera recover-etcd`");
   }
   co_return false;
-}
-
-Task<> Tenure::read_revision(std::string address, Newest& highest, std::set<std::string>& answered) {
-  RegionHeader header;
-  EpochWord word;
-  OwnerWord owner;
-  Link& link = peers_.at(address).link();
-  Round round;
-  round.read(link, kRegionHeaderAt, mutable_bytes_of(header));
-  round.read(link, directory_.signs(shard_), mutable_bytes_of(word));
-  round.read(link, directory_.owner(shard_), mutable_bytes_of(owner));
-  if (!co_await round) co_return;
-  answered.insert(address);
-  if (header != RegionHeader::of(geometry_)) co_return;
-  highest = {.epoch = std::max(highest.epoch, word.epoch),
-             .revision = std::max(highest.revision, word.revision),
-             .term = std::max(highest.term, owner.term)};
 }
 
 Task<bool> Tenure::store(View next) {
@@ -135,7 +111,7 @@ Task<bool> Tenure::store(View next) {
 }
 
 Task<bool> Tenure::commit(View next) {
-  if (!certain_ || deposed_ || !workplace_.board.read()->in_touch) co_return false;
+  if (!certain_ || !vouched_ || deposed_ || !workplace_.board.read()->in_touch) co_return false;
   co_return co_await store(std::move(next)) && co_await publish();
 }
 
@@ -194,6 +170,7 @@ Link& Tenure::link(const Copy& copy) {
 
 bool Tenure::disturbed() {
   const auto outlook = workplace_.board.read();
+  if (!outlook->in_touch && !TESSERA_MUTANT(trust_after_absence)) vouched_ = false;
   peers_.for_each([&](Peer& peer) {
     if (outlook->dead.contains(peer.address())) peer.hang_up();
   });
@@ -210,7 +187,7 @@ bool Tenure::may_follow(const Spec& spec, const Holds& holds) {
   for (const Member& member : view_.members) {
     const ServerSpec* known = view_.spec.find(member.address);
     if (spec.find(member.address) != nullptr || !member.up || known == nullptr || known->draining ||
-        !holds(member.id))
+        !holds(member.id) || TESSERA_MUTANT(follow_any_spec))
       continue;
     complain("the spec in etcd lacks " + member.address +
              ", which holds data; add it again with `tessera add-server`");
@@ -318,7 +295,11 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
   if (!co_await reading) co_return false;
   contact.joined_at_ms = (joined == Word{} ? now : joined).low;
   const bool ahead = published.revision > inherited_revision_ || published.epoch > view_.epoch;
-  if (owner.term > view_.term || (owner.term < view_.term && ahead)) {
+  // An etcd that has gone back grants a term a second time.
+  const bool twin = owner.term == view_.term &&
+                    !offered_.contains({link.welcome().incarnation, owner.connection}) &&
+                    !TESSERA_MUTANT(twin_terms);
+  if (owner.term > view_.term || twin || (owner.term < view_.term && ahead)) {
     TESSERA_PROBE("keeper deposed");
     deposed_ = true;
     co_return false;
@@ -326,6 +307,7 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
 
   // Cut first. Nothing that the last owner has sent may land once this one starts to read.
   const OwnerWord mine{view_.term, link.welcome().connection};
+  offered_.emplace(link.welcome().incarnation, mine.connection);
   Round swapping;
   if (owner.connection != 0 && owner.connection != mine.connection && !TESSERA_MUTANT(no_keeper_cut)) {
     swapping.cut(link, owner.connection);

@@ -29,6 +29,10 @@ class Tenure final : SegmentReader::Members {
   Task<bool> claim();
   // False once a commit has failed: it may have been applied, or may still be.
   bool certain() const { return certain_; }
+  // False once etcd has been away. It may have granted the shard to another and then gone back, so nothing
+  // is committed until the servers have vouched for the view.
+  bool vouched() const { return vouched_; }
+  Task<> vouch();
   // Whether a newer term has shown on a server.
   bool deposed() const { return deposed_; }
 
@@ -76,12 +80,6 @@ class Tenure final : SegmentReader::Members {
   void complain(const std::string& line);
 
  private:
-  // The highest that any server shows.
-  struct Newest {
-    uint32_t epoch = 0;
-    uint64_t revision = 0;
-    uint64_t term = 0;
-  };
   struct Contact {
     std::shared_ptr<Link> link;  // Named in the owner word.
     uint64_t joined_at_ms = 0;
@@ -92,7 +90,6 @@ class Tenure final : SegmentReader::Members {
 
   Link* if_down(uint32_t /*member*/) override { return nullptr; }
   Task<bool> servers_allow(const View& view);
-  Task<> read_revision(std::string address, Newest& highest, std::set<std::string>& answered);
   bool may_follow(const Spec& spec, const Holds& holds);
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
@@ -112,12 +109,15 @@ class Tenure final : SegmentReader::Members {
   int64_t etcd_revision_ = 0;
   uint64_t inherited_revision_ = 0;
   bool certain_ = false;
+  bool vouched_ = false;
   bool deposed_ = false;
   bool published_ = false;
   bool newcomers_ = false;
   bool full_ = false;
   std::shared_ptr<const Outlook> surveyed_;
   std::map<std::string, Contact> contacts_;
+  // The incarnations and connections that this term has put in owner words, or tried to.
+  std::set<std::pair<uint64_t, uint64_t>> offered_;
   std::string last_complaint_;
   Report report_;
   std::set<uint32_t> damaged_slots_;

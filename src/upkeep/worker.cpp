@@ -53,6 +53,10 @@ class Worker final : public KeeperHost::Running {
       next_claim_ = env_.now() + kBetweenClaims;
     }
     if (!chores_) co_return next_claim_;
+    if (!tenure_.vouched() && tenure_.workplace().board.read()->in_touch && env_.now() >= next_claim_) {
+      co_await tenure_.vouch();
+      next_claim_ = env_.now() + kBetweenClaims;
+    }
 
     View next = co_await tenure_.survey([this](uint32_t member) { return chores_->may_be_on(member); });
     if (tenure_.deposed()) co_return env_.now();
@@ -67,7 +71,7 @@ class Worker final : public KeeperHost::Running {
 
   // Brings the view into line with the servers and the spec.
   Task<> follow(View next) {
-    if (!tenure_.certain()) co_return;
+    if (!tenure_.certain() || !tenure_.vouched()) co_return;
     release_strangers(next);
     next.stranded = is_stranded(next);
     if (next.stranded && next.spec.losses_accepted > next.losses_accepted) {

@@ -11,7 +11,7 @@ Layout layout_of(const Stage::Cast& cast) {
   Layout layout{.region_bytes = 512 * kKiB, .turn_bytes = 16 * kKiB, .keepers = 1};
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,
-                          .shards = 1,
+                          .shards = cast.groups,
                           .lease_ms = 100,
                           .max_value_bytes = 600,
                           .max_request_ids = 4,
@@ -25,8 +25,9 @@ Layout layout_of(const Stage::Cast& cast) {
   layout.spec.tuning = {
       .silence_ms = 100, .open_chunk_ms = cast.open_chunk_ms, .fold_age_ms = cast.fold_age_ms};
   layout.spec.servers.resize(cast.servers);
-  for (uint32_t index = 0; cast.racks != nullptr && index < cast.servers; ++index) {
-    layout.spec.servers[index].rack = cast.racks[index];
+  for (uint32_t index = 0; index < cast.servers; ++index) {
+    if (cast.racks != nullptr) layout.spec.servers[index].rack = cast.racks[index];
+    layout.spec.servers[index].group = index * cast.groups / cast.servers;
   }
   return layout;
 }
@@ -34,6 +35,14 @@ Layout layout_of(const Stage::Cast& cast) {
 }  // namespace
 
 Stage::Stage(uint64_t seed, Cast cast) : Cluster(seed, layout_of(cast)) { create(); }
+
+std::vector<ServerProcess*> Stage::bystanders() {
+  std::vector<ServerProcess*> found;
+  for (ServerProcess& each : servers) {
+    if (std::ranges::count(copy_servers(0), each.role.address) == 0) found.push_back(&each);
+  }
+  return found;
+}
 
 ClientProcess& Stage::client(const std::string& first_key, Duration silence) {
   ClientProcess& added = add_client({.silence = silence, .remembered_keys = 256});
@@ -97,9 +106,14 @@ void Stage::until_folded() {
   await("the log is empty", [&] { return image().logged(view().copies.front()).empty(); });
 }
 
+KeeperProcess& Stage::add_keeper() {
+  keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd).start();
+  return keeper();
+}
+
 void Stage::replace_keeper() {
   keeper().kill();
-  keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd).start();
+  add_keeper();
 }
 
 void Stage::edit(const std::function<void(Spec&)>& change) {
@@ -108,6 +122,17 @@ void Stage::edit(const std::function<void(Spec&)>& change) {
     return Failure();
   }));
   if (failure) throw Violation("cannot edit the spec: " + *failure);
+}
+
+void Stage::recover_etcd() {
+  const Failure failure = run(recover_coordinator(operator_thread, *coordinator, with_addresses()));
+  if (failure) throw Violation("cannot recover etcd: " + *failure);
+}
+
+void Stage::put_some(int count) {
+  ClientProcess& writer = client();
+  for (int key = 0; key < count; ++key) put(writer, fmt::format("item{}", key), std::string(200, 'a' + key));
+  writer.leave();
 }
 
 void Stage::check() {

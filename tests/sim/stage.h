@@ -17,6 +17,7 @@ class Stage : public Cluster {
     uint32_t slots = 64;
     uint32_t log_unit_bytes = 512;
     const char* racks = nullptr;  // A letter for each server.
+    uint32_t groups = 1;          // Each has a shard, and an equal share of the servers.
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 
@@ -26,6 +27,8 @@ class Stage : public Cluster {
   ShardImage image() { return {*this, view()}; }
   ServerProcess& home() { return server(copy_servers(0).at(0)); }
   ServerProcess& standby(size_t which = 0) { return server(copy_servers(0).at(1 + which)); }
+  // The servers that have no copy.
+  std::vector<ServerProcess*> bystanders();
   KeeperProcess& keeper() { return keepers.back(); }
   // It has a chunk of the log and its connections if it is given a key to put.
   ClientProcess& client(const std::string& first_key = "", Duration silence = 1s);
@@ -44,9 +47,12 @@ class Stage : public Cluster {
   void until_folded();
   void hold(const Process& from, const Process& to) { network.block(from.machine, to.machine); }
   void release(const Process& from, const Process& to) { network.unblock(from.machine, to.machine); }
+  KeeperProcess& add_keeper();
   // The new one takes the shard once the lease of the old one has lapsed.
   void replace_keeper();
   void edit(const std::function<void(Spec&)>& change);
+  void recover_etcd();
+  void put_some(int count = 12);
 
   // Audits the servers' memory, reads every key with a new client, and checks the history.
   void check();

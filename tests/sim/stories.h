@@ -22,6 +22,8 @@ std::vector<Story> upkeep_stories();
 std::vector<Story> damage_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();
+// An etcd that goes back, and an operator who goes by status.
+std::vector<Story> control_stories();
 
 inline void expect(bool holds, const std::string& what) {
   if (!holds) throw Violation("broken promise: " + what);

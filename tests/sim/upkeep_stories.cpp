@@ -1,17 +1,9 @@
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "stories.h"
-#include "upkeep/admin.h"
 
 namespace tessera::sim {
 namespace {
-
-void put_some(Stage& stage, int count = 12) {
-  ClientProcess& client = stage.client();
-  for (int key = 0; key < count; ++key)
-    stage.put(client, fmt::format("item{}", key), std::string(200, 'a' + key));
-  client.leave();
-}
 
 std::vector<Segment> segments(Stage& stage) { return stage.image().segments(stage.view().copies.front()); }
 
@@ -25,26 +17,20 @@ ServerProcess& holder_of_most_blocks(Stage& stage) {
       std::ranges::max_element(blocks, {}, [](auto entry) { return entry.second; })->first);
 }
 
-ServerProcess& bystander(Stage& stage) {
-  return *std::ranges::find_if(stage.servers, [&](const ServerProcess& server) {
-    return std::ranges::count(stage.copy_servers(0), server.role.address) == 0;
-  });
-}
-
 void one_is_paused_while_stripes_are_written_and_another_crashes(Stage& stage) {
-  ServerProcess& paused = bystander(stage);
+  ServerProcess& paused = *stage.bystanders().front();
   paused.machine.pause();
   stage.world.run_for(1s);
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   holder_of_most_blocks(stage).kill();
   paused.machine.resume();
 }
 
 void one_is_paused_while_blocks_are_rebuilt_and_another_crashes(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
-  ServerProcess& paused = bystander(stage);
+  ServerProcess& paused = *stage.bystanders().front();
   paused.machine.pause();
   stage.world.run_for(3s);
   holder_of_most_blocks(stage).kill();
@@ -52,10 +38,10 @@ void one_is_paused_while_blocks_are_rebuilt_and_another_crashes(Stage& stage) {
 }
 
 void narrow_segments_are_widened(Stage& stage) {
-  ServerProcess& paused = bystander(stage);
+  ServerProcess& paused = *stage.bystanders().front();
   paused.machine.pause();
   stage.world.run_for(1s);
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   const auto all_have = [&](uint32_t k) {
     return std::ranges::all_of(segments(stage), [k](const Segment& each) { return each.k == k; });
@@ -67,7 +53,7 @@ void narrow_segments_are_widened(Stage& stage) {
 }
 
 void the_heir_crashes_and_the_paused_home_wakes(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   ServerProcess& paused = stage.home();
   paused.machine.pause();
@@ -77,7 +63,7 @@ void the_heir_crashes_and_the_paused_home_wakes(Stage& stage) {
 }
 
 void all_but_the_home_are_cut_off_during_a_planned_move(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   ServerProcess& first = stage.home();
   // Moving the home back first puts a new standby on the server that is the home for now.
   ServerProcess& second = stage.standby();
@@ -98,11 +84,47 @@ void all_but_the_home_are_cut_off_during_a_planned_move(Stage& stage) {
 }
 
 void a_failover_keeps_the_copies_in_different_racks(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.home().kill();
   const uint32_t epoch = stage.view().epoch;
   stage.await("the failover has ended", [&] { return stage.view().epoch > epoch && stage.view().active; });
   expect(stage.home().domain() != stage.standby().domain(), "the copies are in different racks");
+}
+
+void a_failover_loses_touch_with_the_only_other_rack(Stage& stage) {
+  stage.put_some();
+  // Two servers are in the first rack, and one of them has a copy.
+  ServerProcess& apart = stage.servers[0].domain() == stage.home().domain() ? stage.standby() : stage.home();
+  ServerProcess& third = *stage.bystanders().back();
+  apart.kill();
+  stage.until_probe("fenced");
+  third.kill();
+  third.start();
+  stage.await("the failover has ended", [&] { return stage.view().active; });
+  expect(stage.home().domain() != stage.standby().domain(), "the copies are in different racks");
+}
+
+void a_failover_is_interrupted_again_and_again(Stage& stage) {
+  stage.put_some();
+  stage.home().kill();
+  // Each try takes a new copy, and the one other server has room for about twenty.
+  for (int tries = 0; tries < 30; ++tries) {
+    stage.until_probe("fenced");
+    stage.network.block(stage.keeper().machine, stage.etcd.machine());
+    stage.world.run_for(100ms);
+    stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  }
+}
+
+void a_segment_that_was_never_used_loses_its_servers(Stage& stage) {
+  stage.put_some();
+  stage.until_probe("stripes sent");
+  stage.replace_keeper();
+  for (ServerProcess* server : stage.bystanders()) {
+    server->kill();
+    server->start();
+  }
+  stage.await_whole();
 }
 
 void a_keeper_dies_between_two_checkpoints(Stage& stage) {
@@ -117,10 +139,10 @@ void a_keeper_dies_between_two_checkpoints(Stage& stage) {
 }
 
 void a_keeper_and_a_server_die_while_stripes_are_written(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   stage.keeper().machine.pause();
-  put_some(stage, 6);
+  stage.put_some(6);
   stage.keeper().machine.resume();
   ServerProcess& holder = *stage.image().server(segments(stage).back().columns.back().member);
   // One column of the next stripes arrives, and no other.
@@ -137,7 +159,7 @@ void a_keeper_and_a_server_die_while_stripes_are_written(Stage& stage) {
 }
 
 void a_keeper_dies_as_it_records_a_rebuilt_block(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   const Segment segment = segments(stage).front();
   const auto holds_only_a_block = [&](const Column& column) {
@@ -153,25 +175,20 @@ void a_keeper_dies_as_it_records_a_rebuilt_block(Stage& stage) {
   stage.await_whole();
 }
 
-void recover_etcd(Stage& stage) {
-  expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses())),
-         "etcd is recovered");
-}
-
 void etcd_is_restored_before_the_servers_hear_of_an_edit(Stage& stage) {
   const Etcd::Disk backup = stage.etcd.disk();
   for (const ServerProcess& server : stage.servers) stage.hold(stage.keeper(), server);
   stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
   stage.world.run_for(1s);
   stage.etcd.restore(backup);
-  recover_etcd(stage);
+  stage.recover_etcd();
   for (const ServerProcess& server : stage.servers) stage.release(stage.keeper(), server);
   stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 70; });
   stage.await("the last edit is in force", [&] { return stage.view().spec.tuning.garbage_percent == 70; });
 }
 
 void cleaning_finds_every_extent_taken(Stage& stage) {
-  put_some(stage, 2);
+  stage.put_some(2);
   stage.until_folded();
   stage.replace_keeper();
   stage.until_probe("segment cleaned");
@@ -190,7 +207,7 @@ void cleaning_finds_every_extent_taken(Stage& stage) {
 }
 
 void a_keeper_dies_before_it_moves_the_live_slots(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   for (int deaths = 0; deaths < 3; ++deaths) {
     stage.until_probe("checkpoints written");
     stage.hold(stage.keeper(), stage.home());
@@ -216,6 +233,16 @@ std::vector<ServerProcess*> ask_for_a_move_to_a_new_group(Stage& stage) {
   return added;
 }
 
+void a_shard_is_to_move_to_a_group_that_is_out_of_reach(Stage& stage) {
+  stage.put_some();
+  const uint64_t serial = stage.view().spec.serial;
+  const std::vector<ServerProcess*> added = ask_for_a_move_to_a_new_group(stage);
+  stage.await("the move is committed", [&] { return stage.view().spec.serial > serial; });
+  stage.world.run_for(2s);
+  stage.put_some(2);
+  for (ServerProcess* server : added) server->machine.resume();
+}
+
 void the_reply_is_lost_to_the_commit_that_starts_a_move(Stage& stage) {
   Machine& keeper = stage.keeper().machine;
   const uint64_t serial = stage.view().spec.serial;
@@ -223,15 +250,15 @@ void the_reply_is_lost_to_the_commit_that_starts_a_move(Stage& stage) {
   for (ServerProcess* server : ask_for_a_move_to_a_new_group(stage)) server->machine.resume();
   stage.await("the move is committed", [&] { return stage.view().spec.serial > serial; });
   stage.on_view = nullptr;
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   stage.network.unblock(stage.etcd.machine(), keeper);
   stage.world.run_for(5s);
 }
 
 void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
-  put_some(stage);
-  stage.keepers.emplace_back(stage.network.add_machine("k1"), stage.etcd).start();
+  stage.put_some();
+  stage.add_keeper();
   const std::vector<ServerProcess*> added = ask_for_a_move_to_a_new_group(stage);
   stage.world.run_for(2s);
   stage.etcd.restore({});
@@ -240,7 +267,7 @@ void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
   for (ServerProcess* server : added) server->machine.resume();
   stage.world.run_for(3s);
   expect(!stage.etcd.disk().items.contains(view_key(0)), "no keeper lays the shard out a second time");
-  recover_etcd(stage);
+  stage.recover_etcd();
   stage.await_whole();
 }
 
@@ -313,7 +340,7 @@ void the_epoch_words_are_damaged(Stage& stage) {
 }
 
 void a_data_block_is_damaged(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   stage.image().column(segments(stage).front(), 0)[40] ^= 1;
   ClientProcess& reader = stage.client();
@@ -322,21 +349,21 @@ void a_data_block_is_damaged(Stage& stage) {
 }
 
 void a_parity_block_is_damaged(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   stage.image().column(segments(stage).front(), 2)[40] ^= 1;
   scrub(stage);
 }
 
 void a_checkpoint_is_damaged(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   flip_a_full_slot(stage, 1);
   scrub(stage);
 }
 
 void the_live_index_is_damaged(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   flip_a_full_slot(stage, 0);
   ClientProcess& reader = stage.client();
@@ -346,7 +373,7 @@ void the_live_index_is_damaged(Stage& stage) {
 // ---- Beyond the promise ----
 
 void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
-  put_some(stage);
+  stage.put_some();
   stage.until_folded();
   ClientProcess& reader = stage.client();
   const std::array victims{&stage.home(), &stage.standby()};
@@ -358,7 +385,7 @@ void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
   stage.await_whole();
   stage.ledger.history.clear();
   expect(stage.get(reader, "item0").status == TESSERA_ABSENT, "a key that was given up is absent");
-  put_some(stage);
+  stage.put_some();
   await_rest(stage);
 }
 
@@ -389,6 +416,15 @@ std::vector<Story> upkeep_stories() {
        a_failover_keeps_the_copies_in_different_racks,
        {.servers = 6, .racks = "abbccd"},
        {}},
+      {"AFailoverLosesTouchWithTheOnlyOtherRack",
+       a_failover_loses_touch_with_the_only_other_rack,
+       {.k = 1, .servers = 4, .racks = "aabc"},
+       {"settle_for_rack"}},
+      {"AFailoverIsInterruptedAgainAndAgain", a_failover_is_interrupted_again_and_again, {.servers = 3}, {}},
+      {"ASegmentThatWasNeverUsedLosesItsServers",
+       a_segment_that_was_never_used_loses_its_servers,
+       {.fold_age_ms = 500},
+       {}},
       {"AKeeperDiesBetweenTwoCheckpoints",
        a_keeper_dies_between_two_checkpoints,
        {.m = 2, .fold_age_ms = 10},
@@ -414,6 +450,7 @@ std::vector<Story> upkeep_stories() {
        a_keeper_dies_as_it_records_a_rebuilt_block,
        {.fold_age_ms = 500},
        {"home_table_first"}},
+      {"AShardIsToMoveToAGroupThatIsOutOfReach", a_shard_is_to_move_to_a_group_that_is_out_of_reach, {}, {}},
       {"TheReplyIsLostToTheCommitThatStartsAMove",
        the_reply_is_lost_to_the_commit_that_starts_a_move,
        kFolding,

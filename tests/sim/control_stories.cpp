@@ -1,0 +1,269 @@
+#include "stories.h"
+#include "upkeep/admin.h"
+
+namespace tessera::sim {
+namespace {
+
+using Servers = std::vector<ServerProcess*>;
+
+// From then on the keeper reaches only these servers.
+void confine(Stage& stage, const KeeperProcess& keeper, const Servers& reached) {
+  for (ServerProcess& server : stage.servers) {
+    while (stage.network.blocked(keeper.machine, server.machine)) stage.release(keeper, server);
+    if (std::ranges::count(reached, &server) == 0) stage.hold(keeper, server);
+  }
+}
+
+// Leaves the shard with copies on these servers alone, and with a value that the others never saw.
+void go_on_with(Stage& stage, const Servers& reached) {
+  confine(stage, stage.keeper(), reached);
+  stage.await("the copies are on the servers in reach", [&] {
+    const auto in_reach = [&](const Copy& copy) {
+      return copy.complete && std::ranges::count(reached, stage.image().server(copy.member)) != 0;
+    };
+    return stage.view().active && std::ranges::all_of(stage.view().copies, in_reach);
+  });
+  stage.put(stage.client(), "sword", "sharp");
+}
+
+void expect_no_second_history(Stage& stage) {
+  const uint32_t epoch = stage.view().epoch;
+  const uint64_t salt = stage.view().copies.front().salt;
+  stage.world.run_for(8s);
+  expect(stage.view().epoch == epoch && stage.view().copies.front().salt == salt,
+         "no keeper goes on from the restored view");
+  stage.replace_keeper();
+  stage.recover_etcd();
+}
+
+void a_new_keeper_reaches_only_servers_that_missed_a_failover(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers others = stage.bystanders();
+  const Servers left_behind{&stage.standby(), others[2]};
+  go_on_with(stage, {&stage.home(), others[0], others[1]});
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  stage.etcd.restore(backup);
+  expect_no_second_history(stage);
+}
+
+// With m = 2 these could be two crashes, so only the keeper's memory tells.
+void the_same_keeper_reaches_only_servers_that_missed_a_failover(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers others = stage.bystanders();
+  const Servers left_behind{&stage.standby(0), &stage.standby(1), others[1]};
+  go_on_with(stage, {&stage.home(), others[0]});
+  stage.etcd.restore(backup);
+  confine(stage, stage.keeper(), left_behind);
+  expect_no_second_history(stage);
+}
+
+void a_keeper_that_was_cut_off_finds_etcd_as_it_left_it(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  KeeperProcess& absent = stage.keeper();
+  const Servers others = stage.bystanders();
+  const Servers mainland{&stage.home(), &stage.standby(0), others[0]};
+  stage.network.block(absent.machine, stage.etcd.machine());
+  stage.world.run_for(3s);
+  confine(stage, absent, {&stage.standby(1), others[1]});
+  stage.add_keeper();
+  go_on_with(stage, mainland);
+  stage.keeper().kill();
+  stage.etcd.restore(backup);
+  stage.network.unblock(absent.machine, stage.etcd.machine());
+  expect_no_second_history(stage);
+  absent.kill();
+}
+
+void two_keepers_are_granted_one_term(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const uint64_t term = stage.view().term;
+  stage.replace_keeper();
+  KeeperProcess& first = stage.keeper();
+  stage.await("a keeper has the next term", [&] { return stage.view().term > term; });
+  first.machine.pause();
+  stage.etcd.restore(backup);
+  stage.add_keeper();
+  ServerProcess& paused = stage.standby();
+  paused.machine.pause();
+  stage.until_failover();
+  stage.world.run_for(1s);
+  paused.machine.resume();
+  stage.await_whole();
+  stage.network.block(first.machine, stage.etcd.machine());
+  first.machine.resume();
+  const char* word = &stage.home().region()[Directory(stage.view().geometry()).signs(0)];
+  const uint32_t epoch = load<EpochWord>(word).epoch;
+  const bool went_back = stage.world.run_until([&] { return load<EpochWord>(word).epoch < epoch; }, 3s);
+  expect(!went_back, "the first keeper does not publish its old view");
+}
+
+Task<> recover_meanwhile(Stage& stage, std::shared_ptr<std::optional<Failure>> outcome) {
+  *outcome = co_await recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+}
+
+void etcd_is_restored_while_a_recovery_waits_for_a_server(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  stage.bystanders().back()->machine.pause();
+  stage.world.run_for(1s);
+  const auto outcome = std::make_shared<std::optional<Failure>>();
+  stage.spawn(recover_meanwhile(stage, outcome));
+  stage.world.run_for(300ms);
+  stage.home().kill();
+  stage.until_failover();
+  const uint32_t epoch = stage.view().epoch;
+  stage.etcd.restore(backup);
+  stage.await("the recovery has ended", [&] { return outcome->has_value(); });
+  expect(stage.view().epoch == epoch, "a recovery stores no view from before the failover");
+  stage.recover_etcd();
+}
+
+void etcd_is_lost_twice_before_the_servers_hear_of_it(Stage& stage) {
+  confine(stage, stage.keeper(), {});
+  for (const uint32_t percent : {50U, 70U}) {
+    stage.etcd.restore({});
+    stage.recover_etcd();
+    stage.edit([&](Spec& spec) { spec.tuning.garbage_percent = percent; });
+    stage.world.run_for(1s);
+  }
+  for (const ServerProcess& server : stage.servers) stage.release(stage.keeper(), server);
+  stage.await("the last edit is in force", [&] { return stage.view().spec.tuning.garbage_percent == 70; });
+}
+
+void the_spec_loses_servers_that_hold_data(Stage& stage) {
+  stage.put_some();
+  const std::vector<ServerSpec> all = stage.view().spec.servers;
+  const std::vector<std::string> holders = stage.copy_servers(0);
+  stage.edit([&](Spec& spec) {
+    std::erase_if(spec.servers,
+                  [&](const auto& each) { return std::ranges::count(holders, each.address) != 0; });
+  });
+  stage.world.run_for(2s);
+  stage.edit([&](Spec& spec) { spec.servers = all; });
+}
+
+void a_new_keeper_meets_more_silent_servers_than_can_be_lost(Stage& stage) {
+  stage.put_some();
+  stage.home().lose_power();
+  stage.bystanders().front()->lose_power();
+  stage.replace_keeper();
+  const uint64_t term = stage.view().term;
+  stage.world.run_for(5s);
+  expect(stage.view().term == term, "it waits for them");
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.until_failover();
+}
+
+void one_keeper_is_first_to_notice_a_large_loss(Stage& stage) {
+  KeeperProcess& second = stage.add_keeper();
+  stage.world.run_for(1s);
+  const uint64_t term = stage.view().term;
+  second.machine.pause();
+  stage.home().lose_power();
+  stage.bystanders().front()->lose_power();
+  stage.world.run_for(300ms);
+  second.machine.resume();
+  stage.world.run_for(3s);
+  expect(stage.view().term == term && stage.view().active, "the shard keeps its keeper, and fails over");
+}
+
+// ---- Status ----
+
+void a_group_is_out_of_reach_while_it_is_drained(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& second = stage.add_keeper();
+  stage.await("each keeper has a shard", [&] { return stage.views().at(1).keeper.starts_with("k1"); });
+  second.machine.pause();
+  const auto leaving = [&](const auto& server) { return server.group == stage.view().spec.shard_groups[1]; };
+  Servers paused;
+  for (ServerProcess& server : stage.servers) {
+    if (leaving(server.role)) paused.push_back(&server);
+  }
+  for (ServerProcess* server : paused) server->machine.pause();
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = leaving(server);
+  });
+  const ClusterStatus status = stage.await_status("status shows the drain", [](const ClusterStatus& seen) {
+    return std::ranges::any_of(seen.servers, &ServerStatus::draining);
+  });
+  for (const ServerStatus& server : status.servers)
+    expect(!server.draining || (server.holds_data && !server.ok_to_stop),
+           "a server that is unheard is not drained");
+  for (ServerProcess* server : paused) server->machine.resume();
+}
+
+void a_moved_block_is_recorded_only_on_the_standby(Stage& stage) {
+  stage.put_some(4);
+  stage.until_folded();
+  const Segment before = stage.image().segments(stage.view().copies.front()).front();
+  const std::string leaving = stage.view().member(before.columns.front().member)->address;
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == leaving;
+  });
+  stage.until_probe("block moved");
+  stage.hold(stage.keeper(), stage.home());
+  stage.world.run_for(5ms);
+  stage.keeper().kill();
+  const Column moved = stage.image().segments(stage.view().copies.back()).front().columns.front();
+  expect(moved != before.columns.front(), "the standby has the block's new place");
+  stage.image().server(moved.member)->kill();
+  expect(stage.run(stage.inspect()).can_lose == 0, "status counts the block as lost, as an heir would");
+  stage.add_keeper();
+}
+
+void an_empty_server_dies_while_no_keeper_runs(Stage& stage) {
+  stage.keeper().kill();
+  stage.bystanders().front()->lose_power();
+  expect(!stage.run(stage.inspect()).whole, "it is not whole until the view has the loss");
+  stage.add_keeper();
+  stage.await_whole();
+  stage.home().lose_power();
+  stage.replace_keeper();
+  stage.until_failover();
+}
+
+}  // namespace
+
+std::vector<Story> control_stories() {
+  return {
+      {"ANewKeeperReachesOnlyServersThatMissedAFailover",
+       a_new_keeper_reaches_only_servers_that_missed_a_failover,
+       {},
+       {"few_witnesses"}},
+      {"TheSameKeeperReachesOnlyServersThatMissedAFailover",
+       the_same_keeper_reaches_only_servers_that_missed_a_failover,
+       {.m = 2},
+       {"forget_own_view"}},
+      {"AKeeperThatWasCutOffFindsEtcdAsItLeftIt",
+       a_keeper_that_was_cut_off_finds_etcd_as_it_left_it,
+       {.m = 2},
+       {"trust_after_absence"}},
+      {"TwoKeepersAreGrantedOneTerm", two_keepers_are_granted_one_term, {}, {"twin_terms"}},
+      {"EtcdIsRestoredWhileARecoveryWaitsForAServer",
+       etcd_is_restored_while_a_recovery_waits_for_a_server,
+       {},
+       {}},
+      {"EtcdIsLostTwiceBeforeTheServersHearOfIt", etcd_is_lost_twice_before_the_servers_hear_of_it, {}, {}},
+      {"TheSpecLosesServersThatHoldData", the_spec_loses_servers_that_hold_data, {}, {"follow_any_spec"}},
+      {"ANewKeeperMeetsMoreSilentServersThanCanBeLost",
+       a_new_keeper_meets_more_silent_servers_than_can_be_lost,
+       {},
+       {}},
+      {"OneKeeperIsFirstToNoticeALargeLoss", one_keeper_is_first_to_notice_a_large_loss, {}, {}},
+      {"AGroupIsOutOfReachWhileItIsDrained",
+       a_group_is_out_of_reach_while_it_is_drained,
+       {.servers = 6, .groups = 2},
+       {"drained_unseen"}},
+      {"AMovedBlockIsRecordedOnlyOnTheStandby",
+       a_moved_block_is_recorded_only_on_the_standby,
+       {.servers = 7, .fold_age_ms = 10},
+       {}},
+      {"AnEmptyServerDiesWhileNoKeeperRuns", an_empty_server_dies_while_no_keeper_runs, {}, {}},
+  };
+}
+
+}  // namespace tessera::sim
