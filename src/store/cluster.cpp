@@ -5,8 +5,12 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kBetweenLooks = 10ms;
-constexpr Duration kMostBetweenLooks = 160ms;
+constexpr Duration kBetweenLooks = 5ms;
+constexpr Duration kMostBetweenLooks = 120ms;
+// Hardly any pause is shorter.
+constexpr Duration kLeastTrouble = 60ms;
+// Trouble that lasts longer may mean that the view is too old to name a server that knows better.
+constexpr Duration kLongTrouble = 500ms;
 constexpr Duration kStalled = 100ms;
 
 }  // namespace
@@ -63,28 +67,50 @@ Task<std::set<std::string>> Cluster::ask_everyone() {
   co_return answering_;
 }
 
-// Every client of a fleet meets the same trouble at once, and the servers that they ask are those that the
-// keeper needs to end it. So the longer it has lasted, the less often each asks, unless there is news.
-bool Cluster::may_look(bool news) {
+// Every client of a fleet meets the same trouble at once, and their looks must not delay its end. So a client
+// asks less often the longer the trouble has lasted, the slower the answers are, and the fewer requests it
+// has waiting. All looks together then cost about as much as those requests would have.
+bool Cluster::may_look(Lookout& lookout, bool news) {
   const Time now = env_.now();
-  if (now > wanted_look_at_ + kStalled) troubled_since_ = now;
-  wanted_look_at_ = now;
-  const Duration gap =
-      news ? kBetweenLooks : std::clamp((now - troubled_since_) / 3, kBetweenLooks, kMostBetweenLooks);
-  if (now < looked_at_ + gap) return false;
-  looked_at_ = now;
+  if (now > lookout.wanted_at + (2 * kMostBetweenLooks)) lookout.troubled_since = now;
+  lookout.wanted_at = now;
+  if (now < (news ? lookout.looked_at + kBetweenLooks : lookout.next_look)) return false;
+  const Duration gap = std::max(now - lookout.troubled_since, kLeastTrouble) / (3 + (jobs_ / 8));
+  lookout.looked_at = now;
+  lookout.next_look =
+      now + std::clamp(std::max(gap, 2 * last_answer_took_), kBetweenLooks, kMostBetweenLooks);
   return true;
 }
 
-void Cluster::look_for_views(const Shard& troubled) {
-  if (!may_look(troubled.view_is_behind())) return;
-  // Whichever copy is lost, the other survives. If this view is ancient, the rotation finds the shard.
-  const View& view = troubled.view();
-  for (size_t i = 0; i < std::min<size_t>(view.copies.size(), 2); ++i) {
-    if (view.is_up(view.copies[i].member)) start_asking(view.member(view.copies[i].member)->address);
+// Every member that is up is told of a view at once. The best to ask is connected, and has no other work.
+const Member* Cluster::pick_informant(const View& view) {
+  const Time lately = env_.now() - kBetweenLooks;
+  const Member* best = nullptr;
+  int best_merit = -1;
+  const size_t count = view.members.size();
+  for (size_t step = 0, start = count == 0 ? 0 : random_.below(count); step < count && best_merit < 2;
+       ++step) {
+    const Member& member = view.members[(start + step) % count];
+    if (!member.up || asking_.contains(member.address)) continue;
+    const Link* link = peers_.at(member.address, member.incarnation).current();
+    const int merit = link == nullptr ? 1 : link->open() && !link->quiet_since(lately) ? 2 : 0;
+    if (merit <= best_merit) continue;
+    best = &member;
+    best_merit = merit;
   }
-  if (!troubled.view_is_behind() || random_.below(4) == 0)
+  return best;
+}
+
+Time Cluster::look_for_views(const Shard& troubled) {
+  const View& view = troubled.view();
+  Lookout& lookout = lookouts_[view.spec.shard_groups[view.shard]];
+  if (!may_look(lookout, troubled.view_is_behind())) return lookout.next_look;
+  const Member* member = pick_informant(view);
+  if (member != nullptr) start_asking(member->address);
+  if (member == nullptr ||
+      (lookout.looked_at - lookout.troubled_since > kLongTrouble && random_.below(2) == 0))
     start_asking(addresses_[next_address_++ % addresses_.size()]);
+  return lookout.next_look;
 }
 
 void Cluster::look_if_stalled() {
@@ -94,14 +120,16 @@ void Cluster::look_if_stalled() {
     for (size_t step = 0, start = random_.below(shards_.size()); step < shards_.size(); ++step) {
       const Shard* shard = shards_[(start + step) % shards_.size()].get();
       const Member* member = shard == nullptr ? nullptr : shard->view().member_at(peer.address());
-      if (member != nullptr && member->up) return look_for_views(*shard);
+      if (member == nullptr || !member->up) continue;
+      look_for_views(*shard);
+      return;
     }
   });
 }
 
 Task<> Cluster::await_missing_shard() {
-  if (may_look(false)) start_asking(addresses_[next_address_++ % addresses_.size()]);
-  co_await sleep_for(env_, 2 * kBetweenLooks);
+  if (may_look(for_missing_shards_, false)) start_asking(addresses_[next_address_++ % addresses_.size()]);
+  co_await sleep_for(env_, 4 * kBetweenLooks);
 }
 
 void Cluster::start_asking(const std::string& address) {
@@ -122,7 +150,10 @@ Task<> Cluster::ask(std::string address) {
     peer = &peers_.at(address, member->incarnation);
   }
   std::shared_ptr<Link> link = peer->shared_link();
+  const Time start = env_.now();
+  const bool was_open = link->open();
   auto published = co_await read_views(*link, known, header_);
+  if (published && was_open && published->views.empty()) last_answer_took_ = env_.now() - start;
   // This client also hangs up on a member that another answer shows to have left one of the shards.
   if (link->fault() == Link::Fault::kRestarted ||
       (peer != stranger && link->fault() == Link::Fault::kBroken)) {

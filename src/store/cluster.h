@@ -17,8 +17,8 @@ class Cluster {
   Task<Verdict> open();
   // Asks every server, and yields those that answered.
   Task<std::set<std::string>> ask_everyone();
-  // Asks a few servers, in the background and not too often.
-  void look_for_views(const Shard& troubled);
+  // Asks one of the shard's servers, in the background and not too often. Returns when it may ask next.
+  Time look_for_views(const Shard& troubled);
   // Does so if a server has owed a reply for a while.
   void look_if_stalled();
 
@@ -46,7 +46,15 @@ class Cluster {
   }
 
  private:
-  bool may_look(bool news);
+  // One answer tells of all the shards of a group, and nothing of other groups.
+  struct Lookout {
+    Time troubled_since;
+    Time wanted_at;
+    Time looked_at;
+    Time next_look;
+  };
+  bool may_look(Lookout& lookout, bool news);
+  const Member* pick_informant(const View& view);
   void start_asking(const std::string& address);
   Task<> ask(std::string address);
   void adopt(View view);
@@ -66,9 +74,9 @@ class Cluster {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::string> addresses_;
   size_t next_address_ = 0;
-  Time troubled_since_;
-  Time wanted_look_at_;
-  Time looked_at_;
+  std::map<uint32_t, Lookout> lookouts_;  // By group.
+  Lookout for_missing_shards_;
+  Duration last_answer_took_{0};
   std::set<std::string> asking_;
   std::set<std::string> answering_;
   std::map<std::string, Verdict> problems_;

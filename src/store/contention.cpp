@@ -45,13 +45,14 @@ bool Contention::must_stand_back(const Route& route) {
 void Contention::count_loss() {
   ++shard_.cluster().stats().write_conflicts;
   ++losses_;
+  if (!losing_since_) losing_since_ = shard_.cluster().env().now();
 }
 
 // The more writers there are, the longer each has waited. So together they look at a steady rate, and do
 // not swamp the home that the winner needs.
 Duration Contention::back_off() {
   count_loss();
-  const Duration age = shard_.cluster().env().now() - begin_;
+  const Duration age = shard_.cluster().env().now() - losing_since_.value_or(begin_);
   Duration most = std::clamp<Duration>(age / 2, 300us, kLongestPause);
   if (age > kOverdue) most /= 4;
   if (priority().ticket == ticket_) most = 100us;

@@ -16,6 +16,8 @@ class Contention {
   bool must_stand_back(const Route& route);
 
   void count_loss();
+  // Time that a fault took tells nothing of how many writers there are.
+  void note_fault() { losing_since_.reset(); }
   uint32_t losses() const { return losses_; }
   // Counts a loss, and returns how long to wait before looking again.
   Duration back_off();
@@ -39,6 +41,7 @@ class Contention {
   uint32_t key_;
   uint64_t ticket_;
   Time begin_;
+  std::optional<Time> losing_since_;
   uint32_t losses_ = 0;
   Time looked_at_;
   PriorityWord shown_;

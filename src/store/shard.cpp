@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kBetweenRefreshes = 500ms;
 constexpr Duration kBetweenReadsAhead = 10ms;
+constexpr Duration kHopelessWait = 250ms;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ Shard::Shard(Cluster& cluster, View view)
       priorities_(cluster.env(), directory_.priorities(view.shard)),
       reader_(cluster.env(), geometry_, *this),
       view_changed_(cluster.env()),
+      look_timer_(cluster.env(), [this] { keep_looking(); }),
       log_(cluster.env(), *this) {
   adopt(std::move(view));
 }
@@ -55,9 +57,26 @@ void Shard::adopt(View view) {
   view_changed_.notify();
 }
 
+bool Shard::needs_new_view() const {
+  return !route_ || std::ranges::any_of(route_->sites, [](const Site& site) {
+    return site.peer->current() != nullptr && site.peer->current()->fault() == Link::Fault::kRefused;
+  });
+}
+
+void Shard::keep_looking() {
+  if (needs_new_view() && cluster_.env().now() < awaited_until_)
+    look_timer_.at(cluster_.look_for_views(*this));
+}
+
 Signal::Wait Shard::await_view(Duration limit) {
-  cluster_.look_for_views(*this);
-  return view_changed_.wait_at_most(limit);
+  if (!needs_new_view()) {
+    cluster_.look_for_views(*this);
+    return view_changed_.wait_at_most(limit);
+  }
+  // Thousands of requests may wait here. They sleep, and one timer looks for them all.
+  awaited_until_ = cluster_.env().now() + kHopelessWait;
+  if (!look_timer_.armed()) keep_looking();
+  return view_changed_.wait_at_most(kHopelessWait);
 }
 
 bool Shard::shows_epoch(const Route& route, const Signs& signs) {

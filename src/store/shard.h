@@ -24,7 +24,7 @@ class Shard final : SegmentReader::Members {
   const Geometry& geometry() const { return geometry_; }
   // Null while the shard is recovering.
   const std::shared_ptr<Route>& route() const { return route_; }
-  // Asks the servers for a newer view, and waits for one, at most `limit`.
+  // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
   Signal::Wait await_view(Duration limit);
   bool view_is_behind() const { return heard_revision_ > view_.revision; }
 
@@ -65,6 +65,8 @@ class Shard final : SegmentReader::Members {
  private:
   Link* if_up(uint32_t member) override;
   Link* if_down(uint32_t member) override;
+  bool needs_new_view() const;
+  void keep_looking();
   bool covers(Moment read, Moment begin, Trust trust) const;
   Task<> check_standbys(std::shared_ptr<Route> route);
   Task<> refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count);
@@ -89,6 +91,8 @@ class Shard final : SegmentReader::Members {
   Time read_ahead_at_;
   SegmentReader reader_;
   Signal view_changed_;
+  Time awaited_until_;
+  Timer look_timer_;
   LogWriter log_;
   Scope checks_;
 };

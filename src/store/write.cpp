@@ -18,6 +18,7 @@ Task<Cause> Write::run() {
     if (step == Step::kTrouble || !shard_.route()) {
       ticket_.give_back();
       if (!co_await ride_out(shard_, route_.get(), job_)) break;
+      contention_.note_fault();
       step = Step::kLookUp;
       continue;
     }

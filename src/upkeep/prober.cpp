@@ -35,7 +35,9 @@ Task<> Prober::probe(std::string address) {
         if (added || (refused && !std::exchange(suspect->second.refused, true))) changed_();
       }
     }
-    co_await sleep_for(env_, start + std::min<Duration>(silence / 5, 100ms) - env_.now());
+    // All probes leave on one beat, and so share a wake-up.
+    const Duration beat = std::min<Duration>(silence / 5, 100ms);
+    co_await sleep_for(env_, start - (start.time_since_epoch() % beat) + beat - env_.now());
   }
   peer.hang_up();
   wanted_.erase(address);

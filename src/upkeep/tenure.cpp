@@ -4,6 +4,12 @@
 #include "upkeep/witnesses.h"
 
 namespace tessera {
+namespace {
+
+// A worker gives a server longer than the prober does, whose verdict usually ends the wait.
+constexpr uint32_t kPatienceInSilences = 4;
+
+}  // namespace
 
 Tenure::Tenure(Workplace workplace, uint32_t shard, const Geometry& geometry)
     : workplace_(workplace),
@@ -106,7 +112,7 @@ Task<bool> Tenure::store(View next) {
   view_ = std::move(next);
   layout_ = CopyLayout(geometry_, view_.levels);
   published_ = false;
-  peers_.dialing().silence = 4 * tuning().silence_ms * 1ms;
+  peers_.dialing().silence = kPatienceInSilences * tuning().silence_ms * 1ms;
   co_return true;
 }
 
@@ -166,6 +172,17 @@ Link& Tenure::link(const Copy& copy) {
   TESSERA_CHECK(member != nullptr && contacts_[member->address].link,
                 "a copy is used without having been reached");
   return *contacts_[member->address].link;
+}
+
+Signal::Wait Tenure::await_disturbance() {
+  // A broken connection wakes this thread. The keeper's verdict on a silent server does not.
+  const Duration silence = peers_.dialing().silence / kPatienceInSilences;
+  const Time lately = env().now() - (silence / 4);
+  bool awaits_verdict = false;
+  peers_.for_each([&](const Peer& peer) {
+    awaits_verdict = awaits_verdict || (peer.current() != nullptr && peer.current()->quiet_since(lately));
+  });
+  return peers_.dialing().failed.wait_at_most(std::min<Duration>(silence / 4, awaits_verdict ? 5ms : 100ms));
 }
 
 bool Tenure::disturbed() {

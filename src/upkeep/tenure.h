@@ -41,6 +41,8 @@ class Tenure final : SegmentReader::Members {
   Task<View> survey(Holds holds);
   // Whether a survey might now find something new. It also ends waits on dead servers.
   bool disturbed();
+  // Waits until that is worth asking again.
+  Signal::Wait await_disturbance();
   // Whether a server was taken over since the last call.
   bool take_newcomers() { return std::exchange(newcomers_, false); }
 

@@ -9,8 +9,7 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kWatchInterval = 20ms;
-constexpr Duration kRetry = 20ms;
+constexpr Duration kRetry = 10ms;
 constexpr Duration kBetweenClaims = 200ms;
 // Longer than keepers take to agree again on who has which shard.
 constexpr Duration kAfterDeposal = 1s;
@@ -29,7 +28,7 @@ class Worker final : public KeeperHost::Running {
  private:
   Task<> watch() {
     for (;;) {
-      co_await sleep_for(env_, kWatchInterval);
+      co_await tenure_.await_disturbance();
       if (tenure_.disturbed()) disturbed_.notify();
     }
   }

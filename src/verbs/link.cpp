@@ -110,6 +110,7 @@ void Link::close(Fault fault) {
   stream_.reset();
   silence_timer_.cancel();
   flush_timer_.soon();
+  dialing_.failed.notify();
 }
 
 void Link::on_flush_timer() {

@@ -34,6 +34,7 @@ class Dialing {
   // set off messages of its own.
   Duration lockstep{0};
   Traffic traffic;
+  Signal failed{env};  // Notified when a link does.
 
  private:
   friend class Link;
