@@ -22,6 +22,7 @@ struct Options {
   std::string dir;
   uint32_t servers = 6;
   uint64_t memory_bytes = kGiB;
+  bool prefault = false;
   uint32_t keepers = 2;
   uint32_t groups = 1;
   uint32_t racks = 0;
@@ -100,7 +101,7 @@ void up(const Options& options) {
   std::filesystem::create_directories(options.dir, problem);
   if (problem) fail(kBadInput, "cannot make the folder " + options.dir + ": " + problem.message());
   ClusterDir dir(options.dir);
-  const Config config = dir.lay_out(spec.servers, options.memory_bytes, options.relays);
+  const Config config = dir.lay_out(spec.servers, options.memory_bytes, options.prefault, options.relays);
   spec.servers = config.servers;
 
   catch_interruptions();
@@ -164,6 +165,7 @@ void add_local_commands(CLI::App& app) {
   begin.add_option("--servers", options->servers, "Memory servers in all (default: 6)")
       ->check(from_one_to(512));
   add_size_option(begin, "--memory", options->memory_bytes, "Of each server (default: 1GiB)");
+  begin.add_flag("--prefault", options->prefault, "Servers take all their memory at the start");
   begin.add_option("--keepers", options->keepers, "Keepers (default: 2)")->check(from_one_to(256));
   begin.add_option("--groups", options->groups, "Coding groups to deal the servers into (default: 1)")
       ->check(from_one_to(512));

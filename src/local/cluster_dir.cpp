@@ -90,7 +90,7 @@ size_t ClusterDir::count_running() const {
   return std::ranges::count_if(nodes(), [this](const std::string& node) { return find(node).has_value(); });
 }
 
-Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes,
+Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes, bool prefault,
                            const std::map<std::string, std::string>& relays) {
   if (count_running() > 0) {
     throw std::invalid_argument("a cluster is running in " + path_.string() + "; end it with `tessera down`");
@@ -102,7 +102,9 @@ Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_byte
                                   " is not from `tessera up`; choose another folder");
     }
   }
-  write_file(path_ / kSettings, json{{"memory_bytes", memory_bytes}, {"etcd_peer", ports_.pick()}}.dump());
+  write_file(
+      path_ / kSettings,
+      json{{"memory_bytes", memory_bytes}, {"prefault", prefault}, {"etcd_peer", ports_.pick()}}.dump());
   for (const char* name : kOwnedNames) fs::remove_all(path_ / name);
   for (const char* name : {"nodes", "pids", "logs"}) fs::create_directory(path_ / name);
 
@@ -130,8 +132,12 @@ std::vector<std::string> ClusterDir::command_of(const std::string& node, const s
   const json settings = read_json(path_ / kSettings);
   const fs::path self = fs::read_symlink("/proc/self/exe");
   if (node.starts_with("memd")) {
-    return {self.parent_path() / "tessera-memd", "--listen=" + address,
-            "--memory=" + settings.at("memory_bytes").dump(), "--secret-file", path_ / "secret"};
+    return {self.parent_path() / "tessera-memd",
+            "--listen=" + address,
+            "--memory=" + settings.at("memory_bytes").dump(),
+            "--prefault=" + settings.at("prefault").dump(),
+            "--secret-file",
+            path_ / "secret"};
   }
   if (node.starts_with("keeper")) {
     return {self, "keeper", "--config", config_path(), "--name", node, "--metrics", address};
