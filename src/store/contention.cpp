@@ -21,8 +21,13 @@ bool Contention::is_stale(Sighting seen) {
   if (watched == watched_.end()) watched = watched_.insert(watched_.end(), {seen.index, 0, now});
   if (watched->number != seen.slot.granted_number()) *watched = {seen.index, seen.slot.granted_number(), now};
   // Each claim over another doubles the wait, so that slow writers do not overtake each other for ever.
+  // Those that piled up during a fault do not count: their writers were waiting for a server.
+  if (std::exchange(after_fault_, false)) left_by_fault_ = seen.slot.granted_number();
+  const uint64_t number = seen.slot.granted_number();
+  const uint64_t overtaken =
+      std::min<uint64_t>(seen.slot.claims() - 1, number - std::min(number, left_by_fault_));
   const Duration round_trip = shard_.priorities().round_trip();
-  const Duration patience = (kLeastPatience + (4 * round_trip)) * (1 << std::min(seen.slot.claims() - 1, 7U));
+  const Duration patience = (kLeastPatience + (4 * round_trip)) * (1 << std::min<uint64_t>(overtaken, 7));
   return now - watched->since >= std::min(patience, kMostPatience + (8 * round_trip));
 }
 
@@ -40,6 +45,12 @@ bool Contention::must_stand_back(const Route& route) {
   TESSERA_PROBE("stale priority cleared");
   shard_.priorities().swap(route, key_, priority, {});
   return false;
+}
+
+// Time that a fault took tells nothing of how many writers there are.
+void Contention::note_fault() {
+  losing_since_.reset();
+  after_fault_ = true;
 }
 
 void Contention::count_loss() {

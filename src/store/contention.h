@@ -16,8 +16,7 @@ class Contention {
   bool must_stand_back(const Route& route);
 
   void count_loss();
-  // Time that a fault took tells nothing of how many writers there are.
-  void note_fault() { losing_since_.reset(); }
+  void note_fault();
   uint32_t losses() const { return losses_; }
   // Counts a loss, and returns how long to wait before looking again.
   Duration back_off();
@@ -46,6 +45,8 @@ class Contention {
   Time looked_at_;
   PriorityWord shown_;
   std::optional<PriorityWord> asked_;
+  bool after_fault_ = false;
+  uint64_t left_by_fault_ = 0;  // The number of the first claim that was seen after it.
   std::vector<Watched> watched_;
 };
 
