@@ -6,7 +6,9 @@
 namespace tessera {
 namespace {
 
-constexpr uint64_t kBatchBytes = 2 * kMiB;
+// Several batches are under way, so that the source sends while the others receive.
+constexpr uint64_t kBatchBytes = 512 * kKiB;
+constexpr int kLanes = 6;
 
 // A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
 bool holds_its_units(const ChunkTable& table, uint32_t head) {
@@ -32,19 +34,10 @@ class Giving {
       const bool in_view = std::ranges::count(tenure_.view().copies, copy.salt, &Copy::salt) != 0;
       if (in_view && !co_await mark_as_patched(copy)) co_return false;
     }
-    for (uint32_t unit = 0, end_of_chunk = 0; unit < table_.size();) {
-      std::vector<uint32_t> heads;
-      for (uint64_t bytes = 0; unit < table_.size() && bytes < kBatchBytes; ++unit) {
-        const ChunkEntry entry(table_[unit]);
-        if (entry.unknown() && unit >= end_of_chunk && !may_do_without(unit)) co_return false;
-        if (entry.units() == 0) continue;
-        if (!entry.open() && !holds_its_units(table_, unit)) table_[unit] = entry.as_patched().word();
-        heads.push_back(unit);
-        end_of_chunk = unit + entry.units();
-        bytes += entry.units() * tenure_.geometry().log_unit_bytes;
-      }
-      if (!co_await give(heads)) co_return false;
-    }
+    TaskGroup lanes(tenure_.env());
+    for (int lane = 0; lane < kLanes; ++lane) lanes.spawn(give_batches());
+    co_await lanes.join();
+    if (!good_) co_return false;
     for (const Copy& copy : others_) {
       if (!co_await write_words(tenure_, copy, CopyLayout::chunk_entry(0), table_)) co_return false;
     }
@@ -52,6 +45,30 @@ class Giving {
   }
 
  private:
+  Task<> give_batches() {
+    Scratch scratch;
+    while (good_ && next_unit_ < table_.size()) {
+      std::vector<uint32_t> heads;
+      if (!next_batch(heads) || !co_await give(heads, scratch)) good_ = false;
+    }
+  }
+
+  bool next_batch(std::vector<uint32_t>& heads) {
+    const Geometry& geometry = tenure_.geometry();
+    const uint64_t most = std::min(kBatchBytes, geometry.log_bytes / 8);
+    for (uint64_t bytes = 0; next_unit_ < table_.size() && bytes < most; ++next_unit_) {
+      const uint32_t unit = next_unit_;
+      const ChunkEntry entry(table_[unit]);
+      if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without(unit)) return false;
+      if (entry.units() == 0) continue;
+      if (!entry.open() && !holds_its_units(table_, unit)) table_[unit] = entry.as_patched().word();
+      heads.push_back(unit);
+      end_of_chunk_ = unit + entry.units();
+      bytes += entry.units() * geometry.log_unit_bytes;
+    }
+    return true;
+  }
+
   // Should this keeper die part of the way, the copy's chunks are a mix of two logs that end differently.
   Task<bool> mark_as_patched(const Copy& copy) {
     ChunkTable theirs;
@@ -68,9 +85,9 @@ class Giving {
 
   // Whole chunks, so that they also erase records that only another copy has. Published records are the
   // same bytes in both, so that copy stays good if this keeper dies part of the way.
-  Task<bool> give(std::span<const uint32_t> heads) {
+  Task<bool> give(std::span<const uint32_t> heads, Scratch& scratch) {
     std::vector<ChunkBytes> chunks;
-    if (!co_await read_chunks(tenure_, source_, table_, heads, true, scratch_, chunks)) co_return false;
+    if (!co_await read_chunks(tenure_, source_, table_, heads, true, scratch, chunks)) co_return false;
     std::vector<std::vector<Frame>> frames(chunks.size());
     for (size_t i = 0; i < chunks.size(); ++i) {
       if (!co_await repair(chunks[i], frames[i])) co_return false;
@@ -168,7 +185,9 @@ class Giving {
   std::vector<Copy> others_;
   Findings* found_;
   std::vector<Copy> witnesses_;
-  Scratch scratch_;
+  uint32_t next_unit_ = 0;
+  uint32_t end_of_chunk_ = 0;
+  bool good_ = true;
 };
 
 }  // namespace
