@@ -3,6 +3,9 @@
 import ctypes
 import functools
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from pathlib import Path
+
+_LIBRARY = "libtessera.so.0"
 
 GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN = range(7)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
@@ -95,7 +98,9 @@ REQUEST_BYTES = ctypes.sizeof(Request)
 
 @functools.cache
 def library() -> ctypes.CDLL:
-    loaded = ctypes.CDLL("libtessera.so.0")
+    # An installed package is in PREFIX/lib/python3/dist-packages, and the loader may not search PREFIX/lib.
+    beside = Path(__file__).resolve().parent.parent.parent.parent / _LIBRARY
+    loaded = ctypes.CDLL(str(beside) if beside.parent.name == "lib" and beside.exists() else _LIBRARY)
     loaded.tessera_open.argtypes = [POINTER(Options), POINTER(c_void_p), c_char_p, c_size_t]
     loaded.tessera_close.argtypes = [c_void_p]
     loaded.tessera_close.restype = None

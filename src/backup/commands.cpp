@@ -31,6 +31,12 @@ std::string speed(uint64_t bytes, Clock::time_point started) {
 void run_backup(const Flags& flags) {
   const Clock::time_point started = Clock::now();
   Writer file(flags.file, unix_ms());
+  // After a power cut, the nightly backup of the emptied cluster would replace the only copy of the data.
+  std::error_code absent;
+  if (!flags.overwrite && std::filesystem::file_size(flags.file, absent) > 0 && !absent) {
+    throw Failure(TESSERA_CONFLICT,
+                  flags.file + " holds an earlier backup. Give each backup a new name, or pass --overwrite");
+  }
   const uint64_t keys = save(file, flags.threads);
   file.commit();
   std::cout << fmt::format("backed up {} keys to {}: {}\n", keys, flags.file,
@@ -88,7 +94,8 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
 
 void add_commands(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
-  add_command(app, "backup", "Copy every key to a file, while the cluster serves", flags, run_backup);
+  add_command(app, "backup", "Copy every key to a file, while the cluster serves", flags, run_backup)
+      .add_flag("--overwrite", flags->overwrite, "Replace FILE if it is an earlier backup");
   CLI::App& command = add_command(app, "restore", "Check a backup file, then write its keys to the cluster",
                                   flags, run_restore);
   CLI::Option* overwrite =

@@ -86,7 +86,8 @@ class Loader {
     }
     // Writing the same entry twice does no harm, so an unknown outcome is repeated too.
     const bool full = result.status == TESSERA_FULL;
-    const bool passing = full || result.status == TESSERA_UNAVAILABLE || result.status == TESSERA_UNKNOWN;
+    const bool passing = full || result.status == TESSERA_BUSY || result.status == TESSERA_UNAVAILABLE ||
+                         result.status == TESSERA_UNKNOWN;
     if (!passing || Clock::now() - progress_at_ > (full ? kPatienceWhenFull : kPatience)) {
       tally_.written += std::exchange(written_, 0);
       throw Failure(result.status, result.message);

@@ -94,7 +94,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
   for (size_t i = 0; i < checked.size(); ++i) {
     if (checked[i].failure) co_return checked[i].failure;
     if (checked[i].header != RegionHeader{})
-      co_return addresses[i] + " already belongs to a cluster; restart it to erase it";
+      co_return addresses[i] + " already belongs to a cluster; see `tessera status`";
     // Its share of the copies, with room for those of a lost server, and of the segments that are in reserve.
     const uint64_t shards = std::ranges::count(spec.shard_groups, spec.servers[i].group);
     const uint64_t servers = std::ranges::count(spec.servers, spec.servers[i].group, &ServerSpec::group);
@@ -114,7 +114,8 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
 
   const auto entries = co_await coordinator.list(kSpecKey);
   if (!entries) co_return etcd_failure(coordinator);
-  if (!entries->empty()) co_return "etcd already holds a cluster under this prefix";
+  if (!entries->empty())
+    co_return "etcd already holds a cluster under this prefix; for another, set a new etcd_prefix";
   if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), 0)) co_return etcd_failure(coordinator);
   co_return std::nullopt;
 }
@@ -128,7 +129,7 @@ Task<Failure> vet_newcomers(Env& env, Spec spec, std::vector<std::string> addres
     const Checked& server = checked[i];
     if (server.failure) co_return server.failure;
     if (server.header != RegionHeader{} && server.header != RegionHeader::of(spec.geometry)) {
-      co_return addresses[i] + " belongs to another cluster; restart it to erase it";
+      co_return addresses[i] + " belongs to another cluster; remove it from that one, then restart it";
     }
     if (Directory(spec.geometry).first_extent(extent_bytes, server.region_bytes) >=
         server.region_bytes / extent_bytes) {

@@ -169,11 +169,31 @@ TEST_F(Backup, LiveKeysAreReplacedOnlyOnRequest) {
   EXPECT_EQ(contents_of(cluster), expected);
 }
 
+TEST_F(Backup, AnEarlierOneIsReplacedOnlyOnRequest) {
+  write_backup(file, {{"saved", {"old", 0}}});
+  EXPECT_THAT(cluster.tessera({"backup", file}), exits_with(1));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr("1 keys"));
+  EXPECT_EQ(partial_bytes(), -1);
+  EXPECT_THAT(cluster.tessera({"backup", file, "--overwrite"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr("0 keys"));
+}
+
+TEST_F(Backup, ItIsTheWayBackAfterEveryServerHasRestarted) {
+  const Contents contents = sample(1000, 2000);
+  load(cluster, contents);
+  ASSERT_THAT(cluster.tessera({"backup", file}), exits_with(0));
+  for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
+  for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
+  ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"accept-loss", "--yes"}).code == 0; }));
+  ASSERT_THAT(cluster.tessera({"restore", file}), exits_with(0));
+  EXPECT_TRUE(contents_of(cluster) == contents);
+}
+
 TEST_F(Backup, OneThatFailsLeavesTheLastFileAlone) {
   ASSERT_THAT(cluster.tessera({"backup", file}), exits_with(0));
   const std::string earlier = support::read_file(file);
   for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
-  EXPECT_THAT(cluster.tessera({"backup", file}), exits_with(3));
+  EXPECT_THAT(cluster.tessera({"backup", file, "--overwrite"}), exits_with(3));
   EXPECT_EQ(support::read_file(file), earlier);
   EXPECT_EQ(partial_bytes(), -1);
 }

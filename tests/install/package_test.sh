@@ -45,8 +45,7 @@ for compiler in g++ clang++-19; do
   [[ $(LD_LIBRARY_PATH=$usr/lib ./purchase bo hat 1 "$compiler") == bought ]]
 done
 
-export LD_LIBRARY_PATH=$usr/lib
 gcc -std=c99 "${strict[@]}" "$here/hello.c" "${flags[@]}" -o hello
-[[ $(./hello) == sword ]]
+[[ $(LD_LIBRARY_PATH=$usr/lib ./hello) == sword ]]
 [[ $(PYTHONPATH=$usr/lib/python3/dist-packages /usr/bin/python3 -c \
   'import tessera; print(tessera.Client().get("player:ann"))') == "b'sword'" ]]
