@@ -1,7 +1,6 @@
 #include "upkeep/mover.h"
 
 #include "base/check.h"
-#include "upkeep/placement.h"
 
 namespace tessera {
 namespace {
@@ -12,13 +11,14 @@ constexpr uint64_t kPartsAtOnce = 4;
 
 }  // namespace
 
-std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t column, const Free& free) const {
+std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t column, const Free& free,
+                                            const Roles& roles) const {
   const View& view = tenure_.view();
   auto others = segment.columns;
   others.erase(others.begin() + column);
   const std::span<const Column> rest(others.data(), others.size());
   const uint32_t source = segment.columns[column].member;
-  const auto target = pick_member(view, rest, free);
+  const auto target = pick_member(view, rest, free, roles.suited_to(segment, column));
   if (!target) return std::nullopt;
   const uint32_t there = crowding(view, rest, *target);
   // A server that is down may only be paused. Its block is then worth more than a second one elsewhere.
@@ -37,6 +37,7 @@ std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t col
 void Mover::plan() {
   const Geometry& geometry = tenure_.geometry();
   Free free = extents_.free_extents();
+  const Roles roles(tenure_.view());
   uint64_t& to_move = tenure_.report().to_move_bytes = 0;
   queue_.clear();
   for (const auto& [id, state] : segments_.all()) {
@@ -46,8 +47,9 @@ void Mover::plan() {
     for (const bool lost : {true, false}) {
       for (uint32_t column = 0; decodable && column < planned.columns.size(); ++column) {
         Column& place = planned.columns[column];
-        const auto target =
-            up(state.segment.columns[column]) != lost ? better_place(planned, column, free) : std::nullopt;
+        const auto target = up(state.segment.columns[column]) != lost
+                                ? better_place(planned, column, free, roles)
+                                : std::nullopt;
         if (!target) continue;
         // The group's other shards will be doing the same.
         const uint64_t shards =
@@ -80,8 +82,9 @@ Task<bool> Mover::move_next() {
   Report& report = tenure_.report();
   report.to_move_bytes -= std::min(report.to_move_bytes, block.bytes);
   SegmentState* state = segments_.find(block.segment);
-  const auto member =
-      state != nullptr ? better_place(state->segment, block.column, extents_.free_extents()) : std::nullopt;
+  const auto member = state != nullptr ? better_place(state->segment, block.column, extents_.free_extents(),
+                                                      Roles(tenure_.view()))
+                                       : std::nullopt;
   if (!member) co_return true;
 
   const Time start = tenure_.env().now();

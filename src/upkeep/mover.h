@@ -3,6 +3,7 @@
 #pragma once
 
 #include "upkeep/extents.h"
+#include "upkeep/placement.h"
 
 namespace tessera {
 
@@ -26,7 +27,8 @@ class Mover {
   };
   using Free = std::map<uint32_t, uint64_t>;
 
-  std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free) const;
+  std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
+                                       const Roles& roles) const;
   Task<> copy_part(const Segment& segment, uint32_t column, Column target, uint64_t offset, MutableBytes room,
                    bool& good);
 

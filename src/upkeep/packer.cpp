@@ -129,16 +129,6 @@ Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
   }
   Segment& segment = *planned;
   if (segment.k < tenure_.geometry().k) TESSERA_PROBE("narrow segment");
-  // Parity is seldom read. It goes to the servers with this shard's copies, which are the busiest, and which
-  // then need no message for a batch's records. Otherwise every server has its share of it.
-  std::ranges::rotate(
-      segment.columns,
-      segment.columns.begin() + static_cast<ptrdiff_t>(tenure_.env().random() % segment.columns.size()));
-
-  std::partition(segment.columns.begin(), segment.columns.end(), [&](const Column& column) {
-    return std::ranges::count(tenure_.view().copies, column.member, &Copy::member) == 0;
-  });
-
   bool good = true;
   TaskGroup takes(tenure_.env());
   for (Column& column : segment.columns) takes.spawn(take_block(column, good));

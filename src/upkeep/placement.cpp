@@ -83,6 +83,17 @@ std::vector<uint32_t> rank_sites(const View& view, uint32_t shard, uint32_t home
   return ranked;
 }
 
+Roles::Roles(const View& view) : data_(rank_sites(view, view.shard, view.spec.tuning.homes)) {
+  std::erase_if(data_, [&](uint32_t member) { return !is_eligible(view, member); });
+  if (data_.size() > view.geometry().columns()) parity_.push_back(data_.back());
+  for (size_t i = 1; i < view.copies.size(); ++i) parity_.push_back(view.copies[i].member);
+  std::erase_if(data_, [&](uint32_t member) { return claim_to_parity(member) > 0; });
+}
+
+ptrdiff_t Roles::claim_to_parity(uint32_t member) const {
+  return parity_.rend() - std::find(parity_.rbegin(), parity_.rend(), member);
+}
+
 uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member) {
   const std::string& domain = view.failure_domain(*view.member(member));
   uint32_t cost = 0;
@@ -95,12 +106,19 @@ uint32_t crowding(const View& view, std::span<const Column> others, uint32_t mem
 }
 
 std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
-                                    const std::map<uint32_t, uint64_t>& free_extents) {
+                                    const std::map<uint32_t, uint64_t>& free_extents,
+                                    std::span<const uint32_t> suited) {
+  uint64_t most_free = 0;
+  for (const auto& [member, free] : free_extents) {
+    if (is_eligible(view, member)) most_free = std::max(most_free, free);
+  }
   std::optional<uint32_t> best;
-  std::pair<uint32_t, int64_t> least;
+  std::tuple<uint32_t, bool, int64_t> least;
   for (const auto& [member, free] : free_extents) {
     if (free == 0 || !is_eligible(view, member)) continue;
-    const std::pair cost(crowding(view, others, member), -static_cast<int64_t>(free));
+    // Servers must fill together in the end, or the last ones could not make a segment between them.
+    const bool favoured = free * 2 >= most_free && std::ranges::count(suited, member) > 0;
+    const std::tuple cost(crowding(view, others, member), !favoured, -static_cast<int64_t>(free));
     if (best && cost >= least) continue;
     best = member;
     least = cost;
@@ -108,10 +126,9 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
   // The view may lag, as it does without etcd. A rack is not shared while it says that there is no need.
   const auto better_but_out_of_reach = [&](const Member& member) {
     return !free_extents.contains(member.id) && is_eligible(view, member.id) &&
-           crowding(view, others, member.id) < least.first;
+           crowding(view, others, member.id) < std::get<0>(least);
   };
-  return best && least.first > 0 && std::ranges::any_of(view.members, better_but_out_of_reach) ? std::nullopt
-                                                                                               : best;
+  return best && std::ranges::any_of(view.members, better_but_out_of_reach) ? std::nullopt : best;
 }
 
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents) {
@@ -123,8 +140,10 @@ std::optional<Segment> place_segment(const View& view, uint32_t k,
                                      std::map<uint32_t, uint64_t>& free_extents) {
   std::set<uint32_t> used;
   Segment segment{.k = TESSERA_MUTANT(no_narrowing) ? view.geometry().k : k};
+  const Roles roles(view);
   while (segment.columns.size() < segment.k + view.geometry().m) {
-    const auto member = pick_member(view, {segment.columns.data(), segment.columns.size()}, free_extents);
+    const auto member = pick_member(view, {segment.columns.data(), segment.columns.size()}, free_extents,
+                                    roles.suited_to(segment, segment.columns.size()));
     if (!member) return std::nullopt;
     --free_extents[*member];
     segment.columns.push_back({*member});
@@ -133,6 +152,9 @@ std::optional<Segment> place_segment(const View& view, uint32_t k,
   const size_t servers =
       std::ranges::count_if(view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
   if (used.size() < std::clamp<size_t>(servers, 2, segment.columns.size())) return std::nullopt;
+  std::ranges::sort(segment.columns, {}, [&](const Column& column) {
+    return std::pair(roles.claim_to_parity(column.member), column.member);
+  });
   return segment;
 }
 

@@ -17,12 +17,32 @@ uint32_t shards_in_group(const View& view);
 // that could. Each shard's keeper works this out alone, and they agree because the order is by seniority.
 std::vector<uint32_t> rank_sites(const View& view, uint32_t shard, uint32_t homes);
 
+// Which servers should hold a shard's data columns, and which its parity. A batch of gets sends a message to
+// each server that has data, so those should be few, and include the home, which it visits anyway. Parity
+// goes to the standbys, whose message comes a round too late to fetch records, and to one spare server.
+class Roles {
+ public:
+  explicit Roles(const View& view);
+
+  std::span<const uint32_t> suited_to(const Segment& segment, size_t column) const {
+    return column < segment.k ? data_ : parity_;
+  }
+  // 0 for a server of data, and highest for a standby.
+  ptrdiff_t claim_to_parity(uint32_t member) const;
+
+ private:
+  std::vector<uint32_t> data_;
+  std::vector<uint32_t> parity_;
+};
+
 // How badly a column on this member would share its fate with the others: 0 if not at all.
 uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member);
 
-// The eligible member with a free extent that crowds the others least, and then has the most free.
+// The eligible member with a free extent that crowds the others least. Of those, one of `suited` unless it
+// is much fuller than the rest, and then the one with the most free.
 std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
-                                    const std::map<uint32_t, uint64_t>& free_extents);
+                                    const std::map<uint32_t, uint64_t>& free_extents,
+                                    std::span<const uint32_t> suited);
 
 // The largest k that gives each column of a new segment a server of its own.
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents);
