@@ -26,6 +26,7 @@ class Buffer {
   }
 
   explicit operator bool() const { return head_ != nullptr; }
+  bool shared() const { return head_->references > 1; }
   char* data() const { return reinterpret_cast<char*>(head_ + 1); }
   size_t size() const { return head_ == nullptr ? 0 : head_->size; }
   Bytes bytes() const { return {data(), head_->size}; }

@@ -88,6 +88,7 @@ struct tessera_client {
     for (;;) {
       auto guard = lock();
       // What has been submitted since the last poll leaves before anything is waited for.
+      store.release_results();
       if (!ready) start_submitted();
       std::optional<Duration> left;
       if (timeout_us >= 0) left = timeout_us == 0 ? 0ns : std::max(deadline - loop.now(), 0ns);

@@ -43,6 +43,7 @@ class Hints {
   Hint& note(KeyHash hash, Sighting seen, bool plain);
   void forget(KeyHash hash);
 
+  bool keeps_values() const { return !values_.empty(); }
   // The record, if the cache has it at exactly that version.
   const Fetched* value(KeyHash hash, Sighting seen) const;
   void keep_value(KeyHash hash, const Fetched& fetched);

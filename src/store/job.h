@@ -17,6 +17,10 @@ struct Cause {
 
 constexpr Cause kNoAnswer{TESSERA_UNAVAILABLE, "the key's servers did not answer before the deadline"};
 
+constexpr Cause kAbsent{TESSERA_ABSENT, "the key has no value"};
+
+constexpr bool is_write(uint32_t op) { return op != TESSERA_GET && op != TESSERA_SCAN; }
+
 struct ScanPage {
   uint64_t cursor = 0;
   uint32_t count = 0;
@@ -26,8 +30,17 @@ struct ScanPage {
 };
 
 struct Submission : ListHook, Pooled {
-  tessera_op op = TESSERA_GET;
-  uint32_t key_size = 0;
+  Submission(tessera_op its_op, uint64_t tag, Bytes key, Bytes value, KeyHash its_hash)
+      : op(its_op),
+        key_size(static_cast<uint32_t>(key.size())),
+        data(key.size() + value.size()),
+        hash(its_hash),
+        result{.tag = tag, .message = ""} {
+    append(append(data.data(), key), value);
+  }
+
+  tessera_op op;
+  uint32_t key_size;
   Buffer data;  // The key, then the value.
   KeyHash hash;
   Time submitted;
@@ -44,7 +57,7 @@ struct Submission : ListHook, Pooled {
   tessera_update_fn update = nullptr;
   void* update_context = nullptr;
 
-  tessera_result result{};
+  tessera_result result;
   Buffer answer;  // What result.value points into.
   std::unique_ptr<ScanPage> page;
 
@@ -57,8 +70,8 @@ struct Submission : ListHook, Pooled {
 };
 
 struct Job : ListHook, Pooled {
-  Job(const Submission& first, bool is_write)
-      : data(first.data), key(first.key()), hash(first.hash), writes(is_write) {}
+  explicit Job(const Submission& first)
+      : data(first.data), key(first.key()), hash(first.hash), writes(is_write(first.op)) {}
 
   Buffer data;
   Bytes key;

@@ -24,12 +24,7 @@ void read_log(Round& round, const Route& route, const Site& site, uint64_t addre
 }
 
 bool accept(const Shard& shard, Sighting seen, const Buffer& bytes, Place place, Fetched& fetched) {
-  const auto record = shard.codec().decode(bytes.bytes(), place);
-  if (!record || record->tombstone) return false;
-  if (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check)) return false;
-  if (record->slot != seen.index && !TESSERA_MUTANT(no_slot_check)) return false;
-  fetched = {bytes, *record};
-  return true;
+  return accept_record(shard, seen, bytes, bytes.bytes(), place, fetched);
 }
 
 // Reads the slot again, and its segment's entry. kFound means that the slot still points there.
@@ -128,22 +123,41 @@ std::optional<Sighting> Buckets::free_slot(KeyHash hash) const {
   return best;
 }
 
-uint32_t holder_of(const Shard& shard, Slot slot) {
+bool accept_record(const Shard& shard, Sighting seen, const Buffer& buffer, Bytes bytes, Place place,
+                   Fetched& fetched) {
+  const auto record = shard.codec().decode(bytes, place);
+  if (!record || record->tombstone) return false;
+  if (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check)) return false;
+  if (record->slot != seen.index && !TESSERA_MUTANT(no_slot_check)) return false;
+  fetched = {buffer, *record};
+  return true;
+}
+
+Spot spot_of_whole(Shard& shard, const Route& route, Slot slot) {
   const Geometry& geometry = shard.geometry();
-  if (in_log(geometry, slot.address())) return 0;
-  const SegmentPlace place = segment_place(geometry, slot.address());
-  uint32_t member = 0;
-  if (const Segment* segment = shard.segment(place.id)) {
-    for_each_cell(geometry, *segment, place.offset, 1,
-                  [&](CellPiece piece) { member = segment->columns[piece.column].member; });
+  const uint64_t length = readable_length(geometry, slot);
+  Spot spot{.length = static_cast<uint32_t>(length)};
+  if (in_log(geometry, slot.address())) {
+    route.layout.for_each_part(route.home().copy, route.layout.log(slot.address()), length,
+                               [&](uint64_t at, uint64_t, uint64_t part) {
+                                 if (part == length) spot = {&route.home().peer->link(), at, spot.length};
+                               });
+  } else if (const SegmentPlace place = segment_place(geometry, slot.address());
+             const Segment* segment = shard.segment(place.id)) {
+    for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
+      const Column& column = segment->columns[piece.column];
+      if (piece.length == length)
+        spot = {shard.if_up(column.member), shard.segments().address(column, piece.extent_offset),
+                spot.length};
+    });
   }
-  return member;
+  return spot.link != nullptr && spot.link->failed() ? Spot{} : spot;
 }
 
 bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
   const Geometry& geometry = shard.geometry();
   bytes_ = Buffer(std::min(limit, readable_length(geometry, slot)));
-  place_ = in_log(geometry, slot.address()) ? Place::kLog : Place::kStripe;
+  place_ = place_of(geometry, slot);
   if (place_ == Place::kLog) {
     read_log(round, route, route.home(), slot.address(), bytes_.writable());
     return true;

@@ -40,8 +40,22 @@ inline bool is_expired(const Record& record, Env& env) {
   return record.expires_at_ms != 0 && record.expired(env.wall_ms());
 }
 
-// The member that has the start of a slot's record, or 0 for the log and for a segment that is unknown.
-uint32_t holder_of(const Shard& shard, Slot slot);
+inline RecordCodec::Place place_of(const Geometry& geometry, Slot slot) {
+  return in_log(geometry, slot.address()) ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe;
+}
+
+// Whether `bytes`, which lie in `buffer`, start with the whole record of the sighted version.
+bool accept_record(const Shard& shard, Sighting seen, const Buffer& buffer, Bytes bytes,
+                   RecordCodec::Place place, Fetched& fetched);
+
+// Where one READ finds all of a slot's record. It has no link if there is no such place, or none within
+// reach.
+struct Spot {
+  Link* link = nullptr;
+  uint64_t address = 0;
+  uint32_t length = 0;
+};
+Spot spot_of_whole(Shard& shard, const Route& route, Slot slot);
 
 // A READ of the record that a slot points at, sent beside other verbs.
 class RecordRead {

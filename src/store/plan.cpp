@@ -9,7 +9,6 @@ namespace {
 // Ten minutes are promised. The rest allows for clocks that disagree.
 constexpr uint32_t kRememberIdsSeconds = 15 * 60;
 
-constexpr Cause kAbsent{TESSERA_ABSENT, "the key has no value"};
 constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
 
 bool same(tessera_version a, tessera_version b) {

@@ -5,7 +5,9 @@ namespace {
 
 constexpr uint32_t kUsualScanCount = 256;
 
-Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
+tessera_bytes value_of(const tessera_request& given) {
+  return given.op == TESSERA_PUT ? given.value : tessera_bytes{};
+}
 
 [[gnu::cold]] std::string misfit(tessera_bytes given, const char* name, uint64_t limit) {
   if (given.size <= limit) return std::string(name) + " has a size but no data";
@@ -25,8 +27,7 @@ const char* find_misuse(const tessera_request& given) {
   if (given.expiry > TESSERA_EXPIRY_AT) return "unknown kind of expiry";
   if (given.op == TESSERA_UPDATE && given.update == nullptr) return "an update needs a function";
   if (given.op == TESSERA_EXPIRE && given.expiry < TESSERA_EXPIRY_NEVER) return "an expire needs an expiry";
-  const bool reads = given.op == TESSERA_GET || given.op == TESSERA_SCAN;
-  if (reads && (given.condition != TESSERA_ALWAYS || given.expiry != TESSERA_EXPIRY_DEFAULT)) {
+  if (!is_write(given.op) && (given.condition != TESSERA_ALWAYS || given.expiry != TESSERA_EXPIRY_DEFAULT)) {
     return "a get or a scan takes no condition and no expiry";
   }
   return nullptr;
@@ -34,32 +35,22 @@ const char* find_misuse(const tessera_request& given) {
 
 }  // namespace
 
+bool check_request(const tessera_request& given, const Geometry& geometry, std::string& error) {
+  const char* misuse = given.size < sizeof given ? "the request's size field is not set" : find_misuse(given);
+  if (misuse != nullptr) {
+    error = misuse;
+    return false;
+  }
+  return fits(given.key, "a key", kMaxKeyBytes, error) &&
+         fits(value_of(given), "a value", geometry.max_value_bytes, error) &&
+         fits(given.request_id, "a request id", TESSERA_MAX_REQUEST_ID_BYTES, error);
+}
+
 std::unique_ptr<Submission> make_request(const tessera_request& given, const Geometry& geometry, Env& env,
                                          std::string& error) {
-  if (given.size < sizeof given) {
-    error = "the request's size field is not set";
-    return nullptr;
-  }
-  if (const char* misuse = find_misuse(given)) {
-    error = misuse;
-    return nullptr;
-  }
-  const tessera_bytes value = given.op == TESSERA_PUT ? given.value : tessera_bytes{};
-  if (!fits(given.key, "a key", kMaxKeyBytes, error) ||
-      !fits(value, "a value", geometry.max_value_bytes, error) ||
-      !fits(given.request_id, "a request id", TESSERA_MAX_REQUEST_ID_BYTES, error)) {
-    return nullptr;
-  }
-
-  auto request = std::make_unique<Submission>();
-  request->op = static_cast<tessera_op>(given.op);
-  request->result.tag = given.tag;
-  request->result.message = "";
-  request->key_size = static_cast<uint32_t>(given.key.size);
-  request->data = Buffer(given.key.size + value.size);
-  append(append(request->data.data(), bytes(given.key)), bytes(value));
-  request->hash = KeyHash(bytes(given.key), geometry.hash_seed);
-  if (given.op == TESSERA_GET) return request;
+  auto request =
+      std::make_unique<Submission>(static_cast<tessera_op>(given.op), given.tag, bytes(given.key),
+                                   bytes(value_of(given)), KeyHash(bytes(given.key), geometry.hash_seed));
   if (given.op == TESSERA_SCAN) {
     request->page = std::make_unique<ScanPage>(given.cursor, given.count != 0 ? given.count : kUsualScanCount,
                                                given.with_values != 0);

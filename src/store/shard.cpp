@@ -140,6 +140,14 @@ const Segment* Shard::segment(uint32_t id) const {
   return known != nullptr && known->segment.id == id ? &known->segment : nullptr;
 }
 
+void Shard::prefetch_segment(Slot slot) const {
+  if (in_log(geometry_, slot.address())) return;
+  const uint32_t entry = segment_place(geometry_, slot.address()).id % geometry_.max_segments;
+  if (entry >= known_.size()) return;
+  const auto* known = reinterpret_cast<const char*>(known_[entry]);
+  for (size_t at = 0; known != nullptr && at < sizeof(Segment); at += 64) __builtin_prefetch(known + at);
+}
+
 void Shard::read_entry(Round& round, const Route& route, uint32_t id, std::string& entry) const {
   entry.resize(segment_entry_bytes(geometry_));
   Link& home = route.home().peer->link();

@@ -49,6 +49,7 @@ class Shard final : SegmentReader::Members {
 
   // Null if this client has not seen that segment. An entry may be stale, which a record's checks reveal.
   const Segment* segment(uint32_t id) const;
+  void prefetch_segment(Slot slot) const;
   void read_entry(Round& round, const Route& route, uint32_t id, std::string& entry) const;
   // Call it only if the home showed the epoch behind the READ.
   void remember(Bytes entry);
@@ -57,13 +58,14 @@ class Shard final : SegmentReader::Members {
   void refresh_if_degraded(uint32_t id);
   void read_ahead();
 
+  Link* if_up(uint32_t member) override;
+
   Cluster& cluster() { return cluster_; }
   const RecordCodec& codec() const { return codec_; }
   SegmentReader& segments() { return reader_; }
   LogWriter& log() { return log_; }
 
  private:
-  Link* if_up(uint32_t member) override;
   Link* if_down(uint32_t member) override;
   bool needs_new_view() const;
   void keep_looking();

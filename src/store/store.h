@@ -29,6 +29,8 @@ class Store {
 
   // Returns finished results, and frees those of the previous call.
   size_t take(std::span<tessera_result> results);
+  // Frees those now, so that their memory can be used again while it is cached.
+  void release_results();
   bool has_results() const;
   size_t in_flight() const;
 

@@ -6,6 +6,7 @@ namespace tessera {
 namespace {
 
 constexpr size_t kDirectReceiveBytes = 32 * kKiB;
+constexpr size_t kReplyBufferBytes = 255 * kKiB;
 
 Link::Fault fault_of(StreamError error) {
   return error == StreamError::kRefused ? Link::Fault::kRefused : Link::Fault::kBroken;
@@ -94,6 +95,13 @@ void Dialing::take_step() {
   if (!riders_.empty()) unanswered_ > 0 ? timer_.after(lockstep) : timer_.at_turn_end();
 }
 
+MutableBytes Dialing::room_for_replies() {
+  if (!replies_ || (replies_.shared() && replies_used_ > kReplyBufferBytes / 8 * 7))
+    replies_ = Buffer(kReplyBufferBytes);
+  if (!replies_.shared()) replies_used_ = 0;
+  return replies_.writable().subspan(replies_used_);
+}
+
 void Link::flush_within(Duration delay) {
   if (due_ || failed()) return;
   const Time time = dialing_.env.now() + delay;
@@ -156,7 +164,7 @@ void Link::send() {
 void Link::on_readable() {
   if (stage_ != Stage::kOpen) return shake_hands();
 
-  MutableBytes into = dialing_.replies_.writable();
+  MutableBytes into = dialing_.room_for_replies();
   bool direct = false;
   if (received_ > 0) {
     const Reply& reply = replies_[next_reply_];
@@ -168,6 +176,7 @@ void Link::on_readable() {
   if (got.error != StreamError::kNone) return close(fault_of(got.error));
   if (got.bytes == 0) return;
   dialing_.traffic.bytes_received += got.bytes;
+  if (!direct) dialing_.replies_used_ += got.bytes;
   direct ? count_received(got.bytes) : deliver({into.data(), got.bytes});
   if (failed()) return;
 
@@ -194,7 +203,16 @@ void Link::deliver(Bytes bytes) {
       bytes.remove_prefix(1);
       received_ = 1;
     }
-    const Reply& reply = replies_[next_reply_];
+    Reply& reply = replies_[next_reply_];
+    if (reply.ticket != kNoTicket && reply.into == nullptr) {
+      if (const Bytes body = bytes.substr(0, reply.length); body.size() == reply.length) {
+        bytes.remove_prefix(body.size());
+        finish_reply(dialing_.replies_, body);
+        continue;
+      }
+      pieced_ = Buffer(reply.length);
+      reply.into = pieced_.data();
+    }
     const size_t count = std::min<size_t>(bytes.size(), reply.length + 1 - received_);
     if (reply.into != nullptr) std::memcpy(reply.into + received_ - 1, bytes.data(), count);
     bytes.remove_prefix(count);
@@ -205,9 +223,16 @@ void Link::deliver(Bytes bytes) {
 inline void Link::count_received(size_t bytes) {
   received_ += bytes;
   if (received_ <= replies_[next_reply_].length) return;
+  const Buffer pieced = std::move(pieced_);
+  finish_reply(pieced, pieced ? pieced.bytes() : Bytes());
+}
+
+inline void Link::finish_reply(const Buffer& buffer, Bytes body) {
   received_ = 0;
+  const Reply reply = replies_[next_reply_++];
+  if (reply.ticket != kNoTicket) reply.round->sink_->on_reply(reply.ticket, buffer, body);
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
-  if (Round* round = replies_[next_reply_++].round) round->answered();
+  if (reply.round != nullptr) reply.round->answered();
 }
 
 void Link::shake_hands() {

@@ -21,6 +21,15 @@ struct Traffic {
 
 class Link;
 
+// Is shown the bytes of READs where they arrive. It may keep them by keeping the buffer that they lie in.
+class ReplySink {
+ public:
+  virtual void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) = 0;
+
+ protected:
+  ~ReplySink() = default;
+};
+
 // What the links of one owner have in common. It sends their messages together, as a step.
 class Dialing {
  public:
@@ -42,15 +51,17 @@ class Dialing {
   void add_rider(Link& link);
   void answered(Link& link);
   void take_step();
+  MutableBytes room_for_replies();
 
   List<Link> due_;
   List<Link> riders_;  // They go with any message of their own, or when nothing else is left.
   uint64_t step_ = 1;
   uint32_t unanswered_ = 0;
   Time stepped_at_;
-  // Replies are copied out at once, so the links share one buffer, which stays cached. Not those of a whole
-  // thread: an update function may drive another client while this is still being read.
-  Buffer replies_{255 * kKiB};
+  // The links share one buffer, which stays cached. Not those of a whole thread: an update function may drive
+  // another client while this is still being read.
+  Buffer replies_;
+  size_t replies_used_ = 0;  // A sink may have kept some of these bytes.
   Timer timer_;
 };
 
@@ -100,7 +111,9 @@ class Link final : StreamEvents, public ListHook {
     Round* round;
     char* into;  // Null discards the body.
     uint32_t length;
+    uint32_t ticket = kNoTicket;  // With one, the body goes to the round's sink.
   };
+  static constexpr uint32_t kNoTicket = ~uint32_t{0};
 
   [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body,
                                     Reply reply) {
@@ -114,6 +127,7 @@ class Link final : StreamEvents, public ListHook {
   void shake_hands();
   void deliver(Bytes bytes);
   void count_received(size_t bytes);
+  void finish_reply(const Buffer& buffer, Bytes body);
   void send();
   void on_flush_timer();
   void watch_silence();
@@ -133,6 +147,8 @@ class Link final : StreamEvents, public ListHook {
   size_t next_reply_ = 0;
   size_t replies_owed_ = 0;  // Up to here, the verbs have been given to the stream.
   size_t received_ = 0;      // Of the next reply, with its status byte, or of a set-up message.
+
+  Buffer pieced_;  // A body for a sink, which is arriving in pieces.
 
   uint64_t verbs_forgotten_ = 0;  // Answered, and no longer in `replies_`.
   uint64_t verbs_answered_ = 0;   // When the link failed.
@@ -157,6 +173,7 @@ class [[nodiscard]] Round {
   Round() = default;
   // A round that rides on other traffic, and makes its own messages only after `patience`.
   explicit Round(Duration patience) : patience_(patience) {}
+  explicit Round(ReplySink& sink) : sink_(&sink) {}
   // A patience that lasts until the owner's other rounds are over. It needs no timer.
   static constexpr Duration kUntilIdle{-1};
   Round(const Round&) = delete;
@@ -164,18 +181,22 @@ class [[nodiscard]] Round {
 
   void read(Link& link, uint64_t offset, MutableBytes into) {
     const auto length = static_cast<uint32_t>(into.size());
-    add(link, wire::Verb::kRead, offset, length, {}, into.data(), length);
+    add(link, wire::Verb::kRead, offset, length, {}, {this, into.data(), length});
+  }
+  // For a round that has a sink.
+  void read_in_place(Link& link, uint64_t offset, uint32_t length, uint32_t ticket) {
+    add(link, wire::Verb::kRead, offset, length, {}, {this, nullptr, length, ticket});
   }
   void write(Link& link, uint64_t offset, Bytes bytes) {
-    add(link, wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), bytes, nullptr, 0);
+    add(link, wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), bytes, {this});
   }
   // The swap happened if `before` comes back as `expected`.
   void cas(Link& link, uint64_t offset, Word expected, Word desired, Word& before) {
     const std::array<Word, 2> body{expected, desired};
-    add(link, wire::Verb::kCas, offset, kWordBytes, bytes_in(body), mutable_bytes_of(before).data(),
-        kWordBytes);
+    add(link, wire::Verb::kCas, offset, kWordBytes, bytes_in(body),
+        {this, mutable_bytes_of(before).data(), kWordBytes});
   }
-  void cut(Link& link, uint64_t connection) { add(link, wire::Verb::kCut, connection, 0, {}, nullptr, 0); }
+  void cut(Link& link, uint64_t connection) { add(link, wire::Verb::kCut, connection, 0, {}, {this}); }
   // Waits for the link to open, and for the verbs before this one.
   void ping(Link& link) { read(link, 0, {}); }
 
@@ -186,13 +207,13 @@ class [[nodiscard]] Round {
  private:
   friend class Link;
   [[gnu::always_inline]] void add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body,
-                                  char* into, uint32_t reply_length) {
+                                  Link::Reply reply) {
     if (link.failed()) {
       failed_ = true;
       return;
     }
     ++waiting_;
-    link.queue(verb, offset, length, body, {.round = this, .into = into, .length = reply_length});
+    link.queue(verb, offset, length, body, reply);
     if (!link.due_) link.flush_after(patience_);
   }
   void answered() {
@@ -200,6 +221,7 @@ class [[nodiscard]] Round {
   }
 
   std::coroutine_handle<> waiter_;
+  ReplySink* sink_ = nullptr;
   Duration patience_{0};
   uint32_t waiting_ = 0;
   bool failed_ = false;

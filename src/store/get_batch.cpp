@@ -1,0 +1,203 @@
+#include "store/get_batch.h"
+
+namespace tessera {
+namespace {
+
+constexpr Shard::Trust kLease = Shard::Trust::kLease;
+constexpr size_t kLikelyKeyBytes = 32;
+
+}  // namespace
+
+GetBatch::GetBatch(Cluster& cluster, Results& results, Owner& owner, uint32_t shard, size_t likely_gets)
+    : cluster_(cluster), results_(results), owner_(owner), shard_number_(shard) {
+  gets_.reserve(likely_gets);
+  keys_.reserve(likely_gets * kLikelyKeyBytes);
+}
+
+void GetBatch::add(uint64_t tag, Bytes key, KeyHash hash, uint32_t timeout_ms) {
+  gets_.push_back({.hash = hash,
+                   .tag = tag,
+                   .timeout_ms = timeout_ms,
+                   .key_at = static_cast<uint32_t>(keys_.size()),
+                   .key_size = static_cast<uint16_t>(key.size())});
+  keys_.insert(keys_.end(), key.begin(), key.end());
+}
+
+Time GetBatch::start(Moment begin) {
+  begin_ = begin;
+  pair_twins();
+  return begin.time + (std::ranges::min(gets_, {}, &Get::timeout_ms).timeout_ms * 1ms);
+}
+
+void GetBatch::pair_twins() {
+  PooledVector<uint32_t> table(std::bit_ceil(2 * gets_.size()));  // Of numbers plus one.
+  int keys = 0;
+  for (uint32_t number = 0; number < gets_.size(); ++number) {
+    Get& get = gets_[number];
+    for (size_t place = get.hash.low; get.stage != Stage::kOver; ++place) {
+      uint32_t& entry = table[place & (table.size() - 1)];
+      if (entry == 0) {
+        entry = number + 1;
+        ++keys;
+        break;
+      }
+      Get& first = gets_[entry - 1];
+      if (first.hash != get.hash || first.timeout_ms != get.timeout_ms || key_of(first) != key_of(get))
+        continue;
+      get.twin = std::exchange(first.twin, number);
+      get.stage = Stage::kOver;
+    }
+  }
+  cluster_.count_jobs(keys);
+}
+
+Task<> GetBatch::run() {
+  shard_ = cluster_.shard(shard_number_);
+  if (shard_ != nullptr && shard_->route() && cluster_.batching()) {
+    route_ = shard_->route();
+    Link& home = route_->home().peer->link();
+    shard_->start_confirming(route_, begin_, kLease);
+    Signs signs;
+    Round round(*this);
+    ask_for_slots(round, home);
+    shard_->read_ahead();
+    shard_->read_signs(round, home, signs);
+    co_await round;
+    if (shard_->home_shows_epoch(*route_, signs) && co_await shard_->confirm(route_, begin_, kLease))
+      co_await read_records();
+  }
+  for (Get& get : gets_) {
+    if (get.stage != Stage::kOver) hand_over(get, reading_records_ && get.stage == Stage::kFound);
+  }
+}
+
+// A ticket is a get's number, and for a bucket also which of its buckets it is.
+void GetBatch::ask_for_slots(Round& round, Link& home) {
+  const CopyLayout& layout = route_->layout;
+  const auto count = static_cast<uint32_t>(gets_.size());
+  for (uint32_t number = 0; number < count; ++number) {
+    Get& get = gets_[number];
+    if (get.stage == Stage::kOver) continue;
+    ++cluster_.stats().round_trips;
+    if (const Hint* hint = cluster_.hints().find(get.hash); hint != nullptr && hint->index < layout.slots()) {
+      get.index = hint->index;
+      round.read_in_place(home, route_->slot_address(get.index), kWordBytes, number);
+      continue;
+    }
+    get.stage = Stage::kBuckets;
+    for (uint32_t level = 0, ticket = number; level < layout.levels(); ++level) {
+      for (const uint32_t start : layout.buckets(get.hash, level)) {
+        round.read_in_place(home, route_->slot_address(start), kBucketSlots * kWordBytes, ticket);
+        ticket += count;
+      }
+    }
+  }
+}
+
+void GetBatch::on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) {
+  const auto count = static_cast<uint32_t>(gets_.size());
+  Get& get = gets_[ticket % count];
+  if (get.stage == Stage::kOver) return;
+  if (reading_records_) {
+    Fetched found;
+    if (accept_record(*shard_, get.seen(), buffer, bytes, place_of(shard_->geometry(), get.slot), found))
+      conclude(get, found);
+  } else if (get.stage == Stage::kSlot) {
+    see_slots(get, get.index, bytes);
+  } else if (get.stage != Stage::kFound) {
+    const uint32_t bucket = ticket / count;
+    see_slots(get, route_->layout.buckets(get.hash, bucket / 2)[bucket % 2], bytes);
+  }
+}
+
+void GetBatch::see_slots(Get& get, uint32_t first_index, Bytes words) {
+  const Word mask = route_->home().mask;
+  bool intact = true;
+  for (uint32_t i = 0; i < words.size() / kWordBytes; ++i) {
+    const Slot slot(load<Word>(&words[i * kWordBytes]) ^ mask);
+    intact &= slot.tells_key();
+    if (!may_hold(slot, get.hash) || !slot.intact()) continue;
+    get.index = first_index + i;
+    get.slot = slot;
+    get.stage = Stage::kFound;
+    shard_->prefetch_segment(slot);
+    return;
+  }
+  if (!intact) get.stage = Stage::kDamaged;
+}
+
+Task<> GetBatch::read_records() {
+  reading_records_ = true;
+  Hints& hints = cluster_.hints();
+  PooledVector<std::pair<Get*, RecordRead>> copied;
+  Round round(*this);
+  for (Get& get : gets_) {
+    if (get.stage == Stage::kOver) continue;
+    if (get.stage == Stage::kBuckets) {
+      end(get, {.status = kAbsent.status, .message = kAbsent.message});
+    } else if (get.stage != Stage::kFound) {
+      hints.forget(get.hash);
+      hand_over(get, false);
+    } else if (const Fetched* cached = hints.value(get.hash, get.seen())) {
+      ++cluster_.stats().cache_hits;
+      conclude(get, Fetched(*cached));
+    } else if (const Spot spot = spot_of_whole(*shard_, *route_, get.slot);
+               spot.link != nullptr && !hints.keeps_values()) {
+      ++cluster_.stats().round_trips;
+      round.read_in_place(*spot.link, spot.address, spot.length, static_cast<uint32_t>(&get - gets_.data()));
+    } else if (RecordRead read; read.start(round, *shard_, *route_, get.slot)) {
+      ++cluster_.stats().round_trips;
+      copied.emplace_back(&get, std::move(read));
+    } else {
+      hand_over(get, true);  // At once, so that its READs for decoding share this round's messages.
+    }
+  }
+  if (!co_await round) co_return;
+  for (auto& [get, read] : copied) {
+    if (Fetched found; get->stage != Stage::kOver && read.finish(*shard_, get->seen(), found))
+      conclude(*get, found);
+  }
+}
+
+void GetBatch::conclude(Get& get, const Fetched& found) {
+  if (found.record.key != key_of(get) || is_expired(found.record, cluster_.env()))
+    return hand_over(get, true);
+  tessera_result result{.message = ""};
+  answer_get(cluster_.hints(), get.hash, get.seen(), found, result);
+  end(get, result, found.bytes);
+}
+
+void GetBatch::end(Get& get, const tessera_result& result, const Buffer& answer) {
+  get.stage = Stage::kOver;
+  cluster_.count_jobs(-1);
+  for (const Get* next = &get;; next = &gets_[next->twin]) {
+    results_.add(result, next->tag, begin_.time, answer, next->key_size);
+    if (next->twin == 0) return;
+  }
+}
+
+void GetBatch::hand_over(Get& get, bool with_lead) {
+  get.stage = Stage::kOver;
+  List<Submission> requests;
+  for (const Get* next = &get;; next = &gets_[next->twin]) {
+    auto* request = new Submission(TESSERA_GET, next->tag, key_of(get), {}, get.hash);
+    request->submitted = begin_.time;
+    request->deadline = begin_.time + (get.timeout_ms * 1ms);
+    requests.push_back(*request);
+    if (next->twin == 0) break;
+  }
+  owner_.go_alone(requests, begin_, with_lead ? Lead{route_, get.seen()} : Lead{});
+}
+
+Time GetBatch::expire(Time now) {
+  Time next = Time::max();
+  for (Get& get : gets_) {
+    if (get.stage == Stage::kOver) continue;
+    const Time deadline = begin_.time + (get.timeout_ms * 1ms);
+    if (deadline <= now) end(get, {.status = kNoAnswer.status, .message = kNoAnswer.message});
+    if (deadline > now) next = std::min(next, deadline);
+  }
+  return next;
+}
+
+}  // namespace tessera
