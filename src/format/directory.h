@@ -31,7 +31,8 @@ constexpr uint64_t kJoinedAt = 16;
 
 struct EpochWord {
   uint32_t epoch = 0;
-  uint32_t full = 0;      // Clients refuse writes that store a value.
+  uint16_t full = 0;      // Clients refuse writes that store a value.
+  uint16_t side = 0;      // Where the view is. The next goes to the other side, so a torn one harms nothing.
   uint64_t revision = 0;  // Of the view on this server.
 };
 
@@ -108,7 +109,8 @@ class ExtentEntry {
 
 class Directory {
  public:
-  Directory(uint32_t shards, uint32_t view_bytes) : shards_(shards), stride_(kViewAt + view_bytes) {}
+  Directory(uint32_t shards, uint32_t view_bytes)
+      : shards_(shards), view_bytes_(view_bytes), stride_(kViewAt + (2 * uint64_t{view_bytes})) {}
   explicit Directory(const Geometry& geometry) : Directory(geometry.shards, geometry.view_bytes) {}
 
   uint64_t signs(uint32_t shard) const { return kShardsAt + (shard * stride_); }
@@ -117,7 +119,9 @@ class Directory {
   uint64_t report(uint32_t shard) const { return owner(shard) + kWordBytes; }
   uint64_t log_signs(uint32_t shard) const { return priorities(shard) - sizeof(LogSigns); }
   uint64_t priorities(uint32_t shard) const { return signs(shard) + kPrioritiesAt; }
-  uint64_t view(uint32_t shard) const { return signs(shard) + kViewAt; }
+  uint64_t view(uint32_t shard, uint16_t side) const {
+    return signs(shard) + kViewAt + (side % 2 * view_bytes_);
+  }
   uint64_t extent_entry(uint64_t extent) const { return signs(shards_) + (extent * kWordBytes); }
 
   // Extent i is at i * extent_bytes. Those below this one are the directory's.
@@ -132,6 +136,7 @@ class Directory {
   static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
 
   uint32_t shards_;
+  uint64_t view_bytes_;
   uint64_t stride_;
 };
 

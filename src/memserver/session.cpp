@@ -67,6 +67,7 @@ void Session::on_timer() {
 }
 
 void Session::consume(Bytes& input) {
+  if (phase_ == Phase::kCut) return give_notice();
   if (phase_ == Phase::kHandshake && !admit(input)) return;
   const size_t body_bytes = run_.writing ? std::min(run_.left, input.size()) : 0;
   Lookahead lookahead(input.substr(body_bytes), bytes_in(server_.region_));
@@ -113,14 +114,23 @@ void Session::cut(uint64_t connection) {
   }
 }
 
-// The notice tells the peer that nothing unanswered was applied, so it is left out where that is untrue.
+// The peer is still sent the replies that it is owed, and then a notice, so it knows just what was applied.
 void Session::end_by_cut() {
-  if (phase_ == Phase::kServing && run_.left == 0 && unsent_.empty()) {
-    const Reply notice = Reply::kCut;
-    const Bytes piece = bytes_of(notice);
-    stream_->send({&piece, 1});
+  if (phase_ == Phase::kHandshake) return close();
+  if (phase_ != Phase::kServing) return;
+  phase_ = Phase::kCut;
+  unused_input_.clear();
+  behind_ = true;
+  timer_.after(0ns);
+}
+
+void Session::give_notice() {
+  Bytes nothing;
+  if (!run_.writing && run_.left > 0) {
+    move_run(nothing);
+  } else {
+    reply(run_.left > 0 ? Reply::kCutInWrite : Reply::kCut);
   }
-  close();
 }
 
 // ---- Verbs ----

@@ -20,7 +20,7 @@ class Session final : StreamEvents {
   void greet(const std::function<std::unique_ptr<Stream>(StreamEvents&)>& open);
 
  private:
-  enum class Phase : uint8_t { kHandshake, kServing, kClosing };
+  enum class Phase : uint8_t { kHandshake, kServing, kCut, kClosing };
 
   // The part of a READ or WRITE that is still to move.
   struct Run {
@@ -44,6 +44,7 @@ class Session final : StreamEvents {
   bool compare_and_swap(uint64_t offset, Bytes& input);
   void cut(uint64_t connection);
   void end_by_cut();
+  void give_notice();
   void reply(wire::Reply reply);
 
   Server& server_;

@@ -2,6 +2,7 @@
 
 #include "checker/checker.h"
 #include "format/archive.h"
+#include "format/hash.h"
 #include "upkeep/admin.h"
 
 namespace tessera::sim {
@@ -28,10 +29,15 @@ void Cluster::note_commit(const std::string& key, const std::string& value) {
       last.copies.front().member != view->copies.front().member) {
     ++failovers_;
   }
-  if (last.must_replay || view->must_replay) last_replay_ = world.now();
+  if (last.must_replay || view->must_replay) last_replays_[view->shard] = world.now();
   was_crippled_ = was_crippled_ || std::ranges::count(view->members, false, &Member::up) > view->geometry().m;
   last = std::move(*view);
   if (on_view) on_view(last);
+}
+
+Duration Cluster::last_replay(const std::string& key) const {
+  const Geometry& geometry = views_.at(0).geometry();
+  return last_replays_[KeyHash(key, geometry.hash_seed).shard(geometry.shards)];
 }
 
 std::vector<std::string> Cluster::copy_servers(uint32_t shard) const {

@@ -50,8 +50,8 @@ class Cluster {
   const std::map<uint32_t, View>& views() const { return views_; }
   // The home, then the standbys.
   std::vector<std::string> copy_servers(uint32_t shard) const;
-  // When a home last changed, or ended its replay.
-  Duration last_replay() const { return last_replay_; }
+  // When the home of the key's shard last changed, or ended its replay.
+  Duration last_replay(const std::string& key) const;
   // Whether a view has ever had more than m servers down, which can leave too little room.
   bool was_crippled() const { return was_crippled_; }
   uint64_t failovers() const { return failovers_; }
@@ -82,7 +82,7 @@ class Cluster {
   std::map<uint32_t, View> views_;
   uint64_t failovers_ = 0;
   bool was_crippled_ = false;
-  Duration last_replay_{};
+  std::vector<Duration> last_replays_ = std::vector<Duration>(layout.spec.geometry.shards, Duration::min());
   Scope scope_;
 };
 

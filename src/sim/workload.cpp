@@ -107,13 +107,18 @@ void Workload::send(size_t client) {
   process.submit(std::move(request),
                  [this, client, &key, strict = expects_answers_, start = cluster_.world.now()](
                      const Request& sent, const Answer& answer) {
-                   // A change of home, even a planned one, can hide the fate of a write that is in flight.
-                   const bool excused = answer.status == TESSERA_UNKNOWN && cluster_.last_replay() >= start;
-                   learn(key, sent, answer, strict && !excused);
+                   learn(key, sent, answer, strict && !hidden_by_a_move(sent, answer, start));
                    think(client);
                  });
   if (dice_.one_in(plan_.lull_odds)) lull_until_ = cluster_.world.now() + dice_.any_scale(5ms, 1500ms);
   if (on_request) on_request(process);
+}
+
+// A change of the key's own home, even a planned one, lets later writes hide the fate of one that is in
+// flight. It is no excuse for reaching the deadline.
+bool Workload::hidden_by_a_move(const Request& request, const Answer& answer, Duration start) const {
+  return answer.status == TESSERA_UNKNOWN && answer.message.find("later writes hide") != std::string::npos &&
+         cluster_.last_replay(request.key) >= start;
 }
 
 Request Workload::draw_request(Key& key, bool reads_only) {

@@ -33,6 +33,7 @@ class Workload {
   void think(size_t client);
   void act(size_t client);
   void send(size_t client);
+  bool hidden_by_a_move(const Request& request, const Answer& answer, Duration start) const;
   Request draw_request(Key& key, bool reads_only);
   void draw_expiry(Request& request);
   std::string draw_value(const Key& key);

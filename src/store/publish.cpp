@@ -101,12 +101,15 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
     publishing.cas(home, slot_address, route->stored(base.slot), route->stored(published), before);
     shard.read_signs(publishing, home, signs[0]);
     ++cluster.stats().round_trips;
-    if (!co_await publishing)
+    const bool in_full = co_await publishing;
+    if (home.failed_before(place))
       co_return Publication{home.cut_before(place) ? End::kRefused : End::kUnanswered};
+    // The answer to the CAS settles it, even if the connection ended just behind.
     if (before == route->stored(base.slot)) {
-      shard.home_shows_epoch(*route, signs[0]);
+      if (in_full) shard.home_shows_epoch(*route, signs[0]);
       co_return Publication{End::kPublished, {base.index, published}};
     }
+    if (!in_full) co_return Publication{End::kRefused};
   }
 }
 

@@ -31,7 +31,7 @@ struct Publication {
     kPublished,
     kBeaten,      // Someone else has claimed or written the slot.
     kNotSent,     // The record may be in a log, but no CAS for it was sent or succeeded.
-    kRefused,     // The CAS was sent, and the home says that it cut this client first.
+    kRefused,     // The CAS was sent and changed nothing, and the connection has ended.
     kUnanswered,  // The CAS may have been applied, or may still be.
   };
   End end;

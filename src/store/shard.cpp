@@ -28,7 +28,10 @@ Shard::Shard(Cluster& cluster, View view)
 void Shard::adopt(View view) {
   // Requests that wait on a dropped server go elsewhere now, and not after their own timeout.
   for (const auto& [member, peer] : up_) {
-    if (!view.is_up(member)) peer->hang_up();
+    // One that this shard has merely left may have another shard's write in flight.
+    const bool left =
+        view.member_at(peer->address()) == nullptr && view.spec.find(peer->address()) != nullptr;
+    if (!view.is_up(member) && !left) peer->hang_up();
   }
   view_ = std::move(view);
   const auto peer_of = [&](const Member& member) {

@@ -34,7 +34,7 @@ Task<std::optional<Published>> read_views(Link& link, std::vector<uint64_t> know
           first ? kUsualViewBytes : published_size(load<Word>(blob.data())), header.view_bytes);
       if (size <= blob.size()) continue;
       blob.resize(size);
-      round.read(link, directory.view(shard), blob);
+      round.read(link, directory.view(shard, words[shard].side), blob);
     }
     if (!co_await round) co_return std::nullopt;
   }

@@ -128,19 +128,22 @@ void Tenure::set_full(bool full) {
 void Tenure::renew_epoch_words() {
   if (!published_) return;
   for (const Member& member : view_.members) {
-    if (Link* link = if_up(member.id)) link->write(directory_.signs(shard_), bytes_of(epoch_word()));
+    if (Link* link = if_up(member.id))
+      link->write(directory_.signs(shard_), bytes_of(epoch_word(contacts_[member.address].side)));
   }
 }
 
 Task<bool> Tenure::publish() {
   if (published_) co_return true;
   const std::string blob = publishable(view_);
-  const EpochWord word = epoch_word();
+  const std::array words{epoch_word(0), epoch_word(1)};
   Round round;
   for (const Member& member : view_.members) {
     if (Link* link = if_up(member.id)) {
-      round.write(*link, directory_.view(shard_), blob);
-      round.write(*link, directory_.signs(shard_), bytes_of(word));
+      uint16_t& side = contacts_[member.address].side;
+      side = side == 0 && !TESSERA_MUTANT(one_view) ? 1 : 0;
+      round.write(*link, directory_.view(shard_, side), blob);
+      round.write(*link, directory_.signs(shard_), bytes_of(words[side]));
     }
   }
   co_await round;
@@ -262,7 +265,7 @@ Task<> Tenure::visit(std::string address) {
 
   const std::shared_ptr<Link> link = peer.shared_link();
   if (co_await take_over(*link, address, contact)) {
-    contact = {.link = link, .joined_at_ms = contact.joined_at_ms};
+    contact = {.link = link, .joined_at_ms = contact.joined_at_ms, .side = contact.side};
     published_ = false;
     newcomers_ = true;
     co_return;
@@ -330,7 +333,10 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
     swapping.cut(link, owner.connection);
   }
   swapping.cas(link, directory_.owner(shard_), as_word(owner), as_word(mine), found);
-  co_return co_await swapping&& found == as_word(owner);
+  swapping.read(link, directory_.signs(shard_), mutable_bytes_of(published));
+  if (!co_await swapping) co_return false;
+  contact.side = published.side % 2;
+  co_return found == as_word(owner);
 }
 
 }  // namespace tessera

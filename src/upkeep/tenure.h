@@ -85,6 +85,7 @@ class Tenure final : SegmentReader::Members {
   struct Contact {
     std::shared_ptr<Link> link;  // Named in the owner word.
     uint64_t joined_at_ms = 0;
+    uint16_t side = 0;  // Of the last view that was sent there.
     bool down = false;
     std::optional<Time> failing_since;
     Time retry_at;
@@ -96,7 +97,9 @@ class Tenure final : SegmentReader::Members {
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
   Task<bool> store(View next);
-  EpochWord epoch_word() const { return {view_.epoch, full_ ? 1U : 0U, view_.revision}; }
+  EpochWord epoch_word(uint16_t side) const {
+    return {view_.epoch, static_cast<uint16_t>(full_), side, view_.revision};
+  }
 
   Workplace workplace_;
   uint32_t shard_;

@@ -197,7 +197,9 @@ void Link::deliver(Bytes bytes) {
   while (!bytes.empty() && !failed()) {
     if (received_ == 0) {
       if (next_reply_ == replies_owed_ || bytes.front() != static_cast<char>(wire::Reply::kOk)) {
-        told_of_cut_ = bytes.front() == static_cast<char>(wire::Reply::kCut);
+        const uint64_t answered = verbs_forgotten_ + next_reply_;
+        if (bytes.front() == static_cast<char>(wire::Reply::kCut)) refused_from_ = answered;
+        if (bytes.front() == static_cast<char>(wire::Reply::kCutInWrite)) refused_from_ = answered + 1;
         return close();
       }
       bytes.remove_prefix(1);

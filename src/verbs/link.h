@@ -88,7 +88,7 @@ class Link final : StreamEvents, public ListHook {
   // Whether it failed before any verb from `place` on was answered.
   bool failed_before(uint64_t place) const { return failed() && verbs_answered_ <= place; }
   // Whether the server has also said that it applied none of them.
-  bool cut_before(uint64_t place) const { return told_of_cut_ && failed_before(place); }
+  bool cut_before(uint64_t place) const { return failed() && refused_from_ <= place; }
 
   // Verbs that nobody waits for. They leave with the next message.
   void write(uint64_t offset, Bytes bytes);
@@ -139,7 +139,7 @@ class Link final : StreamEvents, public ListHook {
   uint64_t step_ = 0;  // That waits for this link's replies.
   bool due_ = false;
   bool blocked_ = false;
-  bool told_of_cut_ = false;
+  uint64_t refused_from_ = ~uint64_t{0};  // The first verb of which a notice of a cut says so.
 
   Outbox out_;
 

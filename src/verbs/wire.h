@@ -11,8 +11,9 @@
 //   kCut    connection id   0             none                  none
 //
 // kCut belongs to connection set-up, not to memory: once it is answered, no further byte from that
-// connection is applied. Cutting a connection that has gone, or never was, succeeds. If the cut
-// connection is between verbs and has been sent all its replies, it gets a last byte, Reply::kCut.
+// connection is applied. Cutting a connection that has gone, or never was, succeeds. The cut
+// connection gets the replies that it is owed and a last byte: Reply::kCut, or Reply::kCutInWrite if its
+// first unanswered verb is a WRITE that was applied in part.
 #pragma once
 
 #include <array>
@@ -65,6 +66,6 @@ struct [[gnu::packed]] VerbHeader {
 };
 static_assert(sizeof(VerbHeader) == 12);
 
-enum class Reply : uint8_t { kOk = 0, kMalformed = 1, kOutOfRange = 2, kCut = 3 };
+enum class Reply : uint8_t { kOk = 0, kMalformed = 1, kOutOfRange = 2, kCut = 3, kCutInWrite = 4 };
 
 }  // namespace tessera::wire

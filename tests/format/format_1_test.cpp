@@ -74,7 +74,7 @@ TEST(Format1, WhereThingsLie) {
                                       directory.owner(5),
                                       directory.report(5),
                                       directory.priorities(5),
-                                      directory.view(5),
+                                      directory.view(5, 1),
                                       directory.extent_entry(9),
                                       segment_address(kGeometry, {1007, 24})};
   expect_sample("places", bytes_in(numbers));

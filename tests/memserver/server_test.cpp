@@ -174,7 +174,7 @@ TEST_F(MemoryServer, NothingIsAppliedAfterACut) {
   const std::string write = write_verb(0, std::string(32, 'w'));
   net.exchange(ann, write.substr(0, write.size() - 1));
   EXPECT_EQ(net.exchange(bo, cut_verb(ann.welcome.connection)), ok());
-  EXPECT_EQ(net.exchange(ann, "w" + write), "") << "a notice would deny the part that was written";
+  EXPECT_EQ(net.exchange(ann, "w" + write), answer(wire::Reply::kCutInWrite));
   EXPECT_TRUE(ann.closed());
   EXPECT_EQ(net.region().substr(16, 16), word(0));
 }
@@ -184,6 +184,16 @@ TEST_F(MemoryServer, TellsAConnectionThatIsCutBetweenVerbs) {
   EXPECT_EQ(net.exchange(ann, write_verb(0, "x")), answer(wire::Reply::kCut));
   EXPECT_TRUE(ann.closed());
   EXPECT_EQ(net.region()[0], 0);
+}
+
+TEST_F(MemoryServer, SendsACutConnectionTheRepliesThatItIsOwed) {
+  ann.window = 0;
+  net.exchange(ann, write_verb(0, "x") + read_verb(0, kMiB) + write_verb(1, "y"));
+  EXPECT_EQ(net.exchange(bo, cut_verb(ann.welcome.connection)), ok());
+  ann.window = 2 * kMiB;
+  EXPECT_TRUE(net.exchange(ann, "") == ok() + ok(net.region().substr(0, kMiB)) + answer(wire::Reply::kCut));
+  EXPECT_TRUE(ann.closed());
+  EXPECT_EQ(net.region()[1], 0);
 }
 
 TEST_F(MemoryServer, CutsAbsentConnectionsAndItsOwn) {

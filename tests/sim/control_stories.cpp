@@ -134,6 +134,26 @@ void etcd_is_lost_twice_before_the_servers_hear_of_it(Stage& stage) {
   stage.await("the last edit is in force", [&] { return stage.view().spec.tuning.garbage_percent == 70; });
 }
 
+void etcd_is_lost_after_a_keeper_died_in_mid_view(Stage& stage) {
+  stage.put_some();
+  const uint64_t revision = stage.view().revision;
+  stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
+  stage.await("the edit is in the view", [&] { return stage.view().revision > revision; });
+  const size_t window = std::exchange(stage.network.weather.window_bytes, 100);
+  stage.network.on_send = [&](const Machine& from, const Machine&, Bytes bytes) {
+    if (&from == &stage.keeper().machine && bytes.size() == 100)
+      stage.world.after(0s, [&] { stage.keeper().kill(); });
+  };
+  stage.await("every server has been sent a part", [&] { return !stage.keeper().running(); });
+  stage.network.on_send = nullptr;
+  stage.network.weather.window_bytes = window;
+  stage.etcd.restore({});
+  stage.world.run_for(1s);
+  expect(stage.run(stage.inspect()).verdict.status == TESSERA_OK, "the servers still have a view");
+  stage.add_keeper();
+  stage.recover_etcd();
+}
+
 void the_spec_loses_servers_that_hold_data(Stage& stage) {
   stage.put_some();
   const std::vector<ServerSpec> all = stage.view().spec.servers;
@@ -248,6 +268,7 @@ std::vector<Story> control_stories() {
        {},
        {}},
       {"EtcdIsLostTwiceBeforeTheServersHearOfIt", etcd_is_lost_twice_before_the_servers_hear_of_it, {}, {}},
+      {"EtcdIsLostAfterAKeeperDiedInMidView", etcd_is_lost_after_a_keeper_died_in_mid_view, {}, {"one_view"}},
       {"TheSpecLosesServersThatHoldData", the_spec_loses_servers_that_hold_data, {}, {"follow_any_spec"}},
       {"ANewKeeperMeetsMoreSilentServersThanCanBeLost",
        a_new_keeper_meets_more_silent_servers_than_can_be_lost,
@@ -256,7 +277,7 @@ std::vector<Story> control_stories() {
       {"OneKeeperIsFirstToNoticeALargeLoss", one_keeper_is_first_to_notice_a_large_loss, {}, {}},
       {"AGroupIsOutOfReachWhileItIsDrained",
        a_group_is_out_of_reach_while_it_is_drained,
-       {.servers = 6, .groups = 2},
+       {.servers = 6, .groups = 2, .shards = 2},
        {"drained_unseen"}},
       {"AMovedBlockIsRecordedOnlyOnTheStandby",
        a_moved_block_is_recorded_only_on_the_standby,

@@ -11,7 +11,7 @@ Layout layout_of(const Stage::Cast& cast) {
   Layout layout{.region_bytes = 512 * kKiB, .turn_bytes = 16 * kKiB, .keepers = 1};
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,
-                          .shards = cast.groups,
+                          .shards = cast.shards,
                           .lease_ms = 100,
                           .max_value_bytes = 600,
                           .max_request_ids = 4,

@@ -17,7 +17,8 @@ class Stage : public Cluster {
     uint32_t slots = 64;
     uint32_t log_unit_bytes = 512;
     const char* racks = nullptr;  // A letter for each server.
-    uint32_t groups = 1;          // Each has a shard, and an equal share of the servers.
+    uint32_t groups = 1;          // With equal shares of the servers.
+    uint32_t shards = 1;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 

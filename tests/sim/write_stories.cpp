@@ -100,6 +100,47 @@ void the_reply_to_a_delete_is_lost(Stage& stage) {
   expect(stage.finish(slow).status == TESSERA_OK, "the slot shows whose delete it was");
 }
 
+// Ann's increment is published, the answer is held up, and two more hide it.
+void hide_an_increment(Stage& stage, ClientProcess& ann, const std::string& key,
+                       const std::function<void()>& meanwhile) {
+  const Request increment{.op = TESSERA_INCREMENT, .key = key, .delta = 1};
+  ClientProcess& bo = stage.client();
+  const auto slow = stage.start(ann, increment);
+  stage.until_probe("logged");
+  stage.hold(stage.home(), ann);
+  meanwhile();
+  for (int more = 0; more < 2; ++more) stage.finish(stage.start(bo, increment));
+  stage.release(stage.home(), ann);
+  expect(stage.finish(slow).status == TESSERA_OK, "without a fault, the answer arrives");
+}
+
+void a_client_is_cut_while_its_replies_wait(Stage& stage) {
+  hide_an_increment(stage, stage.client(), "gold", [&] {
+    const size_t window = std::exchange(stage.network.weather.window_bytes, 10);
+    stage.world.run_for(20ms);
+    stage.network.weather.window_bytes = window;
+    stage.until_probe("client cut for an open chunk");
+    stage.world.run_for(10ms);
+  });
+}
+
+void another_shard_leaves_the_server_of_a_write(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  std::array<std::string, 2> keys;  // One of each shard.
+  for (std::string key = "a"; keys[0].empty() || keys[1].empty(); key += 'a')
+    keys[KeyHash(key, stage.view().geometry().hash_seed).shard(2)] = key;
+  const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
+                         &stage.add_server({.group = 1})};
+  stage.edit([&](Spec& spec) {
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+  });
+  stage.await("shard 1 has moved", [&] { return stage.views().at(1).members.size() == added.size(); });
+  hide_an_increment(stage, ann, keys[0], [&] {
+    stage.get(ann, keys[1]);
+    stage.world.run_for(50ms);
+  });
+}
+
 void a_value_expires_while_its_put_is_slow(Stage& stage) {
   ClientProcess& ann = stage.client("ann");
   Request brief = putting("sword", "ann");
@@ -311,6 +352,8 @@ void a_dead_record_lies_in_a_reused_chunk(Stage& stage) {
 std::vector<Story> write_stories() {
   return {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
+      {"AClientIsCutWhileItsRepliesWait", a_client_is_cut_while_its_replies_wait, {.open_chunk_ms = 150}, {}},
+      {"AnotherShardLeavesTheServerOfAWrite", another_shard_leaves_the_server_of_a_write, {.shards = 2}, {}},
       {"AValueExpiresWhileItsPutIsSlow", a_value_expires_while_its_put_is_slow, {}, {}},
       {"TwoDeletesRace", two_deletes_race, {}, {"delete_by_number"}},
       {"ADoubtfulInsertIsDeleted", a_doubtful_insert_is_deleted, {}, {}},
