@@ -144,7 +144,7 @@ Task<bool> Chores::take_stock() {
     co_await extents_.refresh();
     next_stock_ = now + kStockInterval;
     stock_revision_ = tenure_.view().revision;
-    quota_ = extents_.quota().value_or(quota_);
+    quota_ = extents_.quota(segments_).value_or(quota_);
     mover_.plan();
     look_for_unused_ = true;
   }

@@ -46,6 +46,8 @@ bool Cleaner::due(Mood mood) {
         state.live_bytes > 0) {
       continue;
     }
+    // Nor is it worth anything if they take more of each server than it does.
+    if (state.segment.k > k && entries > 1) continue;
     // What has lasted long will last longer, so its free space is worth more than a young segment's.
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
     const double worth =

@@ -174,12 +174,12 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
   co_return co_await round;
 }
 
-bool Extents::group_is_complete() const {
+uint32_t Extents::missing_servers() const {
   const View& view = tenure_.view();
-  return std::ranges::all_of(view.spec.servers, [&](const ServerSpec& server) {
+  return std::ranges::count_if(view.spec.servers, [&](const ServerSpec& server) {
     const Member* member = view.member_at(server.address);
-    return server.draining || server.group != view.spec.shard_groups[view.shard] ||
-           (member != nullptr && tables_.contains(member->id));
+    return !server.draining && server.group == view.spec.shard_groups[view.shard] &&
+           (member == nullptr || !tables_.contains(member->id));
   });
 }
 
@@ -194,13 +194,13 @@ uint32_t Extents::homes(const View& view) const {
   return static_cast<uint32_t>(std::max<uint64_t>(view.spec.tuning.homes, servers > copies ? servers : 1));
 }
 
-std::optional<uint64_t> Extents::quota() const {
+std::optional<uint64_t> Extents::quota(SegmentTable& segments) const {
   const auto unread = [&](const Member& member) { return member.up && !tables_.contains(member.id); };
   if (std::ranges::any_of(tenure_.view().members, unread)) return std::nullopt;
   const Geometry& geometry = tenure_.geometry();
   const View& view = tenure_.view();
   // So is that of a group which the shard has yet to enter, and whose servers have not all been heard.
-  if (!is_eligible(view, tenure_.home().member) && !group_is_complete()) return std::nullopt;
+  if (!is_eligible(view, tenure_.home().member) && missing_servers() > 0) return std::nullopt;
   // By where the group's copies belong, and not where they are. A move holds more for a while, and
   // unevenly, which borrows the room that is kept for a lost server and must refuse no put.
   std::map<uint32_t, uint64_t> for_copies;
@@ -216,16 +216,28 @@ std::optional<uint64_t> Extents::quota() const {
       rooms.push_back(extents_of(member) - std::min(extents_of(member), for_copies[member]));
   }
   const uint64_t shards = shards_in_group(tenure_.view());
-  uint64_t fits = segments_that_fit(geometry, rooms, shards * geometry.max_segments);
-  // A loss spends the room that was kept for it.
-  if (!rooms.empty() && group_is_complete()) {
-    rooms.erase(std::ranges::max_element(rooms));
-    fits = std::min(fits, segments_that_fit(geometry, rooms, shards * geometry.max_segments));
-  }
+  const auto share_of = [&](const std::vector<uint64_t>& extents) {
+    return segments_that_fit(geometry, extents, shards * geometry.max_segments) / shards;
+  };
   // A full log, and a segment each for fresh records, survivors and a rebuilt block.
   const uint64_t reserve = divide_up(geometry.log_bytes, geometry.segment_bytes()) + 3;
-  const uint64_t share = fits / shards;
-  return share - std::min(share, reserve);
+  const auto less = [](uint64_t share, uint64_t kept) { return share - std::min(share, kept); };
+  const uint64_t share = share_of(rooms);
+  const uint32_t missing = missing_servers();
+  // A loss spends the room that was kept for it.
+  if (rooms.empty() || missing == 1) return less(share, reserve);
+  if (missing == 0) {
+    rooms.erase(std::ranges::max_element(rooms));
+    return less(std::min(share, share_of(rooms)), reserve);
+  }
+
+  // No room was kept for further losses, so the shard goes on with whatever there is. A segment from before
+  // takes no more of each server than a narrow one does, and holds more. The reserve gives way too: a log
+  // that cannot be folded only waits.
+  const uint32_t k = k_for(geometry, rooms.size());
+  uint64_t further_columns = 0;
+  for (const auto& [id, state] : segments.all()) further_columns += less(state.segment.k, k);
+  return less(share + (further_columns / geometry.k), std::clamp<uint64_t>(share / 2, 2, reserve));
 }
 
 bool Extents::has_room_for_copy() const {
@@ -236,7 +248,7 @@ bool Extents::has_room_for_copy() const {
     if (free >= tenure_.layout().extents()) return true;
     anywhere_else = true;
   }
-  return !anywhere_else || !group_is_complete();
+  return !anywhere_else || missing_servers() > 0;
 }
 
 }  // namespace tessera

@@ -32,9 +32,9 @@ class Extents {
   // The setting, or more if the indexes would otherwise take over a third of their servers' memory.
   uint32_t homes(const View& view) const;
   // How many segments the shard may have, so that cleaning and folding never lack room, even after the loss
-  // of one server.
+  // of one server. While more are out, as many as there is room for.
   // Nothing, if a server that is up was out of reach: its room is then unknown, not zero.
-  std::optional<uint64_t> quota() const;
+  std::optional<uint64_t> quota(SegmentTable& segments) const;
   // Whether a server could take a new copy, should one be lost.
   bool has_room_for_copy() const;
 
@@ -52,7 +52,7 @@ class Extents {
   using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
   Places places_of_copies() const;
   Task<bool> sweep_member(uint32_t member, const Places& named, bool blocks_too);
-  bool group_is_complete() const;
+  uint32_t missing_servers() const;
 
   Tenure& tenure_;
   std::map<uint32_t, Table> tables_;

@@ -9,10 +9,6 @@ namespace tessera {
 
 namespace {
 
-uint32_t k_for(const Geometry& geometry, size_t servers) {
-  return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
-}
-
 // Puts first the members that share the homes, starting with this shard's. A server's seat follows from its
 // place in the spec, so the loss or return of one moves no shard between the others.
 std::vector<const Member*> seat_members(const View& view, uint32_t shard, uint32_t homes,
@@ -129,6 +125,10 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
            crowding(view, others, member.id) < std::get<0>(least);
   };
   return best && std::ranges::any_of(view.members, better_but_out_of_reach) ? std::nullopt : best;
+}
+
+uint32_t k_for(const Geometry& geometry, size_t servers) {
+  return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
 }
 
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents) {

@@ -46,6 +46,7 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
 
 // The largest k that gives each column of a new segment a server of its own.
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents);
+uint32_t k_for(const Geometry& geometry, size_t servers);
 
 // Chooses the members of a new segment, and counts its extents off. Columns share a server only if there
 // are too few servers, never because the others are full.

@@ -199,6 +199,26 @@ void a_slot_is_wiped_in_the_heirs_checkpoint(Stage& stage) {
   expect_only_the_sword_lost(stage);
 }
 
+// Two thirds of what it takes is more than the three servers that are left could hold in narrow segments.
+void two_are_paused_in_a_cluster_that_is_two_thirds_full(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const uint64_t usable =
+      stage
+          .await_status("the room is known",
+                        [](const ClusterStatus& status) { return status.total.usable_bytes > 0; })
+          .total.usable_bytes;
+  const std::string value(550, 'v');
+  for (uint64_t key = 0; key < usable * 2 / 3 / 600; ++key)
+    stage.put(client, fmt::format("item{}", key), value);
+  stage.until_folded();
+  const std::array paused{&stage.servers[3], &stage.servers[4]};
+  for (ServerProcess* server : paused) server->machine.pause();
+  stage.world.run_for(3s);
+  for (int round = 0; round < 200; ++round) stage.put(client, fmt::format("item{}", round % 20), value);
+  for (ServerProcess* server : paused) server->machine.resume();
+  stage.await_whole();
+}
+
 }  // namespace
 
 std::vector<Story> damage_stories() {
@@ -237,6 +257,10 @@ std::vector<Story> damage_stories() {
        {"replay_over_damage"}},
       {"ABitFlipsInTheHeirsCheckpoint", a_bit_flips_in_the_heirs_checkpoint, kSlow, {}},
       {"ASlotIsWipedInTheHeirsCheckpoint", a_slot_is_wiped_in_the_heirs_checkpoint, kSlow, {}},
+      {"TwoArePausedInAClusterThatIsTwoThirdsFull",
+       two_are_paused_in_a_cluster_that_is_two_thirds_full,
+       {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
+       {}},
   };
 }
 
