@@ -45,21 +45,35 @@ Task<Write::Step> Write::look_up() {
     }
     co_return co_await read_slot(remembered.index);
   }
+  co_return co_await search_buckets();
+}
 
+Task<Write::Step> Write::search_buckets() {
   Buckets buckets;
   Round round;
   buckets.read(round, home(), *route_, hash_);
   if (!co_await exchange(round)) co_return Step::kTrouble;
+  std::optional<Cause> lost;
   for (size_t i = 0; i < buckets.size(); ++i) {
     if (!may_hold(buckets[i].slot, hash_) || is_other_key(buckets[i])) continue;
     seen_ = buckets[i];
     // Another key with this fingerprint may change faster than it can be ruled out, one look at a time.
-    if (other_keys_.empty()) co_return Step::kSeen;
+    if (other_keys_.empty() && !met_lost_record_) co_return Step::kSeen;
     RecordRead unread;
     const Identity identity = co_await identify(seen_, unread, false);
     if (identity == Identity::kMine) co_return Step::kSeen;
+    // That may be another key's record, so the rest are still worth a look.
+    if (identity == Identity::kTrouble && job_.delay.status == TESSERA_LOST) {
+      lost = std::exchange(job_.delay, kNoAnswer);
+      continue;
+    }
     if (identity != Identity::kOther)
       co_return identity == Identity::kChanged ? Step::kLookUp : Step::kTrouble;
+  }
+  // It may also be this key's, which an insert would then put in two slots.
+  if (lost) {
+    job_.delay = *lost;
+    co_return Step::kTrouble;
   }
   co_return buckets.intact() ? co_await place_absent_key(buckets) : damaged();
 }
@@ -99,6 +113,10 @@ Task<Write::Identity> Write::identify(Sighting seen, RecordRead& read, bool answ
   }
   if (!answered || !read.finish(shard_, seen, current_)) {
     const Fetch result = co_await fetch(shard_, route_, job_, seen, current_);
+    if (result == Fetch::kTrouble && job_.delay.status == TESSERA_LOST) {
+      met_lost_record_ = true;
+      cluster_.hints().forget(hash_);  // The slot may have passed to another key.
+    }
     if (result != Fetch::kFound)
       co_return result == Fetch::kChanged ? Identity::kChanged : Identity::kTrouble;
   }

@@ -54,6 +54,7 @@ class Write {
   };
 
   Task<Step> look_up();
+  Task<Step> search_buckets();
   Task<Step> place_absent_key(const Buckets& buckets);
   Task<Step> act();
   Task<Step> resolve();
@@ -99,9 +100,10 @@ class Write {
   Sighting seen_;
   Fetched current_;
   Plan plan_;
-  bool inserting_ = false;      // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
-  bool surely_writes_ = false;  // An unclaimed reading of the record has shown that.
-  bool maybe_applied_ = false;  // An earlier record's fate was hidden, and planning afresh is safe.
+  bool inserting_ = false;        // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
+  bool surely_writes_ = false;    // An unclaimed reading of the record has shown that.
+  bool maybe_applied_ = false;    // An earlier record's fate was hidden, and planning afresh is safe.
+  bool met_lost_record_ = false;  // In a slot with the key's fingerprint.
   std::optional<Logged> logged_;
   std::optional<FirstSight> first_;
   std::optional<Time> hidden_since_;

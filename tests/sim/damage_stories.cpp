@@ -61,6 +61,13 @@ void expect_lost(Stage& stage, const std::string& key) {
   expect(stage.finish(stage.start(stage.client(), {.key = key})).status == TESSERA_LOST, key + " is lost");
 }
 
+void accept_losses(Stage& stage) {
+  stage.check_history();
+  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
+  stage.ledger.history.clear();
+}
+
 // Through a fold and another failover, which must not bring the blunt one back.
 void expect_only_the_sword_lost(Stage& stage) {
   expect_lost(stage, "sword");
@@ -70,10 +77,7 @@ void expect_only_the_sword_lost(Stage& stage) {
   });
   kill_home(stage);
   expect_lost(stage, "sword");
-  stage.check_history();
-  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
-  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
-  stage.ledger.history.clear();
+  accept_losses(stage);
   ClientProcess& client = stage.client();
   expect(stage.get(client, "sword").status == TESSERA_ABSENT, "a key that was given up is absent");
   stage.put(client, "sword", "new");
@@ -199,6 +203,32 @@ void a_slot_is_wiped_in_the_heirs_checkpoint(Stage& stage) {
   expect_only_the_sword_lost(stage);
 }
 
+// All keys share one bucket here.
+void a_twin_of_a_lost_key_is_written(Stage& stage) {
+  const auto hash = [&](const std::string& key) { return KeyHash(key, stage.view().geometry().hash_seed); };
+  ClientProcess& smith = sharpen(stage);
+  std::string twin;
+  for (int number = 0; twin.empty() || hash(twin).fingerprint() != hash("sword").fingerprint(); ++number)
+    twin = fmt::format("twin{}", number);
+  stage.put(smith, twin, "first");
+  const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
+  expect(std::ranges::count(slots, hash(twin).fingerprint(), &Slot::fingerprint) == 2, "both have slots");
+  close_chunk(stage, smith);
+  // Whichever comes first in the bucket is lost.
+  const Slot first = *std::ranges::find(slots, hash(twin).fingerprint(), &Slot::fingerprint);
+  const bool sword_first = first.length() > kSharp.size();
+  for (const size_t copy : {0, 1})
+    wipe(stage, {copy, stage.image().layout.log(first.address() + kRecordHeaderBytes), 8});
+
+  const std::string kept = sword_first ? twin : "sword";
+  stage.put(stage.client(), kept, "second");
+  expect(stage.get(stage.client(), kept).value == "second", "the other key is written");
+  const Answer over_lost =
+      stage.finish(stage.start(stage.client(), putting(sword_first ? "sword" : twin, "again")));
+  expect(over_lost.status == TESSERA_LOST, "the lost key gets no second slot");
+  accept_losses(stage);
+}
+
 // Two thirds of what it takes is more than the three servers that are left could hold in narrow segments.
 void two_are_paused_in_a_cluster_that_is_two_thirds_full(Stage& stage) {
   ClientProcess& client = stage.client();
@@ -257,6 +287,7 @@ std::vector<Story> damage_stories() {
        {"replay_over_damage"}},
       {"ABitFlipsInTheHeirsCheckpoint", a_bit_flips_in_the_heirs_checkpoint, kSlow, {}},
       {"ASlotIsWipedInTheHeirsCheckpoint", a_slot_is_wiped_in_the_heirs_checkpoint, kSlow, {}},
+      {"ATwinOfALostKeyIsWritten", a_twin_of_a_lost_key_is_written, {.fold_age_ms = 1000, .slots = 8}, {}},
       {"TwoArePausedInAClusterThatIsTwoThirdsFull",
        two_are_paused_in_a_cluster_that_is_two_thirds_full,
        {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
