@@ -32,6 +32,10 @@ struct Segment {
 
   uint64_t stripe_bytes(const Geometry& geometry) const { return k * geometry.cell_bytes; }
   uint64_t capacity(const Geometry& geometry) const { return k * geometry.extent_bytes; }
+  // Whether it has k columns on members for which `is_there` holds.
+  bool decodable(auto is_there) const {
+    return std::ranges::count_if(columns, is_there, &Column::member) >= k;
+  }
 };
 
 // The segment table holds segment `id` in entry id % max_segments: a header word, then 8 bytes a column.

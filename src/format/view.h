@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "format/segment.h"
 #include "format/spec.h"
 
 namespace tessera {
@@ -78,6 +79,9 @@ struct View {
   const Member* member(uint32_t id) const;
   const Member* member_at(const std::string& address) const;
   bool is_up(uint32_t id) const;
+  bool can_decode(const Segment& segment) const {
+    return segment.decodable([this](uint32_t id) { return is_up(id); });
+  }
   // Whether the operator has accepted a loss that this shard has yet to act on.
   bool accepts_losses() const { return spec.losses_accepted > losses_accepted; }
   // The rack, or the address of a server that names none.

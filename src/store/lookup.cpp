@@ -81,8 +81,7 @@ Task<Search> search(Shard& shard, const Route& route, Sighting seen, bool thorou
 bool too_many_lost(const Shard& shard, Slot slot) {
   if (in_log(shard.geometry(), slot.address()) || shard.view_is_behind()) return false;
   const Segment* segment = shard.segment(segment_place(shard.geometry(), slot.address()).id);
-  const auto lost = [&](const Column& column) { return !shard.view().is_up(column.member); };
-  return segment != nullptr && std::ranges::count_if(segment->columns, lost) > shard.geometry().m;
+  return segment != nullptr && !shard.view().can_decode(*segment);
 }
 
 }  // namespace

@@ -20,8 +20,7 @@ bool Cleaner::due(Mood mood) {
   const Time now = tenure_.env().now();
 
   const auto readable = [&](const Segment& segment) {
-    const auto reachable = [&](const Column& column) { return tenure_.if_up(column.member) != nullptr; };
-    return std::ranges::count_if(segment.columns, reachable) >= segment.k;
+    return segment.decodable([&](uint32_t member) { return tenure_.if_up(member) != nullptr; });
   };
 
   uint64_t live = 0;

@@ -107,21 +107,34 @@ Task<bool> clear_slots(Tenure& tenure, const Copy& copy, uint64_t first, uint64_
   co_return true;
 }
 
-Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, uint64_t first) {
-  const uint64_t offset = tenure.layout().slot(first);
-  std::vector<Word> words(std::min(tenure.layout().slots() - first, kSlotsPerStep));
-  if (!co_await read_words(tenure, from, offset, words)) co_return false;
-  for (size_t i = 0; i < words.size(); ++i) {
-    // With the log, a checkpoint's slot is as good as the damaged one.
-    for (const Copy& other : Slot(words[i]).intact() ? std::span<const Copy>() : tenure.standbys()) {
-      if (!other.complete || Slot(words[i]).intact()) continue;
-      if (!co_await read_words(tenure, other, offset + (i * kWordBytes), {&words[i], 1})) co_return false;
+Task<bool> borrow_slot(Tenure& tenure, const Copy& copy, Sighting& seen) {
+  for (const auto* copies : {&tenure.view().copies, &tenure.view().retired}) {
+    for (const Copy& other : *copies) {
+      if (other.salt == copy.salt || !other.complete || !tenure.reaches(other)) continue;
+      Word word;
+      if (!co_await read_words(tenure, other, tenure.layout().slot(seen.index), {&word, 1})) continue;
+      if (!Slot(word).intact()) continue;
+      seen.slot = Slot(word).with_claims(0);
+      co_return true;
     }
-    const Slot slot(words[i]);
-    if (slot.claims() > 0 && slot.intact()) words[i] = slot.with_claims(0).word();
+  }
+  co_return false;
+}
+
+Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, uint64_t first) {
+  IndexWalk walk(tenure, first);
+  if (!co_await walk.read(from)) co_return false;
+  std::vector<Word> words;
+  words.reserve(walk.slots().size());
+  for (Sighting& seen : walk.slots()) {
+    // With the log, a checkpoint's slot is as good as the damaged one.
+    if (!seen.slot.intact() && !co_await borrow_slot(tenure, from, seen) && tenure.disturbed())
+      co_return false;
+    words.push_back(
+        (seen.slot.claims() > 0 && seen.slot.intact() ? seen.slot.with_claims(0) : seen.slot).word());
   }
   for (const Copy& copy : to) {
-    if (!co_await write_words(tenure, copy, offset, words)) co_return false;
+    if (!co_await write_words(tenure, copy, tenure.layout().slot(first), words)) co_return false;
   }
   co_return true;
 }

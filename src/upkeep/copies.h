@@ -41,6 +41,9 @@ class IndexWalk {
 // Fills slots [first, end) with unused ones.
 Task<bool> clear_slots(Tenure& tenure, const Copy& copy, uint64_t first, uint64_t end, uint64_t version);
 
+// Replaces a slot that is damaged on `copy` with that of another complete copy, if one has it intact.
+Task<bool> borrow_slot(Tenure& tenure, const Copy& copy, Sighting& seen);
+
 // Copies up to kSlotsPerStep slots, from `first`, without their claims.
 Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, uint64_t first);
 

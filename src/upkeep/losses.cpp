@@ -3,16 +3,10 @@
 #include <deque>
 
 #include "base/check.h"
-#include "upkeep/placement.h"
 #include "upkeep/slot_repair.h"
 
 namespace tessera {
 namespace {
-
-bool is_lost(const View& view, const Segment& segment) {
-  return std::ranges::count_if(segment.columns,
-                               [&](const Column& column) { return view.is_up(column.member); }) < segment.k;
-}
 
 CopySet copies_up(const View& view) {
   CopySet up = 0;
@@ -109,7 +103,7 @@ View give_up_index(View view) {
 Task<bool> forget_unused(Tenure& tenure, SegmentTable& segments, Extents& extents) {
   std::set<uint32_t> unused;
   for (const auto& [id, state] : segments.all()) {
-    if (state.live_bytes == 0 && !state.searched_for && is_lost(tenure.view(), state.segment))
+    if (state.live_bytes == 0 && !state.searched_for && !tenure.view().can_decode(state.segment))
       unused.insert(id);
   }
   const std::set<uint32_t> suspects = unused;
@@ -134,9 +128,7 @@ Task<bool> forget_unused(Tenure& tenure, SegmentTable& segments, Extents& extent
 Task<bool> give_up_records(Tenure& tenure, SegmentTable& segments, Extents& extents) {
   std::set<uint32_t> hopeless;
   for (auto& [id, state] : segments.all()) {
-    if (!state.damaged && segment_can_lose(tenure.view(), state.segment,
-                                           [&](uint32_t member) { return tenure.view().is_up(member); }) >= 0)
-      continue;
+    if (!state.damaged && tenure.view().can_decode(state.segment)) continue;
     hopeless.insert(id);
     state.open = false;
     state.doomed = true;

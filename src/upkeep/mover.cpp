@@ -43,7 +43,7 @@ void Mover::plan() {
   for (const auto& [id, state] : segments_.all()) {
     Segment planned = state.segment;
     const auto up = [&](const Column& column) { return tenure_.view().is_up(column.member); };
-    const bool decodable = std::ranges::count_if(planned.columns, up) >= planned.k;
+    const bool decodable = tenure_.view().can_decode(planned);
     for (const bool lost : {true, false}) {
       for (uint32_t column = 0; decodable && column < planned.columns.size(); ++column) {
         Column& place = planned.columns[column];

@@ -25,20 +25,6 @@ Task<bool> matches_its_record(Tenure& tenure, SegmentTable& segments, const Copy
       record->to_slot(KeyHash(record->key, geometry.hash_seed).fingerprint(), address) == seen.slot;
 }
 
-Task<bool> borrow_slot(Tenure& tenure, const Copy& copy, Sighting& seen) {
-  for (const auto* copies : {&tenure.view().copies, &tenure.view().retired}) {
-    for (const Copy& other : *copies) {
-      if (other.salt == copy.salt || !other.complete || !tenure.reaches(other)) continue;
-      Word word;
-      if (!co_await read_words(tenure, other, tenure.layout().slot(seen.index), {&word, 1})) continue;
-      if (!Slot(word).intact()) continue;
-      seen.slot = Slot(word).with_claims(0);
-      co_return true;
-    }
-  }
-  co_return false;
-}
-
 }  // namespace
 
 Task<bool> salvage(Tenure& tenure, const Segment& segment, Sighting seen, std::string& bytes) {

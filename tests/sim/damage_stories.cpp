@@ -229,6 +229,32 @@ void a_twin_of_a_lost_key_is_written(Stage& stage) {
   accept_losses(stage);
 }
 
+void a_segment_is_lost_while_the_copies_tables_differ(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  stage.until_folded();
+  stage.keeper().machine.pause();
+  const std::vector<Segment> segments = stage.image().segments(stage.view().copies.front());
+  const auto write_on_standby = [&](const Segment& segment) {
+    const std::string entry = encode_segment(segment);
+    const Stretch place{1, stage.image().layout.segment_entry(segment.id), entry.size()};
+    for (size_t at = 0; at < entry.size(); ++at) byte_at(stage, place, at) = entry[at];
+  };
+  for (Segment moved : segments) {
+    ++moved.columns.back().extent;
+    write_on_standby(moved);
+  }
+  std::vector<ServerProcess*> paused;
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &stage.home() && &server != &stage.standby())
+      paused.emplace_back(&server)->machine.pause();
+  }
+  expect(stage.run(stage.inspect()).shards.front().lost_segments == segments.size(),
+         "each segment counts once");
+  for (const Segment& segment : segments) write_on_standby(segment);
+  for (ServerProcess* server : paused) server->machine.resume();
+  stage.keeper().machine.resume();
+}
+
 // Two thirds of what it takes is more than the three servers that are left could hold in narrow segments.
 void two_are_paused_in_a_cluster_that_is_two_thirds_full(Stage& stage) {
   ClientProcess& client = stage.client();
@@ -288,6 +314,10 @@ std::vector<Story> damage_stories() {
       {"ABitFlipsInTheHeirsCheckpoint", a_bit_flips_in_the_heirs_checkpoint, kSlow, {}},
       {"ASlotIsWipedInTheHeirsCheckpoint", a_slot_is_wiped_in_the_heirs_checkpoint, kSlow, {}},
       {"ATwinOfALostKeyIsWritten", a_twin_of_a_lost_key_is_written, {.fold_age_ms = 1000, .slots = 8}, {}},
+      {"ASegmentIsLostWhileTheCopiesTablesDiffer",
+       a_segment_is_lost_while_the_copies_tables_differ,
+       {.k = 3, .fold_age_ms = 1000},
+       {}},
       {"TwoArePausedInAClusterThatIsTwoThirdsFull",
        two_are_paused_in_a_cluster_that_is_two_thirds_full,
        {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
