@@ -24,8 +24,9 @@ enum class Need : uint8_t {
   kAbsent,
   kPresent,
   kVersion,
-  kOtherVersion,  // Or absent.
-  kIdApplied,     // One of the attempts that share the step's `attempts` has taken effect.
+  kOtherVersion,   // Or absent.
+  kShownOrAbsent,  // The needed value, at the needed version if both have names.
+  kIdApplied,      // One of the attempts that share the step's `attempts` has taken effect.
 };
 
 enum class Effect : uint8_t {

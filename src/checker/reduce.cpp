@@ -176,10 +176,6 @@ class Reducer {
     const Operation& operation = operations_[index];
     if (operation.status != TESSERA_OK && !is_refusal(operation)) return;
     if (operation.repeated) return add_repeat(index);
-    // The function may have run in an earlier attempt, and the condition have failed in the last.
-    const bool has_two_causes =
-        operation.update_ran && changes_nothing(operation) && operation.condition != TESSERA_ALWAYS;
-    if (has_two_causes && operation.status == TESSERA_CONFLICT) return;
     const size_t first_step = steps_.size();
     add_answered(index);
     if (!is_refusal(operation) || operation.request_id == 0) return;
@@ -197,6 +193,8 @@ class Reducer {
     const Operation& operation = operations_[index];
     if (operation.status == TESSERA_ABSENT) return void(add_step(index, {.need = Need::kAbsent}));
     if (is_read(operation)) return add_read(index, operation.result);
+    if (operation.update_ran && operation.status == TESSERA_CONFLICT && operation.condition != TESSERA_ALWAYS)
+      return operation.action == TESSERA_KEEP ? add_conflict_of_two_causes(index) : add_conflict(index);
     if (operation.update_ran && changes_nothing(operation)) {
       if (operation.shown_present) return add_read(index, operation.shown);
       return void(add_step(index, {.need = Need::kAbsent}));
@@ -239,6 +237,21 @@ class Reducer {
         facts_[id].asked_about = true;
         add_step(index, {.need = Need::kOtherVersion, .needed_version = id});
     }
+  }
+
+  // Either the function kept what it was shown, or it did so in an earlier attempt and the condition failed
+  // in the last. Only "if present" lets the function see several states, so that some fit neither.
+  void add_conflict_of_two_causes(uint32_t index) {
+    const Operation& update = operations_[index];
+    if (!condition_held_for_shown(update))
+      throw Contradiction{"an update function ran although its condition did not hold", {index}};
+    if (update.condition != TESSERA_IF_PRESENT) return void(add_step(index, {}));
+    Rule rule{.need = Need::kShownOrAbsent, .needed_value = update.shown.value};
+    if (!update.shown.version.none()) {
+      rule.needed_version = id_of(update.shown.version);
+      facts_[rule.needed_version].asked_about = true;
+    }
+    add_step(index, rule);
   }
 
   // The rule of a write, but for the id of the version that it needs. Nothing, if no state lets it apply.

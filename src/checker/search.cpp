@@ -137,6 +137,7 @@ class Search {
 
   static bool need_is_met(const Rule& rule, const Position& position) {
     const State& state = position.state;
+    if (rule.need == Need::kShownOrAbsent && !state.present) return true;
     if (rule.needed_value.recorded() && rule.needed_value != state.value) return false;
     switch (rule.need) {
       case Need::kNothing:
@@ -149,6 +150,9 @@ class Search {
         return state.version == rule.needed_version;
       case Need::kOtherVersion:
         return state.version != rule.needed_version;
+      case Need::kShownOrAbsent:
+        return state.version == rule.needed_version || state.version == kUnnamed ||
+               rule.needed_version == kUnnamed;
       case Need::kIdApplied:
         return std::ranges::binary_search(position.freedom.used, tally_of_attempts(rule));
     }

@@ -18,13 +18,15 @@ bool has_expired(const Key& key, int64_t clock_ms) {
   return key.item && key.item->expires_at_ms != 0 && key.item->expires_at_ms <= clock_ms;
 }
 
+bool condition_holds(const Key& key, const Operation& o) {
+  if (o.condition == TESSERA_IF_VERSION) return key.item && key.item->version == o.if_version;
+  return o.condition == TESSERA_ALWAYS || key.item.has_value() == (o.condition == TESSERA_IF_PRESENT);
+}
+
 tessera_status status_of(const Key& key, const Operation& o) {
   const bool present = key.item.has_value();
   if (o.op == TESSERA_GET || o.op == TESSERA_SCAN) return present ? TESSERA_OK : TESSERA_ABSENT;
-  if ((o.condition == TESSERA_IF_ABSENT && present) || (o.condition == TESSERA_IF_PRESENT && !present) ||
-      (o.condition == TESSERA_IF_VERSION && (!present || key.item->version != o.if_version))) {
-    return TESSERA_CONFLICT;
-  }
+  if (!condition_holds(key, o)) return TESSERA_CONFLICT;
   if (!present && (o.op == TESSERA_DELETE || o.op == TESSERA_EXPIRE)) return TESSERA_ABSENT;
   if (present && o.op == TESSERA_INCREMENT && key.item->value.kind != Value::Kind::kInteger) {
     return TESSERA_INVALID;
@@ -115,7 +117,7 @@ class Generator {
     if (below(2) == 0) o.value = Value::integer(now_ * 1000);
     if (o.op != TESSERA_PUT) o.value = {};
     o.delta = 1 + static_cast<int64_t>(below(2));
-    if (o.op != TESSERA_UPDATE && below(2) == 0) {
+    if (below(2) == 0) {
       o.condition = static_cast<tessera_condition>(1 + below(3));
       o.if_version = last_seen_;
     }
@@ -142,7 +144,7 @@ class Generator {
     Operation& o = history_[index];
     if (has_expired(key_, now_)) key_.item.reset();
     const bool unknown = std::cmp_less(below(100), mix_.unknown_percent);
-    if (o.op == TESSERA_UPDATE) {
+    if (o.op == TESSERA_UPDATE && condition_holds(key_, o)) {
       o.update_ran = true;
       o.shown_present = key_.item.has_value();
       o.shown = key_.item.value_or(Item{});
@@ -229,7 +231,10 @@ class BruteForce {
   }
 
   static bool agrees(const Key& key, const Operation& recorded, const Operation& model) {
-    if (recorded.update_ran && !model.repeated) {
+    // A function that ran in an earlier attempt tells nothing of the one whose condition failed.
+    const bool runs = recorded.op == TESSERA_UPDATE && !model.repeated && condition_holds(key, recorded);
+    if (runs && !recorded.update_ran) return false;
+    if (runs) {
       const Item item = key.item.value_or(Item{});
       const Item& shown = recorded.shown;
       if (item.version != shown.version || item.value != shown.value) return false;

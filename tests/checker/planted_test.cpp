@@ -225,6 +225,52 @@ TEST_F(Planted, UpdateOfAStaleValueThatHasNoVersion) {
   EXPECT_THAT(verdict(), HasSubstr("no order"));
 }
 
+class PlantedKeep : public Planted {
+ protected:
+  Operation& keep(Time at, tessera_condition condition, const Item& shown) {
+    Operation& update = given(add(at, TESSERA_UPDATE, TESSERA_CONFLICT), condition, shown.version.number);
+    update.update_ran = true;
+    update.shown_present = !shown.version.none();
+    update.action = TESSERA_KEEP;
+    update.shown = shown;
+    return update;
+  }
+};
+
+TEST_F(PlantedKeep, OfAStaleValueOnACondition) {
+  put(10, item(1, 1));
+  put(20, item(2, 2));
+  Operation& update = keep(30, TESSERA_IF_PRESENT, item(2, 2));
+  ASSERT_EQ(verdict(), "");
+  update.shown = item(1, 1);
+  EXPECT_THAT(verdict(), HasSubstr("no order"));
+  add(29, TESSERA_DELETE, TESSERA_OK);  // Now the condition may have failed in a later attempt.
+  EXPECT_EQ(verdict(), "");
+}
+
+TEST_F(PlantedKeep, WhoseConditionDidNotHold) {
+  put(10, item(1, 1));
+  Operation& update = keep(30, TESSERA_IF_VERSION, item(1, 1));
+  ASSERT_EQ(verdict(), "");
+  update.condition = TESSERA_IF_ABSENT;
+  EXPECT_THAT(verdict(), HasSubstr("its condition did not hold"));
+}
+
+TEST_F(PlantedKeep, AfterItsRequestIdHasApplied) {
+  put(10, item(1, 1)).request_id = 7;
+  Operation& update = keep(30, TESSERA_IF_VERSION, item(1, 1));
+  ASSERT_EQ(verdict(), "");
+  update.request_id = 7;
+  EXPECT_NE(verdict(), "");
+}
+
+TEST_F(PlantedKeep, OrARemovalThatConflictsWithNothing) {
+  Operation& update = keep(30, TESSERA_IF_ABSENT, {});
+  ASSERT_EQ(verdict(), "");
+  update.action = TESSERA_REMOVE;
+  EXPECT_THAT(verdict(), HasSubstr("no order"));
+}
+
 TEST_F(Planted, ExpiresEarly) {
   put(10, item(1, 1, 100));
   get_absent(96);
