@@ -1,7 +1,7 @@
 # Ports and pids of a local cluster
 
-Tests start dozens of clusters at once, kill nodes, and start them again at the same address. Both choices here come
-from reasoning about races, not from a failure that was seen.
+Tests start dozens of clusters at once, kill nodes, and start them again at the same address. All but the last choice here
+come from reasoning about races, not from a failure that was seen.
 
 ## Ports
 
@@ -21,3 +21,7 @@ A pid file alone is not safe: on a machine that runs load tests, pids wrap withi
 against the folder would still hit a `tail -f` of a log. So each node's record holds the boot id and the process's
 start time. `down` opens a pidfd, then compares those, then signals through the pidfd, which leaves no moment in which
 the pid could change hands. The cost is that `down` does not end a node that was started by hand: use `tessera start`.
+
+A killed `up` once left a keeper running: it had been started, and was not yet on record. A node now waits, between
+`fork` and `exec`, for a byte that its parent sends after writing the record, and exits if the socket closes first.
+`posix_spawn` cannot wait there, and a death signal from the parent would have to be cleared by the node, which etcd would not do.

@@ -168,9 +168,11 @@ std::string ClusterDir::launch(const std::string& node) {
   // Or ready() would take that program for the node.
   if (is_listening(address))
     throw std::runtime_error("another program has taken " + node + "'s address, " + address);
-  const Daemon::Identity process = Daemon::launch(command_of(node, address), log_path(node));
-  write_file(record_path(node),
-             json{{"address", address}, {"pid", process.pid}, {"birth", process.birth}}.dump());
+  const auto record = [&](const Daemon::Identity& born) {
+    write_file(record_path(node),
+               json{{"address", address}, {"pid", born.pid}, {"birth", born.birth}}.dump());
+  };
+  const Daemon::Identity process = Daemon::launch(command_of(node, address), log_path(node), record);
   write_file(pid_path(node), std::to_string(process.pid) + "\n");
   return address;
 }

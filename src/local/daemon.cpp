@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <sstream>
@@ -27,37 +29,56 @@ std::string birth_of(pid_t pid) {
   return boot + "/" + start_time;
 }
 
+// The child's side of a launch. It tells `parent` why, if it cannot run the program.
+[[noreturn]] void run_when_told(char* const* argv, int output, int parent) {
+  setsid();
+  for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  // It inherits no descriptor: one end of a pipe would keep our caller waiting for as long as it runs.
+  constexpr int kParent = STDERR_FILENO + 1;
+  parent = fcntl(parent, F_DUPFD, kParent + 1);
+  dup2(output, STDOUT_FILENO);
+  dup2(output, STDERR_FILENO);
+  dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+  dup3(parent, kParent, O_CLOEXEC);
+  closefrom(kParent + 1);
+
+  char go = 0;
+  if (read(kParent, &go, 1) == 1) {
+    execvp(argv[0], argv);
+    const int error = errno;
+    send(kParent, &error, sizeof error, MSG_NOSIGNAL);
+  }
+  _exit(127);
+}
+
 }  // namespace
 
-Daemon::Identity Daemon::launch(const std::vector<std::string>& command, const std::filesystem::path& log) {
+Daemon::Identity Daemon::launch(const std::vector<std::string>& command, const std::filesystem::path& log,
+                                const std::function<void(const Identity&)>& record) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
   for (const std::string& argument : command) argv.push_back(const_cast<char*>(argument.c_str()));
   argv.push_back(nullptr);
 
-  // It inherits no descriptor: one end of a pipe would keep our caller waiting for as long as it runs.
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  const net::Descriptor output(
+      net::or_throw(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), log));
+  std::array<int, 2> ends{};
+  net::or_throw(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  const net::Descriptor child(ends[0]);
+  const pid_t pid = fork();
+  if (pid == 0) run_when_told(argv.data(), output.get(), ends[1]);
+  close(ends[1]);
+  Identity identity{net::or_throw(pid, "fork"), birth_of(pid)};
 
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-
-  pid_t pid = 0;
-  const int error = posix_spawnp(&pid, argv[0], &files, &attributes, argv.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + command[0]);
-  return {pid, birth_of(pid)};
+  record(identity);
+  net::or_throw(static_cast<int>(send(child.get(), "!", 1, MSG_NOSIGNAL)), "cannot run " + command[0]);
+  int error = 0;
+  if (TEMP_FAILURE_RETRY(read(child.get(), &error, sizeof error)) > 0)
+    throw std::system_error(error, std::generic_category(), "cannot run " + command[0]);
+  return identity;
 }
 
 std::optional<Daemon> Daemon::find(const Identity& identity) {

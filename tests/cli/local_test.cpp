@@ -21,6 +21,29 @@ int processes_in(const fs::path& dir) {
   return count;
 }
 
+TEST(Local, ANodeThatCannotBeRecordedDoesNotRun) {
+  const LocalCluster cluster;
+  cluster.kill("memd-5");
+  fs::create_directories(cluster.dir() / "nodes/.memd-5.json.new/in-the-way");
+  EXPECT_NE(tessera({"start", "--dir", cluster.dir(), "memd-5"}).code, 0);
+  EXPECT_THAT(cluster.down(), prints("Ended 8 nodes.\n"));
+  EXPECT_TRUE(eventually([&] { return processes_in(cluster.dir()) == 0; }));
+}
+
+TEST(Local, DownEndsAllThatAKilledUpHadStarted) {
+  for (const char* node : {"etcd", "memd-0", "memd-3", "keeper-0", "keeper-1"}) {
+    const TempDir dir;
+    Process up({support::program("tessera"), "up", "--dir", dir.path(), "--memory=256MiB"});
+    // A node's log is opened just before it is started.
+    while (up.running() && !fs::exists(dir.path() / "logs" / (std::string(node) + ".log"))) {
+    }
+    up.signal(SIGKILL);
+    up.wait();
+    EXPECT_THAT(tessera({"down", "--dir", dir.path()}), succeeds());
+    ASSERT_TRUE(eventually([&] { return processes_in(dir.path()) == 0; })) << node;
+  }
+}
+
 TEST(Local, UpServesAndDownEndsEveryProcessStoppedOnesToo) {
   const LocalCluster cluster;
   const json status = cluster.status();

@@ -29,11 +29,11 @@ TEST_P(RandomFaults, BreakNoPromise) {
 TEST(Chaos, LeavesNoClusterBehindWhenItIsKilled) {
   const rig::TempDir temporary;
   rig::Process run({"env", "TMPDIR=" + temporary.path().string(), support::program("tessera"), "chaos"});
-  std::filesystem::path pid_file;  // Of the node that starts last.
+  std::filesystem::path pid_file;
   ASSERT_TRUE(rig::eventually([&] {
     for (const auto& dir : std::filesystem::directory_iterator(temporary.path())) {
-      if (std::filesystem::exists(dir.path() / "pids/keeper-1.pid"))
-        pid_file = dir.path() / "pids/keeper-1.pid";
+      if (std::filesystem::exists(dir.path() / "pids/keeper-0.pid"))
+        pid_file = dir.path() / "pids/keeper-0.pid";
     }
     return !pid_file.empty();
   }));
