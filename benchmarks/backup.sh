@@ -7,7 +7,7 @@
 # clusters, and TMPDIR picks the disk.
 set -euo pipefail
 tessera=${TESSERA:-$(dirname "$0")/../build/release/bin/tessera}
-read -ra up_flags <<<"${UP_FLAGS:---servers 8 --code 6+1 --memory 1GiB}"
+read -ra up_flags <<<"${UP_FLAGS:---servers 8 --code 6+1 --memory 1GiB --prefault}"
 
 dir=$(mktemp -d)
 export TESSERA_CONFIG=$dir/cluster/cluster.toml

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Times pipelined SET and GET through one gateway, and on one unreplicated Valkey, by turns.
+# Times pipelined SET and GET through one gateway, through one that is --unordered, and on one unreplicated
+# Valkey, by turns.
 #
 #   benchmarks/gateway.sh [GATEWAY FLAGS]
 #
@@ -12,7 +13,7 @@ loads=${LOADS:-100:1000000:50:64 1200:1000000:50:64 1200:1000000:50:16 1200:1000
 seconds=${SECONDS_EACH:-5}
 rounds=${ROUNDS:-3}
 valkey_port=${VALKEY_PORT:-16379}
-read -ra up_flags <<<"${UP_FLAGS:---servers 8 --code 6+1 --memory 1GiB}"
+read -ra up_flags <<<"${UP_FLAGS:---servers 8 --code 6+1 --memory 1GiB --prefault}"
 
 dir=$(mktemp -d)
 export TESSERA_CONFIG=$dir/cluster/cluster.toml
@@ -33,12 +34,20 @@ wait_for() {
   done
 }
 
+start_gateway() {
+  local log=$dir/gateway-${#ports[@]}.log
+  "$tessera" gateway --port 0 "$@" >"$log" 2>&1 &
+  pids+=($!)
+  wait_for 'listening on' "$log"
+  ports+=("$(sed -n 's/^listening on .*://p' "$log")")
+}
+
 start() {
   "$tessera" up --dir "$dir/cluster" "${up_flags[@]}" >/dev/null
-  "$tessera" gateway --port 0 "$@" >"$dir/gateway.log" 2>&1 &
-  pids+=($!)
-  wait_for 'listening on' "$dir/gateway.log"
-  gateway_port=$(sed -n 's/^listening on .*://p' "$dir/gateway.log")
+  ports=()
+  start_gateway "$@"
+  start_gateway --unordered "$@"
+  ports+=("$valkey_port")
   valkey-server --bind 127.0.0.1 --port "$valkey_port" --save '' --dir "$dir" >"$dir/valkey.log" &
   pids+=($!)
   wait_for 'Ready to accept' "$dir/valkey.log"
@@ -50,21 +59,21 @@ rate() {
     awk -F'"' 'NR == 2 { printf "%.0f\n", $4 }'
 }
 
-median() { printf '%s\n' "$@" | sort -n | sed -n "$((($# + 1) / 2))p"; }
+median() { xargs -n 1 <<<"$1" | sort -n | sed -n "$(((rounds + 1) / 2))p"; }
 
-printf '%-7s %11s %11s %8s %10s %10s %6s\n' command value_bytes connections pipeline gateway/s valkey/s ratio
+echo 'command value_bytes connections pipeline   valkey/s  gateway/s ratio unordered/s ratio'
 for load in $loads; do
   IFS=: read -r bytes keys connections pipeline <<<"$load"
   start "$@"
-  for port in "$gateway_port" "$valkey_port"; do rate "$port" set -P 8 -n "$keys" --sequential >/dev/null; done
+  for port in "${ports[@]:1}"; do rate "$port" set -P 8 -n "$keys" --sequential >/dev/null; done
   for command in get set; do
-    ours=() theirs=()
+    rates=("" "" "")
     for ((round = 0; round < rounds; round++)); do
-      ours+=("$(rate "$gateway_port" "$command" -P "$pipeline" --duration "$seconds")")
-      theirs+=("$(rate "$valkey_port" "$command" -P "$pipeline" --duration "$seconds")")
+      for i in 0 1 2; do rates[i]+=" $(rate "${ports[i]}" "$command" -P "$pipeline" --duration "$seconds")"; done
     done
-    echo "$command $bytes $connections $pipeline $(median "${ours[@]}") $(median "${theirs[@]}")" |
-      awk '{ printf "%-7s %11d %11d %8d %10d %10d %6.2f\n", toupper($1), $2, $3, $4, $5, $6, $5 / $6 }'
+    echo "$command $bytes $connections $pipeline $(for each in "${rates[@]}"; do median "$each"; done | xargs)" |
+      awk '{ printf "%-7s %11d %11d %8d %10d %10d %5.2f %11d %5.2f\n",
+             toupper($1), $2, $3, $4, $7, $5, $5 / $7, $6, $6 / $7 }'
   done
   stop
 done

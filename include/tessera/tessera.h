@@ -107,6 +107,10 @@ typedef struct tessera_request {
   uint32_t count;       /* About how many keys a scan examines. 0 is 256. */
   uint32_t with_values; /* Whether a scan returns values too. */
   uint32_t timeout_ms;  /* 0 takes the client's. */
+  /* For a get. If the key is still at `version`, the result may have `repeated` set and no value. An absent
+   * key may get a version too: it matches no condition, and if two gets return the same one the key was
+   * absent between them. */
+  uint32_t if_changed;
 } tessera_request;
 
 typedef struct tessera_entry {

@@ -81,6 +81,9 @@ class Request {
   Request& if_version(tessera_version version) {
     return set(&tessera_request::condition, TESSERA_IF_VERSION).set(&tessera_request::version, version);
   }
+  Request& if_changed(tessera_version version) {
+    return set(&tessera_request::if_changed, true).set(&tessera_request::version, version);
+  }
 
   Request& keep_expiry() { return set(&tessera_request::expiry, TESSERA_EXPIRY_KEEP); }
   Request& never_expire() { return set(&tessera_request::expiry, TESSERA_EXPIRY_NEVER); }

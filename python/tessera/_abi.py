@@ -50,6 +50,7 @@ class Request(ctypes.Structure):
         ("count", c_uint32),
         ("with_values", c_uint32),
         ("timeout_ms", c_uint32),
+        ("if_changed", c_uint32),
     ]
 
 

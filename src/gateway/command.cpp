@@ -19,7 +19,12 @@ void Cell::load(const tessera_item& item) {
   changed_ = false;
   value_ = present_ ? view_of(item.value) : Bytes();
   expires_at_ms_ = present_ ? item.expires_at_ms : 0;
-  now_ms_ = unix_ms();
+  now_ms_ = 0;
+}
+
+int64_t Cell::now_ms() {
+  if (now_ms_ == 0) now_ms_ = unix_ms();
+  return now_ms_;
 }
 
 void Cell::load(const tessera_result& of_get) {
@@ -49,7 +54,7 @@ void Cell::assign(std::string value) {
 void Cell::expire_at(int64_t when_ms) {
   expires_at_ms_ = when_ms;
   changed_ = true;
-  if (when_ms <= now_ms_) remove();
+  if (when_ms <= now_ms()) remove();
 }
 
 void Cell::persist() {

@@ -39,7 +39,7 @@ class Cell {
   bool present() const { return present_; }
   Bytes value() const { return value_; }
   int64_t expires_at_ms() const { return expires_at_ms_; }  // 0 is never.
-  int64_t now_ms() const { return now_ms_; }
+  int64_t now_ms();                                         // The same until the next load().
   size_t owned_bytes() const { return owned_.capacity(); }
 
   // These keep the expiry.

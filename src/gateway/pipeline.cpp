@@ -29,7 +29,7 @@ struct Pipeline::Operation final : Waiter {
   bool done = false;
   uint64_t asked_at = 0;      // When it last went to the store, on the pipeline's clock.
   uint64_t answered_at = 0;   // When it first got the answer that it has.
-  tessera_version version{};  // Of that answer, if it is a value.
+  tessera_version version{};  // Of that answer, if it has one.
   uint32_t status = TESSERA_OK;
   size_t held_bytes = 0;
   OwnedArgs args;
@@ -129,8 +129,8 @@ Pipeline::Operation* Pipeline::running_on(uint64_t key_hash) const {
 bool Pipeline::start_key(const Command& command, Args args, bool last) {
   // The client keeps the order of writes to one key, and no other. A read may share an earlier read's
   // answer only if it had arrived before that one began, or it could miss a write acknowledged in between.
-  const uint64_t key_hash = std::hash<Bytes>()(args[0]);
   const bool unordered = session_.shared.settings.unordered;
+  const uint64_t key_hash = unordered ? std::hash<Bytes>()(args[0]) : 0;
   Operation* const earlier = unordered && running_near(key_hash) > 0 ? running_on(key_hash) : nullptr;
   const bool follows = earlier != nullptr && command.read != nullptr && earlier->op == TESSERA_GET &&
                        earlier->arrival == arrival_ && earlier->args.view()[0] == args[0];
@@ -149,6 +149,7 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
   operation->version = {};
   operation->args.assign(operation->fetches() ? args : Args());
   operation->held_bytes = operation->args.bytes() + request.value.size;
+  request.if_changed = request.op == TESSERA_GET && !unordered ? 1 : 0;
   if (request.op == TESSERA_UPDATE) {
     request.update = &Operation::update;
     request.update_context = operation.get();
@@ -169,7 +170,7 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
 
 void Pipeline::note_running(Operation& operation) {
   operation.done = false;
-  operation.submitted_at = session_.channel.env().now();
+  operation.submitted_at = woken_at_;
   operation.asked_at = clock_;
   ++running_;
   ++running_near(operation.key_hash);
@@ -219,14 +220,14 @@ bool Pipeline::settle(Operation& operation) {
 
 // A read that finds its version again keeps the moment of its first answer, so one such round settles a
 // whole run of them. One that gets a new answer wastes the round for all behind it. So a round ends at an
-// absent key, which has no version, and does not reach much further than the last one got.
+// answer that has no version, and does not reach much further than the last one got.
 void Pipeline::read_again() {
   size_t reach = std::exchange(rereading_, true) ? 2 * settled_lately_ + 1 : kMaxOperations;
   settled_lately_ = 0;
   for (const std::unique_ptr<Operation>& operation : queue_) {
-    if (operation->status == TESSERA_ABSENT) reach = 1;
     if (!failed(operation->status)) {
-      tessera_request request = Request::get(operation->args.view()[0]);
+      if (operation->version == tessera_version{}) reach = 1;
+      tessera_request request = Request::get(operation->args.view()[0]).if_changed(operation->version);
       if (!session_.channel.submit_again(request, *operation)) {
         if (!wake_.armed()) wake_.after(Channel::kRetryAfter);
         return;
@@ -244,6 +245,7 @@ void Pipeline::read_again() {
 }
 
 void Pipeline::retire(Buffer& out) {
+  woken_at_ = session_.channel.env().now();
   for (; !queue_.empty() && settle(*queue_.front()); queue_.pop_front()) {
     const Operation& operation = *queue_.front();
     if (operation.command->join == Join::kNone && !failed(operation.status)) {

@@ -20,7 +20,7 @@ class Pipeline {
   // Starts a command that has `read` or `write`. If it returns false, call it again with the same command
   // after the next wake.
   bool start(const Command& command, Args args);
-  // Moves the replies that are due to `out`.
+  // Moves the replies that are due to `out`. Call it first after each wake.
   void retire(Buffer& out);
 
   // The connection has received more bytes.
@@ -66,6 +66,7 @@ class Pipeline {
   uint64_t arrival_ = 0;
   uint64_t retired_arrival_ = 0;
   Joined joined_;
+  Time woken_at_;
 
   std::optional<std::string> written_key_;  // Of the last command, if it writes one key.
   bool reading_ = false;                    // The last command is a read.

@@ -6,6 +6,8 @@ namespace {
 constexpr Shard::Trust kLease = Shard::Trust::kLease;
 constexpr size_t kLikelyKeyBytes = 32;
 
+bool same(tessera_version one, tessera_version other) { return bytes_of(one) == bytes_of(other); }
+
 }  // namespace
 
 GetBatch::GetBatch(Cluster& cluster, Results& results, Owner& owner, uint32_t shard, size_t likely_gets)
@@ -14,19 +16,28 @@ GetBatch::GetBatch(Cluster& cluster, Results& results, Owner& owner, uint32_t sh
   keys_.reserve(likely_gets * kLikelyKeyBytes);
 }
 
-void GetBatch::add(uint64_t tag, Bytes key, KeyHash hash, uint32_t timeout_ms) {
+void GetBatch::add(const tessera_request& given, KeyHash hash, uint32_t timeout_ms) {
+  const Bytes key(given.key.data, given.key.size);
   gets_.push_back({.hash = hash,
-                   .tag = tag,
+                   .tag = given.tag,
                    .timeout_ms = timeout_ms,
                    .key_at = static_cast<uint32_t>(keys_.size()),
-                   .key_size = static_cast<uint16_t>(key.size())});
+                   .key_size = static_cast<uint16_t>(key.size()),
+                   .if_changed = given.if_changed != 0});
   keys_.insert(keys_.end(), key.begin(), key.end());
+  if (const Bytes known = bytes_of(given.version); gets_.back().if_changed)
+    keys_.insert(keys_.end(), known.begin(), known.end());
 }
 
 Time GetBatch::start(Moment begin) {
   begin_ = begin;
   pair_twins();
   return begin.time + (std::ranges::min(gets_, {}, &Get::timeout_ms).timeout_ms * 1ms);
+}
+
+bool GetBatch::asks_the_same(const Get& one, const Get& other) const {
+  return one.hash == other.hash && one.timeout_ms == other.timeout_ms && key_of(one) == key_of(other) &&
+         one.if_changed == other.if_changed && same(known_version(one), known_version(other));
 }
 
 void GetBatch::pair_twins() {
@@ -42,8 +53,7 @@ void GetBatch::pair_twins() {
         break;
       }
       Get& first = gets_[entry - 1];
-      if (first.hash != get.hash || first.timeout_ms != get.timeout_ms || key_of(first) != key_of(get))
-        continue;
+      if (!asks_the_same(first, get)) continue;
       get.twin = std::exchange(first.twin, number);
       get.stage = Stage::kOver;
     }
@@ -79,8 +89,11 @@ void GetBatch::ask_for_slots(Round& round, Link& home) {
     Get& get = gets_[number];
     if (get.stage == Stage::kOver) continue;
     ++cluster_.stats().round_trips;
-    if (const Hint* hint = cluster_.hints().find(get.hash); hint != nullptr && hint->index < layout.slots()) {
-      get.index = hint->index;
+    uint64_t index = known_version(get).slot - 1;
+    if (const Hint* hint = index < layout.slots() ? nullptr : cluster_.hints().find(get.hash))
+      index = hint->index;
+    if (index < layout.slots()) {
+      get.index = static_cast<uint32_t>(index);
       round.read_in_place(home, route_->slot_address(get.index), kWordBytes, number);
       continue;
     }
@@ -116,6 +129,7 @@ void GetBatch::see_slots(Get& get, uint32_t first_index, Bytes words) {
   for (uint32_t i = 0; i < words.size() / kWordBytes; ++i) {
     const Slot slot(load<Word>(&words[i * kWordBytes]) ^ mask);
     intact &= slot.tells_key();
+    get.index += static_cast<uint32_t>(slot.version());
     if (!may_hold(slot, get.hash) || !slot.intact()) continue;
     get.index = first_index + i;
     get.slot = slot;
@@ -134,10 +148,13 @@ Task<> GetBatch::read_records() {
   for (Get& get : gets_) {
     if (get.stage == Stage::kOver) continue;
     if (get.stage == Stage::kBuckets) {
-      end(get, {.status = kAbsent.status, .message = kAbsent.message});
+      const tessera_version absence{.number = get.if_changed ? uint64_t{get.index} + 1 : 0};
+      end(get, {.status = kAbsent.status, .version = absence, .message = kAbsent.message});
     } else if (get.stage != Stage::kFound) {
       hints.forget(get.hash);
       hand_over(get, false);
+    } else if (same(known_version(get), version_of(get.seen())) && !get.slot.expires()) {
+      end(get, {.repeated = 1, .version = version_of(get.seen()), .message = ""});
     } else if (const Fetched* cached = hints.value(get.hash, get.seen())) {
       ++cluster_.stats().cache_hits;
       conclude(get, Fetched(*cached));

@@ -23,7 +23,7 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
 
   GetBatch(Cluster& cluster, Results& results, Owner& owner, uint32_t shard, size_t likely_gets);
 
-  void add(uint64_t tag, Bytes key, KeyHash hash, uint32_t timeout_ms);
+  void add(const tessera_request& given, KeyHash hash, uint32_t timeout_ms);
   size_t size() const { return gets_.size(); }
   uint32_t shard() const { return shard_number_; }
 
@@ -45,17 +45,22 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
     KeyHash hash;
     Slot slot;
     uint64_t tag;
-    uint32_t index;
+    uint32_t index;  // In kBuckets, the sum of the versions seen, which any write to the key would raise.
     uint32_t timeout_ms;
     uint32_t key_at;
     uint32_t twin;  // The next get of the same key, or 0.
     uint16_t key_size;
     Stage stage;
+    bool if_changed;  // Then the caller's version follows the key.
 
     Sighting seen() const { return {index, slot}; }
   };
 
   Bytes key_of(const Get& get) const { return {keys_.data() + get.key_at, get.key_size}; }
+  tessera_version known_version(const Get& get) const {
+    return get.if_changed ? load<tessera_version>(&keys_[get.key_at + get.key_size]) : tessera_version{};
+  }
+  bool asks_the_same(const Get& one, const Get& other) const;
   void pair_twins();
   void ask_for_slots(Round& round, Link& home);
   void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) override;

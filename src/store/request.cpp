@@ -27,6 +27,7 @@ const char* find_misuse(const tessera_request& given) {
   if (given.expiry > TESSERA_EXPIRY_AT) return "unknown kind of expiry";
   if (given.op == TESSERA_UPDATE && given.update == nullptr) return "an update needs a function";
   if (given.op == TESSERA_EXPIRE && given.expiry < TESSERA_EXPIRY_NEVER) return "an expire needs an expiry";
+  if (given.if_changed != 0 && given.op != TESSERA_GET) return "only a get takes if_changed";
   if (!is_write(given.op) && (given.condition != TESSERA_ALWAYS || given.expiry != TESSERA_EXPIRY_DEFAULT)) {
     return "a get or a scan takes no condition and no expiry";
   }

@@ -114,7 +114,7 @@ class Store::Impl final : GetBatch::Owner {
       batch = new GetBatch(cluster_, results_, *this, shard, last_size + (last_size / 2) + 1);
       fresh_batches_.push_back(*batch);
     }
-    batch->add(given.tag, bytes(given.key), hash, static_cast<uint32_t>(timeout / 1ms));
+    batch->add(given, hash, static_cast<uint32_t>(timeout / 1ms));
     results_.count_request(given.key.size);
     return TESSERA_OK;
   }

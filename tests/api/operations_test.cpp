@@ -54,6 +54,43 @@ TEST_F(Operations, Conditions) {
   }
 }
 
+TEST_F(Operations, AGetIfChangedSendsOnlyWhatIsNew) {
+  std::vector<std::string> keys(200);
+  for (size_t i = 0; i < keys.size(); ++i) keys[i] = "key:" + std::to_string(i);
+  std::vector<Answer> last(keys.size());
+  const auto look = [&] {
+    std::vector<Request> gets;
+    gets.reserve(keys.size());
+    for (size_t i = 0; i < keys.size(); ++i)
+      gets.push_back(Request::get(keys[i]).if_changed(last[i].version));
+    return std::exchange(last, client.call_all(gets));
+  };
+  Client other = open();
+  look();
+  std::vector<Answer> before = look();
+  EXPECT_TRUE(last[0].absent() && last[0].version != tessera_version{} &&
+              last[0].version == before[0].version);
+  EXPECT_THAT(client.put_if_version(keys[0], "x", last[0].version), ended(TESSERA_CONFLICT));
+
+  EXPECT_THAT(other.put(keys[0], "brief"), is_ok());
+  EXPECT_THAT(other.erase(keys[0]), is_ok());
+  for (size_t i = 1; i <= 3; ++i) EXPECT_THAT(other.put(keys[i], "old"), is_ok());
+  EXPECT_THAT(other.call(Request::put(keys[4], "old").expire_after(std::chrono::hours(1))), is_ok());
+  before = look();
+  EXPECT_TRUE(last[0].absent() && last[0].version != before[0].version);
+  EXPECT_EQ(last[1].value, "old");
+
+  EXPECT_THAT(other.put(keys[2], "new"), is_ok());
+  EXPECT_THAT(other.erase(keys[3]), is_ok());
+  before = look();
+  EXPECT_TRUE(last[1].found() && last[1].repeated && last[1].value.empty() &&
+              last[1].version == before[1].version);
+  EXPECT_TRUE(!last[2].repeated && last[2].value == "new");
+  EXPECT_TRUE(last[3].absent());
+  EXPECT_EQ(last[4].value, "old") << "only the record tells whether it has expired";
+  EXPECT_THAT(client.call(Request::put("k", "v").if_changed({})), ended(TESSERA_INVALID));
+}
+
 TEST_F(Operations, Increment) {
   EXPECT_EQ(client.increment("n").counter, 1);
   EXPECT_EQ(client.increment("n", -43).counter, -42);

@@ -120,6 +120,49 @@ TEST_F(GatewayOnCluster, RacingTransactionsLoseNoUpdate) {
   EXPECT_EQ(connect()("GET gold"), bulk("800"));
 }
 
+// Enough reads to go through the library's batches. A key is absent whenever its turn is over or yet to come.
+TEST_F(GatewayOnCluster, PipelinedReadsKeepTheirOrderWhileKeysChangeAndAHomeIsKilled) {
+  constexpr int kKeys = 24;
+  const auto key = [](int turn) { return "turn:" + std::to_string(turn % kKeys); };
+  connect()("SET clock 0");
+  const std::jthread writer([&](const std::stop_token& stop) {
+    RawClient redis = connect();
+    const auto insist = [&](const std::string& line) {
+      while (redis(line).starts_with('-') && !stop.stop_requested()) continue;
+    };
+    for (int turn = 1; !stop.stop_requested(); ++turn) {
+      insist("SET " + key(turn) + " " + std::to_string(turn));
+      insist("SET clock " + std::to_string(turn));
+      insist("DEL " + key(turn - 1));
+    }
+  });
+  std::future<void> failover = std::async(std::launch::async, [&] {
+    cluster.kill(home());
+    cluster.wait_until_whole();
+  });
+
+  RawClient redis = connect();
+  const auto number = [&] {
+    const std::string reply = redis.reply();
+    return reply == "$-1\r\n" ? 0 : std::stoi(reply.substr(reply.find('\n')));
+  };
+  std::string reads = "GET clock\r\n";
+  for (int i = 0; i < kKeys; ++i) reads += "GET " + key(i) + "\r\nGET clock\r\n";
+  for (int now = 0; now < 3000 || failover.wait_for(0s) != std::future_status::ready;) {
+    redis.send(reads);
+    now = number();
+    for (int i = 0; i < kKeys; ++i) {
+      const int turn = number();
+      const int before = std::exchange(now, number());
+      ASSERT_GE(now, before);
+      ASSERT_TRUE(turn == 0 || (turn >= before - 1 && turn <= now + 1))
+          << before << ' ' << turn << ' ' << now;
+      ASSERT_FALSE(turn == 0 && before > 0 && before == now && now % kKeys == i) << "absent in turn " << now;
+    }
+  }
+  failover.get();
+}
+
 // Returns the number of increments that were acknowledged.
 long long count_with_hiredis(const std::string& port, const std::filesystem::path& stop_file) {
   const std::unique_ptr<redisContext, void (*)(redisContext*)> context(

@@ -73,6 +73,7 @@ struct Data {
       return each.second.expires_at_ms != 0 && each.second.expires_at_ms <= now_ms;
     });
     tessera_result result{.tag = pending.request.tag, .message = "as scripted"};
+    const bool if_changed = pending.request.if_changed != 0;
     if (pending.key.starts_with("down:")) {
       result.status = TESSERA_UNAVAILABLE;
     } else if (pending.key.starts_with("full:") && writes(pending)) {
@@ -87,8 +88,13 @@ struct Data {
       result.entry_count = pending.entries.size();
     } else if (const auto found = keys.find(pending.key); found == keys.end()) {
       result.status = TESSERA_ABSENT;
+      if (if_changed && versions % 2 == 0) result.version = {0, versions + 1};
     } else if (pending.request.op == TESSERA_DELETE) {
       keys.erase(found);
+    } else if (if_changed && pending.request.version.number == found->second.version &&
+               pending.request.version.slot == 1) {
+      result.repeated = 1;
+      result.version = pending.request.version;
     } else {
       result.value = c_bytes(pending.value = found->second.value);
       result.expires_at_ms = found->second.expires_at_ms;
