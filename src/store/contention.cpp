@@ -10,6 +10,8 @@ constexpr Duration kAskAfter = 20ms;
 constexpr Duration kLongestPause = 80ms;
 // The few that have waited this long look more often again.
 constexpr Duration kOverdue = 300ms;
+// A fault ages all writers alike, and must not make them equals.
+constexpr Duration kClearlyOlder = 100ms;
 // Enough for a client that polls 20 times a second to claim, log and publish.
 constexpr Duration kMostPatience = 400ms;
 
@@ -28,13 +30,14 @@ bool Contention::is_stale(Sighting seen) {
       std::min<uint64_t>(seen.slot.claims() - 1, number - std::min(number, left_by_fault_));
   const Duration round_trip = shard_.priorities().round_trip();
   const Duration patience = (kLeastPatience + (4 * round_trip)) * (1 << std::min<uint64_t>(overtaken, 7));
-  return now - watched->since >= std::min(patience, kMostPatience + (8 * round_trip));
+  const Duration most = kMostPatience + (8 * round_trip);
+  return now - watched->since >= (follows_another_ ? most : std::min(patience, most));
 }
 
 // Its holder sits out the write that is under way, looks, and then makes its own.
 bool Contention::priority_is_stale() const {
   const Priorities& priorities = shard_.priorities();
-  return shard_.cluster().env().now() - priorities.of(key_).since >
+  return shard_.cluster().env().now() - priorities.since(place()) >
          kMostPatience + (12 * priorities.round_trip());
 }
 
@@ -43,7 +46,7 @@ bool Contention::must_stand_back(const Route& route) {
   if (priority.ticket == 0 || priority.ticket == ticket_ || priority.key != key_) return false;
   if (!priority_is_stale()) return true;
   TESSERA_PROBE("stale priority cleared");
-  shard_.priorities().swap(route, key_, priority, {});
+  shard_.priorities().swap(route, place(), priority, {});
   return false;
 }
 
@@ -51,6 +54,7 @@ bool Contention::must_stand_back(const Route& route) {
 void Contention::note_fault() {
   losing_since_.reset();
   after_fault_ = true;
+  follows_another_ = false;
 }
 
 void Contention::count_loss() {
@@ -76,27 +80,32 @@ bool Contention::press(const Route& route) {
   if (losses_ == 0 || priority.ticket == ticket_) return false;
   const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;
+  const bool asked_before = asked_.has_value();
   if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket_};
   // Taking it from a writer of about the same age would only waste that one's turn.
-  const bool much_older = static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > age / 4;
-  if (priority.ticket != 0 && !much_older && !priority_is_stale()) return false;
+  const bool much_older =
+      static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > std::min(age / 4, kClearlyOlder);
+  const bool passed_on = priority.ticket != 0 && priority.since_ms == 0;
+  if (priority.ticket != 0 && !much_older && !passed_on && !priority_is_stale()) return false;
   TESSERA_PROBE("priority asked for");
-  shard_.priorities().swap(route, key_, priority, *asked_);
+  follows_another_ = passed_on && priority.key == key_ && !priority_is_stale();
+  if (place() != asked_at_ && asked_before) withdraw(route);
+  asked_at_ = place();
+  shard_.priorities().swap(route, asked_at_, priority, *asked_);
   return true;
 }
 
-void Contention::look(Round& round, const Route& route) {
-  looked_at_ = shard_.cluster().env().now();
-  shard_.priorities().read(round, route, key_, shown_);
-}
-
-void Contention::looked() {
-  shard_.priorities().note(key_, shown_);
-  shard_.priorities().note_round_trip(shard_.cluster().env().now() - looked_at_);
+// The next in line is then chosen while this write is made. Otherwise every second turn would go to whoever
+// looked first.
+void Contention::pass_on(const Route& route) {
+  if (!asked_ || priority().ticket != ticket_) return;
+  passed_on_ = true;
+  shard_.priorities().swap(route, asked_at_, *asked_, {key_, 0, ticket_});
 }
 
 void Contention::withdraw(const Route& route) {
-  if (asked_) shard_.priorities().swap(route, key_, *asked_, {});
+  if (asked_) shard_.priorities().swap(route, asked_at_, *asked_, {});
+  if (passed_on_) shard_.priorities().swap(route, asked_at_, {key_, 0, ticket_}, {});
 }
 
 }  // namespace tessera

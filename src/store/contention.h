@@ -22,10 +22,9 @@ class Contention {
   Duration back_off();
   // Asks for priority if it has been losing for a while, and says whether it did.
   bool press(const Route& route);
+  // It has the claim now, and lets any writer that has waited take the priority word.
+  void pass_on(const Route& route);
   void withdraw(const Route& route);
-  // Adds the key's priority word to a look at its slot, and takes note of both once they are answered.
-  void look(Round& round, const Route& route);
-  void looked();
 
  private:
   struct Watched {
@@ -33,7 +32,8 @@ class Contention {
     uint64_t number;
     Time since;
   };
-  const PriorityWord& priority() const { return shard_.priorities().of(key_).word; }
+  uint32_t place() const { return shard_.priorities().place_of(key_); }
+  const PriorityWord& priority() const { return shard_.priorities().at(place()); }
   bool priority_is_stale() const;
 
   Shard& shard_;
@@ -42,9 +42,10 @@ class Contention {
   Time begin_;
   std::optional<Time> losing_since_;
   uint32_t losses_ = 0;
-  Time looked_at_;
-  PriorityWord shown_;
   std::optional<PriorityWord> asked_;
+  uint32_t asked_at_ = 0;  // The place.
+  bool passed_on_ = false;
+  bool follows_another_ = false;  // Whose claim it then leaves alone, however slow that writer is.
   bool after_fault_ = false;
   uint64_t left_by_fault_ = 0;  // The number of the first claim that was seen after it.
   std::vector<Watched> watched_;

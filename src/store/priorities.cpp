@@ -3,6 +3,7 @@
 namespace tessera {
 namespace {
 
+constexpr uint32_t kPlacesForAKey = 8;
 // Far less than a writer waits before it asks for priority.
 constexpr Duration kBetweenRefreshes = 5ms;
 // A look that takes longer met a fault, and tells nothing of the network.
@@ -10,9 +11,22 @@ constexpr Duration kSlowestRoundTrip = 250ms;
 
 }  // namespace
 
-void Priorities::swap(const Route& route, uint32_t key, PriorityWord from, PriorityWord to) const {
+uint32_t Priorities::place_of(uint32_t key) const {
+  std::optional<uint32_t> free;
+  for (uint32_t step = 0; any_ && step < kPlacesForAKey; ++step) {
+    const uint32_t place = (key + step) % kPriorityWords;
+    if (words_[place].ticket == 0) {
+      if (!free) free = place;
+    } else if (words_[place].key == key) {
+      return place;
+    }
+  }
+  return free.value_or(key % kPriorityWords);
+}
+
+void Priorities::swap(const Route& route, uint32_t place, PriorityWord from, PriorityWord to) const {
   Link& home = route.home().peer->link();
-  home.cas(address_of(key), as_word(from), as_word(to));
+  home.cas(address_ + (place * kWordBytes), as_word(from), as_word(to));
   home.flush();
 }
 
@@ -20,25 +34,23 @@ void Priorities::refresh(const Route& route) {
   const Time now = env_.now();
   if (now < refresh_at_) return;
   refresh_at_ = now + kBetweenRefreshes;
-  reads_.spawn(read_all(route.home().peer->shared_link()));
+  reads_.spawn(read_alone(route.home().peer->shared_link()));
 }
 
-Task<> Priorities::read_all(std::shared_ptr<Link> home) {
-  std::array<PriorityWord, kPriorityWords> words;
+Task<> Priorities::read_alone(std::shared_ptr<Link> home) {
+  Words words;
   Round round(Round::kUntilIdle);
-  round.read(*home, address_, mutable_bytes_in(words));
-  if (!co_await round) co_return;
-  for (uint32_t key = 0; key < kPriorityWords; ++key) note(key, words[key]);
+  read(round, *home, words);
+  if (co_await round) note(words);
 }
 
-void Priorities::read(Round& round, const Route& route, uint32_t key, PriorityWord& into) const {
-  round.read(route.home().peer->link(), address_of(key), mutable_bytes_of(into));
-}
-
-void Priorities::note(uint32_t key, PriorityWord word) {
-  Seen& seen = seen_[key % kPriorityWords];
-  if (word.ticket != seen.word.ticket) seen.since = env_.now();
-  seen.word = word;
+void Priorities::note(const Words& words) {
+  any_ = false;
+  for (uint32_t place = 0; place < kPriorityWords; ++place) {
+    if (words[place].ticket != words_[place].ticket) since_[place] = env_.now();
+    any_ = any_ || words[place].ticket != 0;
+  }
+  words_ = words;
 }
 
 void Priorities::note_round_trip(Duration time) {

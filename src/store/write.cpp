@@ -82,11 +82,14 @@ Task<Write::Step> Write::wait_for_others() {
     read.start(round, shard_, *route_, old.slot, kRecordHeaderBytes + key_.size());
   }
   round.read(home(), route_->slot_address(old.index), mutable_bytes_of(word));
-  contention_.look(round, *route_);
+  Priorities::Words priorities;
+  shard_.priorities().read(round, home(), priorities);
+  const Time start = env.now();
   shard_.read_signs(round, home(), signs);
   ++cluster_.stats().round_trips;
   if (!co_await round || !shard_.home_shows_epoch(*route_, signs)) co_return Step::kTrouble;
-  contention_.looked();
+  shard_.priorities().note(priorities);
+  shard_.priorities().note_round_trip(env.now() - start);
   if (RecordCodec::starts_plain(read.bytes(), old, key_, hash_)) cluster_.hints().note(hash_, old, true);
   seen_.slot = route_->loaded(word);
   co_return Step::kSeen;
@@ -247,6 +250,7 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
     co_return step;
   }
 
+  contention_.pass_on(*route_);
   const bool logged_before = logged_.has_value();
   logged_ = {base.index, base.slot.version(),
              logged_ ? std::min(logged_->number, record.version) : record.version, route_->epoch,

@@ -19,6 +19,7 @@ std::vector<Story> stories() {
   std::vector<Story> all = write_stories();
   std::ranges::move(upkeep_stories(), std::back_inserter(all));
   std::ranges::move(damage_stories(), std::back_inserter(all));
+  std::ranges::move(wait_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(control_stories(), std::back_inserter(all));
   return all;

@@ -1,0 +1,66 @@
+#include "stories.h"
+
+namespace tessera::sim {
+namespace {
+
+void tolerate_silence(Stage& stage, uint32_t silence_ms) {
+  stage.edit([=](Spec& spec) { spec.tuning.silence_ms = silence_ms; });
+  stage.await("the keeper knows", [&] { return stage.view().spec.tuning.silence_ms == silence_ms; });
+}
+
+void writers_take_turns_on_a_slow_link(Stage& stage) {
+  constexpr int kWriters = 6;
+  constexpr int kKeys = 3;
+  tolerate_silence(stage, 1000);
+  struct Lane {
+    ClientProcess* client;
+    std::string key;
+    Stage::Pending pending;
+    Duration since;
+  };
+  std::vector<Lane> lanes;
+  for (int writer = 0; writer < kWriters; ++writer) {
+    ClientProcess& client = stage.client();
+    for (int lane = 0; lane < 2 * kKeys; ++lane) lanes.push_back({&client, fmt::format("count{}", lane / 2)});
+  }
+  stage.network.weather.latency = 20ms;
+
+  // A turn is about five round trips of 60 ms, so a round of all writers is under 2 s.
+  for (const Duration end = stage.world.now() + 20s; stage.world.now() < end; stage.world.run_for(10ms)) {
+    for (Lane& lane : lanes) {
+      if (lane.pending && !lane.pending->has_value()) {
+        expect(stage.world.now() - lane.since < 4s, "a writer gets its turn within two rounds");
+        continue;
+      }
+      lane.pending = stage.start(*lane.client, {.op = TESSERA_INCREMENT, .key = lane.key, .delta = 1, .timeout = 10s});
+      lane.since = stage.world.now();
+    }
+  }
+  stage.network.weather = {};
+  for (const Lane& lane : lanes) stage.finish(lane.pending);
+}
+
+void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
+  tolerate_silence(stage, 600);
+  std::vector<ClientProcess*> writers(8);
+  for (ClientProcess*& writer : writers) writer = &stage.client("hot", 5s);
+  stage.standby().machine.pause();
+  std::vector<Stage::Pending> puts;
+  puts.reserve(writers.size());
+  for (ClientProcess* writer : writers) puts.push_back(stage.start(*writer, putting("hot", writer->machine.name)));
+  stage.until_failover();
+  const Duration resumed = stage.world.now();
+  for (const Stage::Pending& put : puts) expect(stage.finish(put).status == TESSERA_OK, "the put is applied");
+  expect(stage.world.now() - resumed < 200ms, "nobody waits long for the claims of the last epoch");
+}
+
+}  // namespace
+
+std::vector<Story> wait_stories() {
+  return {
+      {"WritersTakeTurnsOnASlowLink", writers_take_turns_on_a_slow_link, {.fold_age_ms = 10}, {}},
+      {"ClaimsPileUpWhileAStandbyIsSilent", claims_pile_up_while_a_standby_is_silent, {}, {}},
+  };
+}
+
+}  // namespace tessera::sim
