@@ -59,7 +59,9 @@ Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
   if (as_word(shown.reservation) != as_word(reservation_)) reservation_since_ = shard_.cluster().env().now();
   reservation_ = shown.reservation;
   pace_ = std::min(shown.pace_us, LogSigns::kLongestPaceUs) * 1us;
-  crowded_ = pace_ > 0ns || static_cast<size_t>(std::ranges::count(window_, Word{})) * 3 < window_.size();
+  const auto free = static_cast<size_t>(std::ranges::count(window_, Word{}));
+  crowded_ = pace_ > 0ns || free * 3 < window_.size();
+  full_looks_ = free * 8 < window_.size() ? full_looks_ + 1 : 0;
   heed_reservation();
   co_return true;
 }
@@ -100,9 +102,11 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   const uint32_t needed = units_for(demand.frame_bytes);
   const uint32_t wanted = wanted_units(demand);
   Random& random = shard_.cluster().random();
-  // Writers of large records all read the whole table, so each starts its search somewhere else.
-  Run run = find_free_run(is_large(needed) ? static_cast<uint32_t>(random.below(window_.size())) : 0, wanted);
-  if (run.units < needed && is_large(needed)) run = find_free_run(0, wanted);
+  // Writers of large records all read the whole table, and those that have lost a race may share a window. So
+  // each starts its search somewhere else.
+  const bool anywhere = is_large(needed) || misses_ > 1;
+  Run run = find_free_run(anywhere ? static_cast<uint32_t>(random.below(window_.size())) : 0, wanted);
+  if (run.units < needed && anywhere) run = find_free_run(0, wanted);
   if (run.units < needed) {
     TESSERA_PROBE("no chunk to be had");
     if (needed > 1 && needed <= window_.size() && misses_ > 3 && demand.waited >= kBeforeReserving)

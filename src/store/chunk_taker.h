@@ -28,6 +28,8 @@ class ChunkTaker {
   Task<bool> look(std::shared_ptr<Route> route, Demand demand);
   Task<Result> take(std::shared_ptr<Route> route, Demand demand, std::shared_ptr<Chunk>& chunk);
   Time taken_at() const { return taken_at_; }
+  // Whether writes outrun folding. A line also stands for a failover, a slow link or one long run.
+  bool overloaded() const { return pace_ >= std::chrono::milliseconds(10) || full_looks_ >= 4; }
   // When the pace that was last seen allows another chunk.
   Time next_turn() const;
   // Tries in a row that found no room.
@@ -58,6 +60,7 @@ class ChunkTaker {
   Shard& shard_;
   std::vector<std::shared_ptr<Link>> links_;
   uint32_t first_ = 0;
+  uint32_t full_looks_ = 0;   // In a row.
   std::vector<Word> window_;  // Of the home's chunk table, from `first_`.
   bool crowded_ = false;
   Duration pace_{0};

@@ -13,6 +13,7 @@ constexpr Cause kLogFull{TESSERA_UNAVAILABLE,
 constexpr Duration kLongestPause = 50ms;
 // A line this slow is long enough to keep the log full. A longer one would only bring deadlines nearer.
 constexpr Duration kStuckAfter = 250ms;
+constexpr Duration kStuckWithoutOverload = 5s;
 
 }  // namespace
 
@@ -140,7 +141,8 @@ bool LogWriter::line_is_stuck() const {
   const Time now = env_.now();
   if (now - missed_at_ > kStuckAfter) return false;
   const auto first = std::ranges::find_if_not(line_, &Waiter::abandoned);
-  return first != line_.end() && now - first->since > kStuckAfter;
+  return first != line_.end() &&
+         now - first->since > (taker_.overloaded() ? kStuckAfter : kStuckWithoutOverload);
 }
 
 ChunkTaker::Demand LogWriter::demand(bool ahead) const {

@@ -67,8 +67,13 @@ Task<bool> Folder::poll() {
                         (TESSERA_MUTANT(closed_anywhere) && is_closed(watches_[copies[1].salt].table[unit]));
     if (closed && ChunkEntry(word).units() > 0) closed_.push_back(unit);
   }
+  // A writer waits for the run that it has reserved, so what lies there goes first.
+  const auto elsewhere = [&](uint32_t head) {
+    return head >= reservation_.first + reservation_.units ||
+           head + ChunkEntry(home().table[head]).units() <= reservation_.first;
+  };
   std::ranges::sort(closed_, std::greater(),
-                    [&](uint32_t head) { return std::pair(home().since[head], head); });
+                    [&](uint32_t head) { return std::tuple(elsewhere(head), home().since[head], head); });
   tenure_.report().log_bytes = units * tenure_.geometry().log_unit_bytes;
   schedule_poll();
   co_return co_await pace_writers();
