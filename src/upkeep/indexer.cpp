@@ -8,14 +8,26 @@ bool Indexer::copy_due() const {
   return !std::ranges::all_of(tenure_.view().copies, &Copy::complete) || !tenure_.view().retired.empty();
 }
 
+Task<> Indexer::copy_part(std::vector<Copy> targets, uint64_t first, bool& good) {
+  if (!co_await copy_slots(tenure_, tenure_.home(), std::move(targets), first)) good = false;
+}
+
 Task<bool> Indexer::copy_more() {
   if (std::exchange(copying_in_epoch_, tenure_.view().epoch) != tenure_.view().epoch) copied_slots_ = 0;
   if (copied_slots_ < tenure_.layout().slots()) {
     std::vector<Copy> targets;
     std::ranges::remove_copy_if(tenure_.standbys(), std::back_inserter(targets), &Copy::complete);
-    if (!co_await copy_slots(tenure_, tenure_.home(), std::move(targets), copied_slots_)) co_return false;
-    copied_slots_ += kSlotsPerStep;
-    co_return true;
+    // Nothing is folded until this is done, so it must not wait for one round trip at a time.
+    constexpr int kPartsAtOnce = 8;
+    bool good = true;
+    uint64_t first = copied_slots_;
+    TaskGroup parts(tenure_.env());
+    for (int part = 0; part < kPartsAtOnce && first < tenure_.layout().slots();
+         ++part, first += kSlotsPerStep)
+      parts.spawn(copy_part(targets, first, good));
+    co_await parts.join();
+    if (good) copied_slots_ = first;
+    co_return good;
   }
   TESSERA_PROBE("index copied");
   View next = tenure_.view();

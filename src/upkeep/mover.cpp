@@ -7,7 +7,7 @@ namespace {
 
 // Small enough that a client's READ does not wait long behind one, and that its sources stay cached.
 constexpr uint64_t kPartBytes = 128 * kKiB;
-constexpr uint64_t kPartsAtOnce = 4;
+constexpr uint64_t kLanes = 6;
 
 }  // namespace
 
@@ -66,14 +66,18 @@ void Mover::plan() {
                     [](const Block& block) { return std::tuple(block.lost, block.segment, block.column); });
 }
 
-Task<> Mover::copy_part(const Segment& segment, uint32_t column, Column target, uint64_t offset,
-                        MutableBytes room, bool& good) {
-  Link* link = co_await tenure_.reader().read_column(segment, column, offset, room)
-                   ? tenure_.if_up(target.member)
-                   : nullptr;
-  Round round;
-  if (link != nullptr) round.write(*link, tenure_.reader().address(target, offset), bytes_in(room));
-  if (link == nullptr || !co_await round) good = false;
+// Each lane takes the next part when its last is written, so some read while others decode and write.
+Task<> Mover::copy_parts(Copying& copying, MutableBytes room) {
+  while (copying.good && copying.next < copying.size) {
+    const uint64_t offset = std::exchange(copying.next, copying.next + room.size());
+    const MutableBytes part = room.first(std::min(room.size(), copying.size - offset));
+    const bool read = co_await tenure_.reader().read_column(copying.segment, copying.column, offset, part);
+    Link* link = read ? tenure_.if_up(copying.target.member) : nullptr;
+    Round round;
+    if (link != nullptr) round.write(*link, tenure_.reader().address(copying.target, offset), bytes_in(part));
+    // A failover must not wait for a large block.
+    if (link == nullptr || !co_await round || tenure_.disturbed()) copying.good = false;
+  }
 }
 
 Task<bool> Mover::move_next() {
@@ -89,31 +93,29 @@ Task<bool> Mover::move_next() {
 
   const Time start = tenure_.env().now();
   const uint64_t size = state->segment.stripes * tenure_.geometry().cell_bytes;
-  Column target{*member};
-  bool good = co_await extents_.take_block(target);
-  const MutableBytes room = scratch_.resize(kPartsAtOnce * kPartBytes);
-  for (uint64_t offset = 0; offset < size && good;) {
-    TaskGroup parts(tenure_.env());
-    for (uint64_t part = 0; part < kPartsAtOnce && offset < size; ++part, offset += kPartBytes) {
-      parts.spawn(copy_part(state->segment, block.column, target, offset,
-                            room.subspan(part * kPartBytes, std::min(kPartBytes, size - offset)), good));
-    }
-    co_await parts.join();
-    // A failover must not wait for a large block.
-    good = good && !tenure_.disturbed();
-  }
-  if (!good) extents_.ask_for_sweep();
-  if (!good) co_return false;
+  Copying copying{.segment = state->segment, .column = block.column, .target = {*member}, .size = size};
+  copying.good = co_await extents_.take_block(copying.target);
+  const uint64_t part_bytes = std::min(kPartBytes, tenure_.geometry().extent_bytes / 8);
+  const MutableBytes room = scratch_.resize(kLanes * part_bytes);
+  TaskGroup lanes(tenure_.env());
+  for (uint64_t lane = 0; lane < kLanes; ++lane)
+    lanes.spawn(copy_parts(copying, room.subspan(lane * part_bytes, part_bytes)));
+  co_await lanes.join();
+  if (!copying.good) extents_.ask_for_sweep();
+  if (!copying.good) co_return false;
 
   TESSERA_PROBE("block moved");
   if (tenure_.view().is_up(state->segment.columns[block.column].member)) extents_.ask_for_sweep();
-  state->segment.columns[block.column] = target;
+  state->segment.columns[block.column] = copying.target;
   report.moved_bytes += size;
   if (const uint64_t rate = tenure_.tuning().rebuild_mib_per_s * kMiB; rate > 0) {
     const double seconds =
         static_cast<double>(size * shards_in_group(tenure_.view())) / static_cast<double>(rate);
     not_before_ = start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
   }
+  // Writers are about to wait for folding, which then gets two thirds of the time.
+  if (const Time now = tenure_.env().now(); report.log_bytes > tenure_.geometry().log_bytes / 2)
+    not_before_ = std::max(not_before_, now + (2 * (now - start)));
   co_return co_await segments_.save_home_last(block.segment);
 }
 

@@ -25,12 +25,19 @@ class Mover {
     bool lost;
     uint64_t bytes;
   };
+  struct Copying {
+    const Segment& segment;
+    uint32_t column;
+    Column target;
+    uint64_t size;
+    uint64_t next = 0;
+    bool good = true;
+  };
   using Free = std::map<uint32_t, uint64_t>;
 
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles) const;
-  Task<> copy_part(const Segment& segment, uint32_t column, Column target, uint64_t offset, MutableBytes room,
-                   bool& good);
+  Task<> copy_parts(Copying& copying, MutableBytes room);
 
   Tenure& tenure_;
   SegmentTable& segments_;
