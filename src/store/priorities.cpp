@@ -6,6 +6,7 @@ namespace {
 constexpr uint32_t kPlacesForAKey = 8;
 // Far less than a writer waits before it asks for priority.
 constexpr Duration kBetweenRefreshes = 5ms;
+constexpr Duration kWhileAnyWaits = 100us;
 // A look that takes longer met a fault, and tells nothing of the network.
 constexpr Duration kSlowestRoundTrip = 250ms;
 
@@ -33,7 +34,7 @@ void Priorities::swap(const Route& route, uint32_t place, PriorityWord from, Pri
 void Priorities::refresh(const Route& route) {
   const Time now = env_.now();
   if (now < refresh_at_) return;
-  refresh_at_ = now + kBetweenRefreshes;
+  refresh_at_ = now + (any_ ? kWhileAnyWaits : kBetweenRefreshes);
   reads_.spawn(read_alone(route.home().peer->shared_link()));
 }
 
@@ -51,6 +52,7 @@ void Priorities::note(const Words& words) {
     any_ = any_ || words[place].ticket != 0;
   }
   words_ = words;
+  if (any_) refresh_at_ = std::min(refresh_at_, env_.now() + kWhileAnyWaits);
 }
 
 void Priorities::note_round_trip(Duration time) {
