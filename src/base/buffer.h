@@ -46,7 +46,10 @@ class Buffer {
 class Scratch {
  public:
   MutableBytes resize(size_t size) {
-    if (buffer_.size() < size || !buffer_) buffer_ = Buffer(size + (size / 4));
+    if (buffer_.size() < size || !buffer_) {
+      buffer_ = Buffer(size + (size / 4));
+      pool::prefer_huge_pages(buffer_.data(), buffer_.size());
+    }
     return {buffer_.data(), size};
   }
 

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include <memory>
 #include <mutex>
 #include <utility>
 
@@ -70,3 +71,9 @@ void refill(size_t size_class, size_t size, FreeList& list) {
 }
 
 }  // namespace tessera::pool::detail
+
+void tessera::pool::prefer_huge_pages(char* block, size_t bytes) {
+  void* start = block;
+  if (std::align(detail::kSlabBytes, detail::kSlabBytes, start, bytes) != nullptr)
+    madvise(start, bytes / detail::kSlabBytes * detail::kSlabBytes, MADV_HUGEPAGE);
+}

@@ -82,6 +82,9 @@ inline void release(void* block, size_t bytes) {
 using detail::allocate;
 using detail::release;
 
+// For a long-lived block of many megabytes that is read from end to end.
+void prefer_huge_pages(char* block, size_t bytes);
+
 template <class T>
 struct Allocator {
   using value_type = T;

@@ -52,34 +52,32 @@ bool LogWriter::promise(Ticket& ticket, uint64_t bytes) {
 
 bool LogWriter::has_room(const std::shared_ptr<Route>& route, uint64_t bytes, Ticket& ticket) {
   if (route != shard_.route() || held_.empty()) return false;
-  const Held& oldest = held_.front();
-  if (oldest.chunk->broken()) {
+  if (held_.front().chunk->broken()) {
     held_.erase(held_.begin());
     watch_expiry();
     return has_room(route, bytes, ticket);
   }
-  // Only a writer that is filling its chunk briskly holds a second: slow ones are many.
-  if (held_.size() == 1 && !taking_ && oldest.chunk->room() < oldest.chunk->size() / 2) {
-    const Time now = env_.now();
-    if (now - oldest.taken_at < lifetime() / 3 && now - missed_at_ > kLongestPause / 2)
-      tasks_.spawn(take(true));
-  }
+  take_ahead(low_water_bytes_ / 3);
   return (ticket.served_ || line_.empty()) && promise(ticket, bytes);
 }
 
 void LogWriter::prepare() {
   if (held_.empty() && !taking_) tasks_.spawn(take(false));
+  // From a batch's first round, a take ends within that batch. Other writers then seldom get in between.
+  take_ahead(low_water_bytes_);
+}
+
+void LogWriter::take_ahead(uint64_t below_bytes) {
+  if (!taking_ && room() < below_bytes && env_.now() - missed_at_ > kLongestPause / 2)
+    tasks_.spawn(take(true));
 }
 
 std::shared_ptr<Chunk> LogWriter::chunk_for(uint64_t bytes) {
   const uint64_t unit_bytes = shard_.geometry().log_unit_bytes;
   const size_t count = held_.size();
   auto held = held_.begin();
-  while (held->chunk->room() < bytes) {
-    if (env_.now() - held->taken_at < lifetime() / 4)
-      usual_bytes_ = std::max(usual_bytes_, held->chunk->size() * 2);
-    held = held->chunk->room() < unit_bytes ? held_.erase(held) : held + 1;
-  }
+  while (held->chunk->room() < bytes) held = held->chunk->room() < unit_bytes ? held_.erase(held) : held + 1;
+  appended_bytes_ += bytes;
   // A chunk that has no room for another frame like this one is better folded than kept.
   std::shared_ptr<Chunk> chunk = held->chunk;
   if (bytes >= unit_bytes && chunk->room() < 2 * bytes && room() >= promised_bytes_ + chunk->room())
@@ -89,7 +87,6 @@ std::shared_ptr<Chunk> LogWriter::chunk_for(uint64_t bytes) {
 }
 
 void LogWriter::on_expiry() {
-  usual_bytes_ = (held_.front().chunk->size() - held_.front().chunk->room()) / 2;
   held_.erase(held_.begin());
   watch_expiry();
 }
@@ -162,6 +159,23 @@ Duration LogWriter::pause() {
   return (usual / 2) + Duration(shard_.cluster().random().below(usual.count()));
 }
 
+// A chunk should last about two fifths of its lifetime: what it has not filled is kept from others.
+void LogWriter::plan_sizes() {
+  const Time now = env_.now();
+  const Duration span = std::max<Duration>(now - appending_since_, lifetime() / 20);
+  const auto bytes_in = [&](Duration time) {
+    return static_cast<uint64_t>(static_cast<double>(appended_bytes_) * (1.0 * time / span));
+  };
+  usual_bytes_ = bytes_in(lifetime() * 2 / 5);
+  // Only a brisk writer holds a second chunk: slow ones are many.
+  low_water_bytes_ = usual_bytes_ > shard_.geometry().log_unit_bytes / 2
+                         ? std::min(usual_bytes_, shard_.geometry().log_bytes / 256) * 2 / 5
+                         : 0;
+  if (span <= lifetime()) return;
+  appended_bytes_ = bytes_in(lifetime() / 2);
+  appending_since_ = now - (lifetime() / 2);
+}
+
 Task<> LogWriter::take(bool ahead) {
   taking_ = true;
   co_await sleep_for(env_, 0ns);  // The rest of the batch may add to what is wanted.
@@ -186,6 +200,7 @@ Task<> LogWriter::take(bool ahead) {
 }
 
 Task<Result> LogWriter::try_take(std::shared_ptr<Route> route, bool ahead) {
+  plan_sizes();
   if (!co_await taker_.look(route, demand(ahead))) co_return Result::kTrouble;
   std::shared_ptr<Chunk> chunk;
   const Result result = co_await taker_.take(route, demand(ahead), chunk);

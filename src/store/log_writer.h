@@ -65,7 +65,9 @@ class LogWriter {
   void call(Waiter& waiter, bool turned_away);
   void tell_of_full_log();
   ChunkTaker::Demand demand(bool ahead) const;
+  void take_ahead(uint64_t below_bytes);
   Duration pause();
+  void plan_sizes();
   Task<> take(bool ahead);
   Task<ChunkTaker::Result> try_take(std::shared_ptr<Route> route, bool ahead);
   Duration lifetime() const;
@@ -79,7 +81,10 @@ class LogWriter {
   List<Waiter> line_;
   uint64_t promised_bytes_ = 0;
   uint64_t waiting_bytes_ = 0;
-  uint64_t usual_bytes_ = 0;  // The size that this writer fills in good time.
+  uint64_t usual_bytes_ = 0;      // The size that this writer fills in good time.
+  uint64_t low_water_bytes_ = 0;  // With less room, it takes the next chunk.
+  uint64_t appended_bytes_ = 0;
+  Time appending_since_;
   bool taking_ = false;
   Time missed_at_;
   Time told_at_;

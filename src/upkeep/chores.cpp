@@ -7,7 +7,8 @@ namespace tessera {
 namespace {
 
 constexpr Duration kStockInterval = 1s;
-constexpr Duration kReportInterval = 200ms;
+constexpr Duration kSettles = 10s;
+constexpr Duration kReportInterval = 150ms;
 constexpr Duration kAfterInterruption = 5ms;
 
 }  // namespace
@@ -26,9 +27,12 @@ Chores::Chores(Tenure& tenure)
 Task<Time> Chores::step() {
   busy_ = false;
   const bool finished = co_await work();
-  const bool reported = co_await write_report();
   const Time now = tenure_.env().now();
-  if (!finished || !reported) co_return now + kAfterInterruption;
+  if (!finished) {
+    queue_report();
+    tenure_.link(tenure_.home()).flush();
+    co_return now + kAfterInterruption;
+  }
   // A job that is due and was passed over waits for something, which a loop without a pause would never see.
   co_return busy_ ? now
                   : std::max(std::min(folder_.next_poll(), mover_.due().value_or(Time::max())), now + 1ms);
@@ -52,8 +56,11 @@ Task<bool> Chores::work() {
   if (tenure_.take_newcomers() || new_view) extents_.ask_for_sweep();
   if (extents_.sweep_due() && !co_await extents_.sweep(segments_)) co_return false;
   if (!co_await take_stock()) co_return false;
-  if (tenure_.env().now() >= folder_.next_poll() && !(co_await folder_.poll() && co_await answer_call()))
-    co_return false;
+  if (tenure_.env().now() >= folder_.next_poll()) {
+    queue_report();
+    if (!co_await folder_.poll()) co_return false;
+    answer_call(folder_.call());
+  }
 
   // One job's trouble must not starve those after it.
   bool finished = true;
@@ -95,23 +102,17 @@ Task<bool> Chores::work() {
   co_return finished;
 }
 
-Task<bool> Chores::answer_call() {
-  Link& home = tenure_.link(tenure_.home());
-  Word call;
-  Round round;
-  round.read(home, tenure_.directory().call(tenure_.shard()), mutable_bytes_of(call));
-  if (!co_await round) co_return false;
-  if (call == Word{}) co_return true;
-  home.write(tenure_.directory().call(tenure_.shard()), bytes_of(Word{}));
-  if (call.high != tenure_.view().epoch) co_return true;
+void Chores::answer_call(Word call) {
+  if (call == Word{}) return;
+  tenure_.link(tenure_.home()).write(tenure_.directory().call(tenure_.shard()), bytes_of(Word{}));
+  if (call.high != tenure_.view().epoch) return;
   if (call.low == static_cast<uint64_t>(Call::kGrowIndex)) indexer_.ask_for_growth();
   if (call.low == static_cast<uint64_t>(Call::kClearClaims)) replace_home_ = tenure_.home().salt;
   if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
-  co_return true;
 }
 
 Task<bool> Chores::reclaim_and_fold() {
-  const bool short_of_memory = segments_.weight() > quota_;
+  const bool short_of_memory = segments_.weight() > quota_ + borrowed_;
   const bool idle = tenure_.env().now() - folder_.last_write() > 2 * tenure_.tuning().fold_age_ms * 1ms &&
                     tenure_.report().log_bytes == 0;
   const auto mood = short_of_memory ? Cleaner::Mood::kShortOfMemory
@@ -143,9 +144,17 @@ Task<bool> Chores::take_stock() {
     tenure_.renew_epoch_words();
     co_await extents_.refresh();
     next_stock_ = now + kStockInterval;
-    stock_revision_ = tenure_.view().revision;
+    if (std::exchange(stock_revision_, tenure_.view().revision) != tenure_.view().revision)
+      unsettled_at_ = now;
     quota_ = extents_.quota(segments_).value_or(quota_);
-    mover_.plan();
+    lendable_ =
+        quota_ > 0 && extents_.missing_servers() == 0 ? geometry.log_bytes / geometry.segment_bytes() : 0;
+    // Planning weighs every block against every server, and in a settled shard it finds nothing.
+    if (now < unsettled_at_ + kSettles || now >= planned_at_ + kSettles) {
+      mover_.plan();
+      planned_at_ = now;
+      if (mover_.due()) unsettled_at_ = now;
+    }
     look_for_unused_ = true;
   }
   if (std::exchange(stock_segments_, segments_.all().size()) != segments_.all().size() ||
@@ -155,6 +164,7 @@ Task<bool> Chores::take_stock() {
 
   Report& report = tenure_.report();
   uint64_t needed = 0;
+  uint64_t reclaimable = 0;
   uint64_t cells = 0;
   uint64_t blocks = 0;
   report.garbage_bytes = report.damaged_segments = 0;
@@ -162,6 +172,7 @@ Task<bool> Chores::take_stock() {
     const uint64_t garbage = state.garbage_bytes(geometry);
     needed += (state.open ? state.filled_bytes(geometry) : state.segment.capacity(geometry)) -
               (state.damaged ? 0 : garbage);
+    reclaimable += state.damaged || !segments_.counted() ? 0 : garbage;
     cells += state.segment.stripes * state.segment.columns.size();
     blocks += state.segment.columns.size();
     report.garbage_bytes += segments_.counted() ? garbage : 0;
@@ -169,7 +180,10 @@ Task<bool> Chores::take_stock() {
   }
   // The last twentieth is left to garbage: cleaning cannot get below that at a useful speed.
   report.usable_bytes = quota_ * geometry.segment_bytes() / 20 * 19;
-  const bool overdrawn = segments_.weight() > quota_ + 2;
+  // The room that is kept for a full log is needed only once puts are refused. Until then it holds garbage,
+  // which makes cleaning much cheaper on small servers.
+  borrowed_ = std::min(lendable_, reclaimable / 2 / geometry.segment_bytes());
+  const bool overdrawn = segments_.weight() > quota_ + borrowed_ + 2;
   if (segments_.counted())
     report.full = needed >= report.usable_bytes || overdrawn || !room_for_copy_ || indexer_.stuck() ? 1 : 0;
   tenure_.set_full(report.full != 0);
@@ -186,14 +200,12 @@ Task<bool> Chores::take_stock() {
   co_return co_await tenure_.publish();
 }
 
-Task<bool> Chores::write_report() {
-  if (tenure_.env().now() < next_report_) co_return true;
+// It leaves with the next message to the home.
+void Chores::queue_report() {
+  if (tenure_.env().now() < next_report_) return;
   next_report_ = tenure_.env().now() + kReportInterval;
   tenure_.report().written_at_ms = tenure_.env().wall_ms();
-  Round round;
-  round.write(tenure_.link(tenure_.home()), tenure_.directory().report(tenure_.shard()),
-              bytes_of(tenure_.report()));
-  co_return co_await round;
+  tenure_.link(tenure_.home()).write(tenure_.directory().report(tenure_.shard()), bytes_of(tenure_.report()));
 }
 
 }  // namespace tessera

@@ -27,10 +27,10 @@ class Chores {
 
  private:
   Task<bool> work();
-  Task<bool> answer_call();
+  void answer_call(Word call);
   Task<bool> reclaim_and_fold();
   Task<bool> take_stock();
-  Task<bool> write_report();
+  void queue_report();
   bool heed(Packer::Result result);
 
   Tenure& tenure_;
@@ -48,11 +48,15 @@ class Chores {
   bool look_for_unused_ = false;
   uint64_t replace_home_ = 0;
   uint64_t quota_ = tenure_.geometry().max_segments;
+  uint64_t lendable_ = 0;  // Segments past the quota that garbage may take,
+  uint64_t borrowed_ = 0;  // and that it accounts for now.
   bool room_for_copy_ = true;
   uint64_t swept_revision_ = 0;
   uint64_t stock_revision_ = 0;
   size_t stock_segments_ = 0;
   Time next_stock_;
+  Time unsettled_at_;
+  Time planned_at_;
   Time next_report_;
 };
 

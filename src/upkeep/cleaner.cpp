@@ -80,8 +80,13 @@ Task<Packer::Result> Cleaner::clean_more() {
   if (result != Packer::Result::kMoved) co_return result;
 
   TESSERA_PROBE("segment cleaned");
-  extents_.ask_for_sweep();
-  co_return co_await segments_.erase(victim.segment.id) ? result : Packer::Result::kInterrupted;
+  const Segment emptied = victim.segment;
+  if (!co_await segments_.erase(emptied.id)) {
+    extents_.ask_for_sweep();
+    co_return Packer::Result::kInterrupted;
+  }
+  extents_.release(emptied);
+  co_return result;
 }
 
 }  // namespace tessera

@@ -16,7 +16,7 @@ class Cleaner {
         extents_(extents),
         scratch_(scratch),
         packer_(tenure, segments, extents, tenure.report().cleaned_bytes),
-        walk_(tenure) {}
+        walk_(tenure, kPartBytes) {}
 
   enum class Mood : uint8_t { kBusy, kIdle, kShortOfMemory };
 
@@ -25,6 +25,9 @@ class Cleaner {
   Task<Packer::Result> clean_more();
 
  private:
+  // Each part costs about twenty messages, and pads a stripe.
+  static constexpr uint64_t kPartBytes = 16 * kMiB;
+
   Tenure& tenure_;
   SegmentTable& segments_;
   Extents& extents_;

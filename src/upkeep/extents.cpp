@@ -8,6 +8,8 @@ namespace {
 
 using Use = ExtentEntry::Use;
 
+constexpr Duration kSparesKept = 4s;
+
 bool is_free(const ExtentEntry& entry) { return entry.free(); }
 
 }  // namespace
@@ -32,7 +34,7 @@ Task<> Extents::refresh() {
 std::map<uint32_t, uint64_t> Extents::free_extents() const {
   std::map<uint32_t, uint64_t> free;
   for (const auto& [member, table] : tables_) {
-    if (tenure_.if_up(member) != nullptr) free[member] = table.count(is_free);
+    if (tenure_.if_up(member) != nullptr) free[member] = table.count(is_free) + spares_.count(member);
   }
   return free;
 }
@@ -97,7 +99,25 @@ Task<bool> Extents::extend(Copy& copy, uint64_t extents) {
               copy.extents);
 }
 
+bool Extents::plentiful() const {
+  const uint64_t enough = tenure_.layout().extents() + (uint64_t{2} * shards_in_group(tenure_.view()));
+  return !tables_.empty() && std::ranges::all_of(tables_, [&](const auto& table) {
+    return table.second.count(is_free) >= enough;
+  });
+}
+
+void Extents::release(const Segment& segment) {
+  if (spares_.empty()) spares_until_ = tenure_.env().now() + kSparesKept;
+  for (const Column& column : segment.columns) spares_.emplace(column.member, column.extent);
+  if (spares_.size() > 3 * segment.columns.size() || !plentiful()) ask_for_sweep();
+}
+
 Task<bool> Extents::take_block(Column& column) {
+  if (const auto spare = spares_.find(column.member); spare != spares_.end()) {
+    TESSERA_PROBE("extent reused");
+    column.extent = spares_.extract(spare).mapped();
+    co_return true;
+  }
   std::vector<uint32_t> taken;
   if (!co_await take(column.member, {tenure_.shard(), Use::kBlock, 0}, 1, taken)) co_return false;
   column.extent = taken.front();
@@ -122,6 +142,7 @@ Task<> Extents::sweep_copies() {
 
 Task<bool> Extents::sweep(SegmentTable& segments) {
   TESSERA_CHECK(segments.in_sync(), "a copy's table may still name what would be freed");
+  spares_.clear();
   Places named = places_of_copies();
   for (const auto& [id, state] : segments.all()) {
     for (const Column& column : state.segment.columns) named.emplace(column.member, column.extent);

@@ -19,13 +19,18 @@ class Extents {
   Task<std::optional<Copy>> new_copy(uint32_t member, uint64_t extents);
   Task<bool> extend(Copy& copy, uint64_t extents);
   Task<bool> take_block(Column& column);
+  // Whether every server has so many free that stale tables will do, and no shard misses a few.
+  bool plentiful() const;
+  // Of a segment that no copy's table names. They count as free, and are the next to be taken: freeing and
+  // taking would cost four messages to each server.
+  void release(const Segment& segment);
 
   // Frees every extent of this shard that neither the view nor the table names. Both must be in force.
   Task<bool> sweep(SegmentTable& segments);
   // Frees only the copies that the view does not name, and leaves the tables fresh. A shard that is not
   // serving never sweeps, and each failover that is interrupted leaves some.
   Task<> sweep_copies();
-  bool sweep_due() const { return sweep_due_; }
+  bool sweep_due() const { return sweep_due_ || (!spares_.empty() && tenure_.env().now() >= spares_until_); }
   void ask_for_sweep() { sweep_due_ = true; }
   bool has_extents_on(uint32_t member) const;
 
@@ -35,6 +40,7 @@ class Extents {
   // of one server. While more are out, as many as there is room for.
   // Nothing, if a server that is up was out of reach: its room is then unknown, not zero.
   std::optional<uint64_t> quota(SegmentTable& segments) const;
+  uint32_t missing_servers() const;
   // Whether a server could take a new copy, should one be lost.
   bool has_room_for_copy() const;
 
@@ -52,10 +58,11 @@ class Extents {
   using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
   Places places_of_copies() const;
   Task<bool> sweep_member(uint32_t member, const Places& named, bool blocks_too);
-  uint32_t missing_servers() const;
 
   Tenure& tenure_;
   std::map<uint32_t, Table> tables_;
+  std::multimap<uint32_t, uint32_t> spares_;  // By member.
+  Time spares_until_;
   bool sweep_due_ = true;
 };
 

@@ -1,14 +1,14 @@
 #include "upkeep/folder.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "upkeep/losses.h"
 
 namespace tessera {
 namespace {
 
-// A fold costs about twenty messages, however little it takes. But the room that it frees comes back all at
-// once, so it takes only a part of the log.
-uint64_t round_bytes(const Geometry& geometry) { return std::min(geometry.log_bytes / 6, 8 * kMiB); }
+constexpr uint64_t kLargestFold = 8 * kMiB;
 // When an eighth of the log fills this fast, records could not age long enough to matter.
 constexpr Duration kFlood = 20ms;
 
@@ -50,49 +50,65 @@ Task<bool> Folder::poll() {
   if (std::exchange(epoch_, tenure_.view().epoch) != epoch_) watches_.clear();
   // The home last. A chunk that is closed on a standby, and then missing on the home, has been folded. In
   // the other order it might have been taken, filled and closed between the two READs.
-  const auto& copies = tenure_.view().copies;
-  for (size_t i = copies.size(); i-- > 0;) {
-    if (co_await watch(copies[i])) continue;
+  bool read = true;
+  for (const Copy& standby : tenure_.standbys() | std::views::reverse) read = read && co_await watch(standby);
+  if (!read || !co_await watch_home()) {
     watches_.clear();
     co_return false;
   }
   if (!co_await free_leftovers()) co_return false;
 
+  const Watch& on_home = home();
   uint64_t units = 0;
-  for (uint32_t unit = 0; unit < home().table.size(); ++unit) {
-    const Word word = home().table[unit];
+  closed_bytes_ = 0;
+  for (uint32_t unit = 0; unit < on_home.table.size(); ++unit) {
+    const Word word = on_home.table[unit];
     units += word != Word{} ? 1 : 0;
     // Once it is closed on the home, nothing more can be published from it.
-    const bool closed = is_closed(word) ||
-                        (TESSERA_MUTANT(closed_anywhere) && is_closed(watches_[copies[1].salt].table[unit]));
-    if (closed && ChunkEntry(word).units() > 0) closed_.push_back(unit);
+    const bool closed = is_closed(word) || (TESSERA_MUTANT(closed_anywhere) &&
+                                            is_closed(watches_[tenure_.standbys()[0].salt].table[unit]));
+    if (!closed || ChunkEntry(word).units() == 0) continue;
+    closed_.push_back(unit);
+    closed_bytes_ += chunk_bytes(unit);
   }
   // A writer waits for the run that it has reserved, so what lies there goes first.
   const auto elsewhere = [&](uint32_t head) {
-    return head >= reservation_.first + reservation_.units ||
-           head + ChunkEntry(home().table[head]).units() <= reservation_.first;
+    return head >= signs_.reservation.first + signs_.reservation.units ||
+           head + ChunkEntry(on_home.table[head]).units() <= signs_.reservation.first;
   };
   std::ranges::sort(closed_, std::greater(),
-                    [&](uint32_t head) { return std::tuple(elsewhere(head), home().since[head], head); });
+                    [&](uint32_t head) { return std::tuple(elsewhere(head), on_home.since[head], head); });
   tenure_.report().log_bytes = units * tenure_.geometry().log_unit_bytes;
+  pace_writers();
   schedule_poll();
-  co_return co_await pace_writers();
+  co_return true;
 }
 
-Task<bool> Folder::pace_writers() {
-  const auto closed = static_cast<double>(std::ranges::count_if(home().table, is_closed));
-  const auto free = static_cast<double>(std::ranges::count(home().table, Word{}));
-  // Most writers keep out of the last quarter.
-  const double room = std::max(closed + free - (tenure_.geometry().log_units() / 4.0), 1.0);
-  pacer_.observe(tenure_.env().now(), closed / room, std::exchange(folded_, false));
-
+// What clients have left in the directory comes in the same message as the table.
+Task<bool> Folder::watch_home() {
   Link& link = tenure_.link(tenure_.home());
-  const uint64_t address = tenure_.directory().log_signs(tenure_.shard());
-  const uint64_t pace_us = pacer_.pace_us();
   Round round;
-  round.write(link, address + offsetof(LogSigns, pace_us), bytes_of(pace_us));
-  round.read(link, address, mutable_bytes_of(reservation_));
-  co_return co_await round;
+  round.read(link, tenure_.directory().log_signs(tenure_.shard()), mutable_bytes_of(signs_));
+  round.read(link, tenure_.directory().call(tenure_.shard()), mutable_bytes_of(call_));
+  const bool watched = co_await watch(tenure_.home());
+  co_return co_await round&& watched;
+}
+
+// Most writers keep out of the last quarter.
+uint64_t Folder::free_bytes() const {
+  const uint64_t usual = tenure_.geometry().log_bytes / 4 * 3;
+  return usual - std::min(usual, tenure_.report().log_bytes);
+}
+
+void Folder::pace_writers() {
+  const double backlog =
+      static_cast<double>(closed_bytes_) / static_cast<double>(closed_bytes_ + free_bytes() + 1);
+  pacer_.observe(tenure_.env().now(), backlog, std::exchange(folded_, false));
+  if (std::exchange(signs_.pace_us, pacer_.pace_us()) == pacer_.pace_us()) return;
+  Link& link = tenure_.link(tenure_.home());
+  link.write(tenure_.directory().log_signs(tenure_.shard()) + offsetof(LogSigns, pace_us),
+             bytes_of(signs_.pace_us));
+  link.flush();
 }
 
 // Often enough that writers fill no more than an eighth of the log between two polls.
@@ -148,15 +164,18 @@ Task<bool> Folder::free_leftovers() {
 // Records are left to age, because those that are overwritten meanwhile are never coded.
 bool Folder::due() const {
   if (closed_.empty() || epoch_ != tenure_.view().epoch) return false;
-  return tenure_.env().now() < flooded_until_ || reservation_.ticket != 0 ||
-         tenure_.report().log_bytes > tenure_.geometry().log_bytes * 3 / 8 ||
+  return tenure_.env().now() < flooded_until_ || signs_.pace_us > 0 || signs_.reservation.ticket != 0 ||
+         free_bytes() < tenure_.geometry().log_bytes * 5 / 16 ||
          tenure_.env().now() - home().since[closed_.back()] >= tenure_.tuning().fold_age_ms * 1ms;
 }
 
 Task<Packer::Result> Folder::fold() {
   std::vector<uint32_t> heads;
   uint64_t bytes = 0;
-  for (; !closed_.empty() && bytes < round_bytes(tenure_.geometry()); closed_.pop_back()) {
+  // A fold costs about twenty messages and seven round trips, however little it takes. But the room that it
+  // frees comes back all at once, and a steady pace needs that to be only a part of the log.
+  const uint64_t most = std::min(tenure_.geometry().log_bytes / (signs_.pace_us > 0 ? 3 : 6), kLargestFold);
+  for (; !closed_.empty() && bytes < most; closed_.pop_back()) {
     heads.push_back(closed_.back());
     bytes += chunk_bytes(closed_.back());
   }

@@ -15,6 +15,8 @@ class Folder {
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();
+  // The call word, as the last poll saw it.
+  Word call() const { return call_; }
   Time next_poll() const { return next_poll_; }
 
   // Whether chunks have waited long enough, or the log is filling.
@@ -34,7 +36,9 @@ class Folder {
   void free_entry(Round& round, const Copy& copy, uint32_t unit);
   Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair);
   void schedule_poll();
-  Task<bool> pace_writers();
+  Task<bool> watch_home();
+  uint64_t free_bytes() const;
+  void pace_writers();
   uint64_t chunk_bytes(uint32_t head) const;
   const Watch& home() const { return watches_.at(tenure_.home().salt); }
 
@@ -44,12 +48,14 @@ class Folder {
   uint32_t epoch_ = 0;
   std::map<uint64_t, Watch> watches_;  // By the copy's salt.
   std::vector<uint32_t> closed_;       // The home's closed chunks, the oldest last.
-  uint64_t taken_bytes_ = 0;           // Since the poll before.
+  uint64_t closed_bytes_ = 0;
+  uint64_t taken_bytes_ = 0;  // Since the poll before.
   Time polled_at_;
   Time next_poll_;
   Time last_write_;
   Time flooded_until_;
-  Reservation reservation_;
+  LogSigns signs_;
+  Word call_;
   Pacer pacer_;
   bool folded_ = false;  // Since the last poll.
   Scratch scratch_;

@@ -17,6 +17,7 @@ Task<bool> read_live_slots(Tenure& tenure, std::span<const Candidate> candidates
   }
   if (!co_await round) co_return false;
   slots.clear();
+  slots.reserve(stored.size());
   for (const Word word : stored) slots.emplace_back(word ^ mask);
   co_return true;
 }
@@ -26,7 +27,8 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
   if (!co_await read_live_slots(tenure_, candidates, slots)) co_return Result::kInterrupted;
 
   Result result = Result::kMoved;
-  std::vector<Move> moves;
+  std::vector<Move>& moves = moves_;
+  moves.clear();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
     const auto& [bytes, address] = candidates[i];
@@ -64,10 +66,10 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
   if (const Result written = co_await write_stripes(moves); written != Result::kMoved) co_return written;
   TESSERA_PROBE("stripes written");
   if (TESSERA_MUTANT(free_before_ckpt))
-    co_return co_await move_live_slots(std::move(moves)) ? result : Result::kInterrupted;
+    co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
   if (!co_await write_checkpoints(moves)) co_return Result::kInterrupted;
   TESSERA_PROBE("checkpoints written");
-  co_return co_await move_live_slots(std::move(moves)) ? result : Result::kInterrupted;
+  co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
 }
 
 Task<> Packer::take_block(Column& column, bool& good) {
@@ -120,7 +122,7 @@ Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
     if (can_append(*state)) co_return state;
     state->open = false;
   }
-  co_await extents_.refresh();
+  if (!extents_.plentiful()) co_await extents_.refresh();
   auto planned = plan_segment(record_bytes);
   if (!planned) {
     SegmentState* state = reserve_ == Reserve::kUse ? reopen_segment(record_bytes) : nullptr;
@@ -144,7 +146,6 @@ Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
 
 Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
   const Geometry& geometry = tenure_.geometry();
-  const int64_t wall_ms = tenure_.env().wall_ms();
   for (;;) {
     while (!moves.empty() && moves.front().bytes.empty()) moves = moves.subspan(1);
     if (moves.empty()) co_return Result::kMoved;
@@ -159,51 +160,69 @@ Task<Packer::Result> Packer::write_stripes(std::span<Move> moves) {
     for (; count < moves.size() && start + size + moves[count].bytes.size() <= capacity; ++count) {
       size += moves[count].bytes.size();
     }
-    const MutableBytes data = data_.resize(round_up(size, stripe_bytes));
-    uint64_t offset = 0;
-    for (Move& move : moves.first(count)) {
-      if (move.bytes.empty()) continue;
-      append(&data[offset], move.bytes);
-      if (move.from_log) RecordCodec::move_to_stripe(&data[offset]);
-      if (move.expires_at_ms != 0) state->note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
-      move.new_address = segment_address(geometry, {state->segment.id, start + offset});
-      offset += move.bytes.size();
-    }
-    std::ranges::fill(data.subspan(size), 0);
-    if (size < data.size()) store(&data[size], tenure_.codec().padding_mark(start + size));
-
-    if (!co_await send_stripes(*state, data)) {
+    const uint64_t stripes = divide_up(size, stripe_bytes);
+    pack(*state, moves.first(count), stripes);
+    if (!co_await send_stripes(state->segment, stripes)) {
       // Some columns may hold part of these stripes. Nothing points at them, and nothing ever will.
       state->open = false;
       co_return Result::kInterrupted;
     }
     moved_bytes_ += size;
     moves = moves.subspan(count);
-    state->segment.stripes += static_cast<uint32_t>(data.size() / stripe_bytes);
+    state->segment.stripes += static_cast<uint32_t>(stripes);
     state->segment.packed = !moves.empty();
     state->open = moves.empty();
     if (!co_await segments_.save(state->segment.id)) co_return Result::kInterrupted;
   }
 }
 
-Task<bool> Packer::send_stripes(SegmentState& state, MutableBytes data) {
+// A stripe's parity is computed as soon as it is full, while it is still cached.
+void Packer::pack(SegmentState& state, std::span<Move> moves, uint64_t stripes) {
   const Geometry& geometry = tenure_.geometry();
+  const uint64_t start = state.filled_bytes(geometry);
   const uint64_t stripe_bytes = state.segment.stripe_bytes(geometry);
-  const uint64_t stripes = data.size() / stripe_bytes;
-  const MutableBytes parity = parity_.resize(stripes * geometry.m * geometry.cell_bytes);
+  const uint64_t parity_bytes = geometry.m * geometry.cell_bytes;
+  const int64_t wall_ms = tenure_.env().wall_ms();
+  data_ = data_room_.resize(stripes * stripe_bytes);
+  parity_ = parity_room_.resize(stripes * parity_bytes);
+  ErasureCode& code = tenure_.reader().code(state.segment);
+  uint64_t encoded = 0;
+  const auto encode_up_to = [&](uint64_t end) {
+    for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
+      code.encode_stripe(geometry.cell_bytes, &data_[encoded * stripe_bytes],
+                         &parity_[encoded * parity_bytes]);
+  };
+
+  uint64_t offset = 0;
+  for (Move& move : moves) {
+    if (move.bytes.empty()) continue;
+    append(&data_[offset], move.bytes);
+    if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
+    if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
+    move.new_address = segment_address(geometry, {state.segment.id, start + offset});
+    offset += move.bytes.size();
+    encode_up_to(offset);
+  }
+  std::ranges::fill(data_.subspan(offset), 0);
+  if (offset < data_.size()) store(&data_[offset], tenure_.codec().padding_mark(start + offset));
+  encode_up_to(data_.size());
+}
+
+Task<bool> Packer::send_stripes(const Segment& segment, uint64_t stripes) {
+  const Geometry& geometry = tenure_.geometry();
   std::vector<Link*> links;
-  for (const Column& column : state.segment.columns) links.push_back(tenure_.if_up(column.member));
+  for (const Column& column : segment.columns) links.push_back(tenure_.if_up(column.member));
   if (std::ranges::count(links, nullptr) != 0) co_return false;
 
-  ErasureCode& code = tenure_.reader().code(state.segment);
   Round round;
   for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
-    const auto cells = code.encode_stripe(geometry.cell_bytes, &data[stripe * stripe_bytes],
-                                          &parity[stripe * geometry.m * geometry.cell_bytes]);
-    for (size_t column = 0; column < links.size(); ++column) {
-      const uint64_t offset = (state.segment.stripes + stripe) * geometry.cell_bytes;
-      round.write(*links[column], tenure_.reader().address(state.segment.columns[column], offset),
-                  {cells[column], geometry.cell_bytes});
+    for (uint32_t column = 0; column < links.size(); ++column) {
+      const char* cell = column < segment.k
+                             ? &data_[((stripe * segment.k) + column) * geometry.cell_bytes]
+                             : &parity_[((stripe * geometry.m) + column - segment.k) * geometry.cell_bytes];
+      const uint64_t offset = (segment.stripes + stripe) * geometry.cell_bytes;
+      round.write(*links[column], tenure_.reader().address(segment.columns[column], offset),
+                  {cell, geometry.cell_bytes});
     }
   }
   TESSERA_PROBE("stripes sent");
@@ -237,7 +256,7 @@ Task<bool> Packer::write_checkpoints(std::span<const Move> moves) {
   co_return true;
 }
 
-Task<bool> Packer::move_live_slots(std::vector<Move> moves) {
+Task<bool> Packer::move_live_slots(std::vector<Move>& moves) {
   const Copy& home = tenure_.home();
   Link& link = tenure_.link(home);
   const Word mask = home.mask();

@@ -54,9 +54,10 @@ class Packer {
   SegmentState* reopen_segment(uint64_t record_bytes);
   Task<> take_block(Column& column, bool& good);
   Task<Result> write_stripes(std::span<Move> moves);
-  Task<bool> send_stripes(SegmentState& state, MutableBytes data);
+  void pack(SegmentState& state, std::span<Move> moves, uint64_t stripes);
+  Task<bool> send_stripes(const Segment& segment, uint64_t stripes);
   Task<bool> write_checkpoints(std::span<const Move> moves);
-  Task<bool> move_live_slots(std::vector<Move> moves);
+  Task<bool> move_live_slots(std::vector<Move>& moves);
 
   Tenure& tenure_;
   SegmentTable& segments_;
@@ -64,8 +65,11 @@ class Packer {
   uint64_t& moved_bytes_;
   Reserve reserve_;
   std::optional<uint32_t> open_;
-  Scratch data_;
-  Scratch parity_;
+  std::vector<Move> moves_;
+  Scratch data_room_;
+  Scratch parity_room_;
+  MutableBytes data_;  // The stripes that were last packed.
+  MutableBytes parity_;
 };
 
 }  // namespace tessera

@@ -3,11 +3,6 @@
 #include "base/check.h"
 
 namespace tessera {
-namespace {
-
-constexpr uint64_t kPartBytes = 4 * kMiB;
-
-}  // namespace
 
 uint64_t SegmentWalk::measure(const Segment& segment, Bytes part, uint64_t offset, bool& is_record) const {
   const Bytes rest = part.substr(offset - start_);
@@ -30,7 +25,7 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
   start_ = first - (first % state.segment.stripe_bytes(geometry));
   // The first record must lie whole in the part, so that only damage can keep it from being read.
   const uint64_t reach =
-      std::max(kPartBytes, largest_frame(geometry.max_value_bytes, geometry.max_request_ids));
+      std::max(part_bytes_, largest_frame(geometry.max_value_bytes, geometry.max_request_ids));
   const uint64_t end = std::min(filled, round_up(first + reach, state.segment.stripe_bytes(geometry)));
   part_ = scratch.resize(end - start_);
   if (!co_await tenure_.reader().read(state.segment, start_, part_)) co_return Result::kUnreadable;

@@ -9,7 +9,8 @@ class SegmentWalk {
  public:
   enum class Result : uint8_t { kRead, kUnreadable, kDamaged };
 
-  explicit SegmentWalk(Tenure& tenure) : tenure_(tenure) {}
+  explicit SegmentWalk(Tenure& tenure, uint64_t part_bytes = 4 * kMiB)
+      : tenure_(tenure), part_bytes_(part_bytes) {}
 
   void begin(uint32_t id) {
     id_ = id;
@@ -32,6 +33,7 @@ class SegmentWalk {
   Task<bool> repair(const Segment& segment, std::vector<std::string>& alternatives);
 
   Tenure& tenure_;
+  uint64_t part_bytes_;
   std::optional<uint32_t> id_;
   uint64_t next_ = 0;
   uint64_t start_ = 0;
