@@ -6,14 +6,14 @@
 
 #include <optional>
 
-#include "base/bytes.h"
+#include "format/checked_word.h"
 
 namespace tessera {
 
 class ChunkEntry {
  public:
   static constexpr int kNonceBits = 44;
-  static constexpr int kConnectionBits = 48;
+  static constexpr int kConnectionBits = 64 - kWordCheckBits;
   static constexpr uint32_t kMaxUnits = 65535;
 
   ChunkEntry() = default;  // Free.
@@ -21,22 +21,25 @@ class ChunkEntry {
 
   // `units` is the chunk's length in its first entry, and 0 in the others.
   static ChunkEntry opened(uint64_t nonce, uint32_t units, uint64_t connection) {
-    return sealed(nonce | (uint64_t{units} << kNonceBits) | kOpen, connection);
+    return of(nonce | (uint64_t{units} << kNonceBits) | kOpen, connection);
   }
   // Only an owner that closes its own chunk knows how many bytes it wrote.
   ChunkEntry closed(std::optional<uint64_t> used) const {
-    return sealed((word_.low & ~kOpen) | kClosed, used ? *used + 1 : 0);
+    return of((word_.low & ~kOpen) | kClosed, used ? *used + 1 : 0);
   }
   // Closed, over bytes that may come from several copies. A gap between its frames is then no sign of damage.
-  ChunkEntry as_patched() const { return sealed((word_.low & ~kOpen) | kClosed | kPatched, 0); }
+  ChunkEntry as_patched() const { return of((word_.low & ~kOpen) | kClosed | kPatched, 0); }
   // Stands in for an entry that nothing could repair.
-  static ChunkEntry of_unknown() { return sealed(kClosed | kUnknown, 0); }
+  static ChunkEntry of_unknown() { return of(kClosed | kUnknown, 0); }
 
   Word word() const { return word_; }
   // Fails for up to three flipped bits, and for most other changes.
-  bool intact() const { return sealed(word_.low, word_.high).word_ == word_; }
+  bool intact() const { return is_sealed(word_); }
   // The intact entry that is at most one bit away.
-  std::optional<ChunkEntry> corrected() const;
+  std::optional<ChunkEntry> corrected() const {
+    const auto word = nearest_intact(word_, is_sealed);
+    return word ? std::optional(ChunkEntry(*word)) : std::nullopt;
+  }
 
   bool free() const { return word_ == Word{}; }
   bool open() const { return (word_.low & kOpen) != 0; }
@@ -55,7 +58,7 @@ class ChunkEntry {
   static constexpr uint64_t kOpen = uint64_t{1} << 62;
   static constexpr uint64_t kClosed = uint64_t{1} << 63;
 
-  static ChunkEntry sealed(uint64_t low, uint64_t high);
+  static ChunkEntry of(uint64_t low, uint64_t high) { return ChunkEntry(sealed({low, high})); }
 
   Word word_;
 };

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "format/archive.h"
+#include "format/checked_word.h"
 #include "format/report.h"
 #include "format/spec.h"
 
@@ -23,6 +24,11 @@ struct RegionHeader {
   static RegionHeader of(const Geometry& geometry) {
     return {kFormatVersion, static_cast<uint16_t>(geometry.shards), geometry.view_bytes, geometry.cluster_id};
   }
+  // Whether a server's header is this one, but for at most one flipped bit.
+  bool may_be(Word found) const {
+    const Word flips = found ^ std::bit_cast<Word>(*this);
+    return std::popcount(flips.low) + std::popcount(flips.high) <= 1;
+  }
   friend bool operator==(const RegionHeader&, const RegionHeader&) = default;
 };
 constexpr uint64_t kRegionHeaderAt = 0;
@@ -31,9 +37,10 @@ constexpr uint64_t kJoinedAt = 16;
 
 struct EpochWord {
   uint32_t epoch = 0;
-  uint16_t full = 0;      // Clients refuse writes that store a value.
-  uint16_t side = 0;      // Where the view is. The next goes to the other side, so a torn one harms nothing.
-  uint64_t revision = 0;  // Of the view on this server.
+  uint16_t full = 0;  // Clients refuse writes that store a value.
+  uint16_t side = 0;  // Where the view is. The next goes to the other side, so a torn one harms nothing.
+  uint64_t revision : 48 = 0;  // Of the view on this server.
+  uint64_t check : kWordCheckBits = 0;
 };
 
 // A writer that keeps losing asks younger writers of its key to stand back. Only fairness rests on it.
@@ -72,7 +79,8 @@ enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub };
 
 struct OwnerWord {
   uint64_t term = 0;
-  uint64_t connection = 0;
+  uint64_t connection : 48 = 0;
+  uint64_t check : kWordCheckBits = 0;
 };
 
 template <class T>
@@ -94,10 +102,9 @@ class ExtentEntry {
 
   Word word() const { return word_; }
   bool free() const { return word_ == Word{}; }
+  bool intact() const { return free() || word_.low >> 32 == check(); }
   // A damaged entry belongs to nobody, and so is never freed.
-  bool belongs_to(uint32_t shard) const {
-    return !free() && low_bits(word_.low, 16) == shard && word_.low >> 32 == check();
-  }
+  bool belongs_to(uint32_t shard) const { return !free() && low_bits(word_.low, 16) == shard && intact(); }
   Use use() const { return static_cast<Use>(low_bits(word_.low >> 16, 8)); }
   uint64_t salt() const { return word_.high; }
 

@@ -1,16 +1,33 @@
 #include "format/segment.h"
 
 #include "base/random.h"
+#include "format/checked_word.h"
 
 namespace tessera {
 namespace {
 
 uint64_t column_check(uint32_t id, uint64_t bits) { return mix(mix(id + 1) + bits) >> 48; }
+bool is_header(Word word) { return word.high == mix(~word.low); }
 uint64_t entry_bytes(uint64_t columns) {
   return kWordBytes + round_up(columns * sizeof(uint64_t), kWordBytes);
 }
 
 }  // namespace
+
+std::vector<uint32_t> Segment::suspects() const {
+  std::vector<uint32_t> sets(k);
+  for (uint32_t column = 0; column < k; ++column) sets[column] = 1U << column;
+  for (uint32_t column = 0; column < k && columns.size() >= k + 2; ++column) {
+    for (uint32_t other = column + 1; other < columns.size(); ++other)
+      sets.push_back((1U << column) | (1U << other));
+  }
+  return sets;
+}
+
+void correct_segment_header(char* entry) {
+  const auto header = load<Word>(entry);
+  if (header != Word{}) store(entry, nearest_intact(header, is_header).value_or(header));
+}
 
 uint64_t segment_entry_bytes(const Geometry& geometry) { return entry_bytes(geometry.columns()); }
 
@@ -28,7 +45,7 @@ std::string encode_segment(const Segment& segment) {
 
 std::optional<Segment> decode_segment(const Geometry& geometry, Bytes entry) {
   const auto header = load<Word>(entry.data());
-  if (header.high != mix(~header.low)) return std::nullopt;
+  if (!is_header(header)) return std::nullopt;
   Segment segment{.id = static_cast<uint32_t>(header.low),
                   .k = static_cast<uint32_t>(low_bits(header.low >> 58, 5)),
                   .stripes = static_cast<uint32_t>(low_bits(header.low >> 32, 26)),

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <optional>
+#include <vector>
 
 #include "format/slot.h"
 #include "format/spec.h"
@@ -32,6 +33,9 @@ struct Segment {
 
   uint64_t stripe_bytes(const Geometry& geometry) const { return k * geometry.cell_bytes; }
   uint64_t capacity(const Geometry& geometry) const { return k * geometry.extent_bytes; }
+  // The sets of columns, as bits, to do without in turn when a record is damaged. Pairs come last: a rebuild
+  // passes damage on to the column that it makes.
+  std::vector<uint32_t> suspects() const;
   // Whether it has k columns on members for which `is_there` holds.
   bool decodable(auto is_there) const {
     return std::ranges::count_if(columns, is_there, &Column::member) >= k;
@@ -44,6 +48,9 @@ uint64_t segment_entry_bytes(const Geometry& geometry);
 std::string encode_segment(const Segment& segment);
 // Empty if the entry is unused or its header is damaged. A damaged column reads as lost.
 std::optional<Segment> decode_segment(const Geometry& geometry, Bytes entry);
+
+// Undoes a flipped bit in an entry's header, which would otherwise cost the whole segment.
+void correct_segment_header(char* entry);
 
 struct SegmentPlace {
   uint32_t id;

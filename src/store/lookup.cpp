@@ -67,8 +67,8 @@ Task<Search> search(Shard& shard, const Route& route, Sighting seen, bool thorou
   shard.refresh_if_degraded(place.id);
   if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
   if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
-  for (uint32_t column = 0; thorough && column < segment.k; ++column) {
-    if (co_await shard.segments().read(segment, place.offset, bytes.writable(), 1U << column) &&
+  for (const uint32_t without : thorough ? segment.suspects() : std::vector<uint32_t>()) {
+    if (co_await shard.segments().read(segment, place.offset, bytes.writable(), without) &&
         accept(shard, seen, bytes, Place::kStripe, fetched)) {
       TESSERA_PROBE("read around a damaged block");
       shard.call_keeper(route, Call::kScrub);

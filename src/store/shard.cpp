@@ -83,8 +83,12 @@ Signal::Wait Shard::await_view(Duration limit) {
 }
 
 bool Shard::shows_epoch(const Route& route, const Signs& signs) {
+  // A flipped bit must not pass for an epoch that has ended, for news, or for full memory.
+  const bool usual =
+      signs.epoch.revision == view_.revision && route.epoch == view_.epoch && signs.epoch.full == 0;
+  if (!usual && !is_sealed(as_word(signs.epoch))) return false;
   if (signs.epoch.revision > view_.revision) {
-    heard_revision_ = std::max(heard_revision_, signs.epoch.revision);
+    heard_revision_ = std::max<uint64_t>(heard_revision_, signs.epoch.revision);
     cluster_.look_for_views(*this);
   }
   return signs.epoch.epoch == route.epoch;

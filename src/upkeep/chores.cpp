@@ -141,7 +141,7 @@ Task<bool> Chores::take_stock() {
   const Geometry& geometry = tenure_.geometry();
   const Time now = tenure_.env().now();
   if (now >= next_stock_ || stock_revision_ != tenure_.view().revision) {
-    tenure_.renew_epoch_words();
+    tenure_.renew_words();
     co_await extents_.refresh();
     next_stock_ = now + kStockInterval;
     if (std::exchange(stock_revision_, tenure_.view().revision) != tenure_.view().revision)

@@ -29,6 +29,19 @@ Task<> Extents::refresh() {
   }
   co_await round;
   std::erase_if(tables_, [&](const auto& table) { return tenure_.if_up(table.first) == nullptr; });
+  for (auto& [member, table] : tables_) repair(*tenure_.if_up(member), table);
+}
+
+void Extents::repair(Link& link, Table& table) {
+  const auto is_intact = [](Word word) { return std::bit_cast<ExtentEntry>(word).intact(); };
+  for (uint64_t extent = table.first; extent < table.entries.size(); ++extent) {
+    ExtentEntry& entry = table.entries[extent];
+    const auto right = entry.intact() ? std::nullopt : nearest_intact(entry.word(), is_intact);
+    if (!right) continue;
+    link.cas(tenure_.directory().extent_entry(extent), entry.word(), *right);
+    entry = std::bit_cast<ExtentEntry>(*right);
+    ++tenure_.report().repairs;
+  }
 }
 
 std::map<uint32_t, uint64_t> Extents::free_extents() const {

@@ -54,6 +54,7 @@ class Extents {
     }
   };
 
+  void repair(Link& link, Table& table);
   Task<bool> take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken);
   using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
   Places places_of_copies() const;

@@ -26,8 +26,9 @@ bool Scrubber::due() {
     alarmed_ = false;
     last_began_ = now;
     next_alarm_ = now + kBetweenAlarms;
-    // Writing the table again repairs it.
+    // Writing the table and the view again repairs them.
     segments_.doubt_copies();
+    tenure_.doubt_published();
     return false;
   }
   return pass_ && (pass_->urgent || now >= next_step_);

@@ -12,6 +12,12 @@ std::string entry_for(const SegmentState* state) {
   return state != nullptr ? encode_segment(state->segment) : std::string(kWordBytes, 0);
 }
 
+void fill_damaged_columns(Segment& segment, const Segment& other) {
+  for (size_t column = 0; column < segment.columns.size() && other.k == segment.k; ++column) {
+    if (segment.columns[column] == Column{}) segment.columns[column] = other.columns[column];
+  }
+}
+
 }  // namespace
 
 void SegmentState::note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms) {
@@ -32,6 +38,7 @@ Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& 
   if (!co_await round) co_return std::nullopt;
   std::vector<Segment> segments;
   for (uint64_t at = 0; at < table.size(); at += segment_entry_bytes(view.geometry())) {
+    correct_segment_header(&table[at]);
     if (auto segment = decode_segment(view.geometry(), Bytes(table).substr(at)))
       segments.push_back(std::move(*segment));
   }
@@ -49,6 +56,7 @@ Task<bool> SegmentTable::load(std::vector<Copy> copies) {
     auto segments = co_await read_segments(tenure_.link(copy), tenure_.view(), copy);
     if (!segments) co_return false;
     for (Segment& segment : *segments) {
+      if (SegmentState* known = find(segment.id)) fill_damaged_columns(known->segment, segment);
       if (in_use[segment.id % entries]) continue;
       in_use[segment.id % entries] = true;
       next_id_ = std::max(next_id_, segment.id + 1);

@@ -53,26 +53,31 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
   co_return Result::kRead;
 }
 
-// Does without each column in turn, until the record at `next_` passes.
+// Does without each suspect in turn, until the record at `next_` passes.
 Task<bool> SegmentWalk::repair(const Segment& segment, std::vector<std::string>& alternatives) {
-  for (uint32_t column = 0; column < segment.k; ++column) {
-    if (column == alternatives.size()) {
-      std::string& decoded = alternatives.emplace_back(part_.size(), 0);
-      if (!co_await tenure_.reader().read(segment, start_, decoded, 1U << column)) decoded.clear();
+  size_t tried = 0;
+  for (const uint32_t without : segment.suspects()) {
+    // Those for single columns are kept for the next damaged record. Pairs are too many.
+    if (tried == segment.k) alternatives.resize(tried);
+    if (tried == alternatives.size()) {
+      std::string& fresh = alternatives.emplace_back(part_.size(), 0);
+      if (!co_await tenure_.reader().read(segment, start_, fresh, without)) fresh.clear();
     }
+    const std::string& decoded = alternatives[tried];
+    tried = std::min<size_t>(tried + 1, segment.k);
     bool is_record = false;
-    const uint64_t size =
-        alternatives[column].empty() ? 0 : measure(segment, alternatives[column], next_, is_record);
+    const uint64_t size = decoded.empty() ? 0 : measure(segment, decoded, next_, is_record);
     if (size == 0) continue;
 
     TESSERA_PROBE("record repaired from parity");
-    const Bytes good = Bytes(alternatives[column]).substr(next_ - start_, size);
+    const Bytes good = Bytes(decoded).substr(next_ - start_, size);
     std::ranges::copy(good, &part_[next_ - start_]);
     Round round;
     for_each_cell(tenure_.geometry(), segment, next_, size, [&](CellPiece piece) {
-      Link* link = piece.column == column ? tenure_.if_up(segment.columns[column].member) : nullptr;
+      const Column& column = segment.columns[piece.column];
+      Link* link = (without >> piece.column & 1) != 0 ? tenure_.if_up(column.member) : nullptr;
       if (link == nullptr) return;
-      round.write(*link, tenure_.reader().address(segment.columns[column], piece.extent_offset),
+      round.write(*link, tenure_.reader().address(column, piece.extent_offset),
                   good.substr(piece.range_offset, piece.length));
     });
     ++tenure_.report().repairs;

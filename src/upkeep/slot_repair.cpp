@@ -31,8 +31,10 @@ Task<bool> salvage(Tenure& tenure, const Segment& segment, Sighting seen, std::s
   const uint64_t offset = segment_place(tenure.geometry(), seen.slot.address()).offset;
   bytes.resize(
       std::min(round_up(seen.slot.length(), kRecordAlignment), tenure.geometry().segment_bytes() - offset));
-  for (uint32_t without = 0; without <= segment.k; ++without) {
-    if (!co_await tenure.reader().read(segment, offset, bytes, (1U << without) >> 1)) continue;
+  std::vector<uint32_t> tries = segment.suspects();
+  tries.insert(tries.begin(), 0);
+  for (const uint32_t without : tries) {
+    if (!co_await tenure.reader().read(segment, offset, bytes, without)) continue;
     const auto record = tenure.codec().decode(bytes, RecordCodec::Place::kStripe);
     if (!record || record->slot != seen.index || record->version != seen.slot.version()) continue;
     bytes.resize(record->stored_size());

@@ -125,11 +125,14 @@ void Tenure::set_full(bool full) {
   if (std::exchange(full_, full) != full) published_ = false;
 }
 
-void Tenure::renew_epoch_words() {
+void Tenure::renew_words() {
   if (!published_) return;
   for (const Member& member : view_.members) {
-    if (Link* link = if_up(member.id))
-      link->write(directory_.signs(shard_), bytes_of(epoch_word(contacts_[member.address].side)));
+    Link* link = if_up(member.id);
+    if (link == nullptr) continue;
+    link->write(kRegionHeaderAt, bytes_of(RegionHeader::of(geometry_)));
+    link->write(directory_.signs(shard_), bytes_of(epoch_word(contacts_[member.address].side)));
+    link->write(directory_.owner(shard_), bytes_of(sealed(as_word(owner_word(*link)))));
   }
 }
 
@@ -299,20 +302,22 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
   Round claiming;
   claiming.cas(link, kRegionHeaderAt, {}, header, found);
   if (!co_await claiming) co_return false;
-  if (found != Word{} && found != header) {
+  if (found != Word{} && !RegionHeader::of(geometry_).may_be(found)) {
     complain(address + " holds the data of another cluster, or of another format version");
     co_return false;
   }
 
   const Word now{static_cast<uint64_t>(env().wall_ms()), 1};
   Word joined;
-  OwnerWord owner;
+  OwnerWord stored_owner;
   EpochWord published;
   Round reading;
   reading.cas(link, kJoinedAt, {}, now, joined);
-  reading.read(link, directory_.owner(shard_), mutable_bytes_of(owner));
+  reading.read(link, directory_.owner(shard_), mutable_bytes_of(stored_owner));
   reading.read(link, directory_.signs(shard_), mutable_bytes_of(published));
   if (!co_await reading) co_return false;
+  const OwnerWord owner = corrected(stored_owner);
+  published = corrected(published);
   contact.joined_at_ms = (joined == Word{} ? now : joined).low;
   const bool ahead = published.revision > inherited_revision_ || published.epoch > view_.epoch;
   // An etcd that has gone back grants a term a second time.
@@ -326,17 +331,17 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
   }
 
   // Cut first. Nothing that the last owner has sent may land once this one starts to read.
-  const OwnerWord mine{view_.term, link.welcome().connection};
-  offered_.emplace(link.welcome().incarnation, mine.connection);
+  const OwnerWord mine = owner_word(link);
+  offered_.emplace(link.welcome().incarnation, link.welcome().connection);
   Round swapping;
   if (owner.connection != 0 && owner.connection != mine.connection && !TESSERA_MUTANT(no_keeper_cut)) {
     swapping.cut(link, owner.connection);
   }
-  swapping.cas(link, directory_.owner(shard_), as_word(owner), as_word(mine), found);
+  swapping.cas(link, directory_.owner(shard_), as_word(stored_owner), sealed(as_word(mine)), found);
   swapping.read(link, directory_.signs(shard_), mutable_bytes_of(published));
   if (!co_await swapping) co_return false;
   contact.side = published.side % 2;
-  co_return found == as_word(owner);
+  co_return found == as_word(stored_owner);
 }
 
 }  // namespace tessera

@@ -49,9 +49,11 @@ class Tenure final : SegmentReader::Members {
   // Both yield whether the epoch has reached every copy that is up.
   Task<bool> commit(View next);
   Task<bool> publish();
+  // The next publish() writes the view again, which repairs it.
+  void doubt_published() { published_ = false; }
   void set_full(bool full);
-  // Writes the epoch words again, with each server's next message. A flipped bit there would stop the shard.
-  void renew_epoch_words();
+  // Writes the header, epoch and owner words again, with each server's next message, which repairs them.
+  void renew_words();
 
   // Null unless the member is up, and this keeper has its owner word.
   Link* if_up(uint32_t member) override;
@@ -97,8 +99,9 @@ class Tenure final : SegmentReader::Members {
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
   Task<bool> store(View next);
-  EpochWord epoch_word(uint16_t side) const {
-    return {view_.epoch, static_cast<uint16_t>(full_), side, view_.revision};
+  OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
+  Word epoch_word(uint16_t side) const {
+    return sealed(as_word(EpochWord{view_.epoch, static_cast<uint16_t>(full_), side, view_.revision}));
   }
 
   Workplace workplace_;

@@ -31,7 +31,9 @@ Task<> Witnesses::hear(Peer& peer) {
   const bool answered = co_await round;
   if (answered || link->fault() == Link::Fault::kRefused) silent_.erase(peer.address());
   if (!answered) co_return;
-  if (header != RegionHeader::of(view_.geometry())) testimony = {};
+  testimony.published = corrected(testimony.published);
+  testimony.owner = corrected(testimony.owner);
+  if (!RegionHeader::of(view_.geometry()).may_be(as_word(header))) testimony = {};
   testimony.incarnation = link->welcome().incarnation;
   heard_[peer.address()] = testimony;
 }

@@ -109,6 +109,31 @@ TEST_F(Scrub, DamagedCheckpointIsRepairedBeforeItIsNeeded) {
   story_.expect_stored_keys_intact();
 }
 
+TEST_F(Scrub, DamagedCheckpointIsRepairedAfterItHasBecomeTheIndex) {
+  story_.store_in_stripes();
+  const Roles roles = story_.testbed.roles();
+  ASSERT_GT(damage(story_.cluster.pid(roles.standbys.at(0)), Pages::kOfIndexes, 20), 20);
+  story_.cluster.kill(roles.home);
+
+  EXPECT_EQ(story_.stored.verify().wrong_answers(), "");
+  story_.stored.forget_last_sweep();
+  story_.tessera({"scrub"});
+  story_.expect_stored_keys_intact();
+}
+
+TEST_F(Scrub, DamagedLogIsRepairedByTheReplay) {
+  story_.store_in_logs();
+  const Roles roles = story_.testbed.roles();
+  // A page of the log looks like one of a block. No frame spans three pages, so none is hit twice.
+  ASSERT_GT(damage(story_.cluster.pid(roles.standbys.at(0)), Pages::kOfBlocks, 2), 1000);
+  story_.start_load();
+
+  story_.cluster.kill(roles.home);
+  story_.work();
+  story_.expect_promises_kept();
+  story_.cluster.wait_for([](const json& status) { return status.at("repairs") > 1000; });
+}
+
 TEST_F(Scrub, DamagedIndexGivesNoWrongAnswerAndIsRepaired) {
   story_.store_in_stripes();
   ASSERT_GT(damage(story_.cluster.pid(story_.testbed.roles().home), Pages::kOfIndexes, 20), 20);
