@@ -41,5 +41,8 @@ found four histories that the checker accepted and should not have:
 - a write left free to be placed after an expiry that came later than its own end;
 - an unknown update that applied, although the value that it was shown was not the key's.
 
+A conditional update whose function kept the value ends as a conflict, and so does one whose condition failed in a later attempt. The
+checker at first skipped such an answer. It now asks for either cause, and the generator makes conditional updates.
+
 In 600,000 histories one difference remains: the checker does not compare the expiry that an *unknown* update was
 shown. The test runs the first 30,000 of a similar series.

@@ -19,3 +19,17 @@ in the log, and the shard's writes stop when the log is full. Extents are sized 
 
 **Wrong guess.** That rebuilding onto a server that already has a column does no harm. For `m = 1` it gains nothing, and it
 forgets a block that may only be paused.
+
+## A false "full" with two servers out
+
+Five servers of 256 to 384 MiB at 3+2 refused every put once two were paused, even when empty. The quota was what the three
+survivors hold at 1+2, less a reserve sized for the full code and a full log, and that came to nothing. It also counted the
+old segments as if they were narrow, though each holds three times as much in the same extents.
+
+| option | outcome |
+|---|---|
+| Keep room for `m` losses | Not built. Servers of 1 GiB would offer 502 MiB in place of 1,322, and the small ones none. |
+| While two or more are out, go by the room that there is | Chosen. Old segments count at their width, and the reserve is at most half the share. |
+
+The price is that a log may then wait unfolded until a server returns. A first try also capped the quota at an estimate of the
+whole group's, which came to zero again, because the copies spread differently over fewer servers.

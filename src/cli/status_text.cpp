@@ -49,6 +49,7 @@ std::string health_text(const ClusterStatus& status) {
   if (status.total.damaged_segments != 0) {
     text += ", DAMAGE in " + count_text(status.total.damaged_segments, "segment");
   }
+  if (status.total.lost_keys != 0) text += ", DAMAGE to " + count_text(status.total.lost_keys, "key");
   return text;
 }
 
