@@ -49,18 +49,18 @@ bool Chunk::was_free(const std::vector<Word>& before) const {
   return true;
 }
 
-uint64_t Chunk::append(Round& round, MutableBytes frame) {
+uint64_t Chunk::append(Round& round, const Buffer& frame) {
   TESSERA_CHECK(frame.size() <= room(), "a frame would overrun its chunk");
-  RecordCodec::mark_frame(frame, nonce_, used_);
+  RecordCodec::mark_frame(frame.writable(), nonce_, used_);
   const uint64_t address = (first_unit_ * unit_bytes_) + used_;
   used_ += frame.size();
-  // A long frame goes to the home at once too, from where it lies, and not by way of a copy.
+  // A long frame goes to the home at once too, so that the two transfers overlap.
   const bool waits = frame.size() < 32 * kKiB;
   for (size_t i = 0; i < links_.size(); ++i) {
     route_->layout.for_each_part(route_->sites[i].copy, route_->layout.log(address), frame.size(),
                                  [&](uint64_t at, uint64_t offset, uint64_t length) {
                                    const Bytes part(frame.data() + offset, length);
-                                   i == 0 && waits ? links_[i]->write(at, part)
+                                   i == 0 && waits ? links_[i]->write(at, part, frame)
                                                    : round.write(*links_[i], at, part);
                                  });
   }

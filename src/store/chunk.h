@@ -24,7 +24,7 @@ class Chunk {
 
   // Marks the frame and sends it to the standbys. The home's copy leaves with the publish. Appending at
   // once to every copy keeps frames in offset order, with no holes. Returns the record's address.
-  uint64_t append(Round& round, MutableBytes frame);
+  uint64_t append(Round& round, const Buffer& frame);
 
   // In the order of the route's sites.
   Link& link(size_t site) const { return *links_[site]; }

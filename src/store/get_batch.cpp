@@ -6,7 +6,9 @@ namespace {
 constexpr Shard::Trust kLease = Shard::Trust::kLease;
 constexpr size_t kLikelyKeyBytes = 32;
 
-bool same(tessera_version one, tessera_version other) { return bytes_of(one) == bytes_of(other); }
+bool same(tessera_version one, tessera_version other) {
+  return one.slot == other.slot && one.number == other.number;
+}
 
 }  // namespace
 
@@ -18,19 +20,22 @@ GetBatch::GetBatch(Cluster& cluster, Results& results, Owner& owner, uint32_t sh
 
 void GetBatch::add(const tessera_request& given, KeyHash hash, uint32_t timeout_ms) {
   const Bytes key(given.key.data, given.key.size);
-  gets_.push_back({.hash = hash,
-                   .tag = given.tag,
-                   .timeout_ms = timeout_ms,
-                   .key_at = static_cast<uint32_t>(keys_.size()),
-                   .key_size = static_cast<uint16_t>(key.size()),
-                   .if_changed = given.if_changed != 0});
+  Get& get = gets_.emplace_back();
+  get.hash = hash;
+  get.tag = given.tag;
+  get.timeout_ms = timeout_ms;
+  get.key_at = static_cast<uint32_t>(keys_.size());
+  get.key_size = static_cast<uint16_t>(key.size());
+  get.if_changed = given.if_changed != 0;
   keys_.insert(keys_.end(), key.begin(), key.end());
-  if (const Bytes known = bytes_of(given.version); gets_.back().if_changed)
+  if (const Bytes known = bytes_of(given.version); given.if_changed != 0)
     keys_.insert(keys_.end(), known.begin(), known.end());
 }
 
 Time GetBatch::start(Moment begin) {
   begin_ = begin;
+  // In a tight loop, because each waits for a walk of the page tables, and only near ones overlap.
+  for (const Get& get : gets_) cluster_.hints().prefetch(get.hash);
   pair_twins();
   return begin.time + (std::ranges::min(gets_, {}, &Get::timeout_ms).timeout_ms * 1ms);
 }

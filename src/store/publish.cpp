@@ -67,7 +67,7 @@ Task<Publication> log_and_publish(Shard& shard, std::shared_ptr<Route> route, Si
   Places places;
   for (size_t i = 0; i < signs.size(); ++i) places.push_back(chunk->link(i).verbs_queued());
   Round logging;
-  const Slot published = record.to_slot(fingerprint, chunk->append(logging, frame.writable()));
+  const Slot published = record.to_slot(fingerprint, chunk->append(logging, frame));
   if (look_first) logging.read(home, slot_address, mutable_bytes_of(before));
   // Behind the append: a failover either finds the record, or is seen here.
   for (size_t i = look_first ? 0 : 1; i < signs.size(); ++i)

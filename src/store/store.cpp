@@ -15,21 +15,34 @@ void delete_all(List<Submission>& requests) { requests.clear_and_dispose(std::de
 // The writes that have not ended, which a new write of the same key joins.
 class KeyTable {
  public:
-  Job* find(const Submission& request) const {
-    Job* job = heads_[request.hash.low % heads_.size()];
+  Job* find(const Submission& request) {
+    Job* job = head(request.hash);
     while (job != nullptr && (job->hash != request.hash || job->key != request.key()))
       job = job->next_on_key_table;
     return job;
   }
-  void add(Job& job) { job.next_on_key_table = std::exchange(heads_[job.hash.low % heads_.size()], &job); }
+  void add(Job& job) {
+    if (++size_ > heads_.size()) grow();
+    chain(job);
+  }
   void remove(const Job& job) {
-    Job** place = &heads_[job.hash.low % heads_.size()];
+    Job** place = &head(job.hash);
     while (*place != &job) place = &(*place)->next_on_key_table;
     *place = job.next_on_key_table;
+    --size_;
   }
 
  private:
-  std::array<Job*, 1024> heads_{};
+  Job*& head(KeyHash hash) { return heads_[hash.low & (heads_.size() - 1)]; }
+  void chain(Job& job) { job.next_on_key_table = std::exchange(head(job.hash), &job); }
+  void grow() {
+    for (Job* job : std::exchange(heads_, PooledVector<Job*>(2 * heads_.size()))) {
+      while (job != nullptr) chain(*std::exchange(job, job->next_on_key_table));
+    }
+  }
+
+  PooledVector<Job*> heads_ = PooledVector<Job*>(32);
+  size_t size_ = 0;
 };
 
 }  // namespace
@@ -106,7 +119,6 @@ class Store::Impl final : GetBatch::Owner {
   tessera_status submit_get(const tessera_request& given, Duration timeout) {
     const Geometry& geometry = cluster_.geometry();
     const KeyHash hash(bytes(given.key), geometry.hash_seed);
-    cluster_.hints().prefetch(hash);
     gathering_.resize(geometry.shards);
     const uint32_t shard = hash.shard(geometry.shards);
     auto& [batch, last_size] = gathering_[shard];
@@ -127,7 +139,6 @@ class Store::Impl final : GetBatch::Owner {
       error_ = "the log is full, and earlier writes wait for it to be folded; poll for their results first";
       return TESSERA_BUSY;
     }
-    cluster_.hints().prefetch(request->hash);
     request->submitted = env_.now();
     request->deadline = request->submitted + timeout;
     next_deadline_ = std::min(next_deadline_, request->deadline);
@@ -151,6 +162,7 @@ class Store::Impl final : GetBatch::Owner {
       gathering_[batch.shard()] = {.last_size = batch.size()};
       next_deadline_ = std::min(next_deadline_, batch.start(begin));
     }
+    for (const Job& job : fresh_) cluster_.hints().prefetch(job.hash);
     while (!fresh_.empty()) {
       Job& job = fresh_.front();
       fresh_.pop_front();

@@ -43,13 +43,14 @@ Link::Link(Dialing& dialing, const std::string& address, uint64_t incarnation)
   watch_silence();
 }
 
-void Link::write(uint64_t offset, Bytes bytes) {
-  if (!failed()) queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), bytes, {});
+void Link::write(uint64_t offset, Bytes bytes, const Buffer& owner) {
+  if (failed()) return;
+  queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {});
+  owner ? out_.copy_or_borrow(bytes, owner) : out_.copy(bytes);
 }
 
 void Link::cas(uint64_t offset, Word expected, Word desired) {
-  const std::array<Word, 2> body{expected, desired};
-  if (!failed()) queue(wire::Verb::kCas, offset, kWordBytes, bytes_in(body), {.length = kWordBytes});
+  if (!failed()) queue_cas(offset, expected, desired, {.length = kWordBytes});
 }
 
 void Link::flush_after(Duration patience) {

@@ -90,8 +90,8 @@ class Link final : StreamEvents, public ListHook {
   // Whether the server has also said that it applied none of them.
   bool cut_before(uint64_t place) const { return failed() && refused_from_ <= place; }
 
-  // Verbs that nobody waits for. They leave with the next message.
-  void write(uint64_t offset, Bytes bytes);
+  // Verbs that nobody waits for. They leave with the next message. Bytes that lie in no `owner` are copied.
+  void write(uint64_t offset, Bytes bytes, const Buffer& owner = {});
   void cas(uint64_t offset, Word expected, Word desired);
 
   // Sends what is queued at the end of this turn, or with another message but within `delay`.
@@ -115,11 +115,17 @@ class Link final : StreamEvents, public ListHook {
   };
   static constexpr uint32_t kNoTicket = ~uint32_t{0};
 
-  [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Bytes body,
-                                    Reply reply) {
-    out_.copy(bytes_of(wire::VerbHeader{.verb = verb, .offset = offset, .length = length}));
-    if (!body.empty()) reply.round != nullptr ? out_.copy_or_borrow(body) : out_.copy(body);
-    replies_.push_back(reply);
+  // Field by field. A copy of a struct that was just built would wait for every earlier store to reach
+  // memory.
+  [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Reply reply) {
+    wire::write_header(out_.extend(sizeof(wire::VerbHeader)), verb, offset, length);
+    replies_.emplace_back(reply.round, reply.into, reply.length, reply.ticket);
+  }
+  [[gnu::always_inline]] void queue_cas(uint64_t offset, Word expected, Word desired, Reply reply) {
+    queue(wire::Verb::kCas, offset, kWordBytes, reply);
+    char* body = out_.extend(2 * kWordBytes);
+    for (const uint64_t half : {expected.low, expected.high, desired.low, desired.high})
+      body = append(body, bytes_of(half));
   }
   void flush_after(Duration patience);
   void on_readable() override;
@@ -181,22 +187,25 @@ class [[nodiscard]] Round {
 
   void read(Link& link, uint64_t offset, MutableBytes into) {
     const auto length = static_cast<uint32_t>(into.size());
-    add(link, wire::Verb::kRead, offset, length, {}, {this, into.data(), length});
+    if (admit(link)) link.queue(wire::Verb::kRead, offset, length, {this, into.data(), length});
   }
   // For a round that has a sink.
   void read_in_place(Link& link, uint64_t offset, uint32_t length, uint32_t ticket) {
-    add(link, wire::Verb::kRead, offset, length, {}, {this, nullptr, length, ticket});
+    if (admit(link)) link.queue(wire::Verb::kRead, offset, length, {this, nullptr, length, ticket});
   }
   void write(Link& link, uint64_t offset, Bytes bytes) {
-    add(link, wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), bytes, {this});
+    if (!admit(link)) return;
+    link.queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {this});
+    link.out_.copy_or_borrow(bytes);
   }
   // The swap happened if `before` comes back as `expected`.
   void cas(Link& link, uint64_t offset, Word expected, Word desired, Word& before) {
-    const std::array<Word, 2> body{expected, desired};
-    add(link, wire::Verb::kCas, offset, kWordBytes, bytes_in(body),
-        {this, mutable_bytes_of(before).data(), kWordBytes});
+    if (admit(link))
+      link.queue_cas(offset, expected, desired, {this, mutable_bytes_of(before).data(), kWordBytes});
   }
-  void cut(Link& link, uint64_t connection) { add(link, wire::Verb::kCut, connection, 0, {}, {this}); }
+  void cut(Link& link, uint64_t connection) {
+    if (admit(link)) link.queue(wire::Verb::kCut, connection, 0, {this});
+  }
   // Waits for the link to open, and for the verbs before this one.
   void ping(Link& link) { read(link, 0, {}); }
 
@@ -206,15 +215,15 @@ class [[nodiscard]] Round {
 
  private:
   friend class Link;
-  [[gnu::always_inline]] void add(Link& link, wire::Verb verb, uint64_t offset, uint32_t length, Bytes body,
-                                  Link::Reply reply) {
+  // Counts one more verb, unless the link has failed.
+  [[gnu::always_inline]] bool admit(Link& link) {
     if (link.failed()) {
       failed_ = true;
-      return;
+      return false;
     }
     ++waiting_;
-    link.queue(verb, offset, length, body, reply);
     if (!link.due_) link.flush_after(patience_);
+    return true;
   }
   void answered() {
     if (--waiting_ == 0 && waiter_) std::exchange(waiter_, {}).resume();

@@ -7,15 +7,16 @@ namespace tessera {
 namespace {
 
 // From this size on, a copy costs more than a piece of its own in a system call.
-constexpr size_t kBorrowBytes = 4 * kKiB;
-constexpr size_t kPiecesPerSend = 64;
+constexpr size_t kBorrowBytes = kKiB;
+constexpr size_t kPiecesPerSend = 512;
 constexpr size_t kLeastBytes = 1000;
 constexpr size_t kKeptBytes = 512 * kKiB;
 
 }  // namespace
 
-void Outbox::copy_or_borrow(Bytes bytes) {
-  bytes.size() < kBorrowBytes ? copy(bytes) : borrowed_.push_back({size_, bytes});
+void Outbox::copy_or_borrow(Bytes bytes, const Buffer& owner) {
+  if (bytes.size() < kBorrowBytes) return copy(bytes);
+  borrowed_.emplace_back(size_, bytes, owner);
 }
 
 void Outbox::grow(size_t more) {

@@ -12,13 +12,15 @@ class Outbox {
  public:
   bool empty() const { return size_ == 0; }
 
-  void copy(Bytes bytes) {
-    if (size_ + bytes.size() > buffer_.size()) grow(bytes.size());
-    std::memcpy(buffer_.data() + size_, bytes.data(), bytes.size());
-    size_ += bytes.size();
+  // Room for so many more bytes, which the caller fills.
+  char* extend(size_t bytes) {
+    if (size_ + bytes > buffer_.size()) grow(bytes);
+    return buffer_.data() + std::exchange(size_, size_ + bytes);
   }
-  // Long runs are sent from where they lie, and so must last until then. They must follow copied bytes.
-  void copy_or_borrow(Bytes bytes);
+  void copy(Bytes bytes) { append(extend(bytes.size()), bytes); }
+  // Long runs are sent from where they lie, and so must last until then, or lie in `owner`. They must follow
+  // copied bytes.
+  void copy_or_borrow(Bytes bytes, const Buffer& owner = {});
 
   // One call on the stream. Sets `blocked` if that took less than it was given.
   Transfer send_some(Stream& stream, bool& blocked);
@@ -28,13 +30,14 @@ class Outbox {
   struct Borrowed {
     size_t position;  // In the copied bytes.
     Bytes bytes;
+    Buffer owner;
   };
   void grow(size_t more);
 
   Buffer buffer_;
   size_t size_ = 0;
   size_t sent_ = 0;
-  std::vector<Borrowed> borrowed_;
+  PooledVector<Borrowed> borrowed_;
   size_t next_borrowed_ = 0;
 };
 

@@ -66,6 +66,11 @@ struct [[gnu::packed]] VerbHeader {
 };
 static_assert(sizeof(VerbHeader) == 12);
 
+inline void write_header(char* to, Verb verb, uint64_t offset, uint32_t length) {
+  store(to, static_cast<uint8_t>(verb) | (offset << 8));
+  store(to + sizeof offset, length);
+}
+
 enum class Reply : uint8_t { kOk = 0, kMalformed = 1, kOutOfRange = 2, kCut = 3, kCutInWrite = 4 };
 
 }  // namespace tessera::wire
