@@ -53,7 +53,7 @@ class Store::Impl final : GetBatch::Owner {
       : env_(env),
         settings_(settings),
         cluster_(env, std::move(settings)),
-        start_timer_(env, [this] { start_jobs(); }),
+        start_timer_(env, [this] { start_in_phase(); }),
         watch_timer_(env, [this] { watch(); }) {}
 
   Impl(const Impl&) = delete;
@@ -155,7 +155,17 @@ class Store::Impl final : GetBatch::Owner {
     return TESSERA_OK;
   }
 
+  // A request's second round goes to every server with data, and its others only to the home or the standbys.
+  // So requests start on every other step, and those wide rounds coincide.
+  void start_in_phase() {
+    Dialing& dialing = cluster_.peers().dialing();
+    if (cluster_.batching() && dialing.step() == started_at_step_ + 1)
+      return dialing.after_next_step(start_timer_);
+    start_jobs();
+  }
+
   void start_jobs() {
+    started_at_step_ = cluster_.peers().dialing().step();
     const Moment begin = cluster_.moment();
     // All are counted first, because the count decides how each goes about it.
     for (GetBatch& batch : fresh_batches_) {
@@ -270,6 +280,7 @@ class Store::Impl final : GetBatch::Owner {
   List<GetBatch> batches_;
   Results results_{cluster_.stats()};
   Time next_deadline_ = Time::max();  // No request's is earlier.
+  uint64_t started_at_step_ = 0;
   Timer start_timer_;
   Timer watch_timer_;
   std::optional<Scope> tasks_{std::in_place};

@@ -71,6 +71,11 @@ void Dialing::add_rider(Link& link) {
   if (!timer_.armed()) timer_.at_turn_end();
 }
 
+void Dialing::after_next_step(Timer& timer) {
+  follower_ = &timer;
+  if (!timer_.armed()) timer_.at_turn_end();
+}
+
 void Dialing::answered(Link& link) {
   if (std::exchange(link.step_, 0) == step_ && --unanswered_ == 0 && timer_.armed()) timer_.at_turn_end();
 }
@@ -93,6 +98,7 @@ void Dialing::take_step() {
     ++unanswered_;
     link.send();
   }
+  if (follower_ != nullptr) std::exchange(follower_, nullptr)->soon();
   if (!riders_.empty()) unanswered_ > 0 ? timer_.after(lockstep) : timer_.at_turn_end();
 }
 

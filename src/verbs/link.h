@@ -43,6 +43,11 @@ class Dialing {
   // set off messages of its own.
   Duration lockstep{0};
   Traffic traffic;
+
+  // How many steps have left. Verbs that are queued now leave with the next.
+  uint64_t step() const { return step_; }
+  // Runs the timer just after that. It must last until then, or as long as this.
+  void after_next_step(Timer& timer);
   Signal failed{env};  // Notified when a link does.
 
  private:
@@ -55,6 +60,7 @@ class Dialing {
 
   List<Link> due_;
   List<Link> riders_;  // They go with any message of their own, or when nothing else is left.
+  Timer* follower_ = nullptr;
   uint64_t step_ = 1;
   uint32_t unanswered_ = 0;
   Time stepped_at_;
