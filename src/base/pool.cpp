@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <utility>
@@ -11,6 +12,17 @@ namespace tessera::pool::detail {
 namespace {
 
 constexpr size_t kSlabBytes = size_t{2} << 20;
+// malloc gives a large block back to the system, and touching its pages again costs more than sending them.
+constexpr size_t kKeptLargeBytes = kLargestBytes == 0 ? 0 : size_t{32} << 20;
+
+struct LargeBlock {
+  void* start;
+  size_t bytes;
+};
+
+size_t large_size(size_t bytes) {
+  return kLargestBytes == 0 ? bytes : bytes + (-bytes & (kLargestBytes / 2 - 1));
+}
 
 // What threads have passed on, or left when they ended.
 struct Depot {
@@ -18,6 +30,8 @@ struct Depot {
   std::array<std::vector<FreeList>, kClasses> lots;
   char* slab = nullptr;
   size_t slab_left = 0;
+  std::deque<LargeBlock> large;  // The latest first.
+  size_t large_bytes = 0;
 };
 
 // Never destroyed, because a static destructor may still close a client.
@@ -68,6 +82,33 @@ void refill(size_t size_class, size_t size, FreeList& list) {
   for (size_t at = list.bytes; at > 0; at -= size) list.head = new (shared.slab + at - size) Block{list.head};
   shared.slab += list.bytes;
   shared.slab_left -= list.bytes;
+}
+
+void* allocate_large(size_t bytes) {
+  const size_t size = large_size(bytes);
+  if (Depot& shared = depot(); size < kKeptLargeBytes / 4) {
+    const std::scoped_lock lock(shared.mutex);
+    if (const auto kept = std::ranges::find(shared.large, size, &LargeBlock::bytes);
+        kept != shared.large.end()) {
+      void* const block = kept->start;
+      shared.large.erase(kept);
+      shared.large_bytes -= size;
+      return block;
+    }
+  }
+  return ::operator new(size, std::align_val_t{kLineBytes});
+}
+
+void release_large(void* block, size_t bytes) {
+  const size_t size = large_size(bytes);
+  if (size >= kKeptLargeBytes / 4) return ::operator delete(block, std::align_val_t{kLineBytes});
+  Depot& shared = depot();
+  const std::scoped_lock lock(shared.mutex);
+  shared.large.push_front({block, size});
+  for (shared.large_bytes += size; shared.large_bytes > kKeptLargeBytes; shared.large.pop_back()) {
+    ::operator delete(shared.large.back().start, std::align_val_t{kLineBytes});
+    shared.large_bytes -= shared.large.back().bytes;
+  }
 }
 
 }  // namespace tessera::pool::detail

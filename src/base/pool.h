@@ -43,6 +43,9 @@ using FreeLists = std::array<FreeList, kClasses>;
 FreeLists& start_thread();
 void refill(size_t size_class, size_t size, FreeList& list);
 void pass_on(size_t size_class, FreeList& list);
+// Only the last few of these are kept.
+void* allocate_large(size_t bytes);
+void release_large(void* block, size_t bytes);
 
 constexpr std::pair<size_t, size_t> class_and_size(size_t bytes) {
   if (bytes > kSmallBytes)
@@ -56,7 +59,7 @@ inline FreeList& list_of(size_t size_class) {
 }
 
 inline void* allocate(size_t bytes) {
-  if (bytes > kLargestBytes || kLargestBytes == 0) return ::operator new(bytes, std::align_val_t{kLineBytes});
+  if (bytes > kLargestBytes || kLargestBytes == 0) return allocate_large(bytes);
   const auto [size_class, size] = class_and_size(bytes);
   FreeList& list = list_of(size_class);
   if (list.head == nullptr) refill(size_class, size, list);
@@ -69,8 +72,7 @@ inline void* allocate(size_t bytes) {
 }
 
 inline void release(void* block, size_t bytes) {
-  if (bytes > kLargestBytes || kLargestBytes == 0)
-    return ::operator delete(block, std::align_val_t{kLineBytes});
+  if (bytes > kLargestBytes || kLargestBytes == 0) return release_large(block, bytes);
   const auto [size_class, size] = class_and_size(bytes);
   FreeList& list = list_of(size_class);
   if (list.bytes >= kLotBytes) pass_on(size_class, list);

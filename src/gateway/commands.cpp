@@ -18,7 +18,7 @@ struct Flags {
   Settings settings;
   std::string bind = "127.0.0.1";
   uint16_t port = 6379;
-  unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U);
+  unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
   std::string password_file;
   std::string metrics;
 };
