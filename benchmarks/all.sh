@@ -27,8 +27,8 @@ part() {
       run measure failover --fault kill-with-keeper
       ;;
     rebuild) # Over 4 GB on the dead server, rebuilt at full speed and then paced to last a minute.
-      run measure failover --keys 23000000
-      run measure failover --keys 23000000 -- --rebuild-mib-per-s 64
+      run measure failover --keys 23000000 --memory 7GiB -- --prefault
+      run measure failover --keys 23000000 --memory 7GiB -- --prefault --rebuild-mib-per-s 64
       ;;
     growth) # From 0.1 GB to over 8 GB on the dead server. It takes 55 GB, so it is not in the default.
       for keys in 300000 3000000 10000000 30000000; do

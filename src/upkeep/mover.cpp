@@ -7,7 +7,11 @@ namespace {
 
 // Small enough that a client's READ does not wait long behind one, and that its sources stay cached.
 constexpr uint64_t kPartBytes = 128 * kKiB;
-constexpr uint64_t kLanes = 6;
+constexpr uint64_t kPartsAtOnce = 4;  // Of a block.
+// One is copied while another takes its extent or is entered in the tables.
+constexpr uint64_t kBlocksAtOnce = 3;
+// After this, no further block is begun until the other chores have had a turn.
+constexpr Duration kTurn = 20ms;
 
 }  // namespace
 
@@ -81,8 +85,34 @@ Task<> Mover::copy_parts(Copying& copying, MutableBytes room) {
 }
 
 Task<bool> Mover::move_next() {
-  const Block block = queue_.back();
-  queue_.pop_back();
+  const Time start = tenure_.env().now();
+  const uint64_t room_bytes = kPartsAtOnce * std::min(kPartBytes, tenure_.geometry().extent_bytes / 8);
+  const MutableBytes room = scratch_.resize(kBlocksAtOnce * room_bytes);
+  bool good = true;
+  TaskGroup lanes(tenure_.env());
+  for (uint64_t lane = 0; lane < kBlocksAtOnce; ++lane)
+    lanes.spawn(move_blocks(room.subspan(lane * room_bytes, room_bytes), start + kTurn, good));
+  co_await lanes.join();
+
+  // Writers are about to wait for folding, which then gets two thirds of the time.
+  if (const Time now = tenure_.env().now(); tenure_.report().log_bytes > tenure_.geometry().log_bytes / 2)
+    not_before_ = std::max(not_before_, now + (2 * (now - start)));
+  co_return good;
+}
+
+Task<> Mover::move_blocks(MutableBytes room, Time until, bool& good) {
+  do {
+    if (due().value_or(Time::max()) > tenure_.env().now()) break;
+    const Block block = queue_.back();
+    // Where a block belongs depends on where the rest of its segment is.
+    if (!moving_.insert(block.segment).second) break;
+    queue_.pop_back();
+    if (!co_await move(block, room)) good = false;
+    moving_.erase(block.segment);
+  } while (good && tenure_.env().now() < until);
+}
+
+Task<bool> Mover::move(Block block, MutableBytes room) {
   Report& report = tenure_.report();
   report.to_move_bytes -= std::min(report.to_move_bytes, block.bytes);
   SegmentState* state = segments_.find(block.segment);
@@ -91,31 +121,35 @@ Task<bool> Mover::move_next() {
                                        : std::nullopt;
   if (!member) co_return true;
 
-  const Time start = tenure_.env().now();
   const uint64_t size = state->segment.stripes * tenure_.geometry().cell_bytes;
+  if (const uint64_t rate = tenure_.tuning().rebuild_mib_per_s * kMiB; rate > 0) {
+    const double seconds =
+        static_cast<double>(size * shards_in_group(tenure_.view())) / static_cast<double>(rate);
+    not_before_ =
+        tenure_.env().now() + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  }
+
   Copying copying{.segment = state->segment, .column = block.column, .target = {*member}, .size = size};
   copying.good = co_await extents_.take_block(copying.target);
-  const uint64_t part_bytes = std::min(kPartBytes, tenure_.geometry().extent_bytes / 8);
-  const MutableBytes room = scratch_.resize(kLanes * part_bytes);
+  const uint64_t part_bytes = room.size() / kPartsAtOnce;
   TaskGroup lanes(tenure_.env());
-  for (uint64_t lane = 0; lane < kLanes; ++lane)
+  for (uint64_t lane = 0; lane < kPartsAtOnce; ++lane)
     lanes.spawn(copy_parts(copying, room.subspan(lane * part_bytes, part_bytes)));
   co_await lanes.join();
-  if (!copying.good) extents_.ask_for_sweep();
-  if (!copying.good) co_return false;
+  if (!copying.good) {
+    extents_.ask_for_sweep();
+    // The block is not at fault, and need not wait for the next plan.
+    if (tenure_.disturbed()) {
+      queue_.push_back(block);
+      report.to_move_bytes += block.bytes;
+    }
+    co_return false;
+  }
 
   TESSERA_PROBE("block moved");
   if (tenure_.view().is_up(state->segment.columns[block.column].member)) extents_.ask_for_sweep();
   state->segment.columns[block.column] = copying.target;
   report.moved_bytes += size;
-  if (const uint64_t rate = tenure_.tuning().rebuild_mib_per_s * kMiB; rate > 0) {
-    const double seconds =
-        static_cast<double>(size * shards_in_group(tenure_.view())) / static_cast<double>(rate);
-    not_before_ = start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
-  }
-  // Writers are about to wait for folding, which then gets two thirds of the time.
-  if (const Time now = tenure_.env().now(); report.log_bytes > tenure_.geometry().log_bytes / 2)
-    not_before_ = std::max(not_before_, now + (2 * (now - start)));
   co_return co_await segments_.save_home_last(block.segment);
 }
 

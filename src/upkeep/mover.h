@@ -16,6 +16,7 @@ class Mover {
   void plan();
   // When the next block may be moved.
   std::optional<Time> due() const { return queue_.empty() ? std::nullopt : std::optional(not_before_); }
+  // Moves blocks for a short while.
   Task<bool> move_next();
 
  private:
@@ -37,13 +38,16 @@ class Mover {
 
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles) const;
+  Task<> move_blocks(MutableBytes room, Time until, bool& good);
+  Task<bool> move(Block block, MutableBytes room);
   Task<> copy_parts(Copying& copying, MutableBytes room);
 
   Tenure& tenure_;
   SegmentTable& segments_;
   Extents& extents_;
   Scratch& scratch_;
-  std::vector<Block> queue_;  // The most urgent last.
+  std::vector<Block> queue_;   // The most urgent last.
+  std::set<uint32_t> moving_;  // Segments.
   Time not_before_;
 };
 
