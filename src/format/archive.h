@@ -1,6 +1,7 @@
 // A compact binary form for any struct that lists its members in `void fields(auto& io)`.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -58,6 +59,14 @@ class Reader {
       uint32_t count = 0;
       get(count);
       value.clear();
+      if constexpr (std::is_same_v<T, std::string>) {
+        good_ = good_ && in_.size() >= count;
+        if (!good_) return;
+        value = in_.substr(0, count);
+        return in_.remove_prefix(count);
+      }
+      // Bounded, because the count may be damaged.
+      value.reserve(std::min(count, 64U));
       for (; good_ && count > 0; --count) {
         value.push_back({});
         get(value.back());

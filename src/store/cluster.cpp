@@ -192,9 +192,11 @@ void Cluster::adopt(View view) {
   if (RegionHeader::of(view.geometry()) != header_) return;
   auto& shard = shards_[view.shard];
   if (shard && view.revision <= shard->view().revision) return;
-  for (const ServerSpec& server : view.spec.servers) {
-    if (std::ranges::find(addresses_, server.address) == addresses_.end())
-      addresses_.push_back(server.address);
+  if (std::exchange(last_serial_, view.spec.serial) != view.spec.serial) {
+    for (const ServerSpec& server : view.spec.servers) {
+      if (std::ranges::find(addresses_, server.address) == addresses_.end())
+        addresses_.push_back(server.address);
+    }
   }
   if (shard) {
     ++stats_.view_changes;

@@ -73,6 +73,7 @@ class Cluster {
   Geometry geometry_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::string> addresses_;
+  std::optional<uint64_t> last_serial_;  // Of a spec whose servers are all among those.
   size_t next_address_ = 0;
   std::map<uint32_t, Lookout> lookouts_;  // By group.
   Lookout for_missing_shards_;

@@ -3,7 +3,7 @@
 namespace tessera {
 
 Task<std::optional<Published>> read_views(Link& link, std::vector<uint64_t> known, RegionHeader expected) {
-  constexpr uint64_t kUsualViewBytes = 2 * kKiB;
+  constexpr uint64_t kUsualViewBytes = 3 * kKiB;
   Published published{.header = expected};
   if (expected == RegionHeader{}) {
     Round round;

@@ -34,12 +34,16 @@ const char* describe(Link::Fault fault) {
   return "";
 }
 
-Link::Link(Dialing& dialing, const std::string& address, uint64_t incarnation)
+Link::Link(Dialing& dialing)
     : dialing_(dialing),
-      incarnation_(incarnation),
+      fault_(Fault::kBroken),
       flush_timer_(dialing.env, [this] { on_flush_timer(); }),
-      silence_timer_(dialing.env, [this] { close(Fault::kSilent); }),
-      stream_(dialing.env.connect(address, *this)) {
+      silence_timer_(dialing.env, [this] { close(Fault::kSilent); }) {}
+
+Link::Link(Dialing& dialing, const std::string& address, uint64_t incarnation) : Link(dialing) {
+  incarnation_ = incarnation;
+  fault_ = Fault::kNone;
+  stream_ = dialing.env.connect(address, *this);
   watch_silence();
 }
 

@@ -79,6 +79,8 @@ class Link final : StreamEvents, public ListHook {
 
   // No verb is sent unless the server is at `incarnation`. 0 accepts any.
   Link(Dialing& dialing, const std::string& address, uint64_t incarnation);
+  // One that has failed without dialing.
+  explicit Link(Dialing& dialing);
 
   bool failed() const { return fault_ != Fault::kNone; }
   bool open() const { return stage_ == Stage::kOpen && !failed(); }
@@ -145,7 +147,7 @@ class Link final : StreamEvents, public ListHook {
   void watch_silence();
 
   Dialing& dialing_;
-  uint64_t incarnation_;
+  uint64_t incarnation_ = 0;
   Stage stage_ = Stage::kGreeting;
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
