@@ -32,12 +32,13 @@ class Giving {
   Task<bool> run() {
     for (const Copy& copy : others_) {
       const bool in_view = std::ranges::count(tenure_.view().copies, copy.salt, &Copy::salt) != 0;
-      if (in_view && !co_await mark_as_patched(copy)) co_return false;
+      if (in_view && !TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
     }
     TaskGroup lanes(tenure_.env());
     for (int lane = 0; lane < kLanes; ++lane) lanes.spawn(give_batches());
     co_await lanes.join();
     if (!good_) co_return false;
+    TESSERA_PROBE("log given");
     for (const Copy& copy : others_) {
       if (!co_await write_words(tenure_, copy, CopyLayout::chunk_entry(0), table_)) co_return false;
     }

@@ -21,3 +21,9 @@ tests:
       # One failover and its rebuild wake nobody.
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 90m, exp_samples: [{labels: '{}', value: 13}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_shard_damaged_segments{job="tessera",shard="0"}', values: 0+0x5}
+      - {series: 'tessera_shard_lost_keys{job="tessera",shard="0"}', values: 1+0x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TesseraDamageBeyondRepair"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}

@@ -174,6 +174,51 @@ void the_heirs_chunk_entry_is_wiped_as_the_home_dies(Stage& stage) {
   expect_the_shard_to_wait_for_the_operator(stage);
 }
 
+// Folds a chunk of two units, but leaves its first entry on one copy, as a keeper that dies can.
+Stretch leave_a_first_entry(Stage& stage, size_t copy) {
+  ClientProcess& client = stage.client();
+  for (int round = 0; round < 2; ++round) stage.put(client, "sword", kSharp + std::string(450, '?'));
+  close_chunk(stage, client);
+  const Stretch frame = sharp_frame(stage, copy);
+  const Stretch entry = entry_of(stage, frame);
+  const std::string closed = stage.image().read(stage.view().copies[copy], entry.offset, entry.length);
+  expect(ChunkEntry(load<Word>(closed.data()) ^ stage.view().copies[copy].mask()).units() == 2,
+         "the chunk has two units");
+  stage.until_folded();
+  stage.world.run_for(1ms);
+  overwrite(stage, entry, closed);
+  return frame;
+}
+
+// Other bytes in its place are no damage.
+void a_folded_chunks_first_entry_outlives_its_bytes(Stage& stage) {
+  wipe(stage, leave_a_first_entry(stage, 1));
+  kill_home(stage);
+}
+
+// Nor are the heir's bytes under the second standby's own table.
+void a_keeper_dies_between_giving_a_log_and_its_table(Stage& stage) {
+  const Stretch frame = leave_a_first_entry(stage, 2);
+  const auto set_entry = [&](size_t copy, uint64_t offset, ChunkEntry entry) {
+    overwrite(stage, {copy, offset, kWordBytes}, bytes_of(entry.word() ^ stage.view().copies[copy].mask()));
+  };
+  const Stretch head = entry_of(stage, frame);
+  const ChunkEntry left(
+      load<Word>(stage.image().read(stage.view().copies[2], head.offset, kWordBytes).data()) ^
+      stage.view().copies[2].mask());
+  set_entry(2, head.offset + kWordBytes, ChunkEntry::opened(left.nonce(), 0, 0).closed(left.used()));
+  // On the heir, a take of those units has failed, and other bytes lie there.
+  set_entry(1, head.offset, ChunkEntry::opened(1, 1, 0).closed(0));
+  wipe(stage, {1, frame.offset, frame.length});
+
+  ServerProcess& heir = stage.standby(0);
+  stage.home().kill();
+  stage.until_probe("log given");
+  stage.hold(stage.keeper(), stage.standby(1));
+  stage.replace_keeper();
+  heir.kill();
+}
+
 // The log still has the blunt sword, in a chunk that its owner has kept open.
 void a_bit_flips_in_a_checkpoint_that_is_ahead_of_the_log(Stage& stage) {
   ClientProcess& slow = stage.client();
@@ -236,8 +281,7 @@ void a_segment_is_lost_while_the_copies_tables_differ(Stage& stage) {
   const std::vector<Segment> segments = stage.image().segments(stage.view().copies.front());
   const auto write_on_standby = [&](const Segment& segment) {
     const std::string entry = encode_segment(segment);
-    const Stretch place{1, stage.image().layout.segment_entry(segment.id), entry.size()};
-    for (size_t at = 0; at < entry.size(); ++at) byte_at(stage, place, at) = entry[at];
+    overwrite(stage, {1, stage.image().layout.segment_entry(segment.id), entry.size()}, entry);
   };
   for (Segment moved : segments) {
     ++moved.columns.back().extent;
@@ -313,6 +357,11 @@ std::vector<Story> damage_stories() {
        {"replay_over_damage"}},
       {"ABitFlipsInTheHeirsCheckpoint", a_bit_flips_in_the_heirs_checkpoint, kSlow, {}},
       {"ASlotIsWipedInTheHeirsCheckpoint", a_slot_is_wiped_in_the_heirs_checkpoint, kSlow, {}},
+      {"AKeeperDiesBetweenGivingALogAndItsTable",
+       a_keeper_dies_between_giving_a_log_and_its_table,
+       {.m = 2, .servers = 6, .fold_age_ms = 1000},
+       {"mix_as_damage"}},
+      {"AFoldedChunksFirstEntryOutlivesItsBytes", a_folded_chunks_first_entry_outlives_its_bytes, kSlow, {}},
       {"ATwinOfALostKeyIsWritten", a_twin_of_a_lost_key_is_written, {.fold_age_ms = 1000, .slots = 8}, {}},
       {"ASegmentIsLostWhileTheCopiesTablesDiffer",
        a_segment_is_lost_while_the_copies_tables_differ,

@@ -28,6 +28,10 @@ inline void flip_a_bit(Stage& stage, Stretch stretch) {
   flip_a_bit(stage, byte_at(stage, stretch, stage.world.dice.below(stretch.length)));
 }
 
+inline void overwrite(Stage& stage, Stretch stretch, Bytes bytes) {
+  for (uint64_t at = 0; at < stretch.length; ++at) byte_at(stage, stretch, at) = bytes[at];
+}
+
 // Changes every byte.
 inline void wipe(Stage& stage, Stretch stretch) {
   for (uint64_t at = 0; at < stretch.length; ++at) {
