@@ -21,8 +21,7 @@ using Clock = std::chrono::steady_clock;
 struct Options {
   std::string dir;
   uint32_t servers = 6;
-  uint64_t memory_bytes = kGiB;
-  bool prefault = false;
+  local::MemoryServerFlags server;
   uint32_t keepers = 2;
   uint32_t groups = 1;
   uint32_t racks = 0;
@@ -96,12 +95,12 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
 }
 
 void up(const Options& options) {
-  Spec spec = options.shape.plan(arrange_servers(options), options.memory_bytes);
+  Spec spec = options.shape.plan(arrange_servers(options), options.server.memory_bytes);
   std::error_code problem;
   std::filesystem::create_directories(options.dir, problem);
   if (problem) fail(kBadInput, "cannot make the folder " + options.dir + ": " + problem.message());
   ClusterDir dir(options.dir);
-  const Config config = dir.lay_out(spec.servers, options.memory_bytes, options.prefault, options.relays);
+  const Config config = dir.lay_out(spec.servers, options.server, options.relays);
   spec.servers = config.servers;
 
   catch_interruptions();
@@ -109,7 +108,7 @@ void up(const Options& options) {
     const ClusterStatus status = bring_up(dir, options, config, spec);
     std::cout << fmt::format(
         "Serving: {} of {} at {}+{}, and {}. It can lose {}.\nexport TESSERA_CONFIG={}\n",
-        count_text(options.servers, "server"), size_text(options.memory_bytes), spec.geometry.k,
+        count_text(options.servers, "server"), size_text(options.server.memory_bytes), spec.geometry.k,
         spec.geometry.m, count_text(options.keepers, "keeper"),
         count_text(std::max(status.can_lose, 0), options.racks == 0 ? "server" : "rack"),
         dir.config_path().string());
@@ -164,8 +163,10 @@ void add_local_commands(CLI::App& app) {
   CLI::App& begin = add("up", "Start etcd, memory servers and keepers, and leave them running", up);
   begin.add_option("--servers", options->servers, "Memory servers in all (default: 6)")
       ->check(from_one_to(512));
-  add_size_option(begin, "--memory", options->memory_bytes, "Of each server (default: 1GiB)");
-  begin.add_flag("--prefault", options->prefault, "Servers take all their memory at the start");
+  add_size_option(begin, "--memory", options->server.memory_bytes, "Of each server (default: 1GiB)");
+  begin.add_flag("--prefault", options->server.prefault, "Servers take all their memory at the start");
+  begin.add_option("--spin-us", options->server.spin_us,
+                   "Servers stay awake this long after each message (default: 0)");
   begin.add_option("--keepers", options->keepers, "Keepers (default: 2)")->check(from_one_to(256));
   begin.add_option("--groups", options->groups, "Coding groups to deal the servers into (default: 1)")
       ->check(from_one_to(512));

@@ -90,7 +90,7 @@ size_t ClusterDir::count_running() const {
   return std::ranges::count_if(nodes(), [this](const std::string& node) { return find(node).has_value(); });
 }
 
-Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes, bool prefault,
+Config ClusterDir::lay_out(std::vector<ServerSpec> servers, const MemoryServerFlags& flags,
                            const std::map<std::string, std::string>& relays) {
   if (count_running() > 0) {
     throw std::invalid_argument("a cluster is running in " + path_.string() + "; end it with `tessera down`");
@@ -102,9 +102,11 @@ Config ClusterDir::lay_out(std::vector<ServerSpec> servers, uint64_t memory_byte
                                   " is not from `tessera up`; choose another folder");
     }
   }
-  write_file(
-      path_ / kSettings,
-      json{{"memory_bytes", memory_bytes}, {"prefault", prefault}, {"etcd_peer", ports_.pick()}}.dump());
+  write_file(path_ / kSettings, json{{"memory_bytes", flags.memory_bytes},
+                                     {"prefault", flags.prefault},
+                                     {"spin_us", flags.spin_us},
+                                     {"etcd_peer", ports_.pick()}}
+                                    .dump());
   for (const char* name : kOwnedNames) fs::remove_all(path_ / name);
   for (const char* name : {"nodes", "pids", "logs"}) fs::create_directory(path_ / name);
 
@@ -136,6 +138,7 @@ std::vector<std::string> ClusterDir::command_of(const std::string& node, const s
             "--listen=" + address,
             "--memory=" + settings.at("memory_bytes").dump(),
             "--prefault=" + settings.at("prefault").dump(),
+            "--spin-us=" + settings.at("spin_us").dump(),
             "--secret-file",
             path_ / "secret"};
   }

@@ -17,6 +17,12 @@
 
 namespace tessera::local {
 
+struct MemoryServerFlags {
+  uint64_t memory_bytes = kGiB;
+  bool prefault = false;
+  uint32_t spin_us = 0;
+};
+
 class ClusterDir {
  public:
   // Locks the folder, which must exist, against other commands until this is destroyed.
@@ -28,7 +34,7 @@ class ClusterDir {
   // Replaces the files of a cluster that has ended with those of a new one, and fills in the servers'
   // addresses. Throws std::invalid_argument if a cluster runs here, or if other files would be overwritten.
   // `relays` gives the address by which others reach a node, if that is not its own.
-  Config lay_out(std::vector<ServerSpec> servers, uint64_t memory_bytes, bool prefault,
+  Config lay_out(std::vector<ServerSpec> servers, const MemoryServerFlags& flags,
                  const std::map<std::string, std::string>& relays = {});
 
   // Starts the node at the address that it had, or at a free one, and returns that. Throws

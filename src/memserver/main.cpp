@@ -23,6 +23,7 @@ struct Flags {
   uint64_t memory_bytes = kGiB;
   std::string secret_file;
   bool prefault = false;
+  uint32_t spin_us = 0;
 };
 
 MutableBytes map_region(uint64_t bytes, bool prefault) {
@@ -49,7 +50,12 @@ MutableBytes map_region(uint64_t bytes, bool prefault) {
             << '\n'
             << std::flush;
   ::sd_notify(0, "READY=1");
-  for (;;) loop.turn();
+  for (;;) {
+    loop.turn();
+    for (Time heard = loop.now(); loop.now() - heard < flags.spin_us * 1us;) {
+      if (loop.turn(0ns)) heard = loop.now();
+    }
+  }
 }
 
 int run(int argc, char** argv) {
@@ -63,6 +69,9 @@ int run(int argc, char** argv) {
       ->default_str("1GiB");
   app.add_option("--secret-file", flags.secret_file, "A file that holds the cluster's secret")->required();
   app.add_flag("--prefault", flags.prefault, "Take all the memory now, and not as it is first written");
+  app.add_option("--spin-us", flags.spin_us,
+                 "Stay awake this long after each message, to answer the next sooner")
+      ->capture_default_str();
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -121,11 +121,12 @@ std::unique_ptr<Watch> Loop::watch(int fd, std::function<void()> on_readable) {
   return std::make_unique<ReadableWatch>(state_->poller, fd, std::move(on_readable));
 }
 
-void Loop::turn(std::optional<Duration> limit) {
+bool Loop::turn(std::optional<Duration> limit) {
   if (const std::optional<Time> due = next_timer())
     limit = std::min(limit.value_or(Duration::max()), *due - now());
-  state_->poller.deliver(limit);
+  const bool any = state_->poller.deliver(limit);
   run_timers();
+  return any;
 }
 
 void Loop::post(std::function<void()> function) { state_->mailbox.post(std::move(function)); }

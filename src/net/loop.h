@@ -46,8 +46,8 @@ class Loop final : public Env {
   std::unique_ptr<Watch> watch(int fd, std::function<void()> on_readable);
 
   // Waits for an event, the next timer or `limit`, whichever is first. Then delivers the events and runs
-  // the timers.
-  void turn(std::optional<Duration> limit = std::nullopt);
+  // the timers. Returns whether there were events.
+  bool turn(std::optional<Duration> limit = std::nullopt);
 
   // Turns until the task ends.
   template <class T>

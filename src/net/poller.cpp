@@ -27,7 +27,7 @@ Poller::Poller() : epoll_(or_throw(::epoll_create1(EPOLL_CLOEXEC), "epoll_create
   deliver(0ns);  // An old kernel fails here, where a caller expects it, and not in a later turn.
 }
 
-void Poller::deliver(std::optional<Duration> limit) {
+bool Poller::deliver(std::optional<Duration> limit) {
   const Duration wait = std::max(limit.value_or(0ns), 0ns);
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   const int ready = ::epoll_pwait2(fd(), batch_.data(), static_cast<int>(batch_.size()),
@@ -38,6 +38,7 @@ void Poller::deliver(std::optional<Duration> limit) {
     const epoll_event event = batch_[current_];
     if (event.data.ptr != nullptr) static_cast<Handler*>(event.data.ptr)->on_ready(event.events);
   }
+  return ready > 0;
 }
 
 }  // namespace tessera::net

@@ -39,7 +39,8 @@ class Poller {
 
   Poller();
 
-  void deliver(std::optional<Duration> limit);
+  // Whether there were events.
+  bool deliver(std::optional<Duration> limit);
   // Lets on_ready learn that a function that it called has destroyed the handler.
   bool handler_has_left() const { return batch_[current_].data.ptr == nullptr; }
   int fd() const { return epoll_.get(); }

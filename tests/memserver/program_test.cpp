@@ -86,6 +86,24 @@ TEST_F(MemoryServerProgram, ComesBackEmptyAsANewIncarnationOnTheSamePort) {
   EXPECT_EQ(connection->exchange(read_verb(0, 1), 2), ok(Bytes("\0", 1)));
 }
 
+TEST_F(MemoryServerProgram, SpinsForAsLongAsItIsTold) {
+  const auto is_asleep = [](const support::Process& server) {
+    return support::read_file("/proc/" + std::to_string(server.pid()) + "/stat").find(") S ") !=
+           std::string::npos;
+  };
+  const auto spinning_for = [&](const std::string& microseconds) {
+    support::Arguments arguments = command(std::string(kSecret));
+    arguments.insert(arguments.end(), {"--spin-us", microseconds});
+    return arguments;
+  };
+  const support::Process patient(spinning_for("600000000"));
+  const support::Process brief(spinning_for("1000"));
+  for (const support::Process* server : {&patient, &brief})
+    EXPECT_EQ(Connection(loop, address_of(*server)).exchange(write_verb(0, "x"), 1), ok());
+  EXPECT_TRUE(support::eventually([&] { return is_asleep(brief); }));
+  EXPECT_FALSE(is_asleep(patient));
+}
+
 TEST_F(MemoryServerProgram, NamesWhatIsWrongWithItsFlags) {
   const auto complaint = [](const support::Arguments& arguments) {
     const support::Ran ran = support::run(arguments);
