@@ -149,7 +149,7 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
   operation->version = {};
   operation->args.assign(operation->fetches() ? args : Args());
   operation->held_bytes = operation->args.bytes() + request.value.size;
-  request.if_changed = request.op == TESSERA_GET && !unordered ? 1 : 0;
+  request.if_changed = request.op == TESSERA_GET && !unordered && !queue_.empty() ? 1 : 0;
   if (request.op == TESSERA_UPDATE) {
     request.update = &Operation::update;
     request.update_context = operation.get();

@@ -68,7 +68,8 @@ void GetBatch::pair_twins() {
 
 Task<> GetBatch::run() {
   shard_ = cluster_.shard(shard_number_);
-  if (shard_ != nullptr && shard_->route() && cluster_.batching()) {
+  const bool together = cluster_.batching() || std::ranges::any_of(gets_, &Get::if_changed);
+  if (shard_ != nullptr && shard_->route() && together) {
     route_ = shard_->route();
     Link& home = route_->home().peer->link();
     shard_->start_confirming(route_, begin_, kLease);

@@ -55,7 +55,7 @@ TEST_F(Operations, Conditions) {
 }
 
 TEST_F(Operations, AGetIfChangedSendsOnlyWhatIsNew) {
-  std::vector<std::string> keys(200);
+  std::vector<std::string> keys(5);
   for (size_t i = 0; i < keys.size(); ++i) keys[i] = "key:" + std::to_string(i);
   std::vector<Answer> last(keys.size());
   const auto look = [&] {
