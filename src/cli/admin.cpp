@@ -49,9 +49,9 @@ void Admin::vet(const std::vector<std::string>& newcomers) {
 
 void Admin::edit(const std::function<Failure(Spec&)>& change) { require(edit_spec(coordinator_, change)); }
 
-void Admin::recover_etcd() {
+void Admin::recover_etcd(bool force) {
   status();
-  require(recover_coordinator(loop_, coordinator_, config_.client));
+  require(recover_coordinator(loop_, coordinator_, config_.client, force));
 }
 
 const ServerStatus* find_server(const ClusterStatus& status, const std::string& address) {

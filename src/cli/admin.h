@@ -27,7 +27,7 @@ class Admin {
   void create(const Spec& spec);
   void vet(const std::vector<std::string>& newcomers);
   void edit(const std::function<Failure(Spec&)>& change);
-  void recover_etcd();
+  void recover_etcd(bool force);
 
  private:
   void require(Task<Failure> task);

@@ -18,6 +18,7 @@ struct Options {
   TuningOptions tuning;
   bool json = false;
   bool yes = false;
+  bool force = false;
   Waiting waiting;
 };
 
@@ -110,9 +111,9 @@ void accept_loss(const Options& options) {
                      : "The loss has been accepted.\n");
 }
 
-void recover_etcd() {
+void recover_etcd(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
-  admin.recover_etcd();
+  admin.recover_etcd(options.force);
   std::cout << "etcd agrees with the memory servers again. Keepers resume by themselves.\n";
 }
 
@@ -141,9 +142,9 @@ void add_admin_commands(CLI::App& app) {
   accept.add_flag("--yes", options->yes, "Do it. Without this, it only lists what would go");
   options->waiting.add_options(accept);
 
-  add_cluster_command(app, "Administration", "recover-etcd",
-                      "Refill an empty or outdated etcd from the servers")
-      .callback(recover_etcd);
+  add("recover-etcd", "Refill an empty or outdated etcd from the servers", recover_etcd)
+      .add_flag("--force", options->force,
+                "Go on without servers that are silent, because they are dead for good");
 }
 
 }  // namespace tessera::cli

@@ -118,16 +118,16 @@ std::vector<Coordinator::Entry> EtcdClient::list(const std::string& prefix) {
   return entries;
 }
 
-std::optional<int64_t> EtcdClient::commit(const std::string& key, const std::string& value,
-                                          int64_t revision) {
+bool EtcdClient::commit(const std::string& key, const std::string& value, const std::string& expected) {
   const std::string name = encode(key_prefix_ + key);
-  const json unchanged = {
-      {"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", std::to_string(revision)}};
+  const json unchanged =
+      expected.empty()
+          ? json{{"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", "0"}}
+          : json{{"key", name}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", encode(expected)}};
   const json put = {{"request_put", {{"key", name}, {"value", encode(value)}}}};
   const json reply =
       post("/v3/kv/txn", {{"compare", json::array({unchanged})}, {"success", json::array({put})}});
-  if (!reply.value("succeeded", false)) return std::nullopt;
-  return integer(reply.at("header"), "revision");
+  return reply.value("succeeded", false);
 }
 
 void EtcdClient::announce(const std::string& key, const std::string& value, Duration ttl) {

@@ -23,8 +23,8 @@ class EtcdClient {
   ~EtcdClient();
 
   std::vector<Coordinator::Entry> list(const std::string& prefix);
-  // Empty if the key is not at `revision`.
-  std::optional<int64_t> commit(const std::string& key, const std::string& value, int64_t revision);
+  // False if the key does not hold `expected`.
+  bool commit(const std::string& key, const std::string& value, const std::string& expected);
   void announce(const std::string& key, const std::string& value, Duration ttl);
   // Deletes the announced key now.
   void withdraw();

@@ -66,11 +66,13 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
   return call<std::vector<Entry>>([this, prefix = std::move(prefix)] { return client_.list(prefix); });
 }
 
-Task<std::optional<int64_t>> EtcdCoordinator::commit(std::string key, std::string value, int64_t revision) {
-  const auto answer = co_await call<std::optional<int64_t>>(
-      [this, key, value = std::move(value), revision] { return client_.commit(key, value, revision); });
+Task<bool> EtcdCoordinator::commit(std::string key, std::string value, std::string expected) {
+  const auto answer =
+      co_await call<bool>([this, key, value = std::move(value), expected = std::move(expected)] {
+        return client_.commit(key, value, expected);
+      });
   if (answer && !*answer) last_error_ = key + " has changed in etcd";
-  co_return answer.value_or(std::nullopt);
+  co_return answer.value_or(false);
 }
 
 Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duration ttl) {

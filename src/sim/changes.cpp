@@ -24,6 +24,7 @@ Changes::Changes(Cluster& cluster, std::vector<Change> changes)
 
 Task<> Changes::make_all(std::vector<Change> changes) {
   for (const Change change : changes) {
+    if (dice_.one_in(3)) backup_ = cluster_.etcd.disk();
     co_await sleep_for(cluster_.operator_thread, dice_.any_scale(5ms, 2s));
     co_await make(change);
   }
@@ -95,10 +96,10 @@ Task<> Changes::drain() {
   for (bool drained = false; !drained;) {
     co_await sleep_for(cluster_.operator_thread, 300ms);
     const ClusterStatus status = co_await cluster_.inspect();
-    drained =
-        status.verdict.status == TESSERA_OK && std::ranges::all_of(status.servers, [&](const auto& server) {
-          return !leaves(server) || (server.draining && !server.holds_data);
-        });
+    drained = std::ranges::any_of(status.servers, leaves) &&
+              std::ranges::all_of(status.servers, [&](const auto& server) {
+                return !leaves(server) || (server.draining && !server.holds_data);
+              });
   }
   world_.trace(Detail::kEvents, "operator: remove what was drained");
   std::vector<ServerSpec> removed;

@@ -18,10 +18,11 @@ class Etcd::Client final : public Coordinator {
         [&etcd = etcd_, prefix = std::move(prefix)] { return etcd.list(prefix); });
   }
 
-  Task<std::optional<int64_t>> commit(std::string key, std::string value, int64_t revision) override {
-    return call<int64_t>([&etcd = etcd_, key = std::move(key), value = std::move(value), revision] {
-      return etcd.commit(key, value, revision);
-    });
+  Task<bool> commit(std::string key, std::string value, std::string expected) override {
+    return answered(call<bool>(
+        [&etcd = etcd_, key = std::move(key), value = std::move(value), expected = std::move(expected)] {
+          return etcd.commit(key, value, expected) ? std::optional(true) : std::nullopt;
+        }));
   }
 
   Task<bool> announce(std::string key, std::string value, Duration ttl) override {
@@ -102,12 +103,12 @@ std::vector<Coordinator::Entry> Etcd::list(const std::string& prefix) {
   return entries;
 }
 
-std::optional<int64_t> Etcd::commit(const std::string& key, const std::string& value, int64_t revision) {
+bool Etcd::commit(const std::string& key, const std::string& value, const std::string& expected) {
   const auto found = disk_.items.find(key);
-  if ((found == disk_.items.end() ? 0 : found->second.revision) != revision) return std::nullopt;
+  if ((found == disk_.items.end() ? Bytes() : found->second.value) != expected) return false;
   disk_.items[key] = {value, ++disk_.revision};
   if (on_commit) on_commit(key, value);
-  return disk_.revision;
+  return true;
 }
 
 void Etcd::announce(const std::string& key, const std::string& value, Duration ttl) {

@@ -49,7 +49,7 @@ class Etcd {
   class Client;
 
   std::vector<Coordinator::Entry> list(const std::string& prefix);
-  std::optional<int64_t> commit(const std::string& key, const std::string& value, int64_t revision);
+  bool commit(const std::string& key, const std::string& value, const std::string& expected);
   void announce(const std::string& key, const std::string& value, Duration ttl);
 
   Machine& machine_;

@@ -5,14 +5,6 @@
 namespace tessera {
 namespace {
 
-// A term or a serial above any that a keeper was given and has not yet told the servers of. That may be one
-// from an earlier recovery, which etcd has lost too, so only the clock can tell. If it is behind, keepers ask
-// for another recovery.
-uint64_t jump_above(uint64_t known, Env& env) {
-  constexpr uint64_t kJump = 1000;
-  return std::max(known + kJump, static_cast<uint64_t>(env.wall_ms()) * kJump);
-}
-
 struct Checked {
   Failure failure;
   uint64_t region_bytes = 0;
@@ -54,7 +46,7 @@ Failure find_alias(const std::vector<std::string>& addresses, const std::vector<
 
 Failure etcd_failure(const Coordinator& coordinator) { return coordinator.last_error(); }
 
-Task<Failure> load_spec(Coordinator& coordinator, Spec& spec, int64_t& revision) {
+Task<Failure> load_spec(Coordinator& coordinator, Spec& spec, std::string& stored) {
   const auto entries = co_await coordinator.list(kSpecKey);
   if (!entries) co_return etcd_failure(coordinator);
   if (entries->empty())
@@ -62,7 +54,7 @@ Task<Failure> load_spec(Coordinator& coordinator, Spec& spec, int64_t& revision)
   auto decoded = archive::decode<Spec>(entries->front().value);
   if (!decoded) co_return "the cluster in etcd has another format version";
   spec = std::move(*decoded);
-  revision = entries->front().revision;
+  stored = entries->front().value;
   co_return std::nullopt;
 }
 
@@ -116,7 +108,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, std:
   if (!entries) co_return etcd_failure(coordinator);
   if (!entries->empty())
     co_return "etcd already holds a cluster under this prefix; for another, set a new etcd_prefix";
-  if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), 0)) co_return etcd_failure(coordinator);
+  if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), "")) co_return etcd_failure(coordinator);
   co_return std::nullopt;
 }
 
@@ -140,93 +132,25 @@ Task<Failure> vet_newcomers(Env& env, Spec spec, std::vector<std::string> addres
 }
 
 Task<Failure> read_spec(Coordinator& coordinator, Spec& spec) {
-  int64_t revision = 0;
-  co_return co_await load_spec(coordinator, spec, revision);
+  std::string stored;
+  co_return co_await load_spec(coordinator, spec, stored);
 }
 
 Task<Failure> edit_spec(Coordinator& coordinator, std::function<Failure(Spec&)> edit) {
   std::string tried;
   for (int tries = 0; tries < 4; ++tries) {
     Spec spec;
-    int64_t revision = 0;
-    if (Failure failure = co_await load_spec(coordinator, spec, revision)) co_return failure;
-    if (archive::encode(spec) == tried) co_return std::nullopt;  // Only the reply was lost.
+    std::string stored;
+    if (Failure failure = co_await load_spec(coordinator, spec, stored)) co_return failure;
+    if (stored == tried) co_return std::nullopt;  // Only the reply was lost.
     if (Failure failure = edit(spec)) co_return failure;
     ++spec.serial;
     if (Failure fault = find_fault(spec)) co_return fault;
     assign_shards(spec);
     tried = archive::encode(spec);
-    if (co_await coordinator.commit(kSpecKey, tried, revision)) co_return std::nullopt;
+    if (co_await coordinator.commit(kSpecKey, tried, stored)) co_return std::nullopt;
   }
   co_return etcd_failure(coordinator);
-}
-
-Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings) {
-  const auto before = co_await coordinator.list(kViewPrefix);
-  if (!before) co_return etcd_failure(coordinator);
-  std::vector<View> views;
-  Failure failure;
-  {
-    Cluster cluster(env, std::move(settings));
-    if (const Verdict verdict = co_await cluster.open(); verdict.status != TESSERA_OK)
-      failure = verdict.message;
-    const std::set<std::string> answered =
-        failure ? std::set<std::string>() : co_await cluster.ask_everyone();
-    for (uint32_t number = 0; !failure && number < cluster.geometry().shards; ++number) {
-      const Shard* shard = cluster.shard(number);
-      const auto silent = [&](const Member& member) {
-        // One that has been drained may be gone for good, with no view having said so.
-        const View& view = shard->view();
-        const bool drained = view.spec.find(member.address)->draining &&
-                             std::ranges::count(view.copies, member.id, &Copy::member) == 0;
-        return member.up && !drained && !answered.contains(member.address);
-      };
-      if (shard == nullptr || std::ranges::count_if(shard->view().members, silent) > cluster.geometry().m) {
-        failure =
-            "too few servers of shard " + std::to_string(number) + " answer to be sure of its latest view";
-      } else {
-        views.push_back(shard->view());
-      }
-    }
-    co_await sleep_for(env, 0ns);
-  }
-  if (failure) co_return failure;
-
-  // What etcd has is kept if it is as new, so this does no harm to a cluster that is well.
-  Spec spec = std::ranges::max(views, {}, [](const View& view) { return view.spec.serial; }).spec;
-  for (View& view : views) {
-    const auto entries = co_await coordinator.list(view_key(view.shard));
-    if (!entries) co_return etcd_failure(coordinator);
-    const auto stored = entries->empty() ? std::nullopt : archive::decode<View>(entries->front().value);
-    if (stored && stored->geometry().cluster_id != spec.geometry.cluster_id)
-      co_return "etcd holds another cluster under this prefix";
-    // Keepers that claimed the shard under a stale view have raised its revision, but never its epoch.
-    const uint64_t term = std::max(view.term, stored ? stored->term : 0);
-    const auto earlier = std::ranges::find(*before, view_key(view.shard), &Coordinator::Entry::key);
-    if (stored && stored->revision >= view.revision && stored->epoch >= view.epoch) {
-      view = *stored;
-    } else if (earlier != before->end() && (!stored || earlier->value != entries->front().value)) {
-      // Keepers may have gone on since the servers were read.
-      co_return "etcd changed while the servers were read; run this again";
-    }
-    // Even then, because a server's owner word may have a term that neither view shows.
-    view.term = jump_above(term, env);
-    // Not raised: a keeper may yet publish the next revision, which must then count as ahead of this one.
-    view.revision = std::max(view.revision, stored ? stored->revision : 0);
-    if (!co_await coordinator.commit(view_key(view.shard), archive::encode(view),
-                                     stored ? entries->front().revision : 0)) {
-      co_return etcd_failure(coordinator);
-    }
-  }
-  const auto entries = co_await coordinator.list(kSpecKey);
-  if (!entries) co_return etcd_failure(coordinator);
-  const auto stored = entries->empty() ? std::nullopt : archive::decode<Spec>(entries->front().value);
-  if (stored && stored->serial >= spec.serial) spec = *stored;
-  // Even then: a keeper may know a later spec than any server does, and would ignore the next edits.
-  spec.serial = jump_above(spec.serial, env);
-  if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), stored ? entries->front().revision : 0))
-    co_return etcd_failure(coordinator);
-  co_return std::nullopt;
 }
 
 }  // namespace tessera

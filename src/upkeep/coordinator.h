@@ -24,9 +24,9 @@ class Coordinator {
   // A linearizable read, in key order. Empty on failure.
   virtual Task<std::optional<std::vector<Entry>>> list(std::string prefix) = 0;
 
-  // Writes only if the key is at `revision` (0: absent), and returns the new one. Empty if the key had
-  // changed, or if the outcome is unknown.
-  virtual Task<std::optional<int64_t>> commit(std::string key, std::string value, int64_t revision) = 0;
+  // Writes only if the key holds `expected` (empty: is absent). False if it did not, or if the outcome is
+  // unknown. Revisions would not do: an etcd that has gone back gives them out a second time.
+  virtual Task<bool> commit(std::string key, std::string value, std::string expected) = 0;
 
   // Keeps one key alive for `ttl` more, under a lease. Writes it only if it has changed or lapsed.
   virtual Task<bool> announce(std::string key, std::string value, Duration ttl) = 0;
@@ -34,6 +34,11 @@ class Coordinator {
   // Why the last call that failed did so.
   virtual std::string last_error() const = 0;
 };
+
+// What a list() of one key found, as commit() expects it.
+inline std::string value_of(const std::vector<Coordinator::Entry>& entries) {
+  return entries.empty() ? std::string() : entries.front().value;
+}
 
 // The keys. One list() of kControlPrefix returns the spec and the live keepers.
 constexpr const char* kControlPrefix = "control/";

@@ -191,9 +191,10 @@ class Inspection {
       const uint32_t id = member != nullptr ? member->id : ~0U;
       if (spec_.shard_groups[view.shard] == spec.group)
         server.joined = server.joined && view.is_up(id) && reading_of(view, id) != nullptr;
-      // A shard whose view is unread may be anywhere, and one that has not heard of the drain may go there.
+      // A shard whose view is unread may be anywhere, and one that has not let go of the server may use it.
       const ServerSpec* known = view.spec.find(spec.address);
-      const bool unaware = spec.draining && (known == nullptr || !known->draining);
+      const bool unaware = spec.draining && (known == nullptr || !known->draining ||
+                                             (member != nullptr && !TESSERA_MUTANT(use_drained)));
       if ((view.revision == 0 || unaware) && (member != nullptr || !TESSERA_MUTANT(drained_unseen)))
         server.holds_data = true;
       if (view.revision == 0) server.ok_to_stop = false;

@@ -95,11 +95,24 @@ class Giving {
       if (found_ != nullptr && !collect(chunks[i], heads[i], frames[i])) co_return false;
     }
     Round round;
-    for (const ChunkBytes& chunk : chunks) {
-      for (const Copy& copy : others_)
-        write_range(round, tenure_, copy, tenure_.layout().log(chunk.address), bytes_in(chunk.bytes));
-    }
+    for (size_t i = 0; i < chunks.size(); ++i) write_own_units(round, chunks[i], heads[i]);
     co_return co_await round;
+  }
+
+  // A unit that another chunk holds may have been mended and given since this one was read.
+  void write_own_units(Round& round, const ChunkBytes& chunk, uint32_t head) {
+    const uint64_t unit_bytes = tenure_.geometry().log_unit_bytes;
+    const auto is_own = [&](uint64_t at) {
+      return ChunkEntry(table_[head + (at / unit_bytes)]).nonce() == chunk.entry.nonce() ||
+             TESSERA_MUTANT(give_overlap);
+    };
+    for (uint64_t from = 0, to = 0; from < chunk.bytes.size(); from = to + unit_bytes) {
+      for (to = from; to < chunk.bytes.size() && is_own(to);) to += unit_bytes;
+      for (const Copy& copy : to > from ? std::span(others_) : std::span<Copy>()) {
+        write_range(round, tenure_, copy, tenure_.layout().log(chunk.address + from),
+                    bytes_in(chunk.bytes).substr(from, to - from));
+      }
+    }
   }
 
   Task<bool> repair(const ChunkBytes& chunk, std::vector<Frame>& frames) {

@@ -51,8 +51,8 @@ Task<bool> Tenure::claim() {
   const uint64_t inherited = view->revision;
   ++view->term;
   view->keeper = workplace_.settings.name;
-  // The new revision also voids any earlier commit that is still on its way to etcd.
-  etcd_revision_ = entries->empty() ? 0 : entries->front().revision;
+  // The new term also voids any earlier commit that is still on its way to etcd.
+  stored_ = value_of(*entries);
   if (!co_await store(std::move(*view))) co_return false;
   inherited_revision_ = inherited;
   deposed_ = false;
@@ -63,10 +63,21 @@ Task<bool> Tenure::claim() {
   co_return true;
 }
 
-Task<> Tenure::vouch() { vouched_ = co_await servers_allow(view_); }
+// If they do not, another keeper may have had the shard, and only a new claim can tell.
+Task<> Tenure::vouch() {
+  vouched_ = co_await servers_allow(view_);
+  certain_ = certain_ && vouched_;
+}
+
+void Tenure::note_absence() {
+  constexpr Duration kLongSleep = 1s;  // Less than another keeper needs to take the shard.
+  const bool slept = env().now() - std::exchange(awake_at_, env().now()) > kLongSleep;
+  if ((slept || !workplace_.board.read()->in_touch) && !TESSERA_MUTANT(trust_after_absence)) vouched_ = false;
+}
 
 // Acting on an old view would undo failovers, and free memory that is in use.
 Task<bool> Tenure::servers_allow(const View& view) {
+  note_absence();
   const auto outlook = workplace_.board.read();
   Witnesses witnesses(view, *outlook);
   co_await witnesses.ask(env(), peers_);
@@ -101,14 +112,13 @@ Task<bool> Tenure::store(View next) {
     co_return false;
   }
   certain_ = false;
-  const auto revision =
-      co_await workplace_.coordinator.commit(view_key(shard_), archive::encode(next), etcd_revision_);
-  if (!revision) {
+  std::string encoded = archive::encode(next);
+  if (!co_await workplace_.coordinator.commit(view_key(shard_), encoded, stored_)) {
     TESSERA_PROBE("commit failed");
     co_return false;
   }
   certain_ = true;
-  etcd_revision_ = *revision;
+  stored_ = std::move(encoded);
   view_ = std::move(next);
   layout_ = CopyLayout(geometry_, view_.levels);
   published_ = false;
@@ -117,6 +127,7 @@ Task<bool> Tenure::store(View next) {
 }
 
 Task<bool> Tenure::commit(View next) {
+  note_absence();
   if (!certain_ || !vouched_ || deposed_ || !workplace_.board.read()->in_touch) co_return false;
   co_return co_await store(std::move(next)) && co_await publish();
 }
@@ -193,7 +204,7 @@ Signal::Wait Tenure::await_disturbance() {
 
 bool Tenure::disturbed() {
   const auto outlook = workplace_.board.read();
-  if (!outlook->in_touch && !TESSERA_MUTANT(trust_after_absence)) vouched_ = false;
+  note_absence();
   peers_.for_each([&](Peer& peer) {
     if (outlook->dead.contains(peer.address())) peer.hang_up();
   });
@@ -208,9 +219,8 @@ bool Tenure::disturbed() {
 // etcd can, would have its data forgotten for good.
 bool Tenure::may_follow(const Spec& spec, const Holds& holds) {
   for (const Member& member : view_.members) {
-    const ServerSpec* known = view_.spec.find(member.address);
-    if (spec.find(member.address) != nullptr || !member.up || known == nullptr || known->draining ||
-        !holds(member.id) || TESSERA_MUTANT(follow_any_spec))
+    if (spec.find(member.address) != nullptr || !member.up || !holds(member.id) ||
+        TESSERA_MUTANT(follow_any_spec))
       continue;
     complain("the spec in etcd lacks " + member.address +
              ", which holds data; add it again with `tessera add-server`");

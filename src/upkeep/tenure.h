@@ -29,8 +29,8 @@ class Tenure final : SegmentReader::Members {
   Task<bool> claim();
   // False once a commit has failed: it may have been applied, or may still be.
   bool certain() const { return certain_; }
-  // False once etcd has been away. It may have granted the shard to another and then gone back, so nothing
-  // is committed until the servers have vouched for the view.
+  // False once etcd or this thread has been away. etcd may have granted the shard to another and then gone
+  // back, so nothing is committed until the servers have vouched for the view.
   bool vouched() const { return vouched_; }
   Task<> vouch();
   // Whether a newer term has shown on a server.
@@ -94,6 +94,7 @@ class Tenure final : SegmentReader::Members {
   };
 
   Link* if_down(uint32_t /*member*/) override { return nullptr; }
+  void note_absence();
   Task<bool> servers_allow(const View& view);
   bool may_follow(const Spec& spec, const Holds& holds);
   Task<> visit(std::string address);
@@ -114,10 +115,11 @@ class Tenure final : SegmentReader::Members {
   SegmentReader reader_;
 
   View view_;
-  int64_t etcd_revision_ = 0;
+  std::string stored_;  // As etcd has it.
   uint64_t inherited_revision_ = 0;
   bool certain_ = false;
   bool vouched_ = false;
+  Time awake_at_;
   bool deposed_ = false;
   bool published_ = false;
   bool newcomers_ = false;

@@ -1,6 +1,7 @@
 #include "upkeep/witnesses.h"
 
 #include "base/check.h"
+#include "store/views.h"
 
 namespace tessera {
 
@@ -36,6 +37,15 @@ Task<> Witnesses::hear(Peer& peer) {
   if (!RegionHeader::of(view_.geometry()).may_be(as_word(header))) testimony = {};
   testimony.incarnation = link->welcome().incarnation;
   heard_[peer.address()] = testimony;
+
+  if (testimony.published.revision >= view_.revision || testimony.published.epoch + 1 < view_.epoch ||
+      testimony.published.revision <= published_.revision)
+    co_return;
+  std::vector<uint64_t> known(header.shards, ~uint64_t{0});
+  known[view_.shard] = 0;
+  auto older = co_await read_views(*link, std::move(known), header);
+  if (older && !older->views.empty() && older->views.front().revision > published_.revision)
+    published_ = std::move(older->views.front());
 }
 
 bool Witnesses::contradict(const View& view) const {
@@ -46,11 +56,33 @@ bool Witnesses::contradict(const View& view) const {
   });
 }
 
-// One that has restarted counts only if a keeper has been there since.
+uint64_t Witnesses::highest_term() const {
+  uint64_t term = 0;
+  for (const auto& [address, seen] : heard_) term = std::max<uint64_t>(term, seen.owner.term);
+  return term;
+}
+
 bool Witnesses::remembers(const Member& member) const {
   const auto found = heard_.find(member.address);
-  return found != heard_.end() &&
-         (found->second.incarnation == member.incarnation || found->second.published.revision != 0);
+  return found != heard_.end() && found->second.incarnation == member.incarnation;
+}
+
+// Status goes by the servers, and a keeper may have died before it told them that this member was back.
+bool Witnesses::counts_on(const Member& member) const {
+  const auto has_the_view = [&](const auto& entry) {
+    return entry.second.published.revision == view_.revision;
+  };
+  return member.up && outlook_.spec.find(member.address) != nullptr &&
+         (published_.revision == 0 || published_.is_up(member.id) ||
+          std::ranges::any_of(heard_, has_the_view));
+}
+
+bool Witnesses::leave_no_doubt() const {
+  // Every later epoch began with a fence on one of these copies.
+  const auto would_know = [&](const Copy& copy) {
+    return view_.member(copy.member) != nullptr && remembers(*view_.member(copy.member));
+  };
+  return silent_.empty() || (!view_.copies.empty() && std::ranges::all_of(view_.copies, would_know));
 }
 
 bool Witnesses::suffice() const {
@@ -63,20 +95,12 @@ bool Witnesses::suffice() const {
     }
     return true;
   }
-  // Waiting would bring no more news, or the operator has said not to wait.
   const bool loss_accepted = !outlook_.spec_lost && outlook_.spec.losses_accepted > view_.losses_accepted;
-  if (silent_.empty() || loss_accepted || TESSERA_MUTANT(few_witnesses)) return true;
-
-  // Every later epoch began with a fence on one of these copies.
-  const auto would_know = [&](const Copy& copy) {
-    return view_.member(copy.member) != nullptr && remembers(*view_.member(copy.member));
-  };
-  if (std::ranges::all_of(view_.copies, would_know)) return true;
-  // And it put copies in m + 1 racks, if it could.
+  if (leave_no_doubt() || loss_accepted || TESSERA_MUTANT(few_witnesses)) return true;
+  // A later epoch put copies in m + 1 racks, if it could.
   std::set<std::string_view> racks;
   for (const Member& member : view_.members) {
-    if (member.up && !remembers(member) && outlook_.spec.find(member.address) != nullptr)
-      racks.insert(view_.failure_domain(member));
+    if (counts_on(member) && !remembers(member)) racks.insert(view_.failure_domain(member));
   }
   return racks.size() <= m;
 }

@@ -20,8 +20,15 @@ class Witnesses {
 
   // Whether some server has seen a later view or term than this one.
   bool contradict(const View& view) const;
-  // Whether so many were heard that a later view would have shown.
+  // Whether a later epoch would certainly have shown, or else nobody is left to wait for.
+  bool leave_no_doubt() const;
+  // The same, unless that epoch had too few servers to spread its copies. A keeper cannot ask for more, or
+  // it would wait for a home that has lost power.
   bool suffice() const;
+
+  uint64_t highest_term() const;
+  // They neither answered nor refused.
+  const std::set<std::string>& silent() const { return silent_; }
 
  private:
   struct Testimony {
@@ -33,11 +40,13 @@ class Witnesses {
   Task<> hear(Peer& peer);
   bool is_new_shard() const;
   bool remembers(const Member& member) const;
+  bool counts_on(const Member& member) const;
 
   const View& view_;
   const Outlook& outlook_;
   std::map<std::string, Testimony> heard_;
-  std::set<std::string> silent_;  // Neither answered nor refused.
+  std::set<std::string> silent_;
+  View published_;  // The latest on the servers, if that is not `view_`.
 };
 
 }  // namespace tessera

@@ -102,13 +102,19 @@ class Worker final : public KeeperHost::Running {
     (forced ? next_failover_ : next_move_) = env_.now() + (forced ? kRetry : kBetweenMoves);
   }
 
-  // Servers of other groups are listed only while they hold something of this shard.
+  // Servers of other groups, and those that are draining, are listed only while they hold something of this
+  // shard. So one that status has called drained is never used again, even when no other is up.
   void release_strangers(View& next) {
     if (!next.active || !chores_->segments().in_sync() || chores_->extents().sweep_due()) return;
     std::erase_if(next.members, [&](const Member& member) {
-      if (next.spec.find(member.address)->group == next.spec.shard_groups[next.shard]) return false;
+      const ServerSpec& server = *next.spec.find(member.address);
+      const bool draining = server.draining && !TESSERA_MUTANT(use_drained);
+      if (server.group == next.spec.shard_groups[next.shard] && !draining) return false;
       // If this commit's outcome is unknown, folding goes on under the present view, which must not use it.
       if (is_eligible(tenure_.view(), member.id) && !TESSERA_MUTANT(release_early)) return false;
+      if (draining && !member.up)
+        return !chores_->may_be_on(member.id) &&
+               std::ranges::count(next.retired, member.id, &Copy::member) == 0;
       return tenure_.if_up(member.id) != nullptr && chores_->extents().extents_of(member.id) > 0 &&
              !chores_->extents().has_extents_on(member.id);
     });

@@ -52,27 +52,27 @@ class Etcd : public ::testing::Test {
 };
 
 Task<> commit_and_forget(Coordinator& coordinator, std::string key) {
-  std::ignore = co_await coordinator.commit(key, "v", 0);
+  std::ignore = co_await coordinator.commit(key, "v", "");
   ADD_FAILURE() << "a destroyed task was resumed";
 }
 
-TEST_F(Etcd, CommitsOnlyAtTheRevisionAndKeepsBytes) {
+TEST_F(Etcd, CommitsOnlyOverTheExpectedValueAndKeepsBytes) {
   start(1);
   std::string bytes;
   for (int byte = 0; byte < 256; ++byte) bytes += static_cast<char>(byte);
-  const int64_t first = loop.run(etcd->commit("view/1/", bytes, 0)).value();
-  EXPECT_FALSE(loop.run(etcd->commit("view/1/", "late", 0)));
+  ASSERT_TRUE(loop.run(etcd->commit("view/1/", bytes, "")));
+  EXPECT_FALSE(loop.run(etcd->commit("view/1/", "late", "")));
   EXPECT_THAT(etcd->last_error(), HasSubstr("has changed"));
-  EXPECT_FALSE(loop.run(etcd->commit("view/2/", "absent", first)));
-  ASSERT_TRUE(loop.run(etcd->commit("view/10/", "", 0)));
+  EXPECT_FALSE(loop.run(etcd->commit("view/2/", "absent", bytes)));
+  EXPECT_FALSE(loop.run(etcd->commit("view/1/", "other", bytes.substr(1))));
+  ASSERT_TRUE(loop.run(etcd->commit("view/10/", "", "")));
 
   ASSERT_EQ(list("view/1/").size(), 1);
   EXPECT_EQ(list("view/1/")[0].value, bytes);
-  EXPECT_EQ(list("view/1/")[0].revision, first);
-  const int64_t second = loop.run(etcd->commit("view/1/", "next", first)).value();
+  ASSERT_TRUE(loop.run(etcd->commit("view/1/", "next", bytes)));
   const auto all = list("view/");
   ASSERT_EQ(all.size(), 2);
-  EXPECT_EQ(all[0].revision, second);
+  EXPECT_EQ(all[0].value, "next");
   EXPECT_EQ(all[1].key, "view/10/");
 
   config.etcd_prefix = "other/";
@@ -99,7 +99,7 @@ TEST_F(Etcd, AnnouncesWithoutWritingAgainAndAfterALapse) {
 TEST_F(Etcd, AnnouncesAgainWhenItsKeyWasChangedUnderALiveLease) {
   start(1);
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "new", 60s)));
-  ASSERT_TRUE(loop.run(etcd->commit("k/a", "stale", list("k/").at(0).revision)));
+  ASSERT_TRUE(loop.run(etcd->commit("k/a", "stale", "new")));
   ASSERT_EQ(list("k/").at(0).value, "stale");
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "new", 60s)));
   EXPECT_EQ(list("k/").at(0).value, "new");
@@ -123,7 +123,7 @@ TEST_F(Etcd, GivesUpOnAFrozenEtcdAndDropsAbandonedCalls) {
 
 TEST_F(Etcd, MovesOnFromAFrozenOrDeadMemberAndFailsWithoutAQuorum) {
   start(3);
-  ASSERT_TRUE(loop.run(etcd->commit("k", "v", 0)));
+  ASSERT_TRUE(loop.run(etcd->commit("k", "v", "")));
   for (support::Process& member : members) {
     member.signal(SIGSTOP);
     for (int call = 0; call < 3; ++call) {
@@ -179,7 +179,7 @@ TEST_F(ScriptedEtcd, QuotesErrorsInTheFormOfVersion36) {
   reply("/v3/lease/grant", 200, R"({"header":{}, "ID":"7", "TTL":"2"})");
   reply("/v3/kv/put", 404, R"({"code":5, "message":"etcdserver: requested lease not found"})");
   serve();
-  EXPECT_FALSE(loop.run(etcd->commit("k", "v", 0)));
+  EXPECT_FALSE(loop.run(etcd->commit("k", "v", "")));
   EXPECT_THAT(etcd->last_error(), HasSubstr("database space exceeded"));
   EXPECT_FALSE(loop.run(etcd->announce("k", "v", 2s)));
   EXPECT_THAT(etcd->last_error(), HasSubstr("lease not found"));

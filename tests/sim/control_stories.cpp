@@ -60,22 +60,34 @@ void the_same_keeper_reaches_only_servers_that_missed_a_failover(Stage& stage) {
   expect_no_second_history(stage);
 }
 
-void a_keeper_that_was_cut_off_finds_etcd_as_it_left_it(Stage& stage) {
+// Another keeper has the shard while the first is away, and then etcd forgets that.
+void forget_a_successor(Stage& stage, const std::function<void(Machine& first, bool away)>& set_away) {
   stage.client("sword").leave();
   const Etcd::Disk backup = stage.etcd.disk();
-  KeeperProcess& absent = stage.keeper();
+  KeeperProcess& first = stage.keeper();
   const Servers others = stage.bystanders();
   const Servers mainland{&stage.home(), &stage.standby(0), others[0]};
-  stage.network.block(absent.machine, stage.etcd.machine());
+  set_away(first.machine, true);
   stage.world.run_for(3s);
-  confine(stage, absent, {&stage.standby(1), others[1]});
+  confine(stage, first, {&stage.standby(1), others[1]});
   stage.add_keeper();
   go_on_with(stage, mainland);
   stage.keeper().kill();
   stage.etcd.restore(backup);
-  stage.network.unblock(absent.machine, stage.etcd.machine());
+  set_away(first.machine, false);
   expect_no_second_history(stage);
-  absent.kill();
+  first.kill();
+}
+
+void a_keeper_that_was_cut_off_finds_etcd_as_it_left_it(Stage& stage) {
+  forget_a_successor(stage, [&](Machine& first, bool away) {
+    away ? stage.network.block(first, stage.etcd.machine())
+         : stage.network.unblock(first, stage.etcd.machine());
+  });
+}
+
+void a_keeper_sleeps_while_etcd_goes_back_to_its_view(Stage& stage) {
+  forget_a_successor(stage, [](Machine& first, bool away) { away ? first.pause() : first.resume(); });
 }
 
 void two_keepers_are_granted_one_term(Stage& stage) {
@@ -113,13 +125,84 @@ void etcd_is_restored_while_a_recovery_waits_for_a_server(Stage& stage) {
   const auto outcome = std::make_shared<std::optional<Failure>>();
   stage.spawn(recover_meanwhile(stage, outcome));
   stage.world.run_for(300ms);
-  stage.home().kill();
+  stage.hold(stage.keeper(), stage.home());
   stage.until_failover();
   const uint32_t epoch = stage.view().epoch;
   stage.etcd.restore(backup);
   stage.await("the recovery has ended", [&] { return outcome->has_value(); });
   expect(stage.view().epoch == epoch, "a recovery stores no view from before the failover");
   stage.recover_etcd();
+}
+
+void a_recovery_hears_only_servers_that_missed_a_failover(Stage& stage) {
+  stage.client("sword").leave();
+  // The last view that the standby hears has only the home left up beside it.
+  const Servers others = stage.bystanders();
+  const Servers went_on{&stage.home(), others[0]};
+  confine(stage, stage.keeper(), {&stage.home(), &stage.standby()});
+  stage.world.run_for(1s);
+  go_on_with(stage, went_on);
+  const uint32_t epoch = stage.view().epoch;
+  stage.replace_keeper();
+  stage.etcd.restore({});
+  for (ServerProcess* server : went_on) server->machine.pause();
+  stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses()));
+  expect(stage.view().epoch == epoch, "a recovery stores no view from before the failover");
+  for (ServerProcess* server : went_on) server->machine.resume();
+  stage.recover_etcd();
+}
+
+void a_recovery_is_forced_past_a_dead_home(Stage& stage) {
+  stage.put_some();
+  stage.etcd.restore({});
+  stage.home().lose_power();
+  const auto recover = [&](bool force) {
+    return stage.run(
+        recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), force));
+  };
+  expect(recover(false).value_or("").ends_with("--force"), "it refuses, and says how to go on");
+  expect(!recover(true), "it goes on");
+}
+
+void etcd_gives_out_a_revision_twice(Stage& stage) {
+  const int64_t revision = stage.etcd.disk().items.at(view_key(0)).revision;
+  Etcd::Disk other = stage.etcd.disk();
+  View later = stage.view();
+  ++later.term;
+  other.items.at(view_key(0)) = {archive::encode(later), revision};
+  stage.etcd.restore(other);
+  const uint64_t term = stage.view().term;
+  stage.on_view = [&](const View& view) {
+    if (view.term == term) stage.world.fail("broken promise: a keeper commits over another's view");
+  };
+  stage.home().kill();
+  stage.until_failover();
+  stage.on_view = nullptr;
+}
+
+void a_keeper_returns_after_its_shard_has_left_every_server_that_it_knew(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& absent = stage.keeper();
+  const size_t old_servers = stage.servers.size();
+  stage.network.block(absent.machine, stage.etcd.machine());
+  confine(stage, absent, {});
+  stage.add_keeper();
+  const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
+                         &stage.add_server({.group = 1})};
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = true;
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+  });
+  stage.await("the shard has moved", [&] {
+    return stage.view().member_at(stage.servers[0].role.address) == nullptr &&
+           stage.view().members.size() == added.size();
+  });
+  stage.edit([](Spec& spec) { std::erase_if(spec.servers, std::mem_fn(&ServerSpec::draining)); });
+  for (size_t index = 0; index < old_servers; ++index) stage.servers[index].kill();
+  stage.keeper().kill();
+  stage.network.unblock(absent.machine, stage.etcd.machine());
+  stage.home().kill();
+  stage.until_failover();
 }
 
 void etcd_is_lost_twice_before_the_servers_hear_of_it(Stage& stage) {
@@ -235,6 +318,39 @@ void a_moved_block_is_recorded_only_on_the_standby(Stage& stage) {
   stage.add_keeper();
 }
 
+void a_drained_server_is_the_only_spare(Stage& stage) {
+  stage.put_some();
+  const Servers others = stage.bystanders();
+  const std::string drained = others[0]->role.address;
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == drained;
+  });
+  stage.await_status("it is drained", [](const ClusterStatus& status) {
+    return std::ranges::any_of(status.servers,
+                               [](const auto& each) { return each.draining && !each.holds_data; });
+  });
+  const std::array paused{&stage.standby(), others[1]};
+  for (ServerProcess* server : paused) server->machine.pause();
+  stage.world.run_for(2s);
+  expect(std::ranges::count(stage.copy_servers(0), drained) == 0, "the operator may be about to stop it");
+  for (ServerProcess* server : paused) server->machine.resume();
+}
+
+void a_keeper_dies_before_the_servers_hear_that_one_is_back(Stage& stage) {
+  ServerProcess& flapping = *stage.bystanders().front();
+  const uint32_t member = stage.view().member_at(flapping.role.address)->id;
+  flapping.machine.pause();
+  stage.world.run_for(1s);
+  flapping.machine.resume();
+  stage.await("it is back", [&] { return stage.view().is_up(member); });
+  stage.keeper().kill();
+  flapping.lose_power();
+  stage.await_whole();
+  stage.home().lose_power();
+  stage.add_keeper();
+  stage.until_failover();
+}
+
 void an_empty_server_dies_while_no_keeper_runs(Stage& stage) {
   stage.keeper().kill();
   stage.bystanders().front()->lose_power();
@@ -266,7 +382,26 @@ std::vector<Story> control_stories() {
       {"EtcdIsRestoredWhileARecoveryWaitsForAServer",
        etcd_is_restored_while_a_recovery_waits_for_a_server,
        {},
+       {"recover_stale"}},
+      {"ARecoveryHearsOnlyServersThatMissedAFailover",
+       a_recovery_hears_only_servers_that_missed_a_failover,
+       {},
+       {"recover_in_doubt"}},
+      {"ARecoveryIsForcedPastADeadHome", a_recovery_is_forced_past_a_dead_home, {}, {}},
+      {"AKeeperSleepsWhileEtcdGoesBackToItsView",
+       a_keeper_sleeps_while_etcd_goes_back_to_its_view,
+       {.m = 2},
        {}},
+      {"EtcdGivesOutARevisionTwice", etcd_gives_out_a_revision_twice, {}, {}},
+      {"AKeeperReturnsAfterItsShardHasLeftEveryServerThatItKnew",
+       a_keeper_returns_after_its_shard_has_left_every_server_that_it_knew,
+       {},
+       {}},
+      {"AKeeperDiesBeforeTheServersHearThatOneIsBack",
+       a_keeper_dies_before_the_servers_hear_that_one_is_back,
+       {},
+       {}},
+      {"ADrainedServerIsTheOnlySpare", a_drained_server_is_the_only_spare, {.servers = 4}, {"use_drained"}},
       {"EtcdIsLostTwiceBeforeTheServersHearOfIt", etcd_is_lost_twice_before_the_servers_hear_of_it, {}, {}},
       {"EtcdIsLostAfterAKeeperDiedInMidView", etcd_is_lost_after_a_keeper_died_in_mid_view, {}, {"one_view"}},
       {"TheSpecLosesServersThatHoldData", the_spec_loses_servers_that_hold_data, {}, {"follow_any_spec"}},

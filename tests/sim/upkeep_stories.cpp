@@ -332,6 +332,39 @@ void the_heirs_log_is_damaged_before_a_planned_move(Stage& stage) {
                      [&](const ClusterStatus&) { return stage.view().replayed_epoch > before.epoch; });
 }
 
+void a_take_that_failed_overlaps_a_record_that_only_the_home_has_whole(Stage& stage) {
+  const ShardImage image = stage.image();
+  const Copy heir = stage.view().copies.at(1);
+  const auto byte = [&](uint64_t offset) {
+    return &image.server(heir.member)->region()[image.layout.locate(heir, offset)];
+  };
+  const auto entry = [&](uint32_t unit) { return byte(CopyLayout::chunk_entry(unit)); };
+  uint64_t at = 0;
+  uint32_t unit = 0;
+  for (int tries = 0; unit < 3; ++tries) {
+    ClientProcess& client = stage.client();
+    const std::string value = fmt::format("sharp{}", tries);
+    stage.put(client, "sword", value);
+    client.leave();
+    stage.world.run_for(200ms);
+    at = image.read(heir, image.layout.log(0), image.geometry.log_bytes).find(value);
+    unit = static_cast<uint32_t>(at / image.geometry.log_unit_bytes);
+  }
+  stage.edit([leaving = stage.copy_servers(0).at(0)](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == leaving;
+  });
+  stage.await("the home is about to move",
+              [&] { return !stage.view().active && stage.view().copies.size() > 2; });
+  std::memset(byte(image.layout.log(at)), 0, 6);
+  // Three abandoned takes, which are slow to give. The last wanted the record's unit too.
+  for (const uint32_t back : {3U, 2U, 1U}) {
+    store(entry(unit - back),
+          ChunkEntry::opened(back, back == 1 ? 2 : 1, 1).closed(std::nullopt).word() ^ heir.mask());
+  }
+  stage.await("it serves", [&] { return stage.view().active; });
+  stage.world.run_for(1ms);
+}
+
 void the_epoch_words_are_damaged(Stage& stage) {
   ClientProcess& client = stage.client("sword");
   const uint64_t at = Directory(stage.view().geometry()).signs(0);
@@ -458,6 +491,10 @@ std::vector<Story> upkeep_stories() {
       {"TheLogOfAClientThatDiedIsDamaged", the_log_of_a_client_that_died_is_damaged, kFolding, {}},
       {"TheHeirsLogIsDamagedInADeadRecord", the_heirs_log_is_damaged_in_a_dead_record, {}, {}},
       {"TheHeirsLogIsDamagedBeforeAPlannedMove", the_heirs_log_is_damaged_before_a_planned_move, {}, {}},
+      {"ATakeThatFailedOverlapsARecordThatOnlyTheHomeHasWhole",
+       a_take_that_failed_overlaps_a_record_that_only_the_home_has_whole,
+       {},
+       {"give_overlap"}},
       {"TheEpochWordsAreDamaged", the_epoch_words_are_damaged, {}, {}},
       {"ADataBlockIsDamaged", a_data_block_is_damaged, kFolding, {}},
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},

@@ -102,7 +102,7 @@ TEST_F(SimulatedWorld, RunsTimersByTheMachinesOwnClock) {
 
 TEST_F(SimulatedWorld, HasAnEtcdThatAppliesACommitAndLosesTheReply) {
   cluster.etcd.trouble.lost_reply_odds = 1;
-  EXPECT_FALSE(cluster.run(cluster.coordinator->commit("key", "value", 0)));
+  EXPECT_FALSE(cluster.run(cluster.coordinator->commit("key", "value", "")));
   EXPECT_EQ(cluster.etcd.disk().items.at("key").value, "value");
 }
 

@@ -1,0 +1,105 @@
+// Refills etcd from the servers' directories.
+#include "base/check.h"
+#include "store/cluster.h"
+#include "upkeep/admin.h"
+#include "upkeep/witnesses.h"
+
+namespace tessera {
+namespace {
+
+// A term or a serial above any that a keeper was given and has not yet told the servers of. That may be one
+// from an earlier recovery, which etcd has lost too, so only the clock can tell. If it is behind, keepers ask
+// for another recovery.
+uint64_t jump_above(uint64_t known, Env& env) {
+  constexpr uint64_t kJump = 1000;
+  return std::max(known + kJump, static_cast<uint64_t>(env.wall_ms()) * kJump);
+}
+
+// What etcd has is kept if it is as new, so this does no harm to a cluster that is well.
+class Recovery {
+ public:
+  Recovery(Env& env, Coordinator& coordinator, ClientSettings settings, bool force)
+      : env_(env), coordinator_(coordinator), cluster_(env, std::move(settings)), force_(force) {}
+
+  Task<Failure> run() {
+    if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
+      co_return verdict.message;
+    co_await cluster_.ask_everyone();
+    std::vector<View> views;
+    for (uint32_t number = 0; number < cluster_.geometry().shards; ++number) {
+      const Shard* shard = cluster_.shard(number);
+      if (shard == nullptr) co_return "no server of shard " + std::to_string(number) + " answers";
+      views.push_back(shard->view());
+    }
+    outlook_.spec = std::ranges::max(views, {}, [](const View& view) { return view.spec.serial; }).spec;
+    for (const View& view : views) {
+      if (Failure failure = co_await store_view(view)) co_return failure;
+    }
+    co_return co_await store_spec();
+  }
+
+ private:
+  Task<Failure> store_view(const View& published) {
+    const std::string shard = "shard " + std::to_string(published.shard);
+    for (;;) {
+      const auto entries = co_await coordinator_.list(view_key(published.shard));
+      if (!entries) co_return coordinator_.last_error();
+      const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
+      if (stored.revision != 0 && stored.geometry().cluster_id != published.geometry().cluster_id)
+        co_return "etcd holds another cluster under this prefix";
+      // Keepers that claimed the shard under a stale view have raised its revision, but never its epoch.
+      View view =
+          stored.revision >= published.revision && stored.epoch >= published.epoch ? stored : published;
+
+      Witnesses witnesses(view, outlook_);
+      co_await witnesses.ask(env_, cluster_.peers());
+      // While it waited for a silent server, what the others said has aged.
+      const size_t known_silent = outlook_.dead.size();
+      outlook_.dead.insert(witnesses.silent().begin(), witnesses.silent().end());
+      if (outlook_.dead.size() > known_silent) continue;
+
+      view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
+      if (witnesses.contradict(view) && !TESSERA_MUTANT(recover_stale))
+        co_return shard + " changed while the servers were read; run this again";
+      if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
+        co_return *witnesses.silent().begin() + " is silent, and may have a later view of " + shard +
+            "; if the silent servers are dead for good, add --force";
+      }
+      // Not raised: a keeper may yet publish the next revision, which must then count as ahead of this one.
+      view.revision = std::max(view.revision, stored.revision);
+      if (!co_await coordinator_.commit(view_key(view.shard), archive::encode(view), value_of(*entries)))
+        co_return coordinator_.last_error();
+      co_return std::nullopt;
+    }
+  }
+
+  Task<Failure> store_spec() {
+    const auto entries = co_await coordinator_.list(kSpecKey);
+    if (!entries) co_return coordinator_.last_error();
+    Spec spec = archive::decode<Spec>(value_of(*entries)).value_or(Spec{});
+    if (spec.serial < outlook_.spec.serial) spec = outlook_.spec;
+    // A keeper may know a later spec than any server does, and would ignore the next edits.
+    spec.serial = jump_above(spec.serial, env_);
+    if (!co_await coordinator_.commit(kSpecKey, archive::encode(spec), value_of(*entries)))
+      co_return coordinator_.last_error();
+    co_return std::nullopt;
+  }
+
+  Env& env_;
+  Coordinator& coordinator_;
+  Cluster cluster_;
+  bool force_;
+  Outlook outlook_;
+};
+
+}  // namespace
+
+Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings, bool force) {
+  Recovery recovery(env, coordinator, std::move(settings), force);
+  const Failure failure = co_await recovery.run();
+  // A link must not be destroyed from inside its own event.
+  co_await sleep_for(env, 0ns);
+  co_return failure;
+}
+
+}  // namespace tessera
