@@ -169,8 +169,12 @@ class Inspection {
     if (shard.can_lose > 0) shard.can_lose = std::min(shard.can_lose, next_segment_can_lose(view, alive));
     // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
     const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
+    // The view itself must survive too, should etcd not.
+    const auto told = [&](const Copy& copy) {
+      return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
+    };
     shard.whole = shard.serving && std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
-                  std::ranges::all_of(view.members, noted);
+                  std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);
   }
 
   void judge_server(const ServerSpec& spec) {

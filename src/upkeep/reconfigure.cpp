@@ -35,6 +35,8 @@ class Reconfiguration {
 
  private:
   Task<bool> allocate() {
+    // The servers' view may be all that outlasts etcd, so it must not name what is freed.
+    if (!TESSERA_MUTANT(free_unpublished) && !co_await tenure_.publish()) co_return false;
     co_await extents_.sweep_copies();
     // A broken connection is no reason to settle for a shared rack, or for fewer copies: the next survey
     // mends it, or finds its server down.

@@ -7,6 +7,8 @@
 namespace tessera {
 namespace {
 
+constexpr size_t kMostTries = 4;
+
 // A term or a serial above any that a keeper was given and has not yet told the servers of. That may be one
 // from an earlier recovery, which etcd has lost too, so only the clock can tell. If it is behind, keepers ask
 // for another recovery.
@@ -39,17 +41,15 @@ class Recovery {
   }
 
  private:
-  Task<Failure> store_view(const View& published) {
+  Task<Failure> store_view(View published) {
     const std::string shard = "shard " + std::to_string(published.shard);
-    for (;;) {
+    for (size_t tries = 0; tries < kMostTries + outlook_.dead.size(); ++tries) {
       const auto entries = co_await coordinator_.list(view_key(published.shard));
       if (!entries) co_return coordinator_.last_error();
       const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
       if (stored.revision != 0 && stored.geometry().cluster_id != published.geometry().cluster_id)
         co_return "etcd holds another cluster under this prefix";
-      // Keepers that claimed the shard under a stale view have raised its revision, but never its epoch.
-      View view =
-          stored.revision >= published.revision && stored.epoch >= published.epoch ? stored : published;
+      View view = age_of(stored) >= age_of(published) ? stored : published;
 
       Witnesses witnesses(view, outlook_);
       co_await witnesses.ask(env_, cluster_.peers());
@@ -57,20 +57,23 @@ class Recovery {
       const size_t known_silent = outlook_.dead.size();
       outlook_.dead.insert(witnesses.silent().begin(), witnesses.silent().end());
       if (outlook_.dead.size() > known_silent) continue;
+      if (age_of(witnesses.latest()) > age_of(view) && !TESSERA_MUTANT(recover_stale)) {
+        published = (co_await witnesses.read_latest(cluster_.peers())).value_or(published);
+        continue;
+      }
 
-      view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
-      if (witnesses.contradict(view) && !TESSERA_MUTANT(recover_stale))
-        co_return shard + " changed while the servers were read; run this again";
       if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
         co_return *witnesses.silent().begin() + " is silent, and may have a later view of " + shard +
             "; if the silent servers are dead for good, add --force";
       }
-      // Not raised: a keeper may yet publish the next revision, which must then count as ahead of this one.
-      view.revision = std::max(view.revision, stored.revision);
+      view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
+      // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
+      view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
       if (!co_await coordinator_.commit(view_key(view.shard), archive::encode(view), value_of(*entries)))
         co_return coordinator_.last_error();
       co_return std::nullopt;
     }
+    co_return shard + " kept changing while the servers were read; run this again";
   }
 
   Task<Failure> store_spec() {

@@ -350,7 +350,13 @@ Task<bool> Tenure::take_over(Link& link, const std::string& address, Contact& co
   swapping.cas(link, directory_.owner(shard_), as_word(stored_owner), sealed(as_word(mine)), found);
   swapping.read(link, directory_.signs(shard_), mutable_bytes_of(published));
   if (!co_await swapping) co_return false;
+  published = corrected(published);
   contact.side = published.side % 2;
+  // Puts stay refused until this keeper has counted for itself, or each new one would let another log in.
+  if (report_.counted == 0 && published.epoch == view_.epoch && published.full != 0) {
+    report_.full = 1;
+    set_full(true);
+  }
   co_return found == as_word(stored_owner);
 }
 

@@ -41,11 +41,33 @@ Task<> Witnesses::hear(Peer& peer) {
   if (testimony.published.revision >= view_.revision || testimony.published.epoch + 1 < view_.epoch ||
       testimony.published.revision <= published_.revision)
     co_return;
-  std::vector<uint64_t> known(header.shards, ~uint64_t{0});
+  auto older = co_await read_view(*link);
+  if (older && older->revision > published_.revision) published_ = std::move(*older);
+}
+
+Task<std::optional<View>> Witnesses::read_view(Link& link) const {
+  std::vector<uint64_t> known(view_.geometry().shards, ~uint64_t{0});
   known[view_.shard] = 0;
-  auto older = co_await read_views(*link, std::move(known), header);
-  if (older && !older->views.empty() && older->views.front().revision > published_.revision)
-    published_ = std::move(older->views.front());
+  auto found = co_await read_views(link, std::move(known), RegionHeader::of(view_.geometry()));
+  if (!found || found->views.empty()) co_return std::nullopt;
+  co_return std::move(found->views.front());
+}
+
+EpochWord Witnesses::latest() const {
+  EpochWord latest;
+  for (const auto& [address, seen] : heard_) {
+    if (age_of(seen.published) > age_of(latest)) latest = seen.published;
+  }
+  return latest;
+}
+
+Task<std::optional<View>> Witnesses::read_latest(Peers& peers) const {
+  for (const auto& [address, seen] : heard_) {
+    if (age_of(seen.published) != age_of(latest())) continue;
+    const std::shared_ptr<Link> link = peers.at(address).shared_link();
+    if (auto view = co_await read_view(*link)) co_return view;
+  }
+  co_return std::nullopt;
 }
 
 bool Witnesses::contradict(const View& view) const {
@@ -60,6 +82,12 @@ uint64_t Witnesses::highest_term() const {
   uint64_t term = 0;
   for (const auto& [address, seen] : heard_) term = std::max<uint64_t>(term, seen.owner.term);
   return term;
+}
+
+uint64_t Witnesses::highest_revision() const {
+  uint64_t revision = 0;
+  for (const auto& [address, seen] : heard_) revision = std::max<uint64_t>(revision, seen.published.revision);
+  return revision;
 }
 
 bool Witnesses::remembers(const Member& member) const {
@@ -102,7 +130,9 @@ bool Witnesses::suffice() const {
   for (const Member& member : view_.members) {
     if (counts_on(member) && !remembers(member)) racks.insert(view_.failure_domain(member));
   }
-  return racks.size() <= m;
+  // A view with n servers up survives only n - 1 crashes.
+  const auto up = std::max<size_t>(std::ranges::count(view_.members, true, &Member::up), 1);
+  return racks.size() <= std::min<size_t>(m, up - 1);
 }
 
 }  // namespace tessera

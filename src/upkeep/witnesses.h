@@ -11,6 +11,10 @@
 
 namespace tessera {
 
+// Orders views, and the epoch words that stand for them. A keeper that went by an old copy of etcd may have
+// raised the revision, so the epoch counts first.
+std::pair<uint32_t, uint64_t> age_of(const auto& view) { return {view.epoch, uint64_t{view.revision}}; }
+
 class Witnesses {
  public:
   // Both must outlive it.
@@ -27,6 +31,10 @@ class Witnesses {
   bool suffice() const;
 
   uint64_t highest_term() const;
+  uint64_t highest_revision() const;
+  // The word of the latest view that a server holds, and that view.
+  EpochWord latest() const;
+  Task<std::optional<View>> read_latest(Peers& peers) const;
   // They neither answered nor refused.
   const std::set<std::string>& silent() const { return silent_; }
 
@@ -38,6 +46,7 @@ class Witnesses {
   };
 
   Task<> hear(Peer& peer);
+  Task<std::optional<View>> read_view(Link& link) const;
   bool is_new_shard() const;
   bool remembers(const Member& member) const;
   bool counts_on(const Member& member) const;

@@ -26,6 +26,13 @@ void go_on_with(Stage& stage, const Servers& reached) {
   stage.put(stage.client(), "sword", "sharp");
 }
 
+View published_on(ServerProcess& server, const View& view) {
+  const Directory directory(view.geometry());
+  const Bytes region = bytes_in(server.region());
+  const auto word = load<EpochWord>(&region[directory.signs(0)]);
+  return parse_published(region.substr(directory.view(0, word.side))).value_or(View{});
+}
+
 void expect_no_second_history(Stage& stage) {
   const uint32_t epoch = stage.view().epoch;
   const uint64_t salt = stage.view().copies.front().salt;
@@ -162,6 +169,51 @@ void a_recovery_is_forced_past_a_dead_home(Stage& stage) {
   };
   expect(recover(false).value_or("").ends_with("--force"), "it refuses, and says how to go on");
   expect(!recover(true), "it goes on");
+}
+
+void a_keeper_has_raised_the_revision_of_a_restored_view(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers others = stage.bystanders();
+  const Servers went_on{&stage.home(), others[0]};
+  go_on_with(stage, went_on);
+  // What a keeper leaves that had no copy to go on from, and noted every server that came and went.
+  Etcd::Disk stale = backup;
+  View view = archive::decode<View>(stale.items.at(view_key(0)).value).value();
+  view.revision += 100;
+  stale.items.at(view_key(0)).value = archive::encode(view);
+  stage.keeper().kill();
+  stage.etcd.restore(stale);
+  const Directory directory(view.geometry());
+  const std::string blob = publishable(view);
+  blob.copy(&others[1]->region()[directory.view(0, 0)], blob.size());
+  store(&others[1]->region()[directory.signs(0)],
+        sealed(as_word(EpochWord{.epoch = view.epoch, .revision = view.revision})));
+  stage.recover_etcd();
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+void a_new_keeper_finds_a_commit_that_no_server_has_heard_of(Stage& stage) {
+  stage.put_some();
+  // The home is dropped, comes back, and has a planned move coming to it.
+  ServerProcess& first = stage.home();
+  stage.hold(stage.keeper(), first);
+  stage.await("the heir serves", [&] { return !stage.view().retired.empty() && stage.view().active; });
+  stage.await("the index is copied", [&] { return stage.view().retired.empty(); });
+  stage.keeper().kill();
+  Etcd::Disk disk = stage.etcd.disk();
+  View unheard = stage.view();
+  for (Member& member : unheard.members) member.up = true;
+  disk.items.at(view_key(0)).value = archive::encode(unheard);
+  stage.etcd.restore(disk);
+  const Copy dropped = published_on(stage.home(), stage.view()).retired.at(0);
+  const char* entry = &first.region()[Directory(unheard.geometry()).extent_entry(dropped.extents.front())];
+  const auto before = load<Word>(entry);
+  stage.add_keeper();
+  stage.await("the dropped copy is freed", [&] { return load<Word>(entry) != before; });
+  expect(published_on(stage.home(), stage.view()).retired.empty(),
+         "no server's view names a copy that is freed");
 }
 
 void etcd_gives_out_a_revision_twice(Stage& stage) {
@@ -351,6 +403,33 @@ void a_keeper_dies_before_the_servers_hear_that_one_is_back(Stage& stage) {
   stage.until_failover();
 }
 
+void a_keeper_dies_when_only_the_home_has_its_view(Stage& stage) {
+  stage.standby().kill();
+  stage.await("the new standby has its log",
+              [&] { return stage.view().active && !stage.view().copies.back().complete; });
+  stage.await("it is complete", [&] { return stage.view().copies.back().complete; });
+  stage.hold(stage.keeper(), stage.standby());
+  stage.world.run_for(20ms);
+  stage.keeper().kill();
+  expect(!stage.run(stage.inspect()).whole, "it is not whole while the standby's view calls it incomplete");
+  stage.add_keeper();
+}
+
+void a_full_shard_gets_a_new_keeper(Stage& stage) {
+  ClientProcess& client = stage.client();
+  for (int key = 0;
+       stage.finish(stage.start(client, putting(std::to_string(key), std::string(600, 'x')))).status !=
+       TESSERA_FULL;)
+    ++key;
+  stage.until_folded();
+  stage.world.run_for(5s);
+  const char* word = &stage.home().region()[Directory(stage.view().geometry()).signs(0)];
+  stage.replace_keeper();
+  const bool was_full = load<EpochWord>(word).full != 0;
+  expect(was_full && !stage.world.run_until([&] { return load<EpochWord>(word).full == 0; }, 5s),
+         "it stays full");
+}
+
 void an_empty_server_dies_while_no_keeper_runs(Stage& stage) {
   stage.keeper().kill();
   stage.bystanders().front()->lose_power();
@@ -418,6 +497,16 @@ std::vector<Story> control_stories() {
        a_moved_block_is_recorded_only_on_the_standby,
        {.servers = 7, .fold_age_ms = 10},
        {}},
+      {"AKeeperDiesWhenOnlyTheHomeHasItsView", a_keeper_dies_when_only_the_home_has_its_view, {}, {}},
+      {"AFullShardGetsANewKeeper", a_full_shard_gets_a_new_keeper, {.servers = 3, .fold_age_ms = 10}, {}},
+      {"AKeeperHasRaisedTheRevisionOfARestoredView",
+       a_keeper_has_raised_the_revision_of_a_restored_view,
+       {},
+       {}},
+      {"ANewKeeperFindsACommitThatNoServerHasHeardOf",
+       a_new_keeper_finds_a_commit_that_no_server_has_heard_of,
+       {},
+       {"free_unpublished"}},
       {"AnEmptyServerDiesWhileNoKeeperRuns", an_empty_server_dies_while_no_keeper_runs, {}, {}},
   };
 }
