@@ -45,8 +45,8 @@ bool Cleaner::due(Mood mood) {
         state.live_bytes > 0) {
       continue;
     }
-    // Nor is it worth anything if they take more of each server than it does.
-    if (state.segment.k > k && entries > 1) continue;
+    // They also take more of each server, and room is kept for that only while one server is out.
+    if (state.segment.k > k && entries > 1 && extents_.missing_servers() > 1) continue;
     // What has lasted long will last longer, so its free space is worth more than a young segment's.
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
     const double worth =

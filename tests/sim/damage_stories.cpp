@@ -299,22 +299,42 @@ void a_segment_is_lost_while_the_copies_tables_differ(Stage& stage) {
   stage.keeper().machine.resume();
 }
 
+const std::string kFiller(550, 'v');
+
+// Returns how many keys that took.
+uint64_t fill(Stage& stage, ClientProcess& client, uint64_t percent) {
+  const auto knows_room = [](const ClusterStatus& status) { return status.total.usable_bytes > 0; };
+  const uint64_t keys =
+      stage.await_status("the room is known", knows_room).total.usable_bytes * percent / 100 / 600;
+  for (uint64_t key = 0; key < keys; ++key) stage.put(client, fmt::format("item{}", key), kFiller);
+  stage.until_folded();
+  return keys;
+}
+
+// Every wide segment gets a little garbage, and cleaning it makes more narrow ones than it frees.
+void one_is_paused_in_a_cluster_that_is_nearly_full(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const uint64_t keys = fill(stage, client, 95);
+  stage.servers[4].machine.pause();
+  stage.world.run_for(3s);
+  for (uint64_t round = 0; round < keys; ++round)
+    stage.put(client, fmt::format("item{}", stage.world.dice.below(keys)), kFiller);
+  stage.servers[4].machine.resume();
+  stage.await_whole();
+}
+
 // Two thirds of what it takes is more than the three servers that are left could hold in narrow segments.
 void two_are_paused_in_a_cluster_that_is_two_thirds_full(Stage& stage) {
   ClientProcess& client = stage.client();
-  const uint64_t usable =
-      stage
-          .await_status("the room is known",
-                        [](const ClusterStatus& status) { return status.total.usable_bytes > 0; })
-          .total.usable_bytes;
-  const std::string value(550, 'v');
-  for (uint64_t key = 0; key < usable * 2 / 3 / 600; ++key)
-    stage.put(client, fmt::format("item{}", key), value);
-  stage.until_folded();
+  const uint64_t keys = fill(stage, client, 67);
   const std::array paused{&stage.servers[3], &stage.servers[4]};
   for (ServerProcess* server : paused) server->machine.pause();
   stage.world.run_for(3s);
-  for (int round = 0; round < 200; ++round) stage.put(client, fmt::format("item{}", round % 20), value);
+  for (int round = 0; round < 200; ++round) stage.put(client, fmt::format("item{}", round % 20), kFiller);
+  // A little garbage in every segment must not lead the cleaner to make them all narrow.
+  for (uint64_t key = 0; key < keys; key += 8) stage.put(client, fmt::format("item{}", key), kFiller);
+  stage.world.run_for(10s);
+  stage.put(client, "item0", kFiller);
   for (ServerProcess* server : paused) server->machine.resume();
   stage.await_whole();
 }
@@ -366,6 +386,10 @@ std::vector<Story> damage_stories() {
       {"ASegmentIsLostWhileTheCopiesTablesDiffer",
        a_segment_is_lost_while_the_copies_tables_differ,
        {.k = 3, .fold_age_ms = 1000},
+       {}},
+      {"OneIsPausedInAClusterThatIsNearlyFull",
+       one_is_paused_in_a_cluster_that_is_nearly_full,
+       {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
        {}},
       {"TwoArePausedInAClusterThatIsTwoThirdsFull",
        two_are_paused_in_a_cluster_that_is_two_thirds_full,
