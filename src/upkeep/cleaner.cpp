@@ -8,8 +8,13 @@
 namespace tessera {
 namespace {
 
-// Below this share of garbage, a segment costs too much to clean.
-constexpr uint64_t kLeastPercent = 3;
+// With no more garbage than this, a segment costs too much to clean. Moving its survivors also pads a stripe
+// or two, which must not undo the gain.
+uint64_t too_little(const Geometry& geometry, uint64_t live_bytes, bool idle) {
+  if (live_bytes == 0) return 0;
+  const uint64_t padding = 2 * geometry.stripe_bytes();
+  return idle ? std::max(padding, live_bytes / 50) : padding + (live_bytes * 3 / 100);
+}
 
 }  // namespace
 
@@ -34,9 +39,7 @@ bool Cleaner::due(Mood mood) {
     live += state.live_bytes;
     garbage += dead;
     if (state.segment.k < k && !state.damaged && readable(state.segment)) narrow = &state;
-    // Moving the survivors pads a stripe or two, which must not undo the gain.
-    const uint64_t cost =
-        state.live_bytes == 0 ? 0 : (2 * geometry.stripe_bytes()) + (state.live_bytes * kLeastPercent / 100);
+    const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
     if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) continue;
     // Narrower segments take more entries of the table. If they took the last, nothing could be cleaned
     // again.

@@ -164,9 +164,13 @@ Task<bool> Folder::free_leftovers() {
 // Records are left to age, because those that are overwritten meanwhile are never coded.
 bool Folder::due() const {
   if (closed_.empty() || epoch_ != tenure_.view().epoch) return false;
-  return tenure_.env().now() < flooded_until_ || signs_.pace_us > 0 || signs_.reservation.ticket != 0 ||
-         free_bytes() < tenure_.geometry().log_bytes * 5 / 16 ||
-         tenure_.env().now() - home().since[closed_.back()] >= tenure_.tuning().fold_age_ms * 1ms;
+  const Time now = tenure_.env().now();
+  const uint64_t log_bytes = tenure_.geometry().log_bytes;
+  const Duration age = now - home().since[closed_.back()];
+  // Even then a fold should be worth its messages, and the stripe that it pads.
+  const bool hurried = now < flooded_until_ || signs_.pace_us > 0;
+  return (hurried && (closed_bytes_ >= log_bytes / 8 || age >= kFlood)) || signs_.reservation.ticket != 0 ||
+         free_bytes() < log_bytes * 5 / 16 || age >= tenure_.tuning().fold_age_ms * 1ms;
 }
 
 Task<Packer::Result> Folder::fold() {
@@ -212,6 +216,7 @@ Task<Packer::Result> Folder::fold() {
       }
     }
   }
+  closed_bytes_ -= bytes;
   folded_ = true;
   tenure_.report().log_bytes -= std::min(tenure_.report().log_bytes, bytes);
   co_return co_await round ? Packer::Result::kMoved : Packer::Result::kInterrupted;
