@@ -14,8 +14,8 @@ namespace tessera::memserver {
 namespace {
 
 constexpr uint64_t kHugePageBytes = 2 * kMiB;
-// Holds the replies to 600 READs of a typical record, so that they leave in one send.
-constexpr size_t kTurnBytes = kMiB;
+// Holds the replies to 200 READs of a typical record. More would keep clients waiting behind a keeper.
+constexpr size_t kTurnBytes = 256 * kKiB;
 constexpr int kBadUsage = 2;
 
 struct Flags {
