@@ -115,17 +115,23 @@ Task<bool> Chores::reclaim_and_fold() {
   const bool short_of_memory = segments_.weight() > quota_ + borrowed_;
   const bool idle = tenure_.env().now() - folder_.last_write() > 2 * tenure_.tuning().fold_age_ms * 1ms &&
                     tenure_.report().log_bytes == 0;
-  const auto mood = short_of_memory ? Cleaner::Mood::kShortOfMemory
-                    : idle          ? Cleaner::Mood::kIdle
-                                    : Cleaner::Mood::kBusy;
+  // Cleaning hurries from a segment before that, so that folding seldom has to wait for it.
+  const bool hurries = segments_.weight() > quota_ + (std::max<uint64_t>(borrowed_, 1) - 1);
+  const auto mood = hurries ? Cleaner::Mood::kShortOfMemory
+                    : idle  ? Cleaner::Mood::kIdle
+                            : Cleaner::Mood::kBusy;
+  const bool folds = folder_.due() && tenure_.tuning().fold_paused == 0;
   bool finished = true;
   if (cleaner_.due(mood)) {
     busy_ = true;
+    TaskGroup fetching(tenure_.env());
+    if (folds && !short_of_memory) fetching.spawn(folder_.fetch());
     finished = heed(co_await cleaner_.clean_more());
+    co_await fetching.join();
     // Writers then wait for the log, which is better than being refused while there is garbage.
     if ((short_of_memory && finished) || !segments_.in_sync()) co_return finished;
   }
-  if (!folder_.due() || tenure_.tuning().fold_paused != 0) co_return finished;
+  if (!folds) co_return finished;
   busy_ = true;
   co_return heed(co_await folder_.fold()) && finished;
 }
@@ -147,8 +153,9 @@ Task<bool> Chores::take_stock() {
     if (std::exchange(stock_revision_, tenure_.view().revision) != tenure_.view().revision)
       unsettled_at_ = now;
     quota_ = extents_.quota(segments_).value_or(quota_);
-    lendable_ =
-        quota_ > 0 && extents_.missing_servers() == 0 ? geometry.log_bytes / geometry.segment_bytes() : 0;
+    lendable_ = quota_ > 0 && extents_.missing_servers() == 0
+                    ? divide_up(geometry.log_bytes, geometry.segment_bytes())
+                    : 0;
     // Planning weighs every block against every server, and in a settled shard it finds nothing.
     if (now < unsettled_at_ + kSettles || now >= planned_at_ + kSettles) {
       mover_.plan();
@@ -182,7 +189,7 @@ Task<bool> Chores::take_stock() {
   report.usable_bytes = quota_ * geometry.segment_bytes() / 20 * 19;
   // The room that is kept for a full log is needed only once puts are refused. Until then it holds garbage,
   // which makes cleaning much cheaper on small servers.
-  borrowed_ = std::min(lendable_, reclaimable / 2 / geometry.segment_bytes());
+  borrowed_ = std::min(lendable_, reclaimable / 4 * 3 / geometry.segment_bytes());
   const bool overdrawn = segments_.weight() > quota_ + borrowed_ + 2;
   if (segments_.counted())
     report.full = needed >= report.usable_bytes || overdrawn || !room_for_copy_ || indexer_.stuck() ? 1 : 0;

@@ -47,6 +47,7 @@ Task<bool> Folder::watch(const Copy& copy) {
 
 Task<bool> Folder::poll() {
   closed_.clear();
+  heads_.clear();
   if (std::exchange(epoch_, tenure_.view().epoch) != epoch_) watches_.clear();
   // The home last. A chunk that is closed on a standby, and then missing on the home, has been folded. In
   // the other order it might have been taken, filled and closed between the two READs.
@@ -173,26 +174,46 @@ bool Folder::due() const {
          free_bytes() < log_bytes * 5 / 16 || age >= tenure_.tuning().fold_age_ms * 1ms;
 }
 
-Task<Packer::Result> Folder::fold() {
-  std::vector<uint32_t> heads;
-  uint64_t bytes = 0;
+// A chunk that its owner has closed alike on two copies holds the same bytes on both. The home is the
+// busiest.
+const Copy& Folder::source_of(std::span<const uint32_t> heads) const {
+  for (const Copy& standby : tenure_.standbys()) {
+    const ChunkTable& table = watches_.at(standby.salt).table;
+    const auto alike = [&](uint32_t head) {
+      const auto used = ChunkEntry(home().table[head]).used();
+      return used && (*used == 0 || table[head] == home().table[head]);
+    };
+    if (std::ranges::all_of(heads, alike)) return standby;
+  }
+  return tenure_.home();
+}
+
+Task<> Folder::fetch() {
+  if (!heads_.empty()) co_return;
   // A fold costs about twenty messages and seven round trips, however little it takes. But the room that it
   // frees comes back all at once, and a steady pace needs that to be only a part of the log.
   const uint64_t most = std::min(tenure_.geometry().log_bytes / (signs_.pace_us > 0 ? 3 : 6), kLargestFold);
-  for (; !closed_.empty() && bytes < most; closed_.pop_back()) {
-    heads.push_back(closed_.back());
+  for (uint64_t bytes = 0; !closed_.empty() && bytes < most; closed_.pop_back()) {
+    heads_.push_back(closed_.back());
     bytes += chunk_bytes(closed_.back());
   }
-  auto result = co_await fold_from(tenure_.home(), heads, false);
+  fetched_ = co_await read_chunks(tenure_, source_of(heads_), home().table, heads_, false, scratch_, chunks_);
+}
+
+Task<Packer::Result> Folder::fold() {
+  co_await fetch();
+  const std::vector<uint32_t> heads = std::exchange(heads_, {});
+  if (!fetched_) co_return Packer::Result::kInterrupted;
+  auto result = co_await move_records(false);
   // Where the owner was cut, a last frame that is wiped out looks like the end. Only another copy shows it.
   const bool ends_known = std::ranges::all_of(
       heads, [&](uint32_t head) { return ChunkEntry(home().table[head]).used().has_value(); });
   if (result == Packer::Result::kDamagedRecord) ++tenure_.report().repairs;
   for (const Copy& copy : tenure_.view().copies) {
     if (result == Packer::Result::kDamagedRecord) {
-      result = co_await fold_from(copy, heads, true);
+      result = co_await fold_from(copy, heads);
     } else if (result == Packer::Result::kMoved && !ends_known && &copy != &tenure_.home()) {
-      const auto more = co_await fold_from(copy, heads, true);
+      const auto more = co_await fold_from(copy, heads);
       if (more != Packer::Result::kDamagedRecord) result = more;
     }
   }
@@ -205,7 +226,9 @@ Task<Packer::Result> Folder::fold() {
 
   // Only entries that were seen closed. An open one's owner may still write there.
   Round round;
+  uint64_t bytes = 0;
   for (const uint32_t head : heads) {
+    bytes += chunk_bytes(head);
     const Word chunk = home().table[head];
     const uint32_t end = std::min(head + ChunkEntry(chunk).units(), tenure_.geometry().log_units());
     for (const Copy& copy : tenure_.view().copies) {
@@ -222,13 +245,16 @@ Task<Packer::Result> Folder::fold() {
   co_return co_await round ? Packer::Result::kMoved : Packer::Result::kInterrupted;
 }
 
-Task<Packer::Result> Folder::fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair) {
-  std::vector<ChunkBytes> chunks;
-  if (!co_await read_chunks(tenure_, copy, home().table, heads, false, scratch_, chunks))
+Task<Packer::Result> Folder::fold_from(const Copy& copy, std::span<const uint32_t> heads) {
+  if (!co_await read_chunks(tenure_, copy, home().table, heads, false, scratch_, chunks_))
     co_return Packer::Result::kInterrupted;
+  co_return co_await move_records(true);
+}
+
+Task<Packer::Result> Folder::move_records(bool repair) {
   std::vector<Candidate> candidates;
   bool whole = true;
-  for (const ChunkBytes& chunk : chunks) {
+  for (const ChunkBytes& chunk : chunks_) {
     whole &= chunk.for_each_record(tenure_.codec(), repair, [&](Bytes bytes, uint64_t address) {
       candidates.push_back({bytes, address});
     });

@@ -21,6 +21,8 @@ class Folder {
 
   // Whether chunks have waited long enough, or the log is filling.
   bool due() const;
+  // The first part of a fold, which only reads, and so may run beside cleaning.
+  Task<> fetch();
   Task<Packer::Result> fold();
   Time last_write() const { return last_write_; }
 
@@ -34,7 +36,9 @@ class Folder {
   Task<bool> watch(const Copy& copy);
   Task<bool> free_leftovers();
   void free_entry(Round& round, const Copy& copy, uint32_t unit);
-  Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair);
+  Task<Packer::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads);
+  Task<Packer::Result> move_records(bool repair);
+  const Copy& source_of(std::span<const uint32_t> heads) const;
   void schedule_poll();
   Task<bool> watch_home();
   uint64_t free_bytes() const;
@@ -57,7 +61,10 @@ class Folder {
   LogSigns signs_;
   Word call_;
   Pacer pacer_;
-  bool folded_ = false;  // Since the last poll.
+  bool folded_ = false;          // Since the last poll.
+  std::vector<uint32_t> heads_;  // Of the chunks that the next fold takes.
+  std::vector<ChunkBytes> chunks_;
+  bool fetched_ = false;
   Scratch scratch_;
 };
 
