@@ -42,6 +42,39 @@ class Buffer {
   Head* head_ = nullptr;
 };
 
+// Bytes that grow at the end. Unlike a vector it is not cleared, and an append is one copy.
+class ByteRun {
+ public:
+  const char* data() const { return buffer_.data(); }
+  size_t size() const { return size_; }
+
+  void reserve(size_t bytes) {
+    if (bytes > capacity_) grow(bytes);
+  }
+  // Room for so many more bytes, which the caller fills.
+  char* extend(size_t bytes) {
+    reserve(size_ + bytes);
+    return buffer_.data() + std::exchange(size_, size_ + bytes);
+  }
+  void append(Bytes bytes) { tessera::append(extend(bytes.size()), bytes); }
+  // Keeps the memory, unless there is more than `kept_bytes` of it.
+  void clear(size_t kept_bytes) {
+    if (capacity_ > kept_bytes) *this = {};
+    size_ = 0;
+  }
+
+ private:
+  [[gnu::noinline]] void grow(size_t bytes) {
+    Buffer larger(capacity_ = std::max(bytes, 2 * capacity_));
+    if (size_ > 0) std::memcpy(larger.data(), buffer_.data(), size_);
+    buffer_ = std::move(larger);
+  }
+
+  Buffer buffer_;
+  size_t size_ = 0;
+  size_t capacity_ = 0;
+};
+
 // Working memory that is reused from one job to the next, and so is neither cleared nor paged in again.
 class Scratch {
  public:

@@ -124,7 +124,7 @@ Task<Cause> get(Shard& shard, Job& job, Lead lead) {
 
 void answer_get(Hints& hints, KeyHash hash, Sighting seen, const Fetched& found, tessera_result& result) {
   hints.note(hash, seen, found.record.request_ids.empty());
-  hints.keep_value(hash, found);
+  if (hints.keeps_values()) hints.keep_value(hash, found);
   if (found.record.ghost) {
     result.status = kAbsent.status;
     result.message = kAbsent.message;

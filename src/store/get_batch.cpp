@@ -27,9 +27,8 @@ void GetBatch::add(const tessera_request& given, KeyHash hash, uint32_t timeout_
   get.key_at = static_cast<uint32_t>(keys_.size());
   get.key_size = static_cast<uint16_t>(key.size());
   get.if_changed = given.if_changed != 0;
-  keys_.insert(keys_.end(), key.begin(), key.end());
-  if (const Bytes known = bytes_of(given.version); given.if_changed != 0)
-    keys_.insert(keys_.end(), known.begin(), known.end());
+  keys_.append(key);
+  if (given.if_changed != 0) keys_.append(bytes_of(given.version));
 }
 
 Time GetBatch::start(Moment begin) {
@@ -131,18 +130,23 @@ void GetBatch::on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) {
 
 void GetBatch::see_slots(Get& get, uint32_t first_index, Bytes words) {
   const Word mask = route_->home().mask;
-  bool intact = true;
-  for (uint32_t i = 0; i < words.size() / kWordBytes; ++i) {
-    const Slot slot(load<Word>(&words[i * kWordBytes]) ^ mask);
-    intact &= slot.tells_key();
-    get.index += static_cast<uint32_t>(slot.version());
+  const auto count = static_cast<uint32_t>(words.size() / kWordBytes);
+  const auto slot_at = [&](uint32_t i) { return Slot(load<Word>(&words[i * kWordBytes]) ^ mask); };
+  for (uint32_t i = 0; i < count; ++i) {
+    const Slot slot = slot_at(i);
     if (!may_hold(slot, get.hash) || !slot.intact()) continue;
     get.index = first_index + i;
     get.slot = slot;
     get.stage = Stage::kFound;
-    shard_->prefetch_segment(slot);
-    return;
+    return shard_->prefetch_segment(slot);
   }
+  bool intact = true;
+  uint64_t versions = 0;
+  for (uint32_t i = 0; i < count; ++i) {
+    intact &= slot_at(i).tells_key();
+    versions += slot_at(i).version();
+  }
+  get.index += static_cast<uint32_t>(versions);
   if (!intact) get.stage = Stage::kDamaged;
 }
 

@@ -58,7 +58,8 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
 
   Bytes key_of(const Get& get) const { return {keys_.data() + get.key_at, get.key_size}; }
   tessera_version known_version(const Get& get) const {
-    return get.if_changed ? load<tessera_version>(&keys_[get.key_at + get.key_size]) : tessera_version{};
+    return get.if_changed ? load<tessera_version>(keys_.data() + get.key_at + get.key_size)
+                          : tessera_version{};
   }
   bool asks_the_same(const Get& one, const Get& other) const;
   void pair_twins();
@@ -79,7 +80,7 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
   Moment begin_;
   bool reading_records_ = false;
   PooledVector<Get> gets_;
-  PooledVector<char> keys_;
+  ByteRun keys_;
 };
 
 }  // namespace tessera

@@ -9,16 +9,18 @@ tessera_bytes value_of(const tessera_request& given) {
   return given.op == TESSERA_PUT ? given.value : tessera_bytes{};
 }
 
-[[gnu::cold]] std::string misfit(tessera_bytes given, const char* name, uint64_t limit) {
-  if (given.size <= limit) return std::string(name) + " has a size but no data";
-  return std::string(name) + " of " + std::to_string(given.size) + " bytes is over the limit of " +
-         std::to_string(limit);
+[[gnu::cold, gnu::noinline]] bool misfit(tessera_bytes given, const char* name, uint64_t limit,
+                                         std::string& error) {
+  error =
+      std::string(name) + (given.size <= limit ? " has a size but no data"
+                                               : " of " + std::to_string(given.size) +
+                                                     " bytes is over the limit of " + std::to_string(limit));
+  return false;
 }
 
 bool fits(tessera_bytes given, const char* name, uint64_t limit, std::string& error) {
-  if (given.size <= limit && (given.data != nullptr || given.size == 0)) return true;
-  error = misfit(given, name, limit);
-  return false;
+  return (given.size <= limit && (given.data != nullptr || given.size == 0)) ||
+         misfit(given, name, limit, error);
 }
 
 const char* find_misuse(const tessera_request& given) {

@@ -12,6 +12,12 @@ Link::Fault fault_of(StreamError error) {
   return error == StreamError::kRefused ? Link::Fault::kRefused : Link::Fault::kBroken;
 }
 
+// Most are one word, which needs no call.
+void copy_body(char* to, Bytes body) {
+  body.size() == kWordBytes ? std::memcpy(to, body.data(), kWordBytes)
+                            : std::memcpy(to, body.data(), body.size());
+}
+
 }  // namespace
 
 const char* describe(Link::Fault fault) {
@@ -214,18 +220,18 @@ void Link::deliver(Bytes bytes) {
         return close();
       }
       bytes.remove_prefix(1);
-      received_ = 1;
-    }
-    Reply& reply = replies_[next_reply_];
-    if (reply.ticket != kNoTicket && reply.into == nullptr) {
-      if (const Bytes body = bytes.substr(0, reply.length); body.size() == reply.length) {
+      Reply& reply = replies_[next_reply_];
+      if (reply.length <= bytes.size()) {
+        const Bytes body(bytes.data(), reply.length);
         bytes.remove_prefix(body.size());
+        if (reply.into != nullptr) copy_body(reply.into, body);
         finish_reply(dialing_.replies_, body);
         continue;
       }
-      pieced_ = Buffer(reply.length);
-      reply.into = pieced_.data();
+      received_ = 1;
+      if (reply.ticket != kNoTicket) reply.into = (pieced_ = Buffer(reply.length)).data();
     }
+    const Reply& reply = replies_[next_reply_];
     const size_t count = std::min<size_t>(bytes.size(), reply.length + 1 - received_);
     if (reply.into != nullptr) std::memcpy(reply.into + received_ - 1, bytes.data(), count);
     bytes.remove_prefix(count);
@@ -236,12 +242,12 @@ void Link::deliver(Bytes bytes) {
 inline void Link::count_received(size_t bytes) {
   received_ += bytes;
   if (received_ <= replies_[next_reply_].length) return;
+  received_ = 0;
   const Buffer pieced = std::move(pieced_);
   finish_reply(pieced, pieced ? pieced.bytes() : Bytes());
 }
 
-inline void Link::finish_reply(const Buffer& buffer, Bytes body) {
-  received_ = 0;
+[[gnu::always_inline]] inline void Link::finish_reply(const Buffer& buffer, Bytes body) {
   const Reply reply = replies_[next_reply_++];
   if (reply.ticket != kNoTicket) reply.round->sink_->on_reply(reply.ticket, buffer, body);
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.

@@ -9,36 +9,29 @@ namespace {
 // From this size on, a copy costs more than a piece of its own in a system call.
 constexpr size_t kBorrowBytes = kKiB;
 constexpr size_t kPiecesPerSend = 512;
-constexpr size_t kLeastBytes = 1000;
 constexpr size_t kKeptBytes = 512 * kKiB;
 
 }  // namespace
 
 void Outbox::copy_or_borrow(Bytes bytes, const Buffer& owner) {
   if (bytes.size() < kBorrowBytes) return copy(bytes);
-  borrowed_.emplace_back(size_, bytes, owner);
-}
-
-void Outbox::grow(size_t more) {
-  Buffer larger(std::max({size_ + more, 2 * buffer_.size(), kLeastBytes}));
-  if (size_ > 0) std::memcpy(larger.data(), buffer_.data(), size_);
-  buffer_ = std::move(larger);
+  borrowed_.emplace_back(copied_.size(), bytes, owner);
 }
 
 void Outbox::clear() {
-  if (buffer_.size() > kKeptBytes) buffer_ = {};
+  copied_.clear(kKeptBytes);
   borrowed_.clear();
-  size_ = sent_ = next_borrowed_ = 0;
+  sent_ = next_borrowed_ = 0;
 }
 
 Transfer Outbox::send_some(Stream& stream, bool& blocked) {
   const auto copied_up_to = [&](size_t next) {
-    return next < borrowed_.size() ? borrowed_[next].position : size_;
+    return next < borrowed_.size() ? borrowed_[next].position : copied_.size();
   };
   boost::container::static_vector<Bytes, kPiecesPerSend> pieces;
   for (size_t next = next_borrowed_, from = sent_; pieces.size() + 2 <= kPiecesPerSend;
        from = copied_up_to(next++)) {
-    if (copied_up_to(next) > from) pieces.emplace_back(buffer_.data() + from, copied_up_to(next) - from);
+    if (copied_up_to(next) > from) pieces.emplace_back(copied_.data() + from, copied_up_to(next) - from);
     if (next == borrowed_.size()) break;
     pieces.push_back(borrowed_[next].bytes);
   }
@@ -58,7 +51,7 @@ Transfer Outbox::send_some(Stream& stream, bool& blocked) {
     left -= taken;
     if (bytes.empty()) ++next_borrowed_;
   }
-  if (sent_ == size_ && next_borrowed_ == borrowed_.size()) clear();
+  if (sent_ == copied_.size() && next_borrowed_ == borrowed_.size()) clear();
   return sent;
 }
 

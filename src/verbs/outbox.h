@@ -10,14 +10,10 @@ namespace tessera {
 
 class Outbox {
  public:
-  bool empty() const { return size_ == 0; }
+  bool empty() const { return copied_.size() == 0; }
 
-  // Room for so many more bytes, which the caller fills.
-  char* extend(size_t bytes) {
-    if (size_ + bytes > buffer_.size()) grow(bytes);
-    return buffer_.data() + std::exchange(size_, size_ + bytes);
-  }
-  void copy(Bytes bytes) { append(extend(bytes.size()), bytes); }
+  char* extend(size_t bytes) { return copied_.extend(bytes); }
+  void copy(Bytes bytes) { copied_.append(bytes); }
   // Long runs are sent from where they lie, and so must last until then, or lie in `owner`. They must follow
   // copied bytes.
   void copy_or_borrow(Bytes bytes, const Buffer& owner = {});
@@ -32,10 +28,8 @@ class Outbox {
     Bytes bytes;
     Buffer owner;
   };
-  void grow(size_t more);
 
-  Buffer buffer_;
-  size_t size_ = 0;
+  ByteRun copied_;
   size_t sent_ = 0;
   PooledVector<Borrowed> borrowed_;
   size_t next_borrowed_ = 0;
