@@ -11,6 +11,8 @@ constexpr Duration kBeforeReserving = 10ms;
 // Its holder changes the word at every try, so one that stays the same has been left behind.
 constexpr Duration kReservationLapses = 1s;
 
+Word looks_taken() { return ChunkEntry::opened(0, 0, 0).word(); }
+
 }  // namespace
 
 uint32_t ChunkTaker::units_for(uint64_t bytes) const {
@@ -107,10 +109,14 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   const bool anywhere = is_large(needed) || misses_ > 1;
   Run run = find_free_run(anywhere ? static_cast<uint32_t>(random.below(window_.size())) : 0, wanted);
   if (run.units < needed && anywhere) run = find_free_run(0, wanted);
+  if (holds_reservation() && reservation_.first >= first_) {
+    const Run reserved = find_free_run(reservation_.first - first_, needed);
+    if (reserved.start == reservation_.first - first_ && reserved.units == needed) run = reserved;
+  }
+  const bool starves = needed <= window_.size() && misses_ > 3 && demand.waited >= kBeforeReserving;
   if (run.units < needed) {
     TESSERA_PROBE("no chunk to be had");
-    if (needed > 1 && needed <= window_.size() && misses_ > 3 && demand.waited >= kBeforeReserving)
-      reserve(needed, demand.waited);
+    if (starves && needed > 1) reserve(needed, demand.waited, true);
     co_return Result::kNoRoom;
   }
 
@@ -129,7 +135,13 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   const auto shows_epoch = [&](const Signs& shown) { return shard_.shows_epoch(*route, shown); };
   if (!std::ranges::all_of(signs, shows_epoch) && !TESSERA_MUTANT(no_take_epoch)) co_return Result::kTrouble;
   if (route != shard_.route()) co_return Result::kTrouble;
-  if (!taken->was_free(before)) co_return Result::kNoRoom;
+  if (!taken->was_free(before)) {
+    // A slow writer may always see room, and always be too late for it. But not this run again: what each try
+    // leaves on a standby can spoil the next.
+    std::fill_n(window_.begin() + run.start, run.units, looks_taken());
+    if (starves) reserve(needed, demand.waited, false);
+    co_return Result::kNoRoom;
+  }
   chunk = taken;
   taken_at_ = shard_.cluster().env().now();
   taken_units_ = run.units;
@@ -143,18 +155,17 @@ void ChunkTaker::heed_reservation() {
   if (shard_.cluster().env().now() - reservation_since_ > kReservationLapses) return swap_reservation({});
   const uint64_t end = std::min<uint64_t>(reservation_.first + reservation_.units, first_ + window_.size());
   for (uint32_t unit = std::max<uint32_t>(reservation_.first, first_); unit < end; ++unit) {
-    if (ChunkEntry(window_[unit - first_]).free())
-      window_[unit - first_] = ChunkEntry::opened(0, 0, 0).word();
+    if (ChunkEntry(window_[unit - first_]).free()) window_[unit - first_] = looks_taken();
   }
 }
 
 // The word goes to whoever has waited clearly longest.
-void ChunkTaker::reserve(uint32_t units, Duration waited) {
+void ChunkTaker::reserve(uint32_t units, Duration waited, bool same_run) {
   const auto waited_ms = static_cast<uint32_t>(waited / 1ms);
   const bool another_holds = reservation_.ticket != 0 && !holds_reservation();
   if (another_holds && waited_ms < (2 * uint64_t{reservation_.waited_ms}) + 100) return;
   TESSERA_PROBE("run of the log reserved");
-  const bool goes_on = holds_reservation() && reservation_.units == units;
+  const bool goes_on = same_run && holds_reservation() && reservation_.units == units;
   if (ticket_ == 0) ticket_ = shard_.cluster().random().next() | 1;
   swap_reservation(
       {.first = goes_on ? reservation_.first : static_cast<uint16_t>(first_ + soonest_free(units)),

@@ -53,7 +53,7 @@ class ChunkTaker {
   uint32_t wanted_units(const Demand& demand) const;
   Run find_free_run(uint32_t from, uint32_t wanted) const;
   void heed_reservation();
-  void reserve(uint32_t units, Duration waited);
+  void reserve(uint32_t units, Duration waited, bool same_run);
   uint32_t soonest_free(uint32_t units) const;
   void swap_reservation(Reservation to);
 

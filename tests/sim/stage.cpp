@@ -19,7 +19,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .max_segments = 64,
                           .extent_bytes = 4 * kKiB,
                           .cell_bytes = 64,
-                          .log_bytes = 16 * kKiB,
+                          .log_bytes = cast.log_bytes,
                           .log_unit_bytes = cast.log_unit_bytes,
                           .first_level_slots = cast.slots};
   layout.spec.tuning = {

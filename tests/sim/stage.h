@@ -15,6 +15,7 @@ class Stage : public Cluster {
     uint32_t fold_age_ms = 5000;
     uint32_t open_chunk_ms = 3000;
     uint32_t slots = 64;
+    uint32_t log_bytes = 16 * kKiB;
     uint32_t log_unit_bytes = 512;
     const char* racks = nullptr;  // A letter for each server.
     uint32_t groups = 1;          // With equal shares of the servers.
