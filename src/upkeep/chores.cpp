@@ -29,7 +29,7 @@ Task<Time> Chores::step() {
   const bool finished = co_await work();
   const Time now = tenure_.env().now();
   if (!finished) {
-    queue_report();
+    queue_report(tenure_.env().wall_ms());
     tenure_.link(tenure_.home()).flush();
     co_return now + kAfterInterruption;
   }
@@ -57,8 +57,10 @@ Task<bool> Chores::work() {
   if (extents_.sweep_due() && !co_await extents_.sweep(segments_)) co_return false;
   if (!co_await take_stock()) co_return false;
   if (tenure_.env().now() >= folder_.next_poll()) {
-    queue_report();
+    // A report that is newer than a write must count it in the log, unless it has been folded.
+    const int64_t polled_at_ms = tenure_.env().wall_ms();
     if (!co_await folder_.poll()) co_return false;
+    queue_report(polled_at_ms);
     answer_call(folder_.call());
   }
 
@@ -208,10 +210,10 @@ Task<bool> Chores::take_stock() {
 }
 
 // It leaves with the next message to the home.
-void Chores::queue_report() {
+void Chores::queue_report(int64_t as_of_ms) {
   if (tenure_.env().now() < next_report_) return;
   next_report_ = tenure_.env().now() + kReportInterval;
-  tenure_.report().written_at_ms = tenure_.env().wall_ms();
+  tenure_.report().written_at_ms = as_of_ms;
   tenure_.link(tenure_.home()).write(tenure_.directory().report(tenure_.shard()), bytes_of(tenure_.report()));
 }
 
