@@ -68,5 +68,8 @@ Seeded flips under load (`tests/sim/flips_test.cpp`) then found no wrong answer,
 | blocks | 12 | A rebuild decodes from a damaged block, and so damages a second column. With `m = 2` a repair now does without pairs. With `m = 1` it is a second loss, and is reported. |
 | segment tables | 7 lost a key | A new keeper forgot a segment whose header was damaged on the heir. |
 
+The next 14,000 seeds had three failures. The scrub did not look at logs. In the other two a key was reported as lost while the keeper
+was away for three seconds, though it could be repaired: a client now corrects a segment's header itself, and waits for a slot.
+
 **Wrong guess.** That rewriting the directory's words every second would do. A keeper that takes over within that second reads the
 damaged word and never gets to rewrite it, so the words needed checks of their own.

@@ -78,7 +78,7 @@ class Get {
     if (unreadable) co_return Step::kTrouble;
     if (!buckets.intact()) {
       shard_.call_keeper(*route_, Call::kScrub);
-      job_.delay = kDamagedIndex;
+      job_.delay = buckets.damage();
       co_return Step::kTrouble;
     }
     if (!co_await shard_.confirm(route_, job_.begin, kLease)) co_return Step::kTrouble;

@@ -41,6 +41,7 @@ Task<Fetch> look_again(Shard& shard, const Route& route, Sighting seen) {
   shard.read_signs(round, home, signs);
   co_await round;
   if (!shard.home_shows_epoch(route, signs)) co_return Fetch::kTrouble;
+  if (!entry.empty()) correct_segment_header(entry.data());
   shard.remember(entry);
   co_return route.loaded(word).with_claims(0) == seen.slot.with_claims(0) ? Fetch::kFound : Fetch::kChanged;
 }
@@ -101,6 +102,13 @@ void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
 
 bool Buckets::intact() const {
   return std::ranges::all_of(words_, [&](Word word) { return Slot(word ^ mask_).tells_key(); });
+}
+
+Cause Buckets::damage() const {
+  const bool repairable =
+      std::ranges::any_of(words_, [&](Word word) { return !Slot(word ^ mask_).intact(); });
+  return repairable ? kDamagedIndex
+                    : Cause{TESSERA_LOST, "a slot that may have held the key is damaged on every copy"};
 }
 
 std::optional<Sighting> Buckets::free_slot(KeyHash hash) const {

@@ -7,7 +7,7 @@
 
 namespace tessera {
 
-constexpr Cause kDamagedIndex{TESSERA_LOST,
+constexpr Cause kDamagedIndex{TESSERA_UNAVAILABLE,
                               "the key's part of the index is damaged; a keeper is repairing it"};
 
 // All the slots in which a key may be.
@@ -23,6 +23,8 @@ class Buckets : public Pooled {
   }
   // If not, a key that seems absent may not be.
   bool intact() const;
+  // Why they are not.
+  Cause damage() const;
   // An unclaimed empty slot in the oldest level that has one, in its emptier bucket.
   std::optional<Sighting> free_slot(KeyHash hash) const;
 

@@ -96,7 +96,7 @@ Task<Write::Step> Write::wait_for_others() {
 }
 
 Task<Write::Step> Write::act() {
-  if (!seen_.slot.intact()) co_return damaged();
+  if (!seen_.slot.intact()) co_return damaged(kDamagedIndex);
   if (saw_newer_put()) {
     if (const Step step = co_await finish_if_overwritten(); step != Step::kSeen) co_return step;
   }
@@ -200,7 +200,7 @@ Task<Write::Step> Write::insert() {
   }
   if (!buckets.intact()) {
     claim.release();
-    co_return damaged();
+    co_return damaged(buckets.damage());
   }
 
   for (size_t i = 0; i < buckets.size() && !TESSERA_MUTANT(no_recheck); ++i) {
@@ -322,9 +322,9 @@ Write::Step Write::applied(tessera_version version) {
   return Step::kDone;
 }
 
-Write::Step Write::damaged() {
+Write::Step Write::damaged(Cause cause) {
   shard_.call_keeper(*route_, Call::kScrub);
-  job_.delay = kDamagedIndex;
+  job_.delay = cause;
   return Step::kTrouble;
 }
 

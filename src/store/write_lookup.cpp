@@ -75,7 +75,7 @@ Task<Write::Step> Write::search_buckets() {
     job_.delay = *lost;
     co_return Step::kTrouble;
   }
-  co_return buckets.intact() ? co_await place_absent_key(buckets) : damaged();
+  co_return buckets.intact() ? co_await place_absent_key(buckets) : damaged(buckets.damage());
 }
 
 Task<Write::Step> Write::place_absent_key(const Buckets& buckets) {

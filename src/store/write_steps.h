@@ -79,7 +79,7 @@ class Write {
   void plan(const Fetched* current, Sighting seen);
   void forget_record();
   Step applied(tessera_version version);
-  Step damaged();
+  Step damaged(Cause cause);
   Link& home() const { return route_->home().peer->link(); }
   Task<bool> exchange(Round& round, bool* answered = nullptr);
 

@@ -152,6 +152,13 @@ Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table)
   co_return true;
 }
 
+bool holds_its_units(const ChunkTable& table, uint32_t head) {
+  const ChunkEntry entry(table[head]);
+  return head + entry.units() <= table.size() &&
+         std::ranges::all_of(std::span(table).subspan(head, entry.units()),
+                             [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
+}
+
 Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units) {
   Link& link = tenure.link(copy);
   std::set<uint64_t> owners;
@@ -186,6 +193,22 @@ Task<bool> read_chunks(Tenure& tenure, const Copy& copy, const ChunkTable& table
     chunks.push_back({head * geometry.log_unit_bytes, ChunkEntry(table[head]), room.first(size_of(head))});
     room = room.subspan(size_of(head));
     read_range(round, tenure, copy, tenure.layout().log(chunks.back().address), chunks.back().bytes);
+  }
+  co_return co_await round;
+}
+
+Task<bool> repair_frames(Tenure& tenure, const Copy& copy, const ChunkBytes& chunk,
+                         std::vector<Frame>& frames) {
+  frames = examine_chunk(tenure.codec(), chunk.entry, chunk.bytes);
+  if (TESSERA_MUTANT(damage_as_tear))
+    std::erase_if(frames, [](const Frame& frame) { return frame.state != Frame::State::kWhole; });
+  Round round;
+  for (const Frame& frame : frames) {
+    if (frame.state != Frame::State::kRepaired) continue;
+    TESSERA_PROBE("frame repaired by its trailer");
+    write_range(round, tenure, copy, tenure.layout().log(chunk.address + frame.offset),
+                bytes_in(frame.bytes));
+    ++tenure.report().repairs;
   }
   co_return co_await round;
 }

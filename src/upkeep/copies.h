@@ -52,6 +52,9 @@ using ChunkTable = std::vector<Word>;
 // unknown.
 Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table);
 
+// A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
+bool holds_its_units(const ChunkTable& table, uint32_t head);
+
 // Cuts the owners of these open entries, and closes them.
 Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units);
 
@@ -85,5 +88,9 @@ struct ChunkBytes {
 Task<bool> read_chunks(Tenure& tenure, const Copy& copy, const ChunkTable& table,
                        std::span<const uint32_t> heads, bool whole, Scratch& scratch,
                        std::vector<ChunkBytes>& chunks);
+
+// Finds the frames of a chunk that was read from `copy`, and writes back those that their trailers repair.
+Task<bool> repair_frames(Tenure& tenure, const Copy& copy, const ChunkBytes& chunk,
+                         std::vector<Frame>& frames);
 
 }  // namespace tessera

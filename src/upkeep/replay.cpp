@@ -10,14 +10,6 @@ namespace {
 constexpr uint64_t kBatchBytes = 512 * kKiB;
 constexpr int kLanes = 6;
 
-// A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
-bool holds_its_units(const ChunkTable& table, uint32_t head) {
-  const ChunkEntry entry(table[head]);
-  return head + entry.units() <= table.size() &&
-         std::ranges::all_of(std::span(table).subspan(head, entry.units()),
-                             [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
-}
-
 class Giving {
  public:
   Giving(Tenure& tenure, const Copy& source, ChunkTable table, std::vector<Copy> others, Findings* found,
@@ -116,18 +108,7 @@ class Giving {
   }
 
   Task<bool> repair(const ChunkBytes& chunk, std::vector<Frame>& frames) {
-    const uint64_t start = tenure_.layout().log(chunk.address);
-    frames = examine_chunk(tenure_.codec(), chunk.entry, chunk.bytes);
-    if (TESSERA_MUTANT(damage_as_tear))
-      std::erase_if(frames, [](const Frame& frame) { return frame.state != Frame::State::kWhole; });
-    Round round;
-    for (const Frame& frame : frames) {
-      if (frame.state != Frame::State::kRepaired) continue;
-      TESSERA_PROBE("frame repaired by its trailer");
-      write_range(round, tenure_, source_, start + frame.offset, bytes_in(frame.bytes));
-      ++tenure_.report().repairs;
-    }
-    if (!co_await round) co_return false;
+    if (!co_await repair_frames(tenure_, source_, chunk, frames)) co_return false;
     for (const Copy& witness : witnesses_) {
       if (chunk.entry.used() && std::ranges::all_of(frames, &Frame::good)) break;
       if (!co_await mend_from(witness, chunk, frames)) co_return false;

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kLeisure = 100ms;
 // Damage that cannot be repaired raises the alarm again and again.
 constexpr Duration kBetweenAlarms = 5s;
+constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ Task<bool> Scrubber::scrub_more() {
   next_step_ = tenure_.env().now() + kLeisure;
   tenure_.report().scrub_percent = 100 - (100 * (pass_->segments.size() + 1) / (pass_->total_segments + 1));
   if (pass_->next_slot < tenure_.layout().slots()) co_return co_await scrub_slots();
+  if (pass_->next_log_unit < tenure_.geometry().log_units()) co_return co_await scrub_logs();
   for (; walk_.current(segments_) == nullptr && !pass_->segments.empty(); pass_->segments.pop_back())
     walk_.begin(pass_->segments.back());
   if (SegmentState* state = walk_.current(segments_)) co_return co_await scrub_segment(*state);
@@ -78,6 +80,30 @@ Task<bool> Scrubber::scrub_slots() {
     if (!co_await round) co_return false;
   }
   pass_->next_slot = live.advance();
+  co_return true;
+}
+
+// Open chunks too. A frame is repaired only once its trailer has arrived, and to the bytes that its owner
+// sent.
+Task<bool> Scrubber::scrub_logs() {
+  const Geometry& geometry = tenure_.geometry();
+  const auto end = static_cast<uint32_t>(std::min<uint64_t>(
+      geometry.log_units(), pass_->next_log_unit + divide_up(kLogBytesPerStep, geometry.log_unit_bytes)));
+  ChunkTable table;
+  std::vector<ChunkBytes> chunks;
+  std::vector<Frame> frames;
+  for (const Copy& copy : tenure_.view().copies) {
+    if (!co_await read_chunk_table(tenure_, copy, table)) co_return false;
+    std::vector<uint32_t> heads;
+    for (uint32_t unit = pass_->next_log_unit; unit < end; ++unit) {
+      if (ChunkEntry(table[unit]).units() > 0 && holds_its_units(table, unit)) heads.push_back(unit);
+    }
+    if (!co_await read_chunks(tenure_, copy, table, heads, false, scratch_, chunks)) co_return false;
+    for (const ChunkBytes& chunk : chunks) {
+      if (!co_await repair_frames(tenure_, copy, chunk, frames)) co_return false;
+    }
+  }
+  pass_->next_log_unit = end;
   co_return true;
 }
 

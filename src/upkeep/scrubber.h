@@ -1,4 +1,4 @@
-// Looks for flipped bytes in a shard's indexes, records and parity, and repairs what it can.
+// Looks for flipped bytes in a shard's indexes, logs, records and parity, and repairs what it can.
 #pragma once
 
 #include "upkeep/segment_walk.h"
@@ -26,11 +26,13 @@ class Scrubber {
     uint64_t answers = 0;  // The request that was the latest when it began.
     bool urgent = false;
     uint64_t next_slot = 0;
+    uint32_t next_log_unit = 0;
     std::vector<uint32_t> segments;
     size_t total_segments = 0;
   };
 
   Task<bool> scrub_slots();
+  Task<bool> scrub_logs();
   Task<bool> scrub_segment(SegmentState& state);
 
   Tenure& tenure_;

@@ -233,6 +233,30 @@ void a_bit_flips_in_a_checkpoint_that_is_ahead_of_the_log(Stage& stage) {
   kill_home(stage);
 }
 
+void a_scrub_repairs_an_open_chunk(Stage& stage) {
+  sharpen(stage);
+  flip_a_bit(stage, value_of(sharp_frame(stage, 1)));
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await("the scrub has ended", [&] { return stage.view().scrubs_done == 1; });
+  sharp_frame(stage, 1);
+}
+
+// Longer than a loss takes to be reported.
+void the_home_is_damaged_while_no_keeper_runs(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  stage.until_folded();
+  stage.keeper().machine.pause();
+  for (const Segment& segment : stage.image().segments(stage.view().copies.front()))
+    flip_a_bit(stage, {0, stage.image().layout.segment_entry(segment.id), kWordBytes});
+  flip_a_bit(stage, slot_of_sword(stage, 0));
+  ClientProcess& reader = stage.client();
+  stage.get(reader, "shield");
+  const Stage::Pending sword = stage.start(reader, {.key = "sword"});
+  stage.world.run_for(4s);
+  stage.keeper().machine.resume();
+  expect(stage.finish(sword).value == kSharp, "a get waits for the repair");
+}
+
 void a_bit_flips_in_the_heirs_checkpoint(Stage& stage) {
   close_chunk(stage, sharpen(stage));
   stage.until_folded();
@@ -382,6 +406,8 @@ std::vector<Story> damage_stories() {
        {.m = 2, .servers = 6, .fold_age_ms = 1000},
        {"mix_as_damage"}},
       {"AFoldedChunksFirstEntryOutlivesItsBytes", a_folded_chunks_first_entry_outlives_its_bytes, kSlow, {}},
+      {"AScrubRepairsAnOpenChunk", a_scrub_repairs_an_open_chunk, kSlow, {}},
+      {"TheHomeIsDamagedWhileNoKeeperRuns", the_home_is_damaged_while_no_keeper_runs, kSlow, {}},
       {"ATwinOfALostKeyIsWritten", a_twin_of_a_lost_key_is_written, {.fold_age_ms = 1000, .slots = 8}, {}},
       {"ASegmentIsLostWhileTheCopiesTablesDiffer",
        a_segment_is_lost_while_the_copies_tables_differ,
