@@ -22,7 +22,8 @@ std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t col
   others.erase(others.begin() + column);
   const std::span<const Column> rest(others.data(), others.size());
   const uint32_t source = segment.columns[column].member;
-  const auto target = pick_member(view, rest, free, roles.suited_to(segment, column));
+  const auto suited = roles.suited_to(segment, column);
+  const auto target = pick_member(view, rest, free, suited);
   if (!target) return std::nullopt;
   const uint32_t there = crowding(view, rest, *target);
   // A server that is down may only be paused. Its block is then worth more than a second one elsewhere.
@@ -32,8 +33,10 @@ std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t col
   const uint32_t here = crowding(view, rest, source);
   // A planned move never puts two blocks on one server.
   if (!is_eligible(view, source)) return there < kMaxColumns || there <= here ? target : std::nullopt;
+  // Between equals, a margin keeps blocks from going back and forth.
+  const bool suits_better = std::ranges::count(suited, *target) > std::ranges::count(suited, source);
   const uint64_t margin =
-      std::max<uint64_t>(extents_.extents_of(*target) / 16, 2 * shards_in_group(view)) + 2;
+      suits_better ? 0 : std::max<uint64_t>(extents_.extents_of(*target) / 16, 2 * shards_in_group(view)) + 2;
   return there < here || (there == here && free.at(*target) > free.at(source) + margin) ? target
                                                                                         : std::nullopt;
 }
