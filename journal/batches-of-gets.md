@@ -1,0 +1,62 @@
+# Gets in batches, and steps in phase
+
+## One array for a turn's gets
+
+**Problem.** The client library took 270 us of a tick's 850, with no function over 3%. The top entries were allocations, and the
+instructions that stalled in them were prefetches. A client sleeps for 50 ms and wakes with nothing cached, and each get touched
+about 2.3 KB: a request, a job, its buckets, and a copy of its record.
+
+Figures are client CPU for an operation of the main job. Pairs of builds ran at the same time on the same ten cores, which
+agrees to about 2% on a machine whose load changes single runs by 15%.
+
+| option | result |
+|---|---|
+| **A get is 64 bytes of an array. Buckets and records are checked where they arrive, and values stay there.** | 2.05 to 1.63 us, in single runs. Chosen: 310909f. |
+| No remembered slots, or 4,096 in place of 32,768 | No change. A hint saves the server what it costs the client. |
+| Prefetch hints in one loop; queue verbs field by field; send frames from where they lie | 1%. Kept: 12dca90. |
+| 6% fewer instructions, by callgrind | Within the noise. Kept, since the code is no longer: bead00c. |
+| Link-time optimisation; that with a profile | 2%; 4%. Not adopted: every test program would link slowly, and a stored profile goes stale. |
+| `-O2`, `-Os` | Within the noise. |
+| The pool prefetches one line of the next block and not 24 | 7% worse. |
+| A batch of puts like the batch of gets | Not built. Writes take about 60 us a tick in all, and it would state claim, log and publish twice. |
+
+A batch answers only plain cases. It hands anything else to the one complete procedure, `store/get.cpp`, with the slot that it saw.
+
+**What it costs.** A value pins the 255 KiB buffer that it arrived in until the next poll. A get's timeout counts from the poll that
+sends it, which saves reading the clock 200 times a tick.
+
+**Wrong guesses.** That a prefetch never stalls: under nested paging each new page costs about 100 ns, and only prefetches that
+are close together overlap. That removing one stall is a gain: most of it came back at the next cold line.
+
+## Requests start on every other step
+
+**Problem.** With 64 requests in flight an operation took 0.22 messages, where whole waves would take 0.15. Only a request's second
+round goes to every server. But answers are replaced as they come, so every step had some requests in that round.
+
+| option | 64 in flight: messages an operation; operations per CPU-second | 512 in flight |
+|---|---|---|
+| Start at once | 0.224; 162,000 and 169,000 | 0.037; 498,000 and 448,000 |
+| **Hold new requests for one step if the last step started some** | 0.161; 197,000 and 215,000 | 0.025; 533,000 and 519,000 |
+
+Throughput rose too, so the wait costs less than the messages did. A game's tick is one wave, and never waits.
+
+## Requests that come one by one
+
+With Poisson arrivals a client has about two requests in flight, and nothing to share. A get whose key has changed since the
+client last saw it needs the slot and then the record, and a write four rounds, where Valkey needs one message and about three.
+
+| option, at 77,500 a second from 16 clients | messages an operation | operations per CPU-second | median get |
+|---|---|---|---|
+| **Steps wait for each other only above 8 in flight** | 1.86 | 14,300 and 14,100 | 344 and 328 us |
+| From 2 in flight | 1.41 | 14,500 and 14,600 | 471 and 459 us |
+| The same, and records always in the second round | 1.40 | 14,600 and 15,400 | 557 and 598 us |
+| Valkey | 0.97 | 15,900 | 108 us |
+
+Neither change reaches Valkey, and both slow every request. Each is one comparison in `store/cluster.h`. The one home is close to a
+full core at this rate, so such a load needs a higher `homes`.
+
+## A key that the client has never seen
+
+It takes two round trips, because the record's address is in the slot. One would need the record's place to follow from the key.
+Records are packed into stripes that are written once, so that would mean values in the index, copied whole, or holes in the stripes.
+Either gives up the memory target. A copy of the index in each client would be 80 GB at the fleet's size. None was built. An absent key takes one.
