@@ -137,9 +137,13 @@ bool counts_every_key(Cluster& cluster, const ClusterStatus& status) {
 }  // namespace
 
 void audit_copies(Cluster& cluster) {
-  for (const auto& [shard, view] : cluster.views()) {
+  for (const auto& [shard, stored] : cluster.views()) {
+    const ShardImage by_etcd(cluster, stored);
+    if (!is_working(by_etcd)) continue;
+    // A keeper may publish a commit that etcd has lost. That view is then the one in force.
+    const View published = by_etcd.published(stored.copies.front());
+    const View& view = published.revision > stored.revision ? published : stored;
     const ShardImage image(cluster, view);
-    if (!is_working(image)) continue;
     const std::vector<Slot> live = image.slots(view.copies.front());
     audit_index(image, live);
     audit_log(image, view.copies.front(), live);

@@ -17,6 +17,13 @@ bool ShardImage::shows_epoch(const Copy& copy) const {
          view.epoch;
 }
 
+View ShardImage::published(const Copy& copy) const {
+  const Directory directory(geometry);
+  const Bytes region = bytes_in(server(copy.member)->region());
+  const auto word = load<EpochWord>(&region[directory.signs(view.shard)]);
+  return parse_published(region.substr(directory.view(view.shard, word.side))).value_or(View{});
+}
+
 std::string ShardImage::read(const Copy& copy, uint64_t offset, uint64_t length) const {
   const Bytes region = bytes_in(server(copy.member)->region());
   std::string bytes;

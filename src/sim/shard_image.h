@@ -18,6 +18,8 @@ class ShardImage {
   ServerProcess* server(uint32_t member) const;
   // The rest take a copy whose server is there.
   bool shows_epoch(const Copy& copy) const;
+  // The view in the directory of its server, or an empty one.
+  View published(const Copy& copy) const;
   std::string read(const Copy& copy, uint64_t offset, uint64_t length) const;
   std::vector<Slot> slots(const Copy& copy) const;
   std::vector<Segment> segments(const Copy& copy) const;

@@ -245,6 +245,8 @@ Task<Write::Step> Write::commit(Sighting base, const Claim* claim) {
       shard_.log().has_room(route_, frame.size(), ticket_) ? Step::kSeen : co_await make_room(frame.size());
   // A request that has been told "not applied" must not be in the record.
   if (step == Step::kSeen && (job_.abandoned() || (job_.lost_a_request && !logged_))) step = Step::kLookUp;
+  // The keeper has kept room for one full log, and not for all who were waiting in line behind it.
+  if (step == Step::kSeen && !logged_ && shard_.full() && !planned_as_full_) step = Step::kLookUp;
   if (step != Step::kSeen) {
     if (claim != nullptr) claim->release();
     co_return step;
@@ -307,6 +309,7 @@ Task<Write::Step> Write::finish_unchanged() {
 
 void Write::plan(const Fetched* current, Sighting seen) {
   job_.lost_a_request = false;
+  planned_as_full_ = shard_.full();
   plan_ = make_plan(requests_, {.current = current,
                                 .version = version_of(seen),
                                 .wall_ms = began_ms_,

@@ -100,6 +100,7 @@ class Write {
   Sighting seen_;
   Fetched current_;
   Plan plan_;
+  bool planned_as_full_ = false;
   bool inserting_ = false;        // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
   bool surely_writes_ = false;    // An unclaimed reading of the record has shown that.
   bool maybe_applied_ = false;    // An earlier record's fate was hidden, and planning afresh is safe.

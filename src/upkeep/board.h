@@ -15,7 +15,7 @@ struct Outlook {
   std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
   bool in_touch = false;           // With etcd.
-  bool spec_lost = false;          // etcd has an older spec than this one, or none.
+  bool doubted = false;            // etcd is known to have gone back, and has yet to be recovered.
 };
 
 class Board {

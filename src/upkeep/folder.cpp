@@ -8,6 +8,7 @@
 namespace tessera {
 namespace {
 
+constexpr int kMostPatience = 4;  // With an open chunk, in multiples of the setting.
 constexpr uint64_t kLargestFold = 8 * kMiB;
 // When an eighth of the log fills this fast, records could not age long enough to matter.
 constexpr Duration kFlood = 20ms;
@@ -31,6 +32,11 @@ Task<bool> Folder::watch(const Copy& copy) {
   watch.since.resize(watch.table.size());
 
   const Time now = tenure_.env().now();
+  // A dead client is cut once. Cuts that keep coming may be of a live one, which would never get a write
+  // done.
+  const Duration usual = tenure_.tuning().open_chunk_ms * 1ms;
+  if (now > cut_at_ + (kMostPatience + 2) * usual) cuts_in_a_row_ = 0;
+  const Duration patience = usual * std::clamp(cuts_in_a_row_ - 1, 1, kMostPatience);
   std::vector<uint32_t> stale;
   for (uint32_t unit = 0; unit < watch.table.size(); ++unit) {
     const Word word = watch.table[unit];
@@ -38,10 +44,13 @@ Task<bool> Folder::watch(const Copy& copy) {
     if (word != watch.previous[unit]) watch.since[unit] = now;
     if (&copy == &tenure_.home() && !same_chunk(word, watch.previous[unit]))
       taken_bytes_ += tenure_.geometry().log_unit_bytes;
-    if (ChunkEntry(word).open() && now - watch.since[unit] > tenure_.tuning().open_chunk_ms * 1ms)
-      stale.push_back(unit);
+    if (ChunkEntry(word).open() && now - watch.since[unit] > patience) stale.push_back(unit);
   }
   if (!stale.empty()) TESSERA_PROBE("client cut for an open chunk");
+  if (!stale.empty() && watch.since[stale.front()] >= cut_at_) {
+    cuts_in_a_row_ = now - cut_at_ < patience + usual ? cuts_in_a_row_ + 1 : 1;
+    cut_at_ = now;
+  }
   co_return co_await close_chunks(tenure_, copy, watch.table, std::move(stale));
 }
 

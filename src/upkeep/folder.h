@@ -55,6 +55,8 @@ class Folder {
   uint64_t closed_bytes_ = 0;
   uint64_t taken_bytes_ = 0;  // Since the poll before.
   Time polled_at_;
+  Time cut_at_;
+  int cuts_in_a_row_ = 0;
   Time next_poll_;
   Time last_write_;
   Time flooded_until_;

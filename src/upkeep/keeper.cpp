@@ -57,6 +57,8 @@ class Keeper::Impl {
       if (entries) learn(*entries);
       const bool undecided = post_outlook();
       if (entries && spec_) share_shards(mine);
+      // For the keepers that never knew better.
+      if (entries && spec_lost() && !marked_) co_await set_doubt(coordinator_, true);
       if (!suspects_changed_)
         co_await wake_.wait_at_most(undecided ? kWhileUndecided : spec_ ? kHeartbeat : kHeartbeat / 6);
     }
@@ -65,16 +67,19 @@ class Keeper::Impl {
   void learn(const std::vector<Coordinator::Entry>& entries) {
     others_.clear();
     const uint64_t serial_before = std::exchange(stored_serial_, 0);
+    const bool marked_before = std::exchange(marked_, false);
     for (const auto& [key, value, revision] : entries) {
       if (key == kSpecKey) {
         learn_spec(value);
+      } else if (key == kDoubtKey) {
+        marked_ = value == kDoubted;
       } else if (auto presence = archive::decode<Presence>(value);
                  presence && key != kKeeperPrefix + settings_.name) {
         others_[key.substr(std::string_view(kKeeperPrefix).size())] = std::move(*presence);
       }
     }
-    if (spec_lost() && stored_serial_ != serial_before)
-      host_.log(Severity::kError, "etcd has lost the latest spec; run `tessera recover-etcd`");
+    if ((spec_lost() && stored_serial_ != serial_before) || (marked_ && !marked_before))
+      host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
   }
 
   bool spec_lost() const { return spec_ && stored_serial_ < spec_->serial; }
@@ -103,7 +108,7 @@ class Keeper::Impl {
   // Returns whether a silent server still waits for a second opinion.
   bool post_outlook() {
     if (!spec_) return false;
-    Outlook outlook{.spec = *spec_, .in_touch = in_touch_, .spec_lost = spec_lost()};
+    Outlook outlook{.spec = *spec_, .in_touch = in_touch_, .doubted = marked_ || spec_lost()};
     for (const auto& [address, suspicion] : prober_.suspects()) {
       const auto agrees = [&](const auto& other) {
         return std::ranges::count(other.second.suspects, address) != 0;
@@ -168,6 +173,7 @@ class Keeper::Impl {
   Prober prober_;
   bool starting_ = true;
   bool in_touch_ = false;
+  bool marked_ = false;  // As doubted, in etcd.
   bool suspects_changed_ = false;
   std::optional<Spec> spec_;
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.

@@ -125,7 +125,7 @@ Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
   if (!extents_.plentiful()) co_await extents_.refresh();
   auto planned = plan_segment(record_bytes);
   if (!planned) {
-    SegmentState* state = reserve_ == Reserve::kUse ? reopen_segment(record_bytes) : nullptr;
+    SegmentState* state = reopen_segment(record_bytes);
     if (state != nullptr) open_ = state->segment.id;
     co_return state;
   }

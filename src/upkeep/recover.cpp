@@ -37,7 +37,8 @@ class Recovery {
     for (const View& view : views) {
       if (Failure failure = co_await store_view(view)) co_return failure;
     }
-    co_return co_await store_spec();
+    if (Failure failure = co_await store_spec()) co_return failure;
+    co_return co_await set_doubt(coordinator_, false) ? Failure() : coordinator_.last_error();
   }
 
  private:
@@ -63,6 +64,8 @@ class Recovery {
       }
 
       if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
+        // Nor may a keeper go on without them.
+        co_await set_doubt(coordinator_, true);
         co_return *witnesses.silent().begin() + " is silent, and may have a later view of " + shard +
             "; if the silent servers are dead for good, add --force";
       }

@@ -101,6 +101,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
     // With the term, so that it is said again after a recovery that fell short.
     complain("the servers hold a newer view than etcd (term " + std::to_string(latest->term) +
              "), which must have lost data; run `tessera recover-etcd`");
+    if (!outlook->doubted) co_await set_doubt(workplace_.coordinator, true);
   }
   co_return false;
 }

@@ -116,14 +116,17 @@ bool Witnesses::leave_no_doubt() const {
 bool Witnesses::suffice() const {
   if (heard_.empty()) return false;
   const uint32_t m = view_.geometry().m;
+  if (outlook_.doubted && !leave_no_doubt() && !TESSERA_MUTANT(ignore_doubt)) return false;
   if (is_new_shard()) {
+    // Shards are laid out before anyone edits the spec. Later, only etcd can have forgotten one.
+    if (!silent_.empty() && outlook_.spec.serial > 1) return false;
     std::map<uint32_t, uint32_t> unheard;  // By group.
     for (const ServerSpec& server : outlook_.spec.servers) {
       if (!heard_.contains(server.address) && ++unheard[server.group] > m) return false;
     }
     return true;
   }
-  const bool loss_accepted = !outlook_.spec_lost && outlook_.spec.losses_accepted > view_.losses_accepted;
+  const bool loss_accepted = outlook_.spec.losses_accepted > view_.losses_accepted;
   if (leave_no_doubt() || loss_accepted || TESSERA_MUTANT(few_witnesses)) return true;
   // A later epoch put copies in m + 1 racks, if it could.
   std::set<std::string_view> racks;

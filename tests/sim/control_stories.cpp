@@ -26,13 +26,6 @@ void go_on_with(Stage& stage, const Servers& reached) {
   stage.put(stage.client(), "sword", "sharp");
 }
 
-View published_on(ServerProcess& server, const View& view) {
-  const Directory directory(view.geometry());
-  const Bytes region = bytes_in(server.region());
-  const auto word = load<EpochWord>(&region[directory.signs(0)]);
-  return parse_published(region.substr(directory.view(0, word.side))).value_or(View{});
-}
-
 void expect_no_second_history(Stage& stage) {
   const uint32_t epoch = stage.view().epoch;
   const uint64_t salt = stage.view().copies.front().salt;
@@ -65,6 +58,40 @@ void the_same_keeper_reaches_only_servers_that_missed_a_failover(Stage& stage) {
   stage.etcd.restore(backup);
   confine(stage, stage.keeper(), left_behind);
   expect_no_second_history(stage);
+}
+
+// Only the home is silent, as if it had lost power. The restored spec lacks the server that it went on with.
+void a_new_keeper_is_told_that_etcd_has_gone_back(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers left_behind{&stage.standby(), stage.bystanders().front()};
+  ServerProcess& added = stage.add_server({});
+  stage.edit([&](Spec& spec) { spec.servers.push_back(added.role); });
+  go_on_with(stage, {&stage.home(), &added});
+  stage.etcd.restore(backup);
+  stage.world.run_for(1s);
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  expect_no_second_history(stage);
+}
+
+void etcd_is_lost_while_the_only_server_with_a_view_is_silent(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& first = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(1s);
+  first.kill();
+  stage.etcd.restore({});
+  ServerProcess& home = stage.home();
+  home.machine.pause();
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &home) server.kill();
+    server.start();
+  }
+  stage.world.run_for(5s);
+  expect(!stage.etcd.disk().items.contains(view_key(0)), "no keeper lays the shard out a second time");
+  home.machine.resume();
+  stage.recover_etcd();
 }
 
 // Another keeper has the shard while the first is away, and then etcd forgets that.
@@ -207,12 +234,12 @@ void a_new_keeper_finds_a_commit_that_no_server_has_heard_of(Stage& stage) {
   for (Member& member : unheard.members) member.up = true;
   disk.items.at(view_key(0)).value = archive::encode(unheard);
   stage.etcd.restore(disk);
-  const Copy dropped = published_on(stage.home(), stage.view()).retired.at(0);
+  const Copy dropped = stage.image().published(stage.view().copies.front()).retired.at(0);
   const char* entry = &first.region()[Directory(unheard.geometry()).extent_entry(dropped.extents.front())];
   const auto before = load<Word>(entry);
   stage.add_keeper();
   stage.await("the dropped copy is freed", [&] { return load<Word>(entry) != before; });
-  expect(published_on(stage.home(), stage.view()).retired.empty(),
+  expect(stage.image().published(stage.view().copies.front()).retired.empty(),
          "no server's view names a copy that is freed");
 }
 
@@ -457,6 +484,14 @@ std::vector<Story> control_stories() {
        a_keeper_that_was_cut_off_finds_etcd_as_it_left_it,
        {.m = 2},
        {"trust_after_absence"}},
+      {"ANewKeeperIsToldThatEtcdHasGoneBack",
+       a_new_keeper_is_told_that_etcd_has_gone_back,
+       {.servers = 3},
+       {"ignore_doubt"}},
+      {"EtcdIsLostWhileTheOnlyServerWithAViewIsSilent",
+       etcd_is_lost_while_the_only_server_with_a_view_is_silent,
+       {.servers = 3},
+       {}},
       {"TwoKeepersAreGrantedOneTerm", two_keepers_are_granted_one_term, {}, {"twin_terms"}},
       {"EtcdIsRestoredWhileARecoveryWaitsForAServer",
        etcd_is_restored_while_a_recovery_waits_for_a_server,

@@ -141,6 +141,36 @@ void another_shard_leaves_the_server_of_a_write(Stage& stage) {
   });
 }
 
+void a_client_is_slower_than_a_chunk_may_stay_open(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  ann.poll_every(50ms);
+  expect(stage.finish(stage.start(ann, putting("sword", "sharp"))).status == TESSERA_OK,
+         "its put is applied");
+}
+
+void a_shard_fills_while_puts_wait_for_the_log(Stage& stage) {
+  const char* word = &stage.home().region()[Directory(stage.view().geometry()).signs(0)];
+  const auto full = [&] { return load<EpochWord>(word).full != 0; };
+  ClientProcess& ann = stage.client();
+  std::vector<Stage::Pending> puts;
+  const auto count = [&](auto matches) {
+    return std::ranges::count_if(puts, [&](const Stage::Pending& put) { return matches(*put); });
+  };
+  const auto open = [](const std::optional<Answer>& answer) { return !answer; };
+  const auto applied = [](const std::optional<Answer>& answer) {
+    return answer && answer->status == TESSERA_OK;
+  };
+  while (!full()) {
+    while (count(open) < 200)
+      puts.push_back(stage.start(ann, putting(std::to_string(puts.size()), std::string(600, 'x'))));
+    stage.world.run_until(full, 2ms);
+  }
+  const int64_t before = count(applied);
+  stage.await("every put has ended", [&] { return count(open) == 0; });
+  expect(std::cmp_less_equal((count(applied) - before) * 600, stage.view().geometry().log_bytes),
+         "no more than a log's worth gets in");
+}
+
 void a_value_expires_while_its_put_is_slow(Stage& stage) {
   ClientProcess& ann = stage.client("ann");
   Request brief = putting("sword", "ann");
@@ -354,6 +384,14 @@ std::vector<Story> write_stories() {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
       {"AClientIsCutWhileItsRepliesWait", a_client_is_cut_while_its_replies_wait, {.open_chunk_ms = 150}, {}},
       {"AnotherShardLeavesTheServerOfAWrite", another_shard_leaves_the_server_of_a_write, {.shards = 2}, {}},
+      {"AClientIsSlowerThanAChunkMayStayOpen",
+       a_client_is_slower_than_a_chunk_may_stay_open,
+       {.open_chunk_ms = 60},
+       {}},
+      {"AShardFillsWhilePutsWaitForTheLog",
+       a_shard_fills_while_puts_wait_for_the_log,
+       {.servers = 3, .fold_age_ms = 10, .slots = 4096},
+       {}},
       {"AValueExpiresWhileItsPutIsSlow", a_value_expires_while_its_put_is_slow, {}, {}},
       {"TwoDeletesRace", two_deletes_race, {}, {"delete_by_number"}},
       {"ADoubtfulInsertIsDeleted", a_doubtful_insert_is_deleted, {}, {}},
