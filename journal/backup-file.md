@@ -17,3 +17,22 @@ operator believe that a rollback had happened. So a cluster with keys is refused
 **A wrong guess.** I expected the largest batches to be the cheapest. User time for each restored key was 7.9 us with 128
 puts in flight, 9.3 with 256, 10.5 with 512, 11.6 with 1,024 and 13.6 with 4,096: the requests fall out of the cache between
 their steps. Kernel time stayed at 2.0 to 2.8 us on loopback. 512 leaves room for a slower network.
+
+**Earlier backups.** A backup used to replace a file of the same name. After a power cut, a scheduled run would find an empty
+cluster and replace the only copy of the data, so it now takes `--overwrite`.
+
+**What limits a restore.** I expected the client to, and more threads to help. MB/s on 32 cores, single runs:
+
+| threads, homes | 100 B | 1,200 B |
+|---|---|---|
+| 4, 1 | 81 | 463 |
+| 8, 1 | 104 | 529 |
+| 16, 1 | 91 | 475 |
+| 16, 4 | 211 | 953 |
+
+The home's one thread does. An insert reads two buckets of every level twice, and 4 million keys need four levels, so it costs
+the home 16 scattered READs. 500 MB/s of 100-byte values is 3.8 million inserts a second, which takes a different design: building
+stripes and an index offline. That would work only on an empty cluster that is not serving, and was not built.
+
+**Large values.** A put of 1 MiB spent 40% of its CPU in page faults, because `malloc` returned each buffer to the system.
+Keeping the last 32 MiB of them took it from 1,510 to 760 us.

@@ -3,22 +3,40 @@
 **Problem.** Redis runs a connection's commands one after another. Tessera's client orders only writes to one key, and a
 write takes three or four round trips, so a gateway that keeps Redis's order gains nothing from a pipeline.
 
-**Options.**
+The first gateway ordered commands only by key, and had a flag for Redis's order. That was the wrong default: an
+application that pipelines `SET data`, `SET ready` works on Redis, and then fails rarely and silently here. Clients such as
+ioredis pipeline without being asked.
 
-| order | SET/s | what it promises |
-|---|---|---|
-| one command at a time (`--ordered`) | 30,000 | Redis's order |
-| by key | 110,000 to 166,000 | Each key's order, which is what Tessera promises anywhere |
-| reads overlap reads, writes overlap writes | not built | Nothing more that is useful: "write the data, then the flag" is still unordered |
+**Options.** Thousands a second, for 50 connections, pipelines of 64 and 1,200-byte values, on one gateway thread for `GET` and
+two for `SET`, with 4 cores for everything.
 
-The figures are for 50 connections, pipelines of 64 and 1,200-byte values, on a shared machine.
+| order | `GET` | `SET` | what it promises |
+|---|---|---|---|
+| by key (`--unordered`) | 1,030 | 309 | Each key's order |
+| one command at a time | about a ninth of that | 119 | Redis's order |
+| reads overlap, and are then read again (09927ec) | 676 | 119 | Redis's order |
+| the second read asks only for the version (chosen) | 848 | 119 | Redis's order |
+| trust the order of the READs in one message | not built | | Redis's order, but only while all keys have one home |
+| claim a run of writes together, then publish in order | | not built | Not enough: a publish can fail after the next one was sent |
 
-**Choice.** By key, with `--ordered` for applications that need more. Every command without a key is a barrier. That
-makes `PING` a fence, and means that `HELLO`, `AUTH` and `MULTI` never meet a command in flight.
+**Why reading twice is enough.** Versions never repeat, so a read that finds its version again has a value that held for the
+whole time between. If the second read began after every earlier command had its answer, then that time reaches past the
+moment at which they took effect. One more round trip so confirms a whole run of reads. A read whose key has changed takes
+the new answer, and those behind it are asked again. To bound that waste, a round reaches only twice as far as the last one got.
 
-Two reads of one key need ordering too, since the first can retry and see a newer value than the second. Making the
-second wait would slow every pipeline on a hot key, so it shares the first one's answer if both had arrived before the
-first was submitted.
+An absent key has no version, and at first each one cost a round trip of its own. It now gets the sum of the versions in its
+buckets, which any insert or delete raises. A neighbour's write raises it too, which only costs a further round.
+
+**What it costs.** Writes to different keys cannot overlap, so a connection makes one each three or four round trips, and
+the goal of half of Valkey's pipelined `SET`s is met only with `--unordered`. Every command without a key is a barrier in
+both modes. That makes `PING` a fence, and means that `HELLO`, `AUTH` and `MULTI` never meet a command in flight.
+
+With `--unordered`, two reads of one key still need ordering, since the first can retry and see a newer value than the second.
+The second shares the first one's answer if both had arrived before the first was submitted.
+
+**Threads.** The gateway's own thread is the limit for reads: it was at 94% of a core with no server above 12%. On 32 cores,
+2, 4 and 8 threads served 825, 1,331 and 1,759 thousand `GET`s, so the default is now at most 8. Ordered `SET`s stayed at 59 to 79
+thousand, and 12 threads with 4 homes did not help them: they wait for round trips.
 
 **Timeouts.** A timeout for each command is not enough. `INCR k`, `GET k` fifty times over would wait 200 s in an
 outage, and clients send a command again after 5 s. A deadline counted from arrival fails long pipelines on a healthy
