@@ -15,7 +15,7 @@ agrees to about 2% on a machine whose load changes single runs by 15%.
 | No remembered slots, or 4,096 in place of 32,768 | No change. A hint saves the server what it costs the client. |
 | Prefetch hints in one loop; queue verbs field by field; send frames from where they lie | 1%. Kept: 12dca90. |
 | 6% fewer instructions, by callgrind | Within the noise. Kept, since the code is no longer: bead00c. |
-| Link-time optimisation; that with a profile | 2%; 4%. Not adopted: every test program would link slowly, and a stored profile goes stale. |
+| Link-time optimisation; that with a profile | 1 to 4%; 4 to 5%. Not adopted: every test program would link slowly, and a stored profile goes stale. |
 | `-O2`, `-Os` | Within the noise. |
 | The pool prefetches one line of the next block and not 24 | 7% worse. |
 | A batch of puts like the batch of gets | Not built. Writes take about 60 us a tick in all, and it would state claim, log and publish twice. |
@@ -52,8 +52,8 @@ client last saw it needs the slot and then the record, and a write four rounds, 
 | The same, and records always in the second round | 1.40 | 14,600 and 15,400 | 557 and 598 us |
 | Valkey | 0.97 | 15,900 | 108 us |
 
-Neither change reaches Valkey, and both slow every request. Each is one comparison in `store/cluster.h`. The one home is close to a
-full core at this rate, so such a load needs a higher `homes`.
+Neither change reaches Valkey, and both slow every request. Each is one comparison in `store/cluster.h`. The servers' CPU was the same in
+all three, which suggests that the one home was saturated.
 
 ## A key that the client has never seen
 
