@@ -124,7 +124,7 @@ Task<bool> Chores::reclaim_and_fold() {
                             : Cleaner::Mood::kBusy;
   const bool folds = folder_.due() && tenure_.tuning().fold_paused == 0;
   bool finished = true;
-  if (cleaner_.due(mood)) {
+  if ((short_of_memory || !folder_.awaited()) && cleaner_.due(mood)) {
     busy_ = true;
     TaskGroup fetching(tenure_.env());
     if (folds && !short_of_memory) fetching.spawn(folder_.fetch());

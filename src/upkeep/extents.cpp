@@ -71,11 +71,15 @@ Task<bool> Extents::take(uint32_t member, ExtentEntry entry, uint64_t count, std
     if (link == nullptr || found == tables_.end() || found->second.count(is_free) < count) co_return false;
     Table& table = found->second;
 
+    // Shards that fail over together want copies on one server, and would race for it one after another.
+    const uint64_t rank = entry.use() == Use::kBlock ? 0 : tenure_.shard() % shards_in_group(tenure_.view());
+    const uint64_t left_to_others = std::min(rank * tenure_.layout().extents(), table.count(is_free) - count);
+    uint64_t passed = 0;
     std::vector<uint32_t> tried;
     std::vector<Word> before(count);
     Round round;
     for (auto extent = static_cast<uint32_t>(table.first); tried.size() < count; ++extent) {
-      if (!table.entries[extent].free()) continue;
+      if (!table.entries[extent].free() || ++passed <= left_to_others) continue;
       table.entries[extent] = entry;
       round.cas(*link, tenure_.directory().extent_entry(extent), {}, entry.word(), before[tried.size()]);
       tried.push_back(extent);

@@ -215,14 +215,14 @@ Task<Packer::Result> Folder::fold() {
   if (!fetched_) co_return Packer::Result::kInterrupted;
   auto result = co_await move_records(false);
   // Where the owner was cut, a last frame that is wiped out looks like the end. Only another copy shows it.
-  const bool ends_known = std::ranges::all_of(
-      heads, [&](uint32_t head) { return ChunkEntry(home().table[head]).used().has_value(); });
+  std::vector<uint32_t> cut = heads;
+  std::erase_if(cut, [&](uint32_t head) { return ChunkEntry(home().table[head]).used().has_value(); });
   if (result == Packer::Result::kDamagedRecord) ++tenure_.report().repairs;
   for (const Copy& copy : tenure_.view().copies) {
     if (result == Packer::Result::kDamagedRecord) {
       result = co_await fold_from(copy, heads);
-    } else if (result == Packer::Result::kMoved && !ends_known && &copy != &tenure_.home()) {
-      const auto more = co_await fold_from(copy, heads);
+    } else if (result == Packer::Result::kMoved && !cut.empty() && &copy != &tenure_.home()) {
+      const auto more = co_await fold_from(copy, cut);
       if (more != Packer::Result::kDamagedRecord) result = more;
     }
   }

@@ -23,6 +23,8 @@ class Folder {
   bool due() const;
   // The first part of a fold, which only reads, and so may run beside cleaning.
   Task<> fetch();
+  // Whether a writer waits for a run of the log that it has reserved.
+  bool awaited() const { return signs_.reservation.ticket != 0 && due(); }
   Task<Packer::Result> fold();
   Time last_write() const { return last_write_; }
 
