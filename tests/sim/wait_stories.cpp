@@ -8,7 +8,8 @@ void tolerate_silence(Stage& stage, uint32_t silence_ms) {
   stage.await("the keeper knows", [&] { return stage.view().spec.tuning.silence_ms == silence_ms; });
 }
 
-void writers_take_turns_on_a_slow_link(Stage& stage) {
+// With `crash`, the home dies half-way.
+void race_on_a_slow_link(Stage& stage, bool crash, Duration longest_wait) {
   constexpr int kWriters = 6;
   constexpr int kKeys = 3;
   tolerate_silence(stage, 1000);
@@ -25,20 +26,27 @@ void writers_take_turns_on_a_slow_link(Stage& stage) {
   }
   stage.network.weather.latency = 20ms;
 
-  // A turn is about five round trips of 60 ms, so a round of all writers is under 2 s.
   for (const Duration end = stage.world.now() + 20s; stage.world.now() < end; stage.world.run_for(10ms)) {
+    if (stage.world.now() > end - 10s && std::exchange(crash, false)) stage.home().kill();
     for (Lane& lane : lanes) {
       if (lane.pending && !lane.pending->has_value()) {
-        expect(stage.world.now() - lane.since < 4s, "a writer gets its turn within two rounds");
+        expect(stage.world.now() - lane.since < longest_wait, "a writer gets its turn");
         continue;
       }
-      lane.pending = stage.start(*lane.client, {.op = TESSERA_INCREMENT, .key = lane.key, .delta = 1, .timeout = 10s});
+      lane.pending =
+          stage.start(*lane.client, {.op = TESSERA_INCREMENT, .key = lane.key, .delta = 1, .timeout = 10s});
       lane.since = stage.world.now();
     }
   }
   stage.network.weather = {};
   for (const Lane& lane : lanes) stage.finish(lane.pending);
 }
+
+// A turn is about five round trips of 60 ms, so a round of all writers is under 2 s.
+void writers_take_turns_on_a_slow_link(Stage& stage) { race_on_a_slow_link(stage, false, 4s); }
+
+// Half of the promise.
+void the_home_dies_on_a_slow_link(Stage& stage) { race_on_a_slow_link(stage, true, 5s); }
 
 void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
   tolerate_silence(stage, 600);
@@ -47,7 +55,8 @@ void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
   stage.standby().machine.pause();
   std::vector<Stage::Pending> puts;
   puts.reserve(writers.size());
-  for (ClientProcess* writer : writers) puts.push_back(stage.start(*writer, putting("hot", writer->machine.name)));
+  for (ClientProcess* writer : writers)
+    puts.push_back(stage.start(*writer, putting("hot", writer->machine.name)));
   stage.until_failover();
   const Duration resumed = stage.world.now();
   for (const Stage::Pending& put : puts) expect(stage.finish(put).status == TESSERA_OK, "the put is applied");
@@ -59,6 +68,7 @@ void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
 std::vector<Story> wait_stories() {
   return {
       {"WritersTakeTurnsOnASlowLink", writers_take_turns_on_a_slow_link, {.fold_age_ms = 10}, {}},
+      {"TheHomeDiesOnASlowLink", the_home_dies_on_a_slow_link, {.fold_age_ms = 10}, {}},
       {"ClaimsPileUpWhileAStandbyIsSilent", claims_pile_up_while_a_standby_is_silent, {}, {}},
   };
 }
