@@ -302,9 +302,15 @@ void etcd_is_lost_after_a_keeper_died_in_mid_view(Stage& stage) {
   stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
   stage.await("the edit is in the view", [&] { return stage.view().revision > revision; });
   const size_t window = std::exchange(stage.network.weather.window_bytes, 100);
-  stage.network.on_send = [&](const Machine& from, const Machine&, Bytes bytes) {
-    if (&from == &stage.keeper().machine && bytes.size() == 100)
-      stage.world.after(0s, [&] { stage.keeper().kill(); });
+  // Other verbs may be ahead of the view, which has the keeper's name near its start.
+  std::map<std::string, std::string> sent;
+  const auto has_a_part = [&](const ServerProcess& server) {
+    return sent[server.machine.name].find(stage.view().keeper) != std::string::npos;
+  };
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from != &stage.keeper().machine) return;
+    sent[to.name] += bytes;
+    if (std::ranges::all_of(stage.servers, has_a_part)) stage.world.after(0s, [&] { stage.keeper().kill(); });
   };
   stage.await("every server has been sent a part", [&] { return !stage.keeper().running(); });
   stage.network.on_send = nullptr;
