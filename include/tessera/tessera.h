@@ -108,8 +108,8 @@ typedef struct tessera_request {
   uint32_t with_values; /* Whether a scan returns values too. */
   uint32_t timeout_ms;  /* 0 takes the client's. */
   /* For a get. If the key is still at `version`, the result may have `repeated` set and no value. An absent
-   * key may get a version too: it matches no condition, and if two gets return the same one the key was
-   * absent between them. */
+   * key may get a version too: it matches no condition, and if two gets return the same one, no get could
+   * have found the key between them. */
   uint32_t if_changed;
 } tessera_request;
 
