@@ -42,9 +42,7 @@ that to small clients, at the price of a hop. It is not built.
 An overloaded home does not recover from a failover, since its heir gets the same load and the index copy too. Keepers
 could raise `homes` when their probes of a home slow down, but moving an index off a full server adds to its load.
 
-**The wait at 40 servers and 1,800 clients is 1.3 to 1.5 s, against a target of 1 s.** On separate machines the keepers
-reported pauses of 0.2 to 0.4 s for each shard. The rest was not traced. Likely parts are 1,800 clients fetching views and
-taking new chunks together, and the back-off above.
+**The wait at 40 servers and 1,800 clients on 8 cores** is traced in [failover-waits.md](failover-waits.md).
 
 **A keeper that is cut off from etcd repeats its warnings.** It logged "is down" 7,490 times in 5 s, once for each try
 at a commit.

@@ -1,0 +1,36 @@
+# Where a failover's wait went
+
+**Problem.** A killed home cost 245 ms of an allowed 250, a silent standby 942 ms of 1,000, and 40 servers 1.4 s. The lease is
+112 ms of the first, and the silence 400 ms of the second. The rest was found by merging timestamps from keepers and clients. The
+figures here are single runs on 4 cores, at a quarter of the main job or with 900 clients.
+
+| where | change | before | after |
+|---|---|---|---|
+| A worker polled for broken links every 20 ms, and retried after 20 more. A client looked for views at a third of the trouble's age. | It wakes when a link breaks. Clients with many waiting requests look more often. | 257 ms | 192 ms |
+| A writer's back-off grew with its age, so after the pause all slept 40 to 80 ms. | It counts from the first loss since the fault. | 192 ms | 129 ms |
+| While a standby was silent each writer of a hot key claimed over the last, doubling the patience to 400 ms. | Claims from before a fault do not count. | 659 to 813 ms | 528 to 599 ms |
+| One timer served a client's looks at all groups, and each look asked three servers. | A timer for each group, and one idle member. | 1,472 ms | 1,239 ms |
+| A client dialed the dead servers 11 times, 4 of them only to give them up. | It does not. Views also parse faster. | 1,068 to 1,134 ms | 674 to 724 ms |
+
+**First touch.** On this virtual machine a fresh page is written at 0.45 GB/s, and a used one at 20 GB/s. A new standby's thread
+stands still for that: giving it four logs took 190 to 300 ms, against 25. The old rebuild figure, 0.47 GB/s, is the same number.
+The systemd unit takes its memory at the start, and `tessera up --prefault` now does. The last row above was measured with it.
+
+**The fleet on one machine is bound by its processors.** The steady load takes 55% to 70% of them, and a failover gives each client
+about 20 more messages and 16 views to parse. A waiting client was not scheduled for 750 ms at a stretch.
+
+**Rebuild.** A block went in rounds of four parts, each round waiting for its slowest, with three more round trips between blocks.
+Three blocks now move at once, each in a sliding window. One shard rebuilds 0.85 GB/s with its thread nearly busy. A gigabyte at 6+1
+costs 1.4 s of keeper and 1.6 s of servers, mostly in the kernel's copies and the decoding. The client's own copy out of its receive
+buffer was 4% of that, and was left.
+
+| not done | why |
+|---|---|
+| Skip the lease when the old home refuses connections | A firewall can refuse for a server that still answers others. |
+| A shorter silence or lease | The first invites false failovers, and the second adds a message to most ticks. |
+| Hold the rebuild back while clients catch up | It was under a tenth of the extra work in the fleet's run. |
+| Threads that read and decode for a shard's worker | Four shards already exceed the target. |
+
+**Wrong guesses.** That a writer waited for its own abandoned claim: marking those changed nothing, because releases bring back
+other writers' claims. That moving several blocks at once had gained nothing: a block interrupted by the prober's verdict waited a
+second for the next plan, which hid the gain.
