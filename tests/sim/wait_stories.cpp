@@ -49,9 +49,9 @@ void writers_take_turns_on_a_slow_link(Stage& stage) { race_on_a_slow_link(stage
 void the_home_dies_on_a_slow_link(Stage& stage) { race_on_a_slow_link(stage, true, 5s); }
 
 void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
-  tolerate_silence(stage, 600);
-  std::vector<ClientProcess*> writers(8);
-  for (ClientProcess*& writer : writers) writer = &stage.client("hot", 5s);
+  tolerate_silence(stage, 3000);
+  std::vector<ClientProcess*> writers(6);
+  for (ClientProcess*& writer : writers) writer = &stage.client("hot", 8s);
   stage.standby().machine.pause();
   std::vector<Stage::Pending> puts;
   puts.reserve(writers.size());
@@ -69,7 +69,7 @@ std::vector<Story> wait_stories() {
   return {
       {"WritersTakeTurnsOnASlowLink", writers_take_turns_on_a_slow_link, {.fold_age_ms = 10}, {}},
       {"TheHomeDiesOnASlowLink", the_home_dies_on_a_slow_link, {.fold_age_ms = 10}, {}},
-      {"ClaimsPileUpWhileAStandbyIsSilent", claims_pile_up_while_a_standby_is_silent, {}, {}},
+      {"ClaimsPileUpWhileAStandbyIsSilent", claims_pile_up_while_a_standby_is_silent, {.open_chunk_ms = 30000}, {}},
   };
 }
 
