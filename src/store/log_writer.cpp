@@ -14,6 +14,9 @@ constexpr Duration kLongestPause = 50ms;
 // A line this slow is long enough to keep the log full. A longer one would only bring deadlines nearer.
 constexpr Duration kStuckAfter = 250ms;
 constexpr Duration kStuckWithoutOverload = 5s;
+constexpr size_t kLongLine = 8;
+// A failover leaves a backlog, and its writes are promised a wait and not a refusal.
+constexpr Duration kRecovery = 10s;
 
 }  // namespace
 
@@ -29,6 +32,9 @@ void LogWriter::leave() {
 }
 
 void LogWriter::leave_chunks() {
+  const uint32_t fenced = shard_.view().fenced_epoch;
+  if (std::exchange(fenced_epoch_, fenced).value_or(fenced) != fenced)
+    recovering_until_ = env_.now() + kRecovery;
   held_.clear();
   watch_expiry();
   while (!line_.empty()) call(line_.front(), true);
@@ -138,8 +144,11 @@ bool LogWriter::line_is_stuck() const {
   const Time now = env_.now();
   if (now - missed_at_ > kStuckAfter) return false;
   const auto first = std::ranges::find_if_not(line_, &Waiter::abandoned);
-  return first != line_.end() &&
-         now - first->since > (taker_.overloaded() ? kStuckAfter : kStuckWithoutOverload);
+  if (first == line_.end()) return false;
+  size_t length = 0;
+  for (auto next = first; next != line_.end() && length < kLongLine; ++next) ++length;
+  const bool overloaded = taker_.overloaded() && length == kLongLine && now > recovering_until_;
+  return now - first->since > (overloaded ? kStuckAfter : kStuckWithoutOverload);
 }
 
 ChunkTaker::Demand LogWriter::demand(bool ahead) const {

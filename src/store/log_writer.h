@@ -86,6 +86,8 @@ class LogWriter {
   uint64_t appended_bytes_ = 0;
   Time appending_since_;
   bool taking_ = false;
+  std::optional<uint32_t> fenced_epoch_;
+  Time recovering_until_;
   Time missed_at_;
   Time told_at_;
   Signal route_ended_;

@@ -69,7 +69,10 @@ std::vector<Story> wait_stories() {
   return {
       {"WritersTakeTurnsOnASlowLink", writers_take_turns_on_a_slow_link, {.fold_age_ms = 10}, {}},
       {"TheHomeDiesOnASlowLink", the_home_dies_on_a_slow_link, {.fold_age_ms = 10}, {}},
-      {"ClaimsPileUpWhileAStandbyIsSilent", claims_pile_up_while_a_standby_is_silent, {.open_chunk_ms = 30000}, {}},
+      {"ClaimsPileUpWhileAStandbyIsSilent",
+       claims_pile_up_while_a_standby_is_silent,
+       {.open_chunk_ms = 30000},
+       {}},
   };
 }
 
