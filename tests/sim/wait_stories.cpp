@@ -52,14 +52,17 @@ void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
   tolerate_silence(stage, 3000);
   std::vector<ClientProcess*> writers(6);
   for (ClientProcess*& writer : writers) writer = &stage.client("hot", 8s);
+  // The first put leaves each with its connections, and these with a chunk that has room.
+  for (ClientProcess* writer : writers) stage.put(*writer, "hot", "1");
   stage.standby().machine.pause();
   std::vector<Stage::Pending> puts;
   puts.reserve(writers.size());
   for (ClientProcess* writer : writers)
-    puts.push_back(stage.start(*writer, putting("hot", writer->machine.name)));
+    puts.push_back(stage.start(*writer, {.op = TESSERA_INCREMENT, .key = "hot", .delta = 1, .timeout = 10s}));
   stage.until_failover();
   const Duration resumed = stage.world.now();
-  for (const Stage::Pending& put : puts) expect(stage.finish(put).status == TESSERA_OK, "the put is applied");
+  for (const Stage::Pending& put : puts)
+    expect(stage.finish(put).status == TESSERA_OK, "the write is applied");
   expect(stage.world.now() - resumed < 200ms, "nobody waits long for the claims of the last epoch");
 }
 
