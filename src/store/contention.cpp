@@ -31,7 +31,8 @@ bool Contention::is_stale(Sighting seen) {
   const Duration round_trip = shard_.priorities().round_trip();
   const Duration patience = (kLeastPatience + (4 * round_trip)) * (1 << std::min<uint64_t>(overtaken, 7));
   const Duration most = kMostPatience + (8 * round_trip);
-  return now - watched->since >= (follows_another_ ? most : std::min(patience, most));
+  return now - watched->since >=
+         (follows_another_ && number > left_by_fault_ ? most : std::min(patience, most));
 }
 
 // Its holder sits out the write that is under way, looks, and then makes its own.
@@ -51,7 +52,10 @@ bool Contention::must_stand_back(const Route& route) {
 }
 
 // Time that a fault took tells nothing of how many writers there are.
-void Contention::note_fault() {
+void Contention::note_fault(const Route* route) {
+  // Whoever took the word next would be patient with a claim that is dead.
+  if (route != nullptr && passed_on_) withdraw(*route);
+  passed_on_ = false;
   losing_since_.reset();
   after_fault_ = true;
   follows_another_ = false;

@@ -16,7 +16,7 @@ class Contention {
   bool must_stand_back(const Route& route);
 
   void count_loss();
-  void note_fault();
+  void note_fault(const Route* route);
   uint32_t losses() const { return losses_; }
   // Counts a loss, and returns how long to wait before looking again.
   Duration back_off();

@@ -17,8 +17,8 @@ Task<Cause> Write::run() {
   while (step != Step::kDone && step != Step::kUnknown && !job_.abandoned()) {
     if (step == Step::kTrouble || !shard_.route()) {
       ticket_.give_back();
+      contention_.note_fault(route_.get());
       if (!co_await ride_out(shard_, route_.get(), job_)) break;
-      contention_.note_fault();
       step = Step::kLookUp;
       continue;
     }
