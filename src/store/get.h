@@ -1,4 +1,5 @@
 // A get that goes by itself: one of only a few in flight, or one that its batch could not answer.
+// A new reason to withhold an answer must also make get_batch.cpp hand that case over.
 #pragma once
 
 #include "store/lookup.h"

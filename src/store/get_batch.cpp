@@ -153,7 +153,7 @@ void GetBatch::see_slots(Get& get, uint32_t first_index, Bytes words) {
 Task<> GetBatch::read_records() {
   reading_records_ = true;
   Hints& hints = cluster_.hints();
-  PooledVector<std::pair<Get*, RecordRead>> copied;
+  TaskGroup copies(cluster_.env());
   Round round(*this);
   for (Get& get : gets_) {
     if (get.stage == Stage::kOver) continue;
@@ -172,18 +172,25 @@ Task<> GetBatch::read_records() {
                spot.link != nullptr && !hints.keeps_values()) {
       ++cluster_.stats().round_trips;
       round.read_in_place(*spot.link, spot.address, spot.length, static_cast<uint32_t>(&get - gets_.data()));
-    } else if (RecordRead read; read.start(round, *shard_, *route_, get.slot)) {
-      ++cluster_.stats().round_trips;
-      copied.emplace_back(&get, std::move(read));
     } else {
-      hand_over(get, true);  // At once, so that its READs for decoding share this round's messages.
+      copies.spawn(read_copy(get));
     }
   }
-  if (!co_await round) co_return;
-  for (auto& [get, read] : copied) {
-    if (Fetched found; get->stage != Stage::kOver && read.finish(*shard_, get->seen(), found))
-      conclude(*get, found);
-  }
+  co_await round;
+  co_await copies.join();
+}
+
+// For a record that lies in pieces, or that the cache may keep. It waits for no server but its own.
+Task<> GetBatch::read_copy(Get& get) {
+  RecordRead read;
+  Round round;
+  // If it cannot be read directly, its job starts at once, and its READs for decoding share this step.
+  const bool started = read.start(round, *shard_, *route_, get.slot);
+  cluster_.stats().round_trips += started ? 1 : 0;
+  const bool answered = co_await round;
+  if (get.stage == Stage::kOver) co_return;
+  Fetched found;
+  answered&& read.finish(*shard_, get.seen(), found) ? conclude(get, found) : hand_over(get, true);
 }
 
 void GetBatch::conclude(Get& get, const Fetched& found) {

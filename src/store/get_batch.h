@@ -1,5 +1,6 @@
 // The gets of one shard that were submitted in one turn. They take each step together, and a batch hands any
-// get that meets something unusual to a job of its own.
+// get that meets something unusual to a job of its own. So get.cpp has every rule, and this only the plain
+// case.
 //
 // A game's tick finds its caches cold, so what a get costs is mostly the memory that it touches. Here that is
 // one line of an array. Buckets and records are looked at where they arrive, and values are left there.
@@ -67,6 +68,7 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
   void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) override;
   void see_slots(Get& get, uint32_t first_index, Bytes words);
   Task<> read_records();
+  Task<> read_copy(Get& get);
   void conclude(Get& get, const Fetched& found);
   void end(Get& get, const tessera_result& result, const Buffer& answer = {});
   void hand_over(Get& get, bool with_lead);

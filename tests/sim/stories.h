@@ -20,7 +20,7 @@ std::vector<Story> write_stories();
 std::vector<Story> upkeep_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
 std::vector<Story> damage_stories();
-// Writers of one key, on a slow link and after a fault.
+// Requests that wait: behind a silent server, or for one key on a slow link and after a fault.
 std::vector<Story> wait_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();

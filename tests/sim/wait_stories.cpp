@@ -66,10 +66,46 @@ void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
   expect(stage.world.now() - resumed < 200ms, "nobody waits long for the claims of the last epoch");
 }
 
+// A record lies on at most two servers, so no more than two can hold up its get.
+void a_silent_server_holds_up_only_its_own_gets(Stage& stage) {
+  constexpr size_t kKeys = 60;
+  const auto key = [](size_t number) { return "k" + std::to_string(number); };
+  ClientProcess& writer = stage.client();
+  for (size_t k = 0; k < kKeys; ++k) stage.put(writer, key(k), "v");
+  writer.leave();
+  stage.until_folded();
+  for (const uint64_t cache_bytes : {0, 1}) {
+    ClientProcess& reader = stage.add_client({.value_cache_bytes = cache_bytes});
+    reader.start();
+    stage.await("the reader opens", [&] { return reader.is_open(); });
+    std::array<int, kKeys> held_up_by{};
+    for (ServerProcess* server : stage.bystanders()) {
+      for (size_t k = 0; k < kKeys; ++k) stage.get(reader, key(k));
+      stage.hold(*server, reader);
+      std::vector<Stage::Pending> gets;
+      gets.reserve(kKeys);
+      for (size_t k = 0; k < kKeys; ++k)
+        gets.push_back(stage.start(reader, {.op = TESSERA_GET, .key = key(k)}));
+      stage.world.run_for(100ms);
+      for (size_t k = 0; k < kKeys; ++k) held_up_by[k] += gets[k]->has_value() ? 0 : 1;
+      stage.release(*server, reader);
+      for (const Stage::Pending& get : gets) stage.finish(get);
+    }
+    expect(std::ranges::max(held_up_by) > 0, "the story silenced a server with records");
+    expect(std::ranges::max(held_up_by) <= 2, "a silent server holds up no get of another's record");
+    reader.leave();
+  }
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
   return {
+      {"ASilentServerHoldsUpOnlyItsOwnGets",
+       a_silent_server_holds_up_only_its_own_gets,
+       {.k = 4, .servers = 6, .fold_age_ms = 100, .slots = 256},
+       {}},
+
       {"WritersTakeTurnsOnASlowLink", writers_take_turns_on_a_slow_link, {.fold_age_ms = 10}, {}},
       {"TheHomeDiesOnASlowLink", the_home_dies_on_a_slow_link, {.fold_age_ms = 10}, {}},
       {"ClaimsPileUpWhileAStandbyIsSilent",
