@@ -1,55 +1,6 @@
 #include "upkeep/copies.h"
 
-#include "base/check.h"
-
 namespace tessera {
-namespace {
-
-// What the other copies say of a unit. Entries name connections to their own servers, so an open one is of
-// no use here: its owner is cut there, which ends its writes to every copy.
-Task<bool> borrow_entry(Tenure& tenure, const Copy& copy, uint32_t unit, ChunkEntry& entry) {
-  entry = ChunkEntry::of_unknown();
-  for (const Copy& other : tenure.view().copies) {
-    if (other.salt == copy.salt || !tenure.view().is_up(other.member)) continue;
-    Word word;
-    if (!tenure.reaches(other) ||
-        !co_await read_words(tenure, other, CopyLayout::chunk_entry(unit), {&word, 1}))
-      co_return false;
-    const auto theirs = ChunkEntry(word).corrected();
-    if (!theirs) continue;
-    entry = theirs->free() ? *theirs : theirs->as_patched();
-    if (entry.free()) continue;
-    Round round;
-    if (theirs->open()) round.cut(tenure.link(other), theirs->connection());
-    co_return co_await round;
-  }
-  co_return true;
-}
-
-Task<bool> repair_entry(Tenure& tenure, const Copy& copy, uint32_t unit, Word& word) {
-  const ChunkEntry damaged(word);
-  std::optional<ChunkEntry> entry = damaged.corrected();
-  Round round;
-  if (!entry) {
-    TESSERA_PROBE("chunk entry taken from another copy");
-    if (!co_await borrow_entry(tenure, copy, unit, entry.emplace())) co_return false;
-    // The damage may have spared the owner's name. A cut of anyone else costs them a new connection.
-    if (damaged.connection() != tenure.link(copy).welcome().connection)
-      round.cut(tenure.link(copy), damaged.connection());
-  }
-  word = entry->word();
-  Word before;
-  // An unknown entry is left as it is, for a copy that comes back to repair.
-  if (!entry->unknown()) {
-    TESSERA_PROBE("chunk entry repaired");
-    round.cas(tenure.link(copy), tenure.layout().locate(copy, CopyLayout::chunk_entry(unit)),
-              damaged.word() ^ copy.mask(), word ^ copy.mask(), before);
-    ++tenure.report().repairs;
-  }
-  co_return co_await round;
-}
-
-}  // namespace
 
 void read_range(Round& round, Tenure& tenure, const Copy& copy, uint64_t offset, MutableBytes into) {
   Link& link = tenure.link(copy);
@@ -137,80 +88,6 @@ Task<bool> copy_slots(Tenure& tenure, const Copy& from, std::vector<Copy> to, ui
     if (!co_await write_words(tenure, copy, tenure.layout().slot(first), words)) co_return false;
   }
   co_return true;
-}
-
-Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table) {
-  table.resize(tenure.geometry().log_units());
-  if (!co_await read_words(tenure, copy, CopyLayout::chunk_entry(0), table)) co_return false;
-  Word checked;
-  for (uint32_t unit = 0; unit < table.size(); ++unit) {
-    if (table[unit] == checked || table[unit] == Word{} || TESSERA_MUTANT(no_entry_check)) continue;
-    if (!ChunkEntry(table[unit]).intact() && !co_await repair_entry(tenure, copy, unit, table[unit]))
-      co_return false;
-    checked = table[unit];
-  }
-  co_return true;
-}
-
-bool holds_its_units(const ChunkTable& table, uint32_t head) {
-  const ChunkEntry entry(table[head]);
-  return head + entry.units() <= table.size() &&
-         std::ranges::all_of(std::span(table).subspan(head, entry.units()),
-                             [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
-}
-
-Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units) {
-  Link& link = tenure.link(copy);
-  std::set<uint64_t> owners;
-  Round round;
-  for (const uint32_t unit : units) {
-    const ChunkEntry entry(table[unit]);
-    if (owners.insert(entry.connection()).second && !TESSERA_MUTANT(no_cut))
-      round.cut(link, entry.connection());
-    table[unit] = entry.closed(std::nullopt).word();
-    write_range(round, tenure, copy, CopyLayout::chunk_entry(unit), bytes_of(table[unit] ^ copy.mask()));
-  }
-  tenure.report().clients_cut += owners.size();
-  co_return co_await round;
-}
-
-Task<bool> read_chunks(Tenure& tenure, const Copy& copy, const ChunkTable& table,
-                       std::span<const uint32_t> heads, bool whole, Scratch& scratch,
-                       std::vector<ChunkBytes>& chunks) {
-  const Geometry& geometry = tenure.geometry();
-  const auto size_of = [&](uint32_t head) {
-    const ChunkEntry entry(table[head]);
-    const uint64_t all = std::min(entry.units(), geometry.log_units() - head) * geometry.log_unit_bytes;
-    return whole ? all : std::min(all, entry.used().value_or(all));
-  };
-  uint64_t total = 0;
-  for (const uint32_t head : heads) total += size_of(head);
-  MutableBytes room = scratch.resize(total);
-
-  chunks.clear();
-  Round round;
-  for (const uint32_t head : heads) {
-    chunks.push_back({head * geometry.log_unit_bytes, ChunkEntry(table[head]), room.first(size_of(head))});
-    room = room.subspan(size_of(head));
-    read_range(round, tenure, copy, tenure.layout().log(chunks.back().address), chunks.back().bytes);
-  }
-  co_return co_await round;
-}
-
-Task<bool> repair_frames(Tenure& tenure, const Copy& copy, const ChunkBytes& chunk,
-                         std::vector<Frame>& frames) {
-  frames = examine_chunk(tenure.codec(), chunk.entry, chunk.bytes);
-  if (TESSERA_MUTANT(damage_as_tear))
-    std::erase_if(frames, [](const Frame& frame) { return frame.state != Frame::State::kWhole; });
-  Round round;
-  for (const Frame& frame : frames) {
-    if (frame.state != Frame::State::kRepaired) continue;
-    TESSERA_PROBE("frame repaired by its trailer");
-    write_range(round, tenure, copy, tenure.layout().log(chunk.address + frame.offset),
-                bytes_in(frame.bytes));
-    ++tenure.report().repairs;
-  }
-  co_return co_await round;
 }
 
 }  // namespace tessera

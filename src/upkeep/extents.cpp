@@ -1,6 +1,7 @@
 #include "upkeep/extents.h"
 
 #include "base/check.h"
+#include "upkeep/chunks.h"
 #include "upkeep/placement.h"
 
 namespace tessera {

@@ -101,7 +101,7 @@ Task<bool> Folder::watch_home() {
   round.read(link, tenure_.directory().log_signs(tenure_.shard()), mutable_bytes_of(signs_));
   round.read(link, tenure_.directory().call(tenure_.shard()), mutable_bytes_of(call_));
   const bool watched = co_await watch(tenure_.home());
-  co_return co_await round&& watched;
+  co_return (co_await round) && watched;
 }
 
 // Most writers keep out of the last quarter.

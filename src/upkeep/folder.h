@@ -1,6 +1,7 @@
 // Keeps a shard's log short: it folds closed chunks into stripes, and cuts clients that leave one open.
 #pragma once
 
+#include "upkeep/chunks.h"
 #include "upkeep/pacer.h"
 #include "upkeep/packer.h"
 

@@ -27,7 +27,7 @@ Task<bool> swap_live_slot(Tenure& tenure, Sighting seen, Slot desired) {
   Round round;
   round.cas(tenure.link(home), tenure.layout().locate(home, tenure.layout().slot(seen.index)),
             seen.slot.word() ^ home.mask(), desired.word() ^ home.mask(), before);
-  co_return co_await round&& before == (seen.slot.word() ^ home.mask());
+  co_return (co_await round) && before == (seen.slot.word() ^ home.mask());
 }
 
 // Empties a slot at a version above every number that it can have granted. The live slot goes first: if

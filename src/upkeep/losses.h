@@ -1,6 +1,7 @@
 // Marks what can no longer be read as lost, and gives it up when an operator has said so.
 #pragma once
 
+#include "upkeep/chunks.h"
 #include "upkeep/packer.h"
 
 namespace tessera {

@@ -1,6 +1,7 @@
 #include "upkeep/reconfigure.h"
 
 #include "base/check.h"
+#include "upkeep/give_log.h"
 #include "upkeep/losses.h"
 #include "upkeep/placement.h"
 #include "upkeep/replay.h"

@@ -1,6 +1,7 @@
 #include "upkeep/scrubber.h"
 
 #include "base/check.h"
+#include "upkeep/chunks.h"
 
 namespace tessera {
 namespace {

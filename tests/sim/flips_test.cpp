@@ -7,6 +7,7 @@
 #include "sim/audit.h"
 #include "sim/workload.h"
 #include "stories.h"
+#include "upkeep/chunks.h"
 
 namespace tessera::sim {
 namespace {
