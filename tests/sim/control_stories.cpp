@@ -264,6 +264,7 @@ void a_keeper_returns_after_its_shard_has_left_every_server_that_it_knew(Stage& 
   KeeperProcess& absent = stage.keeper();
   const size_t old_servers = stage.servers.size();
   stage.network.block(absent.machine, stage.etcd.machine());
+  stage.world.run_for(3s);
   confine(stage, absent, {});
   stage.add_keeper();
   const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
@@ -356,7 +357,8 @@ void one_keeper_is_first_to_notice_a_large_loss(Stage& stage) {
   stage.world.run_for(300ms);
   second.machine.resume();
   stage.world.run_for(3s);
-  expect(stage.view().term == term && stage.view().active, "the shard keeps its keeper, and fails over");
+  expect(stage.view().term == term && stage.failovers() == 1 && stage.view().active,
+         "the shard keeps its keeper, and fails over");
 }
 
 // ---- Status ----

@@ -125,19 +125,19 @@ void a_client_is_cut_while_its_replies_wait(Stage& stage) {
 }
 
 void another_shard_leaves_the_server_of_a_write(Stage& stage) {
-  ClientProcess& ann = stage.client();
+  ClientProcess& ann = stage.client("", 5s);
   std::array<std::string, 2> keys;  // One of each shard.
   for (std::string key = "a"; keys[0].empty() || keys[1].empty(); key += 'a')
     keys[KeyHash(key, stage.view().geometry().hash_seed).shard(2)] = key;
-  const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
-                         &stage.add_server({.group = 1})};
-  stage.edit([&](Spec& spec) {
-    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
-  });
-  stage.await("shard 1 has moved", [&] { return stage.views().at(1).members.size() == added.size(); });
   hide_an_increment(stage, ann, keys[0], [&] {
-    stage.get(ann, keys[1]);
-    stage.world.run_for(50ms);
+    const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
+                           &stage.add_server({.group = 1})};
+    stage.edit([&](Spec& spec) {
+      for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+    });
+    stage.await("shard 1 has moved", [&] { return stage.views().at(1).members.size() == added.size(); });
+    stage.start(ann, {.key = keys[1]});
+    stage.world.run_for(500ms);
   });
 }
 
@@ -386,7 +386,7 @@ std::vector<Story> write_stories() {
       {"AnotherShardLeavesTheServerOfAWrite", another_shard_leaves_the_server_of_a_write, {.shards = 2}, {}},
       {"AClientIsSlowerThanAChunkMayStayOpen",
        a_client_is_slower_than_a_chunk_may_stay_open,
-       {.open_chunk_ms = 60},
+       {.fold_age_ms = 10, .open_chunk_ms = 60},
        {}},
       {"AShardFillsWhilePutsWaitForTheLog",
        a_shard_fills_while_puts_wait_for_the_log,
