@@ -39,14 +39,12 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 
 On c2e9cf7, 38 of 1,008,000 seeds failed. None gave a wrong answer.
 
-| seeds, for example | cause | fix |
+| cause | fix | story |
 |---|---|---|
-| 284025, 13368 | A keeper died with a segment half added or half erased. It later lost its servers, and though nothing used it, the cluster was never whole. | Unreadable segments that no slot points into are freed. |
-| 789643 | A second `recover-etcd` brought back a spec without a new group. The keeper forgot those servers, and the shard's data with them. | A keeper ignores a spec that lacks an undrained server with its data. |
-| 262056 | After etcd was restored, a keeper that reached only a dropped server went back to an old view. | It compares with the view that it had. A keeper that had none can still do this, so the runbook stops keepers first. |
-| 956846 | Status said whole while a moved block was recorded only on the standbys. Inferred from the trace. | Status reads every copy's table. The `home_table_first` mutant takes out both guards. |
-
-These have no stories yet. The last fix reshuffled every seed, so the seeds above replay only on c2e9cf7.
+| A keeper died with a segment half added or half erased. It later lost its servers, and though nothing used it, the cluster was never whole. | Unreadable segments that no slot points into are freed. | `ASegmentThatWasNeverUsedLosesItsServers` |
+| A second `recover-etcd` brought back a spec without a new group. The keeper forgot those servers, and the shard's data with them. | A keeper ignores a spec that lacks a server with its data. | `TheSpecLosesServersThatHoldData` |
+| After etcd was restored, a keeper that reached only a dropped server went back to an old view. | It compares with the view that it had. | `TheSameKeeperReachesOnlyServersThatMissedAFailover` |
+| Status said whole while a moved block was recorded only on the standbys. | Status reads every copy's table. | `AMovedBlockIsRecordedOnlyOnTheStandby` |
 
 **Wrong guess.** That a keeper should take no shard while a copy and more than `m` servers are unheard. It made 4,400 of the next
 million seeds fail, because the loss of one rack looks just like that. It was taken out again.
@@ -54,15 +52,50 @@ million seeds fail, because the loss of one rack looks just like that. It was ta
 A real-process test then showed a get that reported its key as lost. The likely cause was another key with the same fingerprint,
 whose record was lost and came first. A get now looks at the remaining slots.
 
+## The next millions
+
+Each round fixed what the last had found. From the third on, the operator also restores later copies of etcd.
+
+| commit | seeds of every profile that failed, of 1,008,000 | of `changes` alone | of `full` alone |
+|---|---|---|---|
+| b23dc63 | 36 | | |
+| 5258c7e | 8 | 7 of 192,000 | |
+| between 5258c7e and 955351b | 3 | 3 of 480,000 | |
+| 955351b | 2 | 5 of 720,000 | 7 of 144,000 |
+
+[etcd-goes-back.md](etcd-goes-back.md) has the bugs of a restored etcd. The others:
+
+| bug | fix | story |
+|---|---|---|
+| **Index lost.** A failover's connection to the other rack broke, and it settled for the home's. | A broken connection is no reason to share a rack. | `AFailoverLosesTouchWithTheOnlyOtherRack` |
+| **Shard lost.** Status had read no view of a silent group, found nothing on its servers, and called them drained. | A shard whose view is unread may be anywhere. | `AGroupIsOutOfReachWhileItIsDrained` |
+| **Index lost.** A drained server became the standby of last resort just before the operator stopped it. | It leaves the view once it is empty, and only then counts as drained. | `ADrainedServerIsTheOnlySpare` |
+| A failed take overlapped another chunk. Once logs were given in parallel, its stale bytes overwrote that chunk's mended ones on a standby. | Give only the units that a chunk holds. | `ATakeThatFailedOverlapsARecordThatOnlyTheHomeHasWhole` |
+| Each interrupted failover left a copy behind, until no server had room for one. Only a serving shard swept. | A failover frees them first. | `AFailoverIsInterruptedAgainAndAgain` |
+| The segment table overflowed, and nothing could be folded again: puts that waited for the log went in after the shard was full, and each new keeper cleared the flag. | Such puts plan again, the flag is inherited, and folding may reopen a segment. | `AShardFillsWhilePutsWaitForTheLog`, `AFullShardGetsANewKeeper` |
+| A false `TESSERA_FULL` while a shard's new group was out of reach. | That room is unknown, not zero. | `AShardIsToMoveToAGroupThatIsOutOfReach` |
+| Unknown outcomes with no fault: a cut dropped replies that were yet to be sent. | They are sent, and then the notice. | `AClientIsCutWhileItsRepliesWait` |
+| The same: a client hung up on a server that another shard had left. | Only on one that is down. | `AnotherShardLeavesTheServerOfAWrite` |
+| A client slower than `open_chunk_ms` was cut before every write. | Cuts that recur wait up to four times as long. | `AClientIsSlowerThanAChunkMayStayOpen` |
+
+Three of the fixes had bugs of their own, which the next round found: a keeper that the servers would not vouch for never claimed
+again, the wait for witnesses counted a member that status had never seen as up, and the new sweep freed a copy that the published view named.
+
+**Wrong guess.** That the 16 seeds which never became whole had lost nothing. In at least two, the operator had stopped a group that
+status wrongly called drained.
+
 ## Faults of the test itself
 
 | fault | change |
 |---|---|
 | The checker took an update's function to have refused, when it had run in an earlier attempt and the condition failed in the last. | Such a conflict constrains nothing. |
 | The checker gave up on 1 seed in 150, and then on 1 in 20,000. | Ten times the steps, and a bound on one key's open writes. |
-| Any unknown outcome after healing failed the run, although a planned change of home can cause one. | Excused only if a replay overlapped the request. |
+| Any unknown outcome after healing failed the run, although a planned change of home can cause one. | Excused only if a replay of the key's own shard overlapped the request, and later writes hid its fate. |
 | `TESSERA_FULL` failed the run while more than `m` servers were down. | Excused under faults in such runs. |
 | The last crash could take all of a group that no view had heard of yet. | It counts against every shard. |
 | A commit that was on its way to etcd was applied by the etcd that replaced it. | Such requests are lost. |
 | An idle client outlived every server in its configuration. | The operator gives it the new list. |
 | The first limit on crashes asked for `m` after writes to only two servers. | `n - 1`, as in docs/simulator.md. |
+| A rack's crash was charged only for the server that was drawn, so a shard could lose `m + 1`. | It is charged for all. |
+| The operator took a server that status did not list yet for drained. `tessera drain` never did. | It waits. |
+| The audit went by etcd's view when the home had a later one, whose commit etcd had lost. | It goes by the later. |

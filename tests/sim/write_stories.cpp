@@ -142,8 +142,10 @@ void another_shard_leaves_the_server_of_a_write(Stage& stage) {
 }
 
 void a_client_is_slower_than_a_chunk_may_stay_open(Stage& stage) {
-  ClientProcess& ann = stage.client();
+  ClientProcess& ann = stage.add_client();
   ann.poll_every(50ms);
+  ann.start();
+  stage.await("it has opened", [&] { return ann.is_open(); });
   expect(stage.finish(stage.start(ann, putting("sword", "sharp"))).status == TESSERA_OK,
          "its put is applied");
 }
