@@ -76,7 +76,7 @@ Each round fixed what the last had found. From the third on, the operator also r
 | A false `TESSERA_FULL` while a shard's new group was out of reach. | That room is unknown, not zero. | `AShardIsToMoveToAGroupThatIsOutOfReach` |
 | Unknown outcomes with no fault: a cut dropped replies that were yet to be sent. | They are sent, and then the notice. | `AClientIsCutWhileItsRepliesWait` |
 | The same: a client hung up on a server that another shard had left. | Only on one that is down. | `AnotherShardLeavesTheServerOfAWrite` |
-| A client slower than `open_chunk_ms` was cut before every write. | Cuts that recur wait up to four times as long. | `AClientIsSlowerThanAChunkMayStayOpen` |
+| A client slower than `open_chunk_ms` was cut before every write. | Cuts that recur wait up to eight times as long. | `AClientIsSlowerThanAChunkMayStayOpen` |
 
 Three of the fixes had bugs of their own, which the next round found: a keeper that the servers would not vouch for never claimed
 again, the wait for witnesses counted a member that status had never seen as up, and the new sweep freed a copy that the published view named.

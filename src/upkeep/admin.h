@@ -32,7 +32,7 @@ Task<Failure> read_spec(Coordinator& coordinator, Spec& spec);
 Task<Failure> edit_spec(Coordinator& coordinator, std::function<Failure(Spec&)> edit);
 
 // Rebuilds etcd's contents from the servers' directories, after etcd lost its disk or was restored from an
-// old copy. Keepers refuse to act until then. It changes nothing on the servers. It refuses while a silent
+// old copy. Keepers refuse to act until then. On the servers it only deposes them. It refuses while a silent
 // server could have a later view, unless `force` says that the silent ones are dead.
 Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings,
                                   bool force = false);

@@ -8,7 +8,7 @@
 namespace tessera {
 namespace {
 
-constexpr int kMostPatience = 4;  // With an open chunk, in multiples of the setting.
+constexpr int kMostPatience = 8;  // With an open chunk, in multiples of the setting.
 constexpr uint64_t kLargestFold = 8 * kMiB;
 // When an eighth of the log fills this fast, records could not age long enough to matter.
 constexpr Duration kFlood = 20ms;

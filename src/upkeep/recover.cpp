@@ -74,7 +74,9 @@ class Recovery {
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
       if (!co_await coordinator_.commit(view_key(view.shard), archive::encode(view), value_of(*entries)))
         co_return coordinator_.last_error();
-      co_return std::nullopt;
+      // A keeper may still hold a commit that etcd has lost, and would go on from it.
+      if (TESSERA_MUTANT(recover_unfenced) || co_await witnesses.depose(cluster_.peers(), view.term))
+        co_return std::nullopt;
     }
     co_return shard + " kept changing while the servers were read; run this again";
   }

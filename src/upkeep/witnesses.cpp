@@ -33,6 +33,7 @@ Task<> Witnesses::hear(Peer& peer) {
   if (answered || link->fault() == Link::Fault::kRefused) silent_.erase(peer.address());
   if (!answered) co_return;
   testimony.published = corrected(testimony.published);
+  testimony.stored_owner = as_word(testimony.owner);
   testimony.owner = corrected(testimony.owner);
   if (!RegionHeader::of(view_.geometry()).may_be(as_word(header))) testimony = {};
   testimony.incarnation = link->welcome().incarnation;
@@ -68,6 +69,27 @@ Task<std::optional<View>> Witnesses::read_latest(Peers& peers) const {
     if (auto view = co_await read_view(*link)) co_return view;
   }
   co_return std::nullopt;
+}
+
+Task<bool> Witnesses::depose(Peers& peers, uint64_t term) const {
+  const Directory directory(view_.geometry());
+  for (const auto& [address, seen] : heard_) {
+    if (seen.owner.term == 0) continue;
+    const std::shared_ptr<Link> link = peers.at(address).shared_link();
+    Word before;
+    EpochWord published;
+    Round round;
+    round.cut(*link, seen.owner.connection);
+    round.cas(*link, directory.owner(view_.shard), seen.stored_owner,
+              sealed(as_word(OwnerWord{.term = term})), before);
+    round.read(*link, directory.signs(view_.shard), mutable_bytes_of(published));
+    if (!co_await round) co_return false;
+    // Unless a keeper has taken the shard under the recovered view already.
+    if (corrected(std::bit_cast<OwnerWord>(before)).term > term) continue;
+    if (before != seen.stored_owner || age_of(corrected(published)) != age_of(seen.published))
+      co_return false;
+  }
+  co_return true;
 }
 
 bool Witnesses::contradict(const View& view) const {
@@ -134,7 +156,8 @@ bool Witnesses::suffice() const {
     if (counts_on(member) && !remembers(member)) racks.insert(view_.failure_domain(member));
   }
   // A view with n servers up survives only n - 1 crashes.
-  const auto up = std::max<size_t>(std::ranges::count(view_.members, true, &Member::up), 1);
+  const auto may_be_up = [&](const Member& member) { return member.up || remembers(member); };
+  const auto up = std::max<size_t>(std::ranges::count_if(view_.members, may_be_up), 1);
   return racks.size() <= std::min<size_t>(m, up - 1);
 }
 

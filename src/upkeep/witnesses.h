@@ -35,6 +35,8 @@ class Witnesses {
   // The word of the latest view that a server holds, and that view.
   EpochWord latest() const;
   Task<std::optional<View>> read_latest(Peers& peers) const;
+  // Puts that term in the owner words, so that no earlier keeper publishes again. False if one has meanwhile.
+  Task<bool> depose(Peers& peers, uint64_t term) const;
   // They neither answered nor refused.
   const std::set<std::string>& silent() const { return silent_; }
 
@@ -43,6 +45,7 @@ class Witnesses {
     uint64_t incarnation = 0;
     EpochWord published;
     OwnerWord owner;
+    Word stored_owner;
   };
 
   Task<> hear(Peer& peer);

@@ -243,6 +243,37 @@ void a_new_keeper_finds_a_commit_that_no_server_has_heard_of(Stage& stage) {
          "no server's view names a copy that is freed");
 }
 
+void a_keeper_wakes_with_a_commit_that_the_recovery_did_not_see(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& first = stage.keeper();
+  stage.standby().kill();
+  stage.await("the failover is committed", [&] { return stage.view().epoch > 1 && stage.view().active; });
+  first.machine.pause();
+  stage.etcd.restore({});
+  stage.recover_etcd();
+  stage.network.block(first.machine, stage.etcd.machine());
+  first.machine.resume();
+  stage.world.run_for(2s);
+  expect(!stage.image().published(stage.view().copies.front()).active,
+         "no view serves that etcd does not know");
+  stage.network.unblock(first.machine, stage.etcd.machine());
+}
+
+void a_keeper_dies_with_a_view_in_which_most_are_down(Stage& stage) {
+  stage.put_some();
+  ServerProcess& standby = stage.standby();
+  confine(stage, stage.keeper(), {&standby});
+  Etcd::Disk disk = stage.etcd.disk();
+  View unheard = stage.view();
+  ++unheard.revision;
+  for (Member& member : unheard.members) member.up = member.address == standby.role.address;
+  disk.items.at(view_key(0)).value = archive::encode(unheard);
+  stage.replace_keeper();
+  stage.etcd.restore(disk);
+  standby.lose_power();
+  stage.until_failover();
+}
+
 void etcd_gives_out_a_revision_twice(Stage& stage) {
   const int64_t revision = stage.etcd.disk().items.at(view_key(0)).revision;
   Etcd::Disk other = stage.etcd.disk();
@@ -500,6 +531,11 @@ std::vector<Story> control_stories() {
        etcd_is_lost_while_the_only_server_with_a_view_is_silent,
        {.servers = 3},
        {}},
+      {"AKeeperWakesWithACommitThatTheRecoveryDidNotSee",
+       a_keeper_wakes_with_a_commit_that_the_recovery_did_not_see,
+       {},
+       {"recover_unfenced"}},
+      {"AKeeperDiesWithAViewInWhichMostAreDown", a_keeper_dies_with_a_view_in_which_most_are_down, {}, {}},
       {"TwoKeepersAreGrantedOneTerm", two_keepers_are_granted_one_term, {}, {"twin_terms"}},
       {"EtcdIsRestoredWhileARecoveryWaitsForAServer",
        etcd_is_restored_while_a_recovery_waits_for_a_server,
