@@ -62,11 +62,13 @@ Each round fixed what the last had found. From the third on, the operator also r
 | 5258c7e | 8 | 7 of 192,000 | |
 | between 5258c7e and 955351b | 3 | 3 of 480,000 | |
 | 955351b | 2 | 5 of 720,000 | 7 of 144,000 |
+| 17c10bb | 3 | 5 of 720,000 | 1 of about 130,000 |
 
 [etcd-goes-back.md](etcd-goes-back.md) has the bugs of a restored etcd. The others:
 
 | bug | fix | story |
 |---|---|---|
+| **A get returned a value that was never published**, in one seed of five million. A replay gave out a dead record's number again. That record still lay at the address that a reader remembered, and passed the checks of slot and version. | Bytes from a remembered address count only if the slot is still at the remembered version. | `ADeadRecordWithTheLiveNumberLiesAtARememberedAddress` |
 | **Index lost.** A failover's connection to the other rack broke, and it settled for the home's. | A broken connection is no reason to share a rack. | `AFailoverLosesTouchWithTheOnlyOtherRack` |
 | **Shard lost.** Status had read no view of a silent group, found nothing on its servers, and called them drained. | A shard whose view is unread may be anywhere. | `AGroupIsOutOfReachWhileItIsDrained` |
 | **Index lost.** A drained server became the standby of last resort just before the operator stopped it. | It leaves the view once it is empty, and only then counts as drained. | `ADrainedServerIsTheOnlySpare` |
@@ -96,6 +98,6 @@ status wrongly called drained.
 | A commit that was on its way to etcd was applied by the etcd that replaced it. | Such requests are lost. |
 | An idle client outlived every server in its configuration. | The operator gives it the new list. |
 | The first limit on crashes asked for `m` after writes to only two servers. | `n - 1`, as in docs/simulator.md. |
-| A rack's crash was charged only for the server that was drawn, so a shard could lose `m + 1`. | It is charged for all. |
+| A rack's crash was charged only for the server that was drawn, so a shard could lose `m + 1`. One of the 36 seeds on b23dc63 was this. | It is charged for all. |
 | The operator took a server that status did not list yet for drained. `tessera drain` never did. | It waits. |
 | The audit went by etcd's view when the home had a later one, whose commit etcd had lost. | It goes by the later. |

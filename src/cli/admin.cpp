@@ -8,6 +8,11 @@ namespace tessera::cli {
 
 ClusterStatus Admin::look() { return loop_.run(inspect(loop_, config_.client)); }
 
+bool Admin::etcd_is_doubted() {
+  const auto entries = loop_.run(coordinator_.list(kDoubtKey));
+  return entries && value_of(*entries) == kDoubted;
+}
+
 std::optional<std::vector<Coordinator::Entry>> Admin::live_keepers() {
   return loop_.run(coordinator_.list(kKeeperPrefix));
 }

@@ -27,6 +27,7 @@ class Admin {
   void create(const Spec& spec);
   void vet(const std::vector<std::string>& newcomers);
   void edit(const std::function<Failure(Spec&)>& change);
+  bool etcd_is_doubted();
   void recover_etcd(bool force);
 
  private:

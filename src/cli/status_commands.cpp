@@ -21,6 +21,7 @@ std::string ask_etcd_for_keepers(Admin& admin) {
   if (admin.config().etcd.empty()) return "";
   const auto keepers = admin.live_keepers();
   if (!keepers) return "NO FAILOVER IS POSSIBLE (" + admin.etcd_error() + ")";
+  if (admin.etcd_is_doubted()) return "A FAILOVER MAY WAIT (etcd has lost data; run `tessera recover-etcd`)";
   return keepers->empty() ? "NONE IS RUNNING" : std::to_string(keepers->size()) + " running";
 }
 
@@ -67,6 +68,7 @@ void ok_to_stop(const Options& options) {
     const auto keepers = admin.live_keepers();
     if (!keepers) return "a failover needs etcd (" + admin.etcd_error() + ")";
     if (keepers->empty()) return "no keeper is running";
+    if (admin.etcd_is_doubted()) return "etcd has lost data; run `tessera recover-etcd`";
     return std::nullopt;
   };
   if (options.wait) {

@@ -63,7 +63,7 @@ class Monitor {
   std::optional<std::string> find_problem() {
     const std::optional<Keeper::Health> now = health();
     if (!now) return "the keeper's loop does not answer";
-    if (!now->in_touch) return "etcd does not answer, or holds no cluster";
+    if (!now->in_touch) return "etcd does not answer, or holds no cluster, or needs `tessera recover-etcd`";
     return std::nullopt;
   }
 

@@ -165,6 +165,7 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
   const Geometry& geometry = shard.geometry();
   bytes_ = Buffer(std::min(limit, readable_length(geometry, slot)));
   place_ = place_of(geometry, slot);
+  version_ = slot.version();
   if (place_ == Place::kLog) {
     read_log(round, route, route.home(), slot.address(), bytes_.writable());
     return true;
@@ -177,6 +178,10 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
 }
 
 bool RecordRead::finish(const Shard& shard, Sighting seen, Fetched& fetched) {
+  // A replay gives out again the number of a record that was never published, whose bytes may linger at the
+  // address of an older version.
+  if (version_ != seen.slot.version() && !TESSERA_MUTANT(any_address) && !TESSERA_MUTANT(no_version_check))
+    return false;
   return bytes_ && accept(shard, seen, bytes_, place_, fetched);
 }
 

@@ -37,7 +37,9 @@ class Keeper::Impl {
     tasks_.spawn(run());
   }
 
-  Health health() const { return {in_touch_ && spec_.has_value(), static_cast<uint32_t>(workers_.size())}; }
+  Health health() const {
+    return {in_touch_ && spec_.has_value() && !marked_, static_cast<uint32_t>(workers_.size())};
+  }
 
  private:
   Task<> run() {

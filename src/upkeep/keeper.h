@@ -40,7 +40,7 @@ struct KeeperSettings {
 class Keeper {
  public:
   struct Health {
-    bool in_touch = false;  // Its last call to etcd worked, and found a cluster.
+    bool in_touch = false;  // Its last call to etcd worked, and found a cluster that needs no recovery.
     uint32_t shards = 0;    // That it works on.
   };
 

@@ -112,7 +112,8 @@ Task<bool> SegmentTable::save(uint32_t id) {
   co_return in_sync_;
 }
 
-// Status goes by the home's table, which must not look safer than one that an heir would go by.
+// Status reads the copies' tables one after another, the home's first. So what it finds there is in the
+// others.
 Task<bool> SegmentTable::save_home_last(uint32_t id) {
   const std::string entry = entry_for(find(id));
   Round round;

@@ -163,6 +163,10 @@ TEST(Admin, EtcdIsRefilledAfterLosingItsDisk) {
   ASSERT_TRUE(eventually([&] { return cluster.tessera({"tune"}).code == 2; }));
   EXPECT_THAT(cluster.tessera({"create"}), ends_with(2, "cluster"));
 
+  const auto asks_for_recovery = [&] {
+    return cluster.tessera({"status"}).out.find("recover-etcd") != std::string::npos;
+  };
+  ASSERT_TRUE(eventually(asks_for_recovery));
   ASSERT_THAT(cluster.tessera({"recover-etcd"}), succeeds());
   EXPECT_EQ(json::parse(cluster.tessera({"tune", "--json"}).out).at("garbage_percent"), 30);
   cluster.kill(cluster.node_at(cluster.status().at("shards").at(0).at("home")));

@@ -173,6 +173,30 @@ void a_shard_fills_while_puts_wait_for_the_log(Stage& stage) {
          "no more than a log's worth gets in");
 }
 
+void a_dead_record_with_the_live_number_lies_at_a_remembered_address(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  ClientProcess& bo = stage.client();
+  const ShardImage image = stage.image();
+  const Copy& home = stage.view().copies.front();
+  const auto live = [&] {
+    const std::vector<Slot> slots = image.slots(home);
+    return *std::ranges::find_if(slots, &Slot::full);
+  };
+  stage.put(ann, "sword", "blunt");
+  stage.get(bo, "sword");
+  const uint64_t remembered = live().address();
+  stage.put(ann, "sword", "sharp");
+  const std::string bytes = image.target(home, live()).value();
+  Record dead = image.decode(bytes, live().address()).value();
+  dead.value = "ghost";
+  const Buffer frame = RecordCodec(image.geometry.hash_seed, 0).encode_frame(dead);
+  ann.leave();
+  stage.until_folded();
+  append(&stage.home().region()[image.layout.locate(home, image.layout.log(remembered))],
+         record_of_frame(frame.bytes()));
+  expect(stage.get(bo, "sword").value == "sharp", "a get returns the record that the slot points at");
+}
+
 void a_value_expires_while_its_put_is_slow(Stage& stage) {
   ClientProcess& ann = stage.client("ann");
   Request brief = putting("sword", "ann");
@@ -394,6 +418,10 @@ std::vector<Story> write_stories() {
        a_shard_fills_while_puts_wait_for_the_log,
        {.servers = 3, .fold_age_ms = 10, .slots = 4096},
        {}},
+      {"ADeadRecordWithTheLiveNumberLiesAtARememberedAddress",
+       a_dead_record_with_the_live_number_lies_at_a_remembered_address,
+       {.fold_age_ms = 10},
+       {"any_address"}},
       {"AValueExpiresWhileItsPutIsSlow", a_value_expires_while_its_put_is_slow, {}, {}},
       {"TwoDeletesRace", two_deletes_race, {}, {"delete_by_number"}},
       {"ADoubtfulInsertIsDeleted", a_doubtful_insert_is_deleted, {}, {}},
