@@ -82,6 +82,7 @@ class Recorder {
     uint64_t number;
     Errand errand;
     checker::Operation operation;
+    bool held_back = false;
   };
 
   checker::Time now() const {
@@ -115,21 +116,40 @@ class Recorder {
     unsent_.push_back(number);
   }
 
-  void poll(std::chrono::microseconds wait) {
-    {
-      const std::lock_guard lock(mutex_);
-      history_.flush();
-    }
+  // A client that says it is busy is asked again, as the API prescribes. The wait and the deadline count from
+  // the first try, and later requests stay behind, because writes must keep their order.
+  void submit_unsent() {
+    bool busy = false;
     for (const uint64_t number : std::exchange(unsent_, {})) {
       Flight& flight = flights_.at(number);
       tessera_request request = flight.errand.request();
       request.tag = number;
       request.update = run_update;
       request.update_context = &flight;
-      if (const tessera_status status = client_.submit(request); status != TESSERA_OK) {
+      const auto waited_ms = flight.held_back ? (now() - flight.operation.start) * 1ns / 1ms : 0;
+      if (waited_ms >= request.timeout_ms) {
+        finish({.tag = number,
+                .status = TESSERA_UNAVAILABLE,
+                .message = "the client was busy until the deadline"});
+        continue;
+      }
+      request.timeout_ms -= waited_ms;
+      const tessera_status status = busy ? TESSERA_BUSY : client_.submit(request);
+      if (status == TESSERA_BUSY) {
+        busy = flight.held_back = true;
+        unsent_.push_back(number);
+      } else if (status != TESSERA_OK) {
         finish({.tag = number, .status = status, .message = client_.last_error()});
       }
     }
+  }
+
+  void poll(std::chrono::microseconds wait) {
+    {
+      const std::lock_guard lock(mutex_);
+      history_.flush();
+    }
+    submit_unsent();
     for (const tessera_result& result : client_.poll(std::max(wait, 0us))) {
       result.tag == kScanTag ? take_page(result) : finish(result);
     }
