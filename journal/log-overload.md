@@ -1,23 +1,51 @@
 # When writes outrun folding
 
-**Problem.** Overload must slow callers down, and not collapse. It does collapse, and this is not solved.
+**Problem.** Overload must slow callers down, and it collapsed instead. At 85% full 16% of operations failed with "the log is
+full", and 64 clients could not load 23 million keys. The log was the only push-back, and every waiting write searched it by
+itself, every 15 ms: 46 round trips for each put in a flood. That kept the home busy, and so the keeper slow. Unlucky writes
+waited out their deadlines, some while they held a claim or had logged, and they filled the limit on requests in flight.
 
-| case | what happened |
+The flood below is 64 clients that each keep 4,096 puts of 1,200 bytes in flight, on uniform keys, beside a light client and
+one that puts 4 MB values. Each cell is one run on a quiet 32-core machine.
+
+| | before (`d7f03d1`) | after |
+|---|---|---|
+| puts a second | 83,000, with 130,000 failed and 459 unknown | 242,000, with none |
+| their p99, and longest wait | 10 s, 10 s | 1.4 s, 2.6 s |
+| the light client's p99: gets, writes | 23 ms, 847 ms | 10 ms, 19 ms |
+| the longest 4 MB put | 750 ms | 461 ms |
+
+## What was built
+
+| part | why |
 |---|---|
-| 85% full, uniform keys, 180 MB/s of writes on 4 shards | About 16% of operations failed with "the log is full", and the longest wait was 40 to 54 s. At 50% and 70% nothing failed. |
-| Loading 23 million keys from 64 clients on 32 cores | Failed with the same error, 2 times of 2. With 16 clients it passed. |
-| 1,800 clients that saturate their homes, and a failover | Waits of 10 s, and 1,356 operations failed or unknown. |
+| One line of writes for each client and shard | Only its head looks for room. A write keeps its room from before its claim. |
+| A pace from the keeper | Equal shares, and a log that is never quite full. |
+| A word that reserves a run | A long frame finds no run in a log that is in pieces, and a slow writer loses every race. |
+| `TESSERA_BUSY` once the line has stood for 250 ms, and an eighth of the limits for gets | Bounded waits, and a caller that knows. |
 
-Cleaning at 85% writes 4.4 bytes for each that is folded, so the first case asks 800 MB/s of four single-threaded workers. No
-policy could keep up with it. But the log is the only push-back, and it is unfair: a writer looks for room at a random place, so
-an unlucky one waits out its whole deadline while others go on. Waiting writes also fill a client's limit of requests in flight,
-and gets queue behind them.
+## Who sets the pace
 
-| option | state |
-|---|---|
-| Smaller chunks when the log is crowded | Built. It cured the stall after a failover, and not this. |
-| Fold at once, and poll every 5 ms, under a flood | Built. Restoring 4 MiB values gained, but other changes and a quieter machine came with it. |
-| Larger fold rounds when the log is over half full | Built. On 40 servers the longest write wait fell from 9 s to 0.48 s. |
-| Refuse new writes to a shard as busy while its log is full, and keep part of the in-flight limit for gets | Not built. It is the likely cure for the collapse. |
-| A priority word for log room, like that for a key | Not built. It is the likely cure for starvation. |
-| More shards, so that more cores fold | Possible today with `--shards`. Not measured on this case. |
+The measure is the puts of eight flooding clients in the simulator, against a slow keeper, from the fewest to the most.
+
+| option | puts | verdict |
+|---|---|---|
+| Each client delays by how full its last few windows of the log were | 278 to 736 | Whoever looks first after a fold sees an empty log, and takes all of it. |
+| The same, with an estimate that falls only with time | 246 to 512 | Still unfair, and it would mistake one full window for overload. |
+| The same, averaged over 300 ms | 124 to 840 | A client that waits sees mostly a full log, and so waits longer. |
+| The keeper publishes one figure, and a fold takes the whole log | 259 to 539 | The log swings between full and empty, and the figure with it. |
+| **The keeper publishes one figure, and a fold takes part of the log** | 140 to 170 | Chosen. |
+| A ticket queue in the home's memory | | Not built. With only CAS, 1,800 clients would fight over its counter. |
+
+The figure doubles with the backlog that folds leave behind, both its present excess and its sum over time. So it finds its
+level for any number of clients, which nobody has to count.
+
+The last row's lower total is the price of small folds when a keeper is bound by round trips. One seed in a million then starved
+a put behind a keeper that took 200 ms for each fold. A paced fold now takes a third of the log, and others a sixth.
+
+**Wrong guesses.** That private estimates of one log would agree. That a writer starves only when it sees no room: one that
+polls every 40 ms saw room at most looks, and was always too late. That the holder of a reservation should insist on its run: it
+then failed there for seconds, probably on what its own tries had left on the standby, so it now moves on after a lost race.
+
+**What remains.** A burst that is accepted before the line has stood for 250 ms is bounded only by the in-flight limits, and
+can outlast its deadlines. The pace counts chunks, so a writer of 4 MiB values gets up to eight times the bytes of others.

@@ -26,7 +26,7 @@ typedef enum tessera_status {
   TESSERA_CONFLICT = 2,    /* The condition was false, or the update function changed nothing. */
   TESSERA_INVALID = 3,     /* Bad input, input past a limit, or a bad configuration. */
   TESSERA_FULL = 4,        /* The cluster has no room. Gets and deletes still work. */
-  TESSERA_BUSY = 5,        /* Too much is in flight. Poll, then submit again. */
+  TESSERA_BUSY = 5,        /* Too much is in flight, or waits for the log. Poll, then submit again. */
   TESSERA_UNAVAILABLE = 6, /* The deadline passed, or no server answers. Safe to repeat. */
   TESSERA_LOST = 7,        /* The key's data is on more failed servers than the code covers, or damaged. */
   TESSERA_UNKNOWN = 8,     /* Repeat it only with a request id, or under TESSERA_IF_VERSION. */
