@@ -104,12 +104,17 @@ void Workload::send(size_t client) {
   request.timeout = !expects_answers_ && dice_.one_in(plan_.haste_odds) ? dice_.any_scale(1ms, 1s) : 0s;
   key.doubt += doubt_of(request);
   ClientProcess& process = cluster_.clients[client];
-  process.submit(std::move(request),
-                 [this, client, &key, strict = expects_answers_, start = cluster_.world.now()](
-                     const Request& sent, const Answer& answer) {
-                   learn(key, sent, answer, strict && !hidden_by_a_move(sent, answer, start));
-                   think(client);
-                 });
+  process.submit(
+      std::move(request), [this, client, &key, strict = expects_answers_, start = cluster_.world.now(),
+                           submitted = process.machine.clock()](const Request& sent, const Answer& answer) {
+        // A write that was refused as busy is submitted again, which must not extend its deadline.
+        if (strict && sent.op != TESSERA_GET && sent.op != TESSERA_SCAN &&
+            cluster_.clients[client].machine.clock() - submitted > plan_.clients[client].settings.timeout)
+          cluster_.world.fail("no progress: a write of " + sent.key +
+                              " outlasted its deadline: " + answer.message);
+        learn(key, sent, answer, strict && !hidden_by_a_move(sent, answer, start));
+        think(client);
+      });
   if (dice_.one_in(plan_.lull_odds)) lull_until_ = cluster_.world.now() + dice_.any_scale(5ms, 1500ms);
   if (on_request) on_request(process);
 }

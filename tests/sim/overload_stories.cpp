@@ -79,22 +79,37 @@ void flooding_clients_share_the_log(Stage& stage) {
   expect(least * 2 > most, fmt::format("one client made {} puts, and another {}", least, most));
 }
 
-void a_large_value_gets_through_a_flood_of_small_ones(Stage& stage) {
-  // Any run that it sees free has been taken by the time it asks.
-  ClientProcess& client = stage.add_client();
-  client.poll_every(40ms);
-  client.start();
-  stage.await("a client has opened", [&] { return client.is_open(); });
-  // The second keeps the last quarter of the log in pieces too.
-  Flood small(stage, 2, 2, 10);
-  Flood middling(stage, 8, 2, 100);
-  stage.world.run_for(100ms);
+void put_large_values(Stage& stage, ClientProcess& client) {
   for (char fill = 'a'; fill < 'f'; ++fill) {
     Request put = putting(std::string(kMaxKeyBytes, 'k'), std::string(600, fill));
     put.timeout = 2s;
     const Answer answer = stage.finish(stage.start(client, put));
     expect(answer.status == TESSERA_OK, "a large put starved: " + answer.message);
   }
+}
+
+void a_large_value_gets_through_a_flood_of_small_ones(Stage& stage) {
+  slow_down_folding(stage);
+  ClientProcess& client = stage.client();
+  // The second keeps the last quarter of the log in pieces too.
+  Flood small(stage, 4, 4, 10);
+  Flood middling(stage, 12, 2, 300);
+  stage.world.run_for(1s);
+  put_large_values(stage, client);
+  small.stop();
+  middling.stop();
+}
+
+void a_slow_writer_gets_through_a_flood_of_fast_ones(Stage& stage) {
+  // Any run that it sees free has been taken by the time it asks.
+  ClientProcess& client = stage.add_client();
+  client.poll_every(40ms);
+  client.start();
+  stage.await("a client has opened", [&] { return client.is_open(); });
+  Flood small(stage, 2, 2, 10);
+  Flood middling(stage, 8, 2, 100);
+  stage.world.run_for(100ms);
+  put_large_values(stage, client);
   small.stop();
   middling.stop();
 }
@@ -106,8 +121,9 @@ std::vector<Story> overload_stories() {
   return {
       {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
-      {"ALargeValueGetsThroughAFloodOfSmallOnes",
-       a_large_value_gets_through_a_flood_of_small_ones,
+      {"ALargeValueGetsThroughAFloodOfSmallOnes", a_large_value_gets_through_a_flood_of_small_ones, cast, {}},
+      {"ASlowWriterGetsThroughAFloodOfFastOnes",
+       a_slow_writer_gets_through_a_flood_of_fast_ones,
        {.slots = 256, .log_bytes = 8 * kKiB, .log_unit_bytes = 64},
        {}},
   };
