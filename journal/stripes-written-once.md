@@ -9,8 +9,8 @@ server cannot make data and parity change together. A crash then decodes a mix o
 | The keeper refills holes and patches parity | Less copying, but a reader that is decoding can meet a stripe that is changing. Not built. |
 | **Records start in a copied log, and the keeper writes whole new stripes** | Chosen. Nothing points at a stripe until it is all there. |
 
-The price is cleaning. Bytes written to stripes, over bytes folded, were 2.9, 3.0 and 5.1 at 50%, 70% and 85% full with
-uniform keys, and 2.1 on the main job. Keepers are 6% of the main job's CPU, and cause about as much again on the servers.
+The price is cleaning: [folding-cost.md](folding-cost.md). Bytes written to stripes, over bytes folded, are 2.7, 2.8 and 3.4 at
+50%, 70% and 85% full with uniform keys, and 2.1 on the main job.
 At 50% full the figure is set by the 22% garbage allowance, not by free memory: the memory target of 1.5 times leaves no
 more (measured: 1.47).
 
