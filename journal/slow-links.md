@@ -21,7 +21,7 @@ priority word should have stopped that, but a shard had one for all its keys, an
 The runs differ by a second with the hash seed, so the last three rows are told apart by their traces and not by these figures.
 
 **What is left** is a round of all writers (1.3 s), the failover (0.5 s to detect through a relay, and 1.1 to 2 s), and most of
-another round. The goal was half of the promise. About every second run misses it by up to 0.7 s, so it is a benchmark
+another round. The goal was half of the promise. Seven runs of 24 missed it, by up to 1.7 s, so it is a benchmark
 (`benchmarks/slow-link.sh`), the test holds the promise itself, and `TheHomeDiesOnASlowLink` holds 5 s in the simulator.
 
 A lost home at m = 1, with 15 MB of log, took these steps before the changes:
@@ -44,4 +44,5 @@ A lost home at m = 1, with 15 MB of log, took these steps before the changes:
 **Wrong guesses.** That it was a large put waiting for room: those waited less than the small ones. That a word for each key would
 be enough: the word fell free at the moment that the slot did, so every second turn still went by luck. And a line for log room that
 had stood for 250 ms was taken for overload, so one large put got all writes to its shard refused with the log 70% free. That now
-takes a pace from the keeper, or four full looks.
+takes a pace from the keeper or four full looks, a line of eight, and no failover in the last 10 s. A log that fills while no keeper runs is
+still refused as busy, so the recorder of `tessera chaos` now repeats such a request and counts its wait from the first try.
