@@ -75,6 +75,7 @@ Each round fixed what the last had found. From the third on, the operator also r
 | A failed take overlapped another chunk. Once logs were given in parallel, its stale bytes overwrote that chunk's mended ones on a standby. | Give only the units that a chunk holds. | `ATakeThatFailedOverlapsARecordThatOnlyTheHomeHasWhole` |
 | Each interrupted failover left a copy behind, until no server had room for one. Only a serving shard swept. | A failover frees them first. | `AFailoverIsInterruptedAgainAndAgain` |
 | The segment table overflowed, and nothing could be folded again: puts that waited for the log went in after the shard was full, and each new keeper cleared the flag. | Such puts plan again, the flag is inherited, and folding may reopen a segment. | `AShardFillsWhilePutsWaitForTheLog`, `AFullShardGetsANewKeeper` |
+| A keeper that was paused while it moved a block then rested for twice the pause. | The rest is at most 2 s. | `AKeeperSleepsWhileItMovesABlockBehindALongLog` |
 | A false `TESSERA_FULL` while a shard's new group was out of reach. | That room is unknown, not zero. | `AShardIsToMoveToAGroupThatIsOutOfReach` |
 | Unknown outcomes with no fault: a cut dropped replies that were yet to be sent. | They are sent, and then the notice. | `AClientIsCutWhileItsRepliesWait` |
 | The same: a client hung up on a server that another shard had left. | Only on one that is down. | `AnotherShardLeavesTheServerOfAWrite` |

@@ -154,7 +154,9 @@ Task<bool> Chores::take_stock() {
     next_stock_ = now + kStockInterval;
     if (std::exchange(stock_revision_, tenure_.view().revision) != tenure_.view().revision)
       unsettled_at_ = now;
-    quota_ = extents_.quota(segments_).value_or(quota_);
+    const auto quota = extents_.quota(segments_);
+    quota_known_ = quota_known_ || quota;
+    quota_ = quota.value_or(quota_);
     lendable_ = quota_ > 0 && extents_.missing_servers() == 0
                     ? divide_up(geometry.log_bytes, geometry.segment_bytes())
                     : 0;
@@ -193,7 +195,8 @@ Task<bool> Chores::take_stock() {
   // which makes cleaning much cheaper on small servers.
   borrowed_ = std::min(lendable_, reclaimable / 4 * 3 / geometry.segment_bytes());
   const bool overdrawn = segments_.weight() > quota_ + borrowed_ + 2;
-  if (segments_.counted())
+  // A new keeper takes back no refusal before it knows the room.
+  if (segments_.counted() && (quota_known_ || report.full == 0))
     report.full = needed >= report.usable_bytes || overdrawn || !room_for_copy_ || indexer_.stuck() ? 1 : 0;
   tenure_.set_full(report.full != 0);
 

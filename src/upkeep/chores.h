@@ -50,6 +50,7 @@ class Chores {
   uint64_t quota_ = tenure_.geometry().max_segments;
   uint64_t lendable_ = 0;  // Segments past the quota that garbage may take,
   uint64_t borrowed_ = 0;  // and that it accounts for now.
+  bool quota_known_ = false;
   bool room_for_copy_ = true;
   uint64_t swept_revision_ = 0;
   uint64_t stock_revision_ = 0;

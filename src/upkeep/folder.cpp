@@ -9,6 +9,7 @@ namespace tessera {
 namespace {
 
 constexpr int kMostPatience = 8;  // With an open chunk, in multiples of the setting.
+constexpr Duration kMostExtraWait = 3s;
 constexpr uint64_t kLargestFold = 8 * kMiB;
 // When an eighth of the log fills this fast, records could not age long enough to matter.
 constexpr Duration kFlood = 20ms;
@@ -35,8 +36,9 @@ Task<bool> Folder::watch(const Copy& copy) {
   // A dead client is cut once. Cuts that keep coming may be of a live one, which would never get a write
   // done.
   const Duration usual = tenure_.tuning().open_chunk_ms * 1ms;
-  if (now > cut_at_ + (kMostPatience + 2) * usual) cuts_in_a_row_ = 0;
-  const Duration patience = usual * std::clamp(cuts_in_a_row_ - 1, 1, kMostPatience);
+  if (now > cut_at_ + (2 * kMostPatience * usual)) cuts_in_a_row_ = 0;
+  const Duration patience =
+      std::min<Duration>(usual * std::clamp(cuts_in_a_row_ - 1, 1, kMostPatience), usual + kMostExtraWait);
   std::vector<uint32_t> stale;
   for (uint32_t unit = 0; unit < watch.table.size(); ++unit) {
     const Word word = watch.table[unit];
@@ -48,7 +50,7 @@ Task<bool> Folder::watch(const Copy& copy) {
   }
   if (!stale.empty()) TESSERA_PROBE("client cut for an open chunk");
   if (!stale.empty() && watch.since[stale.front()] >= cut_at_) {
-    cuts_in_a_row_ = now - cut_at_ < patience + usual ? cuts_in_a_row_ + 1 : 1;
+    cuts_in_a_row_ = std::min(cuts_in_a_row_, kMostPatience) + 1;
     cut_at_ = now;
   }
   co_return co_await close_chunks(tenure_, copy, watch.table, std::move(stale));

@@ -12,6 +12,8 @@ constexpr uint64_t kPartsAtOnce = 4;  // Of a block.
 constexpr uint64_t kBlocksAtOnce = 3;
 // After this, no further block is begun until the other chores have had a turn.
 constexpr Duration kTurn = 20ms;
+// One that took longer was held up, and did not keep folding from the servers all that time.
+constexpr Duration kLongestTurn = 1s;
 
 }  // namespace
 
@@ -99,7 +101,7 @@ Task<bool> Mover::move_next() {
 
   // Writers are about to wait for folding, which then gets two thirds of the time.
   if (const Time now = tenure_.env().now(); tenure_.report().log_bytes > tenure_.geometry().log_bytes / 2)
-    not_before_ = std::max(not_before_, now + (2 * (now - start)));
+    not_before_ = std::max(not_before_, now + (2 * std::min<Duration>(now - start, kLongestTurn)));
   co_return good;
 }
 

@@ -481,6 +481,24 @@ void a_keeper_dies_when_only_the_home_has_its_view(Stage& stage) {
   stage.add_keeper();
 }
 
+void a_keeper_sleeps_while_it_moves_a_block_behind_a_long_log(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
+  stage.await("folding is paused", [&] { return stage.view().spec.tuning.fold_paused != 0; });
+  for (int round = 0; round < 3; ++round) stage.put_some();
+  stage.world.run_for(1s);
+  const Segment segment = stage.image().segments(stage.view().copies.front()).front();
+  stage.image().server(segment.columns.front().member)->kill();
+  stage.until_probe("block moved");
+  stage.keeper().machine.pause();
+  stage.world.run_for(60s);
+  stage.keeper().machine.resume();
+  stage.await_whole();
+  stage.image().server(segment.columns.at(1).member)->kill();
+  stage.await_whole();
+}
+
 void a_full_shard_gets_a_new_keeper(Stage& stage) {
   ClientProcess& client = stage.client();
   for (int key = 0;
@@ -490,10 +508,16 @@ void a_full_shard_gets_a_new_keeper(Stage& stage) {
   stage.until_folded();
   stage.world.run_for(5s);
   const char* word = &stage.home().region()[Directory(stage.view().geometry()).signs(0)];
+  // The new keeper cannot read one server's table, or tell etcd so, and does not know the room.
   stage.replace_keeper();
+  const uint64_t term = stage.view().term;
+  stage.await("it has the shard", [&] { return stage.view().term > term; });
+  stage.network.block(stage.keeper().machine, stage.etcd.machine());
+  stage.hold(stage.keeper(), *stage.bystanders().front());
   const bool was_full = load<EpochWord>(word).full != 0;
   expect(was_full && !stage.world.run_until([&] { return load<EpochWord>(word).full == 0; }, 5s),
          "it stays full");
+  stage.replace_keeper();
 }
 
 void an_empty_server_dies_while_no_keeper_runs(Stage& stage) {
@@ -577,6 +601,10 @@ std::vector<Story> control_stories() {
        {.servers = 7, .fold_age_ms = 10},
        {}},
       {"AKeeperDiesWhenOnlyTheHomeHasItsView", a_keeper_dies_when_only_the_home_has_its_view, {}, {}},
+      {"AKeeperSleepsWhileItMovesABlockBehindALongLog",
+       a_keeper_sleeps_while_it_moves_a_block_behind_a_long_log,
+       {.servers = 7, .fold_age_ms = 10},
+       {}},
       {"AFullShardGetsANewKeeper", a_full_shard_gets_a_new_keeper, {.servers = 3, .fold_age_ms = 10}, {}},
       {"AKeeperHasRaisedTheRevisionOfARestoredView",
        a_keeper_has_raised_the_revision_of_a_restored_view,
