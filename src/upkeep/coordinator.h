@@ -43,19 +43,12 @@ inline std::string value_of(const std::vector<Coordinator::Entry>& entries) {
 // The keys. One list() of kControlPrefix returns the spec and the live keepers.
 constexpr const char* kControlPrefix = "control/";
 constexpr const char* kSpecKey = "control/spec";
-// Holds kDoubted from when anyone sees that etcd has gone back until a recovery has ended.
+// Holds kDoubted from when anyone sees that etcd has gone back until a recovery has ended, which writes
+// a new value. A mark is committed over what was read before its reason was, so it never lands after that.
 constexpr const char* kDoubtKey = "control/doubt";
 constexpr const char* kDoubted = "yes";
 constexpr const char* kKeeperPrefix = "control/keeper/";
 constexpr const char* kViewPrefix = "view/";
 inline std::string view_key(uint32_t shard) { return kViewPrefix + std::to_string(shard) + "/"; }
-
-inline Task<bool> set_doubt(Coordinator& coordinator, bool doubted) {
-  const auto entries = co_await coordinator.list(kDoubtKey);
-  if (!entries) co_return false;
-  const std::string was = value_of(*entries);
-  co_return (was == kDoubted) == doubted ||
-      co_await coordinator.commit(kDoubtKey, doubted ? kDoubted : "no", was);
-}
 
 }  // namespace tessera

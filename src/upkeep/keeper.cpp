@@ -38,7 +38,7 @@ class Keeper::Impl {
   }
 
   Health health() const {
-    return {in_touch_ && spec_.has_value() && !marked_, static_cast<uint32_t>(workers_.size())};
+    return {in_touch_ && spec_.has_value() && !marked(), static_cast<uint32_t>(workers_.size())};
   }
 
  private:
@@ -60,7 +60,7 @@ class Keeper::Impl {
       const bool undecided = post_outlook();
       if (entries && spec_) share_shards(mine);
       // For the keepers that never knew better.
-      if (entries && spec_lost() && !marked_) co_await set_doubt(coordinator_, true);
+      if (entries && spec_lost() && !marked()) co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
       if (!suspects_changed_)
         co_await wake_.wait_at_most(undecided ? kWhileUndecided : spec_ ? kHeartbeat : kHeartbeat / 6);
     }
@@ -69,21 +69,22 @@ class Keeper::Impl {
   void learn(const std::vector<Coordinator::Entry>& entries) {
     others_.clear();
     const uint64_t serial_before = std::exchange(stored_serial_, 0);
-    const bool marked_before = std::exchange(marked_, false);
+    const bool marked_before = std::exchange(mark_, "") == kDoubted;
     for (const auto& [key, value, revision] : entries) {
       if (key == kSpecKey) {
         learn_spec(value);
       } else if (key == kDoubtKey) {
-        marked_ = value == kDoubted;
+        mark_ = value;
       } else if (auto presence = archive::decode<Presence>(value);
                  presence && key != kKeeperPrefix + settings_.name) {
         others_[key.substr(std::string_view(kKeeperPrefix).size())] = std::move(*presence);
       }
     }
-    if ((spec_lost() && stored_serial_ != serial_before) || (marked_ && !marked_before))
+    if ((spec_lost() && stored_serial_ != serial_before) || (marked() && !marked_before))
       host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
   }
 
+  bool marked() const { return mark_ == kDoubted; }
   bool spec_lost() const { return spec_ && stored_serial_ < spec_->serial; }
 
   void learn_spec(const std::string& value) {
@@ -110,7 +111,7 @@ class Keeper::Impl {
   // Returns whether a silent server still waits for a second opinion.
   bool post_outlook() {
     if (!spec_) return false;
-    Outlook outlook{.spec = *spec_, .in_touch = in_touch_, .doubted = marked_ || spec_lost()};
+    Outlook outlook{.spec = *spec_, .in_touch = in_touch_, .doubted = marked() || spec_lost()};
     for (const auto& [address, suspicion] : prober_.suspects()) {
       const auto agrees = [&](const auto& other) {
         return std::ranges::count(other.second.suspects, address) != 0;
@@ -175,7 +176,7 @@ class Keeper::Impl {
   Prober prober_;
   bool starting_ = true;
   bool in_touch_ = false;
-  bool marked_ = false;  // As doubted, in etcd.
+  std::string mark_;  // What kDoubtKey holds.
   bool suspects_changed_ = false;
   std::optional<Spec> spec_;
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.

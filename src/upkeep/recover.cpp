@@ -24,6 +24,7 @@ class Recovery {
       : env_(env), coordinator_(coordinator), cluster_(env, std::move(settings)), force_(force) {}
 
   Task<Failure> run() {
+    if (!co_await read_mark()) co_return coordinator_.last_error();
     if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
       co_return verdict.message;
     co_await cluster_.ask_everyone();
@@ -38,10 +39,18 @@ class Recovery {
       if (Failure failure = co_await store_view(view)) co_return failure;
     }
     if (Failure failure = co_await store_spec()) co_return failure;
-    co_return co_await set_doubt(coordinator_, false) ? Failure() : coordinator_.last_error();
+    const bool cleared =
+        co_await read_mark() && co_await coordinator_.commit(kDoubtKey, std::to_string(env_.random()), mark_);
+    co_return cleared ? Failure() : coordinator_.last_error();
   }
 
  private:
+  Task<bool> read_mark() {
+    const auto entries = co_await coordinator_.list(kDoubtKey);
+    if (entries) mark_ = value_of(*entries);
+    co_return entries.has_value();
+  }
+
   Task<Failure> store_view(View published) {
     const std::string shard = "shard " + std::to_string(published.shard);
     for (size_t tries = 0; tries < kMostTries + outlook_.dead.size(); ++tries) {
@@ -65,7 +74,7 @@ class Recovery {
 
       if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
         // Nor may a keeper go on without them.
-        co_await set_doubt(coordinator_, true);
+        co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
         co_return *witnesses.silent().begin() + " is silent, and may have a later view of " + shard +
             "; if the silent servers are dead for good, add --force";
       }
@@ -97,6 +106,7 @@ class Recovery {
   Coordinator& coordinator_;
   Cluster cluster_;
   bool force_;
+  std::string mark_;
   Outlook outlook_;
 };
 

@@ -94,6 +94,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
     co_return false;
   }
   TESSERA_PROBE("servers are ahead of etcd");
+  const auto mark = co_await workplace_.coordinator.list(kDoubtKey);
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
@@ -101,7 +102,8 @@ Task<bool> Tenure::servers_allow(const View& view) {
     // With the term, so that it is said again after a recovery that fell short.
     complain("the servers hold a newer view than etcd (term " + std::to_string(latest->term) +
              "), which must have lost data; run `tessera recover-etcd`");
-    if (!outlook->doubted) co_await set_doubt(workplace_.coordinator, true);
+    if (mark && value_of(*mark) != kDoubted)
+      co_await workplace_.coordinator.commit(kDoubtKey, kDoubted, value_of(*mark));
   }
   co_return false;
 }

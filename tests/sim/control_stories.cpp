@@ -316,6 +316,18 @@ void a_keeper_returns_after_its_shard_has_left_every_server_that_it_knew(Stage& 
   stage.until_failover();
 }
 
+void a_refused_recovery_ends_after_one_that_succeeded(Stage& stage) {
+  stage.home().lose_power();
+  stage.keeper().kill();
+  const auto outcome = std::make_shared<std::optional<Failure>>();
+  stage.spawn(recover_meanwhile(stage, outcome));
+  stage.world.run_for(300ms);
+  stage.run(stage.coordinator->commit(kDoubtKey, "as another recovery leaves it", ""));
+  stage.await("the recovery has ended", [&] { return outcome->has_value(); });
+  expect(outcome->value() && stage.etcd.disk().items.at(kDoubtKey).value != kDoubted, "it leaves no mark");
+  stage.add_keeper();
+}
+
 void etcd_is_lost_twice_before_the_servers_hear_of_it(Stage& stage) {
   confine(stage, stage.keeper(), {});
   for (const uint32_t percent : {50U, 70U}) {
@@ -605,6 +617,7 @@ std::vector<Story> control_stories() {
        a_keeper_sleeps_while_it_moves_a_block_behind_a_long_log,
        {.servers = 7, .fold_age_ms = 10},
        {}},
+      {"ARefusedRecoveryEndsAfterOneThatSucceeded", a_refused_recovery_ends_after_one_that_succeeded, {}, {}},
       {"AFullShardGetsANewKeeper", a_full_shard_gets_a_new_keeper, {.servers = 3, .fold_age_ms = 10}, {}},
       {"AKeeperHasRaisedTheRevisionOfARestoredView",
        a_keeper_has_raised_the_revision_of_a_restored_view,
