@@ -63,6 +63,7 @@ Each round fixed what the last had found. From the third on, the operator also r
 | between 5258c7e and 955351b | 3 | 3 of 480,000 | |
 | 955351b | 2 | 5 of 720,000 | 7 of 144,000 |
 | 17c10bb | 3 | 5 of 720,000 | 1 of about 130,000 |
+| 0c2a954 | 2 | 1 of 336,000 | |
 
 [etcd-goes-back.md](etcd-goes-back.md) has the bugs of a restored etcd. The others:
 
@@ -72,6 +73,8 @@ Each round fixed what the last had found. From the third on, the operator also r
 | **Index lost.** A failover's connection to the other rack broke, and it settled for the home's. | A broken connection is no reason to share a rack. | `AFailoverLosesTouchWithTheOnlyOtherRack` |
 | **Shard lost.** Status had read no view of a silent group, found nothing on its servers, and called them drained. | A shard whose view is unread may be anywhere. | `AGroupIsOutOfReachWhileItIsDrained` |
 | **Index lost.** A drained server became the standby of last resort just before the operator stopped it. | It leaves the view once it is empty, and only then counts as drained. | `ADrainedServerIsTheOnlySpare` |
+| **Segment lost.** A block moved into the rack of another whose server was only paused. | A server that is down still counts for its rack. | `ABlockIsPlacedWhileAnotherIsOutOfReach` |
+| **Segment lost.** The home went silent while status read it, and the standby's table alone looked whole. | Every copy's table must have been read. | `TheHomeGoesSilentWhileStatusReadsIt` |
 | A failed take overlapped another chunk. Once logs were given in parallel, its stale bytes overwrote that chunk's mended ones on a standby. | Give only the units that a chunk holds. | `ATakeThatFailedOverlapsARecordThatOnlyTheHomeHasWhole` |
 | Each interrupted failover left a copy behind, until no server had room for one. Only a serving shard swept. | A failover frees them first. | `AFailoverIsInterruptedAgainAndAgain` |
 | The segment table overflowed, and nothing could be folded again: puts that waited for the log went in after the shard was full, and each new keeper cleared the flag. | Such puts plan again, the flag is inherited, and folding may reopen a segment. | `AShardFillsWhilePutsWaitForTheLog`, `AFullShardGetsANewKeeper` |
@@ -80,6 +83,9 @@ Each round fixed what the last had found. From the third on, the operator also r
 | Unknown outcomes with no fault: a cut dropped replies that were yet to be sent. | They are sent, and then the notice. | `AClientIsCutWhileItsRepliesWait` |
 | The same: a client hung up on a server that another shard had left. | Only on one that is down. | `AnotherShardLeavesTheServerOfAWrite` |
 | A client slower than `open_chunk_ms` was cut before every write. | Cuts that recur wait up to eight times as long. | `AClientIsSlowerThanAChunkMayStayOpen` |
+
+**Open.** In one seed of `changes` on 17c10bb, a write ended as unknown 9 ms after the faults had stopped, with no replay. Probably its
+client had only just learned that another shard held the write's home to be down, and hung up on it.
 
 Three of the fixes had bugs of their own, which the next round found: a keeper that the servers would not vouch for never claimed
 again, the wait for witnesses counted a member that status had never seen as up, and the new sweep freed a copy that the published view named.

@@ -110,8 +110,9 @@ class Inspection {
       if (&copy == view.copies.data())
         round.read(*server->link, Directory(status_.geometry).report(view.shard), mutable_bytes_of(report));
       if (co_await round && &copy == view.copies.data()) status_.shards[view.shard].report = report;
-      if (const auto table = co_await read_segments(*server->link, view, copy))
-        merge(*table, segments_[view.shard]);
+      const auto table = co_await read_segments(*server->link, view, copy);
+      if (table) merge(*table, segments_[view.shard]);
+      if (!table && !TESSERA_MUTANT(whole_unread)) half_read_.insert(view.shard);
       EpochWord latest;
       Round behind;
       behind.read(*server->link, Directory(status_.geometry).signs(view.shard), mutable_bytes_of(latest));
@@ -173,7 +174,8 @@ class Inspection {
     const auto told = [&](const Copy& copy) {
       return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
     };
-    shard.whole = shard.serving && std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
+    shard.whole = shard.serving && !half_read_.contains(view.shard) &&
+                  std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
                   std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);
   }
 
@@ -250,6 +252,7 @@ class Inspection {
   Cluster cluster_;
   ClusterStatus status_;
   bool overtaken_ = false;
+  std::set<uint32_t> half_read_;  // Shards with a copy that went silent before its table was read.
   Spec spec_;
   std::vector<View> views_;
   std::map<std::string, ServerReading> servers_;

@@ -94,7 +94,10 @@ uint32_t crowding(const View& view, std::span<const Column> others, uint32_t mem
   const std::string& domain = view.failure_domain(*view.member(member));
   uint32_t cost = 0;
   for (const Column& column : others) {
-    if (!view.is_up(column.member)) continue;
+    // A server that is down may only be paused, and its block is still lost with its rack.
+    if (view.member(column.member) == nullptr ||
+        (!view.is_up(column.member) && TESSERA_MUTANT(beside_paused)))
+      continue;
     if (column.member == member) cost += kMaxColumns;
     if (view.failure_domain(*view.member(column.member)) == domain) ++cost;
   }

@@ -1,5 +1,6 @@
 #include "stories.h"
 #include "upkeep/admin.h"
+#include "upkeep/placement.h"
 
 namespace tessera::sim {
 namespace {
@@ -448,6 +449,39 @@ void a_moved_block_is_recorded_only_on_the_standby(Stage& stage) {
   stage.add_keeper();
 }
 
+void the_home_goes_silent_while_status_reads_it(Stage& stage) {
+  stage.put_some(4);
+  stage.until_folded();
+  const Segment segment = stage.image().segments(stage.view().copies.front()).front();
+  stage.image().server(segment.columns.front().member)->kill();
+  stage.until_probe("block moved");
+  stage.hold(stage.keeper(), stage.home());
+  stage.world.run_for(5ms);
+  stage.keeper().kill();
+  Machine& home = stage.home().machine;
+  for (int messages = 1; messages < 12; ++messages) {
+    int sent = 0;
+    stage.network.on_send = [&](const Machine&, const Machine& to, Bytes) {
+      if (&to == &home && ++sent == messages) home.pause();
+    };
+    const bool whole = stage.run(stage.inspect()).whole;
+    stage.network.on_send = nullptr;
+    if (sent >= messages) home.resume();
+    expect(!whole, "it is not whole while the home's table names a lost block");
+  }
+  stage.add_keeper();
+}
+
+void a_block_is_placed_while_another_is_out_of_reach(Stage& stage) {
+  const View& view = stage.view();
+  const auto id = [&](size_t server) { return view.member_at(stage.servers[server].role.address)->id; };
+  View paused = view;
+  std::ranges::find(paused.members, id(0), &Member::id)->up = false;
+  const std::array<Column, 1> others{{{id(0)}}};
+  expect(pick_member(paused, others, {{id(1), 100}, {id(2), 1}}, {}) == id(2),
+         "it avoids the paused server's rack");
+}
+
 void a_drained_server_is_the_only_spare(Stage& stage) {
   stage.put_some();
   const Servers others = stage.bystanders();
@@ -618,6 +652,14 @@ std::vector<Story> control_stories() {
        {.servers = 7, .fold_age_ms = 10},
        {}},
       {"ARefusedRecoveryEndsAfterOneThatSucceeded", a_refused_recovery_ends_after_one_that_succeeded, {}, {}},
+      {"TheHomeGoesSilentWhileStatusReadsIt",
+       the_home_goes_silent_while_status_reads_it,
+       {.servers = 7, .fold_age_ms = 10},
+       {"whole_unread"}},
+      {"ABlockIsPlacedWhileAnotherIsOutOfReach",
+       a_block_is_placed_while_another_is_out_of_reach,
+       {.racks = "aabcd"},
+       {"beside_paused"}},
       {"AFullShardGetsANewKeeper", a_full_shard_gets_a_new_keeper, {.servers = 3, .fold_age_ms = 10}, {}},
       {"AKeeperHasRaisedTheRevisionOfARestoredView",
        a_keeper_has_raised_the_revision_of_a_restored_view,
