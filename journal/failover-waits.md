@@ -17,7 +17,11 @@ stands still for that: giving it four logs took 190 to 300 ms, against 25. The o
 The systemd unit takes its memory at the start, and `tessera up --prefault` now does. The last row above was measured with it.
 
 **The fleet on one machine is bound by its processors.** The steady load takes 55% to 70% of them, and a failover gives each client
-about 20 more messages and 16 views to parse. A waiting client was not scheduled for 750 ms at a stretch.
+about 20 more messages and 16 views to parse. A waiting client was not scheduled for 750 ms at a stretch. **The gains above did not
+carry over to 1,800 clients on 8 cores**, where the wait stayed at 1.6 to 2.3 s. On 32 cores it is 0.52 s.
+
+**At the full main job** a killed home went from 255-281 ms to 174-213, and a silent standby from 963-1,472 ms to 726-909. The second is
+still well above the 450 ms that detection takes, also with `--prefault`. Only a few writes wait that long, and they were not traced at that load.
 
 **Rebuild.** A block went in rounds of four parts, each round waiting for its slowest, with three more round trips between blocks.
 Three blocks now move at once, each in a sliding window. One shard rebuilds 0.85 GB/s with its thread nearly busy. A gigabyte at 6+1
@@ -29,7 +33,7 @@ buffer was 4% of that, and was left.
 | Skip the lease when the old home refuses connections | A firewall can refuse for a server that still answers others. |
 | A shorter silence or lease | The first invites false failovers, and the second adds a message to most ticks. |
 | Hold the rebuild back while clients catch up | It was under a tenth of the extra work in the fleet's run. |
-| Threads that read and decode for a shard's worker | Four shards already exceed the target. |
+| Threads that read and decode for a shard's worker | One shard does 0.85 GB/s, so four should reach the target. That has not been shown beside the main job. |
 
 **Wrong guesses.** That a writer waited for its own abandoned claim: marking those changed nothing, because releases bring back
 other writers' claims. That moving several blocks at once had gained nothing: a block interrupted by the prober's verdict waited a
