@@ -64,12 +64,13 @@ Each round fixed what the last had found. From the third on, the operator also r
 | 955351b | 2 | 5 of 720,000 | 7 of 144,000 |
 | 17c10bb | 3 | 5 of 720,000 | 1 of about 130,000 |
 | 0c2a954 | 2 | 1 of 336,000 | |
+| 48b84d5 | 0 | 0 of 288,000 | |
 
 [etcd-goes-back.md](etcd-goes-back.md) has the bugs of a restored etcd. The others:
 
 | bug | fix | story |
 |---|---|---|
-| **A get returned a value that was never published**, in one seed of five million. A replay gave out a dead record's number again. That record still lay at the address that a reader remembered, and passed the checks of slot and version. | Bytes from a remembered address count only if the slot is still at the remembered version. | `ADeadRecordWithTheLiveNumberLiesAtARememberedAddress` |
+| **A get returned a value that was never published**, in one seed of several million. A replay gave out a dead record's number again. That record still lay at the address that a reader remembered, and passed the checks of slot and version. | Bytes from a remembered address count only if the slot is still at the remembered version. | `ADeadRecordWithTheLiveNumberLiesAtARememberedAddress` |
 | **Index lost.** A failover's connection to the other rack broke, and it settled for the home's. | A broken connection is no reason to share a rack. | `AFailoverLosesTouchWithTheOnlyOtherRack` |
 | **Shard lost.** Status had read no view of a silent group, found nothing on its servers, and called them drained. | A shard whose view is unread may be anywhere. | `AGroupIsOutOfReachWhileItIsDrained` |
 | **Index lost.** A drained server became the standby of last resort just before the operator stopped it. | It leaves the view once it is empty, and only then counts as drained. | `ADrainedServerIsTheOnlySpare` |

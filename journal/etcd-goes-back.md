@@ -22,8 +22,8 @@ gives the others half a second.
 `recover-etcd` is stricter than a keeper, because no promise of 10 seconds rests on it. It used to allow `m` silent servers.
 But it takes its view *from* the servers that answer, so any partition gave it a plausible stale one. It now needs every copy
 of that view to answer, or no server to be silent, or `--force`.
-It also cuts the old keepers off from the servers: one that was paused with a commit in hand published it after the recovery, and two seeds
-in 720,000 then had two histories.
+It also cuts the old keepers off from the servers: one that was paused with a commit in hand published it after the recovery, and the shard
+then had two histories: in one seed of 720,000, and probably a second.
 
 **Numbers that etcd gives out twice**
 

@@ -180,8 +180,7 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
 bool RecordRead::finish(const Shard& shard, Sighting seen, Fetched& fetched) {
   // A replay gives out again the number of a record that was never published, whose bytes may linger at the
   // address of an older version.
-  if (version_ != seen.slot.version() && !TESSERA_MUTANT(any_address) && !TESSERA_MUTANT(no_version_check))
-    return false;
+  if (version_ != seen.slot.version() && !TESSERA_MUTANT(any_address)) return false;
   return bytes_ && accept(shard, seen, bytes_, place_, fetched);
 }
 
