@@ -85,7 +85,7 @@ tessera_request ClientProcess::raw_request(uint64_t tag, Flight& flight) {
 void ClientProcess::submit(Request request, Done done) {
   const uint64_t tag = ++last_tag_;
   Flight& flight = flights_.emplace(tag, Flight{this, std::move(request), std::move(done)}).first->second;
-  const tessera_request raw = raw_request(tag, flight);
+  tessera_request raw = raw_request(tag, flight);
   if (raw.op == TESSERA_SCAN) {
     flight.scan.emplace(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms());
   } else {
@@ -97,6 +97,8 @@ void ClientProcess::submit(Request request, Done done) {
                           describe(operations.back()));
     }
   }
+  if (raw.op == TESSERA_GET && flight.request.polls)
+    flight.polled = ledger_.polls.begin(flight.request.key, raw);
   send(raw);
 }
 
@@ -149,11 +151,15 @@ bool ClientProcess::scan_goes_on(Flight& flight, const tessera_result& page) {
   return true;
 }
 
-void ClientProcess::finish(const tessera_result& result) {
+void ClientProcess::finish(tessera_result result) {
   World& world = machine.world;
   const auto found = flights_.find(result.tag);
   if (found == flights_.end()) return world.fail(machine.name + " gave a second result for one request");
   Flight& flight = found->second;
+  if (const std::string& key = flight.request.key;
+      flight.polled && !ledger_.polls.end(key, *flight.polled, operation_of(flight), ledger_.history[key],
+                                          ledger_.tick(), result))
+    world.fail("broken promise: two polls gave the same absence, and the key was present between them");
   if (flight.scan) {
     if (scan_goes_on(flight, result)) return;
     world.trace(Detail::kRequests, "  {} ends a scan with status {} {}", machine.name, result.status,

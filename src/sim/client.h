@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checker/history.h"
+#include "sim/polls.h"
 #include "sim/processes.h"
 #include "store/store.h"
 
@@ -22,6 +23,7 @@ struct Request {
   uint32_t page_keys = 0;
   bool with_values = false;
   Duration timeout{};
+  bool polls = false;  // Of a get.
 };
 
 struct Answer {
@@ -46,6 +48,7 @@ class Ledger {
   std::vector<std::string> keys() const;
 
   checker::History history;
+  Polls polls;
   std::array<uint64_t, TESSERA_DENIED + 1> answers{};  // By status.
   int64_t most_wall_error_ms = 0;                      // That any machine may get.
 
@@ -81,6 +84,7 @@ class ClientProcess final : public Process {
     Done done;
     size_t place = 0;  // In its key's history.
     std::optional<checker::Scan> scan;
+    std::optional<Polls::Seen> polled;
   };
 
   void build() override;
@@ -89,7 +93,7 @@ class ClientProcess final : public Process {
   tessera_request raw_request(uint64_t tag, Flight& flight);
   void send(const tessera_request& raw);
   void take_results();
-  void finish(const tessera_result& result);
+  void finish(tessera_result result);
   bool scan_goes_on(Flight& flight, const tessera_result& page);
   checker::Operation& operation_of(const Flight& flight);
   static tessera_action update(void* context, tessera_item* item);

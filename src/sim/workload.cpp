@@ -102,6 +102,7 @@ void Workload::send(size_t client) {
   Key& key = *place;
   Request request = draw_request(key, plan_.clients[client].reads_only);
   request.timeout = !expects_answers_ && dice_.one_in(plan_.haste_odds) ? dice_.any_scale(1ms, 1s) : 0s;
+  request.polls = dice_.one_in(4);
   key.doubt += doubt_of(request);
   ClientProcess& process = cluster_.clients[client];
   process.submit(

@@ -158,7 +158,9 @@ Task<> GetBatch::read_records() {
   for (Get& get : gets_) {
     if (get.stage == Stage::kOver) continue;
     if (get.stage == Stage::kBuckets) {
-      const tessera_version absence{.number = get.if_changed ? uint64_t{get.index} + 1 : 0};
+      // Giving up an index starts its versions afresh, as far as the sum can tell.
+      const uint64_t state = (shard_->view().losses_accepted << 33) + get.index + 1;
+      const tessera_version absence{.number = get.if_changed ? state : 0};
       end(get, {.status = kAbsent.status, .version = absence, .message = kAbsent.message});
     } else if (get.stage != Stage::kFound) {
       hints.forget(get.hash);
@@ -190,7 +192,8 @@ Task<> GetBatch::read_copy(Get& get) {
   const bool answered = co_await round;
   if (get.stage == Stage::kOver) co_return;
   Fetched found;
-  answered&& read.finish(*shard_, get.seen(), found) ? conclude(get, found) : hand_over(get, true);
+  if (!answered || !read.finish(*shard_, get.seen(), found)) co_return hand_over(get, true);
+  conclude(get, found);
 }
 
 void GetBatch::conclude(Get& get, const Fetched& found) {

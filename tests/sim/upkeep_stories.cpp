@@ -406,9 +406,11 @@ void the_live_index_is_damaged(Stage& stage) {
 // ---- Beyond the promise ----
 
 void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
+  ClientProcess& reader = stage.client();
+  const Request poll{.key = "item0", .polls = true};
+  stage.finish(stage.start(reader, poll));
   stage.put_some();
   stage.until_folded();
-  ClientProcess& reader = stage.client();
   const std::array victims{&stage.home(), &stage.standby()};
   for (ServerProcess* victim : victims) victim->kill();
   expect(stage.finish(stage.start(reader, {.key = "item0"})).status == TESSERA_LOST,
@@ -416,6 +418,8 @@ void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
   for (ServerProcess* victim : victims) victim->start();
   stage.edit([](Spec& spec) { ++spec.losses_accepted; });
   stage.await_whole();
+  // A reader that is still finding the new view gives no absence, so it polls twice.
+  for (int i = 0; i < 2; ++i) stage.finish(stage.start(reader, poll));
   stage.ledger.history.clear();
   expect(stage.get(reader, "item0").status == TESSERA_ABSENT, "a key that was given up is absent");
   stage.put_some();
