@@ -120,6 +120,8 @@ class Recorder {
   // the first try, and later requests stay behind, because writes must keep their order.
   void submit_unsent() {
     bool busy = false;
+    // Ended only afterwards, because that may queue a retry, which must go behind those that are held back.
+    std::vector<std::tuple<uint64_t, tessera_status, std::string>> refused;
     for (const uint64_t number : std::exchange(unsent_, {})) {
       Flight& flight = flights_.at(number);
       tessera_request request = flight.errand.request();
@@ -128,9 +130,7 @@ class Recorder {
       request.update_context = &flight;
       const auto waited_ms = flight.held_back ? (now() - flight.operation.start) * 1ns / 1ms : 0;
       if (waited_ms >= request.timeout_ms) {
-        finish({.tag = number,
-                .status = TESSERA_UNAVAILABLE,
-                .message = "the client was busy until the deadline"});
+        refused.emplace_back(number, TESSERA_UNAVAILABLE, "the client was busy until the deadline");
         continue;
       }
       request.timeout_ms -= waited_ms;
@@ -139,9 +139,11 @@ class Recorder {
         busy = flight.held_back = true;
         unsent_.push_back(number);
       } else if (status != TESSERA_OK) {
-        finish({.tag = number, .status = status, .message = client_.last_error()});
+        refused.emplace_back(number, status, client_.last_error());
       }
     }
+    for (const auto& [number, status, message] : refused)
+      finish({.tag = number, .status = status, .message = message.c_str()});
   }
 
   void poll(std::chrono::microseconds wait) {
