@@ -1,6 +1,7 @@
 #include "upkeep/folder.h"
 
 #include <ranges>
+#include <set>
 
 #include "base/check.h"
 #include "upkeep/losses.h"
@@ -39,6 +40,11 @@ Task<bool> Folder::watch(const Copy& copy) {
   if (now > cut_at_ + (2 * kMostPatience * usual)) cuts_in_a_row_ = 0;
   const Duration patience =
       std::min<Duration>(usual * std::clamp(cuts_in_a_row_ - 1, 1, kMostPatience), usual + kMostExtraWait);
+  // A few dead clients can leave no run for a large record. A live one closes its chunk after a third of the
+  // usual time.
+  const Reservation& awaited = signs_.reservation;
+  const bool starves = awaited.ticket != 0 && awaited.waited_ms * 1ms > usual / 2;
+  std::set<uint64_t> in_the_way;
   std::vector<uint32_t> stale;
   for (uint32_t unit = 0; unit < watch.table.size(); ++unit) {
     const Word word = watch.table[unit];
@@ -46,8 +52,15 @@ Task<bool> Folder::watch(const Copy& copy) {
     if (word != watch.previous[unit]) watch.since[unit] = now;
     if (&copy == &tenure_.home() && !same_chunk(word, watch.previous[unit]))
       taken_bytes_ += tenure_.geometry().log_unit_bytes;
-    if (ChunkEntry(word).open() && now - watch.since[unit] > patience) stale.push_back(unit);
+    if (!ChunkEntry(word).open()) continue;
+    stale.push_back(unit);
+    if (starves && unit - awaited.first < awaited.units && now - watch.since[unit] > usual / 2)
+      in_the_way.insert(ChunkEntry(word).connection());
   }
+  std::erase_if(stale, [&](uint32_t unit) {
+    return now - watch.since[unit] <= patience &&
+           !in_the_way.contains(ChunkEntry(watch.table[unit]).connection());
+  });
   if (!stale.empty()) TESSERA_PROBE("client cut for an open chunk");
   if (!stale.empty() && watch.since[stale.front()] >= cut_at_) {
     cuts_in_a_row_ = std::min(cuts_in_a_row_, kMostPatience) + 1;

@@ -114,6 +114,31 @@ void a_slow_writer_gets_through_a_flood_of_fast_ones(Stage& stage) {
   middling.stop();
 }
 
+void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
+  const auto large = [](char name) {
+    return putting(std::string(kMaxKeyBytes, name), std::string(600, 'v'));
+  };
+  const auto has_a_run = [&] {
+    const Copy& home = stage.view().copies.front();
+    const Word free = home.mask();
+    const std::array run{free, free, free, free};
+    return stage.image()
+               .read(home, 0, stage.view().geometry().log_units() * kWordBytes)
+               .find(bytes_in(run)) != std::string::npos;
+  };
+  for (char name = 'a'; has_a_run(); ++name) {
+    ClientProcess& victim = stage.client();
+    stage.start(victim, large(name));
+    stage.until_probe("logged");
+    victim.kill();
+  }
+  const Duration start = stage.world.now();
+  expect(stage.finish(stage.start(stage.client(), large('z'))).status == TESSERA_OK,
+         "a large put is applied");
+  expect(stage.world.now() - start > 1s, "the story left no run");
+  expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
+}
+
 }  // namespace
 
 std::vector<Story> overload_stories() {
@@ -122,6 +147,10 @@ std::vector<Story> overload_stories() {
       {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"ALargeValueGetsThroughAFloodOfSmallOnes", a_large_value_gets_through_a_flood_of_small_ones, cast, {}},
+      {"DeadClientsLeaveNoRunForALargeValue",
+       dead_clients_leave_no_run_for_a_large_value,
+       {.log_bytes = 8 * kKiB},
+       {}},
       {"ASlowWriterGetsThroughAFloodOfFastOnes",
        a_slow_writer_gets_through_a_flood_of_fast_ones,
        {.slots = 256, .log_bytes = 8 * kKiB, .log_unit_bytes = 64},
