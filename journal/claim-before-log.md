@@ -19,6 +19,7 @@ The clock scheme logs a record before its slot is known, so a replay would have 
 publishes before it has read the old record, so a slot would need a hash long enough to stand for the key: 8 more bytes in
 both copies of the index. With shared homes (see `few-homes.md`) it would save 2 messages of a tick's 11, which did not
 seem worth a second protocol that nobody had model-checked. Its real gain would be the writes' latency.
+`seven-messages.md` has a measured bound.
 
 **Fairness.** The starting design keeps urgency bits in the slot. They cannot work for a client that polls 20 times a
 second: to set them it must win a CAS on a word that a fast rival changes every 100 us. So a loser writes its age to a

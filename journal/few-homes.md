@@ -5,8 +5,7 @@ distinct keys, so each of its four rounds goes to all 8 servers: 32 messages. Va
 replication. Over bare TCP, with no store behind them, 32 messages cost 1,215 us of CPU, and all of Valkey's tick costs 1,870.
 
 The protocol does not need an index to be where the blocks are. If a group's shards all have one home and one standby, only
-the round that reads records fans out. Parity goes to those two servers, so that they need no message in that round
-beyond what they get anyway.
+the round that reads records fans out. Which servers hold parity then matters too: see `parity-on-standbys.md`.
 
 | `homes` | messages a tick | operations per CPU-second | get p99 | write p99 |
 |---|---|---|---|---|

@@ -49,3 +49,17 @@ then failed there for seconds, probably on what its own tries had left on the st
 
 **What remains.** A burst that is accepted before the line has stood for 250 ms is bounded only by the in-flight limits, and
 can outlast its deadlines. The pace counts chunks, so a writer of 4 MiB values gets up to eight times the bytes of others.
+
+## Dead clients in the way of a large write
+
+An independent check saw a 4 MiB put wait up to 8.7 s, with its client's other writes behind it, and took it for a lost wake-up.
+A print of the chunk table showed the cause. Each dead client leaves a chunk open until it is cut, which took 3 s, or 6 s when cuts
+kept coming. A dozen of those leave a 32 MiB log no run of 4 MiB, and a reservation cannot free them.
+
+| option | longest wait of a 4 MiB put, while several clients die each second |
+|---|---|
+| Wait for the usual cut | 4.6 and 3.9 s |
+| **Once a reservation has waited 1.5 s, cut the owners of chunks in it that are as old** | 1.7 and 2.0 s |
+| A second line, so that small writes pass a large one | Not built. It would spare the small writes, and not the large one. |
+
+The story is `DeadClientsLeaveNoRunForALargeValue`.
