@@ -30,6 +30,7 @@ struct Tally {
   uint64_t lost = 0;    // Keys that did not hold their last acknowledged write at the end.
   uint64_t failed = 0;  // Not applied, or not answered.
   uint64_t unknown = 0;
+  uint64_t busy = 0;       // Refusals to submit. The operation is tried again, and may be refused again.
   uint64_t unchecked = 0;  // Keys that could not be read at the end.
   Traffic traffic;
 };

@@ -181,6 +181,7 @@ class Worker {
       }
     }
     if (!driver_->submit(command)) {
+      ++tally_.busy;
       if (operation.op != TESSERA_GET) ledger_.end(flight.write, Fate::kNotApplied, time);
       return false;
     }

@@ -36,6 +36,7 @@ Json describe(const Result& result) {
             {"lost", tally.lost},
             {"failed", tally.failed},
             {"unknown", tally.unknown},
+            {"busy", tally.busy},
             {"unchecked", tally.unchecked},
             {"started_at", result.started_at},
             {"ended_at", result.ended_at},

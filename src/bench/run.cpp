@@ -7,8 +7,8 @@ namespace {
 constexpr Nanos kNotice = 200 * kMillisecond;
 
 void add(Tally& sum, const Tally& part) {
-  for (const auto field :
-       {&Tally::ops, &Tally::wrong, &Tally::lost, &Tally::failed, &Tally::unknown, &Tally::unchecked}) {
+  for (const auto field : {&Tally::ops, &Tally::wrong, &Tally::lost, &Tally::failed, &Tally::unknown,
+                           &Tally::busy, &Tally::unchecked}) {
     sum.*field += part.*field;
   }
   for (const auto& [name, field] : kTrafficFields) sum.traffic.*field += part.traffic.*field;

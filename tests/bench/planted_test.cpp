@@ -11,7 +11,7 @@ namespace {
 
 using testing::HasSubstr;
 
-enum class Plant : uint8_t { kNothing, kStaleValue, kLostWrite, kTornValue, kStall };
+enum class Plant : uint8_t { kNothing, kStaleValue, kLostWrite, kTornValue, kStall, kBusy };
 
 constexpr Bytes kHotKey = "bench:000000000000000000";
 constexpr Nanos kStall = 500 * kMillisecond;
@@ -37,6 +37,7 @@ class PlantingDriver final : public Driver {
         return answer_later({command.tag}, 0);
       }
     } else if (plant_ != Plant::kNothing && plot_.puts > 200 && !plot_.done.exchange(true)) {
+      if (plant_ == Plant::kBusy) return false;
       if (plant_ == Plant::kTornValue) plot_.loaded_value.back() ^= 1;
       if (plant_ == Plant::kStall) return answer_later({command.tag, TESSERA_UNAVAILABLE}, kStall);
       if (plant_ != Plant::kLostWrite)
@@ -100,6 +101,12 @@ TEST(Planted, ALostWriteThatNobodyReadsIsFoundAtTheEnd) {
   EXPECT_EQ(result.tally.lost, 1);
   EXPECT_THAT(result.first_wrong, HasSubstr(std::string(kHotKey)));
   EXPECT_THROW(insist_correct(result), Failure);
+}
+
+TEST(Planted, ARefusalAsBusyIsCountedAndIsNoFailure) {
+  const Json figures = describe(run_with(Plant::kBusy));
+  EXPECT_EQ(figures.at("busy"), 1);
+  EXPECT_EQ(figures.at("failed"), 0);
 }
 
 TEST(Planted, AStalledOperationShowsInFull) {
