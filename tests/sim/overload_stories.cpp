@@ -1,3 +1,6 @@
+#include <numeric>
+
+#include "sim/probes.h"
 #include "stories.h"
 
 namespace tessera::sim {
@@ -79,6 +82,26 @@ void flooding_clients_share_the_log(Stage& stage) {
   expect(least * 2 > most, fmt::format("one client made {} puts, and another {}", least, most));
 }
 
+// Its folds take as long however little is in them, so small ones would starve the writers.
+void writers_outrun_a_keeper_that_is_bound_by_round_trips(Stage& stage) {
+  stage.keeper().threads().back()->turn_cost = 30ms;
+  const Geometry geometry = stage.view().geometry();
+  Flood flood(stage, 5, 4, 400);  // Each put fills a unit of the log.
+  stage.world.run_for(2s);
+  const auto puts = [&] { return std::reduce(flood.applied().begin(), flood.applied().end()); };
+  const uint64_t before = puts();
+  uint64_t folds = 0;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "checkpoints written") ++folds;
+    if (name == "segment cleaned") --folds;
+  });
+  stage.world.run_for(10s);
+  const uint64_t bytes_per_fold = (puts() - before) * geometry.log_unit_bytes / std::max<uint64_t>(folds, 1);
+  expect(bytes_per_fold > geometry.log_bytes / 5,
+         fmt::format("a fold made room for {} bytes", bytes_per_fold));
+  flood.stop();
+}
+
 void put_large_values(Stage& stage, ClientProcess& client) {
   for (char fill = 'a'; fill < 'f'; ++fill) {
     Request put = putting(std::string(kMaxKeyBytes, 'k'), std::string(600, fill));
@@ -146,6 +169,10 @@ std::vector<Story> overload_stories() {
   return {
       {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
+      {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
+       writers_outrun_a_keeper_that_is_bound_by_round_trips,
+       {},
+       {}},
       {"ALargeValueGetsThroughAFloodOfSmallOnes", a_large_value_gets_through_a_flood_of_small_ones, cast, {}},
       {"DeadClientsLeaveNoRunForALargeValue",
        dead_clients_leave_no_run_for_a_large_value,

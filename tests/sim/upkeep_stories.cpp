@@ -175,6 +175,42 @@ void a_keeper_dies_as_it_records_a_rebuilt_block(Stage& stage) {
   stage.await_whole();
 }
 
+// The keeper is about to change the table of segments at that probe.
+void expect_the_home_to_change_last(Stage& stage, std::string_view probe) {
+  stage.until_probe(probe);
+  const std::vector<Segment> before = segments(stage);
+  const auto changed = [&] {
+    return !std::ranges::equal(segments(stage), before, {}, &Segment::columns, &Segment::columns);
+  };
+  stage.hold(stage.keeper(), stage.standby());
+  expect(!stage.world.run_until(changed, 50ms), "the home's table waits for the standby's");
+  stage.release(stage.keeper(), stage.standby());
+  expect(stage.world.run_until(changed, 50ms), "the home's table follows the standby's");
+}
+
+void the_standby_is_slow_to_record_a_rebuilt_block(Stage& stage) {
+  stage.client("sword").leave();
+  stage.until_folded();
+  stage.image().server(segments(stage).front().columns.front().member)->kill();
+  expect_the_home_to_change_last(stage, "block moved");
+}
+
+void the_standby_is_slow_to_erase_a_cleaned_segment(Stage& stage) {
+  stage.put_some(2);
+  stage.until_folded();
+  stage.replace_keeper();
+  expect_the_home_to_change_last(stage, "segment cleaned");
+}
+
+void a_write_falls_between_two_reports(Stage& stage) {
+  const char* report = &stage.home().region()[Directory(stage.view().geometry()).report(0)];
+  stage.world.run_for(1s);
+  stage.client("sword");
+  const int64_t written_ms = stage.keeper().machine.wall_ms();
+  stage.await("a report is newer", [&] { return load<Report>(report).written_at_ms > written_ms; });
+  expect(load<Report>(report).log_bytes > 0, "a report that is newer than a write counts it in the log");
+}
+
 void etcd_is_restored_before_the_servers_hear_of_an_edit(Stage& stage) {
   const Etcd::Disk backup = stage.etcd.disk();
   for (const ServerProcess& server : stage.servers) stage.hold(stage.keeper(), server);
@@ -487,6 +523,15 @@ std::vector<Story> upkeep_stories() {
        a_keeper_dies_as_it_records_a_rebuilt_block,
        {.fold_age_ms = 500},
        {"home_table_first"}},
+      {"TheStandbyIsSlowToRecordARebuiltBlock",
+       the_standby_is_slow_to_record_a_rebuilt_block,
+       {.servers = 7, .fold_age_ms = 10},
+       {}},
+      {"TheStandbyIsSlowToEraseACleanedSegment",
+       the_standby_is_slow_to_erase_a_cleaned_segment,
+       kFolding,
+       {}},
+      {"AWriteFallsBetweenTwoReports", a_write_falls_between_two_reports, {}, {}},
       {"AShardIsToMoveToAGroupThatIsOutOfReach", a_shard_is_to_move_to_a_group_that_is_out_of_reach, {}, {}},
       {"TheReplyIsLostToTheCommitThatStartsAMove",
        the_reply_is_lost_to_the_commit_that_starts_a_move,
