@@ -15,7 +15,7 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 | Without etcd, a keeper that reached few servers put two columns in one rack. | Segment lost, 1 in 300 of `full` | Wait while the view names a better server. | none |
 | The cleaner narrowed wide segments until the segment table was full. | Folding stopped for good, 1 in 300 of `full` | Narrow only while entries are spare. | none |
 | etcd lost its disk before a shard had moved to its new group, and the keeper created the shard again, empty. | A log that was never folded, 1 in 3,500 | Ask every group before creating a shard. | `EtcdIsLostBeforeAShardHasMovedToItsNewGroup` |
-| A keeper died after recording a rebuilt block on the home alone. Status said whole, and two more crashes lost a segment. | Never whole again, 1 in 25,000 | Standbys first. | `AKeeperDiesAsItRecordsARebuiltBlock` |
+| A keeper died after recording a rebuilt block on the home alone. Status said whole, and two more crashes lost a segment. | Never whole again, 1 in 25,000 | Standbys first. | `AKeeperDiesAsItRecordsARebuiltBlock`, `TheStandbyIsSlowToRecordARebuiltBlock` |
 | The commit that began a move dropped the old group's empty servers. Its reply was lost, and the keeper folded onto them. No crash was needed. | Never whole again, 1 in 25,000 | Drop only what the committed view no longer uses. | `TheReplyIsLostToTheCommitThatStartsAMove` |
 | Status could call a server drained while one shard had not heard of the drain. | Reading the code after that | It holds data until all have. | none |
 | A slow write whose own expiry passed on the way wrote nothing, so its value vanished early. | The checker, 1 in 8,000 seeds of `changes` | Judge by the clock at the write's start. | `AValueExpiresWhileItsPutIsSlow` |
@@ -31,7 +31,7 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 | A worker spun inside one turn while a block waited to be moved. | The CPU limit | It always lets a turn pass. |
 | A dropped copy was never freed: after a move that added none, and when its server came back while etcd was away. | The count of extents | Sweep after every new view. |
 | A server that went silent while the index grew counted as full. | A false `TESSERA_FULL` | Survey first. |
-| A cleaned segment with a lost column was erased on the home alone. An heir brought it back, unreadable, and the cluster was never whole again. | 1 in 1,500 seeds of `changes` | Erase on the standbys first. |
+| A cleaned segment with a lost column was erased on the home alone. An heir brought it back, unreadable, and the cluster was never whole again. | 1 in 1,500 seeds of `changes` | Erase on the standbys first: `TheStandbyIsSlowToEraseACleanedSegment`. |
 | recover-etcd waited for ever for servers that had just been drained and removed. | Changes that never ended | It does not count them. |
 | After etcd was restored, keepers ignored edits of the spec, or were deposed for ever without saying why. | Changes that never ended | Recovery always jumps the serial and the term. |
 
@@ -83,10 +83,13 @@ Each round fixed what the last had found. From the third on, the operator also r
 | A false `TESSERA_FULL` while a shard's new group was out of reach. | That room is unknown, not zero. | `AShardIsToMoveToAGroupThatIsOutOfReach` |
 | Unknown outcomes with no fault: a cut dropped replies that were yet to be sent. | They are sent, and then the notice. | `AClientIsCutWhileItsRepliesWait` |
 | The same: a client hung up on a server that another shard had left. | Only on one that is down. | `AnotherShardLeavesTheServerOfAWrite` |
-| A client slower than `open_chunk_ms` was cut before every write. | Cuts that recur wait up to eight times as long. | `AClientIsSlowerThanAChunkMayStayOpen` |
+| A client slower than `open_chunk_ms` was cut before every write. | Cuts that recur wait up to eight times as long. | `AClientIsSlowAtEveryStep` |
+| Unknown outcomes: a publish whose CAS was answered counted as unanswered, if the READ behind it was not. | The CAS's answer settles it. | `AConnectionEndsBehindACasThatSwapped`, `AConnectionEndsBehindACasThatWasBeaten` |
+| With no fault, a put waited out its deadline behind a keeper that took 200 ms for each small fold. | A paced fold takes a third of the log. | `WritersOutrunAKeeperThatIsBoundByRoundTrips` |
+| An unknown outcome with no replay: a client hung up on a write's home, because another shard held that server to be down. | It hangs up on another shard's home only if that stalls. | `AnotherShardHoldsTheHomeOfAWriteToBeDown`, `TheHomeThatOnlyAnotherShardHasDroppedIsSilent` |
 
-**Open.** In one seed of `changes` on 17c10bb, a write ended as unknown 9 ms after the faults had stopped, with no replay. Probably its
-client had only just learned that another shard held the write's home to be down, and hung up on it.
+The last was one seed of `changes` on 17c10bb, where a write ended as unknown 9 ms after the faults had stopped. The cause is inferred:
+the story gave the same outcome before the fix, but that seed was not traced.
 
 Three of the fixes had bugs of their own, which the next round found: a keeper that the servers would not vouch for never claimed
 again, the wait for witnesses counted a member that status had never seen as up, and the new sweep freed a copy that the published view named.

@@ -1,5 +1,6 @@
 #include "store/cluster.h"
 
+#include "base/check.h"
 #include "store/views.h"
 
 namespace tessera {
@@ -125,6 +126,27 @@ void Cluster::look_if_stalled() {
       return;
     }
   });
+}
+
+// Hanging up would leave the other shard's publishes in doubt, and a server that answers holds nobody up.
+void Cluster::drop(Peer& peer, const Shard& from) {
+  const auto has_it_as_home = [&](const auto& shard) {
+    if (shard == nullptr || shard.get() == &from || shard->view().copies.empty()) return false;
+    const Member* home = shard->view().member(shard->view().copies.front().member);
+    return home != nullptr && home->up && home->address == peer.address();
+  };
+  const Link* link = peer.current();
+  if (link == nullptr || link->failed() || link->quiet_since(env_.now() - kStalled) ||
+      std::ranges::none_of(shards_, has_it_as_home))
+    return peer.hang_up();
+  TESSERA_PROBE("dropped server is another shard's home");
+  tasks_.spawn(hang_up_if_it_stalls(peer));
+}
+
+Task<> Cluster::hang_up_if_it_stalls(Peer& peer) {
+  peer.current()->flush();
+  co_await sleep_for(env_, kStalled);
+  if (peer.current()->quiet_since(env_.now() - (kStalled / 2))) peer.hang_up();
 }
 
 Task<> Cluster::await_missing_shard() {

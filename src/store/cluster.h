@@ -21,6 +21,8 @@ class Cluster {
   Time look_for_views(const Shard& troubled);
   // Does so if a server has owed a reply for a while.
   void look_if_stalled();
+  // Hangs up on a server that a shard holds to be down, unless it answers and is the home of another.
+  void drop(Peer& peer, const Shard& from);
 
   // Null if none of its servers has answered.
   Shard* shard(uint32_t number) { return shards_[number].get(); }
@@ -57,6 +59,7 @@ class Cluster {
   const Member* pick_informant(const View& view);
   void start_asking(const std::string& address);
   Task<> ask(std::string address);
+  Task<> hang_up_if_it_stalls(Peer& peer);
   void adopt(View view);
   Verdict explain() const;
 

@@ -31,7 +31,7 @@ void Shard::adopt(View view) {
     // One that this shard has merely left may have another shard's write in flight.
     const bool left =
         view.member_at(peer->address()) == nullptr && view.spec.find(peer->address()) != nullptr;
-    if (!view.is_up(member) && !left) peer->hang_up();
+    if (!view.is_up(member) && !left) cluster_.drop(*peer, *this);
   }
   view_ = std::move(view);
   const auto peer_of = [&](const Member& member) {

@@ -1,3 +1,4 @@
+#include "sim/probes.h"
 #include "stories.h"
 
 namespace tessera::sim {
@@ -124,11 +125,85 @@ void a_client_is_cut_while_its_replies_wait(Stage& stage) {
   });
 }
 
-void another_shard_leaves_the_server_of_a_write(Stage& stage) {
-  ClientProcess& ann = stage.client("", 5s);
-  std::array<std::string, 2> keys;  // One of each shard.
+// Of the replies to Ann's publish, those to the append and the CAS arrive, and that to the READ does not.
+void lose_the_reply_behind_the_cas(Stage& stage, ClientProcess& ann) {
+  constexpr size_t kUpToTheRead = 1 + 1 + kWordBytes;
+  const size_t window = std::exchange(stage.network.weather.window_bytes, 1);
+  size_t sent = 0;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from == &stage.home().machine && &to == &ann.machine) sent += bytes.size();
+  };
+  stage.await("the READ is being answered", [&] { return sent > kUpToTheRead; });
+  stage.hold(stage.home(), ann);
+  stage.network.on_send = nullptr;
+  stage.network.weather.window_bytes = window;
+}
+
+void a_connection_ends_behind_the_answer_to_a_cas(Stage& stage, bool beaten) {
+  const Request increment{.op = TESSERA_INCREMENT, .key = "gold", .delta = 1};
+  ClientProcess& ann = stage.client();
+  ClientProcess& bo = stage.client();
+  const auto hide_it = [&] {
+    for (int more = 0; more < 2; ++more) stage.finish(stage.start(bo, increment));
+  };
+  stage.finish(stage.start(bo, increment));
+  const auto slow = stall_after_logging(stage, ann, increment);
+  if (beaten) hide_it();
+  stage.release(ann, stage.home());
+  lose_the_reply_behind_the_cas(stage, ann);
+  if (!beaten) hide_it();
+  stage.world.run_for(1500ms);
+  stage.release(stage.home(), ann);
+  expect(stage.finish(slow).status == TESSERA_OK, "the answer to the CAS tells the write's fate");
+}
+
+// One of each of two shards.
+std::array<std::string, 2> two_keys(const Stage& stage) {
+  std::array<std::string, 2> keys;
   for (std::string key = "a"; keys[0].empty() || keys[1].empty(); key += 'a')
     keys[KeyHash(key, stage.view().geometry().hash_seed).shard(2)] = key;
+  return keys;
+}
+
+// Only the keeper of shard 1 is cut off from the home that both shards have.
+void drop_the_home_from_shard_1(Stage& stage) {
+  KeeperProcess& second = stage.add_keeper();
+  stage.await("each keeper has a shard", [&] { return stage.views().at(1).keeper.starts_with("k1"); });
+  stage.world.run_for(1s);
+  const std::string home = stage.copy_servers(0).at(0);
+  expect(stage.copy_servers(1).at(0) == home, "the story has one home for both shards");
+  stage.keepers.front().machine.pause();
+  stage.hold(second, stage.home());
+  stage.await("shard 1 has a new home",
+              [&] { return stage.views().at(1).active && stage.copy_servers(1).at(0) != home; });
+  stage.world.run_for(1ms);
+  expect(stage.view().active && stage.copy_servers(0).at(0) == home, "the story left shard 0 alone");
+}
+
+void another_shard_holds_the_home_of_a_write_to_be_down(Stage& stage) {
+  const std::array keys = two_keys(stage);
+  ClientProcess& ann = stage.client("", 5s);
+  drop_the_home_from_shard_1(stage);
+  hide_an_increment(stage, ann, keys[0], [&] {
+    stage.start(ann, {.key = keys[1]});
+    stage.world.run_for(10ms);
+  });
+}
+
+void the_home_that_only_another_shard_has_dropped_is_silent(Stage& stage) {
+  const std::array keys = two_keys(stage);
+  ClientProcess& ann = stage.client(keys[1], 5s);
+  drop_the_home_from_shard_1(stage);
+  stage.hold(stage.home(), ann);
+  const Duration start = stage.world.now();
+  stage.get(ann, keys[1]);
+  expect(stage.world.now() - start < 250ms, "a get does not wait out the silence of a dropped server");
+  stage.release(stage.home(), ann);
+}
+
+void another_shard_leaves_the_server_of_a_write(Stage& stage) {
+  ClientProcess& ann = stage.client("", 5s);
+  const std::array keys = two_keys(stage);
   hide_an_increment(stage, ann, keys[0], [&] {
     const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
                            &stage.add_server({.group = 1})};
@@ -148,6 +223,22 @@ void a_client_is_slower_than_a_chunk_may_stay_open(Stage& stage) {
   stage.await("it has opened", [&] { return ann.is_open(); });
   expect(stage.finish(stage.start(ann, putting("sword", "sharp"))).status == TESSERA_OK,
          "its put is applied");
+}
+
+// No try is quick by luck, as one of a client that polls at random may be.
+void a_client_is_slow_at_every_step(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  const auto put = stage.start(ann, putting("sword", "sharp"));
+  int cuts = 0;
+  const ProbeWatch watch([&](std::string_view name) { cuts += name == "client cut for an open chunk"; });
+  while (!put->has_value()) {
+    stage.world.run_for(10us);
+    ann.machine.pause();
+    stage.world.run_for(70ms);
+    ann.machine.resume();
+  }
+  expect(stage.finish(put).status == TESSERA_OK, "its put is applied");
+  expect(cuts > 0, "the story had the client cut");
 }
 
 void a_shard_fills_while_puts_wait_for_the_log(Stage& stage) {
@@ -409,9 +500,29 @@ std::vector<Story> write_stories() {
   return {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
       {"AClientIsCutWhileItsRepliesWait", a_client_is_cut_while_its_replies_wait, {.open_chunk_ms = 150}, {}},
+      {"AConnectionEndsBehindACasThatSwapped",
+       [](Stage& stage) { a_connection_ends_behind_the_answer_to_a_cas(stage, false); },
+       {},
+       {}},
+      {"AConnectionEndsBehindACasThatWasBeaten",
+       [](Stage& stage) { a_connection_ends_behind_the_answer_to_a_cas(stage, true); },
+       {},
+       {}},
+      {"AnotherShardHoldsTheHomeOfAWriteToBeDown",
+       another_shard_holds_the_home_of_a_write_to_be_down,
+       {.shards = 2},
+       {}},
+      {"TheHomeThatOnlyAnotherShardHasDroppedIsSilent",
+       the_home_that_only_another_shard_has_dropped_is_silent,
+       {.shards = 2},
+       {}},
       {"AnotherShardLeavesTheServerOfAWrite", another_shard_leaves_the_server_of_a_write, {.shards = 2}, {}},
       {"AClientIsSlowerThanAChunkMayStayOpen",
        a_client_is_slower_than_a_chunk_may_stay_open,
+       {.fold_age_ms = 10, .open_chunk_ms = 60},
+       {}},
+      {"AClientIsSlowAtEveryStep",
+       a_client_is_slow_at_every_step,
        {.fold_age_ms = 10, .open_chunk_ms = 60},
        {}},
       {"AShardFillsWhilePutsWaitForTheLog",
