@@ -38,3 +38,32 @@ buffer was 4% of that, and was left.
 **Wrong guesses.** That a writer waited for its own abandoned claim: marking those changed nothing, because releases bring back
 other writers' claims. That moving several blocks at once had gained nothing: a block interrupted by the prober's verdict waited a
 second for the next plan, which hid the gain.
+
+## The waits of 8 s in `tessera chaos`
+
+**Problem.** Campaigns kept showing a longest wait near 8 s, of a promised 10. The histories of every round that waited over 4.5 s were
+kept, and laid beside the faults and the keepers' logs. The first four minutes at 4+1 and 4+2 gave waits of 7.8 and 7.5 s, alike:
+
+| part of the 7.8 s | s | whose |
+|---|---|---|
+| etcd, a keeper and the home are killed, and stay down | 2.1 | the fault's |
+| etcd starts, and elects itself | 1.8 | etcd's |
+| The restarted keeper shares the shards with its own dead predecessor, until that one's lease lapses | 3.6 | Tessera's |
+| The failover, and the requests that waited | 0.2 | Tessera's |
+
+A lease of 2 s lasts 3.6 because an etcd that restarts renews every lease, adds its election timeout, and looks for lapsed ones twice
+a second, and a keeper looks every 0.6 s. With the longest holds and pauses that the campaign can draw, the sum would pass 9 s.
+
+The same lease explains a new keeper that took 3 s too long while `m` servers were silent. With two of 4+2 frozen and both keepers
+restarted, all shards had noted the loss after 2.3 to 2.9 s, in five runs. They now have after 0.52 to 0.54 s, of which 0.4 is the silence.
+
+| option | gain | verdict |
+|---|---|---|
+| **Of two keepers with one name, the one that wrote to etcd last counts** | All 3.6 s, and the shards change hands once instead of twice | Chosen. A keeper that finds itself passed over, and so is alive, lists itself under a name of its own. |
+| Keepers count each other's heartbeats, and do not go by leases | 1.6 s, also for a keeper that stays dead | Not built. Each heartbeat would be a write to etcd's disk. |
+| A shorter election timeout for the etcd of `tessera up` | Up to 2 s in campaigns | No: it would help no real cluster. |
+
+**What remains.** A keeper that stays dead costs its lease: up to 3.1 s, or 4.1 s from when etcd is back.
+
+**Wrong guess.** That the new keeper waited for the silent servers to vouch for its view. It stops waiting at the prober's verdict, as
+`AKeeperIsReplacedWhileTwoServersAreSilent` shows. The stories of the change are `AKeeperRestartsWhileEtcdIsDown` and `TwoKeepersHaveOneName`.

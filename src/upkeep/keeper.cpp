@@ -23,6 +23,15 @@ struct Presence {
   void fields(auto& io) { io(suspects); }
 };
 
+// A keeper that starts under the name of another is taken for its restart, and need not wait for the old
+// lease. That lasts longest when it matters most: an etcd that restarts renews every lease.
+bool is_succeeded(const Coordinator::Entry& keeper, const std::vector<Coordinator::Entry>& entries) {
+  const auto name = [](std::string_view key) { return key.substr(0, key.rfind('#')); };
+  return std::ranges::any_of(entries, [&](const Coordinator::Entry& other) {
+    return other.revision > keeper.revision && name(other.key) == name(keeper.key);
+  });
+}
+
 }  // namespace
 
 class Keeper::Impl {
@@ -32,6 +41,7 @@ class Keeper::Impl {
         coordinator_(coordinator),
         host_(host),
         settings_{settings.name + "#" + std::to_string(env.random() % 1000000), std::move(settings.secret)},
+        listed_as_(settings_.name),
         wake_(env),
         prober_(env, settings_.secret, [this] { on_suspects_changed(); }) {
     tasks_.spawn(run());
@@ -48,7 +58,7 @@ class Keeper::Impl {
       Presence mine;
       for (const auto& [address, suspicion] : prober_.suspects()) mine.suspects.push_back(address);
       const bool announced =
-          co_await coordinator_.announce(kKeeperPrefix + settings_.name, archive::encode(mine), kPresenceTtl);
+          co_await coordinator_.announce(kKeeperPrefix + listed_as_, archive::encode(mine), kPresenceTtl);
       const auto entries = announced ? co_await coordinator_.list(kControlPrefix) : std::nullopt;
       if (std::exchange(starting_, false) || in_touch_ != entries.has_value()) {
         host_.log(entries ? Severity::kInfo : Severity::kError,
@@ -56,6 +66,7 @@ class Keeper::Impl {
                           : "out of touch with etcd, so no view can change: " + coordinator_.last_error());
       }
       in_touch_ = entries.has_value();
+      if (entries && make_way_for_namesake(*entries)) continue;
       if (entries) learn(*entries);
       const bool undecided = post_outlook();
       if (entries && spec_) share_shards(mine);
@@ -66,17 +77,27 @@ class Keeper::Impl {
     }
   }
 
+  // One that is taken for dead lists itself again, under a name that includes its suffix and so is its own.
+  bool make_way_for_namesake(const std::vector<Coordinator::Entry>& entries) {
+    const auto mine = std::ranges::find(entries, kKeeperPrefix + listed_as_, &Coordinator::Entry::key);
+    if (listed_as_ != settings_.name || mine == entries.end() || !is_succeeded(*mine, entries)) return false;
+    host_.log(Severity::kInfo, "another keeper has started under this one's name; both go on");
+    listed_as_ += '#';
+    return true;
+  }
+
   void learn(const std::vector<Coordinator::Entry>& entries) {
     others_.clear();
     const uint64_t serial_before = std::exchange(stored_serial_, 0);
     const bool marked_before = std::exchange(mark_, "") == kDoubted;
-    for (const auto& [key, value, revision] : entries) {
+    for (const Coordinator::Entry& entry : entries) {
+      const auto& [key, value, revision] = entry;
       if (key == kSpecKey) {
         learn_spec(value);
       } else if (key == kDoubtKey) {
         mark_ = value;
       } else if (auto presence = archive::decode<Presence>(value);
-                 presence && key != kKeeperPrefix + settings_.name) {
+                 presence && key != kKeeperPrefix + listed_as_ && !is_succeeded(entry, entries)) {
         others_[key.substr(std::string_view(kKeeperPrefix).size())] = std::move(*presence);
       }
     }
@@ -141,7 +162,7 @@ class Keeper::Impl {
   // Every keeper works out the same division. Two that briefly disagree are kept apart by their terms.
   void share_shards(const Presence& mine) {
     std::map<std::string, Presence> keepers = others_;
-    keepers[settings_.name] = mine;
+    keepers[listed_as_] = mine;
     const auto blind_to = [&](const auto& keeper) { return most_in_one_group(keeper.second.suspects); };
     const size_t fewest = blind_to(*std::ranges::min_element(keepers, {}, blind_to));
     // One that is cut off from servers that others reach should leave the work to them.
@@ -155,7 +176,7 @@ class Keeper::Impl {
       if (env_.now() - since >= kToCatchUp) keepers.erase(name);
     }
 
-    const auto rank = static_cast<size_t>(std::distance(keepers.begin(), keepers.find(settings_.name)));
+    const auto rank = static_cast<size_t>(std::distance(keepers.begin(), keepers.find(listed_as_)));
     for (uint32_t shard = 0; shard < spec_->geometry.shards; ++shard) {
       if (shard % keepers.size() != rank) {
         workers_.erase(shard);
@@ -171,6 +192,7 @@ class Keeper::Impl {
   Coordinator& coordinator_;
   KeeperHost& host_;
   const KeeperSettings settings_;
+  std::string listed_as_;  // In etcd.
   Board board_;
   Signal wake_;
   Prober prober_;

@@ -97,6 +97,62 @@ void a_silent_server_holds_up_only_its_own_gets(Stage& stage) {
   }
 }
 
+void expect_service_without(Stage& stage, const std::vector<ServerProcess*>& lost, Duration limit) {
+  const auto serves = [&](const auto& entry) {
+    const auto has_copy = [&](const ServerProcess* server) {
+      return std::ranges::count(stage.copy_servers(entry.first), server->role.address) != 0;
+    };
+    return entry.second.active && std::ranges::none_of(lost, has_copy);
+  };
+  const Duration start = stage.world.now();
+  stage.await("every shard has failed over", [&] { return std::ranges::all_of(stage.views(), serves); });
+  const Duration took = stage.world.now() - start;
+  expect(took < limit, fmt::format("the shards are served in time, and not after {} ms", took / 1ms));
+}
+
+// There are two shards, so one would fall to the dead keeper whichever of them is listed first.
+void a_keeper_restarts_while_etcd_is_down(Stage& stage) {
+  stage.put_some();
+  ServerProcess& home = stage.home();
+  stage.etcd.machine().pause();
+  stage.keeper().kill();
+  home.kill();
+  stage.world.run_for(2s);
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  stage.keeper().start();
+  expect_service_without(stage, {&home}, 500ms);
+}
+
+void two_keepers_have_one_name(Stage& stage) {
+  stage.put_some();
+  const std::string name = stage.keeper().machine.name;
+  stage.keepers.emplace_back(stage.network.add_machine(name), stage.etcd).start();
+  stage.world.run_for(3s);
+  const std::map<uint32_t, View> settled = stage.views();
+  expect(settled.at(0).keeper != settled.at(1).keeper, "each has a shard");
+  // Both now announce a suspect, and later take it back.
+  Machine& bystander = stage.bystanders().front()->machine;
+  bystander.pause();
+  stage.world.run_for(3s);
+  bystander.resume();
+  stage.world.run_for(3s);
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == settled.at(shard).term, "no shard changes hands again");
+}
+
+// The lease lapses within 2.5 s, and a keeper looks every 0.6 s.
+void a_keeper_is_replaced_while_two_servers_are_silent(Stage& stage) {
+  tolerate_silence(stage, 400);
+  stage.put_some();
+  const std::vector lost{&stage.home(),
+                         stage.world.dice.one_in(2) ? &stage.standby() : stage.bystanders()[0]};
+  for (ServerProcess* server : lost) server->machine.pause();
+  stage.replace_keeper();
+  expect_service_without(stage, lost, 3500ms);
+  for (ServerProcess* server : lost) server->machine.resume();
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -111,6 +167,13 @@ std::vector<Story> wait_stories() {
       {"ClaimsPileUpWhileAStandbyIsSilent",
        claims_pile_up_while_a_standby_is_silent,
        {.open_chunk_ms = 30000},
+       {}},
+
+      {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
+      {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
+      {"AKeeperIsReplacedWhileTwoServersAreSilent",
+       a_keeper_is_replaced_while_two_servers_are_silent,
+       {.m = 2, .servers = 6, .shards = 2},
        {}},
   };
 }
