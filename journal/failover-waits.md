@@ -67,3 +67,17 @@ restarted, all shards had noted the loss after 2.3 to 2.9 s, in five runs. They 
 
 **Wrong guess.** That the new keeper waited for the silent servers to vouch for its view. It stops waiting at the prober's verdict, as
 `AKeeperIsReplacedWhileTwoServersAreSilent` shows. The stories of the change are `AKeeperRestartsWhileEtcdIsDown` and `TwoKeepersHaveOneName`.
+
+## A keeper that gets no replies from etcd
+
+**Problem.** A keeper whose requests reach etcd, but whose replies are lost, can change no view. Its blind renewals still kept its lease
+alive, so nobody took its shards. It was found by reading why a campaign's wait had ended when it did. With the real etcd a call gives up
+after 2 s, just as the lease ends, so it is a race: 1 failover of 12 took 6.4 s, and the others 3.1 to 4.2. In the simulator a call gives up
+after 1 s, as it does for each member of a larger etcd, and the shards never failed over.
+
+| option | verdict |
+|---|---|
+| **After a failed call, read something before renewing** | Chosen. All of 24 real failovers took 3.1 to 4.3 s. It costs one round trip when etcd returns. |
+| Pause before the next try | It closes the race only while a call's limit is as long as the lease. |
+
+The story is `AKeeperIsHeardByEtcdButGetsNoReplies`.

@@ -57,8 +57,10 @@ class Keeper::Impl {
       suspects_changed_ = false;
       Presence mine;
       for (const auto& [address, suspicion] : prober_.suspects()) mine.suspects.push_back(address);
-      const bool announced =
-          co_await coordinator_.announce(kKeeperPrefix + listed_as_, archive::encode(mine), kPresenceTtl);
+      // If only etcd's replies are lost, renewals would keep the shards from the keepers that can act.
+      const bool hears = in_touch_ || starting_ || (co_await coordinator_.list(kDoubtKey)).has_value();
+      const bool announced = hears && co_await coordinator_.announce(kKeeperPrefix + listed_as_,
+                                                                     archive::encode(mine), kPresenceTtl);
       const auto entries = announced ? co_await coordinator_.list(kControlPrefix) : std::nullopt;
       if (std::exchange(starting_, false) || in_touch_ != entries.has_value()) {
         host_.log(entries ? Severity::kInfo : Severity::kError,

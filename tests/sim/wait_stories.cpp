@@ -153,6 +153,18 @@ void a_keeper_is_replaced_while_two_servers_are_silent(Stage& stage) {
   for (ServerProcess* server : lost) server->machine.resume();
 }
 
+void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& deaf = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  stage.network.block(stage.etcd.machine(), deaf.machine);
+  ServerProcess& home = stage.home();
+  home.kill();
+  // Its last renewal comes within a heartbeat.
+  expect_service_without(stage, {&home}, 4s);
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -171,6 +183,10 @@ std::vector<Story> wait_stories() {
 
       {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
       {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
+      {"AKeeperIsHeardByEtcdButGetsNoReplies",
+       a_keeper_is_heard_by_etcd_but_gets_no_replies,
+       {.shards = 2},
+       {}},
       {"AKeeperIsReplacedWhileTwoServersAreSilent",
        a_keeper_is_replaced_while_two_servers_are_silent,
        {.m = 2, .servers = 6, .shards = 2},
