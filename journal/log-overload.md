@@ -63,3 +63,22 @@ kept coming. A dozen of those leave a 32 MiB log no run of 4 MiB, and a reservat
 | A second line, so that small writes pass a large one | Not built. It would spare the small writes, and not the large one. |
 
 The story is `DeadClientsLeaveNoRunForALargeValue`.
+
+## Large writes in each other's way
+
+With no fault, a 4 MiB put was seen to wait 3.1 s for a run. To find out why, each try that came after 100 ms printed the reservation and
+what lay in it. The load was 12 recorders of values from 2 to 4 MiB and three of small ones, on six cores that ran two campaigns as well.
+
+No chunk was cut, and no pace was set. A wait was a series of small setbacks: a race lost for a run that looked free, the reservation
+lost to another large writer, and a small chunk that was taken inside the run just before it was reserved, and stayed open. Where the
+processors were saturated, a try took up to 300 ms, and the longest wait for a run was 2.3 s.
+
+| option | wait for a run, in three runs of 15 s: p99 | longest |
+|---|---|---|
+| **As it is** | 515 to 659 ms | 0.95 to 1.74 s |
+| A large frame reserves at its first miss after 10 ms, and not at its fourth | 438 to 709 ms | 0.79 to 1.50 s |
+| Choose the run afresh at every fourth try, and prefer open chunks that are large, which close soonest | 514 to 607 ms | 1.06 to 1.70 s |
+| Both | 541 to 655 ms | 1.10 to 1.29 s |
+
+None stands out from the noise, so none was kept. The log has room for only 15 values of 2 MiB, so the likelier remedy is a larger
+`--log-size`, which was not measured.
