@@ -28,6 +28,7 @@ change with the code, so none is given: the stories in `tests/sim` keep the case
 |---|---|---|
 | An interrupted move left a record in two places, and cleaning copied both for ever: 165,000 segments in one run. | Logs that never drained; a profile | Copy only the one that the live slot points at. |
 | Folding took the last segment, and the cleaner could never make room. | Requests that never ended | Folding leaves a reserve, and cleaning may reopen a segment. |
+| Cleaning took the segment table's last entry and was interrupted. Folding reopened that segment and filled it, and nothing could be freed again. | A write that outlasted its deadline, in one seed of the `full` profile; a print of who wrote to which segment | Folding reopens nothing while the table is full (`FoldingLeavesTheLastSegmentToCleaning`). Sparing every kind of reserve would also stop folds while servers are out, and was not tried. |
 | A worker spun inside one turn while a block waited to be moved. | The CPU limit | It always lets a turn pass. |
 | A dropped copy was never freed: after a move that added none, and when its server came back while etcd was away. | The count of extents | Sweep after every new view. |
 | A server that went silent while the index grew counted as full. | A false `TESSERA_FULL` | Survey first. |

@@ -105,6 +105,8 @@ std::optional<Segment> Packer::plan_segment(uint64_t record_bytes) const {
 // stripe has been cut since.
 SegmentState* Packer::reopen_segment(uint64_t record_bytes) {
   const Geometry& geometry = tenure_.geometry();
+  // Only cleaning takes the table's last entry. If it was interrupted, it needs that room to free another.
+  if (reserve_ == Reserve::kLeave && segments_.all().size() >= geometry.max_segments) return nullptr;
   SegmentState* best = nullptr;
   uint64_t most_room = record_bytes - 1;
   for (auto& [id, state] : segments_.all()) {
