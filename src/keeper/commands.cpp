@@ -20,6 +20,7 @@ namespace {
 struct Options {
   std::string name;
   std::string metrics;
+  uint32_t writers_per_home = KeeperSettings{}.writers_per_home;
 };
 
 std::string host_name() {
@@ -87,7 +88,8 @@ class Monitor {
 void serve_until_signalled(net::Loop& loop, Coordinator& coordinator, int signals, const Config& config,
                            const Options& options) {
   ThreadHost host(config);
-  const Keeper keeper(loop, coordinator, host, {options.name, config.client.secret});
+  const Keeper keeper(loop, coordinator, host,
+                      {options.name, config.client.secret, options.writers_per_home});
   std::optional<Monitor> monitor;
   if (!options.metrics.empty()) {
     try {
@@ -155,6 +157,10 @@ void add_commands(CLI::App& app) {
       });
   command.add_option("--metrics", options->metrics, "Serve /metrics and /health there")
       ->type_name("HOST:PORT");
+  command
+      .add_option("--writers-per-home", options->writers_per_home,
+                  "Raise `homes` when more clients than this write for each home; 0 never does")
+      ->capture_default_str();
   command.callback([options] { run(*options); });
 }
 

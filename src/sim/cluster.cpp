@@ -55,9 +55,7 @@ void Cluster::create() {
   if (const Failure failure = run(create_cluster(operator_thread, *coordinator, spec, kSecret))) {
     throw Violation("cannot create the cluster: " + *failure);
   }
-  while (keepers.size() < layout.keepers) {
-    keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd).start();
-  }
+  while (keepers.size() < layout.keepers) add_keeper();
   await_whole();
 }
 
@@ -71,6 +69,12 @@ ServerProcess& Cluster::add_server(ServerSpec role) {
 
 ServerProcess& Cluster::server(const std::string& address) {
   return *std::ranges::find(servers, address, [](const ServerProcess& each) { return each.machine.name; });
+}
+
+KeeperProcess& Cluster::add_keeper() {
+  keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd, layout.writers_per_home)
+      .start();
+  return keepers.back();
 }
 
 ClientProcess& Cluster::add_client(ClientSettings settings) {

@@ -12,6 +12,7 @@ struct Layout {
   uint64_t region_bytes = 0;
   size_t turn_bytes = 0;
   uint32_t keepers = 0;
+  uint32_t writers_per_home = 0;
   Weather weather;
 };
 
@@ -27,6 +28,7 @@ class Cluster {
   // Running, but not yet in the spec.
   ServerProcess& add_server(ServerSpec role);
   ServerProcess& server(const std::string& address);
+  KeeperProcess& add_keeper();
   ClientProcess& add_client(ClientSettings settings = {});
   ClientSettings with_addresses(ClientSettings settings = {}) const;
 

@@ -49,6 +49,7 @@ Layout draw_layout(Dice& dice) {
   return {.spec = draw_spec(dice),
           .turn_bytes = dice.pick({64U, 256U, 2048U, 16384U, 16384U}),
           .keepers = dice.pick({1U, 2U, 2U, 3U}),
+          .writers_per_home = dice.pick({0U, 0U, 1U, 2U}),
           .weather = {.latency = dice.any_scale(5us, 200us),
                       .split_odds = dice.pick({0U, 3U, 20U}),
                       .lag_odds = dice.pick({0U, 10U, 50U, 500U}),

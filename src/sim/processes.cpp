@@ -66,7 +66,7 @@ void KeeperProcess::build() {
   threads_ = {&thread()};
   coordinator_ = etcd_.connect(thread());
   keeper_.emplace(thread(), *coordinator_, static_cast<KeeperHost&>(*this),
-                  KeeperSettings{machine.name, kSecret});
+                  KeeperSettings{machine.name, kSecret, writers_per_home_});
 }
 
 void KeeperProcess::destroy() {

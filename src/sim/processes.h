@@ -61,7 +61,8 @@ class ServerProcess final : public Process {
 
 class KeeperProcess final : public Process, KeeperHost {
  public:
-  KeeperProcess(Machine& its_machine, Etcd& etcd) : Process(its_machine), etcd_(etcd) {}
+  KeeperProcess(Machine& its_machine, Etcd& etcd, uint32_t writers_per_home)
+      : Process(its_machine), etcd_(etcd), writers_per_home_(writers_per_home) {}
 
   // The main one first.
   const std::vector<Thread*>& threads() const { return threads_; }
@@ -77,6 +78,7 @@ class KeeperProcess final : public Process, KeeperHost {
   void log(Severity severity, const std::string& line) override;
 
   Etcd& etcd_;
+  uint32_t writers_per_home_;
   std::vector<Thread*> threads_;
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<Keeper> keeper_;

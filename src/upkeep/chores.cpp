@@ -62,6 +62,7 @@ Task<bool> Chores::work() {
     if (!co_await folder_.poll()) co_return false;
     queue_report(polled_at_ms);
     answer_call(folder_.call());
+    spreader_.count_writers(folder_.chunk_table());
   }
 
   // One job's trouble must not starve those after it.
@@ -97,6 +98,7 @@ Task<bool> Chores::work() {
     }
   }
   if (due(mover_.due().value_or(Time::max()) <= tenure_.env().now())) finished &= co_await mover_.move_next();
+  if (due(spreader_.due())) co_await spreader_.spread();
   if (due(reaper_.due())) finished &= co_await reaper_.reap_more();
   if (due(scrubber_.due())) finished &= co_await scrubber_.scrub_more();
   if (scrubber_.take_need_for_new_home()) replace_home_ = tenure_.home().salt;

@@ -7,6 +7,7 @@
 #include "upkeep/mover.h"
 #include "upkeep/reaper.h"
 #include "upkeep/scrubber.h"
+#include "upkeep/spreader.h"
 
 namespace tessera {
 
@@ -43,6 +44,7 @@ class Chores {
   Mover mover_;
   Reaper reaper_;
   Scrubber scrubber_;
+  Spreader spreader_{tenure_};
 
   bool busy_ = false;
   bool look_for_unused_ = false;

@@ -16,7 +16,8 @@ class Folder {
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();
-  // The call word, as the last poll saw it.
+  // The home's chunk table and call word, as the last poll saw them.
+  const ChunkTable& chunk_table() const { return home().table; }
   Word call() const { return call_; }
   Time next_poll() const { return next_poll_; }
 

@@ -40,7 +40,8 @@ class Keeper::Impl {
       : env_(env),
         coordinator_(coordinator),
         host_(host),
-        settings_{settings.name + "#" + std::to_string(env.random() % 1000000), std::move(settings.secret)},
+        settings_{settings.name + "#" + std::to_string(env.random() % 1000000), std::move(settings.secret),
+                  settings.writers_per_home},
         listed_as_(settings_.name),
         wake_(env),
         prober_(env, settings_.secret, [this] { on_suspects_changed(); }) {

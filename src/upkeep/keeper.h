@@ -35,6 +35,7 @@ class KeeperHost {
 struct KeeperSettings {
   std::string name;  // Shown to operators. The keeper adds a random suffix.
   std::string secret;
+  uint32_t writers_per_home = 256;  // With more, it raises the cluster's `homes`. 0 never does.
 };
 
 class Keeper {

@@ -1,4 +1,5 @@
 #include <numeric>
+#include <set>
 
 #include "sim/probes.h"
 #include "stories.h"
@@ -162,12 +163,41 @@ void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
   expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
 }
 
+void many_writers_spread_the_homes(Stage& stage) {
+  const auto count_homes = [&] {
+    std::set<std::string> homes;
+    for (const auto& [shard, view] : stage.views()) homes.insert(stage.copy_servers(shard).front());
+    return homes.size();
+  };
+  std::vector<ClientProcess*> writers;
+  const auto write_for_a_while = [&](size_t count) {
+    while (writers.size() < count) writers.push_back(&stage.client());
+    for (int round = 0; round < 200; ++round) {
+      for (size_t i = 0; i < count; ++i)
+        stage.put(*writers[i], fmt::format("k{}.{}", i, round % 10), std::to_string(round));
+      stage.world.run_for(150ms);
+    }
+  };
+  write_for_a_while(3);
+  expect(count_homes() == 1, "a few writers leave the shards on one home");
+  write_for_a_while(5);
+  expect(count_homes() == 2, "more writers get a second home, and no third when the move cuts them");
+  write_for_a_while(13);
+  expect(count_homes() == 4 && stage.view().spec.tuning.homes == 4, "there are at most as many as shards");
+  write_for_a_while(1);
+  expect(count_homes() == 4, "the shards stay when the writers leave");
+}
+
 }  // namespace
 
 std::vector<Story> overload_stories() {
   const Stage::Cast cast{.slots = 256, .log_unit_bytes = 64};
   return {
       {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
+      {"ManyWritersSpreadTheHomes",
+       many_writers_spread_the_homes,
+       {.slots = 256, .log_unit_bytes = 128, .shards = 4, .writers_per_home = 3},
+       {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,

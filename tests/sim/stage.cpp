@@ -8,7 +8,10 @@ namespace tessera::sim {
 namespace {
 
 Layout layout_of(const Stage::Cast& cast) {
-  Layout layout{.region_bytes = 512 * kKiB, .turn_bytes = 16 * kKiB, .keepers = 1};
+  Layout layout{.region_bytes = 512 * kKiB,
+                .turn_bytes = 16 * kKiB,
+                .keepers = 1,
+                .writers_per_home = cast.writers_per_home};
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,
                           .shards = cast.shards,
@@ -104,11 +107,6 @@ void Stage::until_failover() {
 
 void Stage::until_folded() {
   await("the log is empty", [&] { return image().logged(view().copies.front()).empty(); });
-}
-
-KeeperProcess& Stage::add_keeper() {
-  keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd).start();
-  return keeper();
 }
 
 void Stage::replace_keeper() {

@@ -20,6 +20,7 @@ class Stage : public Cluster {
     const char* racks = nullptr;  // A letter for each server.
     uint32_t groups = 1;          // With equal shares of the servers.
     uint32_t shards = 1;
+    uint32_t writers_per_home = 0;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 
@@ -49,7 +50,6 @@ class Stage : public Cluster {
   void until_folded();
   void hold(const Process& from, const Process& to) { network.block(from.machine, to.machine); }
   void release(const Process& from, const Process& to) { network.unblock(from.machine, to.machine); }
-  KeeperProcess& add_keeper();
   // The new one takes the shard once the lease of the old one has lapsed.
   void replace_keeper();
   void edit(const std::function<void(Spec&)>& change);

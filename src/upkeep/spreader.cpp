@@ -1,0 +1,62 @@
+#include "upkeep/spreader.h"
+
+#include <bit>
+
+#include "base/check.h"
+#include "format/archive.h"
+#include "upkeep/placement.h"
+
+namespace tessera {
+
+// Every move and failover cuts clients, and each must not count again under its next connection. So a count
+// takes only chunks that were opened during it, by connections that were made before it.
+void Spreader::count_writers(const ChunkTable& table) {
+  const Time now = tenure_.env().now();
+  if (std::exchange(home_, tenure_.home().salt) != tenure_.home().salt) {
+    newest_connection_ = 0;
+    count_ = {};
+  }
+  if (count_.table.empty() || now - count_.since >= 2 * tenure_.tuning().open_chunk_ms * 1ms) {
+    writers_ = count_.connections.size();
+    count_ = {.since = now, .table = table, .newest_connection = newest_connection_};
+  }
+  for (size_t unit = 0; unit < table.size(); ++unit) {
+    const ChunkEntry entry(table[unit]);
+    if (!entry.open() || entry.units() == 0) continue;
+    newest_connection_ = std::max(newest_connection_, entry.connection());
+    if (table[unit] != count_.table[unit] && entry.connection() <= count_.newest_connection)
+      count_.connections.insert(entry.connection());
+  }
+}
+
+// It doubles, because each change of the setting moves most shards.
+uint32_t Spreader::homes_wanted() const {
+  const uint32_t writers_per_home = tenure_.workplace().settings.writers_per_home;
+  if (writers_per_home == 0 || writers_ <= writers_per_home) return 1;
+  const View& view = tenure_.view();
+  const uint64_t servers =
+      std::ranges::count(view.spec.servers, view.spec.shard_groups[view.shard], &ServerSpec::group);
+  return static_cast<uint32_t>(std::min<uint64_t>(
+      {std::bit_ceil(divide_up(writers_, writers_per_home)), shards_in_group(view), servers}));
+}
+
+bool Spreader::due() const {
+  if (homes_wanted() <= tenure_.tuning().homes) return false;
+  const auto outlook = tenure_.workplace().board.read();
+  return tenure_.certain() && tenure_.vouched() && outlook->in_touch && !outlook->doubted;
+}
+
+Task<> Spreader::spread() {
+  Spec spec = tenure_.view().spec;
+  // Only over the spec that this shard follows. A higher serial on any other could hide that etcd went back.
+  const std::string expected = archive::encode(spec);
+  ++spec.serial;
+  spec.tuning.homes = homes_wanted();
+  const size_t writers = std::exchange(writers_, 0);
+  if (!co_await tenure_.workplace().coordinator.commit(kSpecKey, archive::encode(spec), expected)) co_return;
+  TESSERA_PROBE("homes raised");
+  tenure_.log(Severity::kInfo, "has " + std::to_string(writers) + " writers, so `homes` is now " +
+                                   std::to_string(spec.tuning.homes));
+}
+
+}  // namespace tessera
