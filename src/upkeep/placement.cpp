@@ -36,7 +36,7 @@ std::vector<const Member*> seat_members(const View& view, uint32_t shard, uint32
     spares.erase(spares.begin());
   }
 
-  const auto ordinal = std::count(groups.begin(), groups.begin() + shard, groups[shard]);
+  const ptrdiff_t ordinal = place_in_group(view, shard);
   const auto sharing = std::min<ptrdiff_t>(homes, std::ssize(seats));
   std::ranges::rotate(seats, seats.begin() + (ordinal % sharing));
   // One home's shards have different standbys, so that no single server inherits them all.
@@ -57,6 +57,11 @@ bool is_eligible(const View& view, uint32_t member) {
 uint32_t shards_in_group(const View& view) {
   return static_cast<uint32_t>(
       std::ranges::count(view.spec.shard_groups, view.spec.shard_groups[view.shard]));
+}
+
+uint32_t place_in_group(const View& view, uint32_t shard) {
+  const auto& groups = view.spec.shard_groups;
+  return static_cast<uint32_t>(std::count(groups.begin(), groups.begin() + shard, groups[shard]));
 }
 
 std::vector<uint32_t> rank_sites(const View& view, uint32_t shard, uint32_t homes) {

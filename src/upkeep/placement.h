@@ -12,6 +12,8 @@ namespace tessera {
 // Whether a member may take new data: it is up, in the shard's group, and not draining.
 bool is_eligible(const View& view, uint32_t member);
 uint32_t shards_in_group(const View& view);
+// How many shards of its group come before it.
+uint32_t place_in_group(const View& view, uint32_t shard);
 
 // The members that should hold the home and the standbys of a shard of the view's group, and then every other
 // that could. Each shard's keeper works this out alone, and they agree because the order is by seniority.

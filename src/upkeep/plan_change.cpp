@@ -56,7 +56,7 @@ std::optional<Change> plan_move(const View& view, std::vector<uint32_t> sites, b
   // A live index is never a checkpoint. If its server is to be a standby, it needs a new copy.
   if (home_stays) sites.erase(sites.begin());
 
-  Change change{.home = home, .standbys = {standbys.begin(), standbys.end()}};
+  Change change{.home = home, .standbys = {standbys.begin(), standbys.end()}, .can_wait = !new_home};
   std::ranges::copy_if(sites, std::back_inserter(change.sites),
                        [&](uint32_t member) { return !has_copy_on(standbys, member); });
   change.wanted = change.sites.size();

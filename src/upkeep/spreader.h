@@ -20,7 +20,7 @@ class Spreader {
  private:
   struct Count {
     Time since;
-    ChunkTable table;  // As it was then.
+    ChunkTable table;                // As it was then.
     uint64_t newest_connection = 0;  // Seen by then. A server numbers its connections in order.
     std::set<uint64_t> connections;
   };

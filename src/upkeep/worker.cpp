@@ -89,7 +89,8 @@ class Worker final : public KeeperHost::Running {
     auto change =
         plan_change(next, chores_->extents().homes(next), !next.copies.empty() && chores_->wants_new_home());
     const bool feasible = change && change->survives_a_crash(change->wanted);
-    const bool now = feasible && (change->forced || (!changed && env_.now() >= next_move_));
+    const bool waits = waits_its_turn(next, feasible && change->can_wait);
+    const bool now = feasible && (change->forced || (!changed && !waits && env_.now() >= next_move_));
     if (!now || env_.now() < next_failover_) {
       if (changed) co_await tenure_.commit(std::move(next));
       co_return;
@@ -100,6 +101,17 @@ class Worker final : public KeeperHost::Running {
       co_return;
     chores_->segments().doubt_copies();
     (forced ? next_failover_ : next_move_) = env_.now() + (forced ? kRetry : kBetweenMoves);
+  }
+
+  // A move pauses its shard and cuts its writers. Many at once, or one just behind a failover, would add up
+  // to one long wait.
+  bool waits_its_turn(const View& view, bool wants_to_move) {
+    if (!wants_to_move) {
+      turn_at_.reset();
+    } else if (!turn_at_) {
+      turn_at_ = env_.now() + ((4 + place_in_group(view, view.shard)) * view.spec.tuning.silence_ms * 1ms);
+    }
+    return turn_at_ && env_.now() < *turn_at_;
   }
 
   // Servers of other groups, and those that are draining, are listed only while they hold something of this
@@ -139,6 +151,7 @@ class Worker final : public KeeperHost::Running {
   Time next_claim_;
   Time next_move_;
   Time next_failover_;
+  std::optional<Time> turn_at_;
 
   Scope tasks_;
 };
