@@ -82,8 +82,13 @@ class Giving {
     if (!co_await read_chunks(tenure_, source_, table_, heads, true, scratch, chunks)) co_return false;
     std::vector<std::vector<Frame>> frames(chunks.size());
     for (size_t i = 0; i < chunks.size(); ++i) {
-      if (!co_await repair(chunks[i], frames[i])) co_return false;
-      if (found_ != nullptr && !collect(chunks[i], heads[i], frames[i])) co_return false;
+      if (!co_await repair_frames(tenure_, source_, chunks[i], frames[i])) co_return false;
+    }
+    for (const Copy& witness : witnesses_) {
+      if (!co_await consult(witness, chunks, frames)) co_return false;
+    }
+    for (size_t i = 0; i < chunks.size() && found_ != nullptr; ++i) {
+      if (!collect(chunks[i], heads[i], frames[i])) co_return false;
     }
     Round round;
     for (size_t i = 0; i < chunks.size(); ++i) write_own_units(round, chunks[i], heads[i]);
@@ -106,27 +111,30 @@ class Giving {
     }
   }
 
-  Task<bool> repair(const ChunkBytes& chunk, std::vector<Frame>& frames) {
-    if (!co_await repair_frames(tenure_, source_, chunk, frames)) co_return false;
-    for (const Copy& witness : witnesses_) {
-      if (chunk.entry.used() && std::ranges::all_of(frames, &Frame::good)) break;
-      if (!co_await mend_from(witness, chunk, frames)) co_return false;
+  // About the chunks that are damaged or whose owners were cut. There is one for each writer, so they share
+  // a round.
+  Task<bool> consult(const Copy& witness, std::span<const ChunkBytes> chunks,
+                     std::span<std::vector<Frame>> frames) {
+    std::map<size_t, std::string> theirs;
+    Round reading;
+    for (size_t i = 0; i < chunks.size(); ++i) {
+      if (chunks[i].entry.used() && std::ranges::all_of(frames[i], &Frame::good)) continue;
+      theirs[i].resize(chunks[i].bytes.size());
+      read_range(reading, tenure_, witness, tenure_.layout().log(chunks[i].address), theirs[i]);
     }
-    co_return true;
+    if (!co_await reading) co_return false;
+    Round writing;
+    for (auto& [i, bytes] : theirs) mend(writing, chunks[i], frames[i], bytes);
+    co_return co_await writing;
   }
 
-  // Puts back each record that the witness has whole. Any record that was logged is safe to keep.
-  Task<bool> mend_from(const Copy& witness, const ChunkBytes& chunk, std::vector<Frame>& frames) {
+  // Puts back each record that a witness has whole. Any record that was logged is safe to keep.
+  void mend(Round& writing, const ChunkBytes& chunk, std::vector<Frame>& frames, MutableBytes theirs) {
     const uint64_t start = tenure_.layout().log(chunk.address);
-    std::string theirs(chunk.bytes.size(), 0);
-    Round reading;
-    read_range(reading, tenure_, witness, start, theirs);
-    if (!co_await reading) co_return false;
     // It must leave no gap behind the frames that arrived, which would look like damage.
     uint64_t arrived = 0;
     for (const Frame& frame : frames) arrived = frame.state == Frame::State::kTorn ? arrived : frame.end();
     bool changed = false;
-    Round writing;
     for (const Frame& frame : examine_chunk(tenure_.codec(), chunk.entry, theirs)) {
       if (!frame.good() || (frame.offset > arrived && !chunk.entry.patched())) continue;
       arrived = std::max(arrived, frame.end());
@@ -136,7 +144,6 @@ class Giving {
       changed = true;
     }
     if (changed) frames = examine_chunk(tenure_.codec(), chunk.entry, chunk.bytes);
-    co_return co_await writing;
   }
 
   bool collect(const ChunkBytes& chunk, uint32_t head, std::span<const Frame> frames) {
