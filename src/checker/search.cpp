@@ -280,6 +280,8 @@ class Search {
     offer_distinct(Move::kPlaceSpare, spare);
     offer_unknowns(position, kUnnamed, moves);
     if (position.state.version != kUnnamed) offer_unknowns(position, position.state.version, moves);
+    // A short list must be the start of the full one, and spare steps may be missing from its middle.
+    moves.resize(std::min(moves.size(), wanted));
     return moves;
   }
 

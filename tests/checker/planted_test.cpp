@@ -279,6 +279,22 @@ TEST_F(Planted, ExpiresEarly) {
   EXPECT_THAT(verdict(), HasSubstr("no order"));
 }
 
+TEST_F(Planted, ExpiringWriteMustComeLastAmongOverlappingOnes) {
+  add(1, TESSERA_EXPIRE, TESSERA_UNKNOWN).expiry = TESSERA_EXPIRY_NEVER;
+  for (const Time at : {2, 3, 4}) put(at, item(at + 10, 0), TESSERA_UNKNOWN);
+  put(5, item(2, 6)).end = 15;
+  get(16, item(2, 6));
+  Operation& expiring = put(10, item(3, 0, 12));
+  expiring.end = expiring.clock_to_ms = 50;
+  put(11, item(4, 0)).end = 60;
+  get(22, item(4, 7));
+  put(30, item(5, 0));
+  get_absent(70);
+  ASSERT_EQ(verdict(), "");
+  expiring.end = 28;
+  EXPECT_THAT(verdict(), HasSubstr("no order"));
+}
+
 TEST_F(Planted, ExpiredValueReturns) {
   put(10, item(1, 1, 100));
   get_absent(96);
