@@ -14,7 +14,7 @@ struct Report {
   uint64_t garbage_bytes = 0;
   uint64_t log_bytes = 0;  // In chunks that wait to be folded, on one copy.
   uint64_t index_slots = 0;
-  uint64_t to_move_bytes = 0;  // Of blocks that wait to be rebuilt, drained or rebalanced.
+  uint64_t to_move_bytes = 0;  // Of blocks and copies that wait to be rebuilt or moved.
   uint64_t scrubs_done = 0;    // The Spec::scrubs_requested that the last finished scrub answers.
   uint64_t scrub_percent = 0;
   uint64_t damaged_segments = 0;  // That hold records which parity could not repair.

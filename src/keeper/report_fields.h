@@ -24,7 +24,7 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"garbage_bytes", &Report::garbage_bytes, "Dead records that wait to be cleaned."},
     {"log_bytes", &Report::log_bytes, "Log that waits to be folded."},
     {"index_slots", &Report::index_slots, "Slots in the index."},
-    {"to_move_bytes", &Report::to_move_bytes, "Blocks that wait to be rebuilt, drained or rebalanced."},
+    {"to_move_bytes", &Report::to_move_bytes, "What waits to be rebuilt, drained or rebalanced."},
     {"scrubs_done", &Report::scrubs_done, "The last requested scrub that has finished."},
     {"scrub_percent", &Report::scrub_percent, "Progress of the running scrub."},
     {"damaged_segments", &Report::damaged_segments, "Segments with records that parity could not repair."},

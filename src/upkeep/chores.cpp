@@ -219,7 +219,18 @@ void Chores::queue_report(int64_t as_of_ms) {
   if (tenure_.env().now() < next_report_) return;
   next_report_ = tenure_.env().now() + kReportInterval;
   tenure_.report().written_at_ms = as_of_ms;
-  tenure_.link(tenure_.home()).write(tenure_.directory().report(tenure_.shard()), bytes_of(tenure_.report()));
+  write_report();
+}
+
+void Chores::write_report() {
+  Report report = tenure_.report();
+  report.to_move_bytes += move_waits_ ? tenure_.layout().bytes() : 0;
+  tenure_.link(tenure_.home()).write(tenure_.directory().report(tenure_.shard()), bytes_of(report));
+}
+
+// At once, so that it arrives ahead of the view that calls for the move.
+void Chores::report_waiting_move(bool waiting) {
+  if (!std::exchange(move_waits_, waiting) && waiting && tenure_.reaches(tenure_.home())) write_report();
 }
 
 }  // namespace tessera

@@ -21,6 +21,8 @@ class Chores {
 
   // Whether a standby should replace the home, whose index needs a replay.
   bool wants_new_home() const { return replace_home_ == tenure_.home().salt; }
+  // Makes status count the shard's copies among what is yet to move, or no longer.
+  void report_waiting_move(bool waiting);
   // Whether a member has a copy or a block of the shard, or that is not known yet.
   bool may_be_on(uint32_t member);
   SegmentTable& segments() { return segments_; }
@@ -32,6 +34,7 @@ class Chores {
   Task<bool> reclaim_and_fold();
   Task<bool> take_stock();
   void queue_report(int64_t as_of_ms);
+  void write_report();
   bool heed(Packer::Result result);
 
   Tenure& tenure_;
@@ -47,6 +50,7 @@ class Chores {
   Spreader spreader_{tenure_};
 
   bool busy_ = false;
+  bool move_waits_ = false;
   bool look_for_unused_ = false;
   uint64_t replace_home_ = 0;
   uint64_t quota_ = tenure_.geometry().max_segments;

@@ -90,6 +90,7 @@ class Worker final : public KeeperHost::Running {
         plan_change(next, chores_->extents().homes(next), !next.copies.empty() && chores_->wants_new_home());
     const bool feasible = change && change->survives_a_crash(change->wanted);
     const bool waits = waits_its_turn(next, feasible && change->can_wait);
+    chores_->report_waiting_move(waits);
     const bool now = feasible && (change->forced || (!changed && !waits && env_.now() >= next_move_));
     if (!now || env_.now() < next_failover_) {
       if (changed) co_await tenure_.commit(std::move(next));

@@ -224,7 +224,7 @@ void a_keeper_has_raised_the_revision_of_a_restored_view(Stage& stage) {
 
 void a_new_keeper_finds_a_commit_that_no_server_has_heard_of(Stage& stage) {
   stage.put_some();
-  // The home is dropped, comes back, and has a planned move coming to it.
+  // The home is dropped and comes back, and a standby is wanted, for which memory is freed at once.
   ServerProcess& first = stage.home();
   stage.hold(stage.keeper(), first);
   stage.await("the heir serves", [&] { return !stage.view().retired.empty() && stage.view().active; });
@@ -233,6 +233,7 @@ void a_new_keeper_finds_a_commit_that_no_server_has_heard_of(Stage& stage) {
   Etcd::Disk disk = stage.etcd.disk();
   View unheard = stage.view();
   for (Member& member : unheard.members) member.up = true;
+  unheard.copies.pop_back();
   disk.items.at(view_key(0)).value = archive::encode(unheard);
   stage.etcd.restore(disk);
   const Copy dropped = stage.image().published(stage.view().copies.front()).retired.at(0);
@@ -667,7 +668,7 @@ std::vector<Story> control_stories() {
        {}},
       {"ANewKeeperFindsACommitThatNoServerHasHeardOf",
        a_new_keeper_finds_a_commit_that_no_server_has_heard_of,
-       {},
+       {.m = 2, .servers = 6},
        {"free_unpublished"}},
       {"AnEmptyServerDiesWhileNoKeeperRuns", an_empty_server_dies_while_no_keeper_runs, {}, {}},
   };

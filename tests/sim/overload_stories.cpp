@@ -163,12 +163,13 @@ void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
   expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
 }
 
+size_t count_homes(const Stage& stage) {
+  std::set<std::string> homes;
+  for (const auto& [shard, view] : stage.views()) homes.insert(stage.copy_servers(shard).front());
+  return homes.size();
+}
+
 void many_writers_spread_the_homes(Stage& stage) {
-  const auto count_homes = [&] {
-    std::set<std::string> homes;
-    for (const auto& [shard, view] : stage.views()) homes.insert(stage.copy_servers(shard).front());
-    return homes.size();
-  };
   std::vector<ClientProcess*> writers;
   const auto write_for_a_while = [&](size_t count) {
     while (writers.size() < count) writers.push_back(&stage.client());
@@ -179,13 +180,29 @@ void many_writers_spread_the_homes(Stage& stage) {
     }
   };
   write_for_a_while(3);
-  expect(count_homes() == 1, "a few writers leave the shards on one home");
+  expect(count_homes(stage) == 1, "a few writers leave the shards on one home");
   write_for_a_while(5);
-  expect(count_homes() == 2, "more writers get a second home, and no third when the move cuts them");
+  expect(count_homes(stage) == 2, "more writers get a second home, and no third when the move cuts them");
   write_for_a_while(13);
-  expect(count_homes() == 4 && stage.view().spec.tuning.homes == 4, "there are at most as many as shards");
+  expect(count_homes(stage) == 4 && stage.view().spec.tuning.homes == 4,
+         "there are at most as many as shards");
   write_for_a_while(1);
-  expect(count_homes() == 4, "the shards stay when the writers leave");
+  expect(count_homes(stage) == 4, "the shards stay when the writers leave");
+}
+
+void shards_take_turns_to_move(Stage& stage) {
+  int most_paused = 0;
+  stage.on_view = [&](const View&) {
+    const auto paused =
+        std::ranges::count_if(stage.views(), [](const auto& each) { return !each.second.active; });
+    most_paused = std::max(most_paused, static_cast<int>(paused));
+  };
+  stage.edit([](Spec& spec) { spec.tuning.homes = 4; });
+  stage.await_status("a move shows", [](const ClusterStatus& status) { return status.moving; });
+  stage.await_status("nothing moves", [](const ClusterStatus& status) { return !status.moving; });
+  stage.on_view = {};
+  expect(count_homes(stage) == 4, "status says that shards are moving until they all have");
+  expect(most_paused <= 2, "few shards pause at once");
 }
 
 }  // namespace
@@ -198,6 +215,7 @@ std::vector<Story> overload_stories() {
        many_writers_spread_the_homes,
        {.slots = 256, .log_unit_bytes = 128, .shards = 4, .writers_per_home = 3},
        {}},
+      {"ShardsTakeTurnsToMove", shards_take_turns_to_move, {.shards = 4}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,

@@ -392,7 +392,16 @@ void a_take_that_failed_overlaps_a_record_that_only_the_home_has_whole(Stage& st
   stage.await("the home is about to move",
               [&] { return !stage.view().active && stage.view().copies.size() > 2; });
   std::memset(byte(image.layout.log(at)), 0, 6);
-  // Three abandoned takes, which are slow to give. The last wanted the record's unit too.
+  // Three chunks that are given together, and slowly, because two have a frame to repair. The last is an
+  // abandoned take, which wanted the record's unit too.
+  for (const uint32_t back : {3U, 2U}) {
+    const Buffer frame =
+        RecordCodec(image.geometry.hash_seed, 0)
+            .encode_frame({.slot = 1000 + back, .version = 2, .key = "junk", .value = "junk"});
+    RecordCodec::mark_frame(frame.writable(), back, 0);
+    frame.writable()[frame.size() / 2] ^= 1;
+    append(byte(image.layout.log((unit - back) * image.geometry.log_unit_bytes)), frame.bytes());
+  }
   for (const uint32_t back : {3U, 2U, 1U}) {
     store(entry(unit - back),
           ChunkEntry::opened(back, back == 1 ? 2 : 1, 1).closed(std::nullopt).word() ^ heir.mask());
