@@ -19,7 +19,7 @@ struct Execution {
 
   bool watch_holds(const tessera_item& item) const {
     if (!transaction.watching) return true;
-    if (!transaction.watched) return item.present == 0;
+    if (!transaction.watched) return item.present == 0 && !transaction.absence_ended;
     return item.present != 0 && item.version == *transaction.watched && item.version != tessera_version{};
   }
 

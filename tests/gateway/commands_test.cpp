@@ -148,6 +148,22 @@ TEST_F(Commands, WatchSeesAWriteOfTheSameValue) {
   EXPECT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
 }
 
+TEST_F(Commands, WatchOfAnAbsentKeyEndsOnceTheConnectionHasMetTheKey) {
+  const auto exec_after = [&](const std::string& line, bool created) {
+    redis("WATCH k");
+    if (created) gateway.connect()("SET k sword");
+    redis(line);
+    gateway.connect()("DEL k");
+    for (const std::string next : {"MULTI", "EXISTS k"}) redis(next);
+    return redis("EXEC");
+  };
+  for (const std::string line : {"GET k", "MGET j k", "TTL k", "SET k axe NX", "DEL k"})
+    EXPECT_EQ(exec_after(line, true), "*-1\r\n") << line;
+  EXPECT_EQ(exec_after("SET k axe", false), "*-1\r\n");
+  for (const std::string line : {"GET k", "SET k axe XX", "DEL k", "SET j 1"})
+    EXPECT_EQ(exec_after(line, false), "*1\r\n:0\r\n") << line;
+}
+
 TEST_F(Commands, ATransactionThatCannotKeepItsMeaningDoesNotRun) {
   using Script = std::vector<std::string>;
   for (const Script& script :
