@@ -16,7 +16,7 @@ struct ReportField {
 
 // All but written_at_ms.
 inline constexpr auto kReportFields = std::to_array<ReportField>({
-    {"keys", &Report::keys, "Keys, as of the last fold."},
+    {"keys", &Report::keys, "Keys as of the last fold, with deleted ones that hold request ids."},
     {"live_bytes", &Report::live_bytes, "Bytes of those keys and their values."},
     {"used_bytes", &Report::used_bytes, "Memory in use: stripes, parity, garbage, indexes and logs."},
     {"allocated_bytes", &Report::allocated_bytes, "Memory in use, and empty log and unfilled segments."},
