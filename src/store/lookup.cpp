@@ -191,12 +191,15 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, Sighting
     if (result == Search::kFound) co_return Fetch::kFound;
     ++shard.cluster().stats().round_trips;
     if (const Fetch again = co_await look_again(shard, *route, seen); again != Fetch::kFound) co_return again;
+    // Each search waits for the silent servers, and a deadline that came first would hide the cause.
+    if (result == Search::kUnreadable && too_many_lost(shard, seen.slot)) {
+      job.delay = {TESSERA_LOST, "more of the key's servers are lost than the erasure code covers"};
+      co_return Fetch::kTrouble;
+    }
   }
   if (result == Search::kWrongBytes) {
     shard.call_keeper(*route, Call::kScrub);
     job.delay = {TESSERA_LOST, "the key's record is damaged, and parity cannot repair it"};
-  } else if (too_many_lost(shard, seen.slot)) {
-    job.delay = {TESSERA_LOST, "more of the key's servers are lost than the erasure code covers"};
   }
   co_return Fetch::kTrouble;
 }

@@ -129,7 +129,7 @@ void a_keeper_restarts_while_etcd_is_down(Stage& stage) {
 void two_keepers_have_one_name(Stage& stage) {
   stage.put_some();
   const std::string name = stage.keeper().machine.name;
-  stage.keepers.emplace_back(stage.network.add_machine(name), stage.etcd).start();
+  stage.keepers.emplace_back(stage.network.add_machine(name), stage.etcd, 0).start();
   stage.world.run_for(3s);
   const std::map<uint32_t, View> settled = stage.views();
   expect(settled.at(0).keeper != settled.at(1).keeper, "each has a shard");
