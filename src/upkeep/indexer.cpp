@@ -45,6 +45,11 @@ bool Indexer::growth_due() const {
          tenure_.report().keys * 100 > tenure_.layout().slots() * percent;
 }
 
+Task<> Indexer::clear_level(const Copy& copy, uint64_t end, bool& good) {
+  if (!co_await clear_slots(tenure_, copy, tenure_.layout().slots(), end, tenure_.view().first_version))
+    good = false;
+}
+
 // Nothing pauses. An insert of the old epoch has claimed before it saw the epoch, so a rival sees its claim.
 Task<bool> Indexer::grow() {
   View next = tenure_.view();
@@ -60,10 +65,11 @@ Task<bool> Indexer::grow() {
     retry_at_ = tenure_.env().now() + 1s;
     co_return true;
   }
-  for (const Copy& copy : next.copies) {
-    if (!co_await clear_slots(tenure_, copy, tenure_.layout().slots(), larger.slots(), next.first_version))
-      co_return false;
-  }
+  bool cleared = true;
+  TaskGroup copies(tenure_.env());
+  for (const Copy& copy : next.copies) copies.spawn(clear_level(copy, larger.slots(), cleared));
+  co_await copies.join();
+  if (!cleared) co_return false;
   TESSERA_PROBE("index grown");
   ++next.epoch;
   co_return co_await tenure_.commit(std::move(next));

@@ -22,6 +22,7 @@ class Indexer {
 
  private:
   Task<> copy_part(std::vector<Copy> targets, uint64_t first, bool& good);
+  Task<> clear_level(const Copy& copy, uint64_t end, bool& good);
 
   Tenure& tenure_;
   Extents& extents_;
