@@ -450,6 +450,25 @@ void the_live_index_is_damaged(Stage& stage) {
 
 // ---- Beyond the promise ----
 
+void too_many_are_silent_and_a_get_has_a_short_deadline(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  const std::vector<ServerProcess*> victims = stage.bystanders();
+  for (ServerProcess* victim : victims) victim->machine.pause();
+  stage.world.run_for(1s);
+  ClientProcess& reader = stage.client();
+  int lost = 0;
+  for (const std::string& key : stage.ledger.keys()) {
+    const Answer answer = stage.finish(stage.start(reader, {.key = key, .timeout = 2500ms}));
+    expect(answer.status == TESSERA_OK || answer.status == TESSERA_LOST,
+           "the cause is named: " + answer.message);
+    lost += answer.status == TESSERA_LOST ? 1 : 0;
+  }
+  expect(lost > 0, "the story hid some key");
+  for (ServerProcess* victim : victims) victim->machine.resume();
+  stage.await_whole();
+}
+
 void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
   ClientProcess& reader = stage.client();
   const Request poll{.key = "item0", .polls = true};
@@ -558,6 +577,10 @@ std::vector<Story> upkeep_stories() {
       {"AParityBlockIsDamaged", a_parity_block_is_damaged, kFolding, {}},
       {"ACheckpointIsDamaged", a_checkpoint_is_damaged, kFolding, {}},
       {"TheLiveIndexIsDamaged", the_live_index_is_damaged, kFolding, {}},
+      {"TooManyAreSilentAndAGetHasAShortDeadline",
+       too_many_are_silent_and_a_get_has_a_short_deadline,
+       {.k = 3, .servers = 4},
+       {}},
       {"TooManyAreLostAndTheOperatorAcceptsIt", too_many_are_lost_and_the_operator_accepts_it, kFolding, {}},
   };
 }
