@@ -8,6 +8,8 @@ None gave a wrong answer or lost an acknowledged write.
 | A change of the "full" mark could be dropped. | `set_full` made the change on the right of an `&&`. | Reading the code for the bug above. |
 | A cluster of 160 MiB servers refused puts as full for its first second. | The first layout put every index on two servers, because no server's size was known yet. The shards then moved. | `Space.TheMainJobWritesSeveralTimesTheMemory` |
 | Over a slow link, four shards that failed over together paused for 1.7, 3.4, 5.2 and 7.2 s. | They raced for the same extents, and each loser found the winners' extents one round trip at a time. It now reads the table again. | `OneParityInTurn.NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes` |
+| With too many servers silent, a get ended as unavailable and not as lost. | It named the loss only after three searches, each of which waited for those servers. Two planned moves restarted it, and its deadline came first. | `TooManyServers.PauseAndEverythingReturns`, once moves took turns. |
+| A transaction through the gateway could spend an item twice. | `WATCH` of an absent key asked only that it be absent at `EXEC`, though the client had read a value in between. The absent version of `if_changed` would catch more, but a hot neighbour in the bucket would then abort the transaction for ever. | An independent checker: 4 in 96,664 transactions. |
 
 ## Tests that were wrong
 

@@ -92,6 +92,17 @@ Each round fixed what the last had found. From the third on, the operator also r
 The last was one seed of `changes` on 17c10bb, where a write ended as unknown 9 ms after the faults had stopped. The cause is inferred:
 the story gave the same outcome before the fix, but that seed was not traced.
 
+**Eased, not cured.** In 1 of 841,000 seeds (373929, shortly before c6d3c4c) a put passed its deadline with no fault. Six clients had queued
+200 inserts behind round trips of 100 ms, and the index had to grow four times, with a fold between each two. A burst that is accepted can
+always be larger than 10 s of work. The table has that seed's longest wait, and the mean over the 150 slowest of 9,000 `calm` seeds.
+
+| change | that seed | the slowest seeds |
+|---|---|---|
+| None | over 10 s | 1.14 s |
+| A slow keeper folds the whole log at once; not kept | 9.8 s | 1.14 s |
+| No fold straight after a growth | 9.5 s | 1.11 s |
+| **That, and the copies are cleared side by side** | 8.5 s | 0.99 s |
+
 Three of the fixes had bugs of their own, which the next round found: a keeper that the servers would not vouch for never claimed
 again, the wait for witnesses counted a member that status had never seen as up, and the new sweep freed a copy that the published view named.
 
@@ -103,6 +114,7 @@ status wrongly called drained.
 | fault | change |
 |---|---|
 | The checker took an update's function to have refused, when it had run in an earlier attempt and the condition failed in the last. | Such a conflict constrains nothing. |
+| The checker called seed 740 of `races` not linearizable, though an order existed. It resumed a position's list of moves at the wrong place, and skipped one. That could only raise a false alarm. | The short list is always the start of the full one. |
 | The checker gave up on 1 seed in 150, and then on 1 in 20,000. | Ten times the steps, and a bound on one key's open writes. |
 | Any unknown outcome after healing failed the run, although a planned change of home can cause one. | Excused only if a replay of the key's own shard overlapped the request, and later writes hid its fate. |
 | `TESSERA_FULL` failed the run while more than `m` servers were down. | Excused under faults in such runs. |

@@ -30,6 +30,7 @@ takes about 700 us and Valkey's about 1,000. Twice Valkey is 500.
 | The load generator and its check, which Valkey pays too, and the keepers' own code | 55 | |
 | etcd | 10 | |
 
+Counted on 4a25b04, a tick wakes servers 10.5 times, of which keepers cause 1.6, and its client sleeps 5.2 times where 5 is the least.
 Keepers, with their share of the first four rows, are about a seventh of the whole (`folding-cost.md`).
 
 So the kernel, the servers and the generator alone take the whole budget. The fewest messages that this layout allows
@@ -56,6 +57,10 @@ The bare-TCP program is `benchmarks/exchange.cpp` in commit 793d1cf.
 - **Suppressing the client's bare ACKs.** They are a third of all segments, because ticks are 50 ms apart and the delayed-ACK
   timer is 40. Turning quick ACKs off would only move them to a timer, where no process is charged for them.
 - **Checking records only after the next round has been sent,** so that the client sleeps once less: perhaps 2%.
+- **One connection for a whole machine,** through an agent that merges its clients' ticks. Within a p99 of 1 ms it could merge about 1.6 ticks
+  of this benchmark's 64 clients, and adds two wake-ups to each. A real machine has six clients, whose ticks would hardly ever meet.
+- **Stripes sorted by temperature,** so that a tick skips the servers with cold data. The coldest sixth still gets 2.7 gets a tick, so 7% of ticks would skip it.
+- **Log and publish in one round.** It sends the same nine messages, and saves the client one sleep of five.
 - **Running all the servers on one core,** so that one wake-up serves six messages. It would speed up this benchmark, and no real cluster.
 
 **Wrong guesses.** That an exchange would cost 15 us: it costs 45. That a request's own code would cost 0.3 us: a client

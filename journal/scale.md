@@ -38,9 +38,7 @@ on 40. One home for each group only brings that to 0.20, because records still s
 throughput from 2.4 to 1.6 million. What works is a larger batch: 87% of linear. A proxy for each machine would give
 that to small clients, at the price of a hop. It is not built.
 
-**One home is still the default.** It sends the fewest messages, and a group on it carried 41% of what it did on ten.
-An overloaded home does not recover from a failover, since its heir gets the same load and the index copy too. Keepers
-could raise `homes` when their probes of a home slow down, but moving an index off a full server adds to its load.
+**Readers do not raise `homes`,** nor do a few very busy writers: see [homes-by-writers.md](homes-by-writers.md).
 
 **The wait at 40 servers and 1,800 clients on 8 cores** is traced in [failover-waits.md](failover-waits.md).
 

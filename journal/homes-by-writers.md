@@ -1,0 +1,39 @@
+# More homes when many clients write
+
+**Problem.** One home for a group is cheapest for the main job (`few-homes.md`), and the wrong default for a fleet. With 1,800 clients
+on 40 separate machines the homes were saturated, and killing them stalled requests for 2.1 to 3.2 s, against a target of 1 s. An older
+build had failed 1,356 operations there. The only remedy was a setting that an operator had to know about.
+
+A memory server reports nothing about itself, so the keeper needs another sign of load.
+
+| sign | verdict |
+|---|---|
+| The home answers probes more slowly than the others | Not built. It shows only saturation, which is too late for a failover. A slow link looks the same, and moves would then add to a fault. |
+| A count of busy time in the server | Not built. It changes the wire, and misses a full network: the saturated homes' threads were 30% busy. |
+| Writes a second | Not built. Every bulk load would spread the homes for good. |
+| **The number of clients that hold chunks of the log** | Chosen. The keeper reads that table anyway, and no fault raises it. It misses clients that only read. |
+
+A client sends a home about 60 messages a second, so 256 clients take a tenth to a third of a core. The keeper commits the new
+setting to the spec, where every shard and every later keeper finds it. It does not lower it, since a fleet's nights would then move every index twice a day.
+
+## The moves were the longest waits
+
+The method is that of `docs/scale.md`. Each row is one run, but for the first and last.
+
+| build | longest wait while spreading | after the kill |
+|---|---|---|
+| One home (4a25b04) | | 3.2, 2.1, 2.2 s |
+| Homes spread, all shards at once (0b27e71) | 3.4 s | 1.1 s |
+| Shards take turns, 0.4 s apart and not within 1.6 s of a failover (f3e71d4) | 1.75 s | 1.27 s |
+| No turns, but witnesses are read a batch at a time | 1.7 s | 0.99 s |
+| **Both** (d8bdc0e) | 0.82, 0.59, 0.77 s | 0.75, 0.63, 0.74 s |
+
+The keepers' logs showed that each failover ended within half a second, and that the longer waits came from the planned moves behind
+it. A move of a home took up to 2 s, where a failover took 0.3. It compared each cut chunk with the other copies in a round trip of its
+own, and 340 writers had a chunk open. A failover at `m` = 2 did the same. Now a move takes 0.2 to 0.5 s.
+
+Turns make a drain slower, by up to 0.8 s for each shard of its group. `tessera status` counts a move that waits as under way.
+
+**Wrong guesses.** That distinct connections are distinct clients. Every move cuts the writers of its servers, so five clients counted
+as ten and the setting doubled again. The first story showed that. And that staggering alone would do: it only parted the waits, and the
+longest got longer.
