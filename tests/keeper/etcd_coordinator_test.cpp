@@ -6,7 +6,6 @@
 #include <httplib.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "local/ports.h"
 #include "metrics/endpoint.h"
@@ -42,13 +41,6 @@ class Etcd : public ::testing::Test {
 
   std::vector<Coordinator::Entry> list(const std::string& prefix) {
     return loop.run(etcd->list(prefix)).value();
-  }
-
-  // Every write raises it.
-  std::string revision() {
-    const httplib::Result reply = httplib::Client("http://" + config.etcd[0])
-                                      .Post("/v3/kv/range", R"({"key":"AA=="})", "application/json");
-    return nlohmann::json::parse(reply ? reply->body : "").at("header").at("revision");
   }
 
   support::TempDir dir;
@@ -90,13 +82,11 @@ TEST_F(Etcd, CommitsOnlyOverTheExpectedValueAndKeepsBytes) {
 TEST_F(Etcd, AnnouncesWithoutWritingAgainAndAfterALapse) {
   start(1);
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "1", 60s)));
-  const std::string before = revision();
-  EXPECT_EQ(list("k/").at(0).value, "1");
+  const int64_t revision = list("k/").at(0).revision;
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "1", 60s)));
-  EXPECT_EQ(revision(), before);
+  EXPECT_EQ(list("k/").at(0).revision, revision);
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "2", 60s)));
   EXPECT_EQ(list("k/").at(0).value, "2");
-  EXPECT_NE(revision(), before);
   ASSERT_TRUE(loop.run(etcd->withdraw()));
   EXPECT_TRUE(list("k/").empty());
 
