@@ -54,11 +54,12 @@ bool Cleaner::due(Mood mood) {
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
     const double worth =
         static_cast<double>(dead) / static_cast<double>(state.live_bytes + 1) * std::sqrt(age);
-    if (worth <= best) continue;
+    if (worth <= best || without_room_.contains(id)) continue;
     if (!readable(state.segment)) continue;
     best = worth;
     victim = &state;
   }
+  if (victim == nullptr && !std::exchange(without_room_, {}).empty()) return due(mood);
   const uint64_t allowed =
       mood == Mood::kBusy ? std::max(live * tenure_.tuning().garbage_percent / 100, geometry.segment_bytes())
                           : 0;
@@ -80,9 +81,11 @@ Task<Packer::Result> Cleaner::clean_more() {
   if (result == Packer::Result::kMoved && !walk_.finished(victim)) co_return result;
   walk_.end();
   victim.doomed = false;
+  if (result == Packer::Result::kNoRoom) without_room_.insert(victim.segment.id);
   if (result != Packer::Result::kMoved) co_return result;
 
   TESSERA_PROBE("segment cleaned");
+  without_room_.clear();
   const Segment emptied = victim.segment;
   if (!co_await segments_.erase(emptied.id)) {
     extents_.ask_for_sweep();

@@ -4,6 +4,8 @@
 // must copy. It leaves almost none when writes stop, or when memory is short.
 #pragma once
 
+#include <set>
+
 #include "upkeep/segment_walk.h"
 
 namespace tessera {
@@ -34,6 +36,7 @@ class Cleaner {
   Scratch& scratch_;
   Packer packer_;
   SegmentWalk walk_;
+  std::set<uint32_t> without_room_;  // Victims whose survivors did not fit. Another may need no room.
 };
 
 }  // namespace tessera
