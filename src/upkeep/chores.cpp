@@ -84,8 +84,11 @@ Task<bool> Chores::work() {
   }
   // A retired copy stands in for the new standby's index only while the log still has everything since.
   if (!tenure_.view().retired.empty() && finished) co_return true;
-  // Inserts may be waiting, and will ask at once if one more level is not enough. A fold would delay that.
-  if (due(indexer_.growth_due())) co_return co_await indexer_.grow() && finished;
+  if (due(indexer_.growth_due())) {
+    // Inserts may be waiting, and will ask at once if one more level is not enough. A fold would delay that.
+    if (co_await indexer_.grow()) co_return finished;
+    finished = false;
+  }
   if (due(segments_.counted_copy() != nullptr && !segments_.counted()))
     finished &= co_await segments_.count_more();
   if (tenure_.view().retired.empty() && segments_.counted_copy() != nullptr) {

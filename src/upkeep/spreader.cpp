@@ -43,7 +43,8 @@ uint32_t Spreader::homes_wanted() const {
 bool Spreader::due() const {
   if (homes_wanted() <= tenure_.tuning().homes) return false;
   const auto outlook = tenure_.workplace().board.read();
-  return tenure_.certain() && tenure_.vouched() && outlook->in_touch && !outlook->doubted;
+  return tenure_.certain() && tenure_.vouched() && outlook->in_touch && !outlook->doubted &&
+         outlook->spec.serial == tenure_.view().spec.serial;
 }
 
 Task<> Spreader::spread() {

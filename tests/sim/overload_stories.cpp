@@ -163,6 +163,19 @@ void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
   expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
 }
 
+void the_index_is_due_to_grow_while_etcd_is_down(Stage& stage) {
+  ClientProcess& client = stage.client();
+  stage.network.block(stage.keeper().machine, stage.etcd.machine());
+  stage.world.run_for(3s);
+  stage.put_some(40);
+  stage.until_folded();
+  // Several times the log, which only folding can make room for.
+  for (int i = 0; i < 150; ++i) stage.put(client, "item0", std::to_string(i) + std::string(400, '.'));
+  expect(stage.view().levels == 1, "the story kept the index from growing");
+  stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  stage.await("the index grows", [&] { return stage.view().levels > 1; });
+}
+
 size_t count_homes(const Stage& stage) {
   std::set<std::string> homes;
   for (const auto& [shard, view] : stage.views()) homes.insert(stage.copy_servers(shard).front());
@@ -214,6 +227,10 @@ std::vector<Story> overload_stories() {
       {"ManyWritersSpreadTheHomes",
        many_writers_spread_the_homes,
        {.slots = 256, .log_unit_bytes = 128, .shards = 4, .writers_per_home = 3},
+       {}},
+      {"TheIndexIsDueToGrowWhileEtcdIsDown",
+       the_index_is_due_to_grow_while_etcd_is_down,
+       {.fold_age_ms = 200},
        {}},
       {"ShardsTakeTurnsToMove", shards_take_turns_to_move, {.shards = 4}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
