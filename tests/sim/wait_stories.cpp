@@ -1,6 +1,4 @@
 #include "stories.h"
-#include "upkeep/folder.h"
-#include "upkeep/placement.h"
 
 namespace tessera::sim {
 namespace {
@@ -167,50 +165,6 @@ void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
   expect_service_without(stage, {&home}, 4s);
 }
 
-// Plays a keeper that finds the segment table as an interrupted cleaning leaves it: full, with room in a
-// segment. It tries to fold, and then takes the segments out again.
-Task<Packer::Result> fold_with_a_full_table(Workplace workplace) {
-  Tenure tenure(workplace, 0, workplace.board.read()->spec.geometry);
-  SegmentTable segments(tenure);
-  Extents extents(tenure);
-  expect(co_await tenure.claim(), "the story has the shard");
-  co_await tenure.survey([](uint32_t) { return true; });
-  expect(co_await segments.load(tenure.view().copies) && co_await segments.write_to(tenure.view().copies),
-         "the story has the table");
-  co_await extents.refresh();
-  while (segments.all().size() < tenure.geometry().max_segments) {
-    auto free = extents.free_extents();
-    Segment segment = place_segment(tenure.view(), tenure.geometry().k, free).value();
-    for (Column& column : segment.columns) expect(co_await extents.take_block(column), "a block is free");
-    expect(co_await segments.save(segments.add(segment)->segment.id), "a segment is entered");
-  }
-  Folder folder(tenure, segments, extents);
-  expect(co_await folder.poll(), "the story has read the log");
-  const Packer::Result result = co_await folder.fold();
-  while (result == Packer::Result::kNoRoom && !segments.all().empty())
-    expect(co_await segments.erase(segments.all().begin()->first), "a segment is erased");
-  co_return result;
-}
-
-// Otherwise no segment could ever be freed, and writes would wait for the log for good.
-void folding_leaves_the_last_segment_to_cleaning(Stage& stage) {
-  struct Host final : KeeperHost {
-    std::unique_ptr<Running> spawn(Start /*start*/) override { return nullptr; }
-    void log(Severity /*severity*/, const std::string& /*line*/) override {}
-  } host;
-  stage.put_some(3);
-  stage.world.run_for(100ms);
-  stage.keeper().kill();
-  Board board;
-  board.post({.spec = stage.view().spec, .in_touch = true});
-  const KeeperSettings settings{"story", kSecret};
-  const Workplace workplace{stage.operator_thread, *stage.coordinator, host, board, settings};
-  expect(stage.run(fold_with_a_full_table(workplace)) == Packer::Result::kNoRoom,
-         "folding waits for cleaning");
-  stage.keeper().start();
-  stage.until_folded();
-}
-
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -228,7 +182,6 @@ std::vector<Story> wait_stories() {
        {}},
 
       {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
-      {"FoldingLeavesTheLastSegmentToCleaning", folding_leaves_the_last_segment_to_cleaning, {}, {}},
       {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
       {"AKeeperIsHeardByEtcdButGetsNoReplies",
        a_keeper_is_heard_by_etcd_but_gets_no_replies,

@@ -1,0 +1,134 @@
+#include "sim/probes.h"
+#include "stories.h"
+#include "upkeep/cleaner.h"
+#include "upkeep/folder.h"
+#include "upkeep/placement.h"
+
+namespace tessera::sim {
+namespace {
+
+// Takes the place of the shard's keeper, so that a story can run its jobs one by one.
+class StandIn final : KeeperHost {
+ public:
+  explicit StandIn(Stage& stage)
+      : tenure({stage.operator_thread, *stage.coordinator, *this, board_, settings_}, 0,
+               stage.view().geometry()) {
+    stage.keeper().kill();
+    board_.post({.spec = stage.view().spec, .in_touch = true});
+  }
+
+  Task<> take_over() {
+    expect(co_await tenure.claim(), "the story has the shard");
+    co_await tenure.survey([](uint32_t) { return true; });
+    expect(co_await segments.load(tenure.view().copies) && co_await segments.write_to(tenure.view().copies),
+           "the story has the table");
+    co_await extents.refresh();
+    while (!segments.counted()) co_await segments.count_more();
+  }
+
+  // Enters empty segments until the table has only that many entries left.
+  Task<> pad_table(size_t spare_entries) {
+    while (segments.all().size() + spare_entries < tenure.geometry().max_segments) {
+      auto free = extents.free_extents();
+      Segment segment = place_segment(tenure.view(), tenure.geometry().k, free).value();
+      for (Column& column : segment.columns) expect(co_await extents.take_block(column), "a block is free");
+      padding.push_back(segments.add(segment)->segment.id);
+      expect(co_await segments.save(padding.back()), "a segment is entered");
+    }
+  }
+
+  Task<> unpad_table() {
+    for (const uint32_t id : padding) expect(co_await segments.erase(id), "a segment is erased");
+  }
+
+ private:
+  std::unique_ptr<Running> spawn(Start /*start*/) override { return nullptr; }
+  void log(Severity /*severity*/, const std::string& /*line*/) override {}
+
+  Board board_;
+  const KeeperSettings settings_{"story", kSecret};
+
+ public:
+  Tenure tenure;
+  SegmentTable segments{tenure};
+  Extents extents{tenure};
+  std::vector<uint32_t> padding;
+};
+
+// The table is as an interrupted cleaning leaves it: full, with room in a segment.
+Task<Packer::Result> fold_with_a_full_table(StandIn& keeper) {
+  co_await keeper.take_over();
+  co_await keeper.pad_table(0);
+  Folder folder(keeper.tenure, keeper.segments, keeper.extents);
+  expect(co_await folder.poll(), "the story has read the log");
+  const Packer::Result result = co_await folder.fold();
+  if (result == Packer::Result::kNoRoom) co_await keeper.unpad_table();
+  co_return result;
+}
+
+// Otherwise no segment could ever be freed, and writes would wait for the log for good.
+void folding_leaves_the_last_segment_to_cleaning(Stage& stage) {
+  stage.put_some(3);
+  stage.world.run_for(100ms);
+  {
+    StandIn keeper(stage);
+    expect(stage.run(fold_with_a_full_table(keeper)) == Packer::Result::kNoRoom,
+           "folding waits for cleaning");
+    stage.world.run_for(1ms);
+  }
+  stage.keeper().start();
+  stage.until_folded();
+}
+
+// The first try ends between the checkpoints and the live slots, so the second copies the victim again, and
+// finds no room. Yields whether a later one frees a segment.
+Task<bool> clean_into_the_last_entry(StandIn& keeper) {
+  co_await keeper.take_over();
+  co_await keeper.pad_table(1);
+  // They stand for segments that are all live.
+  for (const uint32_t id : keeper.padding) keeper.segments.find(id)->damaged = true;
+  Scratch scratch;
+  Cleaner cleaner(keeper.tenure, keeper.segments, keeper.extents, scratch);
+  bool interrupted = false;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "checkpoints written" && !std::exchange(interrupted, true))
+      keeper.tenure.link(keeper.tenure.home()).close();
+  });
+  bool lacked_room = false;
+  auto result = Packer::Result::kInterrupted;
+  for (int tries = 0; tries < 20 && result != Packer::Result::kMoved; ++tries) {
+    expect(cleaner.due(Cleaner::Mood::kShortOfMemory), "there is a victim");
+    result = co_await cleaner.clean_more();
+    lacked_room = lacked_room || result == Packer::Result::kNoRoom;
+    co_await sleep_for(keeper.tenure.env(), 100ms);
+    co_await keeper.tenure.survey([](uint32_t) { return true; });
+  }
+  expect(lacked_room, "the story filled the table");
+  co_await keeper.unpad_table();
+  co_return result == Packer::Result::kMoved;
+}
+
+void cleaning_is_interrupted_in_the_last_segment(Stage& stage) {
+  ClientProcess& client = stage.client();
+  for (uint64_t i = 0; i < stage.view().geometry().segment_bytes() * 6 / 10 / 340; ++i)
+    stage.put(client, "k" + std::to_string(i), std::string(300, 'x'));
+  stage.until_folded();
+  {
+    StandIn keeper(stage);
+    expect(stage.run(clean_into_the_last_entry(keeper)), "cleaning frees a segment");
+    stage.world.run_for(1ms);
+  }
+  stage.keeper().start();
+  stage.await_whole();
+}
+
+}  // namespace
+
+std::vector<Story> table_stories() {
+  return {
+      {"FoldingLeavesTheLastSegmentToCleaning", folding_leaves_the_last_segment_to_cleaning, {}, {}},
+      {"CleaningIsInterruptedInTheLastSegment", cleaning_is_interrupted_in_the_last_segment, {}, {}},
+  };
+}
+
+}  // namespace tessera::sim
