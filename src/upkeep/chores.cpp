@@ -64,8 +64,12 @@ Task<bool> Chores::work() {
     answer_call(folder_.call());
     spreader_.count_writers(folder_.chunk_table());
   }
+  co_return co_await do_due_jobs();
+}
 
-  // One job's trouble must not starve those after it.
+// One job's trouble must not starve those after it.
+Task<bool> Chores::do_due_jobs() {
+  const auto& copies = tenure_.view().copies;
   bool finished = true;
   const auto due = [&](bool is_due) {
     is_due = is_due && segments_.in_sync() && !tenure_.disturbed();

@@ -30,6 +30,7 @@ class Chores {
 
  private:
   Task<bool> work();
+  Task<bool> do_due_jobs();
   void answer_call(Word call);
   Task<bool> reclaim_and_fold();
   Task<bool> take_stock();
