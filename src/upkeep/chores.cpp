@@ -186,6 +186,7 @@ Task<bool> Chores::take_stock() {
   Report& report = tenure_.report();
   uint64_t needed = 0;
   uint64_t reclaimable = 0;
+  uint64_t in_nearly_empty = 0;
   uint64_t cells = 0;
   uint64_t blocks = 0;
   report.garbage_bytes = report.damaged_segments = 0;
@@ -193,7 +194,9 @@ Task<bool> Chores::take_stock() {
     const uint64_t garbage = state.garbage_bytes(geometry);
     needed += (state.open ? state.filled_bytes(geometry) : state.segment.capacity(geometry)) -
               (state.damaged ? 0 : garbage);
-    reclaimable += state.damaged || !segments_.counted() ? 0 : garbage;
+    const uint64_t gain = state.damaged || !segments_.counted() ? 0 : garbage;
+    reclaimable += gain;
+    if (gain > 9 * state.live_bytes) in_nearly_empty += gain;
     cells += state.segment.stripes * state.segment.columns.size();
     blocks += state.segment.columns.size();
     report.garbage_bytes += segments_.counted() ? garbage : 0;
@@ -204,7 +207,9 @@ Task<bool> Chores::take_stock() {
   // The room that is kept for a full log is needed only once puts are refused. Until then it holds garbage,
   // which makes cleaning much cheaper on small servers.
   borrowed_ = std::min(lendable_, reclaimable / 4 * 3 / geometry.segment_bytes());
-  const bool overdrawn = segments_.weight() > quota_ + borrowed_ + 2;
+  // Each keeper that dies leaves segments nearly empty. They take no time to clean, and must refuse no put.
+  const bool overdrawn =
+      segments_.weight() > quota_ + std::max(borrowed_, in_nearly_empty / geometry.segment_bytes()) + 2;
   // A new keeper takes back no refusal before it knows the room.
   if (segments_.counted() && (quota_known_ || report.full == 0))
     report.full = needed >= report.usable_bytes || overdrawn || !room_for_copy_ || indexer_.stuck() ? 1 : 0;
