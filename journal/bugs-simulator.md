@@ -92,6 +92,11 @@ Each round fixed what the last had found. From the third on, the operator also r
 The last was one seed of `changes` on 17c10bb, where a write ended as unknown 9 ms after the faults had stopped. The cause is inferred:
 the story gave the same outcome before the fix, but that seed was not traced.
 
+Two more concern a full segment table, and `tests/sim/table_stories.cpp` has both. An interrupted cleaner could fill the last segment
+itself, and then choose the same victim for ever. Review found that, and it now tries another. And in seed 271972 on 90a9a0d, 76 keepers in a row
+left their segments nearly empty, and puts were refused as full with 4% of the room live. Such segments no longer count against the shard.
+By reading, a stall remains possible if every victim needs room and the table has none. No seed has shown it.
+
 **Eased, not cured.** In 1 of 841,000 seeds (373929, shortly before c6d3c4c) a put passed its deadline with no fault. Six clients had queued
 200 inserts behind round trips of 100 ms, and the index had to grow four times, with a fold between each two. A burst that is accepted can
 always be larger than 10 s of work. The table has that seed's longest wait, and the mean over the 150 slowest of 9,000 `calm` seeds.
@@ -102,6 +107,9 @@ always be larger than 10 s of work. The table has that seed's longest wait, and 
 | A slow keeper folds the whole log at once; not kept | 9.8 s | 1.14 s |
 | No fold straight after a growth | 9.5 s | 1.11 s |
 | **That, and the copies are cleared side by side** | 8.5 s | 0.99 s |
+
+The first form of that change also skipped the fold when growth had failed, so with etcd down nothing was folded. Review found it
+(`TheIndexIsDueToGrowWhileEtcdIsDown`).
 
 Three of the fixes had bugs of their own, which the next round found: a keeper that the servers would not vouch for never claimed
 again, the wait for witnesses counted a member that status had never seen as up, and the new sweep freed a copy that the published view named.

@@ -122,11 +122,33 @@ void cleaning_is_interrupted_in_the_last_segment(Stage& stage) {
   stage.await_whole();
 }
 
+Task<bool> fill_the_table(StandIn& keeper) {
+  co_await keeper.take_over();
+  co_await keeper.pad_table(0);
+  co_return true;
+}
+
+void dead_keepers_leave_many_empty_segments(Stage& stage) {
+  ClientProcess& client = stage.client("sword");
+  {
+    StandIn keeper(stage);
+    stage.run(fill_the_table(keeper));
+    stage.world.run_for(1ms);
+  }
+  stage.keeper().start();
+  for (int i = 0; i < 100; ++i) {
+    stage.keeper().threads().back()->turn_cost = 5ms;
+    expect(stage.put(client, "sword", std::to_string(i)).status == TESSERA_OK, "no put is refused");
+    stage.world.run_for(5ms);
+  }
+}
+
 }  // namespace
 
 std::vector<Story> table_stories() {
   return {
       {"FoldingLeavesTheLastSegmentToCleaning", folding_leaves_the_last_segment_to_cleaning, {}, {}},
+      {"DeadKeepersLeaveManyEmptySegments", dead_keepers_leave_many_empty_segments, {.servers = 3}, {}},
       {"CleaningIsInterruptedInTheLastSegment", cleaning_is_interrupted_in_the_last_segment, {}, {}},
   };
 }
