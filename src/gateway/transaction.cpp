@@ -85,7 +85,10 @@ void spoil_watch(Transaction& transaction) {
 
 Task<> note_version(Session& session, Reply& reply) {
   Transaction& transaction = session.transaction;
-  if (!transaction.watching) {
+  if (transaction.watches_absence_of(*transaction.key)) {
+    const tessera_result result = co_await session.channel.ask(Request::get(*transaction.key));
+    if (result.status != TESSERA_ABSENT) transaction.absence_ended = true;
+  } else if (!transaction.watching) {
     const tessera_result result = co_await session.channel.ask(Request::get(*transaction.key));
     if (failed(result.status)) {
       spoil_watch(transaction);

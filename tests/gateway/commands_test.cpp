@@ -157,10 +157,10 @@ TEST_F(Commands, WatchOfAnAbsentKeyEndsOnceTheConnectionHasMetTheKey) {
     for (const std::string next : {"MULTI", "EXISTS k"}) redis(next);
     return redis("EXEC");
   };
-  for (const std::string line : {"GET k", "MGET j k", "TTL k", "SET k axe NX", "DEL k"})
+  for (const std::string line : {"GET k", "MGET j k", "TTL k", "SET k axe NX", "DEL k", "WATCH k"})
     EXPECT_EQ(exec_after(line, true), "*-1\r\n") << line;
   EXPECT_EQ(exec_after("SET k axe", false), "*-1\r\n");
-  for (const std::string line : {"GET k", "SET k axe XX", "DEL k", "SET j 1"})
+  for (const std::string line : {"GET k", "SET k axe XX", "DEL k", "SET j 1", "WATCH k"})
     EXPECT_EQ(exec_after(line, false), "*1\r\n:0\r\n") << line;
 }
 
