@@ -18,5 +18,5 @@ Three runs of `tessera compare --cases main --warmup 20 --seconds 30`, on a virt
 Every run took 0.060 messages and 1.93 round trips an operation, and used 1.59 times the live bytes at 6+1. None had a wrong
 answer or a failure.
 
-[Benchmarks](../docs/benchmarks.md) has each run beside those of the later commit that alternated with it. That commit sends
-0.046 messages an operation, and most of its gain is in the client. Its round trips are the same.
+[Benchmarks](../docs/benchmarks.md) has three later runs of it, beside those of the commit that alternated with it. That commit sends
+0.038 messages an operation, and most of its gain is in the client. Its round trips are the same.

@@ -34,6 +34,10 @@ own, and 340 writers had a chunk open. A failover at `m` = 2 did the same. Now a
 
 Turns make a drain slower, by up to 0.8 s for each shard of its group. `tessera status` counts a move that waits as under way.
 
+**Open.** Turns are times, not a lock, so a shard's second step can fall in another's first. An independent check found 25 overlapping pairs among
+198 changes on separate machines, by up to 0.49 s, and 1 among 48 on one. It failed against the manual's first wording, that pauses never add up.
+Only the wording was changed. A lease in etcd for each group's turn would make it true. That check also saw a 4 MiB update wait 1.8 s while homes spread.
+
 **Wrong guesses.** That distinct connections are distinct clients. Every move cuts the writers of its servers, so five clients counted
 as ten and the setting doubled again. The first story showed that. And that staggering alone would do: it only parted the waits, and the
 longest got longer.
