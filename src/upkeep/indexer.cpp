@@ -8,10 +8,6 @@ bool Indexer::copy_due() const {
   return !std::ranges::all_of(tenure_.view().copies, &Copy::complete) || !tenure_.view().retired.empty();
 }
 
-Task<> Indexer::copy_part(std::vector<Copy> targets, uint64_t first, bool& good) {
-  if (!co_await copy_slots(tenure_, tenure_.home(), std::move(targets), first)) good = false;
-}
-
 Task<bool> Indexer::copy_more() {
   if (std::exchange(copying_in_epoch_, tenure_.view().epoch) != tenure_.view().epoch) copied_slots_ = 0;
   if (copied_slots_ < tenure_.layout().slots()) {
@@ -24,7 +20,7 @@ Task<bool> Indexer::copy_more() {
     TaskGroup parts(tenure_.env());
     for (int part = 0; part < kPartsAtOnce && first < tenure_.layout().slots();
          ++part, first += kSlotsPerStep)
-      parts.spawn(copy_part(targets, first, good));
+      parts.spawn(copy_slots(tenure_, tenure_.home(), targets, first), good);
     co_await parts.join();
     if (good) copied_slots_ = first;
     co_return good;
@@ -45,11 +41,6 @@ bool Indexer::growth_due() const {
          tenure_.report().keys * 100 > tenure_.layout().slots() * percent;
 }
 
-Task<> Indexer::clear_level(const Copy& copy, uint64_t end, bool& good) {
-  if (!co_await clear_slots(tenure_, copy, tenure_.layout().slots(), end, tenure_.view().first_version))
-    good = false;
-}
-
 // Nothing pauses. An insert of the old epoch has claimed before it saw the epoch, so a rival sees its claim.
 Task<bool> Indexer::grow() {
   View next = tenure_.view();
@@ -67,7 +58,10 @@ Task<bool> Indexer::grow() {
   }
   bool cleared = true;
   TaskGroup copies(tenure_.env());
-  for (const Copy& copy : next.copies) copies.spawn(clear_level(copy, larger.slots(), cleared));
+  for (const Copy& copy : next.copies) {
+    copies.spawn(clear_slots(tenure_, copy, tenure_.layout().slots(), larger.slots(), next.first_version),
+                 cleared);
+  }
   co_await copies.join();
   if (!cleared) co_return false;
   TESSERA_PROBE("index grown");

@@ -21,9 +21,6 @@ class Indexer {
   bool stuck() const { return inserts_wait_ && tenure_.env().now() < retry_at_; }
 
  private:
-  Task<> copy_part(std::vector<Copy> targets, uint64_t first, bool& good);
-  Task<> clear_level(const Copy& copy, uint64_t end, bool& good);
-
   Tenure& tenure_;
   Extents& extents_;
   uint32_t copying_in_epoch_ = 0;

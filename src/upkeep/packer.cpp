@@ -72,10 +72,6 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
   co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
 }
 
-Task<> Packer::take_block(Column& column, bool& good) {
-  if (!co_await extents_.take_block(column)) good = false;
-}
-
 bool Packer::can_append(const SegmentState& state) const {
   return !state.doomed && !state.damaged &&
          std::ranges::all_of(state.segment.columns, [&](const Column& column) {
@@ -135,7 +131,7 @@ Task<SegmentState*> Packer::open_segment(uint64_t record_bytes) {
   if (segment.k < tenure_.geometry().k) TESSERA_PROBE("narrow segment");
   bool good = true;
   TaskGroup takes(tenure_.env());
-  for (Column& column : segment.columns) takes.spawn(take_block(column, good));
+  for (Column& column : segment.columns) takes.spawn(extents_.take_block(column), good);
   co_await takes.join();
   SegmentState* state = good ? segments_.add(segment) : nullptr;
   if (state == nullptr) {

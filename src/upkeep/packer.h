@@ -52,7 +52,6 @@ class Packer {
   bool can_append(const SegmentState& state) const;
   std::optional<Segment> plan_segment(uint64_t record_bytes) const;
   SegmentState* reopen_segment(uint64_t record_bytes);
-  Task<> take_block(Column& column, bool& good);
   Task<Result> write_stripes(std::span<Move> moves);
   void pack(SegmentState& state, std::span<Move> moves, uint64_t stripes);
   Task<bool> send_stripes(const Segment& segment, uint64_t stripes);

@@ -62,4 +62,8 @@ Task<> TaskGroup::run(Task<> task) {
   finished_.notify();
 }
 
+Task<> TaskGroup::note_failure(Task<bool> task, bool& good) {
+  if (!co_await task) good = false;
+}
+
 }  // namespace tessera

@@ -142,10 +142,13 @@ class TaskGroup {
  public:
   explicit TaskGroup(Env& env) : finished_(env) {}
   void spawn(Task<> task) { scope_.spawn(run(std::move(task))); }
+  // Clears `good` if the task yields false.
+  void spawn(Task<bool> task, bool& good) { spawn(note_failure(std::move(task), good)); }
   Task<> join();
 
  private:
   Task<> run(Task<> task);
+  static Task<> note_failure(Task<bool> task, bool& good);
 
   Signal finished_;
   Scope scope_;
