@@ -14,6 +14,8 @@ constexpr Duration kBetweenClaims = 200ms;
 // Longer than keepers take to agree again on who has which shard.
 constexpr Duration kAfterDeposal = 1s;
 constexpr Duration kBetweenMoves = 1s;
+// Turns are one silence apart. The first leaves time for the backlog of a failover.
+constexpr uint32_t kFirstTurn = 4;
 
 class Worker final : public KeeperHost::Running {
  public:
@@ -110,7 +112,8 @@ class Worker final : public KeeperHost::Running {
     if (!wants_to_move) {
       turn_at_.reset();
     } else if (!turn_at_) {
-      turn_at_ = env_.now() + ((4 + place_in_group(view, view.shard)) * view.spec.tuning.silence_ms * 1ms);
+      turn_at_ =
+          env_.now() + ((kFirstTurn + place_in_group(view, view.shard)) * view.spec.tuning.silence_ms * 1ms);
     }
     return turn_at_ && env_.now() < *turn_at_;
   }
