@@ -55,6 +55,17 @@ class StandIn final : KeeperHost {
   std::vector<uint32_t> padding;
 };
 
+// Runs a job in the keeper's place, and then starts the keeper again.
+template <class Result>
+Result stand_in_for_keeper(Stage& stage, Task<Result> (*job)(StandIn&)) {
+  std::optional<StandIn> keeper(std::in_place, stage);
+  const Result result = stage.run(job(*keeper));
+  stage.world.run_for(1ms);
+  keeper.reset();
+  stage.keeper().start();
+  return result;
+}
+
 // The table is as an interrupted cleaning leaves it: full, with room in a segment.
 Task<Packer::Result> fold_with_a_full_table(StandIn& keeper) {
   co_await keeper.take_over();
@@ -70,13 +81,8 @@ Task<Packer::Result> fold_with_a_full_table(StandIn& keeper) {
 void folding_leaves_the_last_segment_to_cleaning(Stage& stage) {
   stage.put_some(3);
   stage.world.run_for(100ms);
-  {
-    StandIn keeper(stage);
-    expect(stage.run(fold_with_a_full_table(keeper)) == Packer::Result::kNoRoom,
-           "folding waits for cleaning");
-    stage.world.run_for(1ms);
-  }
-  stage.keeper().start();
+  expect(stand_in_for_keeper(stage, fold_with_a_full_table) == Packer::Result::kNoRoom,
+         "folding waits for cleaning");
   stage.until_folded();
 }
 
@@ -113,12 +119,7 @@ void cleaning_is_interrupted_in_the_last_segment(Stage& stage) {
   for (uint64_t i = 0; i < stage.view().geometry().segment_bytes() * 6 / 10 / 340; ++i)
     stage.put(client, "k" + std::to_string(i), std::string(300, 'x'));
   stage.until_folded();
-  {
-    StandIn keeper(stage);
-    expect(stage.run(clean_into_the_last_entry(keeper)), "cleaning frees a segment");
-    stage.world.run_for(1ms);
-  }
-  stage.keeper().start();
+  expect(stand_in_for_keeper(stage, clean_into_the_last_entry), "cleaning frees a segment");
   stage.await_whole();
 }
 
@@ -130,12 +131,7 @@ Task<bool> fill_the_table(StandIn& keeper) {
 
 void dead_keepers_leave_many_empty_segments(Stage& stage) {
   ClientProcess& client = stage.client("sword");
-  {
-    StandIn keeper(stage);
-    stage.run(fill_the_table(keeper));
-    stage.world.run_for(1ms);
-  }
-  stage.keeper().start();
+  stand_in_for_keeper(stage, fill_the_table);
   for (int i = 0; i < 100; ++i) {
     stage.keeper().threads().back()->turn_cost = 5ms;
     expect(stage.put(client, "sword", std::to_string(i)).status == TESSERA_OK, "no put is refused");
