@@ -95,6 +95,7 @@ the story gave the same outcome before the fix, but that seed was not traced.
 Two more concern a full segment table, and `tests/sim/table_stories.cpp` has both. An interrupted cleaner could fill the last segment
 itself, and then choose the same victim for ever. Review found that, and it now tries another. And in seed 271972 on 90a9a0d, 76 keepers in a row
 left their segments nearly empty, and puts were refused as full with 4% of the room live. Such segments no longer count against the shard.
+The deeper fix is for a new keeper to reopen its predecessor's segment. That was not built or measured: reopening is a last resort today, and would become the usual path.
 By reading, a stall remains possible if every victim needs room and the table has none. No seed has shown it.
 
 **Eased, not cured.** In 1 of 841,000 seeds (373929, shortly before c6d3c4c) a put passed its deadline with no fault. Six clients had queued
