@@ -40,7 +40,10 @@ typedef enum tessera_op {
   TESSERA_INCREMENT = 3, /* Adds `delta` to a decimal 64-bit integer. An absent key counts as 0. */
   TESSERA_EXPIRE = 4,    /* Changes only the expiry. */
   TESSERA_UPDATE = 5,    /* Reads, calls `update`, and writes, atomically. */
-  TESSERA_SCAN = 6       /* One page of keys that start with `key`, from `cursor`. */
+  TESSERA_SCAN = 6,      /* One page of keys that start with `key`, from `cursor`. */
+  /* Returns the key's version, and gives an absent key one, which any write to the key ends. For that it
+   * stores a mark, which lasts until the request's expiry, unless an earlier mark is still there. */
+  TESSERA_MARK = 7
 } tessera_op;
 
 typedef enum tessera_condition {
@@ -77,8 +80,10 @@ typedef struct tessera_item {
   int present;
   tessera_bytes
       value; /* A new value must stay valid until the function is next called or the request ends. */
-  int64_t expires_at_ms;   /* Unix time, or 0 for never. */
-  tessera_version version; /* All zeros if it follows this client's own write, and is stored with it. */
+  int64_t expires_at_ms; /* Unix time, or 0 for never. */
+  /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
+   * with it. */
+  tessera_version version;
 } tessera_item;
 
 /* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs

@@ -66,6 +66,9 @@ class Request {
         .set(&tessera_request::update, function)
         .set(&tessera_request::update_context, context);
   }
+  static Request mark(std::string_view key, std::chrono::milliseconds life) {
+    return Request(TESSERA_MARK, key).expire_after(life);
+  }
   static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
     return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
   }

@@ -54,7 +54,7 @@ struct Record {
   uint32_t epoch = 0;  // In which it was logged. Only its remainder by kRecordEpochs is stored.
   bool tombstone = false;
   bool blind = false;
-  bool ghost = false;         // The key is deleted, but its request ids are remembered until the expiry.
+  bool ghost = false;         // The key is absent, but keeps its version and request ids until the expiry.
   int64_t expires_at_ms = 0;  // 0 is never.
   Bytes key;
   Bytes value;

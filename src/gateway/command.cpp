@@ -16,7 +16,7 @@ int64_t unix_ms() {
 
 void Cell::load(const tessera_item& item) {
   present_ = was_present_ = item.present != 0;
-  changed_ = false;
+  changed_ = was_set_ = false;
   value_ = present_ ? view_of(item.value) : Bytes();
   expires_at_ms_ = present_ ? item.expires_at_ms : 0;
   now_ms_ = 0;
@@ -35,15 +35,17 @@ void Cell::load(const tessera_result& of_get) {
 
 tessera_action Cell::store(tessera_item& item) const {
   if (!changed_) return TESSERA_KEEP;
-  if (!present_) return was_present_ ? TESSERA_REMOVE : TESSERA_KEEP;
+  if (!present_ && was_present_) return TESSERA_REMOVE;
+  if (!present_ && !was_set_) return TESSERA_KEEP;
   item.value = c_bytes(value_);
-  item.expires_at_ms = expires_at_ms_;
+  // A key that was created and removed again is written as expired, which ends others' watches of it.
+  item.expires_at_ms = present_ ? expires_at_ms_ : 1;
   return TESSERA_WRITE;
 }
 
 void Cell::point_at(Bytes value) {
   value_ = value;
-  present_ = changed_ = true;
+  present_ = changed_ = was_set_ = true;
 }
 
 void Cell::assign(std::string value) {

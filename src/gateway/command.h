@@ -54,6 +54,7 @@ class Cell {
  private:
   bool present_ = false;
   bool was_present_ = false;
+  bool was_set_ = false;
   bool changed_ = false;
   Bytes value_;
   int64_t expires_at_ms_ = 0;

@@ -27,7 +27,6 @@ struct Pipeline::Operation final : Waiter {
   Operation* follower = nullptr;  // The next read that shares this one's answer.
   bool last = false;              // Of its command.
   bool done = false;
-  bool on_watched_absence = false;
   uint64_t asked_at = 0;      // When it last went to the store, on the pipeline's clock.
   uint64_t answered_at = 0;   // When it first got the answer that it has.
   tessera_version version{};  // Of that answer, if it has one.
@@ -38,11 +37,6 @@ struct Pipeline::Operation final : Waiter {
   std::string reply;  // Or the error's text, if it failed.
 
   bool fetches() const { return op == TESSERA_GET || op == TESSERA_UPDATE; }
-
-  bool found_absent() const {
-    return status == TESSERA_ABSENT ||
-           (op == TESSERA_UPDATE && status == TESSERA_CONFLICT && !cell.present());
-  }
 
   void on_result(const tessera_result& result) override {
     pipeline->session_.channel.observe(result, submitted_at);
@@ -152,7 +146,6 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
   operation->arrival = arrival_;
   operation->follower = nullptr;
   operation->last = last;
-  operation->on_watched_absence = session_.transaction.watches_absence_of(args[0]);
   operation->version = {};
   operation->args.assign(operation->fetches() ? args : Args());
   operation->held_bytes = operation->args.bytes() + request.value.size;
@@ -200,7 +193,6 @@ void Pipeline::finish(Operation& operation, const tessera_result& result) {
   }
   operation.status = result.status;
   operation.done = true;
-  if (operation.on_watched_absence && !operation.found_absent()) session_.transaction.absence_ended = true;
   --running_;
   --running_near(operation.key_hash);
   if (operation.fetches()) {

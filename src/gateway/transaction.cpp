@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxQueuedCommands = 1024;
 constexpr size_t kMaxQueuedBytes = 16 * kMiB;
+// A mark takes a slot of the index for this long, and its end aborts the transactions that rest on it.
+constexpr std::chrono::seconds kMarkLife{60};
 
 // One EXEC.
 struct Execution {
@@ -18,9 +20,8 @@ struct Execution {
   std::string replies;
 
   bool watch_holds(const tessera_item& item) const {
-    if (!transaction.watching) return true;
-    if (!transaction.watched) return item.present == 0 && !transaction.absence_ended;
-    return item.present != 0 && item.version == *transaction.watched && item.version != tessera_version{};
+    return !transaction.watched ||
+           (item.version == *transaction.watched && item.version != tessera_version{});
   }
 
   tessera_action run(tessera_item& item) {
@@ -80,24 +81,24 @@ Task<> exec(Args /*args*/, Session& session, Reply& reply) {
 // WATCH, as a pooled connection does, is not held to the failed one.
 void spoil_watch(Transaction& transaction) {
   transaction.spoiled = true;
-  if (!transaction.watching) transaction.key.reset();
+  if (!transaction.watched) transaction.key.reset();
 }
 
 Task<> note_version(Session& session, Reply& reply) {
   Transaction& transaction = session.transaction;
-  if (transaction.watches_absence_of(*transaction.key)) {
-    const tessera_result result = co_await session.channel.ask(Request::get(*transaction.key));
-    if (result.status != TESSERA_ABSENT) transaction.absence_ended = true;
-  } else if (!transaction.watching) {
-    const tessera_result result = co_await session.channel.ask(Request::get(*transaction.key));
+  if (!transaction.watched) {
+    tessera_result result = co_await session.channel.ask(Request::get(*transaction.key));
+    // Without a mark, a key that is created and deleted again would leave no trace.
+    if (result.status == TESSERA_ABSENT)
+      result = co_await session.channel.ask(Request::mark(*transaction.key, kMarkLife));
     if (failed(result.status)) {
       spoil_watch(transaction);
+      if (result.status == TESSERA_UNKNOWN) result.status = TESSERA_UNAVAILABLE;  // No command sees a mark.
       reply.error(error_for(result));
       co_return;
     }
-    transaction.watching = true;
+    transaction.watched = result.version;
     transaction.spoiled = false;
-    if (result.status == TESSERA_OK) transaction.watched = result.version;
   }
   reply.ok();
 }

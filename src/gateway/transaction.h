@@ -17,13 +17,9 @@ struct Transaction {
   void queue(const Command& command, Args args);
   // Throws a Refusal if the transaction has another key.
   void bind(Bytes wanted);
-  bool watches_absence_of(Bytes wanted) const { return watching && !watched && key == wanted; }
 
   std::optional<std::string> key;
-  bool watching = false;
-  std::optional<tessera_version> watched;  // Unless the key was absent.
-  // An absence has no version of its own. So this notes that a later command may have met the key.
-  bool absence_ended = false;
+  std::optional<tessera_version> watched;  // Of the key's value, or of its mark if it was absent.
   bool open = false;
   bool spoiled = false;  // A WATCH or a queued command failed, so EXEC must not run.
   std::vector<Queued> queued;

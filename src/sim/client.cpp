@@ -88,7 +88,7 @@ void ClientProcess::submit(Request request, Done done) {
   tessera_request raw = raw_request(tag, flight);
   if (raw.op == TESSERA_SCAN) {
     flight.scan.emplace(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms());
-  } else {
+  } else if (raw.op != TESSERA_MARK) {  // The history must make sense without marks.
     auto& operations = ledger_.history[flight.request.key];
     flight.place = operations.size();
     operations.push_back(checker::Operation::sent(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms()));
@@ -164,7 +164,7 @@ void ClientProcess::finish(tessera_result result) {
     if (scan_goes_on(flight, result)) return;
     world.trace(Detail::kRequests, "  {} ends a scan with status {} {}", machine.name, result.status,
                 result.message);
-  } else {
+  } else if (flight.request.op != TESSERA_MARK) {
     checker::Operation& operation = operation_of(flight);
     operation.answer(result, ledger_.tick(), ledger_.latest_clock_ms());
     if (world.shows(Detail::kRequests)) {

@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kMostDoubt = 20;
 
 uint32_t doubt_of(const Request& request) {
-  if (request.op == TESSERA_GET || request.op == TESSERA_SCAN) return 0;
+  if (request.op == TESSERA_GET || request.op == TESSERA_SCAN || request.op == TESSERA_MARK) return 0;
   return request.op == TESSERA_INCREMENT || request.op == TESSERA_EXPIRE ? 4 : 1;
 }
 
@@ -138,6 +138,12 @@ Request Workload::draw_request(Key& key, bool reads_only) {
     return request;
   }
   if (key.to_repeat && dice_.one_in(2)) return *std::exchange(key.to_repeat, std::nullopt);
+  if (plan_.weights[TESSERA_DELETE] > 0 && dice_.one_in(30)) {
+    return {.op = TESSERA_MARK,
+            .key = key.name,
+            .expiry = TESSERA_EXPIRY_AFTER,
+            .expiry_ms = dice_.any_scale(1ms, 30s) / 1ms};
+  }
 
   if (request.op == TESSERA_INCREMENT && !key.counter && !dice_.one_in(20)) request.op = TESSERA_PUT;
   // Deltas far apart let the checker tell which increments a sum holds.
@@ -184,7 +190,9 @@ std::string Workload::draw_value(const Key& key) {
 }
 
 void Workload::learn(Key& key, const Request& request, const Answer& answer, bool strict) {
-  if (answer.version.number != 0 && answer.version.number != key.versions[0].number) {
+  // The checker knows nothing of marks, and so could not explain a condition that one had met.
+  if (request.op != TESSERA_MARK && answer.version.number != 0 &&
+      answer.version.number != key.versions[0].number) {
     key.versions = {answer.version, key.versions[0]};
   }
   const tessera_status status = answer.status;

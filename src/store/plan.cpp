@@ -48,31 +48,35 @@ class Planner {
     // An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it
     // back.
     changed_ = record.expired(given_.wall_ms);
-    if (record.ghost || changed_) return;
-    state_ = {true, record.value, given_.current->bytes, record.expires_at_ms};
+    if (changed_) return;
+    if (!record.ghost) state_ = {true, record.value, given_.current->bytes, record.expires_at_ms};
     version_ = given_.version;
   }
 
   void apply(Submission& request) {
     request.wrote_last = false;
     request.result = {.tag = request.result.tag};
-    request.end(is_repeat(request) ? repeat(request) : attempt(request));
-    request.result.version = version_;
+    const bool marks = request.op == TESSERA_MARK;
+    request.end(marks ? mark(request) : is_repeat(request) ? repeat(request) : attempt(request));
+    if (state_.present || marks) request.result.version = version_;
     request.result.expires_at_ms = state_.expires_at_ms;
   }
 
   Plan finish() && {
     if (!changed_) return std::move(plan_);
     plan_.kind = Plan::Kind::kRecord;
+    for (Submission* mark : marks_) mark->wrote_last = true;
     if (state_.present) {
       if (last_writer_ != nullptr) last_writer_->wrote_last = true;
       plan_.value = state_.value;
       plan_.value_owner = state_.owner;
       plan_.expires_at_ms = state_.expires_at_ms;
-    } else if (!plan_.ids.empty()) {
+    } else if (!plan_.ids.empty() || !marks_.empty()) {
       plan_.ghost = true;
-      plan_.expires_at_ms =
-          int64_t{std::ranges::max(plan_.ids, {}, &RequestId::forget_at_s).forget_at_s} * 1000;
+      for (const RequestId& id : plan_.ids)
+        plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
+      for (const Submission* mark : marks_)
+        plan_.expires_at_ms = std::max(plan_.expires_at_ms, mark->expires_at_ms);
     } else {
       plan_.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing;
     }
@@ -97,6 +101,15 @@ class Planner {
     request.result.repeated = 1;
     if (request.op == TESSERA_INCREMENT && state_.present)
       request.result.counter = parse_counter(state_.value).value_or(0);
+    return {};
+  }
+
+  // A record that stands is left alone, so that those who mark one key do not end each other's marks.
+  Cause mark(Submission& request) {
+    if (version_.slot != 0) return {};
+    if (!state_.present && given_.memory_full) return kFull;
+    changed_ = true;
+    marks_.push_back(&request);
     return {};
   }
 
@@ -125,6 +138,7 @@ class Planner {
     version_ = {};
     changed_ = true;
     last_writer_ = &request;
+    marks_.clear();
     return {};
   }
 
@@ -178,6 +192,7 @@ class Planner {
   tessera_version version_{};
   bool changed_ = false;
   Submission* last_writer_ = nullptr;
+  std::vector<Submission*> marks_;  // Since that write. They get the version of the planned record.
 };
 
 }  // namespace
@@ -205,7 +220,7 @@ bool need_record(const List<Submission>& requests, Slot slot) {
 bool likely_to_write(const List<Submission>& requests, Sighting seen) {
   return std::ranges::any_of(requests, [&](const Submission& request) {
     if (request.condition == TESSERA_IF_VERSION) return same(request.version, version_of(seen));
-    return request.condition != TESSERA_IF_ABSENT;
+    return request.condition != TESSERA_IF_ABSENT && request.op != TESSERA_MARK;
   });
 }
 

@@ -1,5 +1,5 @@
 // What a job's writes do to a key, taken in order. This is all the meaning of puts, deletes, conditions,
-// counters, expiry and request ids. It does no I/O.
+// counters, expiry, marks and request ids. It does no I/O.
 #pragma once
 
 #include "store/hints.h"

@@ -24,11 +24,15 @@ bool fits(tessera_bytes given, const char* name, uint64_t limit, std::string& er
 }
 
 const char* find_misuse(const tessera_request& given) {
-  if (given.op > TESSERA_SCAN) return "unknown operation";
+  if (given.op > TESSERA_MARK) return "unknown operation";
   if (given.condition > TESSERA_IF_VERSION) return "unknown condition";
   if (given.expiry > TESSERA_EXPIRY_AT) return "unknown kind of expiry";
   if (given.op == TESSERA_UPDATE && given.update == nullptr) return "an update needs a function";
   if (given.op == TESSERA_EXPIRE && given.expiry < TESSERA_EXPIRY_NEVER) return "an expire needs an expiry";
+  if (given.op == TESSERA_MARK && (given.expiry < TESSERA_EXPIRY_AFTER || given.condition != TESSERA_ALWAYS ||
+                                   given.request_id.size != 0)) {
+    return "a mark needs a time to expire, and takes no condition and no request id";
+  }
   if (given.if_changed != 0 && given.op != TESSERA_GET) return "only a get takes if_changed";
   if (!is_write(given.op) && (given.condition != TESSERA_ALWAYS || given.expiry != TESSERA_EXPIRY_DEFAULT)) {
     return "a get or a scan takes no condition and no expiry";

@@ -91,6 +91,34 @@ TEST_F(Operations, AGetIfChangedSendsOnlyWhatIsNew) {
   EXPECT_THAT(client.call(Request::put("k", "v").if_changed({})), ended(TESSERA_INVALID));
 }
 
+TEST_F(Operations, AMarkGivesAnAbsentKeyAVersionUntilItIsWritten) {
+  Client other = open();
+  const auto mark = [](Client& by) { return by.call(Request::mark("k", 1h)).version; };
+  const tessera_version first = mark(client);
+  EXPECT_TRUE(first != tessera_version{} && mark(other) == first);
+  EXPECT_TRUE(other.get("k").absent());
+  EXPECT_THAT(other.erase("k"), ended(TESSERA_ABSENT));
+  EXPECT_TRUE(mark(client) == first);
+
+  // These two are merged, and together change nothing but the mark.
+  other.call_all({Request::put("k", "brief"), Request::erase("k")});
+  EXPECT_THAT(client.put_if_version("k", "mine", first), ended(TESSERA_CONFLICT));
+  const tessera_version second = mark(other);
+  EXPECT_THAT(client.put_if_version("k", "mine", first), ended(TESSERA_CONFLICT));
+  const Answer put = client.put_if_version("k", "mine", second);
+  EXPECT_THAT(put, is_ok());
+  EXPECT_TRUE(mark(other) == put.version);
+
+  const std::vector<Answer> merged =
+      client.call_all({Request::erase("k"), Request::mark("k", 1h), Request::put("k", "v"),
+                       Request::erase("k"), Request::mark("k", 1h)});
+  EXPECT_TRUE(merged[1].version == tessera_version{} && merged[4].version == mark(other));
+
+  const Answer lapsed = client.call(Request::mark("j", -1ms));
+  EXPECT_THAT(client.put_if_version("j", "late", lapsed.version), ended(TESSERA_CONFLICT));
+  EXPECT_THAT(client.call(Request::mark("j", 1h).never_expire()), ended(TESSERA_INVALID));
+}
+
 TEST_F(Operations, Increment) {
   EXPECT_EQ(client.increment("n").counter, 1);
   EXPECT_EQ(client.increment("n", -43).counter, -42);

@@ -120,6 +120,27 @@ TEST_F(GatewayOnCluster, RacingTransactionsLoseNoUpdate) {
   EXPECT_EQ(connect()("GET gold"), bulk("800"));
 }
 
+TEST_F(GatewayOnCluster, AWatchOfAnAbsentKeyEndsWithAnyWriteOfIt) {
+  using Script = std::vector<std::string>;
+  RawClient redis = connect();
+  RawClient other = connect();
+  const auto exec_after = [&](const Script& script) {
+    EXPECT_EQ(redis("WATCH k"), "+OK\r\n");
+    for (const std::string& line : script) other(line);
+    for (const std::string line : {"MULTI", "EXISTS k"}) redis(line);
+    return redis("EXEC");
+  };
+  for (const Script& script : {Script{"SET k 1", "DEL k"}, Script{"INCR k", "GETDEL k", "WATCH k", "UNWATCH"},
+                               Script{"MULTI", "SET k 1", "DEL k", "EXEC"}, Script{"SET k 1 PXAT 1"}}) {
+    EXPECT_EQ(exec_after(script), "*-1\r\n") << testing::PrintToString(script);
+  }
+  for (const Script& script : {Script{"GET k", "DEL k", "GETDEL k", "SET k 1 XX", "EXPIRE k 1"},
+                               Script{"WATCH k", "MULTI", "DEL k", "EXEC"}, Script{"FLUSHALL"}}) {
+    EXPECT_EQ(exec_after(script), "*1\r\n:0\r\n") << testing::PrintToString(script);
+  }
+  EXPECT_EQ(redis("DBSIZE"), ":0\r\n");
+}
+
 // Enough reads to go through the library's batches. A key is absent whenever its turn is over or yet to come.
 TEST_F(GatewayOnCluster, PipelinedReadsKeepTheirOrderWhileKeysChangeAndAHomeIsKilled) {
   constexpr int kKeys = 24;

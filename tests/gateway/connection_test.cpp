@@ -143,6 +143,8 @@ TEST(Outcomes, TryagainMeansThatNothingChanged) {
   for (const std::string line : {"WATCH down:a", "MULTI", "SET k 2"}) redis(line);
   EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
   EXPECT_EQ(gateway.metric("unknown_total"), 3);
+  EXPECT_THAT(redis("WATCH doubt:absent"), is_error("TRYAGAIN"));
+  EXPECT_THAT(redis("WATCH full:absent"), is_error("OOM"));
 }
 
 TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachCommand) {

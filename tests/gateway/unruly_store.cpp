@@ -44,7 +44,18 @@ bool writes(const Pending& pending) {
 struct Data {
   std::mutex mutex;
   std::map<std::string, Stored> keys;
+  std::map<std::string, uint64_t> marks;  // The versions of absent keys. They never expire here.
   uint64_t versions = 0;
+
+  void write(const std::string& key, std::string value, int64_t expires_at_ms) {
+    marks.erase(key);
+    keys[key] = {std::move(value), expires_at_ms, ++versions};
+  }
+
+  tessera_version mark(const std::string& key) {
+    if (const auto found = keys.find(key); found != keys.end()) return {1, found->second.version};
+    return {1, marks.try_emplace(key, ++versions).first->second};
+  }
 
   void scan(Pending& pending) {
     for (const auto& [key, stored] : keys) {
@@ -57,13 +68,13 @@ struct Data {
     tessera_item stale{.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
     pending.request.update(pending.request.update_context, &stale);
     tessera_item item{};
+    if (marks.contains(pending.key)) item.version = mark(pending.key);
     if (const auto found = keys.find(pending.key); found != keys.end()) {
       item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
     }
     const tessera_action action = pending.request.update(pending.request.update_context, &item);
     if (action == TESSERA_REMOVE) keys.erase(pending.key);
-    if (action == TESSERA_WRITE)
-      keys[pending.key] = {std::string(view_of(item.value)), item.expires_at_ms, ++versions};
+    if (action == TESSERA_WRITE) write(pending.key, std::string(view_of(item.value)), item.expires_at_ms);
     return action == TESSERA_KEEP ? TESSERA_CONFLICT : TESSERA_OK;
   }
 
@@ -79,7 +90,9 @@ struct Data {
     } else if (pending.key.starts_with("full:") && writes(pending)) {
       result.status = TESSERA_FULL;
     } else if (pending.request.op == TESSERA_PUT) {
-      keys[pending.key] = {pending.value, pending.request.expiry_ms, ++versions};
+      write(pending.key, pending.value, pending.request.expiry_ms);
+    } else if (pending.request.op == TESSERA_MARK) {
+      result.version = mark(pending.key);
     } else if (pending.request.op == TESSERA_UPDATE) {
       result.status = update(pending);
     } else if (pending.request.op == TESSERA_SCAN) {

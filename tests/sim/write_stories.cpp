@@ -288,6 +288,31 @@ void a_dead_record_with_the_live_number_lies_at_a_remembered_address(Stage& stag
   expect(stage.get(bo, "sword").value == "sharp", "a get returns the record that the slot points at");
 }
 
+void a_mark_outlasts_its_neighbours_and_its_home(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  ClientProcess& bo = stage.client();
+  const auto mark = [&](ClientProcess& client) {
+    const Request request{
+        .op = TESSERA_MARK, .key = "sword", .expiry = TESSERA_EXPIRY_AFTER, .expiry_ms = 60'000};
+    return stage.finish(stage.start(client, request)).version;
+  };
+  const tessera_version first = mark(ann);
+  const auto stands = [&] {
+    const tessera_version now = mark(bo);
+    return now.slot == first.slot && now.number == first.number;
+  };
+  for (int i = 0; i < 4; ++i) stage.put(bo, "neighbour", "v");
+  stage.remove(bo, "neighbour");
+  stage.home().kill();
+  stage.until_failover();
+  stage.until_folded();
+  expect(first.number != 0 && stands(), "only a write of its own key ends a mark");
+  expect(stage.get(bo, "sword").status == TESSERA_ABSENT, "a marked key is absent");
+  stage.put(bo, "sword", "brief");
+  stage.remove(bo, "sword");
+  expect(!stands(), "a key that was created and deleted has lost its mark");
+}
+
 void a_value_expires_while_its_put_is_slow(Stage& stage) {
   ClientProcess& ann = stage.client("ann");
   Request brief = putting("sword", "ann");
@@ -499,6 +524,7 @@ void a_dead_record_lies_in_a_reused_chunk(Stage& stage) {
 std::vector<Story> write_stories() {
   return {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
+      {"AMarkOutlastsItsNeighboursAndItsHome", a_mark_outlasts_its_neighbours_and_its_home, {.slots = 8}, {}},
       {"AClientIsCutWhileItsRepliesWait", a_client_is_cut_while_its_replies_wait, {.open_chunk_ms = 150}, {}},
       {"AConnectionEndsBehindACasThatSwapped",
        [](Stage& stage) { a_connection_ends_behind_the_answer_to_a_cas(stage, false); },
