@@ -176,9 +176,10 @@ void LogWriter::plan_sizes() {
     return static_cast<uint64_t>(static_cast<double>(appended_bytes_) * (1.0 * time / span));
   };
   usual_bytes_ = bytes_in(lifetime() * 2 / 5);
-  // Only a brisk writer holds a second chunk: slow ones are many.
+  // Only a brisk writer holds a second chunk: slow ones are many. A take ends too late for the batch that
+  // starts it, whose writes would fall out of step and send messages of their own.
   low_water_bytes_ = usual_bytes_ > shard_.geometry().log_unit_bytes / 2
-                         ? std::min(usual_bytes_, shard_.geometry().log_bytes / 256) * 2 / 5
+                         ? std::min(usual_bytes_ * 2 / 5, shard_.geometry().log_bytes / 256)
                          : 0;
   if (span <= lifetime()) return;
   appended_bytes_ = bytes_in(lifetime() / 2);
