@@ -54,6 +54,7 @@ class Store::Impl final : GetBatch::Owner {
         settings_(settings),
         cluster_(env, std::move(settings)),
         start_timer_(env, [this] { start_in_phase(); }),
+        writes_timer_(env, [this] { start_jobs(); }),
         watch_timer_(env, [this] { watch(); }) {}
 
   Impl(const Impl&) = delete;
@@ -124,6 +125,7 @@ class Store::Impl final : GetBatch::Owner {
     auto& [batch, last_size] = gathering_[shard];
     if (batch == nullptr) {
       batch = new GetBatch(cluster_, results_, *this, shard, last_size + (last_size / 2) + 1);
+      batch->guesses = settings_.guess_records;
       fresh_batches_.push_back(*batch);
     }
     batch->add(given, hash, static_cast<uint32_t>(timeout / 1ms));
@@ -173,7 +175,9 @@ class Store::Impl final : GetBatch::Owner {
       next_deadline_ = std::min(next_deadline_, batch.start(begin));
     }
     for (const Job& job : fresh_) cluster_.hints().prefetch(job.hash);
-    while (!fresh_.empty()) {
+    const bool later = settings_.gets_first && !fresh_batches_.empty() && !fresh_.empty();
+    if (later) cluster_.peers().dialing().after_next_step(writes_timer_);
+    while (!later && !fresh_.empty()) {
       Job& job = fresh_.front();
       fresh_.pop_front();
       start(job, begin, {});
@@ -282,6 +286,7 @@ class Store::Impl final : GetBatch::Owner {
   Time next_deadline_ = Time::max();  // No request's is earlier.
   uint64_t started_at_step_ = 0;
   Timer start_timer_;
+  Timer writes_timer_;
   Timer watch_timer_;
   std::optional<Scope> tasks_{std::in_place};
 };
