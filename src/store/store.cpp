@@ -161,7 +161,13 @@ class Store::Impl final : GetBatch::Owner {
   // So requests start on every other step, and those wide rounds coincide.
   void start_in_phase() {
     Dialing& dialing = cluster_.peers().dialing();
-    if (cluster_.batching() && dialing.step() == started_at_step_ + 1)
+    static const int share = getenv("TESSERA_TRY_BAR") ? atoi(getenv("TESSERA_TRY_BAR")) : -1;
+    static const bool phase = getenv("TESSERA_TRY_PHASE") || share < 0;
+    if (share >= 0 && busy()) {
+      dialing.streams_until = dialing.step() + 3;
+      dialing.bar = results_.in_flight() * share / 100;
+    }
+    if (phase && cluster_.batching() && dialing.step() == started_at_step_ + 1)
       return dialing.after_next_step(start_timer_);
     start_jobs();
   }

@@ -43,6 +43,9 @@ class Dialing {
   // set off messages of its own.
   Duration lockstep{0};
   Traffic traffic;
+  uint64_t streams_until = 0;
+  uint64_t bar = 0;
+  bool yielded_ = false;
 
   // How many steps have left. Verbs that are queued now leave with the next.
   uint64_t step() const { return step_; }
@@ -152,6 +155,7 @@ class Link final : StreamEvents, public ListHook {
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
   bool due_ = false;
+  uint64_t waited_ = 0;
   bool blocked_ = false;
   uint64_t refused_from_ = ~uint64_t{0};  // The first verb of which a notice of a cut says so.
 
