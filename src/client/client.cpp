@@ -154,8 +154,6 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   if (given.value_cache_bytes != 0)
     settings.value_cache_bytes = std::max<int64_t>(given.value_cache_bytes, 0);
   if (given.max_in_flight != 0) settings.max_in_flight = given.max_in_flight;
-  settings.guess_records = secure_getenv("TESSERA_TRY_GUESS_RECORDS") != nullptr;
-  settings.gets_first = secure_getenv("TESSERA_TRY_GETS_FIRST") != nullptr;
   try {
     auto opened = std::make_unique<tessera_client>(std::move(settings), given.spin != 0);
     const tessera::Verdict verdict = opened->loop.run(opened->store.open());

@@ -5,7 +5,6 @@ namespace {
 
 constexpr Shard::Trust kLease = Shard::Trust::kLease;
 constexpr size_t kLikelyKeyBytes = 32;
-constexpr uint32_t kGuessTicket = 1U << 31;
 
 bool same(tessera_version one, tessera_version other) {
   return one.slot == other.slot && one.number == other.number;
@@ -96,10 +95,8 @@ void GetBatch::ask_for_slots(Round& round, Link& home) {
     if (get.stage == Stage::kOver) continue;
     ++cluster_.stats().round_trips;
     uint64_t index = known_version(get).slot - 1;
-    if (const Hint* hint = index < layout.slots() ? nullptr : cluster_.hints().find(get.hash)) {
+    if (const Hint* hint = index < layout.slots() ? nullptr : cluster_.hints().find(get.hash))
       index = hint->index;
-      if (guesses) guess(round, number, hint->slot);
-    }
     if (index < layout.slots()) {
       get.index = static_cast<uint32_t>(index);
       round.read_in_place(home, route_->slot_address(get.index), kWordBytes, number);
@@ -115,32 +112,7 @@ void GetBatch::ask_for_slots(Round& round, Link& home) {
   }
 }
 
-void GetBatch::guess(Round& round, uint32_t number, Slot slot) {
-  const Spot spot = spot_of_whole(*shard_, *route_, slot);
-  if (spot.link == nullptr) return;
-  guessed_.resize(gets_.size());
-  guessed_[number].slot = slot;
-  round.read_in_place(*spot.link, spot.address, spot.length, kGuessTicket | number);
-}
-
-bool GetBatch::conclude_by_guess(Get& get) {
-  if (guessed_.empty()) return false;
-  const Guess& guess = guessed_[&get - gets_.data()];
-  Fetched found;
-  if (!guess.buffer || guess.slot.version() != get.slot.version() ||
-      !accept_record(*shard_, get.seen(), guess.buffer, guess.bytes, place_of(shard_->geometry(), guess.slot),
-                     found))
-    return false;
-  conclude(get, found);
-  return true;
-}
-
 void GetBatch::on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) {
-  if ((ticket & kGuessTicket) != 0) {
-    guessed_[ticket ^ kGuessTicket].buffer = buffer;
-    guessed_[ticket ^ kGuessTicket].bytes = bytes;
-    return;
-  }
   const auto count = static_cast<uint32_t>(gets_.size());
   Get& get = gets_[ticket % count];
   if (get.stage == Stage::kOver) return;
@@ -195,8 +167,6 @@ Task<> GetBatch::read_records() {
       hand_over(get, false);
     } else if (same(known_version(get), version_of(get.seen())) && !get.slot.expires()) {
       end(get, {.repeated = 1, .version = version_of(get.seen()), .message = ""});
-    } else if (conclude_by_guess(get)) {
-      continue;
     } else if (const Fetched* cached = hints.value(get.hash, get.seen())) {
       ++cluster_.stats().cache_hits;
       conclude(get, Fetched(*cached));

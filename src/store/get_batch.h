@@ -34,8 +34,6 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
   // Ends the gets whose time is up, and returns the next deadline.
   Time expire(Time now);
 
-  bool guesses = false;
-
  private:
   enum class Stage : uint8_t {
     kSlot,     // Its remembered slot is being read,
@@ -69,8 +67,6 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
   void ask_for_slots(Round& round, Link& home);
   void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) override;
   void see_slots(Get& get, uint32_t first_index, Bytes words);
-  void guess(Round& round, uint32_t number, Slot slot);
-  bool conclude_by_guess(Get& get);
   Task<> read_records();
   Task<> read_copy(Get& get);
   void conclude(Get& get, const Fetched& found);
@@ -87,12 +83,6 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
   bool reading_records_ = false;
   PooledVector<Get> gets_;
   ByteRun keys_;
-  struct Guess {
-    Slot slot;
-    Buffer buffer;
-    Bytes bytes;
-  };
-  PooledVector<Guess> guessed_;
 };
 
 }  // namespace tessera

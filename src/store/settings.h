@@ -15,9 +15,6 @@ struct ClientSettings {
   Duration silence = 1s;          // Until a connection that owes a reply is given up.
   uint64_t value_cache_bytes = 0;
   uint32_t remembered_keys = 32768;  // Whose slots the client keeps. A power of two.
-  // Two ways to answer a batch's gets sooner, on trial.
-  bool guess_records = false;  // Remembered records are read in the first round.
-  bool gets_first = false;     // Writes start one step after the gets.
   uint32_t max_in_flight = 16384;
   uint64_t max_in_flight_bytes = 256 * kMiB;
 };

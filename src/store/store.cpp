@@ -54,7 +54,6 @@ class Store::Impl final : GetBatch::Owner {
         settings_(settings),
         cluster_(env, std::move(settings)),
         start_timer_(env, [this] { start_in_phase(); }),
-        writes_timer_(env, [this] { start_jobs(); }),
         watch_timer_(env, [this] { watch(); }) {}
 
   Impl(const Impl&) = delete;
@@ -125,7 +124,6 @@ class Store::Impl final : GetBatch::Owner {
     auto& [batch, last_size] = gathering_[shard];
     if (batch == nullptr) {
       batch = new GetBatch(cluster_, results_, *this, shard, last_size + (last_size / 2) + 1);
-      batch->guesses = settings_.guess_records;
       fresh_batches_.push_back(*batch);
     }
     batch->add(given, hash, static_cast<uint32_t>(timeout / 1ms));
@@ -161,13 +159,8 @@ class Store::Impl final : GetBatch::Owner {
   // So requests start on every other step, and those wide rounds coincide.
   void start_in_phase() {
     Dialing& dialing = cluster_.peers().dialing();
-    static const int share = getenv("TESSERA_TRY_BAR") ? atoi(getenv("TESSERA_TRY_BAR")) : -1;
-    static const bool phase = getenv("TESSERA_TRY_PHASE") || share < 0;
-    if (share >= 0 && busy()) {
-      dialing.streams_until = dialing.step() + 3;
-      dialing.bar = results_.in_flight() * share / 100;
-    }
-    if (phase && cluster_.batching() && dialing.step() == started_at_step_ + 1)
+    if (busy()) dialing.expect_more();
+    if (cluster_.batching() && dialing.step() == started_at_step_ + 1)
       return dialing.after_next_step(start_timer_);
     start_jobs();
   }
@@ -181,9 +174,7 @@ class Store::Impl final : GetBatch::Owner {
       next_deadline_ = std::min(next_deadline_, batch.start(begin));
     }
     for (const Job& job : fresh_) cluster_.hints().prefetch(job.hash);
-    const bool later = settings_.gets_first && !fresh_batches_.empty() && !fresh_.empty();
-    if (later) cluster_.peers().dialing().after_next_step(writes_timer_);
-    while (!later && !fresh_.empty()) {
+    while (!fresh_.empty()) {
       Job& job = fresh_.front();
       fresh_.pop_front();
       start(job, begin, {});
@@ -292,7 +283,6 @@ class Store::Impl final : GetBatch::Owner {
   Time next_deadline_ = Time::max();  // No request's is earlier.
   uint64_t started_at_step_ = 0;
   Timer start_timer_;
-  Timer writes_timer_;
   Timer watch_timer_;
   std::optional<Scope> tasks_{std::in_place};
 };

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kDirectReceiveBytes = 32 * kKiB;
 constexpr size_t kReplyBufferBytes = 255 * kKiB;
+// An owner that is slower than this may not turn its loop again until its next frame.
+constexpr Duration kPromptTurn = 2ms;
 
 Link::Fault fault_of(StreamError error) {
   return error == StreamError::kRefused ? Link::Fault::kRefused : Link::Fault::kBroken;
@@ -94,29 +96,17 @@ void Dialing::take_step() {
   if (lockstep > Duration::zero()) {
     const Time now = env.now();
     if (unanswered_ > 0 && now < stepped_at_ + lockstep) return timer_.at(stepped_at_ + lockstep);
-    static const bool yields = getenv("TESSERA_TRY_YIELD") != nullptr;
-    if (yields && step_ < streams_until && !std::exchange(yielded_, true)) return timer_.at(now);
+    const bool prompt = now - stepped_at_ < kPromptTurn;
+    if (step_ < yields_until_step_ && prompt && !std::exchange(yielded_, true)) return timer_.at(now);
     stepped_at_ = now;
   }
   yielded_ = false;
-  uint64_t least = 0;
-  if (lockstep > Duration::zero() && step_ < streams_until) {
-    for (Link& link : due_)
-      least = std::max(least, link.waited_ += link.replies_.size() - link.replies_owed_);
-    least = std::min(least, bar);
-  }
-  List<Link> held;
   ++step_;
   unanswered_ = 0;
   if (due_.empty()) due_.swap(riders_);
   while (!due_.empty()) {
     Link& link = due_.front();
     due_.pop_front();
-    if (link.waited_ < least) {
-      held.push_back(link);
-      continue;
-    }
-    link.waited_ = 0;
     link.due_ = false;
     if (!link.open() || link.blocked_ || link.out_.empty()) continue;
     link.step_ = step_;
@@ -124,8 +114,7 @@ void Dialing::take_step() {
     link.send();
   }
   if (follower_ != nullptr) std::exchange(follower_, nullptr)->soon();
-  due_.swap(held);
-  if (!riders_.empty() || !due_.empty()) unanswered_ > 0 ? timer_.after(lockstep) : timer_.at_turn_end();
+  if (!riders_.empty()) unanswered_ > 0 ? timer_.after(lockstep) : timer_.at_turn_end();
 }
 
 MutableBytes Dialing::room_for_replies() {

@@ -43,14 +43,13 @@ class Dialing {
   // set off messages of its own.
   Duration lockstep{0};
   Traffic traffic;
-  uint64_t streams_until = 0;
-  uint64_t bar = 0;
-  bool yielded_ = false;
 
   // How many steps have left. Verbs that are queued now leave with the next.
   uint64_t step() const { return step_; }
   // Runs the timer just after that. It must last until then, or as long as this.
   void after_next_step(Timer& timer);
+  // The owner replaces requests as they end. So its next few steps wait one turn, for the replacements.
+  void expect_more() { yields_until_step_ = step_ + 3; }
   Signal failed{env};  // Notified when a link does.
 
  private:
@@ -65,6 +64,8 @@ class Dialing {
   List<Link> riders_;  // They go with any message of their own, or when nothing else is left.
   Timer* follower_ = nullptr;
   uint64_t step_ = 1;
+  uint64_t yields_until_step_ = 0;
+  bool yielded_ = false;
   uint32_t unanswered_ = 0;
   Time stepped_at_;
   // The links share one buffer, which stays cached. Not those of a whole thread: an update function may drive
@@ -155,7 +156,6 @@ class Link final : StreamEvents, public ListHook {
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
   bool due_ = false;
-  uint64_t waited_ = 0;
   bool blocked_ = false;
   uint64_t refused_from_ = ~uint64_t{0};  // The first verb of which a notice of a cut says so.
 
