@@ -58,7 +58,8 @@ class Planner {
     request.result = {.tag = request.result.tag};
     const bool marks = request.op == TESSERA_MARK;
     request.end(marks ? mark(request) : is_repeat(request) ? repeat(request) : attempt(request));
-    if (state_.present || marks) request.result.version = version_;
+    // A plain put does not read the record, which may be a mark, so its refusal names no version.
+    if ((state_.present || marks) && request.result.status != TESSERA_FULL) request.result.version = version_;
     request.result.expires_at_ms = state_.expires_at_ms;
   }
 

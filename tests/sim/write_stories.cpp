@@ -313,6 +313,20 @@ void a_mark_outlasts_its_neighbours_and_its_home(Stage& stage) {
   expect(!stands(), "a key that was created and deleted has lost its mark");
 }
 
+void a_put_of_a_marked_key_finds_memory_full(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  const Request mark{
+      .op = TESSERA_MARK, .key = "sword", .expiry = TESSERA_EXPIRY_AFTER, .expiry_ms = 600'000};
+  expect(stage.finish(stage.start(ann, mark)).status == TESSERA_OK, "the key is marked");
+  const auto put = [&](const std::string& key) {
+    return stage.finish(stage.start(ann, putting(key, std::string(600, 'x'))));
+  };
+  for (int key = 0; put(std::to_string(key)).status != TESSERA_FULL;) ++key;
+  const Answer refused = put("sword");
+  expect(refused.status == TESSERA_FULL, "the put is refused");
+  expect(refused.version.number == 0, "the mark's version does not pass for a value's");
+}
+
 void a_value_expires_while_its_put_is_slow(Stage& stage) {
   ClientProcess& ann = stage.client("ann");
   Request brief = putting("sword", "ann");
@@ -525,6 +539,7 @@ std::vector<Story> write_stories() {
   return {
       {"TwoPurchasesRace", two_purchases_race, {}, {}},
       {"AMarkOutlastsItsNeighboursAndItsHome", a_mark_outlasts_its_neighbours_and_its_home, {.slots = 8}, {}},
+      {"APutOfAMarkedKeyFindsMemoryFull", a_put_of_a_marked_key_finds_memory_full, {}, {}},
       {"AClientIsCutWhileItsRepliesWait", a_client_is_cut_while_its_replies_wait, {.open_chunk_ms = 150}, {}},
       {"AConnectionEndsBehindACasThatSwapped",
        [](Stage& stage) { a_connection_ends_behind_the_answer_to_a_cas(stage, false); },
