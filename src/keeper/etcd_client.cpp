@@ -118,16 +118,21 @@ std::vector<Coordinator::Entry> EtcdClient::list(const std::string& prefix) {
   return entries;
 }
 
-bool EtcdClient::commit(const std::string& key, const std::string& value, const std::string& expected) {
-  const std::string name = encode(key_prefix_ + key);
-  const json unchanged =
-      expected.empty()
-          ? json{{"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", "0"}}
-          : json{{"key", name}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", encode(expected)}};
-  const json put = {{"request_put", {{"key", name}, {"value", encode(value)}}}};
-  const json reply =
-      post("/v3/kv/txn", {{"compare", json::array({unchanged})}, {"success", json::array({put})}});
-  return reply.value("succeeded", false);
+bool EtcdClient::transact(const Coordinator::Transaction& transaction) {
+  json compares = json::array();
+  for (const auto& [key, expected] : transaction.expects) {
+    const std::string name = encode(key_prefix_ + key);
+    compares.push_back(
+        expected.empty()
+            ? json{{"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", "0"}}
+            : json{{"key", name}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", encode(expected)}});
+  }
+  json changes = json::array();
+  for (const auto& [key, value] : transaction.puts)
+    changes.push_back({{"request_put", {{"key", encode(key_prefix_ + key)}, {"value", encode(value)}}}});
+  for (const std::string& key : transaction.erases)
+    changes.push_back({{"request_delete_range", {{"key", encode(key_prefix_ + key)}}}});
+  return post("/v3/kv/txn", {{"compare", compares}, {"success", changes}}).value("succeeded", false);
 }
 
 void EtcdClient::announce(const std::string& key, const std::string& value, Duration ttl) {

@@ -23,8 +23,8 @@ class EtcdClient {
   ~EtcdClient();
 
   std::vector<Coordinator::Entry> list(const std::string& prefix);
-  // False if the key does not hold `expected`.
-  bool commit(const std::string& key, const std::string& value, const std::string& expected);
+  // False if a key does not hold what is expected.
+  bool transact(const Coordinator::Transaction& transaction);
   void announce(const std::string& key, const std::string& value, Duration ttl);
   // Deletes the announced key now.
   void withdraw();

@@ -66,12 +66,12 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
   return call<std::vector<Entry>>([this, prefix = std::move(prefix)] { return client_.list(prefix); });
 }
 
-Task<bool> EtcdCoordinator::commit(std::string key, std::string value, std::string expected) {
-  const auto answer =
-      co_await call<bool>([this, key, value = std::move(value), expected = std::move(expected)] {
-        return client_.commit(key, value, expected);
-      });
-  if (answer && !*answer) last_error_ = key + " has changed in etcd";
+Task<bool> EtcdCoordinator::transact(Transaction transaction) {
+  std::string keys;
+  for (const Pair& expected : transaction.expects) keys += (keys.empty() ? "" : " or ") + expected.key;
+  const auto answer = co_await call<bool>(
+      [this, transaction = std::move(transaction)] { return client_.transact(transaction); });
+  if (answer && !*answer) last_error_ = keys + " has changed in etcd";
   co_return answer.value_or(false);
 }
 

@@ -18,7 +18,7 @@ class EtcdCoordinator final : public Coordinator {
   ~EtcdCoordinator() override;
 
   Task<std::optional<std::vector<Entry>>> list(std::string prefix) override;
-  Task<bool> commit(std::string key, std::string value, std::string expected) override;
+  Task<bool> transact(Transaction transaction) override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;
   std::string last_error() const override { return last_error_; }
 

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "format/archive.h"
 #include "sim/shard_image.h"
+#include "upkeep/pause.h"
 
 namespace tessera::sim {
 namespace {
@@ -152,6 +154,28 @@ void audit_copies(Cluster& cluster) {
     }
     used_extents(image);
     for (const Segment& segment : image.segments(view.copies.front())) audit_parity(image, segment);
+  }
+}
+
+void audit_turn(Cluster& cluster, const std::string& key) {
+  const auto& items = cluster.etcd.disk().items;
+  const auto move =
+      key.starts_with(kPausePrefix) ? archive::decode<Pause>(items.at(key).value) : std::nullopt;
+  if (!move || !move->in_turn || key != pause_key(move->shard)) return;
+  // A failover that has been stuck for 10 s no longer counts, and a keeper's clock may run ten times too
+  // fast.
+  const auto is_stuck = [&](uint32_t shard) {
+    const auto record = items.find(pause_key(shard));
+    return record != items.end() && !archive::decode<Pause>(record->second.value).value_or(*move).in_turn &&
+           cluster.world.now() - record->second.committed_at >= 1s;
+  };
+  for (const auto& [name, item] : items) {
+    const auto view = name.starts_with(kViewPrefix) ? archive::decode<View>(item.value) : std::nullopt;
+    if (!view || view->active || view->shard == move->shard || is_stuck(view->shard)) continue;
+    if (std::ranges::find_first_of(move->groups, groups_of(*view)) == move->groups.end()) continue;
+    cluster.world.fail(
+        fmt::format("broken invariant: shard {} begins a planned move while shard {} is paused", move->shard,
+                    view->shard));
   }
 }
 

@@ -8,6 +8,10 @@ namespace tessera::sim {
 // May be called between any two events. Throws a Violation.
 void audit_copies(Cluster& cluster);
 
+// Call it when `key` has been put in etcd. If that began a planned move, it fails the run unless the shard
+// has its groups to itself.
+void audit_turn(Cluster& cluster, const std::string& key);
+
 // Waits until an idle cluster has drained its logs, and accounts for every extent. Throws a Violation.
 void await_rest(Cluster& cluster);
 

@@ -3,6 +3,7 @@
 #include "checker/checker.h"
 #include "format/archive.h"
 #include "format/hash.h"
+#include "sim/audit.h"
 #include "upkeep/admin.h"
 
 namespace tessera::sim {
@@ -21,6 +22,7 @@ Cluster::Cluster(uint64_t seed, Layout its_layout, Detail detail)
 Cluster::~Cluster() { network.on_send = nullptr; }
 
 void Cluster::note_commit(const std::string& key, const std::string& value) {
+  audit_turn(*this, key);
   std::optional<View> view = key.starts_with(kViewPrefix) ? archive::decode<View>(value) : std::nullopt;
   if (!view) return;
   if (world.shows(Detail::kEvents)) world.trace(Detail::kEvents, "etcd: {}", describe(*view));

@@ -1,11 +1,16 @@
 #include "sim/etcd.h"
 
+#include <set>
+
+#include "base/check.h"
+
 namespace tessera::sim {
 namespace {
 
 constexpr Duration kCallLimit = 1s;
 constexpr Duration kShortestLease = 2s;
 constexpr Duration kLeaseCheckInterval = 500ms;
+constexpr size_t kMostOperations = 128;
 
 }  // namespace
 
@@ -18,11 +23,10 @@ class Etcd::Client final : public Coordinator {
         [&etcd = etcd_, prefix = std::move(prefix)] { return etcd.list(prefix); });
   }
 
-  Task<bool> commit(std::string key, std::string value, std::string expected) override {
-    return answered(call<bool>(
-        [&etcd = etcd_, key = std::move(key), value = std::move(value), expected = std::move(expected)] {
-          return etcd.commit(key, value, expected) ? std::optional(true) : std::nullopt;
-        }));
+  Task<bool> transact(Transaction transaction) override {
+    return answered(call<bool>([&etcd = etcd_, transaction = std::move(transaction)] {
+      return etcd.transact(transaction) ? std::optional(true) : std::nullopt;
+    }));
   }
 
   Task<bool> announce(std::string key, std::string value, Duration ttl) override {
@@ -103,11 +107,24 @@ std::vector<Coordinator::Entry> Etcd::list(const std::string& prefix) {
   return entries;
 }
 
-bool Etcd::commit(const std::string& key, const std::string& value, const std::string& expected) {
-  const auto found = disk_.items.find(key);
-  if ((found == disk_.items.end() ? Bytes() : found->second.value) != expected) return false;
-  disk_.items[key] = {value, ++disk_.revision};
-  if (on_commit) on_commit(key, value);
+bool Etcd::transact(const Coordinator::Transaction& transaction) {
+  std::set changed(transaction.erases.begin(), transaction.erases.end());
+  for (const auto& [key, value] : transaction.puts) changed.insert(key);
+  TESSERA_CHECK(changed.size() == transaction.puts.size() + transaction.erases.size() &&
+                    std::max(changed.size(), transaction.expects.size()) <= kMostOperations,
+                "etcd refuses such a transaction");
+
+  for (const auto& [key, expected] : transaction.expects) {
+    const auto found = disk_.items.find(key);
+    if ((found == disk_.items.end() ? Bytes() : found->second.value) != expected) return false;
+  }
+  ++disk_.revision;
+  for (const auto& [key, value] : transaction.puts)
+    disk_.items[key] = {value, disk_.revision, machine_.world.now()};
+  for (const std::string& key : transaction.erases) disk_.items.erase(key);
+  if (on_commit) {
+    for (const auto& [key, value] : transaction.puts) on_commit(key, value);
+  }
   return true;
 }
 

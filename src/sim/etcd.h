@@ -13,6 +13,7 @@ class Etcd {
   struct Item {
     std::string value;
     int64_t revision = 0;
+    Duration committed_at{};
     Duration ttl{};  // Zero: it has no lease.
     Duration lapses_at{};
   };
@@ -43,13 +44,14 @@ class Etcd {
   void restart_leases();
 
   Trouble trouble;
+  // For each key that a transaction has put, once all of it is applied.
   std::function<void(const std::string& key, const std::string& value)> on_commit;
 
  private:
   class Client;
 
   std::vector<Coordinator::Entry> list(const std::string& prefix);
-  bool commit(const std::string& key, const std::string& value, const std::string& expected);
+  bool transact(const Coordinator::Transaction& transaction);
   void announce(const std::string& key, const std::string& value, Duration ttl);
 
   Machine& machine_;

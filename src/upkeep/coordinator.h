@@ -19,14 +19,30 @@ class Coordinator {
     int64_t revision = 0;  // Of its last change.
   };
 
+  struct Pair {
+    std::string key;
+    std::string value;
+
+    friend bool operator==(const Pair&, const Pair&) = default;
+  };
+  // etcd takes at most 128 expectations and 128 changes, and no key may be changed twice.
+  struct Transaction {
+    std::vector<Pair> expects;  // An empty value: the key is absent.
+    std::vector<Pair> puts;
+    std::vector<std::string> erases;
+  };
+
   virtual ~Coordinator() = default;
 
   // A linearizable read, in key order. Empty on failure.
   virtual Task<std::optional<std::vector<Entry>>> list(std::string prefix) = 0;
 
-  // Writes only if the key holds `expected` (empty: is absent). False if it did not, or if the outcome is
-  // unknown. Revisions would not do: an etcd that has gone back gives them out a second time.
-  virtual Task<bool> commit(std::string key, std::string value, std::string expected) = 0;
+  // Makes all the changes at once, if every key holds what is expected. False if one did not, or if the
+  // outcome is unknown. Revisions would not do: an etcd that has gone back gives them out a second time.
+  virtual Task<bool> transact(Transaction transaction) = 0;
+  Task<bool> commit(const std::string& key, std::string value, std::string expected) {
+    return transact({.expects = {{key, std::move(expected)}}, .puts = {{key, std::move(value)}}});
+  }
 
   // Keeps one key alive for `ttl` more, under a lease. Writes it only if it has changed or lapsed.
   virtual Task<bool> announce(std::string key, std::string value, Duration ttl) = 0;

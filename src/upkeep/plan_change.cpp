@@ -9,6 +9,14 @@ bool has_copy_on(std::span<const Copy> copies, uint32_t member) {
   return std::ranges::find(copies, member, &Copy::member) != copies.end();
 }
 
+template <class Places, class ToMember = std::identity>
+size_t count_domains(const View& view, const Places& places, ToMember to_member = {}) {
+  std::set<std::string_view> domains;
+  for (const auto& place : places)
+    domains.insert(view.failure_domain(*view.member(std::invoke(to_member, place))));
+  return domains.size();
+}
+
 std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t>& ranked) {
   std::vector<Copy> up;
   std::ranges::copy_if(view.copies, std::back_inserter(up),
@@ -53,10 +61,12 @@ std::optional<Change> plan_move(const View& view, std::vector<uint32_t> sites, b
   const Copy& home = view.copies.front();
   const auto standbys = std::span(view.copies).subspan(1);
   const bool home_stays = home.member == sites.front() && !new_home;
+  const bool adds_a_rack = count_domains(view, sites) > count_domains(view, view.copies, &Copy::member);
   // A live index is never a checkpoint. If its server is to be a standby, it needs a new copy.
   if (home_stays) sites.erase(sites.begin());
 
-  Change change{.home = home, .standbys = {standbys.begin(), standbys.end()}, .can_wait = !new_home};
+  Change change{
+      .home = home, .standbys = {standbys.begin(), standbys.end()}, .can_wait = !new_home && !adds_a_rack};
   std::ranges::copy_if(sites, std::back_inserter(change.sites),
                        [&](uint32_t member) { return !has_copy_on(standbys, member); });
   change.wanted = change.sites.size();

@@ -70,7 +70,7 @@ class Reconfiguration {
       if (!co_await read_chunk_table(tenure_, *change_.home, table_)) co_return false;
       if (!co_await give_log(tenure_, *change_.home, table_, {}, &found_)) co_return false;
     }
-    if (!co_await tenure_.commit(std::move(next))) co_return false;
+    if (!co_await tenure_.commit(std::move(next), change_.ticket)) co_return false;
     fenced_at_ = tenure_.env().now();
     TESSERA_PROBE("fenced");
     co_return true;

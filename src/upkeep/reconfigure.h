@@ -12,7 +12,8 @@ struct Change {
   std::vector<uint32_t> sites;  // Members that may take a new copy, the best first.
   size_t wanted = 0;            // New copies.
   bool forced = false;          // The shard cannot serve without it.
-  bool can_wait = false;        // It only puts the copies in better places.
+  bool can_wait = false;        // It only puts the copies in better places,
+  Turn::Ticket ticket;          // and begins only if this still holds.
 
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
   // beside the home, where it protects nothing.

@@ -2,6 +2,7 @@
 #include "base/check.h"
 #include "store/cluster.h"
 #include "upkeep/admin.h"
+#include "upkeep/pause.h"
 #include "upkeep/witnesses.h"
 
 namespace tessera {
@@ -81,8 +82,10 @@ class Recovery {
       view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
       // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
-      if (!co_await coordinator_.commit(view_key(view.shard), archive::encode(view), value_of(*entries)))
-        co_return coordinator_.last_error();
+      Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
+                                      .puts = {{view_key(view.shard), archive::encode(view)}}};
+      record_pause(view, false, std::nullopt, commit);
+      if (!co_await coordinator_.transact(std::move(commit))) co_return coordinator_.last_error();
       // A keeper may still hold a commit that etcd has lost, and would go on from it.
       if (TESSERA_MUTANT(recover_unfenced) || co_await witnesses.depose(cluster_.peers(), view.term))
         co_return std::nullopt;

@@ -53,6 +53,7 @@ Task<bool> Tenure::claim() {
   view->keeper = workplace_.settings.name;
   // The new term also voids any earlier commit that is still on its way to etcd.
   stored_ = value_of(*entries);
+  pause_.reset();
   if (!co_await store(std::move(*view))) co_return false;
   inherited_revision_ = inherited;
   deposed_ = false;
@@ -108,7 +109,7 @@ Task<bool> Tenure::servers_allow(const View& view) {
   co_return false;
 }
 
-Task<bool> Tenure::store(View next) {
+Task<bool> Tenure::store(View next, Turn::Ticket ticket) {
   ++next.revision;
   if (publishable(next).size() > geometry_.view_bytes) {
     complain("its view no longer fits the servers' directories");
@@ -116,11 +117,21 @@ Task<bool> Tenure::store(View next) {
   }
   certain_ = false;
   std::string encoded = archive::encode(next);
-  if (!co_await workplace_.coordinator.commit(view_key(shard_), encoded, stored_)) {
+  Coordinator::Transaction commit{.expects = {{view_key(shard_), stored_}},
+                                  .puts = {{view_key(shard_), encoded}}};
+  if (!TESSERA_MUTANT(turn_unchecked))
+    commit.expects.insert(commit.expects.end(), ticket.begin(), ticket.end());
+  // A move that meets a fault goes on as a failover, which may have to wait for a server for good.
+  const bool move_goes_on = pause_ && pause_->in_turn && !view_.active && next.epoch == view_.epoch &&
+                            next.members == view_.members && !next.stranded;
+  Pause pause = record_pause(next, !ticket.empty() || move_goes_on, pause_, commit);
+  if (!co_await workplace_.coordinator.transact(std::move(commit))) {
     TESSERA_PROBE("commit failed");
+    if (!ticket.empty()) certain_ = lost_turn_ = co_await lost_turn(std::move(ticket));
     co_return false;
   }
   certain_ = true;
+  pause_ = std::move(pause);
   stored_ = std::move(encoded);
   view_ = std::move(next);
   layout_ = CopyLayout(geometry_, view_.levels);
@@ -129,10 +140,17 @@ Task<bool> Tenure::store(View next) {
   co_return true;
 }
 
-Task<bool> Tenure::commit(View next) {
+// That spares the shard a new term. In the other order, the commit could land between the two reads.
+Task<bool> Tenure::lost_turn(Turn::Ticket ticket) {
+  if (!co_await Turn::has_lapsed(workplace_.coordinator, std::move(ticket))) co_return false;
+  const auto entries = co_await workplace_.coordinator.list(view_key(shard_));
+  co_return (entries && value_of(*entries) == stored_);
+}
+
+Task<bool> Tenure::commit(View next, Turn::Ticket ticket) {
   note_absence();
   if (!certain_ || !vouched_ || deposed_ || !workplace_.board.read()->in_touch) co_return false;
-  co_return co_await store(std::move(next)) && co_await publish();
+  co_return co_await store(std::move(next), std::move(ticket)) && co_await publish();
 }
 
 void Tenure::set_full(bool full) {

@@ -8,6 +8,7 @@
 #include "store/segment_reader.h"
 #include "upkeep/board.h"
 #include "upkeep/keeper.h"
+#include "upkeep/turn.h"
 
 namespace tessera {
 
@@ -45,9 +46,11 @@ class Tenure final : SegmentReader::Members {
   Signal::Wait await_disturbance();
   // Whether a server was taken over since the last call.
   bool take_newcomers() { return std::exchange(newcomers_, false); }
+  // Whether a commit has failed since the last call, only because its ticket had lapsed.
+  bool take_lost_turn() { return std::exchange(lost_turn_, false); }
 
-  // Both yield whether the epoch has reached every copy that is up.
-  Task<bool> commit(View next);
+  // Both yield whether the epoch has reached every copy that is up. A planned move begins with a ticket.
+  Task<bool> commit(View next, Turn::Ticket ticket = {});
   Task<bool> publish();
   // The next publish() writes the view again, which repairs it.
   void doubt_published() { published_ = false; }
@@ -99,7 +102,8 @@ class Tenure final : SegmentReader::Members {
   bool may_follow(const Spec& spec, const Holds& holds);
   Task<> visit(std::string address);
   Task<bool> take_over(Link& link, const std::string& address, Contact& contact);
-  Task<bool> store(View next);
+  Task<bool> store(View next, Turn::Ticket ticket = {});
+  Task<bool> lost_turn(Turn::Ticket ticket);
   OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
   Word epoch_word(uint16_t side) const {
     return sealed(as_word(EpochWord{view_.epoch, static_cast<uint16_t>(full_), side, view_.revision}));
@@ -115,7 +119,8 @@ class Tenure final : SegmentReader::Members {
   SegmentReader reader_;
 
   View view_;
-  std::string stored_;  // As etcd has it.
+  std::string stored_;          // As etcd has it.
+  std::optional<Pause> pause_;  // Likewise, once this term has written it.
   uint64_t inherited_revision_ = 0;
   bool certain_ = false;
   bool vouched_ = false;
@@ -123,6 +128,7 @@ class Tenure final : SegmentReader::Members {
   bool deposed_ = false;
   bool published_ = false;
   bool newcomers_ = false;
+  bool lost_turn_ = false;
   bool full_ = false;
   std::shared_ptr<const Outlook> surveyed_;
   std::map<std::string, Contact> contacts_;

@@ -14,8 +14,6 @@ constexpr Duration kBetweenClaims = 200ms;
 // Longer than keepers take to agree again on who has which shard.
 constexpr Duration kAfterDeposal = 1s;
 constexpr Duration kBetweenMoves = 1s;
-// Turns are one silence apart. The first leaves time for the backlog of a failover.
-constexpr uint32_t kFirstTurn = 4;
 
 class Worker final : public KeeperHost::Running {
  public:
@@ -46,6 +44,7 @@ class Worker final : public KeeperHost::Running {
   Task<Time> step() {
     if (tenure_.deposed() && chores_) {
       chores_.reset();
+      turn_.reset();
       next_claim_ = env_.now() + kAfterDeposal;
     }
     // After a commit that failed, folding goes on under the old view until etcd is back.
@@ -93,29 +92,36 @@ class Worker final : public KeeperHost::Running {
     const bool feasible = change && change->survives_a_crash(change->wanted);
     const bool waits = waits_its_turn(next, feasible && change->can_wait);
     chores_->report_waiting_move(waits);
-    const bool now = feasible && (change->forced || (!changed && !waits && env_.now() >= next_move_));
-    if (!now || env_.now() < next_failover_) {
+    if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
+        env_.now() < next_try(*change)) {
       if (changed) co_await tenure_.commit(std::move(next));
       co_return;
     }
-    const bool forced = change->forced;
-    if (co_await reconfigure(tenure_, chores_->segments(), chores_->extents(), std::move(next),
-                             std::move(*change)))
-      co_return;
-    chores_->segments().doubt_copies();
-    (forced ? next_failover_ : next_move_) = env_.now() + (forced ? kRetry : kBetweenMoves);
+    if (turn_) change->ticket = turn_->ticket();
+    if (!co_await reconfigure(tenure_, chores_->segments(), chores_->extents(), std::move(next), *change)) {
+      if (!tenure_.take_lost_turn()) {
+        chores_->segments().doubt_copies();
+        next_try(*change) = env_.now() + (change->forced ? kRetry : kBetweenMoves);
+        co_return;
+      }
+      TESSERA_PROBE("turn lost to another shard");
+      chores_->report_waiting_move(true);
+    }
+    turn_.reset();
   }
 
-  // A move pauses its shard and cuts its writers. Many at once, or one just behind a failover, would add up
-  // to one long wait.
+  // A move that has failed must not hold up a change that is more urgent.
+  Time& next_try(const Change& change) {
+    return change.forced ? next_failover_ : change.can_wait ? next_move_ : next_repair_;
+  }
+
   bool waits_its_turn(const View& view, bool wants_to_move) {
-    if (!wants_to_move) {
-      turn_at_.reset();
-    } else if (!turn_at_) {
-      turn_at_ =
-          env_.now() + ((kFirstTurn + place_in_group(view, view.shard)) * view.spec.tuning.silence_ms * 1ms);
+    if (!wants_to_move || TESSERA_MUTANT(no_turns)) {
+      turn_.reset();
+    } else if (!turn_ || !turn_->is_for(view)) {
+      turn_.emplace(env_, tenure_.workplace().coordinator, view, disturbed_);
     }
-    return turn_at_ && env_.now() < *turn_at_;
+    return turn_ && turn_->ticket().empty();
   }
 
   // Servers of other groups, and those that are draining, are listed only while they hold something of this
@@ -154,8 +160,9 @@ class Worker final : public KeeperHost::Running {
   Signal disturbed_;
   Time next_claim_;
   Time next_move_;
+  Time next_repair_;
   Time next_failover_;
-  std::optional<Time> turn_at_;
+  std::optional<Turn> turn_;
 
   Scope tasks_;
 };

@@ -79,6 +79,40 @@ TEST_F(Etcd, CommitsOnlyOverTheExpectedValueAndKeepsBytes) {
   EXPECT_TRUE(loop.run(EtcdCoordinator(loop, config).list("")).value().empty());
 }
 
+TEST_F(Etcd, MakesAllOfATransactionsChangesOrNone) {
+  start(1);
+  ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k/1", "a"}, {"k/10", "b"}, {"k/2", "c"}}})));
+  Coordinator::Transaction change{.expects = {{"k/1", "a"}, {"k/3", ""}, {"k/2", "stale"}},
+                                  .puts = {{"k/2", "d"}, {"k/3", "e"}},
+                                  .erases = {"k/1", "k/absent"}};
+  const auto contents = [&] {
+    std::string text;
+    for (const auto& entry : list("k/")) text += entry.key + "=" + entry.value + " ";
+    return text;
+  };
+  EXPECT_FALSE(loop.run(etcd->transact(change)));
+  EXPECT_EQ(contents(), "k/1=a k/10=b k/2=c ");
+  change.expects.back().value = "c";
+  EXPECT_TRUE(loop.run(etcd->transact(change)));
+  EXPECT_EQ(contents(), "k/10=b k/2=d k/3=e ");
+}
+
+// The simulator's etcd checks the same limits.
+TEST_F(Etcd, RefusesMoreThan128ChangesAndTwoOfOneKey) {
+  start(1);
+  Coordinator::Transaction large;
+  for (int key = 0; key < 128; ++key) {
+    large.expects.push_back({"absent" + std::to_string(key), ""});
+    large.puts.push_back({std::to_string(key), "v"});
+  }
+  EXPECT_TRUE(loop.run(etcd->transact(large)));
+  large.erases.emplace_back("one more");
+  EXPECT_FALSE(loop.run(etcd->transact(large)));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("too many operations"));
+  EXPECT_FALSE(loop.run(etcd->transact({.puts = {{"k", "v"}}, .erases = {"k"}})));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("duplicate key"));
+}
+
 TEST_F(Etcd, AnnouncesWithoutWritingAgainAndAfterALapse) {
   start(1);
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "1", 60s)));

@@ -1,5 +1,4 @@
 #include <numeric>
-#include <set>
 
 #include "sim/probes.h"
 #include "stories.h"
@@ -176,12 +175,6 @@ void the_index_is_due_to_grow_while_etcd_is_down(Stage& stage) {
   stage.await("the index grows", [&] { return stage.view().levels > 1; });
 }
 
-size_t count_homes(const Stage& stage) {
-  std::set<std::string> homes;
-  for (const auto& [shard, view] : stage.views()) homes.insert(stage.copy_servers(shard).front());
-  return homes.size();
-}
-
 void many_writers_spread_the_homes(Stage& stage) {
   std::vector<ClientProcess*> writers;
   const auto write_for_a_while = [&](size_t count) {
@@ -193,29 +186,14 @@ void many_writers_spread_the_homes(Stage& stage) {
     }
   };
   write_for_a_while(3);
-  expect(count_homes(stage) == 1, "a few writers leave the shards on one home");
+  expect(stage.count_homes() == 1, "a few writers leave the shards on one home");
   write_for_a_while(5);
-  expect(count_homes(stage) == 2, "more writers get a second home, and no third when the move cuts them");
+  expect(stage.count_homes() == 2, "more writers get a second home, and no third when the move cuts them");
   write_for_a_while(13);
-  expect(count_homes(stage) == 4 && stage.view().spec.tuning.homes == 4,
+  expect(stage.count_homes() == 4 && stage.view().spec.tuning.homes == 4,
          "there are at most as many as shards");
   write_for_a_while(1);
-  expect(count_homes(stage) == 4, "the shards stay when the writers leave");
-}
-
-void shards_take_turns_to_move(Stage& stage) {
-  int most_paused = 0;
-  stage.on_view = [&](const View&) {
-    const auto paused =
-        std::ranges::count_if(stage.views(), [](const auto& each) { return !each.second.active; });
-    most_paused = std::max(most_paused, static_cast<int>(paused));
-  };
-  stage.edit([](Spec& spec) { spec.tuning.homes = 4; });
-  stage.await_status("a move shows", [](const ClusterStatus& status) { return status.moving; });
-  stage.await_status("nothing moves", [](const ClusterStatus& status) { return !status.moving; });
-  stage.on_view = {};
-  expect(count_homes(stage) == 4, "status says that shards are moving until they all have");
-  expect(most_paused <= 2, "few shards pause at once");
+  expect(stage.count_homes() == 4, "the shards stay when the writers leave");
 }
 
 }  // namespace
@@ -232,7 +210,6 @@ std::vector<Story> overload_stories() {
        the_index_is_due_to_grow_while_etcd_is_down,
        {.fold_age_ms = 200},
        {}},
-      {"ShardsTakeTurnsToMove", shards_take_turns_to_move, {.shards = 4}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,

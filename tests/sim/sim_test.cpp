@@ -21,6 +21,7 @@ std::vector<Story> stories() {
   std::ranges::move(damage_stories(), std::back_inserter(all));
   std::ranges::move(wait_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
+  std::ranges::move(turn_stories(), std::back_inserter(all));
   std::ranges::move(table_stories(), std::back_inserter(all));
   std::ranges::move(control_stories(), std::back_inserter(all));
   return all;

@@ -1,5 +1,7 @@
 #include "stage.h"
 
+#include <set>
+
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "upkeep/admin.h"
@@ -45,6 +47,12 @@ std::vector<ServerProcess*> Stage::bystanders() {
     if (std::ranges::count(copy_servers(0), each.role.address) == 0) found.push_back(&each);
   }
   return found;
+}
+
+size_t Stage::count_homes() const {
+  std::set<std::string> homes;
+  for (const auto& [shard, view] : views()) homes.insert(copy_servers(shard).front());
+  return homes.size();
 }
 
 ClientProcess& Stage::client(const std::string& first_key, Duration silence) {

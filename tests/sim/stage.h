@@ -32,6 +32,7 @@ class Stage : public Cluster {
   ServerProcess& standby(size_t which = 0) { return server(copy_servers(0).at(1 + which)); }
   // The servers that have no copy.
   std::vector<ServerProcess*> bystanders();
+  size_t count_homes() const;
   KeeperProcess& keeper() { return keepers.back(); }
   // It has a chunk of the log and its connections if it is given a key to put.
   ClientProcess& client(const std::string& first_key = "", Duration silence = 1s);

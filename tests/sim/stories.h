@@ -24,6 +24,8 @@ std::vector<Story> damage_stories();
 std::vector<Story> wait_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();
+// Planned moves, which pause one shard of a group at a time.
+std::vector<Story> turn_stories();
 // A segment table that is full.
 std::vector<Story> table_stories();
 // An etcd that goes back, and an operator who goes by status.

@@ -1,0 +1,39 @@
+#include "upkeep/pause.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "format/archive.h"
+
+namespace tessera {
+
+std::vector<uint32_t> groups_of(const View& view) {
+  std::set groups{view.spec.shard_groups[view.shard]};
+  for (const Copy& copy : view.copies) {
+    if (TESSERA_MUTANT(turn_in_one_group)) break;
+    const Member* member = view.member(copy.member);
+    if (const ServerSpec* server = member != nullptr ? view.spec.find(member->address) : nullptr)
+      groups.insert(server->group);
+  }
+  return {groups.begin(), groups.end()};
+}
+
+Pause record_pause(const View& view, bool in_turn, const std::optional<Pause>& before,
+                   Coordinator::Transaction& commit) {
+  Pause now{view.shard, view.revision, in_turn, view.active ? std::vector<uint32_t>() : groups_of(view)};
+  // A failover that is tried again and again is one pause.
+  if (before && before->groups == now.groups && (view.active || before->in_turn == in_turn)) return now;
+
+  const std::string record = archive::encode(now);
+  if (view.active) {
+    commit.erases.push_back(pause_key(view.shard));
+  } else {
+    commit.puts.push_back({pause_key(view.shard), record});
+  }
+  std::set groups(now.groups.begin(), now.groups.end());
+  if (before) groups.insert(before->groups.begin(), before->groups.end());
+  for (const uint32_t group : groups) commit.puts.push_back({last_pause_key(group), record});
+  return now;
+}
+
+}  // namespace tessera
