@@ -29,7 +29,7 @@ Task<Time> Chores::step() {
   const bool finished = co_await work();
   const Time now = tenure_.env().now();
   if (!finished) {
-    queue_report(tenure_.env().wall_ms());
+    queue_report();
     tenure_.link(tenure_.home()).flush();
     co_return now + kAfterInterruption;
   }
@@ -60,7 +60,8 @@ Task<bool> Chores::work() {
     // A report that is newer than a write must count it in the log, unless it has been folded.
     const int64_t polled_at_ms = tenure_.env().wall_ms();
     if (!co_await folder_.poll()) co_return false;
-    queue_report(polled_at_ms);
+    tenure_.report().written_at_ms = polled_at_ms;
+    queue_report();
     answer_call(folder_.call());
     spreader_.count_writers(folder_.chunk_table());
   }
@@ -227,11 +228,10 @@ Task<bool> Chores::take_stock() {
   co_return co_await tenure_.publish();
 }
 
-// It leaves with the next message to the home.
-void Chores::queue_report(int64_t as_of_ms) {
-  if (tenure_.env().now() < next_report_) return;
+// It leaves with the next message to the home. Until a poll has succeeded, the last keeper's report stands.
+void Chores::queue_report() {
+  if (tenure_.env().now() < next_report_ || tenure_.report().written_at_ms == 0) return;
   next_report_ = tenure_.env().now() + kReportInterval;
-  tenure_.report().written_at_ms = as_of_ms;
   write_report();
 }
 

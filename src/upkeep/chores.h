@@ -34,7 +34,7 @@ class Chores {
   void answer_call(Word call);
   Task<bool> reclaim_and_fold();
   Task<bool> take_stock();
-  void queue_report(int64_t as_of_ms);
+  void queue_report();
   void write_report();
   bool heed(Packer::Result result);
 

@@ -202,6 +202,17 @@ void the_standby_is_slow_to_erase_a_cleaned_segment(Stage& stage) {
   expect_the_home_to_change_last(stage, "segment cleaned");
 }
 
+void a_poll_is_interrupted_just_after_a_write(Stage& stage) {
+  const char* report = &stage.home().region()[Directory(stage.view().geometry()).report(0)];
+  ClientProcess& client = stage.client();
+  stage.world.run_for(1s);
+  stage.hold(stage.standby(), stage.keeper());
+  stage.put(client, "sword", "sharp");
+  const int64_t written_ms = stage.keeper().machine.wall_ms();
+  stage.await("a report is newer", [&] { return load<Report>(report).written_at_ms > written_ms; });
+  expect(load<Report>(report).log_bytes > 0, "a report that is newer than a write counts it in the log");
+}
+
 void a_write_falls_between_two_reports(Stage& stage) {
   const char* report = &stage.home().region()[Directory(stage.view().geometry()).report(0)];
   stage.world.run_for(1s);
@@ -559,6 +570,7 @@ std::vector<Story> upkeep_stories() {
        the_standby_is_slow_to_erase_a_cleaned_segment,
        kFolding,
        {}},
+      {"APollIsInterruptedJustAfterAWrite", a_poll_is_interrupted_just_after_a_write, {}, {}},
       {"AWriteFallsBetweenTwoReports", a_write_falls_between_two_reports, {}, {}},
       {"AShardIsToMoveToAGroupThatIsOutOfReach", a_shard_is_to_move_to_a_group_that_is_out_of_reach, {}, {}},
       {"TheReplyIsLostToTheCommitThatStartsAMove",
