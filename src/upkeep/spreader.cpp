@@ -12,6 +12,9 @@ namespace tessera {
 // takes only chunks that were opened during it, by connections that were made before it.
 void Spreader::count_writers(const ChunkTable& table) {
   const Time now = tenure_.env().now();
+  if (tenure_.workplace().settings.writers_per_home == 0 || now < next_look_) return;
+  // A flood has the table read every few milliseconds, but a writer nearly always has some chunk open.
+  next_look_ = now + (tenure_.tuning().open_chunk_ms * 1ms / 30);
   if (std::exchange(home_, tenure_.home().salt) != tenure_.home().salt) {
     newest_connection_ = 0;
     count_ = {};

@@ -30,6 +30,7 @@ class Spreader {
   Tenure& tenure_;
   uint64_t home_ = 0;  // Its salt.
   uint64_t newest_connection_ = 0;
+  Time next_look_;
   Count count_;
   size_t writers_ = 0;  // By the last count that ran to its end.
 };
