@@ -73,7 +73,7 @@ Task<bool> Extents::take(uint32_t member, ExtentEntry entry, uint64_t count, std
     Table& table = found->second;
 
     // Shards that fail over together want copies on one server, and would race for it one after another.
-    const uint64_t rank = entry.use() == Use::kBlock ? 0 : tenure_.shard() % shards_in_group(tenure_.view());
+    const uint64_t rank = entry.use() == Use::kBlock ? 0 : place_in_group(tenure_.view(), tenure_.shard());
     const uint64_t left_to_others = std::min(rank * tenure_.layout().extents(), table.count(is_free) - count);
     uint64_t passed = 0;
     std::vector<uint32_t> tried;
