@@ -38,6 +38,7 @@ bool Cleaner::due(Mood mood) {
     const uint64_t dead = state.garbage_bytes(geometry);
     live += state.live_bytes;
     garbage += dead;
+    if (without_room_.contains(id)) continue;
     if (state.segment.k < k && !state.damaged && readable(state.segment)) narrow = &state;
     const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
     if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) continue;
@@ -54,18 +55,25 @@ bool Cleaner::due(Mood mood) {
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
     const double worth =
         static_cast<double>(dead) / static_cast<double>(state.live_bytes + 1) * std::sqrt(age);
-    if (worth <= best || without_room_.contains(id)) continue;
-    if (!readable(state.segment)) continue;
+    if (worth <= best || !readable(state.segment)) continue;
     best = worth;
     victim = &state;
   }
-  if (victim == nullptr && !std::exchange(without_room_, {}).empty()) return due(mood);
+  // Narrow segments can fill the table within the quota, and folding then waits for an entry.
+  const bool table_full = segments_.all().size() >= geometry.max_segments;
   const uint64_t allowed =
-      mood == Mood::kBusy ? std::max(live * tenure_.tuning().garbage_percent / 100, geometry.segment_bytes())
-                          : 0;
+      mood == Mood::kBusy && !table_full
+          ? std::max(live * tenure_.tuning().garbage_percent / 100, geometry.segment_bytes())
+          : 0;
   // One that was written while servers were missing spends more on parity than it now must.
   if (victim == nullptr || garbage <= allowed) victim = narrow;
-  if (victim == nullptr) return false;
+  if (victim == nullptr) {
+    if (without_room_.empty()) return false;
+    without_room_.clear();
+    stalled_ = true;
+    return due(mood);
+  }
+  taking_back_ = false;
   victim->open = false;
   victim->doomed = true;
   walk_.begin(victim->segment.id);
@@ -74,18 +82,28 @@ bool Cleaner::due(Mood mood) {
 
 Task<Packer::Result> Cleaner::clean_more() {
   SegmentState& victim = *walk_.current(segments_);
+  if (taking_back_) {
+    co_await take_back_more(victim);
+    co_return Packer::Result::kNoRoom;
+  }
   std::vector<Candidate> records;
   auto result = Packer::Result::kInterrupted;
   if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead)
     result = co_await packer_.move_live(records);
   if (result == Packer::Result::kMoved && !walk_.finished(victim)) co_return result;
+  if (result == Packer::Result::kNoRoom) without_room_.insert(victim.segment.id);
+  if (result == Packer::Result::kNoRoom && stalled_) {
+    taking_back_ = true;
+    walk_.begin(victim.segment.id);
+    co_return result;
+  }
   walk_.end();
   victim.doomed = false;
-  if (result == Packer::Result::kNoRoom) without_room_.insert(victim.segment.id);
   if (result != Packer::Result::kMoved) co_return result;
 
   TESSERA_PROBE("segment cleaned");
   without_room_.clear();
+  stalled_ = false;
   const Segment emptied = victim.segment;
   if (!co_await segments_.erase(emptied.id)) {
     extents_.ask_for_sweep();
@@ -93,6 +111,16 @@ Task<Packer::Result> Cleaner::clean_more() {
   }
   extents_.release(emptied);
   co_return result;
+}
+
+Task<> Cleaner::take_back_more(SegmentState& victim) {
+  TESSERA_PROBE("records taken back");
+  std::vector<Candidate> records;
+  if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead &&
+      co_await packer_.take_back(records) && !walk_.finished(victim))
+    co_return;
+  walk_.end();
+  victim.doomed = false;
 }
 
 }  // namespace tessera

@@ -2,6 +2,10 @@
 //
 // Under load it leaves garbage up to a share of the live bytes, because the longer it waits the less it
 // must copy. It leaves almost none when writes stop, or when memory is short.
+//
+// An interrupted cleaning can leave a victim's records split between it and the last segment that there was
+// room for. Neither can then be emptied by copying. So once every victim has lacked room, each takes back the
+// records that have left it, and the last segment is all garbage.
 #pragma once
 
 #include <set>
@@ -30,6 +34,8 @@ class Cleaner {
   // Each part costs about twenty messages, and pads a stripe.
   static constexpr uint64_t kPartBytes = 16 * kMiB;
 
+  Task<> take_back_more(SegmentState& victim);
+
   Tenure& tenure_;
   SegmentTable& segments_;
   Extents& extents_;
@@ -37,6 +43,8 @@ class Cleaner {
   Packer packer_;
   SegmentWalk walk_;
   std::set<uint32_t> without_room_;  // Victims whose survivors did not fit. Another may need no room.
+  bool stalled_ = false;             // They all have been tried since a segment was last freed.
+  bool taking_back_ = false;
 };
 
 }  // namespace tessera

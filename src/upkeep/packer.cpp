@@ -72,6 +72,21 @@ Task<Packer::Result> Packer::move_live(std::span<const Candidate> candidates) {
   co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
 }
 
+Task<bool> Packer::take_back(std::span<const Candidate> candidates) {
+  std::vector<Slot> slots;
+  if (!co_await read_live_slots(tenure_, candidates, slots)) co_return false;
+  moves_.clear();
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const auto& [bytes, address] = candidates[i];
+    const Slot live = slots[i];
+    const Record header = RecordCodec::peek(bytes.data());
+    if (live.intact() && live.full() && !live.lost() && live.version() == header.version &&
+        !in_log(tenure_.geometry(), live.address()))
+      moves_.push_back({.index = header.slot, .live = live, .bytes = bytes, .new_address = address});
+  }
+  co_return co_await write_checkpoints(moves_) && co_await move_live_slots(moves_);
+}
+
 bool Packer::can_append(const SegmentState& state) const {
   return !state.doomed && !state.damaged &&
          std::ranges::all_of(state.segment.columns, [&](const Column& column) {

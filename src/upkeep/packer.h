@@ -37,6 +37,9 @@ class Packer {
         reserve_(reserve) {}
 
   Task<Result> move_live(std::span<const Candidate> candidates);
+  // Points the slots at these records of a segment again, if they have been moved to another. It needs no
+  // room.
+  Task<bool> take_back(std::span<const Candidate> candidates);
 
  private:
   struct Move {

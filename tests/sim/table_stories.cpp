@@ -86,13 +86,36 @@ void folding_leaves_the_last_segment_to_cleaning(Stage& stage) {
   stage.until_folded();
 }
 
+// As if the connection had broken half-way through the message that moves the live slots.
+Task<> move_half_the_live_slots(Tenure& tenure) {
+  IndexWalk checkpoint(tenure);
+  expect(co_await checkpoint.read(tenure.standbys().front()), "the story has read the checkpoint");
+  Round round;
+  bool moves = false;
+  for (const auto [index, slot] : checkpoint.slots()) {
+    if (slot.full() && std::exchange(moves, !moves))
+      write_slot(round, tenure, tenure.link(tenure.home()), tenure.home(), index, slot);
+  }
+  expect(co_await round, "the story has moved some slots");
+}
+
+enum class Twist : uint8_t {
+  kNone,
+  kHalfMoved,    // The victim and the last segment then both hold live records.
+  kWithinQuota,  // As when the table is full of narrow segments.
+};
+
 // The first try ends between the checkpoints and the live slots, so the second copies the victim again, and
 // finds no room. Yields whether a later one frees a segment.
+template <Twist twist>
 Task<bool> clean_into_the_last_entry(StandIn& keeper) {
   co_await keeper.take_over();
   co_await keeper.pad_table(1);
   // They stand for segments that are all live.
-  for (const uint32_t id : keeper.padding) keeper.segments.find(id)->damaged = true;
+  for (const uint32_t id : keeper.padding) {
+    keeper.segments.find(id)->damaged = true;
+    keeper.segments.find(id)->live_bytes = keeper.tenure.geometry().segment_bytes();
+  }
   Scratch scratch;
   Cleaner cleaner(keeper.tenure, keeper.segments, keeper.extents, scratch);
   bool interrupted = false;
@@ -103,23 +126,27 @@ Task<bool> clean_into_the_last_entry(StandIn& keeper) {
   bool lacked_room = false;
   auto result = Packer::Result::kInterrupted;
   for (int tries = 0; tries < 20 && result != Packer::Result::kMoved; ++tries) {
-    expect(cleaner.due(Cleaner::Mood::kShortOfMemory), "there is a victim");
+    const bool hurries = tries == 0 || twist != Twist::kWithinQuota;
+    if (!cleaner.due(hurries ? Cleaner::Mood::kShortOfMemory : Cleaner::Mood::kBusy)) co_return false;
     result = co_await cleaner.clean_more();
     lacked_room = lacked_room || result == Packer::Result::kNoRoom;
     co_await sleep_for(keeper.tenure.env(), 100ms);
     co_await keeper.tenure.survey([](uint32_t) { return true; });
+    if (tries == 0 && twist == Twist::kHalfMoved) co_await move_half_the_live_slots(keeper.tenure);
   }
   expect(lacked_room, "the story filled the table");
   co_await keeper.unpad_table();
   co_return result == Packer::Result::kMoved;
 }
 
+template <Twist twist>
 void cleaning_is_interrupted_in_the_last_segment(Stage& stage) {
   ClientProcess& client = stage.client();
-  for (uint64_t i = 0; i < stage.view().geometry().segment_bytes() * 6 / 10 / 340; ++i)
+  const uint64_t live_tenths = twist == Twist::kHalfMoved ? 8 : 6;
+  for (uint64_t i = 0; i < stage.view().geometry().segment_bytes() * live_tenths / 10 / 340; ++i)
     stage.put(client, "k" + std::to_string(i), std::string(300, 'x'));
   stage.until_folded();
-  expect(stand_in_for_keeper(stage, clean_into_the_last_entry), "cleaning frees a segment");
+  expect(stand_in_for_keeper(stage, clean_into_the_last_entry<twist>), "cleaning frees a segment");
   stage.await_whole();
 }
 
@@ -145,7 +172,18 @@ std::vector<Story> table_stories() {
   return {
       {"FoldingLeavesTheLastSegmentToCleaning", folding_leaves_the_last_segment_to_cleaning, {}, {}},
       {"DeadKeepersLeaveManyEmptySegments", dead_keepers_leave_many_empty_segments, {.servers = 3}, {}},
-      {"CleaningIsInterruptedInTheLastSegment", cleaning_is_interrupted_in_the_last_segment, {}, {}},
+      {"CleaningIsInterruptedInTheLastSegment",
+       cleaning_is_interrupted_in_the_last_segment<Twist::kNone>,
+       {},
+       {}},
+      {"CleaningIsInterruptedAmongTheLiveSlots",
+       cleaning_is_interrupted_in_the_last_segment<Twist::kHalfMoved>,
+       {},
+       {}},
+      {"TheTableIsFullAndGarbageIsWithinItsShare",
+       cleaning_is_interrupted_in_the_last_segment<Twist::kWithinQuota>,
+       {},
+       {}},
   };
 }
 
