@@ -50,13 +50,11 @@ json first_message(const std::string& body) {
 
 // Why this is not an answer, if it is not one.
 std::optional<std::string> find_problem(const httplib::Result& reply, const json& body) {
-  if (!reply) {
-    return reply.error() == httplib::Error::Connection ? "cannot connect" : "no answer";
-  }
   // A streamed reply carries its "error" under status 200. From 3.6 on, other errors have only a "message".
   for (const char* field : {"error", "message"}) {
     if (body.contains(field)) return body.at(field).dump().substr(0, 200);
   }
+  if (!reply) return reply.error() == httplib::Error::Connection ? "cannot connect" : "no answer";
   if (reply->status == 404) return "it has no /v3/ gateway; set enable-grpc-gateway: true";
   if (reply->status != 200 || !(body.contains("header") || body.contains("result"))) {
     return "the answer (HTTP " + std::to_string(reply->status) + ") is not etcd's";
@@ -85,14 +83,26 @@ EtcdClient::~EtcdClient() = default;
 
 // Every request is safe to send again: a commit that had been applied fails its comparison.
 json EtcdClient::post(const std::string& path, const json& request) {
-  // Without it, a member that is cut off from its quorum sits on some requests instead of refusing them.
-  const httplib::Headers headers = {{"Grpc-Metadata-hasleader", "true"}};
+  httplib::Request call;
+  call.method = "POST";
+  call.path = path;
+  call.body = request.dump();
+  // Without the second, a member that is cut off from its quorum sits on some requests instead of refusing
+  // them.
+  call.headers = {{"Content-Type", "application/json"}, {"Grpc-Metadata-hasleader", "true"}};
+  // etcd ends an error with a trailer, on which httplib fails and drops the body that it has read.
+  std::string received;
+  call.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total*/) {
+    received.append(data, size);
+    return true;
+  };
   const auto last_start = std::chrono::steady_clock::now() + kCallLimit * 3 / 4;
   std::string problems;
   for (size_t tried = 0; tried < endpoints_.size() && !aborted_; ++tried) {
     const Endpoint& endpoint = endpoints_[current_];
-    const httplib::Result reply = endpoint.http->Post(path, headers, request.dump(), "application/json");
-    json body = reply ? first_message(reply->body) : json();
+    received.clear();
+    const httplib::Result reply = endpoint.http->send(call);
+    json body = first_message(received);
     const std::optional<std::string> problem = find_problem(reply, body);
     if (!problem) return body;
     problems += (problems.empty() ? "etcd at " : "; at ") + endpoint.address + ": " + *problem;
