@@ -96,7 +96,12 @@ Two more concern a full segment table, and `tests/sim/table_stories.cpp` has bot
 itself, and then choose the same victim for ever. Review found that, and it now tries another. And in seed 271972 on 90a9a0d, 76 keepers in a row
 left their segments nearly empty, and puts were refused as full with 4% of the room live. Such segments no longer count against the shard.
 The deeper fix is for a new keeper to reopen its predecessor's segment. That was not built or measured: reopening is a last resort today, and would become the usual path.
-By reading, a stall remains possible if every victim needs room and the table has none. No seed has shown it.
+
+Reading found two more stalls with a full table, which no seed had shown and stories now do. An interruption among the live slots split a victim's
+records between it and the last segment, and neither could be emptied. More entries in reserve would only have taken more interruptions to use up,
+and that was not built. Instead the victim takes its records back, which needs no room. With two victims split into one segment, that
+still depends on the order in which they are tried. And a table that narrow segments had filled within the quota was not cleaned, while garbage was within its
+share. Only 5 of 20,000 seeds take records back, so 4,000 were also run with that done after every interruption: 423 did, and none failed.
 
 **Eased, not cured.** In 1 of 841,000 seeds (373929, shortly before c6d3c4c) a put passed its deadline with no fault. Six clients had queued
 200 inserts behind round trips of 100 ms, and the index had to grow four times, with a fold between each two. A burst that is accepted can

@@ -33,11 +33,37 @@ The keepers' logs showed that each failover ended within half a second, and that
 it. A move of a home took up to 2 s, where a failover took 0.3. It compared each cut chunk with the other copies in a round trip of its
 own, and 340 writers had a chunk open. A failover at `m` = 2 did the same. Now a move takes 0.2 to 0.5 s.
 
-Turns make a drain slower, by up to 0.8 s for each shard of its group. `tessera status` counts a move that waits as under way.
+`tessera status` counts a move that waits as under way.
 
-**Open.** Turns are times, not a lock, so a shard's second step can fall in another's first. An independent check found 25 overlapping pairs among
-198 changes on separate machines, by up to 0.49 s, and 1 among 48 on one. It failed against the manual's first wording, that pauses never add up.
-Only the wording was changed. A lease in etcd for each group's turn would make it true. That check also saw a 4 MiB update wait 1.8 s while homes spread.
+## Turns that cannot overlap
+
+Those turns were times, not a lock, so a shard's second step could fall in another's first. An independent check found 25 overlapping pairs among
+198 changes on separate machines, by up to 0.49 s, and 1 among 48 on one. The manual had promised that pauses never add up.
+
+| option | verdict |
+|---|---|
+| Staggered times (f3e71d4) | Measured below. They overlap. |
+| A lease in etcd for each group | Not built. It lapses while a dead keeper's shard is still paused, and a commit that is late can outlive it. It knows nothing of failovers. |
+| The commit compares the group's other views | Not built. etcd takes 128 comparisons, and a group may have 1,024 shards. Each waiting shard would keep reading every view, with a spec in each. |
+| **Small records of the pauses, changed with the view** | Chosen. A move compares one key for each of its groups. A failover only writes them, so nothing can refuse it. |
+
+The home of all shards was drained: 4+1 on seven local servers, two keepers, 6,000 operations a second, on four cores of a busy machine. Each
+shard pauses twice. These are three interleaved runs, with pauses taken from the keepers' logs.
+
+| turns | shards | drain | overlaps | least gap between pauses |
+|---|---|---|---|---|
+| Times (b746fd0) | 8 | 10.1, 10.0, 9.8 s | 0, 1, 1 | none |
+| Records | 8 | 10.9, 10.2, 10.4 s | 0 | 0.43 s |
+| Times | 16 | 16.5, 16.4, 16.5 s | 0, 2, 0 | none |
+| Records | 16 | 19.3, 18.4, 19.1 s | 0 | 0.41 s |
+
+So a step takes its pause and about 0.5 s. Where pauses are long, a drain is slower by their sum, which used to overlap. That has not been measured
+on separate machines.
+
+A failover can be stuck for want of the room that another shard's half-done move holds. So one that stands still for 10 s no longer holds moves up.
+A move that gave a shard another rack used to wait like any other. It restores protection, and now does not.
+
+**Open.** The same check saw a 4 MiB update wait 1.8 s while homes spread. That has not been measured again.
 
 **Wrong guesses.** That distinct connections are distinct clients. Every move cuts the writers of its servers, so five clients counted
 as ten and the setting doubled again. The first story showed that. And that staggering alone would do: it only parted the waits, and the
