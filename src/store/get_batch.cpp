@@ -68,22 +68,32 @@ void GetBatch::pair_twins() {
 Task<> GetBatch::run() {
   shard_ = cluster_.shard(shard_number_);
   const bool together = cluster_.batching() || std::ranges::any_of(gets_, &Get::if_changed);
-  if (shard_ != nullptr && shard_->route() && together) {
+  const auto is_open = [](const Get& get) { return get.stage != Stage::kOver; };
+  // The batch sits out a failover whole. A job for each get would take fifty times the memory.
+  for (uint32_t setbacks = 0; shard_ != nullptr && together && !shard_->view().stranded &&
+                              std::ranges::any_of(gets_, is_open);) {
     route_ = shard_->route();
-    Link& home = route_->home().peer->link();
-    shard_->start_confirming(route_, begin_, kLease);
-    Signs signs;
-    Round round(*this);
-    ask_for_slots(round, home);
-    shard_->read_ahead();
-    shard_->read_signs(round, home, signs);
-    co_await round;
-    if (shard_->home_shows_epoch(*route_, signs) && co_await shard_->confirm(route_, begin_, kLease))
+    if (route_ && co_await read_slots()) {
       co_await read_records();
+      break;
+    }
+    co_await shard_->await_retry(route_.get(), setbacks);
   }
   for (Get& get : gets_) {
     if (get.stage != Stage::kOver) hand_over(get, reading_records_ && get.stage == Stage::kFound);
   }
+}
+
+Task<bool> GetBatch::read_slots() {
+  Link& home = route_->home().peer->link();
+  shard_->start_confirming(route_, begin_, kLease);
+  Signs signs;
+  Round round(*this);
+  ask_for_slots(round, home);
+  shard_->read_ahead();
+  shard_->read_signs(round, home, signs);
+  co_await round;
+  co_return shard_->home_shows_epoch(*route_, signs) && co_await shard_->confirm(route_, begin_, kLease);
 }
 
 // A ticket is a get's number, and for a bucket also which of its buckets it is.
@@ -93,6 +103,8 @@ void GetBatch::ask_for_slots(Round& round, Link& home) {
   for (uint32_t number = 0; number < count; ++number) {
     Get& get = gets_[number];
     if (get.stage == Stage::kOver) continue;
+    get.stage = Stage::kSlot;
+    get.index = 0;
     ++cluster_.stats().round_trips;
     uint64_t index = known_version(get).slot - 1;
     if (const Hint* hint = index < layout.slots() ? nullptr : cluster_.hints().find(get.hash))

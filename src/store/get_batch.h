@@ -64,6 +64,7 @@ class GetBatch final : public ListHook, public Pooled, ReplySink {
   }
   bool asks_the_same(const Get& one, const Get& other) const;
   void pair_twins();
+  Task<bool> read_slots();
   void ask_for_slots(Round& round, Link& home);
   void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) override;
   void see_slots(Get& get, uint32_t first_index, Bytes words);

@@ -211,9 +211,7 @@ Task<bool> ride_out(Shard& shard, const Route* tried, Job& job) {
       job.setbacks > 8) {
     co_return false;
   }
-  if (!shard.route() || shard.route().get() == tried) {
-    co_await shard.await_view(std::min<Duration>(250us * (1 << std::min(job.setbacks++, 8U)), 15ms));
-  }
+  co_await shard.await_retry(tried, job.setbacks);
   co_return true;
 }
 

@@ -82,6 +82,11 @@ Signal::Wait Shard::await_view(Duration limit) {
   return view_changed_.wait_at_most(kHopelessWait);
 }
 
+Task<> Shard::await_retry(const Route* tried, uint32_t& setbacks) {
+  if (!route_ || route_.get() == tried)
+    co_await await_view(std::min<Duration>(250us * (1 << std::min(setbacks++, 8U)), 15ms));
+}
+
 bool Shard::shows_epoch(const Route& route, const Signs& signs) {
   // A flipped bit must not pass for an epoch that has ended, for news, or for full memory.
   const bool usual =

@@ -24,8 +24,8 @@ class Shard final : SegmentReader::Members {
   const Geometry& geometry() const { return geometry_; }
   // Null while the shard is recovering.
   const std::shared_ptr<Route>& route() const { return route_; }
-  // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
-  Signal::Wait await_view(Duration limit);
+  // For a request that has met trouble on `tried`, or found no route. It waits longer after each setback.
+  Task<> await_retry(const Route* tried, uint32_t& setbacks);
   bool view_is_behind() const { return heard_revision_ > view_.revision; }
 
   void read_signs(Round& round, Link& link, Signs& signs) const {
@@ -69,6 +69,8 @@ class Shard final : SegmentReader::Members {
   Link* if_down(uint32_t member) override;
   bool needs_new_view() const;
   void keep_looking();
+  // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
+  Signal::Wait await_view(Duration limit);
   bool covers(Moment read, Moment begin, Trust trust) const;
   Task<> check_standbys(std::shared_ptr<Route> route);
   Task<> refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count);
