@@ -69,6 +69,7 @@ Task<> GetBatch::run() {
   shard_ = cluster_.shard(shard_number_);
   const bool together = cluster_.batching() || std::ranges::any_of(gets_, &Get::if_changed);
   const auto is_open = [](const Get& get) { return get.stage != Stage::kOver; };
+  Backlog::Turn turn;
   // The batch sits out a failover whole. A job for each get would take fifty times the memory.
   for (uint32_t setbacks = 0; shard_ != nullptr && together && !shard_->view().stranded &&
                               std::ranges::any_of(gets_, is_open);) {
@@ -78,6 +79,7 @@ Task<> GetBatch::run() {
       break;
     }
     co_await shard_->await_retry(route_.get(), setbacks);
+    turn = co_await shard_->await_turn(route_.get(), begin_, gets_.size());
   }
   for (Get& get : gets_) {
     if (get.stage != Stage::kOver) hand_over(get, reading_records_ && get.stage == Stage::kFound);

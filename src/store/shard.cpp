@@ -21,6 +21,7 @@ Shard::Shard(Cluster& cluster, View view)
       reader_(cluster.env(), geometry_, *this),
       view_changed_(cluster.env()),
       look_timer_(cluster.env(), [this] { keep_looking(); }),
+      backlog_(cluster.env()),
       log_(cluster.env(), *this) {
   adopt(std::move(view));
 }
@@ -85,6 +86,11 @@ Signal::Wait Shard::await_view(Duration limit) {
 Task<> Shard::await_retry(const Route* tried, uint32_t& setbacks) {
   if (!route_ || route_.get() == tried)
     co_await await_view(std::min<Duration>(250us * (1 << std::min(setbacks++, 8U)), 15ms));
+}
+
+Task<Backlog::Turn> Shard::await_turn(const Route* tried, Moment begin, size_t requests) {
+  if (!route_ || route_.get() == tried) co_return nullptr;
+  co_return co_await backlog_.await_turn(begin.time, requests);
 }
 
 bool Shard::shows_epoch(const Route& route, const Signs& signs) {

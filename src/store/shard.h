@@ -5,6 +5,7 @@
 
 #include "format/directory.h"
 #include "format/record.h"
+#include "store/backlog.h"
 #include "store/log_writer.h"
 #include "store/priorities.h"
 #include "store/route.h"
@@ -26,6 +27,8 @@ class Shard final : SegmentReader::Members {
   const std::shared_ptr<Route>& route() const { return route_; }
   // For a request that has met trouble on `tried`, or found no route. It waits longer after each setback.
   Task<> await_retry(const Route* tried, uint32_t& setbacks);
+  // After that, if the pause is over: waits until the requests that began earlier have had their turn.
+  Task<Backlog::Turn> await_turn(const Route* tried, Moment begin, size_t requests);
   bool view_is_behind() const { return heard_revision_ > view_.revision; }
 
   void read_signs(Round& round, Link& link, Signs& signs) const {
@@ -97,6 +100,7 @@ class Shard final : SegmentReader::Members {
   Signal view_changed_;
   Time awaited_until_;
   Timer look_timer_;
+  Backlog backlog_;
   LogWriter log_;
   Scope checks_;
 };

@@ -14,11 +14,14 @@ constexpr Cause kContended{TESSERA_UNAVAILABLE, "other writers of the key kept w
 
 Task<Cause> Write::run() {
   Step step = Step::kLookUp;
+  Backlog::Turn turn;
   while (step != Step::kDone && step != Step::kUnknown && !job_.abandoned()) {
     if (step == Step::kTrouble || !shard_.route()) {
       ticket_.give_back();
       contention_.note_fault(route_.get());
       if (!co_await ride_out(shard_, route_.get(), job_)) break;
+      // A record's fate must be read before later writes hide it.
+      if (!logged_) turn = co_await shard_.await_turn(route_.get(), job_.begin, 1);
       step = Step::kLookUp;
       continue;
     }
