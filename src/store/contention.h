@@ -12,6 +12,10 @@ class Contention {
 
   // Whether this claim has stood unchanged for so long that its holder is presumably dead.
   bool is_stale(Sighting seen);
+  // Whether it is the first claim that is_stale() saw after a fault.
+  bool left_by_fault(Sighting seen) const {
+    return seen.slot.claims() > 0 && seen.slot.granted_number() == left_by_fault_;
+  }
   // Whether an older writer of this key has asked the others to stand back.
   bool must_stand_back(const Route& route);
 

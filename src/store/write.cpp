@@ -123,7 +123,10 @@ Task<Write::Step> Write::act() {
   }
 
   const bool claimed = slot.claims() > 0 && !contention_.is_stale(seen_);
-  if (claimed || slot.claims() == kMaxClaims || contention_.must_stand_back(*route_)) {
+  // A failover has voided this write's claim, and those piled on it. Others could only wait them out.
+  const bool voided = logged_ && logged_->epoch != route_->epoch && contention_.left_by_fault(seen_);
+  if (voided) TESSERA_PROBE("claim of an ended epoch");
+  if (slot.claims() == kMaxClaims || (!voided && (claimed || contention_.must_stand_back(*route_)))) {
     if (logged_ && TESSERA_MUTANT(give_up_logged) && requests_.front().condition == TESSERA_IF_VERSION) {
       for (Submission& request : requests_) request.end({TESSERA_CONFLICT, ""});
       co_return Step::kDone;
