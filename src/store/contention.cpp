@@ -35,8 +35,12 @@ bool Contention::is_stale(Sighting seen) {
          (follows_another_ && number > left_by_fault_ ? most : std::min(patience, most));
 }
 
-// Its holder sits out the write that is under way, looks, and then makes its own.
+uint64_t Contention::ticket() const { return write_id_ | (uint64_t{shard_.view().epoch} << kWriteIdBits); }
+
 bool Contention::priority_is_stale() const {
+  // Its holder may be the last to learn that the pause is over, or may have been cut as it withdrew.
+  if ((priority().ticket ^ ticket()) >> kWriteIdBits != 0) return true;
+  // Its holder sits out the write that is under way, looks, and then makes its own.
   const Priorities& priorities = shard_.priorities();
   return shard_.cluster().env().now() - priorities.since(place()) >
          kMostPatience + (12 * priorities.round_trip());
@@ -44,7 +48,7 @@ bool Contention::priority_is_stale() const {
 
 bool Contention::must_stand_back(const Route& route) {
   const PriorityWord& priority = this->priority();
-  if (priority.ticket == 0 || priority.ticket == ticket_ || priority.key != key_) return false;
+  if (priority.ticket == 0 || priority.ticket == ticket() || priority.key != key_) return false;
   if (!priority_is_stale()) return true;
   TESSERA_PROBE("stale priority cleared");
   shard_.priorities().swap(route, place(), priority, {});
@@ -74,18 +78,18 @@ Duration Contention::back_off() {
   const Duration age = shard_.cluster().env().now() - losing_since_.value_or(begin_);
   Duration most = std::clamp<Duration>(age / 2, 300us, kLongestPause);
   if (age > kOverdue) most /= 4;
-  if (priority().ticket == ticket_) most = 100us;
+  if (priority().ticket == ticket()) most = 100us;
   return (most / 2) + Duration(shard_.cluster().random().below(static_cast<uint64_t>(most.count() / 2)));
 }
 
 bool Contention::press(const Route& route) {
   Env& env = shard_.cluster().env();
   const PriorityWord& priority = this->priority();
-  if (losses_ == 0 || priority.ticket == ticket_) return false;
+  if (losses_ == 0 || priority.ticket == ticket()) return false;
   const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;
   const bool asked_before = asked_.has_value();
-  if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket_};
+  if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket()};
   // Taking it from a writer of about the same age would only waste that one's turn.
   const bool much_older =
       static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > std::min(age / 4, kClearlyOlder);
@@ -95,6 +99,7 @@ bool Contention::press(const Route& route) {
   follows_another_ = passed_on && priority.key == key_ && !priority_is_stale();
   if (place() != asked_at_ && asked_before) withdraw(route);
   asked_at_ = place();
+  asked_->ticket = ticket();
   shard_.priorities().swap(route, asked_at_, priority, *asked_);
   return true;
 }
@@ -102,14 +107,15 @@ bool Contention::press(const Route& route) {
 // The next in line is then chosen while this write is made. Otherwise every second turn would go to whoever
 // looked first.
 void Contention::pass_on(const Route& route) {
-  if (!asked_ || priority().ticket != ticket_) return;
+  if (!asked_ || priority().ticket != ticket()) return;
   passed_on_ = true;
-  shard_.priorities().swap(route, asked_at_, *asked_, {key_, 0, ticket_});
+  shard_.priorities().swap(route, asked_at_, *asked_, {key_, 0, ticket()});
 }
 
 void Contention::withdraw(const Route& route) {
-  if (asked_) shard_.priorities().swap(route, asked_at_, *asked_, {});
-  if (passed_on_) shard_.priorities().swap(route, asked_at_, {key_, 0, ticket_}, {});
+  if (!asked_) return;
+  shard_.priorities().swap(route, asked_at_, *asked_, {});
+  if (passed_on_) shard_.priorities().swap(route, asked_at_, {key_, 0, asked_->ticket}, {});
 }
 
 }  // namespace tessera

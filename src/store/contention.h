@@ -7,8 +7,8 @@ namespace tessera {
 
 class Contention {
  public:
-  Contention(Shard& shard, KeyHash hash, uint64_t ticket, Time begin)
-      : shard_(shard), key_(static_cast<uint32_t>(hash.low)), ticket_(ticket), begin_(begin) {}
+  Contention(Shard& shard, KeyHash hash, uint64_t write_id, Time begin)
+      : shard_(shard), key_(static_cast<uint32_t>(hash.low)), write_id_(write_id), begin_(begin) {}
 
   // Whether this claim has stood unchanged for so long that its holder is presumably dead.
   bool is_stale(Sighting seen);
@@ -38,11 +38,13 @@ class Contention {
   };
   uint32_t place() const { return shard_.priorities().place_of(key_); }
   const PriorityWord& priority() const { return shard_.priorities().at(place()); }
+  // Names this write, and the epoch in which it asks.
+  uint64_t ticket() const;
   bool priority_is_stale() const;
 
   Shard& shard_;
   uint32_t key_;
-  uint64_t ticket_;
+  uint64_t write_id_;
   Time begin_;
   std::optional<Time> losing_since_;
   uint32_t losses_ = 0;
