@@ -10,11 +10,11 @@ constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no kee
 }  // namespace
 
 Task<Write::Step> Write::look_up() {
+  shard_.log().prepare();
   // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
   if (logged_ && !TESSERA_MUTANT(doubt_by_key)) co_return co_await read_slot(logged_->index);
   if (logged_ && TESSERA_MUTANT(doubt_by_key)) cluster_.hints().forget(hash_);
   inserting_ = false;
-  shard_.log().prepare();
   shard_.priorities().refresh(*route_);
 
   if (Hint* hint = cluster_.hints().find(hash_); hint != nullptr && hint->index < route_->layout.slots()) {
