@@ -15,12 +15,15 @@ constexpr Duration kHeartbeat = 600ms;
 constexpr Duration kWhileUndecided = 25ms;
 // How long the others get to notice a large loss, before the first to do so counts as cut off.
 constexpr Duration kToCatchUp = 500ms;
+// A live keeper reads of another's suspect within a heartbeat, and notes it at once.
+constexpr Duration kToNote = kHeartbeat + kToCatchUp;
 
 // What a keeper announces in etcd.
 struct Presence {
   std::vector<std::string> suspects;
+  std::vector<std::string> noted;  // The suspects of all keepers, sorted.
 
-  void fields(auto& io) { io(suspects); }
+  void fields(auto& io) { io(suspects, noted); }
 };
 
 // A keeper that starts under the name of another is taken for its restart, and need not wait for the old
@@ -56,7 +59,7 @@ class Keeper::Impl {
   Task<> run() {
     for (;;) {
       suspects_changed_ = false;
-      Presence mine;
+      Presence mine{.noted = all_suspects()};
       for (const auto& [address, suspicion] : prober_.suspects()) mine.suspects.push_back(address);
       // If only etcd's replies are lost, renewals would keep the shards from the keepers that can act.
       const bool hears = in_touch_ || starting_ || (co_await coordinator_.list(kDoubtKey)).has_value();
@@ -72,12 +75,37 @@ class Keeper::Impl {
       if (entries && make_way_for_namesake(*entries)) continue;
       if (entries) learn(*entries);
       const bool undecided = post_outlook();
+      const bool awaits_note = call_the_roll(mine);
       if (entries && spec_) share_shards(mine);
       // For the keepers that never knew better.
       if (entries && spec_lost() && !marked()) co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
-      if (!suspects_changed_)
-        co_await wake_.wait_at_most(undecided ? kWhileUndecided : spec_ ? kHeartbeat : kHeartbeat / 6);
+      if (suspects_changed_ || (entries && mine.noted != all_suspects())) continue;
+      co_await wake_.wait_at_most(undecided               ? kWhileUndecided
+                                  : spec_ && !awaits_note ? kHeartbeat
+                                                          : kHeartbeat / 6);
     }
+  }
+
+  std::vector<std::string> all_suspects() const {
+    std::set<std::string> all;
+    for (const auto& [address, suspicion] : prober_.suspects()) all.insert(address);
+    for (const auto& [name, other] : others_) all.insert(other.suspects.begin(), other.suspects.end());
+    return {all.begin(), all.end()};
+  }
+
+  // A dead keeper holds up requests only once a server is lost too, and then it fails to note that server.
+  // That shows well before its lease lapses. Returns whether any keeper has yet to note one.
+  bool call_the_roll(const Presence& mine) {
+    const auto before = std::exchange(unnoted_since_, {});
+    if (!in_touch_) return false;  // The others may have had no way to answer.
+    for (const auto& [name, other] : others_) {
+      for (const std::string& address : mine.noted) {
+        if (std::ranges::binary_search(other.noted, address)) continue;
+        const auto known = before.find({name, address});
+        unnoted_since_[{name, address}] = known == before.end() ? env_.now() : known->second;
+      }
+    }
+    return !unnoted_since_.empty();
   }
 
   // One that is taken for dead lists itself again, under a name that includes its suffix and so is its own.
@@ -166,6 +194,9 @@ class Keeper::Impl {
   void share_shards(const Presence& mine) {
     std::map<std::string, Presence> keepers = others_;
     keepers[listed_as_] = mine;
+    for (const auto& [keeper_and_server, since] : unnoted_since_) {
+      if (env_.now() - since >= kToNote) keepers.erase(keeper_and_server.first);
+    }
     const auto blind_to = [&](const auto& keeper) { return most_in_one_group(keeper.second.suspects); };
     const size_t fewest = blind_to(*std::ranges::min_element(keepers, {}, blind_to));
     // One that is cut off from servers that others reach should leave the work to them.
@@ -207,6 +238,7 @@ class Keeper::Impl {
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.
   std::map<std::string, Presence> others_;
   std::map<std::string, Time> blind_since_;
+  std::map<std::pair<std::string, std::string>, Time> unnoted_since_;  // By keeper and server.
   std::map<uint32_t, std::unique_ptr<KeeperHost::Running>> workers_;
   Scope tasks_;
 };
