@@ -19,7 +19,8 @@ class Backlog {
   Task<Turn> await_turn(Time begin, size_t requests);
 
  private:
-  struct Waiter : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  struct Waiter
+      : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     Time begin;
     size_t requests;
     Signal called;

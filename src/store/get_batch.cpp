@@ -71,8 +71,8 @@ Task<> GetBatch::run() {
   const auto is_open = [](const Get& get) { return get.stage != Stage::kOver; };
   Backlog::Turn turn;
   // The batch sits out a failover whole. A job for each get would take fifty times the memory.
-  for (uint32_t setbacks = 0; shard_ != nullptr && together && !shard_->view().stranded &&
-                              std::ranges::any_of(gets_, is_open);) {
+  for (uint32_t setbacks = 0;
+       shard_ != nullptr && together && !shard_->view().stranded && std::ranges::any_of(gets_, is_open);) {
     route_ = shard_->route();
     if (route_ && co_await read_slots()) {
       co_await read_records();

@@ -66,6 +66,95 @@ void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
   expect(stage.world.now() - resumed < 200ms, "nobody waits long for the claims of the last epoch");
 }
 
+Request incrementing(std::string key) {
+  return {.op = TESSERA_INCREMENT, .key = std::move(key), .delta = 1, .timeout = 10s};
+}
+
+// Patience with a claim is at least 10 ms, and the write itself takes under one.
+void a_writer_meets_its_own_claim_after_a_failover(Stage& stage) {
+  ClientProcess& writer = stage.client("other");
+  stage.put(stage.client(), "hot", "1");
+  stage.standby().machine.pause();
+  const Stage::Pending pending = stage.start(writer, incrementing("hot"));
+  stage.world.run_for(50ms);
+  writer.machine.pause();
+  stage.until_failover();
+  writer.machine.resume();
+  stage.until_probe("claim of an ended epoch");
+  const Duration seen = stage.world.now();
+  expect(stage.finish(pending).status == TESSERA_OK, "the write is applied");
+  expect(stage.world.now() - seen < 10ms, "it does not wait for its own claim");
+}
+
+void a_writer_with_priority_sleeps_through_a_failover(Stage& stage) {
+  tolerate_silence(stage, 400);
+  ClientProcess& first = stage.client("first");
+  ClientProcess& second = stage.client("second");
+  ClientProcess& third = stage.client("third");
+  stage.put(stage.client(), "hot", "1");
+  stage.standby().machine.pause();
+  std::vector<Stage::Pending> held_up;
+  for (ClientProcess* writer : {&first, &second, &third})
+    held_up.push_back(stage.start(*writer, incrementing("hot")));
+  stage.until_probe("priority asked for");
+  stage.world.run_for(1ms);
+  for (ClientProcess* writer : {&first, &second, &third}) writer->machine.pause();
+  stage.until_failover();
+
+  ClientProcess& latecomer = stage.client("late");
+  const Duration start = stage.world.now();
+  expect(stage.finish(stage.start(latecomer, incrementing("hot"))).status == TESSERA_OK, "it is applied");
+  expect(stage.world.now() - start < 200ms, "nobody stands back for a writer of the last epoch");
+  for (ClientProcess* writer : {&first, &second, &third}) writer->machine.resume();
+  for (const Stage::Pending& pending : held_up) stage.finish(pending);
+}
+
+using Tick = std::vector<Stage::Pending>;
+
+bool has_ended(const Stage::Pending& pending) { return pending->has_value(); }
+
+// The home goes silent, and the client asks for 70 other keys every 100 ms. Only the first few exist.
+std::vector<Tick> pile_up_gets(Stage& stage, ClientProcess& client) {
+  tolerate_silence(stage, 400);
+  stage.home().machine.pause();
+  std::vector<Tick> ticks(4);
+  int key = 0;
+  for (Tick& tick : ticks) {
+    while (tick.size() < 70) tick.push_back(stage.start(client, {.key = fmt::format("item{}", key++)}));
+    stage.world.run_for(100ms);
+  }
+  return ticks;
+}
+
+void a_backlog_leaves_oldest_first(Stage& stage) {
+  stage.put_some();
+  const std::vector<Tick> ticks = pile_up_gets(stage, stage.client("other"));
+  stage.until_failover();
+  const Duration resumed = stage.world.now();
+  for (size_t tick = 0; tick < ticks.size(); ++tick) {
+    for (const Stage::Pending& get : ticks[tick]) stage.finish(get);
+    expect(tick + 1 == ticks.size() || std::ranges::none_of(ticks[tick + 1], has_ended),
+           "older gets do not share their steps with younger ones");
+  }
+  expect(stage.world.now() - resumed < 50ms, "a portion follows as soon as the last has ended");
+}
+
+void a_backlog_passes_gets_that_are_stuck(Stage& stage) {
+  constexpr int kKeys = 20;
+  ClientProcess& client = stage.client("", 5s);
+  for (int key = 0; key < kKeys; ++key) stage.put(client, fmt::format("item{}", key), "v");
+  stage.until_folded();
+  for (int key = 0; key < kKeys; ++key) stage.get(client, fmt::format("item{}", key));
+  const std::vector<Tick> ticks = pile_up_gets(stage, client);
+  stage.until_probe("backlog held back");
+  for (ServerProcess* server : stage.bystanders()) stage.hold(*server, client);
+  stage.world.run_for(200ms);
+  expect(!std::ranges::all_of(ticks.front(), has_ended), "the story held up some of the oldest");
+  expect(std::ranges::all_of(ticks.back(), has_ended), "the youngest do not wait for those");
+  for (ServerProcess& server : stage.servers) stage.release(server, client);
+  for (const Stage::Pending& get : ticks.front()) stage.finish(get);
+}
+
 // A record lies on at most two servers, so no more than two can hold up its get.
 void a_silent_server_holds_up_only_its_own_gets(Stage& stage) {
   constexpr size_t kKeys = 60;
@@ -153,6 +242,30 @@ void a_keeper_is_replaced_while_two_servers_are_silent(Stage& stage) {
   for (ServerProcess* server : lost) server->machine.resume();
 }
 
+// The lease would last for 1.4 s at least, and a keeper looks every 0.6 s.
+void a_keeper_dies_with_the_home(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& doomed = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  ServerProcess& home = stage.home();
+  doomed.kill();
+  home.kill();
+  expect_service_without(stage, {&home}, 1400ms);
+}
+
+void one_keeper_alone_suspects_a_server(Stage& stage) {
+  stage.put_some();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  const std::map<uint32_t, View> settled = stage.views();
+  expect(settled.at(0).keeper != settled.at(1).keeper, "each has a shard");
+  stage.hold(*stage.bystanders().front(), stage.keeper());
+  stage.world.run_for(4s);
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == settled.at(shard).term, "a keeper that disagrees is not taken for dead");
+}
+
 void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
   stage.put_some();
   KeeperProcess& deaf = stage.keeper();
@@ -180,7 +293,16 @@ std::vector<Story> wait_stories() {
        claims_pile_up_while_a_standby_is_silent,
        {.open_chunk_ms = 30000},
        {}},
+      {"AWriterMeetsItsOwnClaimAfterAFailover", a_writer_meets_its_own_claim_after_a_failover, {}, {}},
+      {"AWriterWithPrioritySleepsThroughAFailover", a_writer_with_priority_sleeps_through_a_failover, {}, {}},
+      {"ABacklogLeavesOldestFirst", a_backlog_leaves_oldest_first, {}, {}},
+      {"ABacklogPassesGetsThatAreStuck",
+       a_backlog_passes_gets_that_are_stuck,
+       {.k = 4, .servers = 6, .fold_age_ms = 100},
+       {}},
 
+      {"AKeeperDiesWithTheHome", a_keeper_dies_with_the_home, {.shards = 2}, {}},
+      {"OneKeeperAloneSuspectsAServer", one_keeper_alone_suspects_a_server, {.shards = 2}, {}},
       {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
       {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
       {"AKeeperIsHeardByEtcdButGetsNoReplies",
