@@ -1,2 +1,4 @@
-add_executable(api_speed api_speed.cpp)
-target_link_libraries(api_speed PRIVATE Tessera::tessera)
+foreach(name api_speed cold_gets)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE Tessera::tessera)
+endforeach()

@@ -146,8 +146,9 @@ typedef struct tessera_options {
   const char* config_path;   /* Null reads the TESSERA_CONFIG environment variable. */
   int64_t value_cache_bytes; /* Negative turns the cache off. */
   uint32_t max_in_flight;
-  uint32_t io_thread; /* Makes progress between polls, on a thread of its own. */
-  uint32_t spin;      /* Waits in tessera_poll without sleeping. */
+  uint32_t io_thread;       /* Makes progress between polls, on a thread of its own. */
+  uint32_t spin;            /* Waits in tessera_poll without sleeping. */
+  int64_t index_copy_bytes; /* Negative keeps no copy of the index. */
 } tessera_options;
 
 #define TESSERA_LATENCY_BUCKETS 32

@@ -197,8 +197,9 @@ struct ClientOptions {
   std::chrono::milliseconds timeout{0};
   std::int64_t value_cache_bytes = 0;  // Negative turns the cache off.
   std::uint32_t max_in_flight = 0;
-  bool io_thread = false;  // Makes progress between polls, on a thread of its own.
-  bool spin = false;       // Waits without sleeping.
+  bool io_thread = false;             // Makes progress between polls, on a thread of its own.
+  bool spin = false;                  // Waits without sleeping.
+  std::int64_t index_copy_bytes = 0;  // Negative keeps no copy of the index.
 };
 
 namespace internal {
@@ -271,6 +272,7 @@ class Client {
     raw.max_in_flight = options.max_in_flight;
     raw.io_thread = options.io_thread ? 1 : 0;
     raw.spin = options.spin ? 1 : 0;
+    raw.index_copy_bytes = options.index_copy_bytes;
     std::array<char, 1024> error{};
     tessera_client* opened = nullptr;
     open_status_ = tessera_open(&raw, &opened, error.data(), error.size());

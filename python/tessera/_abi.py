@@ -91,6 +91,7 @@ class Options(ctypes.Structure):
         ("max_in_flight", c_uint32),
         ("io_thread", c_uint32),
         ("spin", c_uint32),
+        ("index_copy_bytes", c_int64),
     ]
 
 

@@ -133,6 +133,7 @@ class Client:
         *,
         timeout: float | None = None,
         value_cache_bytes: int | None = None,
+        index_copy_bytes: int | None = None,
     ) -> None:
         """Connects. `config` defaults to $TESSERA_CONFIG, and the other settings to that file's."""
         options = _abi.Options(size=ctypes.sizeof(_abi.Options))
@@ -142,6 +143,8 @@ class Client:
             options.timeout_ms = _milliseconds("timeout", timeout, 2**32)
         if value_cache_bytes is not None:
             options.value_cache_bytes = _in_range("value_cache_bytes", value_cache_bytes, 0, 2**63) or -1
+        if index_copy_bytes is not None:
+            options.index_copy_bytes = _in_range("index_copy_bytes", index_copy_bytes, 0, 2**63) or -1
         self._session = Session(options)
 
     def close(self) -> None:

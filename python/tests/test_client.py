@@ -165,3 +165,12 @@ def test_an_interrupted_call_leaves_the_client_usable(own_cluster: Path) -> None
         for pid in server_pids(own_cluster):
             os.kill(pid, signal.SIGCONT)
         assert client.get("b") == b"2"
+
+
+def test_the_copy_of_the_index_can_be_sized_or_turned_off(config: Path) -> None:
+    for size in (0, 1 << 30):
+        with Client(config, index_copy_bytes=size) as client:
+            client.put("sized", str(size))
+            assert client.get("sized") == str(size).encode()
+    with pytest.raises(Error, match="index_copy_bytes"):
+        Client(config, index_copy_bytes=-1)

@@ -91,6 +91,7 @@ struct Bench {
   Job job;
   ClientOptions client;
   uint64_t value_cache_bytes = 0;
+  uint64_t index_copy_bytes = 0;
   bool json = false;
   bool series = false;
 };
@@ -140,13 +141,16 @@ void add_bench(CLI::App& app) {
              "Mix value sizes around --value-size, and change the mix this often");
   const CLI::Option* cache = add_bytes(command, "--value-cache", bench->value_cache_bytes,
                                        "Of each client; 0 is off (default: the configuration's)");
+  const CLI::Option* copy = add_bytes(command, "--index-copy", bench->index_copy_bytes,
+                                      "Of each client; 0 is off (default: the configuration's)");
   command.add_flag("--spin", bench->client.spin, "Wait for answers without sleeping");
   command.add_flag("--io-thread", bench->client.io_thread, "Give each client an I/O thread");
   command.add_flag("--series", bench->series, "Print a line for each second");
   command.add_flag("--json", bench->json, "Print one JSON object");
-  on_run(command, bench, [cache](Bench& chosen) {
-    const auto bytes = static_cast<int64_t>(chosen.value_cache_bytes);
-    if (cache->count() > 0) chosen.client.value_cache_bytes = bytes > 0 ? bytes : -1;
+  on_run(command, bench, [cache, copy](Bench& chosen) {
+    const auto or_off = [](uint64_t bytes) { return bytes > 0 ? static_cast<int64_t>(bytes) : -1; };
+    if (cache->count() > 0) chosen.client.value_cache_bytes = or_off(chosen.value_cache_bytes);
+    if (copy->count() > 0) chosen.client.index_copy_bytes = or_off(chosen.index_copy_bytes);
     run_bench(chosen);
   });
 }

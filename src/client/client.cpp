@@ -142,9 +142,11 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   };
   if (client == nullptr) return fail(TESSERA_INVALID, "there is nowhere to put the client");
   *client = nullptr;
-  if (options != nullptr && options->size < sizeof *options)
+  // A caller that was built with an older header lacks the later fields.
+  if (options != nullptr && options->size < offsetof(tessera_options, index_copy_bytes))
     return fail(TESSERA_INVALID, "the options' size field is not set");
-  const tessera_options given = options != nullptr ? *options : tessera_options{};
+  tessera_options given{};
+  if (options != nullptr) std::memcpy(&given, options, std::min<size_t>(options->size, sizeof given));
 
   std::string problem;
   auto config = tessera::load_config(given.config_path != nullptr ? given.config_path : "", problem);
@@ -153,6 +155,7 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   if (given.timeout_ms != 0) settings.timeout = given.timeout_ms * 1ms;
   if (given.value_cache_bytes != 0)
     settings.value_cache_bytes = std::max<int64_t>(given.value_cache_bytes, 0);
+  if (given.index_copy_bytes != 0) settings.index_copy_bytes = std::max<int64_t>(given.index_copy_bytes, 0);
   if (given.max_in_flight != 0) settings.max_in_flight = given.max_in_flight;
   try {
     auto opened = std::make_unique<tessera_client>(std::move(settings), given.spin != 0);

@@ -88,6 +88,8 @@ void read_client(const Field& section, ClientSettings& client) {
       client.silence = field.milliseconds();
     } else if (key == "value_cache_bytes") {
       client.value_cache_bytes = field.number<uint64_t>(0, 1024 * kGiB);
+    } else if (key == "index_copy_bytes") {
+      client.index_copy_bytes = field.number<uint64_t>(0, 1024 * kGiB);
     } else if (key == "remembered_keys") {
       client.remembered_keys = field.number<uint32_t>(16, 1 << 26);
       if (!std::has_single_bit(client.remembered_keys)) field.must_be("a power of two");
@@ -97,8 +99,8 @@ void read_client(const Field& section, ClientSettings& client) {
       client.max_in_flight_bytes = field.number<uint64_t>(8 * kMiB, 1024 * kGiB);
     } else {
       field.unknown(
-          "timeout_ms, connect_timeout_ms, silence_ms, value_cache_bytes, remembered_keys, max_in_flight and "
-          "max_in_flight_bytes");
+          "timeout_ms, connect_timeout_ms, silence_ms, value_cache_bytes, index_copy_bytes, remembered_keys, "
+          "max_in_flight and max_in_flight_bytes");
     }
   }
 }

@@ -69,6 +69,7 @@ class ClientProcess final : public Process {
   // Only while it is open. A scan goes on to its last page. `done` is not called if the client is killed.
   void submit(Request request, Done done);
   size_t in_flight() const { return flights_.size(); }
+  tessera_stats stats() const { return store_.value().stats(); }
   size_t told_to_wait() const { return told_to_wait_.size(); }
   // Closes its chunks and exits.
   void leave();

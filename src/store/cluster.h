@@ -4,6 +4,7 @@
 #include <set>
 
 #include "store/hints.h"
+#include "store/index_copy.h"
 #include "store/shard.h"
 #include "store/store.h"
 
@@ -34,6 +35,7 @@ class Cluster {
   Env& env() { return env_; }
   Peers& peers() { return peers_; }
   Hints& hints() { return hints_; }
+  IndexCopy& index_copy() { return index_copy_; }
   Random& random() { return random_; }
   tessera_stats& stats() { return stats_; }
   Moment moment() { return {env_.now(), ++moments_}; }
@@ -85,6 +87,7 @@ class Cluster {
   std::set<std::string> answering_;
   std::map<std::string, Verdict> problems_;
   Signal answered_;
+  IndexCopy index_copy_{settings_.index_copy_bytes};
   Scope tasks_;
 };
 

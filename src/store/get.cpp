@@ -42,6 +42,8 @@ class Get {
     Signs signs;
     Round round;
     read_ = {};
+    // Not even the last few gets of a batch, which would otherwise copy the index little by little.
+    guessing_ = !remembered && cluster_.peers().dialing().lockstep == Duration::zero();
     if (remembered) {
       round.read(home, route_->slot_address(seen.index), mutable_bytes_of(word));
       // Beside a batch the record waits for the second round, so that its server gets one message and not
@@ -52,11 +54,19 @@ class Get {
       buckets.read(round, home, *route_, job_.hash);
     }
     shard_.read_signs(round, home, signs);
+    if (guessing_) start_guess(round);
     ++cluster_.stats().round_trips;
     if (!co_await round) read_ = {};
     if (!shard_.home_shows_epoch(*route_, signs)) co_return Step::kTrouble;
     seen.slot = route_->loaded(word);
     co_return co_await (remembered ? follow(seen) : search(buckets));
+  }
+
+  void start_guess(Round& round) {
+    IndexCopy& copy = cluster_.index_copy();
+    guess_ = copy.guess(shard_, *route_, job_.hash);
+    if (guess_) read_.start(round, shard_, *route_, *guess_);
+    copy.read_ahead(shard_, route_);
   }
 
   // Tries the one slot that probably holds the key.
@@ -98,6 +108,7 @@ class Get {
       if (result != Fetch::kFound) co_return result == Fetch::kChanged ? Step::kAgain : Step::kUnreadable;
     }
     if (found.record.key != job_.key) co_return Step::kOtherKey;
+    if (guessing_) cluster_.index_copy().note(shard_, *route_, seen, guess_);
     if (!co_await shard_.confirm(route_, job_.begin, kLease)) co_return Step::kTrouble;
     if (is_expired(found.record, cluster_.env()))
       co_return co_await reap(shard_, job_, job_.key) ? Step::kAgain : Step::kGiveUp;
@@ -112,7 +123,9 @@ class Get {
   Cluster& cluster_;
   Job& job_;
   std::shared_ptr<Route> route_;
-  RecordRead read_;  // Of the remembered address.
+  RecordRead read_;  // Of the remembered or guessed address.
+  bool guessing_ = false;
+  std::optional<Slot> guess_;
 };
 
 }  // namespace

@@ -9,6 +9,8 @@ using Place = RecordCodec::Place;
 
 // A loss that lasts this long is reported, and not waited out until the deadline.
 constexpr Duration kLostAfter = 3s;
+// A lone get that meets an unknown segment learns its neighbours too. Each would cost another a round trip.
+constexpr uint32_t kEntriesAtOnce = 16;
 
 uint64_t readable_length(const Geometry& geometry, Slot slot) {
   if (in_log(geometry, slot.address())) return std::min(slot.length(), geometry.log_bytes - slot.address());
@@ -33,16 +35,23 @@ Task<Fetch> look_again(Shard& shard, const Route& route, Sighting seen) {
   Link& home = route.home().peer->link();
   Word word;
   Signs signs;
-  std::string entry;
+  std::vector<std::string> entries;
   Round round;
-  if (!in_log(geometry, seen.slot.address()))
-    shard.read_entry(round, route, segment_place(geometry, seen.slot.address()).id, entry);
+  if (!in_log(geometry, seen.slot.address())) {
+    const uint32_t id = segment_place(geometry, seen.slot.address()).id;
+    const bool just_one = shard.segment(id) != nullptr || shard.cluster().batching();
+    entries.resize(just_one ? 1 : std::min(kEntriesAtOnce, geometry.max_segments));
+    const auto first = static_cast<uint32_t>(id - (id % entries.size()));
+    for (uint32_t i = 0; i < entries.size(); ++i) shard.read_entry(round, route, first + i, entries[i]);
+  }
   round.read(home, route.slot_address(seen.index), mutable_bytes_of(word));
   shard.read_signs(round, home, signs);
   co_await round;
   if (!shard.home_shows_epoch(route, signs)) co_return Fetch::kTrouble;
-  if (!entry.empty()) correct_segment_header(entry.data());
-  shard.remember(entry);
+  for (std::string& entry : entries) {
+    correct_segment_header(entry.data());
+    shard.remember(entry);
+  }
   co_return route.loaded(word).with_claims(0) == seen.slot.with_claims(0) ? Fetch::kFound : Fetch::kChanged;
 }
 
@@ -165,7 +174,7 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
   const Geometry& geometry = shard.geometry();
   bytes_ = Buffer(std::min(limit, readable_length(geometry, slot)));
   place_ = place_of(geometry, slot);
-  version_ = slot.version();
+  slot_ = slot;
   if (place_ == Place::kLog) {
     read_log(round, route, route.home(), slot.address(), bytes_.writable());
     return true;
@@ -179,8 +188,10 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
 
 bool RecordRead::finish(const Shard& shard, Sighting seen, Fetched& fetched) {
   // A replay gives out again the number of a record that was never published, whose bytes may linger at the
-  // address of an older version.
-  if (version_ != seen.slot.version() && !TESSERA_MUTANT(any_address)) return false;
+  // address of an older version. An address in a stripe is written once, and so stands for its version.
+  const bool same = slot_.version() == seen.slot.version() ||
+                    (place_ == Place::kStripe && slot_.address() == seen.slot.address());
+  if (!same && !TESSERA_MUTANT(any_address)) return false;
   return bytes_ && accept(shard, seen, bytes_, place_, fetched);
 }
 

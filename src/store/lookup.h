@@ -71,7 +71,7 @@ class RecordRead {
 
  private:
   Buffer bytes_;
-  uint64_t version_ = 0;  // Whose address was read.
+  Slot slot_;  // Whose address was read.
   RecordCodec::Place place_ = RecordCodec::Place::kLog;
 };
 

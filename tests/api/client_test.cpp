@@ -210,5 +210,33 @@ TEST_F(Clients, TheValueCacheNeverHidesAnotherClientsWrite) {
   EXPECT_EQ(uncached.stats().cache_hits, 0);
 }
 
+TEST_F(Clients, ACopyOfTheIndexSavesARoundTripUnlessItIsTurnedOff) {
+  constexpr uint64_t kKeys = 5000;
+  const auto key = [](uint64_t number) { return "k" + std::to_string(number); };
+  for (uint64_t k = 0; k < kKeys; ++k) ASSERT_THAT(client.put(key(k), key(k)), is_ok());
+  const auto round_trips = [&](Client reader) {
+    for (uint64_t k = 0; k < kKeys; ++k) EXPECT_EQ(reader.get(key(k)).value, key(k));
+    return reader.stats().round_trips;
+  };
+  // The copy has only records that have been folded.
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (round_trips(open()) > kKeys * 5 / 4) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  EXPECT_GE(round_trips(open({.index_copy_bytes = -1})), 2 * kKeys);
+}
+
+TEST_F(Clients, TakeTheShorterOptionsOfAnOlderHeader) {
+  const std::string path = cluster.config();
+  for (const uint32_t size : {39, 40}) {
+    const tessera_options options{.size = size, .config_path = path.c_str()};
+    // On the heap, where the sanitizer sees a read past their end.
+    const std::vector<char> old(reinterpret_cast<const char*>(&options),
+                                reinterpret_cast<const char*>(&options) + size);
+    tessera_client* opened = nullptr;
+    EXPECT_EQ(tessera_open(reinterpret_cast<const tessera_options*>(old.data()), &opened, nullptr, 0),
+              size == 40 ? TESSERA_OK : TESSERA_INVALID);
+    tessera_close(opened);
+  }
+}
+
 }  // namespace
 }  // namespace tessera

@@ -38,6 +38,7 @@ timeout_ms = 1
 connect_timeout_ms = 2
 silence_ms = 3
 value_cache_bytes = 4
+index_copy_bytes = 5
 remembered_keys = 64
 max_in_flight = 6
 max_in_flight_bytes = 70_000_000
@@ -55,6 +56,7 @@ max_in_flight_bytes = 70_000_000
   EXPECT_EQ(config.client.connect_timeout, 2ms);
   EXPECT_EQ(config.client.silence, 3ms);
   EXPECT_EQ(config.client.value_cache_bytes, 4);
+  EXPECT_EQ(config.client.index_copy_bytes, 5);
   EXPECT_EQ(config.client.remembered_keys, 64);
   EXPECT_EQ(config.client.max_in_flight, 6);
   EXPECT_EQ(config.client.max_in_flight_bytes, 70'000'000);

@@ -20,6 +20,7 @@ std::vector<Story> stories() {
   std::ranges::move(upkeep_stories(), std::back_inserter(all));
   std::ranges::move(damage_stories(), std::back_inserter(all));
   std::ranges::move(wait_stories(), std::back_inserter(all));
+  std::ranges::move(cold_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(turn_stories(), std::back_inserter(all));
   std::ranges::move(table_stories(), std::back_inserter(all));

@@ -22,6 +22,8 @@ std::vector<Story> upkeep_stories();
 std::vector<Story> damage_stories();
 // Requests that wait: behind a silent server, or for one key on a slow link and after a fault.
 std::vector<Story> wait_stories();
+// Lone gets of keys that are new to their client, and its copy of the index.
+std::vector<Story> cold_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();
 // Planned moves, which pause one shard of a group at a time.
