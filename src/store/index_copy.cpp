@@ -52,13 +52,13 @@ Task<> learn_segments(Shard& shard, const Route& route, std::vector<uint32_t> id
 
 std::optional<Slot> IndexCopy::guess(const Shard& shard, const Route& route, KeyHash hash) const {
   if (parts_.empty()) return std::nullopt;
-  const auto& pages = parts_[shard.view().shard].pages;
+  const std::vector<IndexPage>& pages = parts_[shard.view().shard].pages;
   const uint64_t slots = page_slots(shard.geometry());
   for (uint32_t level = 0; level < route.layout.levels(); ++level) {
     for (const uint32_t start : route.layout.buckets(hash, level)) {
-      const auto page = pages.find(start / slots);
-      if (page == pages.end()) continue;
-      if (const auto slot = page->second.find(start % slots / kBucketSlots, hash.fingerprint())) return slot;
+      if (start / slots >= pages.size()) continue;
+      if (const auto slot = pages[start / slots].find(start % slots / kBucketSlots, hash.fingerprint()))
+        return slot;
     }
   }
   return std::nullopt;
@@ -73,18 +73,14 @@ void IndexCopy::note(const Shard& shard, const Route& route, Sighting found, std
     parts_.resize(geometry.shards);
   }
   Part& part = parts_[shard.view().shard];
-  const uint64_t number = found.index / page_slots(geometry);
-  if (!part.pages.contains(number)) {
-    if (!has_room(geometry, part)) return;
-    part.next_page = number;
-    part.due = true;
+  if (found.index / page_slots(geometry) >= part.pages.size()) {
+    part.due = part.due || has_room(geometry, part);
     return;
   }
   if (guess && guess->address() == found.slot.address()) {
     TESSERA_PROBE("place of a record guessed");
   } else {
     TESSERA_PROBE("copy of the index is behind");
-    part.next_page = number;
     part.due = true;
     if (++stale_ > kMostStale) {
       TESSERA_PROBE("copy of the index is too stale");
@@ -121,24 +117,27 @@ Task<> IndexCopy::read_page(Shard& shard, std::shared_ptr<Route> route) {
   if (co_await round && !parts_.empty()) {
     IndexPage page(shard.geometry(), words, route->home().mask);
     std::vector<uint32_t> segments = unknown_segments(shard, page);
-    keep(shard, *route, first / slots, std::move(page));
+    keep(shard, *route, std::move(page));
     if (!parts_.empty()) co_await learn_segments(shard, *route, std::move(segments));
   }
   reading_ = false;
 }
 
-void IndexCopy::keep(const Shard& shard, const Route& route, uint64_t number, IndexPage page) {
+void IndexCopy::keep(const Shard& shard, const Route& route, IndexPage page) {
   Part& part = parts_[shard.view().shard];
-  if (const auto old = part.pages.extract(number)) part.bytes -= old.mapped().bytes();
-  const uint64_t share_left = (budget_bytes_ / shard.geometry().shards) - part.bytes;
-  if (page.bytes() > share_left) return;
   part.bytes += page.bytes();
-  part.pages.emplace(number, std::move(page));
+  if (part.next_page < part.pages.size()) {
+    part.bytes -= std::exchange(part.pages[part.next_page], std::move(page)).bytes();
+  } else {
+    part.pages.push_back(std::move(page));
+  }
   const uint64_t share = budget_bytes_ / shard.geometry().shards;
   if (part.bytes / part.pages.size() * pages_of(shard, route) / kLeastShare > share) {
     TESSERA_PROBE("index is too large to copy");
     return give_up();
   }
+  for (; part.bytes > share; part.pages.pop_back()) part.bytes -= part.pages.back().bytes();
+  if (++part.next_page >= part.pages.size() + (has_room(shard.geometry(), part) ? 1 : 0)) part.next_page = 0;
 }
 
 void IndexCopy::give_up() {

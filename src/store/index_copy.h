@@ -5,8 +5,6 @@
 // as fast as it is missed. It is given up while it does not fit, or goes stale faster than that.
 #pragma once
 
-#include <unordered_map>
-
 #include "store/index_page.h"
 #include "store/shard.h"
 
@@ -27,15 +25,15 @@ class IndexCopy {
  private:
   // Of one shard.
   struct Part {
-    std::unordered_map<uint64_t, IndexPage> pages;
+    std::vector<IndexPage> pages;  // From the start of the index.
     uint64_t bytes = 0;
-    uint64_t next_page = 0;  // That of the latest miss.
+    uint64_t next_page = 0;
     bool due = false;
   };
 
   bool has_room(const Geometry& geometry, const Part& part) const;
   Task<> read_page(Shard& shard, std::shared_ptr<Route> route);
-  void keep(const Shard& shard, const Route& route, uint64_t number, IndexPage page);
+  void keep(const Shard& shard, const Route& route, IndexPage page);
   void give_up();
 
   uint64_t budget_bytes_;
