@@ -101,6 +101,8 @@ class Session {
       if (one.client.spin) {
         add_echo(one, "echo, client spins", {.client_spins = true});
         add_echo(one, "echo, both spin", {.client_spins = true, .server_spins = true});
+        add_echo(one, "echo of two servers, all spin",
+                 {.client_spins = true, .server_spins = true, .with_home = true});
       }
     }
   }
