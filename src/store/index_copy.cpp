@@ -66,7 +66,8 @@ std::optional<Slot> IndexCopy::guess(const Shard& shard, const Route& route, Key
 
 void IndexCopy::note(const Shard& shard, const Route& route, Sighting found, std::optional<Slot> guess) {
   const Geometry& geometry = shard.geometry();
-  if (!guess && !IndexPage::keeps(geometry, found.slot)) return;
+  const bool could_know = IndexPage::keeps(geometry, found.slot);
+  if (!guess && !could_know) return;
   if (parts_.empty()) {
     const uint64_t early_misses = pages_of(shard, route) * geometry.shards / kPagesPerEarlyMiss;
     if (++misses_ < rest_ + std::max(kLeastMisses, early_misses) || !has_room(geometry, {})) return;
@@ -74,14 +75,14 @@ void IndexCopy::note(const Shard& shard, const Route& route, Sighting found, std
   }
   Part& part = parts_[shard.view().shard];
   if (found.index / page_slots(geometry) >= part.pages.size()) {
-    part.due = part.due || has_room(geometry, part);
+    part.due = part.due || (could_know && has_room(geometry, part));
     return;
   }
   if (guess && guess->address() == found.slot.address()) {
     TESSERA_PROBE("place of a record guessed");
   } else {
     TESSERA_PROBE("copy of the index is behind");
-    part.due = true;
+    part.due = part.due || could_know;
     if (++stale_ > kMostStale) {
       TESSERA_PROBE("copy of the index is too stale");
       return give_up();
