@@ -57,6 +57,4 @@ all three, which suggests that the one home was saturated.
 
 ## A key that the client has never seen
 
-It takes two round trips, because the record's address is in the slot. One would need the record's place to follow from the key.
-Records are packed into stripes that are written once, so that would mean values in the index, copied whole, or holes in the stripes.
-Either gives up the memory target. A copy of the index in each client would be 80 GB at the fleet's size. None was built. An absent key takes one.
+In a batch it takes two round trips, as a known key does. Alone it can take one: see [one get at a time](lone-gets.md). An absent key takes one.

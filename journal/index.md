@@ -18,3 +18,5 @@ Growth needs only a new epoch. Nobody is cut and nothing pauses.
 A slot gives 8 of its 128 bits to a check. Without it, a flipped fingerprint bit would make a present key read as absent,
 which no record's checksum could catch. That left 15 bits of fingerprint, 6 of claims, and a length that is exact to 0.4%.
 An empty slot keeps the id of the delete that emptied it, so that a delete in doubt can be settled like any other write.
+
+A client may keep a compact copy of the index: see [one get at a time](lone-gets.md).
