@@ -26,6 +26,7 @@ class Cluster {
   void drop(Peer& peer, const Shard& from);
 
   // Null if none of its servers has answered.
+  const ClientSettings& settings() const { return settings_; }
   Shard* shard(uint32_t number) { return shards_[number].get(); }
   Task<> await_missing_shard();
   // Valid once open() has succeeded.

@@ -49,6 +49,7 @@ struct Submission : ListHook, Pooled {
   tessera_condition condition = TESSERA_ALWAYS;
   bool keeps_expiry = false;
   bool has_id = false;
+  bool admitted = false;
   bool wrote_last = false;  // The job's record holds this request's value or mark, and gives it its version.
   tessera_version version{};
   int64_t expires_at_ms = 0;

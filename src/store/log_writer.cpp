@@ -21,7 +21,12 @@ constexpr Duration kRecovery = 10s;
 }  // namespace
 
 LogWriter::LogWriter(Env& env, Shard& shard)
-    : env_(env), shard_(shard), taker_(shard), route_ended_(env), expiry_(env, [this] { on_expiry(); }) {}
+    : env_(env),
+      shard_(shard),
+      taker_(shard),
+      admission_(shard.cluster().settings().burst_bytes),
+      route_ended_(env),
+      expiry_(env, [this] { on_expiry(); }) {}
 
 Duration LogWriter::lifetime() const { return shard_.view().spec.tuning.open_chunk_ms * 1ms / 3; }
 
@@ -84,6 +89,7 @@ std::shared_ptr<Chunk> LogWriter::chunk_for(uint64_t bytes) {
   auto held = held_.begin();
   while (held->chunk->room() < bytes) held = held->chunk->room() < unit_bytes ? held_.erase(held) : held + 1;
   appended_bytes_ += bytes;
+  admission_.note_logged(env_.now(), bytes);
   // A chunk that has no room for another frame like this one is better folded than kept.
   std::shared_ptr<Chunk> chunk = held->chunk;
   if (bytes >= unit_bytes && chunk->room() < 2 * bytes && room() >= promised_bytes_ + chunk->room())
@@ -140,15 +146,17 @@ void LogWriter::tell_of_full_log() {
   }
 }
 
-bool LogWriter::line_is_stuck() const {
-  const Time now = env_.now();
+bool LogWriter::backed_up(Time now) const {
+  return admission_.full(now, overloaded(now)) || line_is_stuck(now);
+}
+
+bool LogWriter::line_is_stuck(Time now) const {
   if (now - missed_at_ > kStuckAfter) return false;
   const auto first = std::ranges::find_if_not(line_, &Waiter::abandoned);
   if (first == line_.end()) return false;
   size_t length = 0;
   for (auto next = first; next != line_.end() && length < kLongLine; ++next) ++length;
-  const bool overloaded = taker_.overloaded() && length == kLongLine && now > recovering_until_;
-  return now - first->since > (overloaded ? kStuckAfter : kStuckWithoutOverload);
+  return now - first->since > (overloaded(now) && length == kLongLine ? kStuckAfter : kStuckWithoutOverload);
 }
 
 ChunkTaker::Demand LogWriter::demand(bool ahead) const {

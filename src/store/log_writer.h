@@ -2,8 +2,8 @@
 // nothing meanwhile.
 #pragma once
 
+#include "store/admission.h"
 #include "store/chunk_taker.h"
-#include "store/job.h"
 
 namespace tessera {
 
@@ -36,8 +36,9 @@ class LogWriter {
   Task<bool> make_room(std::shared_ptr<Route> route, uint64_t bytes, Ticket& ticket);
   // Call it straight after has_room().
   std::shared_ptr<Chunk> chunk_for(uint64_t bytes);
-  // Whether writes have long been waiting for the log to be folded, so that more should not be accepted.
-  bool backed_up() const { return !line_.empty() && line_is_stuck(); }
+  // Whether so many writes wait for the log, or have waited so long, that more should not be accepted.
+  bool backed_up(Time now) const;
+  Admission& admission() { return admission_; }
 
   // The route has ended.
   void leave_chunks();
@@ -59,7 +60,8 @@ class LogWriter {
     bool abandoned() const { return ticket.job_.abandoned(); }
   };
 
-  bool line_is_stuck() const;
+  bool overloaded(Time now) const { return taker_.overloaded() && now > recovering_until_; }
+  bool line_is_stuck(Time now) const;
   bool promise(Ticket& ticket, uint64_t bytes);
   uint64_t room() const;
   void call(Waiter& waiter, bool turned_away);
@@ -77,6 +79,7 @@ class LogWriter {
   Env& env_;
   Shard& shard_;
   ChunkTaker taker_;
+  Admission admission_;
   boost::container::small_vector<Held, 2> held_;  // The oldest first.
   List<Waiter> line_;
   uint64_t promised_bytes_ = 0;

@@ -18,6 +18,7 @@ struct ClientSettings {
   uint32_t remembered_keys = 32768;  // Whose slots the client keeps. A power of two.
   uint32_t max_in_flight = 16384;
   uint64_t max_in_flight_bytes = 256 * kMiB;
+  uint64_t burst_bytes = kMiB;  // Of writes to one shard, until its log has shown that it takes more.
 };
 
 }  // namespace tessera

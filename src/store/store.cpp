@@ -134,12 +134,15 @@ class Store::Impl final : GetBatch::Owner {
   tessera_status submit_job(const tessera_request& given, Duration timeout) {
     std::unique_ptr<Submission> request = make_request(given, cluster_.geometry(), env_, error_);
     if (!request) return TESSERA_INVALID;
-    Shard* shard = cluster_.shard(request->hash.shard(cluster_.geometry().shards));
-    if (is_write(request->op) && shard != nullptr && shard->log().backed_up()) {
-      error_ = "the log is full, and earlier writes wait for it to be folded; poll for their results first";
-      return TESSERA_BUSY;
-    }
     request->submitted = env_.now();
+    Shard* shard = shard_of(*request);
+    if (is_write(request->op) && shard != nullptr) {
+      if (shard->log().backed_up(request->submitted)) {
+        error_ = "earlier writes wait for the shard's log; poll for their results first";
+        return TESSERA_BUSY;
+      }
+      shard->log().admission().add(*request);
+    }
     request->deadline = request->submitted + timeout;
     next_deadline_ = std::min(next_deadline_, request->deadline);
     results_.count_request(request->data.size());
@@ -226,7 +229,7 @@ class Store::Impl final : GetBatch::Owner {
           cause = co_await (scans ? scan(shard, job) : get(shard, job, lead));
         }
       }
-      while (!job.requests.empty()) results_.finish(job.requests.front(), cause, job.in_doubt);
+      while (!job.requests.empty()) finish(job.requests.front(), cause, job.in_doubt);
       if (job.queued.empty()) break;
       job.begin = cluster_.moment();
       job.delay = kNoAnswer;
@@ -237,6 +240,15 @@ class Store::Impl final : GetBatch::Owner {
     cluster_.count_jobs(-1);
     delete &job;
     if (!busy()) watch_timer_.cancel();
+  }
+
+  Shard* shard_of(const Submission& request) {
+    return cluster_.shard(request.hash.shard(cluster_.geometry().shards));
+  }
+
+  void finish(Submission& request, Cause cause, bool in_doubt) {
+    if (request.admitted) shard_of(request)->log().admission().remove(request);
+    results_.finish(request, cause, in_doubt);
   }
 
   // Ends requests at their deadlines, and notices a server that has gone quiet.
@@ -262,7 +274,7 @@ class Store::Impl final : GetBatch::Owner {
       if (request.deadline > now) {
         next_deadline_ = std::min(next_deadline_, request.deadline);
       } else {
-        results_.finish(request, cause, in_doubt);
+        finish(request, cause, in_doubt);
         any = true;
       }
     }

@@ -6,15 +6,34 @@
 namespace tessera::sim {
 namespace {
 
+using Clients = std::vector<ClientProcess*>;
+
+Clients open_clients(Stage& stage, size_t count) {
+  Clients all;
+  while (all.size() < count) all.push_back(&stage.client());
+  return all;
+}
+
+ClientProcess& open_client(Stage& stage, ClientSettings settings, std::optional<Duration> tick = {}) {
+  ClientProcess& client = stage.add_client(std::move(settings));
+  if (tick) client.poll_every(*tick);
+  client.start();
+  stage.await("a client has opened", [&] { return client.is_open(); });
+  return client;
+}
+
 // Clients that each keep some puts in flight, on keys of their own, until it is stopped.
 class Flood {
  public:
-  Flood(Stage& stage, size_t clients, size_t depth, size_t value_bytes) : stage_(stage), applied_(clients) {
-    std::vector<ClientProcess*> all;
-    while (all.size() < clients) all.push_back(&stage.client());
-    for (size_t i = 0; i < clients * depth; ++i) {
+  Flood(Stage& stage, size_t clients, size_t depth, size_t value_bytes, size_t key_bytes = 0)
+      : Flood(stage, open_clients(stage, clients), depth, value_bytes, key_bytes) {}
+  Flood(Stage& stage, const Clients& clients, size_t depth, size_t value_bytes, size_t key_bytes = 0)
+      : stage_(stage), applied_(clients.size()) {
+    for (size_t i = 0; i < clients.size() * depth; ++i) {
       ++in_flight_;
-      put(*all[i % clients], i % clients, fmt::format("flood{}.{}", value_bytes, i), value_bytes);
+      const std::string key = fmt::format("flood{}.{}", value_bytes, i);
+      put(*clients[i % clients.size()], i % clients.size(), fmt::format("{:.<{}}", key, key_bytes),
+          value_bytes);
     }
   }
 
@@ -24,14 +43,18 @@ class Flood {
     expect(failure_.empty(), "a put failed: " + failure_);
   }
   const std::vector<uint64_t>& applied() const { return applied_; }
+  uint64_t total() const { return std::reduce(applied_.begin(), applied_.end()); }
+  Duration longest_wait() const { return longest_wait_; }
 
  private:
   void put(ClientProcess& client, size_t index, const std::string& key, size_t value_bytes) {
     std::string value = std::to_string(++puts_);
     value.resize(value_bytes, '.');
+    const Duration start = stage_.world.now();
     client.submit(putting(key, value), [=, this, &client](const Request&, const Answer& answer) {
       if (answer.status != TESSERA_OK) failure_ = answer.message;
       ++applied_[index];
+      longest_wait_ = std::max(longest_wait_, stage_.world.now() - start);
       stopping_ ? void(--in_flight_) : put(client, index, key, value_bytes);
     });
   }
@@ -39,6 +62,7 @@ class Flood {
   Stage& stage_;
   std::vector<uint64_t> applied_;
   uint64_t puts_ = 0;
+  Duration longest_wait_{0};
   size_t in_flight_ = 0;
   bool stopping_ = false;
   std::string failure_;
@@ -47,9 +71,7 @@ class Flood {
 void slow_down_folding(Stage& stage) { stage.keeper().threads().back()->turn_cost = 10ms; }
 
 void writes_are_told_to_wait_and_gets_are_not(Stage& stage) {
-  ClientProcess& client = stage.add_client({.max_in_flight = 64});
-  client.start();
-  stage.await("a client has opened", [&] { return client.is_open(); });
+  ClientProcess& client = open_client(stage, {.max_in_flight = 64});
   stage.put(client, "score", "7");
   stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
   stage.world.run_for(1s);
@@ -73,6 +95,59 @@ void writes_are_told_to_wait_and_gets_are_not(Stage& stage) {
   for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
 }
 
+// Clients submit all their writes at once, and those that are refused again after each result.
+void expect_a_burst_to_outlast_no_deadline(Stage& stage, const Clients& clients, int each, Request write) {
+  std::vector<Stage::Pending> writes;
+  const Duration start = stage.world.now();
+  for (ClientProcess* client : clients) {
+    for (int i = 0; i < each; ++i) {
+      write.key = fmt::format("{}.{}", client->machine.name, i);
+      writes.push_back(stage.start(*client, write));
+    }
+  }
+  for (const auto& pending : writes) {
+    const Answer answer = stage.finish(pending);
+    expect(answer.status == TESSERA_OK, "an accepted write failed: " + answer.message);
+  }
+  expect(stage.world.now() - start > write.timeout, "the story's burst was more than one deadline's work");
+}
+
+// A sixteenth of the log, where a real client has a thirty-second.
+constexpr uint64_t kBurstBytes = kKiB;
+
+Clients open_bursting_clients(Stage& stage) {
+  Clients all;
+  while (all.size() < 6) all.push_back(&open_client(stage, {.burst_bytes = kBurstBytes}));
+  return all;
+}
+
+void a_burst_is_more_than_can_be_folded_in_time(Stage& stage) {
+  slow_down_folding(stage);
+  const Clients clients = open_bursting_clients(stage);
+  Request write = putting("", std::string(300, 'v'));
+  write.timeout = 2s;
+  expect_a_burst_to_outlast_no_deadline(stage, clients, 100, write);
+  stage.until_folded();
+  write.op = TESSERA_UPDATE;  // Whose size the client cannot know.
+  expect_a_burst_to_outlast_no_deadline(stage, clients, 100, write);
+}
+
+void a_burst_of_inserts_waits_for_the_index_to_grow(Stage& stage) {
+  stage.keeper().threads().back()->turn_cost = 100ms;
+  Request write = putting("", std::string(100, 'v'));
+  write.timeout = 10s;
+  expect_a_burst_to_outlast_no_deadline(stage, open_bursting_clients(stage), 60, write);
+}
+
+void a_large_write_is_accepted_and_shuts_out_no_other(Stage& stage) {
+  ClientProcess& client = open_client(stage, {.burst_bytes = kBurstBytes});
+  std::vector puts{stage.start(client, putting(std::string(kMaxKeyBytes, 'k'), std::string(600, 'v')))};
+  while (client.told_to_wait() == 0 && puts.size() < 50)
+    puts.push_back(stage.start(client, putting(fmt::format("k{}", puts.size()), std::string(100, 'v'))));
+  expect(puts.size() > 6 && puts.size() < 12, fmt::format("put {} was the first to be refused", puts.size()));
+  for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
+}
+
 void flooding_clients_share_the_log(Stage& stage) {
   slow_down_folding(stage);
   Flood flood(stage, 8, 6, 100);
@@ -88,15 +163,15 @@ void writers_outrun_a_keeper_that_is_bound_by_round_trips(Stage& stage) {
   const Geometry geometry = stage.view().geometry();
   Flood flood(stage, 5, 4, 400);  // Each put fills a unit of the log.
   stage.world.run_for(2s);
-  const auto puts = [&] { return std::reduce(flood.applied().begin(), flood.applied().end()); };
-  const uint64_t before = puts();
+  const uint64_t before = flood.total();
   uint64_t folds = 0;
   const ProbeWatch watch([&](std::string_view name) {
     if (name == "checkpoints written") ++folds;
     if (name == "segment cleaned") --folds;
   });
   stage.world.run_for(10s);
-  const uint64_t bytes_per_fold = (puts() - before) * geometry.log_unit_bytes / std::max<uint64_t>(folds, 1);
+  const uint64_t bytes_per_fold =
+      (flood.total() - before) * geometry.log_unit_bytes / std::max<uint64_t>(folds, 1);
   expect(bytes_per_fold > geometry.log_bytes / 5,
          fmt::format("a fold made room for {} bytes", bytes_per_fold));
   flood.stop();
@@ -125,10 +200,7 @@ void a_large_value_gets_through_a_flood_of_small_ones(Stage& stage) {
 
 void a_slow_writer_gets_through_a_flood_of_fast_ones(Stage& stage) {
   // Any run that it sees free has been taken by the time it asks.
-  ClientProcess& client = stage.add_client();
-  client.poll_every(40ms);
-  client.start();
-  stage.await("a client has opened", [&] { return client.is_open(); });
+  ClientProcess& client = open_client(stage, {}, 40ms);
   Flood small(stage, 2, 2, 10);
   Flood middling(stage, 8, 2, 100);
   stage.world.run_for(100ms);
@@ -210,6 +282,15 @@ std::vector<Story> overload_stories() {
        the_index_is_due_to_grow_while_etcd_is_down,
        {.fold_age_ms = 200},
        {}},
+      {"ABurstIsMoreThanCanBeFoldedInTime",
+       a_burst_is_more_than_can_be_folded_in_time,
+       {.slots = 2048, .log_unit_bytes = 64},
+       {}},
+      {"ABurstOfInsertsWaitsForTheIndexToGrow",
+       a_burst_of_inserts_waits_for_the_index_to_grow,
+       {.fold_age_ms = 10, .slots = 16, .log_unit_bytes = 64},
+       {}},
+      {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,
