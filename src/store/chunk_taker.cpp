@@ -10,6 +10,8 @@ constexpr uint32_t kWindowUnits = 64;
 constexpr Duration kBeforeReserving = 10ms;
 // Its holder changes the word at every try, so one that stays the same has been left behind.
 constexpr Duration kReservationLapses = 1s;
+// With many clients, an equal share would hold up the writes behind a large one until their deadlines.
+constexpr Duration kLongestTurn = 1s;
 
 Word looks_taken() { return ChunkEntry::opened(0, 0, 0).word(); }
 
@@ -68,11 +70,10 @@ Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
   co_return true;
 }
 
-// The pace is for a chunk of the usual size. A larger one counts for more, but not so much that its writer
-// would have to wait for seconds.
+// The pace is for a chunk of the usual size, and others count by their bytes.
 Time ChunkTaker::next_turn() const {
   const int64_t usual = units_for(shard_.geometry().log_bytes / 256);
-  return taken_at_ + (pace_ * std::min<int64_t>(taken_units_, 4 * usual) / usual);
+  return taken_at_ + std::min(pace_ * taken_units_ / usual, kLongestTurn);
 }
 
 // Room that is taken for later is kept from others, which matters when the log is crowded.
