@@ -49,8 +49,7 @@ Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
   Round round(demand.ahead ? kRideAlong : Duration::zero());
   round.read(*links_[0], route->layout.locate(route->home().copy, CopyLayout::chunk_entry(first_)),
              mutable_bytes_in(window_));
-  round.read(*links_[0], Directory(shard_.geometry()).log_signs(shard_.view().shard),
-             mutable_bytes_of(shown));
+  round.read(*links_[0], signs_address(), mutable_bytes_of(shown));
   for (size_t i = 0; i < links_.size(); ++i) {
     if (i < signs.size()) shard_.read_signs(round, *links_[i], signs[i]);
     if (!links_[i]->open()) round.ping(*links_[i]);
@@ -66,7 +65,8 @@ Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
   const auto free = static_cast<size_t>(std::ranges::count(window_, Word{}));
   crowded_ = pace_ > 0ns || free * 3 < window_.size();
   full_looks_ = free * 8 < window_.size() ? full_looks_ + 1 : 0;
-  heed_reservation();
+  if (another_holds_reservation() && shard_.cluster().env().now() - reservation_since_ > kReservationLapses)
+    swap_reservation({});
   co_return true;
 }
 
@@ -89,7 +89,7 @@ ChunkTaker::Run ChunkTaker::find_free_run(uint32_t from, uint32_t wanted) const 
   Run best;
   Run run{from, 0};
   for (uint32_t i = from; i < window_.size() && best.units < wanted; ++i) {
-    run = ChunkEntry(window_[i]).free() ? Run{run.start, run.units + 1} : Run{i + 1, 0};
+    run = may_take(i) ? Run{run.start, run.units + 1} : Run{i + 1, 0};
     if (run.units > best.units) best = run;
   }
   return best;
@@ -140,7 +140,7 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
     // A slow writer may always see room, and always be too late for it. But not this run again: what each try
     // leaves on a standby can spoil the next.
     std::fill_n(window_.begin() + run.start, run.units, looks_taken());
-    if (starves) reserve(needed, demand.waited, false);
+    if (starves) reserve(needed, demand.waited, first_ + run.start != reservation_.first);
     co_return Result::kNoRoom;
   }
   chunk = taken;
@@ -150,29 +150,32 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   co_return Result::kTaken;
 }
 
-// Makes another client's run look taken.
-void ChunkTaker::heed_reservation() {
-  if (as_word(reservation_) == Word{} || holds_reservation()) return;
-  if (shard_.cluster().env().now() - reservation_since_ > kReservationLapses) return swap_reservation({});
-  const uint64_t end = std::min<uint64_t>(reservation_.first + reservation_.units, first_ + window_.size());
-  for (uint32_t unit = std::max<uint32_t>(reservation_.first, first_); unit < end; ++unit) {
-    if (ChunkEntry(window_[unit - first_]).free()) window_[unit - first_] = looks_taken();
-  }
+bool ChunkTaker::may_take(uint32_t place) const {
+  return ChunkEntry(window_[place]).free() &&
+         !(another_holds_reservation() && first_ + place - reservation_.first < reservation_.units);
 }
 
-// The word goes to whoever has waited clearly longest.
+// The holder's age is as of its last try, and taking over from one as old would only waste its turn.
+bool ChunkTaker::is_clearly_older(Duration waited) const {
+  return waited > (reservation_.waited_ms * 1250us) + 50ms;
+}
+
 void ChunkTaker::reserve(uint32_t units, Duration waited, bool same_run) {
-  const auto waited_ms = static_cast<uint32_t>(waited / 1ms);
-  const bool another_holds = reservation_.ticket != 0 && !holds_reservation();
-  if (another_holds && waited_ms < (2 * uint64_t{reservation_.waited_ms}) + 100) return;
+  if (another_holds_reservation() && !is_clearly_older(waited)) return;
   TESSERA_PROBE("run of the log reserved");
   const bool goes_on = same_run && holds_reservation() && reservation_.units == units;
   if (ticket_ == 0) ticket_ = shard_.cluster().random().next() | 1;
-  swap_reservation(
-      {.first = goes_on ? reservation_.first : static_cast<uint16_t>(first_ + soonest_free(units)),
-       .units = static_cast<uint16_t>(units),
-       .waited_ms = waited_ms,
-       .ticket = ticket_});
+  const Reservation wanted{
+      .first = goes_on ? reservation_.first : static_cast<uint16_t>(first_ + soonest_free(units)),
+      .units = static_cast<uint16_t>(units),
+      .waited_ms = static_cast<uint32_t>(waited / 1ms),
+      .ticket = ticket_};
+  if (holds_reservation()) return swap_reservation(wanted);
+  // Not by CAS, which a slow client would lose every time, since quick ones keep changing the word. If this
+  // displaces an older writer, that one takes it back.
+  reservation_ = wanted;
+  links_[0]->write(signs_address(), bytes_of(wanted));
+  links_[0]->flush();
 }
 
 // An open chunk may stay for a second, and a closed one only until the next fold.
@@ -191,9 +194,12 @@ uint32_t ChunkTaker::soonest_free(uint32_t units) const {
 }
 
 void ChunkTaker::swap_reservation(Reservation to) {
-  links_[0]->cas(Directory(shard_.geometry()).log_signs(shard_.view().shard),
-                 as_word(std::exchange(reservation_, to)), as_word(to));
+  links_[0]->cas(signs_address(), as_word(std::exchange(reservation_, to)), as_word(to));
   links_[0]->flush();
+}
+
+uint64_t ChunkTaker::signs_address() const {
+  return Directory(shard_.geometry()).log_signs(shard_.view().shard);
 }
 
 void ChunkTaker::withdraw() {

@@ -1,7 +1,7 @@
 // Finds room in a shard's log and takes it, at a pace that leaves other clients their share.
 //
 // While writers outrun folding, the keeper publishes a pace, and every client leaves that long between two
-// chunks. A frame that finds no run long enough reserves one.
+// chunks. A frame that finds no run long enough reserves one, and the reservation goes to the oldest.
 #pragma once
 
 #include "format/directory.h"
@@ -49,13 +49,16 @@ class ChunkTaker {
   uint32_t units_for(uint64_t bytes) const;
   bool is_large(uint32_t units) const;
   bool holds_reservation() const { return ticket_ != 0 && reservation_.ticket == ticket_; }
+  bool another_holds_reservation() const { return reservation_.ticket != 0 && !holds_reservation(); }
   void choose_window(const Demand& demand);
   uint32_t wanted_units(const Demand& demand) const;
   Run find_free_run(uint32_t from, uint32_t wanted) const;
-  void heed_reservation();
+  bool may_take(uint32_t place) const;
+  bool is_clearly_older(Duration waited) const;
   void reserve(uint32_t units, Duration waited, bool same_run);
   uint32_t soonest_free(uint32_t units) const;
   void swap_reservation(Reservation to);
+  uint64_t signs_address() const;
 
   Shard& shard_;
   std::vector<std::shared_ptr<Link>> links_;

@@ -169,11 +169,12 @@ ChunkTaker::Demand LogWriter::demand(bool ahead) const {
 }
 
 // Never long, because the pace may be lifted.
-Duration LogWriter::pause() {
+Duration LogWriter::pause(Time tried_at) {
   const Duration early = taker_.next_turn() - env_.now();
   if (early > 0ns) return std::min(early, kLongestPause);
   const Duration usual = std::clamp<Duration>(demand(false).waited / 2, 1ms, kLongestPause);
-  return (usual / 2) + Duration(shard_.cluster().random().below(usual.count()));
+  // The try counts as part of it, or a client that is slow already would lose another turn of its loop.
+  return (usual / 2) + Duration(shard_.cluster().random().below(usual.count())) - (env_.now() - tried_at);
 }
 
 // A chunk should last about two fifths of its lifetime: what it has not filled is kept from others.
@@ -199,6 +200,7 @@ Task<> LogWriter::take(bool ahead) {
   co_await sleep_for(env_, 0ns);  // The rest of the batch may add to what is wanted.
   do {
     const std::shared_ptr<Route> route = shard_.route();
+    const Time tried_at = env_.now();
     const Result result = route ? co_await try_take(route, ahead) : Result::kTrouble;
     const bool troubled = result == Result::kTrouble && route == shard_.route();
     while (!line_.empty() &&
@@ -211,7 +213,7 @@ Task<> LogWriter::take(bool ahead) {
     // Other writers may have the part of the table that was tried, so try elsewhere before pausing.
     if (line_.empty() || (result == Result::kNoRoom && taker_.misses() < 3)) continue;
     if (result != Result::kTaken) tell_of_full_log();
-    co_await route_ended_.wait_at_most(pause());
+    if (const Duration rest = pause(tried_at); rest > 0ns) co_await route_ended_.wait_at_most(rest);
   } while (!line_.empty());
   taker_.withdraw();
   taking_ = false;

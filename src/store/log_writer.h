@@ -68,7 +68,7 @@ class LogWriter {
   void tell_of_full_log();
   ChunkTaker::Demand demand(bool ahead) const;
   void take_ahead(uint64_t below_bytes);
-  Duration pause();
+  Duration pause(Time tried_at);
   void plan_sizes();
   Task<> take(bool ahead);
   Task<ChunkTaker::Result> try_take(std::shared_ptr<Route> route, bool ahead);
