@@ -103,6 +103,11 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   }
   ++misses_;
   const uint32_t needed = units_for(demand.frame_bytes);
+  // Those who have just arrived look most often, and would take every long run that a fold frees.
+  if (is_large(needed) && another_holds_reservation() && demand.waited < reservation_.waited_ms * 1ms / 2) {
+    TESSERA_PROBE("large frame stood back");
+    co_return Result::kHeldBack;
+  }
   const uint32_t wanted = wanted_units(demand);
   Random& random = shard_.cluster().random();
   // Writers of large records all read the whole table, and those that have lost a race may share a window. So

@@ -209,6 +209,31 @@ void a_slow_writer_gets_through_a_flood_of_fast_ones(Stage& stage) {
   middling.stop();
 }
 
+void large_and_small_writers_get_equal_bytes(Stage& stage) {
+  slow_down_folding(stage);
+  Flood small(stage, 4, 6, 100);
+  Flood large(stage, 4, 1, 600, 400);
+  stage.world.run_for(10s);
+  for (Flood* flood : {&small, &large}) flood->stop();
+  // Their frames take three units and seventeen.
+  expect(large.total() * 17 < 2 * small.total() * 3,
+         fmt::format("{} large puts were made, and {} small ones", large.total(), small.total()));
+}
+
+// The log holds nine of the larger records. What a slow client has seen of it is long out of date when it
+// acts.
+void large_writes_take_turns(Stage& stage) {
+  slow_down_folding(stage);
+  Clients slow;
+  while (slow.size() < 12) slow.push_back(&open_client(stage, {}, 100ms * (1 + slow.size()) / 12));
+  Flood small(stage, 3, 1, 10);
+  Flood smaller(stage, 1, 1, 599, 400);
+  Flood larger(stage, slow, 1, 600, kMaxKeyBytes);
+  stage.world.run_for(20s);
+  for (Flood* flood : {&small, &smaller, &larger}) flood->stop();
+  expect(larger.longest_wait() < 3s, fmt::format("a large put waited {} ms", larger.longest_wait() / 1ms));
+}
+
 void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
   const auto large = [](char name) {
     return putting(std::string(kMaxKeyBytes, name), std::string(600, 'v'));
@@ -297,6 +322,8 @@ std::vector<Story> overload_stories() {
        {},
        {}},
       {"ALargeValueGetsThroughAFloodOfSmallOnes", a_large_value_gets_through_a_flood_of_small_ones, cast, {}},
+      {"LargeAndSmallWritersGetEqualBytes", large_and_small_writers_get_equal_bytes, cast, {}},
+      {"LargeWritesTakeTurns", large_writes_take_turns, cast, {}},
       {"DeadClientsLeaveNoRunForALargeValue",
        dead_clients_leave_no_run_for_a_large_value,
        {.log_bytes = 8 * kKiB},
