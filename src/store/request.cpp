@@ -53,11 +53,10 @@ bool check_request(const tessera_request& given, const Geometry& geometry, std::
          fits(given.request_id, "a request id", TESSERA_MAX_REQUEST_ID_BYTES, error);
 }
 
-std::unique_ptr<Submission> make_request(const tessera_request& given, const Geometry& geometry, Env& env,
-                                         std::string& error) {
-  auto request =
-      std::make_unique<Submission>(static_cast<tessera_op>(given.op), given.tag, bytes(given.key),
-                                   bytes(value_of(given)), KeyHash(bytes(given.key), geometry.hash_seed));
+std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash hash, const Geometry& geometry,
+                                         Env& env, std::string& error) {
+  auto request = std::make_unique<Submission>(static_cast<tessera_op>(given.op), given.tag, bytes(given.key),
+                                              bytes(value_of(given)), hash);
   if (given.op == TESSERA_SCAN) {
     request->page = std::make_unique<ScanPage>(given.cursor, given.count != 0 ? given.count : kUsualScanCount,
                                                given.with_values != 0);

@@ -14,7 +14,7 @@ inline Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
 bool check_request(const tessera_request& given, const Geometry& geometry, std::string& error);
 
 // Of a checked write or scan. Null, with the reason in `error`, if its expiry is out of range.
-std::unique_ptr<Submission> make_request(const tessera_request& given, const Geometry& geometry, Env& env,
-                                         std::string& error);
+std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash hash, const Geometry& geometry,
+                                         Env& env, std::string& error);
 
 }  // namespace tessera

@@ -132,17 +132,18 @@ class Store::Impl final : GetBatch::Owner {
   }
 
   tessera_status submit_job(const tessera_request& given, Duration timeout) {
-    std::unique_ptr<Submission> request = make_request(given, cluster_.geometry(), env_, error_);
-    if (!request) return TESSERA_INVALID;
-    request->submitted = env_.now();
-    Shard* shard = shard_of(*request);
-    if (is_write(request->op) && shard != nullptr) {
-      if (shard->log().backed_up(request->submitted)) {
-        error_ = "earlier writes wait for the shard's log; poll for their results first";
-        return TESSERA_BUSY;
-      }
-      shard->log().admission().add(*request);
+    const Time now = env_.now();
+    const KeyHash hash(bytes(given.key), cluster_.geometry().hash_seed);
+    Shard* written = is_write(given.op) ? shard_of(hash) : nullptr;
+    // Before the value is copied, because the caller will keep trying.
+    if (written != nullptr && written->log().backed_up(now)) {
+      error_ = "earlier writes wait for the shard's log; poll for their results first";
+      return TESSERA_BUSY;
     }
+    std::unique_ptr<Submission> request = make_request(given, hash, cluster_.geometry(), env_, error_);
+    if (!request) return TESSERA_INVALID;
+    if (written != nullptr) written->log().admission().add(*request);
+    request->submitted = now;
     request->deadline = request->submitted + timeout;
     next_deadline_ = std::min(next_deadline_, request->deadline);
     results_.count_request(request->data.size());
@@ -242,12 +243,10 @@ class Store::Impl final : GetBatch::Owner {
     if (!busy()) watch_timer_.cancel();
   }
 
-  Shard* shard_of(const Submission& request) {
-    return cluster_.shard(request.hash.shard(cluster_.geometry().shards));
-  }
+  Shard* shard_of(KeyHash hash) { return cluster_.shard(hash.shard(cluster_.geometry().shards)); }
 
   void finish(Submission& request, Cause cause, bool in_doubt) {
-    if (request.admitted) shard_of(request)->log().admission().remove(request);
+    if (request.admitted) shard_of(request.hash)->log().admission().remove(request);
     results_.finish(request, cause, in_doubt);
   }
 
