@@ -114,6 +114,8 @@ always be larger than 10 s of work. The table has that seed's longest wait, and 
 | No fold straight after a growth | 9.5 s | 1.11 s |
 | **That, and the copies are cleared side by side** | 8.5 s | 0.99 s |
 
+Clients now [refuse such a burst](log-overload.md#a-burst-that-outlasts-its-deadlines). That saves the writes that they accept, but the whole takes no less time.
+
 The first form of that change also skipped the fold when growth had failed, so with etcd down nothing was folded. Review found it
 (`TheIndexIsDueToGrowWhileEtcdIsDown`).
 

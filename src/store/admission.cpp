@@ -5,9 +5,9 @@
 namespace tessera {
 namespace {
 
-// About how long the last of a full backlog waits, while the client's share stays the same.
+// About how long the last write that is accepted waits, while the client's share stays the same.
 constexpr Duration kMemory = 500ms;
-// A share shrinks when other clients start to write, and a longer backlog would make no client faster.
+// A share shrinks when other clients start to write, and a longer queue would make no client faster.
 constexpr uint64_t kMostBursts = 4;
 
 uint64_t bytes_to_log(const Submission& write) { return frame_bytes(kRecordHeaderBytes + write.data.size()); }
