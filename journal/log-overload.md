@@ -110,6 +110,9 @@ The figures below are with the changes of the next section too. The machine was 
 | Restoring them | 2.6 to 3.1 s | 2.8 to 3.3 s |
 | Restoring 500 values of 2 MB | 1.1 to 1.5 s | 1.2 to 1.4 s |
 
+More refusals showed a flaw in the gateway. A refused connection tried again every millisecond, and pipelines refilled the room in the turn in which they
+made it, so it could wait out its timeout. Refused connections are now woken first, in order.
+
 **What remains.** Refusing makes no work faster. At `--rate 40` the recorders' own queues pass 10 s, and that seed's burst would still take as long from
 its first try. A client that has seen no overload accepts 1 MiB for each shard, so enough clients that burst at one moment still outlast their deadlines.
 So can a client's first updates, whose size it cannot know.

@@ -16,7 +16,11 @@ tessera_status Backend::submit(tessera_request& request, Waiter& waiter) {
 }
 
 void Backend::poll() {
-  for (const tessera_result& result : client_.poll()) std::bit_cast<Waiter*>(result.tag)->on_result(result);
+  const Results results = client_.poll();
+  if (!results.empty()) {
+    for (const Place& place : line_) place.wake->soon();
+  }
+  for (const tessera_result& result : results) std::bit_cast<Waiter*>(result.tag)->on_result(result);
   if (poll_.armed()) return;  // A waiter has submitted more.
   if (const auto due = client_.poll_due()) poll_.after(*due);
 }

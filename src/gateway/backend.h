@@ -17,10 +17,17 @@ class Waiter {
 
 class Backend {
  public:
+  // A connection's place among those that have found the client busy.
+  struct Place : ListHook {
+    Timer* wake = nullptr;
+  };
+
   Backend(net::Loop& loop, Client client);
 
   // Everything submitted in one turn leaves as one batch. Unless this returns TESSERA_OK, no result follows.
   tessera_status submit(tessera_request& request, Waiter& waiter);
+  // Until it is unlinked, it is woken whenever results have made room, in its order and before their owners.
+  void line_up(Place& place) { line_.push_back(place); }
 
   Env& env() const { return loop_; }
   const Client& client() const { return client_; }
@@ -31,6 +38,7 @@ class Backend {
   net::Loop& loop_;
   Client client_;
   Timer poll_;
+  List<Place> line_;
   std::unique_ptr<net::Watch> watch_;
 };
 

@@ -35,7 +35,15 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
     return status;
   }
   busy_since_.reset();
+  place_.unlink();
   return status == TESSERA_OK ? status : refuse(status, backend_.client().last_error());
+}
+
+// By the timer alone, it would always come after pipelines that refill the room that they have just made.
+void Channel::await_room(Timer& wake) {
+  place_.wake = &wake;
+  if (!place_.is_linked()) backend_.line_up(place_);
+  if (!wake.armed()) wake.after(kRetryAfter);
 }
 
 bool Channel::submit_again(tessera_request& request, Waiter& waiter) {
@@ -53,7 +61,11 @@ Task<tessera_result> Channel::ask(tessera_request request) {
   const Time started = env().now();
   Asking asking;
   tessera_status status = TESSERA_OK;
-  while ((status = submit(request, asking)) == TESSERA_BUSY) co_await sleep_for(env(), kRetryAfter);
+  Timer wake(env(), [&asking] { asking.asker.resume(); });
+  while ((status = submit(request, asking)) == TESSERA_BUSY) {
+    await_room(wake);
+    co_await asking;
+  }
   if (status != TESSERA_OK) co_return refusal_;
   co_await asking;
   observe(asking.result, started);
@@ -66,6 +78,7 @@ void Channel::shed() {
 }
 
 tessera_status Channel::refuse(tessera_status status, const char* message) {
+  place_.unlink();
   if (status == TESSERA_UNAVAILABLE) ++shared_.unavailable;
   refusal_ = {.status = status, .message = message};
   return status;

@@ -10,13 +10,15 @@ namespace tessera::gateway {
 
 class Channel {
  public:
-  // How long to wait when submit() finds no room.
+  // The longest wait when submit() finds no room.
   static constexpr Duration kRetryAfter = 1ms;
 
   Channel(Backend& backend, Shared& shared) : backend_(backend), shared_(shared) {}
 
-  // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: try again. Otherwise refusal() is the result.
+  // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: see await_room(). Otherwise refusal() is the result.
   tessera_status submit(tessera_request& request, Waiter& waiter);
+  // Sets off `wake` when it is time to try again. The timer must last until submit() ends otherwise.
+  void await_room(Timer& wake);
   // For a command that is under way already, and so is never refused. False: try again.
   bool submit_again(tessera_request& request, Waiter& waiter);
   const tessera_result& refusal() const { return refusal_; }
@@ -40,6 +42,7 @@ class Channel {
 
   Backend& backend_;
   Shared& shared_;
+  Backend::Place place_;
   std::optional<Time> busy_since_;
   std::optional<Time> shed_until_;
   bool closed_ = false;

@@ -157,7 +157,7 @@ bool Pipeline::start_key(const Command& command, Args args, bool last) {
 
   const tessera_status status = follows ? TESSERA_OK : session_.channel.submit(request, *operation);
   if (status == TESSERA_BUSY) {
-    if (!wake_.armed()) wake_.after(Channel::kRetryAfter);
+    session_.channel.await_room(wake_);
     return false;
   }
   if (follows) earlier->follower = operation.get();

@@ -157,6 +157,24 @@ TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachCommand) {
   EXPECT_EQ(redis("INCR k"), integer(1));
 }
 
+TEST(Outcomes, AConnectionThatFindsTheClientBusyGoesBeforeThoseThatKeepItSo) {
+  const InProcess gateway({.timeout_ms = 500, .unordered = true});
+  std::string flood;
+  for (int i = 0; i < 4000; ++i) flood += "SET slow:" + std::to_string(i) + " v\r\n";
+  // One for each thread. They take all the room for four seconds.
+  const std::array floods{gateway.connect(), gateway.connect()};
+  RawClient redis = gateway.connect();
+  for (const RawClient& each : floods) each.send(flood);
+  while (gateway.metric("commands_total") < 200) std::this_thread::yield();
+  for (int i = 0; i < 8; ++i) {
+    std::this_thread::sleep_for(10ms);  // For a flood to take the room that the last command left.
+    ASSERT_EQ(redis("SET k v"), kOk);
+    for (const std::string line : {"MULTI", "STRLEN k"}) redis(line);
+    std::this_thread::sleep_for(10ms);
+    ASSERT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
+  }
+}
+
 TEST(Outcomes, StoppingAnswersWhatIsInFlight) {
   auto gateway = std::make_unique<InProcess>();
   RawClient redis = gateway->connect();
