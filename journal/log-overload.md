@@ -134,7 +134,7 @@ when a turn of their loops takes up to 200 ms.
 | Give up the word in the message that takes the run, alone | 4.8 s | 7.0 s | |
 | The holder looks every 4 ms; a large writer takes no small chunk ahead | | | No gain beside the others. |
 
-**Standing back** is a trade-off. A large frame takes no run while the holder has waited twice as long. `3d769f3` is without that rule.
+**Standing back** is a trade-off. A large frame takes no run while the holder has waited twice as long. `2c5b18c` is without that rule.
 
 | | without | with |
 |---|---|---|
