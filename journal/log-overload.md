@@ -109,6 +109,7 @@ The figures below are with the changes of the next section too. The machine was 
 | Loading a million keys | 3.0 to 3.4 s | 3.1 to 3.6 s |
 | Restoring them | 2.6 to 3.1 s | 2.8 to 3.3 s |
 | Restoring 500 values of 2 MB | 1.1 to 1.5 s | 1.2 to 1.4 s |
+| The gateway, `--unordered`: thousands of pipelined `SET`s a second, of 1,200 B; of 100 kB | 108 to 238; 3.1 to 5.9 | 108 to 200; 3.3 to 6.2 |
 
 More refusals showed a flaw in the gateway. A refused connection tried again every millisecond, and pipelines refilled the room in the turn in which they
 made it, so it could wait out its timeout. Refused connections are now woken first, in order.
