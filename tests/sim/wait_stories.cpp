@@ -1,3 +1,5 @@
+#include <set>
+
 #include "stories.h"
 
 namespace tessera::sim {
@@ -118,9 +120,15 @@ std::vector<Tick> pile_up_gets(Stage& stage, ClientProcess& client) {
   tolerate_silence(stage, 400);
   stage.home().machine.pause();
   std::vector<Tick> ticks(4);
-  int key = 0;
+  int number = 0;
+  std::set<uint32_t> fingerprints;
   for (Tick& tick : ticks) {
-    while (tick.size() < 70) tick.push_back(stage.start(client, {.key = fmt::format("item{}", key++)}));
+    while (tick.size() < 70) {
+      const std::string key = fmt::format("item{}", number++);
+      // An absent key with the fingerprint of a present one would need that one's record.
+      if (fingerprints.insert(KeyHash(key, stage.view().geometry().hash_seed).fingerprint()).second)
+        tick.push_back(stage.start(client, {.key = key}));
+    }
     stage.world.run_for(100ms);
   }
   return ticks;
