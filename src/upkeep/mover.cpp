@@ -14,6 +14,7 @@ constexpr uint64_t kBlocksAtOnce = 3;
 constexpr Duration kTurn = 20ms;
 // One that took longer was held up, and did not keep folding from the servers all that time.
 constexpr Duration kLongestTurn = 1s;
+constexpr Duration kLongestCatchUp = 500ms;
 
 }  // namespace
 
@@ -43,7 +44,20 @@ std::optional<uint32_t> Mover::better_place(const Segment& segment, uint32_t col
                                                                                         : std::nullopt;
 }
 
+// A server that went silent has held requests up for the whole silence. They need the processors first.
+void Mover::let_clients_catch_up() {
+  const auto outlook = tenure_.workplace().board.read();
+  const auto silent = std::ranges::count_if(tenure_.view().members, [&](const Member& member) {
+    return !member.up && outlook->dead.contains(member.address) &&
+           !outlook->refusing.contains(member.address);
+  });
+  if (std::exchange(silent_servers_, silent) >= silent) return;
+  const Duration catch_up = std::min<Duration>(tenure_.tuning().silence_ms * 1ms, kLongestCatchUp);
+  not_before_ = std::max(not_before_, tenure_.env().now() + catch_up);
+}
+
 void Mover::plan() {
+  let_clients_catch_up();
   const Geometry& geometry = tenure_.geometry();
   Free free = extents_.free_extents();
   const Roles roles(tenure_.view());

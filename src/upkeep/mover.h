@@ -38,6 +38,7 @@ class Mover {
 
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles) const;
+  void let_clients_catch_up();
   Task<> move_blocks(MutableBytes room, Time until, bool& good);
   Task<bool> move(Block block, MutableBytes room);
   Task<> copy_parts(Copying& copying, MutableBytes room);
@@ -49,6 +50,7 @@ class Mover {
   std::vector<Block> queue_;   // The most urgent last.
   std::set<uint32_t> moving_;  // Segments.
   Time not_before_;
+  ptrdiff_t silent_servers_ = 0;  // At the last plan.
 };
 
 }  // namespace tessera

@@ -163,6 +163,28 @@ void a_backlog_passes_gets_that_are_stuck(Stage& stage) {
   for (const Stage::Pending& get : ticks.front()) stage.finish(get);
 }
 
+// From the end of the failover.
+Duration time_until_rebuild(Stage& stage, bool silent) {
+  tolerate_silence(stage, 400);
+  stage.put_some();
+  stage.until_folded();
+  silent ? stage.home().machine.pause() : stage.home().kill();
+  stage.await("the shard is fenced", [&] { return !stage.view().active; });
+  stage.await("it serves again", [&] { return stage.view().active; });
+  const Duration resumed = stage.world.now();
+  stage.until_probe("block moved");
+  return stage.world.now() - resumed;
+}
+
+void a_rebuild_waits_for_the_backlog_of_a_silence(Stage& stage) {
+  const Duration wait = time_until_rebuild(stage, true);
+  expect(wait > 300ms && wait < 600ms, "the rebuild waits for about one silence");
+}
+
+void a_rebuild_follows_a_crash_at_once(Stage& stage) {
+  expect(time_until_rebuild(stage, false) < 100ms, "the rebuild does not wait");
+}
+
 // A record lies on at most two servers, so no more than two can hold up its get.
 void a_silent_server_holds_up_only_its_own_gets(Stage& stage) {
   constexpr size_t kKeys = 60;
@@ -306,6 +328,14 @@ std::vector<Story> wait_stories() {
       {"ABacklogLeavesOldestFirst", a_backlog_leaves_oldest_first, {}, {}},
       {"ABacklogPassesGetsThatAreStuck",
        a_backlog_passes_gets_that_are_stuck,
+       {.k = 4, .servers = 6, .fold_age_ms = 100},
+       {}},
+      {"ARebuildWaitsForTheBacklogOfASilence",
+       a_rebuild_waits_for_the_backlog_of_a_silence,
+       {.k = 4, .servers = 6, .fold_age_ms = 100},
+       {}},
+      {"ARebuildFollowsACrashAtOnce",
+       a_rebuild_follows_a_crash_at_once,
        {.k = 4, .servers = 6, .fold_age_ms = 100},
        {}},
 
