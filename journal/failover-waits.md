@@ -21,7 +21,7 @@ about 20 more messages and 16 views to parse. A waiting client was not scheduled
 carry over to 1,800 clients on 8 cores**, where the wait stayed at 1.6 to 2.3 s. On 32 cores it is 0.52 s.
 
 **At the full main job** a killed home went from 255-281 ms to 174-213, and a silent standby from 963-1,472 ms to 726-909. The second is
-still well above the 450 ms that detection takes, also with `--prefault`. Only a few writes wait that long, and they were not traced at that load.
+still well above the 450 ms that detection takes, also with `--prefault`. [A later section](#the-backlog-of-a-silence) traces it.
 
 **Rebuild.** A block went in rounds of four parts, each round waiting for its slowest, with three more round trips between blocks.
 Three blocks now move at once, each in a sliding window. One shard rebuilds 0.85 GB/s with its thread nearly busy. A gigabyte at 6+1
@@ -32,7 +32,7 @@ buffer was 4% of that, and was left.
 |---|---|
 | Skip the lease when the old home refuses connections | A firewall can refuse for a server that still answers others. |
 | A shorter silence or lease | The first invites false failovers, and the second adds a message to most ticks. |
-| Hold the rebuild back while clients catch up | It was under a tenth of the extra work in the fleet's run. |
+| Hold the rebuild back while clients catch up after a crash | It was under a tenth of the extra work in the fleet's run. |
 | Threads that read and decode for a shard's worker | One shard does 0.85 GB/s, so four should reach the target. That has not been shown beside the main job. |
 
 **Wrong guesses.** That a writer waited for its own abandoned claim: marking those changed nothing, because releases bring back
@@ -63,7 +63,7 @@ restarted, all shards had noted the loss after 2.3 to 2.9 s, in five runs. They 
 | Keepers count each other's heartbeats, and do not go by leases | 1.6 s, also for a keeper that stays dead | Not built. Each heartbeat would be a write to etcd's disk. |
 | A shorter election timeout for the etcd of `tessera up` | Up to 2 s in campaigns | No: it would help no real cluster. |
 
-**What remains.** A keeper that stays dead costs its lease: up to 3.1 s, or 4.1 s from when etcd is back.
+A keeper that stayed dead still cost its lease, until [keepers noted each other's suspects](#a-keeper-that-dies-with-a-server).
 
 **Wrong guess.** That the new keeper waited for the silent servers to vouch for its view. It stops waiting at the prober's verdict, as
 `AKeeperIsReplacedWhileTwoServersAreSilent` shows. The stories of the change are `AKeeperRestartsWhileEtcdIsDown` and `TwoKeepersHaveOneName`.
@@ -81,3 +81,57 @@ after 1 s, as it does for each member of a larger etcd, and the shards never fai
 | Pause before the next try | It closes the race only while a call's limit is as long as the lease. |
 
 The story is `AKeeperIsHeardByEtcdButGetsNoReplies`.
+
+## The backlog of a silence
+
+**Problem.** Under the main job a silent home cost up to 1,181 ms. Timestamps from keepers and from every slow write were merged, with a
+profile of the same interval. All runs here are `tessera measure failover --warmup 4 --seconds 3 -- --prefault`, on 7 cores that compilers
+shared. No operation failed or ended as unknown.
+
+| ms after the fault | what happens |
+|---|---|
+| 420 to 480 | Both keepers suspect the server. The spread is the phase of the probes. |
+| 550 to 620 | The new views are active. A silent home's lease hides all of the keeper's work. |
+| until about 1,200 | 180,000 waiting requests go on at once. Half of all CPU time is the first touch of clients' new memory. |
+
+| cause | change | longest wait, ms |
+|---|---|---|
+| | Before | home 1,171, 1,200, 1,286 |
+| Each waiting get became a job of 3 KB or more. | A batch stays whole, at 64 bytes and the key for each get. | 909, 918; on busier cores 1,298 to 1,511 |
+| The oldest request took each step beside all the others, and all needed buffers at once. | The backlog leaves in portions, the oldest first. | home 686, 758; standby 778, 781 |
+| After a silent standby, writers waited up to 130 ms for their own dead claims. | A writer that logged in the last epoch claims over them at once. | standby 764, 876 |
+| Writers of a hot key stood back for a priority word from before the failover. | The word lapses with its epoch. | standby 773 to 842, on busier cores |
+| The rebuild competed with the backlog. | After a silence it waits for as long again. | home 784 to 874, against 838 to 1,059 in alternate runs |
+
+The third and fourth changes each remove a stall that the traces showed, and each has a story. Their gain in the longest wait is within the noise.
+
+| runs | before | after |
+|---|---|---|
+| Home, alternating, very busy cores, without the last change | 1,388, 1,463, 1,489, 2,050, 1,491 | 901, 834, 825, 875, 1,302 |
+| Standby, the same | 1,100, 1,055, 1,341, 1,169, 1,222 | 814, 871, 845, 859, 798 |
+| A killed home, the same | 290, 418, 196, 281, 275, 300, 212 | 247, 197, 358, 336, 296, 247, 183 |
+| Home, quieter cores, all changes | | 686, 723, 800, 714, 751, 755, 757, 778, 769, 698 |
+| Standby, the same | | 704, 784, 692, 781, 740 |
+| Home, quieter cores, with the rebuild at once (`96a9488`) | | 692, 756, 747, 818, 857, 818, 790, 736, 787, 802 |
+
+The main job does 253,288 and 243,770 operations for each CPU-second, against 216,028 and 255,205 before, at the same p99.
+
+**What remains.** The slowest writes wait up to 190 ms for their first chunk: the log is half full, folding waits for the index copy, and a try
+takes tens of milliseconds while 64 clients share the cores. After a silent home the next second's p99 is 6 to 12 times normal on these cores, against
+a target of 3. No request of that second waits over 25 ms, so the backlog is gone by then. The rebuild is the likely cause, but that was not traced.
+After a silent standby or a killed home the p99 is at most 1.3 times normal.
+
+**Wrong guesses.** That clients ask the silent server for views, that a second pause follows, or that the pace holds writers back: the traces show
+none of these costing much. That holding the rebuild back caused the high p99: without it, that is 5 to 13 times normal.
+
+## A keeper that dies with a server
+
+**Problem.** Its shards waited for its etcd lease, for 2.3 to 3.1 s in all.
+
+| option | verdict |
+|---|---|
+| **Each keeper notes every keeper's suspects, and loses its shards if it has not after 1.1 s** | Chosen: 1,438, 1,334 and 1,357 ms. It costs nothing, and takes no shard, while no server is suspected. |
+| Take the shards of a keeper that does not share a suspicion | A keeper that alone is cut off from a server would take them all. `OneKeeperAloneSuspectsAServer` fails with it. |
+| Heartbeats in the memory servers | Not built. It needs a place in the format, and would judge busy keepers while nothing is wrong. |
+
+The 1.1 s are one look at etcd, which a keeper takes every 0.6 s, and 0.5 s to answer. The story is `AKeeperDiesWithTheHome`.
