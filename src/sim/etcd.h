@@ -26,6 +26,7 @@ class Etcd {
   struct Trouble {
     uint32_t lost_reply_odds = 0;
     uint32_t late_odds = 0;  // A request is applied up to seconds late, maybe after its caller gave up.
+    Duration slowness{};     // Added to every request.
   };
 
   explicit Etcd(Network& network) : machine_(network.add_machine("etcd")) {}

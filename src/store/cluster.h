@@ -25,8 +25,8 @@ class Cluster {
   // Hangs up on a server that a shard holds to be down, unless it answers and is the home of another.
   void drop(Peer& peer, const Shard& from);
 
-  // Null if none of its servers has answered.
   const ClientSettings& settings() const { return settings_; }
+  // Null if none of its servers has answered.
   Shard* shard(uint32_t number) { return shards_[number].get(); }
   Task<> await_missing_shard();
   // Valid once open() has succeeded.

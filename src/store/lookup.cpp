@@ -188,7 +188,7 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
 
 bool RecordRead::finish(const Shard& shard, Sighting seen, Fetched& fetched) {
   // A replay gives out again the number of a record that was never published, whose bytes may linger at the
-  // address of an older version. An address in a stripe is written once, and so stands for its version.
+  // address of an older version. Only published records reach a stripe, so there the number is proof enough.
   const bool same = slot_.version() == seen.slot.version() ||
                     (place_ == Place::kStripe && slot_.address() == seen.slot.address());
   if (!same && !TESSERA_MUTANT(any_address)) return false;

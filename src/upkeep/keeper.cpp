@@ -4,6 +4,7 @@
 
 #include "format/archive.h"
 #include "upkeep/board.h"
+#include "upkeep/presence.h"
 #include "upkeep/prober.h"
 #include "upkeep/worker.h"
 
@@ -17,14 +18,6 @@ constexpr Duration kWhileUndecided = 25ms;
 constexpr Duration kToCatchUp = 500ms;
 // A live keeper reads of another's suspect within a heartbeat, and notes it at once.
 constexpr Duration kToNote = kHeartbeat + kToCatchUp;
-
-// What a keeper announces in etcd.
-struct Presence {
-  std::vector<std::string> suspects;
-  std::vector<std::string> noted;  // The suspects of all keepers, sorted.
-
-  void fields(auto& io) { io(suspects, noted); }
-};
 
 // A keeper that starts under the name of another is taken for its restart, and need not wait for the old
 // lease. That lasts longest when it matters most: an etcd that restarts renews every lease.
@@ -59,12 +52,14 @@ class Keeper::Impl {
   Task<> run() {
     for (;;) {
       suspects_changed_ = false;
-      Presence mine{.noted = all_suspects()};
+      const std::set<std::string> noted = all_suspects();
+      Presence mine{.noted = noted};
       for (const auto& [address, suspicion] : prober_.suspects()) mine.suspects.push_back(address);
+      const Time asked_at = env_.now();
       // If only etcd's replies are lost, renewals would keep the shards from the keepers that can act.
       const bool hears = in_touch_ || starting_ || (co_await coordinator_.list(kDoubtKey)).has_value();
       const bool announced = hears && co_await coordinator_.announce(kKeeperPrefix + listed_as_,
-                                                                     archive::encode(mine), kPresenceTtl);
+                                                                     encode_presence(mine), kPresenceTtl);
       const auto entries = announced ? co_await coordinator_.list(kControlPrefix) : std::nullopt;
       if (std::exchange(starting_, false) || in_touch_ != entries.has_value()) {
         host_.log(entries ? Severity::kInfo : Severity::kError,
@@ -75,34 +70,35 @@ class Keeper::Impl {
       if (entries && make_way_for_namesake(*entries)) continue;
       if (entries) learn(*entries);
       const bool undecided = post_outlook();
-      const bool awaits_note = call_the_roll(mine);
+      const bool awaits_note = call_the_roll(noted, env_.now() - asked_at);
       if (entries && spec_) share_shards(mine);
       // For the keepers that never knew better.
       if (entries && spec_lost() && !marked()) co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
-      if (suspects_changed_ || (entries && mine.noted != all_suspects())) continue;
+      if (suspects_changed_ || (entries && noted != all_suspects())) continue;
       co_await wake_.wait_at_most(undecided               ? kWhileUndecided
                                   : spec_ && !awaits_note ? kHeartbeat
                                                           : kHeartbeat / 6);
     }
   }
 
-  std::vector<std::string> all_suspects() const {
+  std::set<std::string> all_suspects() const {
     std::set<std::string> all;
     for (const auto& [address, suspicion] : prober_.suspects()) all.insert(address);
     for (const auto& [name, other] : others_) all.insert(other.suspects.begin(), other.suspects.end());
-    return {all.begin(), all.end()};
+    return all;
   }
 
   // A dead keeper holds up requests only once a server is lost too, and then it fails to note that server.
   // That shows well before its lease lapses. Returns whether any keeper has yet to note one.
-  bool call_the_roll(const Presence& mine) {
+  // Time spent waiting for etcd does not count, since it holds up the others too.
+  bool call_the_roll(const std::set<std::string>& noted, Duration etcd_took) {
     const auto before = std::exchange(unnoted_since_, {});
     if (!in_touch_) return false;  // The others may have had no way to answer.
     for (const auto& [name, other] : others_) {
-      for (const std::string& address : mine.noted) {
-        if (std::ranges::binary_search(other.noted, address)) continue;
+      for (const std::string& address : noted) {
+        if (!other.noted || other.noted->contains(address)) continue;
         const auto known = before.find({name, address});
-        unnoted_since_[{name, address}] = known == before.end() ? env_.now() : known->second;
+        unnoted_since_[{name, address}] = known == before.end() ? env_.now() : known->second + etcd_took;
       }
     }
     return !unnoted_since_.empty();
@@ -127,7 +123,7 @@ class Keeper::Impl {
         learn_spec(value);
       } else if (key == kDoubtKey) {
         mark_ = value;
-      } else if (auto presence = archive::decode<Presence>(value);
+      } else if (auto presence = decode_presence(value);
                  presence && key != kKeeperPrefix + listed_as_ && !is_succeeded(entry, entries)) {
         others_[key.substr(std::string_view(kKeeperPrefix).size())] = std::move(*presence);
       }

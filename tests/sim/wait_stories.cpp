@@ -1,5 +1,6 @@
 #include <set>
 
+#include "format/archive.h"
 #include "stories.h"
 
 namespace tessera::sim {
@@ -296,6 +297,54 @@ void one_keeper_alone_suspects_a_server(Stage& stage) {
     expect(view.term == settled.at(shard).term, "a keeper that disagrees is not taken for dead");
 }
 
+void keepers_note_a_server_through_a_slow_etcd(Stage& stage) {
+  stage.put_some();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  const std::map<uint32_t, View> settled = stage.views();
+  expect(settled.at(0).keeper != settled.at(1).keeper, "each has a shard");
+  stage.etcd.trouble.slowness = 550ms;
+  const ServerProcess& server = *stage.bystanders().front();
+  for (int round = 0; round < 8; ++round) {
+    stage.hold(server, stage.keeper());
+    stage.world.run_for(stage.world.dice.any_scale(5s, 7s));
+    stage.release(server, stage.keeper());
+    stage.world.run_for(5s);
+  }
+  stage.etcd.trouble = {};
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == settled.at(shard).term, "a keeper is not taken for dead because etcd is slow");
+}
+
+// All that a keeper without a roll call announces, and can read.
+struct BarePresence {
+  std::vector<std::string> suspects;
+
+  void fields(auto& io) { io(suspects); }
+};
+
+// The other is listed last and does no work, so shard 0 fails over and shard 1 must be left as it is.
+void a_keeper_shares_with_one_that_has_no_roll_call(Stage& stage) {
+  const std::string other = kKeeperPrefix + std::string("~other#1");
+  const auto run_beside_it = [&](Duration time) {
+    for (const Duration end = stage.world.now() + time; stage.world.now() < end; stage.world.run_for(500ms))
+      stage.run(stage.coordinator->announce(other, archive::encode(BarePresence{}), 2s));
+  };
+  run_beside_it(2s);
+  const std::map<uint32_t, View> before = stage.views();
+  const std::string home = stage.home().role.address;
+  stage.home().kill();
+  run_beside_it(4s);
+  expect(stage.view().revision > before.at(0).revision, "the keeper keeps its own share");
+  expect(stage.views().at(1).revision == before.at(1).revision, "it leaves the other's share alone");
+  for (const auto& [key, item] : stage.etcd.disk().items) {
+    if (!key.starts_with(kKeeperPrefix) || key == other) continue;
+    const auto read = archive::decode<BarePresence>(item.value);
+    expect(read && std::ranges::count(read->suspects, home) == 1, "the other can read its suspects");
+  }
+  stage.await_whole();
+}
+
 void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
   stage.put_some();
   KeeperProcess& deaf = stage.keeper();
@@ -341,6 +390,11 @@ std::vector<Story> wait_stories() {
 
       {"AKeeperDiesWithTheHome", a_keeper_dies_with_the_home, {.shards = 2}, {}},
       {"OneKeeperAloneSuspectsAServer", one_keeper_alone_suspects_a_server, {.shards = 2}, {}},
+      {"KeepersNoteAServerThroughASlowEtcd", keepers_note_a_server_through_a_slow_etcd, {.shards = 2}, {}},
+      {"AKeeperSharesWithOneThatHasNoRollCall",
+       a_keeper_shares_with_one_that_has_no_roll_call,
+       {.shards = 2},
+       {}},
       {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
       {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
       {"AKeeperIsHeardByEtcdButGetsNoReplies",
