@@ -71,6 +71,12 @@ bool holds_its_units(const ChunkTable& table, uint32_t head) {
                              [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
 }
 
+ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head) {
+  const ChunkEntry entry(table[head]);
+  return entry.open() || holds_its_units(table, head) || TESSERA_MUTANT(reuse_as_damage) ? entry
+                                                                                         : entry.as_patched();
+}
+
 Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units) {
   Link& link = tenure.link(copy);
   std::set<uint64_t> owners;
@@ -91,7 +97,7 @@ Task<bool> read_chunks(Tenure& tenure, const Copy& copy, const ChunkTable& table
                        std::vector<ChunkBytes>& chunks) {
   const Geometry& geometry = tenure.geometry();
   const auto size_of = [&](uint32_t head) {
-    const ChunkEntry entry(table[head]);
+    const ChunkEntry entry = entry_of_chunk(table, head);
     const uint64_t all = std::min(entry.units(), geometry.log_units() - head) * geometry.log_unit_bytes;
     return whole ? all : std::min(all, entry.used().value_or(all));
   };
@@ -102,7 +108,8 @@ Task<bool> read_chunks(Tenure& tenure, const Copy& copy, const ChunkTable& table
   chunks.clear();
   Round round;
   for (const uint32_t head : heads) {
-    chunks.push_back({head * geometry.log_unit_bytes, ChunkEntry(table[head]), room.first(size_of(head))});
+    chunks.push_back(
+        {head * geometry.log_unit_bytes, entry_of_chunk(table, head), room.first(size_of(head))});
     room = room.subspan(size_of(head));
     read_range(round, tenure, copy, tenure.layout().log(chunks.back().address), chunks.back().bytes);
   }

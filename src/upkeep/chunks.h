@@ -13,6 +13,8 @@ Task<bool> read_chunk_table(Tenure& tenure, const Copy& copy, ChunkTable& table)
 
 // A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
 bool holds_its_units(const ChunkTable& table, uint32_t head);
+// Such a chunk's entry reads as patched, so that others' bytes in it do not pass for damage.
+ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head);
 
 // Cuts the owners of these open entries, and closes them.
 Task<bool> close_chunks(Tenure& tenure, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units);

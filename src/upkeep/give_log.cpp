@@ -53,7 +53,7 @@ class Giving {
       const ChunkEntry entry(table_[unit]);
       if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without(unit)) return false;
       if (entry.units() == 0) continue;
-      if (!entry.open() && !holds_its_units(table_, unit)) table_[unit] = entry.as_patched().word();
+      table_[unit] = entry_of_chunk(table_, unit).word();
       heads.push_back(unit);
       end_of_chunk_ = unit + entry.units();
       bytes += entry.units() * geometry.log_unit_bytes;

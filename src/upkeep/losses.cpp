@@ -64,8 +64,14 @@ Task<bool> write_off_chunks(Tenure& tenure, SegmentTable& segments, const ChunkT
                             std::span<const uint32_t> heads) {
   const auto in_chunks = [&](Slot slot) {
     const uint64_t unit = slot.address() / tenure.geometry().log_unit_bytes;
-    return std::ranges::any_of(
-        heads, [&](uint32_t head) { return unit >= head && unit < head + ChunkEntry(table[head]).units(); });
+    return std::ranges::any_of(heads, [&](uint32_t head) {
+      if (unit < head || unit >= std::min<uint64_t>(head + ChunkEntry(table[head]).units(), table.size()))
+        return false;
+      // A chunk that was folded before may have left its first entry, and another may have the rest.
+      const ChunkEntry entry(table[unit]);
+      return entry.unknown() || entry.nonce() == ChunkEntry(table[head]).nonce() ||
+             TESSERA_MUTANT(reuse_as_damage);
+    });
   };
   segments.recount();
   for (IndexWalk walk(tenure); walk.more(); walk.advance()) {

@@ -175,9 +175,16 @@ void the_heirs_chunk_entry_is_wiped_as_the_home_dies(Stage& stage) {
 }
 
 // Folds a chunk of two units, but leaves its first entry on one copy, as a keeper that dies can.
-Stretch leave_a_first_entry(Stage& stage, size_t copy) {
+Stretch leave_a_first_entry(Stage& stage, size_t copy, bool two_frames = false) {
   ClientProcess& client = stage.client();
-  for (int round = 0; round < 2; ++round) stage.put(client, "sword", kSharp + std::string(450, '?'));
+  const std::string value = kSharp + std::string(450, '?');
+  if (two_frames) {
+    const Stage::Pending sword = stage.start(client, putting("sword", value));
+    stage.finish(stage.start(client, putting("shield", "round")));
+    stage.finish(sword);
+  } else {
+    for (int round = 0; round < 2; ++round) stage.put(client, "sword", value);
+  }
   close_chunk(stage, client);
   const Stretch frame = sharp_frame(stage, copy);
   const Stretch entry = entry_of(stage, frame);
@@ -194,6 +201,24 @@ Stretch leave_a_first_entry(Stage& stage, size_t copy) {
 void a_folded_chunks_first_entry_outlives_its_bytes(Stage& stage) {
   wipe(stage, leave_a_first_entry(stage, 1));
   kill_home(stage);
+}
+
+// The heir folds that chunk again, while a write that has been acknowledged lies in its second unit.
+void a_folded_chunks_second_unit_is_taken(Stage& stage) {
+  const Stretch frame = leave_a_first_entry(stage, 1, true);
+  const uint64_t head = entry_of(stage, frame).offset;
+  kill_home(stage);
+  stage.world.run_for(500ms);
+  const Copy home = stage.view().copies.front();
+  const auto is_folded = [&] {
+    return load<Word>(stage.image().read(home, head, kWordBytes).data()) == home.mask();
+  };
+  const auto second_unit = [&] { return stage.image().read(home, frame.offset + 512, 512); };
+  const std::string before = second_unit();
+  for (int key = 0; key < 24 && second_unit() == before; ++key)
+    stage.put(stage.client(), std::to_string(key), kSharp);
+  expect(!is_folded() && second_unit() != before, "the story reused the second unit");
+  stage.await("the chunk is folded again", is_folded);
 }
 
 // Nor are the heir's bytes under the second standby's own table.
@@ -406,6 +431,7 @@ std::vector<Story> damage_stories() {
        {.m = 2, .servers = 6, .fold_age_ms = 1000},
        {"mix_as_damage"}},
       {"AFoldedChunksFirstEntryOutlivesItsBytes", a_folded_chunks_first_entry_outlives_its_bytes, kSlow, {}},
+      {"AFoldedChunksSecondUnitIsTaken", a_folded_chunks_second_unit_is_taken, kSlow, {"reuse_as_damage"}},
       {"AScrubRepairsAnOpenChunk", a_scrub_repairs_an_open_chunk, kSlow, {}},
       {"TheHomeIsDamagedWhileNoKeeperRuns", the_home_is_damaged_while_no_keeper_runs, kSlow, {}},
       {"ATwinOfALostKeyIsWritten", a_twin_of_a_lost_key_is_written, {.fold_age_ms = 1000, .slots = 8}, {}},
