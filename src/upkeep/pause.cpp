@@ -21,8 +21,11 @@ std::vector<uint32_t> groups_of(const View& view) {
 Pause record_pause(const View& view, bool in_turn, const std::optional<Pause>& before,
                    Coordinator::Transaction& commit) {
   Pause now{view.shard, view.revision, in_turn, view.active ? std::vector<uint32_t>() : groups_of(view)};
-  // A failover that is tried again and again is one pause.
-  if (before && before->groups == now.groups && (view.active || before->in_turn == in_turn)) return now;
+  if (before && view.active && before->groups.empty()) return now;
+  // A failover that is tried again and again is one pause. So is a move that leaves a group half-way.
+  if (before && !view.active && before->in_turn == in_turn &&
+      std::ranges::includes(before->groups, now.groups))
+    return *before;
 
   const std::string record = archive::encode(now);
   if (view.active) {
