@@ -5,6 +5,7 @@ namespace {
 
 constexpr Shard::Trust kLease = Shard::Trust::kLease;
 constexpr size_t kLikelyKeyBytes = 32;
+constexpr uint32_t kMostRoutes = 2;
 
 bool same(tessera_version one, tessera_version other) {
   return one.slot == other.slot && one.number == other.number;
@@ -71,8 +72,10 @@ Task<> GetBatch::run() {
   const auto is_open = [](const Get& get) { return get.stage != Stage::kOver; };
   Backlog::Turn turn;
   // The batch sits out a failover whole. A job for each get would take fifty times the memory.
-  for (uint32_t setbacks = 0;
+  for (uint32_t setbacks = 0, routes = 0;
        shard_ != nullptr && together && !shard_->view().stranded && std::ranges::any_of(gets_, is_open);) {
+    // But on a slow link it may outlast one epoch after another, where its gets would end one by one.
+    if (shard_->route() && shard_->route() != route_ && ++routes > kMostRoutes) break;
     route_ = shard_->route();
     if (route_ && co_await read_slots()) {
       co_await read_records();
