@@ -63,6 +63,7 @@ void Mover::plan() {
   const Roles roles(tenure_.view());
   uint64_t& to_move = tenure_.report().to_move_bytes = 0;
   queue_.clear();
+  planned_at_ = tenure_.env().now();
   for (const auto& [id, state] : segments_.all()) {
     Segment planned = state.segment;
     const auto up = [&](const Column& column) { return tenure_.view().is_up(column.member); };
@@ -134,7 +135,7 @@ Task<> Mover::move_blocks(MutableBytes room, Time until, bool& good) {
 Task<bool> Mover::move(Block block, MutableBytes room) {
   Report& report = tenure_.report();
   report.to_move_bytes -= std::min(report.to_move_bytes, block.bytes);
-  SegmentState* state = segments_.find(block.segment);
+  SegmentState* state = segments_.find_as_of(planned_at_, block.segment);
   const auto member = state != nullptr ? better_place(state->segment, block.column, extents_.free_extents(),
                                                       Roles(tenure_.view()))
                                        : std::nullopt;

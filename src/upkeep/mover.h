@@ -49,6 +49,7 @@ class Mover {
   Scratch& scratch_;
   std::vector<Block> queue_;   // The most urgent last.
   std::set<uint32_t> moving_;  // Segments.
+  Time planned_at_;
   Time not_before_;
   ptrdiff_t silent_servers_ = 0;  // At the last plan.
 };

@@ -134,6 +134,11 @@ SegmentState* SegmentTable::find(uint32_t id) {
   return found == segments_.end() ? nullptr : &found->second;
 }
 
+SegmentState* SegmentTable::find_as_of(Time time, uint32_t id) {
+  SegmentState* state = find(id);
+  return state != nullptr && state->born <= time ? state : nullptr;
+}
+
 uint64_t SegmentTable::weight() const {
   uint64_t data_columns = 0;
   for (const auto& [id, state] : segments_) data_columns += state.segment.k;

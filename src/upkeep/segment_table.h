@@ -50,6 +50,8 @@ class SegmentTable {
   Task<bool> save_home_last(uint32_t id);
   Task<bool> erase(uint32_t id);
   SegmentState* find(uint32_t id);
+  // For an id that was noted at that time. It may have gone to another segment since.
+  SegmentState* find_as_of(Time time, uint32_t id);
   std::map<uint32_t, SegmentState>& all() { return segments_; }
   // How many full-width segments would have as much room as they all.
   uint64_t weight() const;

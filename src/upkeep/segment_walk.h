@@ -14,11 +14,14 @@ class SegmentWalk {
 
   void begin(uint32_t id) {
     id_ = id;
+    begun_at_ = tenure_.env().now();
     next_ = 0;
   }
   void end() { id_.reset(); }
   // The segment that is being walked, if it still exists.
-  SegmentState* current(SegmentTable& segments) const { return id_ ? segments.find(*id_) : nullptr; }
+  SegmentState* current(SegmentTable& segments) const {
+    return id_ ? segments.find_as_of(begun_at_, *id_) : nullptr;
+  }
   bool finished(const SegmentState& state) const { return next_ >= state.filled_bytes(tenure_.geometry()); }
 
   // Reads on into `scratch`. After kDamaged it has marked the segment.
@@ -35,6 +38,7 @@ class SegmentWalk {
   Tenure& tenure_;
   uint64_t part_bytes_;
   std::optional<uint32_t> id_;
+  Time begun_at_;
   uint64_t next_ = 0;
   uint64_t start_ = 0;
   MutableBytes part_;

@@ -2,6 +2,7 @@
 #include "stories.h"
 #include "upkeep/cleaner.h"
 #include "upkeep/folder.h"
+#include "upkeep/mover.h"
 #include "upkeep/placement.h"
 
 namespace tessera::sim {
@@ -166,12 +167,64 @@ void dead_keepers_leave_many_empty_segments(Stage& stage) {
   }
 }
 
+// Where the table has as many entries as there are ids, and is full, a freed id is the next to be given out.
+Task<> give_id_to_narrower_segment(StandIn& keeper, uint32_t id) {
+  Segment narrower = keeper.segments.find(id)->segment;
+  --narrower.k;
+  narrower.columns.pop_back();
+  expect(co_await keeper.segments.erase(id), "a segment is erased");
+  keeper.segments.all()[id] = {.segment = narrower, .born = keeper.tenure.env().now()};
+}
+
+Task<bool> walk_on_after_an_id_is_reused(StandIn& keeper) {
+  co_await keeper.take_over();
+  co_await keeper.pad_table(1);
+  SegmentWalk walk(keeper.tenure);
+  walk.begin(keeper.padding.front());
+  expect(walk.current(keeper.segments) != nullptr, "the story walks a segment");
+  co_await give_id_to_narrower_segment(keeper, keeper.padding.front());
+  const bool walks_on = walk.current(keeper.segments) != nullptr;
+  co_await keeper.unpad_table();
+  co_return walks_on;
+}
+
+void a_segment_is_replaced_under_a_walk(Stage& stage) {
+  stage.put_some();
+  expect(!stand_in_for_keeper(stage, walk_on_after_an_id_is_reused), "the walk ends with its segment");
+  stage.await_whole();
+}
+
+// Yields how many blocks were moved.
+Task<int> move_after_an_id_is_reused(StandIn& keeper) {
+  co_await keeper.take_over();
+  co_await keeper.pad_table(keeper.tenure.geometry().max_segments - keeper.segments.all().size() - 1);
+  keeper.segments.find(keeper.padding.front())->segment.columns.back() = {};
+  Scratch scratch;
+  Mover mover(keeper.tenure, keeper.segments, keeper.extents, scratch);
+  mover.plan();
+  expect(mover.due().has_value(), "the story has lost a block");
+  co_await give_id_to_narrower_segment(keeper, keeper.padding.front());
+  int moved = 0;
+  const ProbeWatch watch([&](std::string_view name) { moved += name == "block moved"; });
+  co_await mover.move_next();
+  co_await keeper.unpad_table();
+  co_return moved;
+}
+
+void a_segment_is_replaced_before_its_block_moves(Stage& stage) {
+  stage.put_some();
+  expect(stand_in_for_keeper(stage, move_after_an_id_is_reused) == 0, "the move ends with its segment");
+  stage.await_whole();
+}
+
 }  // namespace
 
 std::vector<Story> table_stories() {
   return {
       {"FoldingLeavesTheLastSegmentToCleaning", folding_leaves_the_last_segment_to_cleaning, {}, {}},
       {"DeadKeepersLeaveManyEmptySegments", dead_keepers_leave_many_empty_segments, {.servers = 3}, {}},
+      {"ASegmentIsReplacedUnderAWalk", a_segment_is_replaced_under_a_walk, {}, {}},
+      {"ASegmentIsReplacedBeforeItsBlockMoves", a_segment_is_replaced_before_its_block_moves, {}, {}},
       {"CleaningIsInterruptedInTheLastSegment",
        cleaning_is_interrupted_in_the_last_segment<Twist::kNone>,
        {},
