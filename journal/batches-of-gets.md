@@ -15,7 +15,7 @@ agrees to about 2% on a machine whose load changes single runs by 15%.
 | No remembered slots, or 4,096 in place of 32,768 | No change. A hint saves the server what it costs the client. |
 | Prefetch hints in one loop; queue verbs field by field; send frames from where they lie | 1%. Kept: 12dca90. |
 | 6% fewer instructions, by callgrind | Within the noise. Kept, since the code is no longer: bead00c. |
-| Link-time optimisation; that with a profile | 1 to 4%; 4 to 5%. Not adopted: every test program would link slowly, and a stored profile goes stale. |
+| Link-time optimisation; that with a profile | 1 to 4%; 4 to 5%. The first was [adopted later](main-job-cpu.md), at 8% more time to build. A stored profile goes stale. |
 | `-O2`, `-Os` | Within the noise. |
 | The pool prefetches one line of the next block and not 24 | 7% worse. |
 | A batch of puts like the batch of gets | Not built. Writes take about 60 us a tick in all, and it would state claim, log and publish twice. |
@@ -39,6 +39,31 @@ round goes to every server. But answers are replaced as they come, so every step
 | **Hold new requests for one step if the last step started some** | 0.161; 197,000 and 215,000 | 0.025; 533,000 and 519,000 |
 
 Throughput rose too, so the wait costs less than the messages did. A game's tick is one wave, and never waits.
+
+## Fewer messages in a stream
+
+**Problem.** With 64 and 512 requests in flight Tessera did 1.2 and 1.6 times Valkey's work, against a target of 2. At 64, nearly three quarters of the
+cost is messages. A data server is asked for only 8% of the operations, and gets a message at every other step all the same.
+
+A model suggested half the messages: a server should be asked at a rate that follows the square root of its share. The trial, d1cb19b, gets that
+by sending to a server once the steps that its verbs have waited add up to a share of the requests in flight. A trace also showed steps that left
+just before the caller had replaced the last results. These are two alternating runs on 12 cores of a busy machine, in thousands of operations
+for each CPU-second. Valkey did 169 and 367 there.
+
+| option | 64 in flight: messages an operation | work | p99 of gets, µs | 512: messages | work |
+|---|---|---|---|---|---|
+| Before | 0.159 | 199, 192 | 475, 614 | 0.024 | 536, 569 |
+| **A step waits one turn for the replacements** | 0.146 | 204, 212 | 410, 401 | 0.021 | 539, 572 |
+| That, but requests start on any step | 0.227 | 158, 171 | 422, 438 | 0.032 | 483, 517 |
+| That, and a server waits for an eighth of the window | 0.135 | 195, 200 | 520, 504 | 0.016 | 551, 550 |
+| The same, with requests in phase | 0.132 | 203, 201 | 532, 504 | 0.015 | 563, 629 |
+| A quarter of the window | 0.116 | 211, 215 | 639, 582 | 0.015 | 565, 605 |
+| Half; all of it (one run each) | 0.108; 0.098 | 184; 184 | 1,040; 1,229 | | |
+
+**Choice.** Only the wait for replacements was kept: it also raised throughput at 64, from 1.06 to 1.14 million a second. Holding servers back gains
+up to 6% more at 512, and at 64 costs a sixth of the throughput and half again on the p99. It is nowhere near 2 times.
+
+**Wrong guess.** That cost follows messages. With 38% fewer, it rose: the client then sleeps for each of them, and each finds its server asleep.
 
 ## Requests that come one by one
 

@@ -125,6 +125,19 @@ again, the wait for witnesses counted a member that status had never seen as up,
 **Wrong guess.** That the 16 seeds which never became whole had lost nothing. In at least two, the operator had stopped a group that
 status wrongly called drained.
 
+## The million on 97f6fae
+
+Five of 1,008,000 seeds failed.
+
+| seed | what went wrong | fix | test |
+|---|---|---|---|
+| 202625 | **An acknowledged write was lost.** A standby kept a folded chunk's first entry and freed the rest. As the home, it took another writer's bytes there for damage, and wrote off every record in the chunk's units. A hand-over had marked such entries only on the other copies. | Every reader of chunks goes by one rule, and only a chunk's own units are written off. | `AFoldedChunksSecondUnitIsTaken` |
+| 23871, 832446 | A move that left a group half-way wrote a second record of its pause, beside a failover that had begun meanwhile. No pause was longer for it. | It keeps the first. | `Pause.IsOneRecord*` |
+| 589167 | **Not cured.** On a link of 40 KB a second, 50 requests took two seconds a round, and the index grew about as often, which restarts them. | A batch of gets splits after two epochs, and its gets then ended in time. A put of that seed still did not. | None |
+| 469662 | **Not cured.** On such a link, the last of 40 puts was applied 10.006 s after its first try, having been refused as busy. The seed allows bursts of 4 KiB, and passes with the default of 1 MiB. | | |
+
+The first was older than the changes that these seeds were run for. It had survived every earlier million.
+
 ## Faults of the test itself
 
 | fault | change |

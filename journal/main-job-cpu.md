@@ -38,6 +38,19 @@ would gain at most 10% (`seven-messages.md`), and a free client library 30%. Bot
 is within reach. Twice Valkey needs cheaper messages than TCP gives between sleeping processes, or larger batches: at 512 in flight the
 ratio is 1.64.
 
+A second profile, of b746fd0 with call stacks, agrees. It gives these microseconds a tick, of 750:
+
+| | client | servers | keepers |
+|---|---|---|---|
+| Sending: the wake-up, and the receiver's half of TCP, which loopback runs in the sender | 102 | 74 | 7 |
+| The rest of sending, with its copy and its zeroed pages | 39 | 63 | 12 |
+| Receiving, with its copy and its ACKs | 57 | 21 | 8 |
+| Sleeping and waking | 19 | 28 | 6 |
+| Own code and libraries, with the load generator's 40 | 229 | 52 | 21 |
+
+The library's time is spread over 1,179 cache lines of code. Its worst instruction takes 3 µs a tick, and its worst hundred 63.
+Link-time optimisation gained 0.5 to 3.3% in eight runs side by side, and is on. Probes, polls and etcd take 29 µs a tick even in an idle cluster.
+
 ## Tried, and no gain
 
 The bare-TCP program is `benchmarks/exchange.cpp` in commit 793d1cf.
@@ -46,7 +59,8 @@ The bare-TCP program is `benchmarks/exchange.cpp` in commit 793d1cf.
 |---|---|
 | io_uring, with one system call and one wake-up for a round | Bare TCP, this pattern: 508 us against epoll's 488. With 32 messages: 1,465 against 1,215. The cost is in waking a halted virtual CPU, not in system calls. |
 | No lease | 150,000 against 167,000, at 11.6 messages. The lease stays. |
-| Link-time optimisation | 170,000 and 166,000, against 142,000 and 173,000. Later, side by side, 1 to 4%. Not adopted. |
+| A profile for the compiler | With link-time optimisation, 5.7% and 2.9% side by side, of which that alone gives half. Not adopted: a stored profile goes stale. |
+| Prefetching all the library's code as a tick begins | 289,300 against 288,700. It costs what it saves. |
 | A receive buffer of 2 MiB; records of 1 KiB sent straight from the region; a first pass that touches each verb's page | Each within 2%, side by side. Not adopted. |
 | Reno in place of this machine's BBR | 173,000 and 166,000, against 142,000 (a first run) and 170,000. Not adopted. |
 | Everything pinned to 4 cores | 203,000, but Valkey rose to 160,000: the same ratio. |
@@ -61,6 +75,7 @@ The bare-TCP program is `benchmarks/exchange.cpp` in commit 793d1cf.
   of this benchmark's 64 clients, and adds two wake-ups to each. A real machine has six clients, whose ticks would hardly ever meet.
 - **Stripes sorted by temperature,** so that a tick skips the servers with cold data. The coldest sixth still gets 2.7 gets a tick, so 7% of ticks would skip it.
 - **Log and publish in one round.** It sends the same nine messages, and saves the client one sleep of five.
+- **Decoding one server's records from the others,** so that it gets no message. The extra 100 KB would cost more than the 40 µs that it saves.
 - **Running all the servers on one core,** so that one wake-up serves six messages. It would speed up this benchmark, and no real cluster.
 
 **Wrong guesses.** That an exchange would cost 15 us: it costs 45. That a request's own code would cost 0.3 us: a client
