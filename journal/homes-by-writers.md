@@ -63,7 +63,7 @@ on separate machines.
 A failover can be stuck for want of the room that another shard's half-done move holds. So one that stands still for 10 s no longer holds moves up.
 A move that gave a shard another rack used to wait like any other. It restores protection, and now does not.
 
-**Open.** The same check saw a 4 MiB update wait 1.8 s while homes spread. That has not been measured again.
+**Open.** The same check saw a 4 MiB update wait 1.8 s while homes spread. A later one saw a 4 MiB put wait 4.8 s through a series of moves, whose pauses were about 25 ms each. Neither was traced.
 
 **Wrong guesses.** That distinct connections are distinct clients. Every move cuts the writers of its servers, so five clients counted
 as ten and the setting doubled again. The first story showed that. And that staggering alone would do: it only parted the waits, and the
