@@ -17,6 +17,11 @@ std::optional<std::vector<Coordinator::Entry>> Admin::live_keepers() {
   return loop_.run(coordinator_.list(kKeeperPrefix));
 }
 
+std::optional<uint64_t> Admin::spec_serial() {
+  Spec spec;
+  return loop_.run(read_spec(coordinator_, spec)) ? std::nullopt : std::optional(spec.serial);
+}
+
 ClusterStatus Admin::status() {
   ClusterStatus status = look();
   if (status.verdict.status != TESSERA_OK) fail(exit_code(status.verdict.status), status.verdict.message);

@@ -14,9 +14,10 @@ class Admin {
   const Config& config() const { return config_; }
   int64_t now_ms() { return loop_.wall_ms(); }
 
-  // These two do not end the command: the verdict, or an empty list and etcd_error(), tells of a failure.
+  // These three do not end the command: the verdict, or an empty result and etcd_error(), tells of a failure.
   ClusterStatus look();
   std::optional<std::vector<Coordinator::Entry>> live_keepers();
+  std::optional<uint64_t> spec_serial();
   std::string etcd_error() const { return coordinator_.last_error(); }
 
   ClusterStatus status();

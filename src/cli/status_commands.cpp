@@ -50,7 +50,13 @@ void status(const Options& options) {
 
 void wait(const Options& options) {
   Admin admin(keeper::require_config());
-  options.waiting.until(admin, confirmed(unsettled));
+  // The servers show nothing of a change until a keeper has read it in etcd.
+  const uint64_t asked = admin.config().etcd.empty() ? 0 : admin.spec_serial().value_or(0);
+  options.waiting.until(admin, confirmed([asked](const ClusterStatus& status) {
+                          return status.spec_serial < asked
+                                     ? "the keepers have yet to take up the latest change"
+                                     : unsettled(status);
+                        }));
   std::cout << "The cluster is serving and whole, and nothing is moving.\n";
 }
 

@@ -29,6 +29,7 @@ class Inspection {
       views_.push_back(shard != nullptr ? shard->view() : View{.shard = number});
     }
     spec_ = std::ranges::max(views_, {}, [](const View& view) { return view.spec.serial; }).spec;
+    status_.spec_serial = spec_.serial;
     status_.tuning = spec_.tuning;
 
     TaskGroup reads(env_);

@@ -45,6 +45,7 @@ struct ShardStatus {
 struct ClusterStatus {
   Verdict verdict;  // If it is not TESSERA_OK, no cluster was found and the rest is empty.
   Geometry geometry;
+  uint64_t spec_serial = 0;  // The latest that any shard follows.
   Tuning tuning;
   bool serving = false;  // Every shard takes gets and puts.
   bool whole = false;    // It can lose m servers.

@@ -61,6 +61,17 @@ TEST(Admin, TuneChangesOnlyWhatItIsGiven) {
   });
 }
 
+TEST(Admin, WaitCoversAChangeThatNoKeeperHasReadYet) {
+  const LocalCluster cluster({"--memory", "1GiB", "--fold-age-ms", "200"});
+  for (const int homes : {2, 1, 4}) {
+    ASSERT_EQ(cluster.tessera({"tune", "--homes", std::to_string(homes)}).code, 0);
+    ASSERT_EQ(cluster.tessera({"wait", "--timeout-s", "60"}).code, 0);
+    const json servers = json::parse(cluster.tessera({"status", "--json"}).out).at("servers");
+    EXPECT_EQ(std::ranges::count_if(servers, [](const json& server) { return server.at("homes") > 0; }),
+              homes);
+  }
+}
+
 TEST(Admin, StatusAndMetricsFollowARebuild) {
   // The pace is kept block by block, so one shard gets all the blocks: about 15 s of rebuilding.
   const LocalCluster cluster(
