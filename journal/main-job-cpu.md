@@ -36,7 +36,7 @@ Keepers, with their share of the first four rows, are about a seventh of the who
 So the kernel, the servers and the generator alone take the whole budget. The fewest messages that this layout allows
 would gain at most 10% (`seven-messages.md`), and a free client library 30%. Both together would be near 2 times, and neither
 is within reach. Twice Valkey needs cheaper messages than TCP gives between sleeping processes, or larger batches: at 512 in flight the
-ratio is 1.64.
+ratio is about 1.6. `batches-of-gets.md` has the designs that were tried there, and `tail-of-a-tick.md` those for the p99.
 
 A second profile, of b746fd0 with call stacks, agrees. It gives these microseconds a tick, of 750:
 
@@ -49,7 +49,8 @@ A second profile, of b746fd0 with call stacks, agrees. It gives these microsecon
 | Own code and libraries, with the load generator's 40 | 229 | 52 | 21 |
 
 The library's time is spread over 1,179 cache lines of code. Its worst instruction takes 3 µs a tick, and its worst hundred 63.
-Link-time optimisation gained 0.5 to 3.3% in eight runs side by side, and is on. Probes, polls and etcd take 29 µs a tick even in an idle cluster.
+Link-time optimisation gained 0.5 to 3.3% in eight runs side by side, and is on. The limit on bursts and the other changes of that time took most of it back:
+faa3bf6 ran 1.1, 0.3 and 0.4% ahead of b746fd0. Probes, polls and etcd take 29 µs a tick even in an idle cluster.
 
 ## Tried, and no gain
 
