@@ -19,10 +19,7 @@ void put_all(Stage& stage, const std::string& value) {
 
 // It remembers one key, so each is new to it whenever its turn comes.
 ClientProcess& forgetful_client(Stage& stage, uint64_t index_copy_bytes) {
-  ClientProcess& client = stage.add_client({.index_copy_bytes = index_copy_bytes, .remembered_keys = 1});
-  client.start();
-  stage.await("the client opens", [&] { return client.is_open(); });
-  return client;
+  return stage.open_client({.index_copy_bytes = index_copy_bytes, .remembered_keys = 1});
 }
 
 // Yields the round trips that it took.

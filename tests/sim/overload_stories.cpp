@@ -14,14 +14,6 @@ Clients open_clients(Stage& stage, size_t count) {
   return all;
 }
 
-ClientProcess& open_client(Stage& stage, ClientSettings settings, std::optional<Duration> tick = {}) {
-  ClientProcess& client = stage.add_client(std::move(settings));
-  if (tick) client.poll_every(*tick);
-  client.start();
-  stage.await("a client has opened", [&] { return client.is_open(); });
-  return client;
-}
-
 // Clients that each keep some puts in flight, on keys of their own, until it is stopped.
 class Flood {
  public:
@@ -71,7 +63,7 @@ class Flood {
 void slow_down_folding(Stage& stage) { stage.keeper().threads().back()->turn_cost = 10ms; }
 
 void writes_are_told_to_wait_and_gets_are_not(Stage& stage) {
-  ClientProcess& client = open_client(stage, {.max_in_flight = 64});
+  ClientProcess& client = stage.open_client({.max_in_flight = 64});
   stage.put(client, "score", "7");
   stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
   stage.world.run_for(1s);
@@ -117,7 +109,7 @@ constexpr uint64_t kBurstBytes = kKiB;
 
 Clients open_bursting_clients(Stage& stage) {
   Clients all;
-  while (all.size() < 6) all.push_back(&open_client(stage, {.burst_bytes = kBurstBytes}));
+  while (all.size() < 6) all.push_back(&stage.open_client({.burst_bytes = kBurstBytes}));
   return all;
 }
 
@@ -140,7 +132,7 @@ void a_burst_of_inserts_waits_for_the_index_to_grow(Stage& stage) {
 }
 
 void a_large_write_is_accepted_and_shuts_out_no_other(Stage& stage) {
-  ClientProcess& client = open_client(stage, {.burst_bytes = kBurstBytes});
+  ClientProcess& client = stage.open_client({.burst_bytes = kBurstBytes});
   std::vector puts{stage.start(client, putting(std::string(kMaxKeyBytes, 'k'), std::string(600, 'v')))};
   while (client.told_to_wait() == 0 && puts.size() < 50)
     puts.push_back(stage.start(client, putting(fmt::format("k{}", puts.size()), std::string(100, 'v'))));
@@ -200,7 +192,7 @@ void a_large_value_gets_through_a_flood_of_small_ones(Stage& stage) {
 
 void a_slow_writer_gets_through_a_flood_of_fast_ones(Stage& stage) {
   // Any run that it sees free has been taken by the time it asks.
-  ClientProcess& client = open_client(stage, {}, 40ms);
+  ClientProcess& client = stage.open_client({}, 40ms);
   Flood small(stage, 2, 2, 10);
   Flood middling(stage, 8, 2, 100);
   stage.world.run_for(100ms);
@@ -225,7 +217,7 @@ void large_and_small_writers_get_equal_bytes(Stage& stage) {
 void large_writes_take_turns(Stage& stage) {
   slow_down_folding(stage);
   Clients slow;
-  while (slow.size() < 12) slow.push_back(&open_client(stage, {}, 100ms * (1 + slow.size()) / 12));
+  while (slow.size() < 12) slow.push_back(&stage.open_client({}, 100ms * (1 + slow.size()) / 12));
   Flood small(stage, 3, 1, 10);
   Flood smaller(stage, 1, 1, 599, 400);
   Flood larger(stage, slow, 1, 600, kMaxKeyBytes);

@@ -55,10 +55,16 @@ size_t Stage::count_homes() const {
   return homes.size();
 }
 
-ClientProcess& Stage::client(const std::string& first_key, Duration silence) {
-  ClientProcess& added = add_client({.silence = silence, .remembered_keys = 256});
+ClientProcess& Stage::open_client(ClientSettings settings, std::optional<Duration> tick) {
+  ClientProcess& added = add_client(std::move(settings));
+  if (tick) added.poll_every(*tick);
   added.start();
   await("a client has opened", [&] { return added.is_open(); });
+  return added;
+}
+
+ClientProcess& Stage::client(const std::string& first_key, Duration silence) {
+  ClientProcess& added = open_client({.silence = silence, .remembered_keys = 256});
   if (!first_key.empty()) put(added, first_key, "first of " + added.machine.name);
   return added;
 }

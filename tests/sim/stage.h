@@ -34,6 +34,7 @@ class Stage : public Cluster {
   std::vector<ServerProcess*> bystanders();
   size_t count_homes() const;
   KeeperProcess& keeper() { return keepers.back(); }
+  ClientProcess& open_client(ClientSettings settings, std::optional<Duration> tick = {});
   // It has a chunk of the log and its connections if it is given a key to put.
   ClientProcess& client(const std::string& first_key = "", Duration silence = 1s);
 

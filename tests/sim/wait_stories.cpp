@@ -285,12 +285,17 @@ void a_keeper_dies_with_the_home(Stage& stage) {
   expect_service_without(stage, {&home}, 1400ms);
 }
 
-void one_keeper_alone_suspects_a_server(Stage& stage) {
+std::map<uint32_t, View> share_with_a_second_keeper(Stage& stage) {
   stage.put_some();
   stage.add_keeper();
   stage.world.run_for(3s);
-  const std::map<uint32_t, View> settled = stage.views();
+  std::map<uint32_t, View> settled = stage.views();
   expect(settled.at(0).keeper != settled.at(1).keeper, "each has a shard");
+  return settled;
+}
+
+void one_keeper_alone_suspects_a_server(Stage& stage) {
+  const std::map<uint32_t, View> settled = share_with_a_second_keeper(stage);
   stage.hold(*stage.bystanders().front(), stage.keeper());
   stage.world.run_for(4s);
   for (const auto& [shard, view] : stage.views())
@@ -298,11 +303,7 @@ void one_keeper_alone_suspects_a_server(Stage& stage) {
 }
 
 void keepers_note_a_server_through_a_slow_etcd(Stage& stage) {
-  stage.put_some();
-  stage.add_keeper();
-  stage.world.run_for(3s);
-  const std::map<uint32_t, View> settled = stage.views();
-  expect(settled.at(0).keeper != settled.at(1).keeper, "each has a shard");
+  const std::map<uint32_t, View> settled = share_with_a_second_keeper(stage);
   stage.etcd.trouble.slowness = 550ms;
   const ServerProcess& server = *stage.bystanders().front();
   for (int round = 0; round < 8; ++round) {
