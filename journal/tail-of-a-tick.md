@@ -1,6 +1,6 @@
 # The slowest gets of a tick
 
-**Problem.** With uniform keys or 50% writes the p99 should be no worse than Valkey's, and that of gets is 1.3 to 2 times as long.
+**Problem.** With uniform keys or 50% writes the p99 should be no worse than Valkey's, and that of gets is 1.3 to 2.2 times as long.
 
 The tail is not what differs. On a quiet machine the p99 is 1.7 times the median in both stores, and keepers add little to it: 737 µs before
 cleaning begins, and 786 after. The whole tick is slower. This is one traced tick of the main job on the newer machine, where Valkey's median
@@ -39,7 +39,7 @@ operations for each CPU-second. Valkey's runs were between them, and its third i
 | Two homes | 14.3 | 81, 96, 95 | 1.6, 1.2, 1.2 | 5.3, 3.6, 3.5 |
 | Valkey | 8 | 103, 94 | 0.6, 0.7 | 1.8, 2.2 |
 
-**Choice.** None was kept. Each takes the work to Valkey's or below, and none reaches its p99. Starting writes later comes nearest, and slows the writes.
+**Choice.** None was kept. Each takes the work to about Valkey's or below, and none reaches its p99. Starting writes later comes nearest, and slows the writes.
 
 A full [copy of the index](lone-gets.md) would do no better than remembering every key. That was tried with 4,000 keys and no writes, on the newer
 machine: the median fell from 479, 516 and 479 µs to 500, 434 and 442, against Valkey's 365, 332 and 369. The p99 did not fall. A few keys are
