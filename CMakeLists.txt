@@ -1,6 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tessera VERSION 0.1.0 LANGUAGES C CXX)
+project(Tessera VERSION 0.2.0 LANGUAGES C CXX)
 
+# These two find bugs that other tests miss. They are off because they compile in faults and counters that must not
+# ship. The presets sim and fuzz turn them on. See journal/bugs-simulator.md and journal/switches.md.
 option(TESSERA_SIMULATION "Build the simulator, with probes and mutants, and none of the programs" OFF)
 option(TESSERA_FUZZ "Link the fuzzers of tests/fuzz" OFF)
 option(TESSERA_TESTS "Build the tests" ON)
@@ -15,6 +17,10 @@ set(CMAKE_CXX_VISIBILITY_PRESET hidden)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  # Without this, a prefetch for writing becomes one for reading. Processors that lack the instruction skip it.
+  add_compile_options(-mprfchw)
+endif()
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
@@ -25,10 +31,11 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 # Makes the current folder one static library, tessera_<name>. Its link line says what it may include.
 function(tessera_folder name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(tessera_${name} STATIC ${sources})
-  target_include_directories(tessera_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_include_directories(tessera_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/.. ${PROJECT_SOURCE_DIR}/src
+                                                    ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})
 endfunction()
 
@@ -39,7 +46,7 @@ function(tessera_tests name)
   if(NOT arg_PROCESSORS)
     set(arg_PROCESSORS 1)
   endif()
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${arg_UNPARSED_ARGUMENTS})
@@ -56,11 +63,14 @@ endfunction()
 
 if(TESSERA_SIMULATION)
   add_compile_definitions(TESSERA_SIMULATION)
-  foreach(folder base verbs memserver format store upkeep checker sim)
+  foreach(folder base verbs memserver format remote client follower keeper admin)
     add_subdirectory(src/${folder})
   endforeach()
+  add_subdirectory(testing/checker)
+  add_subdirectory(testing/sim)
 else()
   tessera_add_folders_in(src)
+  tessera_add_folders_in(testing)
   add_subdirectory(packaging)
 endif()
 

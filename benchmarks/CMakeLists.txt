@@ -1,4 +1,8 @@
-foreach(name api_speed cold_gets)
-  add_executable(${name} ${name}.cpp)
-  target_link_libraries(${name} PRIVATE Tessera::tessera)
-endforeach()
+add_executable(api_speed api_speed.cpp)
+target_link_libraries(api_speed PRIVATE Tessera::tessera)
+
+add_executable(server_load server_load.cpp)
+target_link_libraries(server_load PRIVATE tessera_net)
+
+add_executable(transaction_speed transaction_speed.cpp)
+target_link_libraries(transaction_speed PRIVATE Tessera::tessera Threads::Threads)

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Many servers and clients on one machine: the figures of docs/scale.md, a line of JSON for each run.
+"""Many servers and clients on one machine. It prints a line of JSON for each run.
 
 Each run starts a cluster in groups of ten at 8+1, starts all of its clients at once, and runs the main job
 at the given rate. Flags after -- go to `tessera up`. TESSERA names the program.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import signal
@@ -14,10 +15,12 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 TESSERA = os.environ.get("TESSERA", str(Path(__file__).parent.parent / "build/release/bin/tessera"))
+OPS_PER_CLIENT = 4844  # In a second of the main job.
 WARMUP_SECONDS = 10
 SECONDS = 10
 
@@ -28,6 +31,18 @@ def tessera(*args: object) -> str:
 
 def status() -> Any:
     return json.loads(tessera("status", "--json"))
+
+
+@contextlib.contextmanager
+def local_cluster(*up_flags: object) -> Iterator[Path]:
+    """Runs a cluster that later commands use, and yields its folder."""
+    with tempfile.TemporaryDirectory() as folder:
+        tessera("up", "--dir", folder, *up_flags)
+        os.environ["TESSERA_CONFIG"] = f"{folder}/cluster.toml"
+        try:
+            yield Path(folder)
+        finally:
+            tessera("down", "--dir", folder)
 
 
 def cpu_seconds(pid: int) -> float:
@@ -133,24 +148,9 @@ def main() -> int:
     wrong = 0
     for servers in options.servers:
         for clients in options.clients:
-            with tempfile.TemporaryDirectory() as folder:
-                tessera(
-                    "up",
-                    "--dir",
-                    folder,
-                    "--servers",
-                    servers,
-                    "--groups",
-                    servers // 10,
-                    "--code",
-                    "8+1",
-                    *options.up_flags,
-                )
-                os.environ["TESSERA_CONFIG"] = f"{folder}/cluster.toml"
-                try:
-                    figures = measure(Path(folder), options, clients)
-                finally:
-                    tessera("down", "--dir", folder)
+            shape = ["--servers", servers, "--groups", servers // 10, "--code", "8+1"]
+            with local_cluster(*shape, *options.up_flags) as folder:
+                figures = measure(folder, options, clients)
             print(json.dumps({"servers": servers, "clients": clients} | figures), flush=True)
             wrong += figures["wrong"]
     return 1 if wrong else 0

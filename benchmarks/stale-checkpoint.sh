@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times a failover whose checkpoints miss many updates: it stops folding, updates UPDATES distinct keys, and
+# Times a failover whose checkpoints miss many updates: it stops the keepers, updates UPDATES distinct keys, and
 # kills their home under load. The longest wait of any operation is the result. Every key is then checked.
 #
 #   benchmarks/stale-checkpoint.sh [UPDATES]    The default is 1500000, which needs about 12 GB of memory.
@@ -14,7 +14,9 @@ record_bytes=1280 # A key, a value of 1,200 bytes and their header.
 dir=$(mktemp -d)
 export TESSERA_CONFIG=$dir/cluster.toml
 loaders=()
-trap 'kill "${loaders[@]}" 2>/dev/null || true; "$tessera" down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
+keepers=()
+trap 'kill -CONT "${keepers[@]}" 2>/dev/null || true; kill "${loaders[@]}" 2>/dev/null || true
+  "$tessera" down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
 
 status() { "$tessera" status --json | jq -r "$1"; }
 await() { until [[ $(status "$1") == true ]]; do sleep 0.2; done; }
@@ -41,11 +43,11 @@ fi
 
 sweep put 0
 await ".log_bytes == 0 and .keys == $updates"
-"$tessera" tune --fold-paused 1 >/dev/null
-await '.tuning.fold_paused != 0'
+home=$(basename "$(grep -lF "\"$(status '.shards[0].home')\"" "$dir"/nodes/memd-*.json)" .json)
+mapfile -t keepers < <(cat "$dir"/pids/keeper-*.pid)
+kill -STOP "${keepers[@]}"
 sweep put 1
-await ".log_bytes >= $updates * 1200"
-echo "$updates updates are in no checkpoint: $(status '.log_bytes / 1e6 | floor') MB of log"
+echo "$updates updates are in no checkpoint: $((updates * record_bytes / 1000000)) MB of log"
 
 for client in 1 2 3 4; do
   "$tessera" chaos record --one-machine --prefix load: --keys 2000 --rate 1000 --seconds 600 --client "$client" \
@@ -53,11 +55,10 @@ for client in 1 2 3 4; do
   loaders+=($!)
 done
 sleep 1
-home=$(basename "$(grep -lF "\"$(status '.shards[0].home')\"" "$dir"/nodes/memd-*.json)" .json)
 kill -9 "$(cat "$dir/pids/$home.pid")"
+kill -CONT "${keepers[@]}"
 sleep 1
 await .serving
-"$tessera" tune --fold-paused 0 >/dev/null
 await .whole
 kill "${loaders[@]}"
 wait

@@ -36,3 +36,7 @@ stripes and an index offline. That would work only on an empty cluster that is n
 
 **Large values.** A put of 1 MiB spent 40% of its CPU in page faults, because `malloc` returned each buffer to the system.
 Keeping the last 32 MiB of them took it from 1,510 to 760 us.
+
+**Since format 2.** Threads no longer reserve offsets: one thread writes the blocks in order, so that a backup can go to a pipe. A restore
+from a pipe copies it to a temporary file first, because refusing a damaged backup before anything changes was worth more than the disk.
+[backup-cuts.md](backup-cuts.md) has the rest.

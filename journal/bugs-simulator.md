@@ -92,7 +92,7 @@ Each round fixed what the last had found. From the third on, the operator also r
 The last was one seed of `changes` on 17c10bb, where a write ended as unknown 9 ms after the faults had stopped. The cause is inferred:
 the story gave the same outcome before the fix, but that seed was not traced.
 
-Two more concern a full segment table, and `tests/sim/table_stories.cpp` has both. An interrupted cleaner could fill the last segment
+Two more concern a full segment table, and `tests/sim/keeper/segment_table_stories.cpp` has both. An interrupted cleaner could fill the last segment
 itself, and then choose the same victim for ever. Review found that, and it now tries another. And in seed 271972 on 90a9a0d, 76 keepers in a row
 left their segments nearly empty, and puts were refused as full with 4% of the room live. Such segments no longer count against the shard.
 The deeper fix is for a new keeper to reopen its predecessor's segment. That was not built or measured: reopening is a last resort today, and would become the usual path.
@@ -154,3 +154,47 @@ The first was older than the changes that these seeds were run for. It had survi
 | A rack's crash was charged only for the server that was drawn, so a shard could lose `m + 1`. One of the 36 seeds on b23dc63 was this. | It is charged for all. |
 | The operator took a server that status did not list yet for drained. `tessera drain` never did. | It waits. |
 | The audit went by etcd's view when the home had a later one, whose commit etcd had lost. | It goes by the later. |
+
+## The first seeds on format 2
+
+| seed | what went wrong | fix | test |
+|---|---|---|---|
+| 3000285 on e4ca128 | **A get returned an old value.** It read the lock on the anchor of its own client's transaction, and then took the client's word that the transaction had committed. A lock has no new value, so it returned the old one, although a later write to a checked key had already ended. | An anchor's intent is judged as it was seen, so the get waits and reads again. | `AnOwnerReadsItsAnchorAsItCommits` |
+| 3004926 on e4ca128 | A failover took more than 10 s. A dead server's address had led to another server for a moment, and the prober kept that connection. When the next server at the address lost power, the probes were still answered. | While two addresses show one process, the prober dials both afresh every second. An address that led to a server outside the cluster is not covered. | `AServerDiesAtAnAddressThatOnceLedToAnother` |
+| 3004323 on e4ca128 | A fault of the test. A restarted server was taken in under an address that the spec puts in another rack, so both blocks of a segment lay in one real rack, which then crashed. A keeper knows racks only from the spec. | Until the cluster is whole again, such a shard's crashes are counted by server. | |
+
+Three earlier failures came from the number that a rehash gives out again: a wrong value, transactions with no serial order, and a checkpoint's slot that pointed at no record. Later
+commits gave those seeds other runs, so they were replayed on the code that had failed. All three pass there with only the change of ece2379.
+
+**Seed 3050769 on cdcfe5b lost a shard's index after one crash.** The dead home's address led to the standby, which came to count under it. When a new server started at that address, the standby's own
+address was out of reach, so the keeper dropped the member as replaced. It came back as a new, empty one. The view now remembers the address that a member came from, and the member waits there
+(`AServerLosesABorrowedAddressBeforeItsOwnHasAnswered`). Going by any address that has no member would have needed no new field, but a server that merely restarted could then take that place first.
+A process that first joined under another's address is still forgotten, if it loses that one before the present keeper has met it at its own.
+
+## Seeds that still fail on `35991e4`
+
+Of about 103,000 new seeds on that commit, five fail. In each a request reaches its deadline, and none loses data or gives a wrong answer. Seed 5006259 is a starved transaction.
+
+**Seeds 5013929 and 5059309 filled a shard for good.** etcd went away just after a failover, so the new standby never became complete, and the keeper had no checkpoint to count on. It took every
+folded record for an overwrite, refused no put, and folded past the shard's quota until the segment table was full of live records. The log then filled too, and not even a delete could be logged.
+Folding now passes the quota only while the count is exact (`AShardFillsUncountedAfter*`). Counting unknown records as new would have refused puts after each failover of a busy shard.
+
+## Seeds from 6,000,000 on, starting at `090efd4`
+
+| seed | what went wrong | fix | test |
+|---|---|---|---|
+| 6016754 | **One crash lost a shard's index.** A drained server answered at a dead server's address, joined as a new member, and became the standby. When it lost that address, no keeper looked for it at its own, because that one was drained. Status had said both "whole" and "drained". | A server's host says which entry of the spec is its own, as it already did for racks. A drained one joins under no address, and any other joins under its own if that answers. | `ADrainedServerAnswersAtADeadServersAddress` |
+| 6015322, 6019670 | Memory leaked for good. A server came back from a snapshot that held extents of a shard which had since moved to another group. Only that shard may free them, and it never looked there again. | Keepers read each server's life beside the pulses. Every shard lists a restored server until it has swept it. | `ASnapshotHasExtentsOfAShardThatHasLeft` |
+| 6304040, with `--profile changes` | **A server that had gone back to a snapshot was taken back with its old data.** Each server's witness word lay at its place in its group. While the server was down, a shard that spanned two groups stored another server's word in that place on every witness. Removing a server shifted the places in the same way. | A word lies wherever there is room, and a member's word is never replaced. A keeper also no longer raises the count of a server whose group its shard has left, since it may hold none of that server's witnesses. | `TheGroupChangesWhileARestoredServerIsOutOfReach`, `WitnessTable.*` |
+| 6301268, with `--profile sizes` | Memory leaked for good. etcd had stored a view that let go of a server of another group, but the reply was lost. The purge went on under the old view, and took free extents there to wipe them. | A purge takes extents only where the shard may put data. | `APurgeRunsWhileAStrangersReleaseIsInDoubt` |
+| 8 on `f49a060`, with `--profile changes` | An extent leaked for good. A shard that left a group let go of two members at one address, both down. One was displaced, but the other was only silent and had not been swept. | Only the displaced one is let go unswept. | `AShardLeavesTwoMembersAtOneAddress` |
+| 6208284 | A fault of the test. An append that had been held up landed in reused memory after a restore, over a connection that had been used since the snapshot. A restored kernel would not accept those bytes. | A restore drops them. A connection that has been idle does survive, and is cut before the memory is reused. | `AnAppendArrivesAfterARestore` |
+
+The leak could also have been closed by letting a neighbour free the extents. But a block's entry holds only its shard, so a late CAS of the neighbour could free an extent that the shard had taken again after moving back.
+A first guess blamed the purge, which rewrites an idle shard every 3 s in those runs. The extra extents were all on the restored server.
+
+Mutants that only a seed catches made the tests slow, and could have failed them, since each change to the code draws the runs afresh. `rewrite_lost_lock` was not caught in 15 CPU-minutes of seeds, and
+`release_resent` and `absent_by_value` each took over 900 seeds. Stories now catch those three, `release_any`, `blind_free` and `no_overflow_read` in a few milliseconds.
+
+The profile `fleet` showed two faults of the test itself. Seed 6101228 was taken for a loop because its 16 shards needed over 30 CPU-seconds, so that limit now applies to each simulated second.
+In seed 6107650, 16 shards that each purged every 3 s were never all at rest, so their memory could not be counted. Such runs now turn purges off before the count.

@@ -73,3 +73,36 @@ was away for three seconds, though it could be repaired: a client now corrects a
 
 **Wrong guess.** That rewriting the directory's words every second would do. A keeper that takes over within that second reads the
 damaged word and never gets to rewrite it, so the words needed checks of their own.
+
+## Any two flipped bits (format 2)
+
+A slot's check was the XOR of its bytes, which one pair of flips in eight passed. It is now a CRC-8. Trying every pair in each structure then found three more holes:
+
+| structure | what passed | now |
+|---|---|---|
+| a segment's column | one pair in 65,536, because its check was a hash | a CRC-16 |
+| the last frame of an open chunk | one flip in its end tag or its size and one elsewhere, which looked like a torn write | repaired: the CRC-32C locates two bits, and the tag may be one bit off |
+| the epoch word | a fenced word with one flip each in the epoch and the revision, because the usual value skipped its check | always checked |
+
+One hole was left. In a patched chunk a bad frame counts as torn unless it can be repaired, and two bits could be located only within 64 KiB.
+
+| option | verdict |
+|---|---|
+| Search the whole frame for the pair | Not built. In 4 MiB, about 260,000 pairs explain one CRC, and each takes a hash of the record to rule out. |
+| Record in a patched entry how many bytes are certain | Not built. A replay publishes frames beyond them, so the hole would only move. |
+| **A CRC for each 64 KiB** | Chosen. The same bytes are summed as before, and a long frame grows by 0.012%. Shorter frames are unchanged. |
+
+## Summing a frame once
+
+A frame is summed by XXH3, which detects, and again by CRC-32C, which locates. One sum that does both would be a CRC-64 behind a non-linear mix. These are the best
+of seven runs on one core, in nanoseconds:
+
+| bytes | copy | XXH3 | CRC-32C | CRC-64 |
+|---|---|---|---|---|
+| 96 | 4 | 10 | 17 | 16 |
+| 1,248 | 17 | 40 | 60 | 59 |
+| 16,384 | 615 | 353 | 481 | 471 |
+
+The CRC-64 would save a put 41 ns and cost a get 19. A tick of the main job has 36 puts and about 170 distinct gets, so it would lose 1.8 µs. Its repairs would also have
+nothing left to confirm them. Dropping the second sum altogether would save 2.2 µs of a tick's 1,000 or more, and a flipped bit in the last log would then cost its key.
+Both sums stay. These are timings of the functions alone; no variant was built into the client.

@@ -1,5 +1,7 @@
 # When etcd goes back
 
+The witnesses below have since been replaced by [a quorum of voters](quorum-of-voters.md), which closes the case that remained.
+
 **Problem.** etcd is the one place where keepers agree, and an operator may restore it from an old copy while they run. A
 keeper that goes on from the old view fails over to a standby that was dropped long ago, and a key has two histories. The
 runbook used to say "stop the keepers first". Two of a million seeds failed this way. Runs of the `changes` profile alone,
@@ -14,7 +16,7 @@ and went on with a server that this copy of etcd never heard of" look the same, 
 | Every epoch needs a majority of the group | Not built. A shard would stop with half its group out, where it now serves on two servers. |
 | Wait while a copy and more than `m` *racks* are unheard, in every claim | The real-process test of two killed servers failed: lost keys timed out and were not reported as lost. |
 | **The same, but only for a keeper that is new to the shard or has been away** | Chosen. 2 histories split in 192,000 seeds of `changes`, by other routes. |
-| **Also: whoever sees the loss marks etcd, and keepers then wait for every silent copy** | Chosen. See [the results](../docs/simulator.md#results). |
+| **Also: whoever sees the loss marks etcd, and keepers then wait for every silent copy** | Chosen. See [the results](runs-of-release-0.1.md#the-simulator). |
 
 The third row failed because a large loss made keepers swap shards: the first to notice took itself for cut off. It now
 gives the others half a second.

@@ -18,7 +18,7 @@ setting to the spec, where every shard and every later keeper finds it. It does 
 
 ## The moves were the longest waits
 
-The method is that of `docs/scale.md`. Each row is one run, but for the first and last. The row without turns was never a commit: it is d8bdc0e with
+The method is that of [scale.md](scale.md#the-runs). Each row is one run, but for the first and last. The row without turns was never a commit: it is d8bdc0e with
 `can_wait` always false.
 
 | build | longest wait while spreading | after the kill |

@@ -101,3 +101,9 @@ Nothing in the library changed. `one-get-spin` now also times the echo of two se
 
 With more servers fewer records lie on the home, so the median will be somewhat higher: eight were not measured. And where spinning processes outnumber the free
 cores, a get takes milliseconds.
+
+## Removed in 0.2.0
+
+The copy of the index was deleted, with `cold_gets`; both are in `7f6d071`. It never switched on at the size that Tessera is meant for,
+where it would need 45 GB in each client. It cost 300 lines, and it forced a record read to accept an address that came from no slot.
+The price is that a lone get of a new key, among a million, takes 2 round trips again where it took 1.02.

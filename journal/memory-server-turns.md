@@ -4,7 +4,8 @@
 that no cache holds. A fleet's server also has 1,800 connections, so buffers of their own would always be cold.
 
 **Choice.** All sessions share one input and one output buffer, and keep only what is left over. A turn is one `recv` and one
-`send`. A cursor runs 16 verbs ahead and prefetches up to 2 KiB of each. READs of 8 KiB or more are sent from the region.
+`send`. A cursor runs 16 verbs ahead and prefetches up to 2 KiB of each. READs of 8 KiB or more were sent from the region, until
+[threads](server-threads.md) made that unsafe. Each thread now has the two buffers.
 
 **Numbers.** Microseconds of server CPU for a message, from one blocking client on loopback, at random addresses in a 1 GiB region
 with huge pages, on a shared AMD EPYC virtual machine. Each cell has two runs. The same binary varies by up to 20%, so only the

@@ -15,7 +15,8 @@ parity (3+1 for 4+1 is 1.33 against 1.25), so the cleaner rewrites it once the s
 columns.
 
 **What remains.** A record larger than the narrow segment at first still doubled columns. That could lose it, so it now waits
-in the log, and the shard's writes stop when the log is full. Extents are sized so that this takes more than `m` servers down, unless the group has no spare server and its servers are under 2 GiB. Old segments that have lost a column stay degraded until there is a server for it.
+in the log, and folding passes over its chunk. Seven such records could still fill the log and stop every write, so frames longer than an extent now keep out of its first quarter. Refusing them while the group is narrow
+would have failed even a single one. Extents are sized so that this takes more than `m` servers down, unless the group has no spare server and its servers are under 2 GiB. Old segments that have lost a column stay degraded until there is a server for it.
 
 **Wrong guess.** That rebuilding onto a server that already has a column does no harm. For `m = 1` it gains nothing, and it
 forgets a block that may only be paused.

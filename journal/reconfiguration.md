@@ -8,7 +8,7 @@ not cover.
 |---|---|---|---|
 | Bytes that arrive after the log was read | Record each chunk's length where a successor finds it. | Cut the owners of open chunks first, so that none arrive. | Clients reconnect to the heir, during the lease wait. |
 | A new standby's log | Starts empty, and old chunks are folded first. | Is given the whole log before the epoch is active. | A lost standby pauses its shards for that copy. |
-| The paused home wakes after its heir has crashed | Merge two checkpoints and two logs. | Nothing is folded until the new standby has its index. So any retired index, and the current log, hold everything. | The log must absorb writes while the index is copied. |
+| The paused home wakes after its heir has crashed | Merge two checkpoints and two logs. | Until the new standby has its index, a fold leaves [a note in the log](keeper-lanes.md#folding-while-the-index-is-copied). So any retired index, and the current log, hold everything. | The log must hold those notes while the index is copied. |
 | The heir fails during its replay | Not covered. | A commit before the replay is the point of no return. Until then the old home can resume. | One more etcd write. |
 | A paused block server returns | It is emptied, and joins afresh. | It is marked up again, with whatever has not been rebuilt yet. | None. |
 

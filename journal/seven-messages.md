@@ -22,7 +22,8 @@ seven: the home; then the standby, as one of the six, and four more; then the ho
 The second need also rules out eight messages. A standby that held data would be asked for about two keys in round 2 of
 nearly every tick, and then for the log in round 3.
 
-**Measured.** `seven-messages.patch` applies to 310909f. It sends the seven-message pattern and leaves out both safeguards, so
+**Measured.** The patch is in commit 2d4f089, as `journal/seven-messages.patch`, and applies to 310909f.
+It sends the seven-message pattern and leaves out both safeguards, so
 it is an upper bound and was never on main. Its first form lost 35 and 68 keys in two runs, to equal fingerprints, which shows
 that the check of the key is needed. Both builds and Valkey ran at the same time on ten cores of a busy machine.
 

@@ -1,7 +1,10 @@
 /* The C interface of the Tessera client. tessera.hpp wraps it for C++.
  *
  * One thread at a time may use a client. Requests that are in flight together are concurrent: the store
- * may apply them in any order, except that one client's writes to one key keep their order. */
+ * may apply them in any order, except that one client's single-key writes to one key keep their order.
+ *
+ * Structures grow only at their ends, and the caller always tells the library how large its own are. So a
+ * program keeps running when the library is upgraded. */
 #ifndef TESSERA_TESSERA_H
 #define TESSERA_TESSERA_H
 
@@ -17,6 +20,12 @@ extern "C" {
 #define TESSERA_MAX_KEY_BYTES 1024
 #define TESSERA_MAX_VALUE_BYTES 4194304
 #define TESSERA_MAX_REQUEST_ID_BYTES 256
+#define TESSERA_MAX_TRANSACTION_KEYS 16384
+#define TESSERA_MAX_TRANSACTION_KEY_BYTES 1048576 /* All of a transaction's keys together. */
+#define TESSERA_MAX_GROUP_NAME_BYTES 1000
+#define TESSERA_MAX_GROUP_LIST_BYTES 1048576 /* The names of a group's keys, with 4 more bytes for each. */
+/* A group's list is stored under this, followed by the group's name. Do not write such keys. */
+#define TESSERA_GROUP_PREFIX "tessera:group:"
 
 /* How a request ended. For a write, TESSERA_OK means applied and TESSERA_UNKNOWN means that it may have
  * been applied, or may still be. Every other status means that it was not applied and never will be. */
@@ -43,8 +52,20 @@ typedef enum tessera_op {
   TESSERA_SCAN = 6,      /* One page of keys that start with `key`, from `cursor`. */
   /* Returns the key's version, and gives an absent key one, which any write to the key ends. For that it
    * stores a mark, which lasts until the request's expiry, unless an earlier mark is still there. */
-  TESSERA_MARK = 7
+  TESSERA_MARK = 7,
+  /* Carries out `steps`, on several keys, all at one instant or not at all. */
+  TESSERA_TRANSACTION = 8,
+  /* Takes, renews or releases a lease, which lasts for TESSERA_EXPIRY_AFTER. With a `delta` of 0 it takes it
+   * for the owner that `value` names, unless another holds it. Otherwise `delta` is the token of a lease to
+   * renew, or to release if the expiry is 0. The result's `counter` is the token, which rises with each new
+   * holder, and `expires_at_ms` is when the lease lapses. */
+  TESSERA_LEASE = 9,
+  /* Deletes every key of `group`, and returns how many in `counter`. After TESSERA_UNKNOWN, repeat it. */
+  TESSERA_ERASE_GROUP = 10
 } tessera_op;
+
+/* What kind of value a key holds. The store keeps this beside the bytes, and never looks inside them. */
+typedef enum tessera_type { TESSERA_STRING = 0, TESSERA_HASH = 1, TESSERA_SET = 2 } tessera_type;
 
 typedef enum tessera_condition {
   TESSERA_ALWAYS = 0,
@@ -75,7 +96,8 @@ typedef struct tessera_version {
 
 typedef enum tessera_action { TESSERA_KEEP = 0, TESSERA_WRITE = 1, TESSERA_REMOVE = 2 } tessera_action;
 
-/* What an update function is shown, and where it leaves the new value and expiry. */
+/* What an update or a transaction shows its function of one key, and where that leaves the new value, type
+ * and expiry. */
 typedef struct tessera_item {
   int present;
   tessera_bytes
@@ -84,11 +106,20 @@ typedef struct tessera_item {
   /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
    * with it. */
   tessera_version version;
+  uint32_t type;     /* A tessera_type. */
+  uint32_t action;   /* Only in a transaction: the tessera_action for this key. It starts as TESSERA_KEEP. */
+  tessera_bytes key; /* Only in a transaction. */
 } tessera_item;
 
 /* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs
  * again after each conflict. Only its last run counts. */
 typedef tessera_action (*tessera_update_fn)(void* context, tessera_item* item);
+
+/* Is shown a transaction's keys, in the order of its steps, and sets the `action` of those that it changes.
+ * It returns TESSERA_WRITE to commit, or TESSERA_KEEP to end the transaction as TESSERA_CONFLICT. It runs
+ * where an update function does, and again after each conflict. Only its last run counts, and only that run
+ * is sure to have seen the keys as they were at one instant. */
+typedef tessera_action (*tessera_transaction_fn)(void* context, tessera_item* const* items, size_t count);
 
 /* Zero it, set `size` to its sizeof, and fill in what the operation needs. Submitting copies the bytes. */
 typedef struct tessera_request {
@@ -116,12 +147,36 @@ typedef struct tessera_request {
    * key may get a version too: it matches no condition, and if two gets return the same one, no get could
    * have found the key between them. */
   uint32_t if_changed;
+  uint32_t type; /* The tessera_type of a put's value. */
+  /* A transaction ends as TESSERA_CONFLICT where it would otherwise wait for another, or start again. It is
+   * off by default because the caller must then retry. Set it if the caller can split a transaction that
+   * meets others, as the gateway does. See journal/gateway-order.md. */
+  uint32_t one_try;
+  /* A transaction's steps, each on a different key. A step is a get, put, delete, increment or expire, with
+   * any condition and no request id. A get with a condition only checks its key, and returns no value. If
+   * any condition is false the transaction ends as TESSERA_CONFLICT. Steps that only get are a snapshot. The
+   * first step's key remembers the transaction's request id, so a retry must keep that key first. */
+  const struct tessera_request* steps;
+  size_t step_count;
+  /* If this is set, every step must be a plain get, and the function decides what to write. It is passed
+   * `update_context`. */
+  tessera_transaction_fn transaction;
+  /* The name of a group of keys. A put, an increment, or a transaction without a function adds the keys that
+   * it puts or increments to the group, and is then a transaction. A scan reads only the group's keys. */
+  tessera_bytes group;
 } tessera_request;
 
+/* One key of a scan, or one step of a transaction. */
 typedef struct tessera_entry {
   tessera_bytes key;
-  tessera_bytes value;
+  tessera_bytes value; /* What a scan or a get step read. */
   int64_t expires_at_ms;
+  uint32_t type; /* A tessera_type. */
+  /* Of a step: TESSERA_OK, or TESSERA_ABSENT if a get, delete or expire found no value. When a transaction
+   * is not applied because of one step, that step alone has the transaction's status. */
+  uint32_t status;
+  tessera_version version; /* Of the value that a step read or wrote. */
+  int64_t counter;         /* After an increment step. */
 } tessera_entry;
 
 /* Its pointers are valid until the next tessera_poll or tessera_close on the client. */
@@ -134,21 +189,43 @@ typedef struct tessera_result {
   int64_t expires_at_ms;   /* Of that value: Unix time, or 0 for never. */
   int64_t counter;         /* After an increment. */
   uint64_t cursor;         /* Where a scan goes on, or 0 at its end. A page may be empty before that. */
+  /* A scan's keys, or a transaction's steps in their order. A transaction that is `repeated` has none. */
   const tessera_entry* entries;
   size_t entry_count;
   const char* message; /* The cause of a failure. Never null. */
+  uint32_t type;       /* The tessera_type of a get's value. */
+  uint32_t reserved;
 } tessera_result;
 
 /* Zero it and set `size`. A zero field takes its value from the configuration file. */
 typedef struct tessera_options {
   uint32_t size;
   uint32_t timeout_ms;
-  const char* config_path;   /* Null reads the TESSERA_CONFIG environment variable. */
-  int64_t value_cache_bytes; /* Negative turns the cache off. */
+  const char* config_path; /* Null reads the TESSERA_CONFIG environment variable. */
+  /* Keeps this many bytes of values, so that an unchanged one is checked but not sent again. Negative turns
+   * the cache off. It saves 3 to 9 us of a lone get. It is off by default because under 3% of a game's
+   * requests hit it, while it adds 70% to the client's CPU time. Turn it on for large values that are read
+   * often and seldom written. See journal/switches.md, also for the next three switches. */
+  int64_t value_cache_bytes;
   uint32_t max_in_flight;
-  uint32_t io_thread;       /* Makes progress between polls, on a thread of its own. */
-  uint32_t spin;            /* Waits in tessera_poll without sleeping. */
-  int64_t index_copy_bytes; /* Negative keeps no copy of the index. */
+  /* Makes progress between polls, on a thread of its own, so that a request ends by the next tick and not
+   * after several. It is off by default because it doubles the client's CPU time and the latency of a lone
+   * get. Turn it on if the program can poll only once a tick, and cannot watch tessera_fd. */
+  uint32_t io_thread;
+  /* Waits in tessera_poll without sleeping, which takes a lone get from about 85 us to 30, or to 15 if the
+   * servers spin too. It is off by default because it keeps a core busy, and starves other processes where
+   * cores are short. Turn it on for a latency-bound client that has a core of its own. */
+  uint32_t spin;
+  int64_t index_copy_bytes; /* Ignored. */
+  /* tessera_open only reads the configuration. The client connects as it is polled, and keeps trying.
+   * Requests may be submitted at once, and wait for that until their deadlines. It is off by default
+   * because a wrong address or secret then shows only in tessera_open_status. Turn it on in a program that
+   * must not block, or that may start before the cluster does. */
+  uint32_t open_in_background;
+  uint32_t max_in_flight_mib; /* Bounds the bytes of requests and of answers that the client holds. */
+  /* How long a poll that does not wait may go on reading, while bytes keep coming and no result is ready. */
+  uint32_t poll_budget_us;
+  uint32_t reserved;
 } tessera_options;
 
 #define TESSERA_LATENCY_BUCKETS 32
@@ -164,7 +241,19 @@ typedef struct tessera_stats {
   uint64_t cache_hits, degraded_reads, write_conflicts, view_changes;
   /* Bucket i counts requests that took less than 2^i microseconds, and no less than half that. */
   uint64_t read_latency[TESSERA_LATENCY_BUCKETS], write_latency[TESSERA_LATENCY_BUCKETS];
+  uint64_t timeout_ms; /* The deadline of a request that names none. */
 } tessera_stats;
+
+/* How a poll goes about its work. The three sizes are the caller's sizeof of each structure. */
+typedef struct tessera_poll_options {
+  uint32_t size;
+  uint32_t result_size;
+  uint32_t entry_size;
+  uint32_t reserved;
+  /* How long to wait for the first result. 0 never blocks, and a negative number waits for as long as
+   * anything is in flight. */
+  int64_t wait_us;
+} tessera_poll_options;
 
 typedef struct tessera_client tessera_client;
 
@@ -172,7 +261,16 @@ typedef struct tessera_client tessera_client;
 TESSERA_API tessera_status tessera_open(const tessera_options* options, tessera_client** client, char* error,
                                         size_t error_size);
 
-/* Writes that are still in flight end as unknown, unreported. */
+/* TESSERA_OK once the client has connected, and TESSERA_BUSY during its first attempt. Any other status says
+ * why the latest attempt failed, with the cause in tessera_last_error. */
+TESSERA_API tessera_status tessera_open_status(tessera_client* client);
+
+/* Waits until every submitted request has ended, but at most `timeout_us` unless that is negative. Returns
+ * how many have not. Later polls return the results, and those of the previous poll are no longer valid. */
+TESSERA_API size_t tessera_flush(tessera_client* client, int64_t timeout_us);
+
+/* Writes that are still in flight end as unknown, unreported. Flush and poll first to learn their outcomes.
+ */
 TESSERA_API void tessera_close(tessera_client* client);
 
 /* Queues a request, which the next poll sends. Never blocks. TESSERA_OK promises exactly one result. Any
@@ -180,15 +278,27 @@ TESSERA_API void tessera_close(tessera_client* client);
 TESSERA_API tessera_status tessera_submit(tessera_client* client, const tessera_request* request);
 TESSERA_API const char* tessera_last_error(const tessera_client* client);
 
-/* Sends, receives, and returns up to `capacity` results. Waits up to `timeout_us` for the first: 0 never
- * blocks, and a negative one waits for as long as anything is in flight. */
-TESSERA_API size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
-                                int64_t timeout_us);
+/* Sends, receives, and returns up to `capacity` results. */
+TESSERA_API size_t tessera_poll_with(tessera_client* client, tessera_result* results, size_t capacity,
+                                     const tessera_poll_options* options);
+
+/* The usual poll, where `timeout_us` is the options' `wait_us`. A binding that loads the library at run time
+ * must call tessera_poll_with: the exported symbol of this name returns the structures of version 0.1. */
+static inline size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
+                                  int64_t timeout_us) {
+  const tessera_poll_options options = {sizeof options, sizeof(tessera_result), sizeof(tessera_entry), 0,
+                                        timeout_us};
+  return tessera_poll_with(client, results, capacity, &options);
+}
 
 /* For a caller's own event loop: poll when this descriptor is readable, after submitting, and when
  * tessera_poll_due_us has passed (-1 is never). */
 TESSERA_API int tessera_fd(const tessera_client* client);
 TESSERA_API int64_t tessera_poll_due_us(const tessera_client* client);
+
+/* The cluster's Unix time, by which keys expire. It is the median of several machines' clocks, so use it in
+ * place of this machine's clock to compute an expiry or a time to live. It never blocks. */
+TESSERA_API int64_t tessera_time_ms(tessera_client* client);
 
 TESSERA_API void tessera_get_stats(const tessera_client* client, tessera_stats* stats);
 TESSERA_API const char* tessera_status_name(tessera_status status);

@@ -26,7 +26,7 @@ inline bool operator!=(tessera_version a, tessera_version b) { return !(a == b);
 // The inner namespace keeps these classes' symbols apart from those of the store's own, and of later
 // versions.
 namespace tessera {
-inline namespace v1 {
+inline namespace v2 {
 
 // How a write ended. There is no conversion to bool, which would hide the third case.
 enum class [[nodiscard]] Outcome : std::uint8_t {
@@ -72,12 +72,42 @@ class Request {
   static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
     return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
   }
+  // The result's `counter` is the lease's token. `owner` must differ from that of every other process.
+  static Request acquire_lease(std::string_view key, std::string_view owner, std::chrono::milliseconds life) {
+    return Request(TESSERA_LEASE, key).set(&tessera_request::value, c_bytes(owner)).expire_after(life);
+  }
+  static Request renew_lease(std::string_view key, std::int64_t token, std::chrono::milliseconds life) {
+    return Request(TESSERA_LEASE, key).set(&tessera_request::delta, token).expire_after(life);
+  }
+  static Request release_lease(std::string_view key, std::int64_t token) {
+    return renew_lease(key, token, std::chrono::milliseconds{0});
+  }
+  static Request erase_group(std::string_view group) { return Request(TESSERA_ERASE_GROUP, {}).group(group); }
+  // The steps are carried out all at one instant, or not at all.
+  static Request transaction(const std::vector<Request>& steps) {
+    static_assert(sizeof(Request) == sizeof(tessera_request));
+    return Request(TESSERA_TRANSACTION, {})
+        .set(&tessera_request::steps, steps.empty() ? nullptr : &steps.front().raw_)
+        .set(&tessera_request::step_count, steps.size());
+  }
+  // The steps are gets, which name the keys that the function is shown.
+  static Request transaction(const std::vector<Request>& steps, tessera_transaction_fn function,
+                             void* context) {
+    return transaction(steps)
+        .set(&tessera_request::transaction, function)
+        .set(&tessera_request::update_context, context);
+  }
 
   Request& tag(std::uint64_t tag) { return set(&tessera_request::tag, tag); }
   Request& request_id(std::string_view id) { return set(&tessera_request::request_id, c_bytes(id)); }
   Request& timeout(std::chrono::milliseconds limit) {
     return set(&tessera_request::timeout_ms, std::clamp<std::int64_t>(limit.count(), 1, UINT32_MAX));
   }
+
+  Request& type(std::uint32_t type) { return set(&tessera_request::type, type); }
+
+  Request& group(std::string_view name) { return set(&tessera_request::group, c_bytes(name)); }
+  Request& one_try() { return set(&tessera_request::one_try, true); }
 
   Request& if_absent() { return set(&tessera_request::condition, TESSERA_IF_ABSENT); }
   Request& if_present() { return set(&tessera_request::condition, TESSERA_IF_PRESENT); }
@@ -135,11 +165,19 @@ class Results {
   std::size_t count_;
 };
 
-struct ScanEntry {
+// One key of a scan, or one step of a transaction: a tessera_entry that owns its bytes.
+struct Entry {
   std::string key;
   std::string value;
   std::int64_t expires_at_ms = 0;
+  std::uint32_t type = TESSERA_STRING;
+  tessera_status status = TESSERA_OK;
+  tessera_version version{};
+  std::int64_t counter = 0;
+
+  bool found() const { return status == TESSERA_OK; }
 };
+using ScanEntry = Entry;
 
 // The answer to a blocking call: a tessera_result that owns its bytes.
 struct [[nodiscard]] Answer {
@@ -150,8 +188,9 @@ struct [[nodiscard]] Answer {
   std::int64_t expires_at_ms = 0;
   std::int64_t counter = 0;
   std::uint64_t cursor = 0;
-  std::vector<ScanEntry> entries;
+  std::vector<Entry> entries;
   std::string message;
+  std::uint32_t type = TESSERA_STRING;
 
   Answer() = default;
   explicit Answer(const tessera_result& result)
@@ -162,12 +201,14 @@ struct [[nodiscard]] Answer {
         expires_at_ms(result.expires_at_ms),
         counter(result.counter),
         cursor(result.cursor),
-        message(result.message) {
+        message(result.message),
+        type(result.type) {
     entries.reserve(result.entry_count);
     for (std::size_t i = 0; i < result.entry_count; ++i) {
       const tessera_entry& entry = result.entries[i];
-      entries.push_back(
-          {std::string(view_of(entry.key)), std::string(view_of(entry.value)), entry.expires_at_ms});
+      entries.push_back({std::string(view_of(entry.key)), std::string(view_of(entry.value)),
+                         entry.expires_at_ms, entry.type, static_cast<tessera_status>(entry.status),
+                         entry.version, entry.counter});
     }
   }
 
@@ -179,19 +220,33 @@ struct [[nodiscard]] Answer {
 
 struct [[nodiscard]] TimeToLive {
   tessera_status status = TESSERA_UNAVAILABLE;
-  // By this machine's clock. Empty unless the key is there and has an expiry.
+  // Empty unless the key is there and has an expiry.
   std::optional<std::chrono::milliseconds> left;
 };
 
-// What Client::update shows its function, which may change `value` and `expires_at_ms`.
+// What Client::update and Client::transact show their functions of one key. A function may change `value`,
+// `expires_at_ms` and `type`.
 struct Item {
   bool present = false;
   std::string value;
   std::int64_t expires_at_ms = 0;  // Unix time, or 0 for never.
   tessera_version version{};
+  std::uint32_t type = TESSERA_STRING;
+
+  // In a transaction, a key that the function leaves as it was is only checked. These two also create a key
+  // with an empty value, and delete one.
+  void set(std::string new_value) {
+    present = true;
+    value = std::move(new_value);
+  }
+  void remove() {
+    present = false;
+    value.clear();
+  }
 };
 
 // A zero or empty field takes its value from the configuration file.
+// tessera_options in tessera.h says what each switch gains, why it is off, and when to turn it on.
 struct ClientOptions {
   std::string config_path;  // Empty reads the TESSERA_CONFIG environment variable.
   std::chrono::milliseconds timeout{0};
@@ -199,7 +254,10 @@ struct ClientOptions {
   std::uint32_t max_in_flight = 0;
   bool io_thread = false;             // Makes progress between polls, on a thread of its own.
   bool spin = false;                  // Waits without sleeping.
-  std::int64_t index_copy_bytes = 0;  // Negative keeps no copy of the index.
+  std::int64_t index_copy_bytes = 0;  // Ignored.
+  bool open_in_background = false;    // The client connects as it is polled. Requests wait for that.
+  std::uint32_t max_in_flight_mib = 0;
+  std::uint32_t poll_budget_us = 0;
 };
 
 namespace internal {
@@ -208,8 +266,10 @@ namespace internal {
 class HeldResult {
  public:
   explicit HeldResult(const tessera_result& result) : raw_(result), copy_(std::make_unique<Answer>(result)) {
-    for (const ScanEntry& entry : copy_->entries) {
-      entries_.push_back({c_bytes(entry.key), c_bytes(entry.value), entry.expires_at_ms});
+    entries_.assign(result.entries, result.entries + result.entry_count);
+    for (std::size_t i = 0; i < entries_.size(); ++i) {
+      entries_[i].key = c_bytes(copy_->entries[i].key);
+      entries_[i].value = c_bytes(copy_->entries[i].value);
     }
     raw_.value = c_bytes(copy_->value);
     raw_.entries = entries_.data();
@@ -224,33 +284,134 @@ class HeldResult {
   std::vector<tessera_entry> entries_;
 };
 
-// Adapts a C++ function to tessera_update_fn, and keeps its exceptions out of the library.
+// A get of each key in a range. It copies the keys, because a range may make them one at a time.
+class Gets {
+ public:
+  template <class Keys>
+  explicit Gets(const Keys& keys) {
+    std::vector<std::size_t> sizes;
+    for (const auto& key : keys) {
+      sizes.push_back(std::string_view(key).size());
+      bytes_ += std::string_view(key);
+    }
+    requests_.reserve(sizes.size());
+    std::string_view rest = bytes_;
+    for (const std::size_t size : sizes) {
+      requests_.push_back(Request::get(rest.substr(0, size)));
+      rest.remove_prefix(size);
+    }
+  }
+  Gets(const Gets&) = delete;
+  Gets& operator=(const Gets&) = delete;
+
+  const std::vector<Request>& requests() const { return requests_; }
+
+ private:
+  std::string bytes_;
+  std::vector<Request> requests_;
+};
+
+// Holds an exception until it is safe to throw.
+class Caught {
+ public:
+  template <class Action>
+  void run(Action action) noexcept {
+#ifdef __cpp_exceptions
+    try {
+      action();
+    } catch (...) {
+      thrown_ = std::current_exception();
+    }
+#else
+    action();
+#endif
+  }
+
+  void rethrow() const {
+    if (thrown_) std::rethrow_exception(thrown_);
+  }
+
+ private:
+  std::exception_ptr thrown_;
+};
+
+// Keeps a function's exceptions out of the library, where a run that throws counts as TESSERA_KEEP.
+class LastRun {
+ public:
+  template <class Run>
+  tessera_action run(Run function) noexcept {
+    tessera_action action = TESSERA_KEEP;
+    caught_ = {};
+    caught_.run([&] { action = function(); });
+    return action;
+  }
+
+  // A throw tells the caller that nothing was written. So it stands only if the request ended on that run's
+  // refusal, and not if the request id turned out to be spent, or the outcome is unknown.
+  Answer conclude(Answer answer) const {
+    if (answer.status == TESSERA_CONFLICT) caught_.rethrow();
+    return answer;
+  }
+
+ private:
+  Caught caught_;
+};
+
+inline Item item_of(const tessera_item& raw) {
+  return {raw.present != 0, std::string(view_of(raw.value)), raw.expires_at_ms, raw.version, raw.type};
+}
+
+inline void point_at(const Item& item, tessera_item& raw) {
+  raw.value = c_bytes(item.value);
+  raw.expires_at_ms = item.expires_at_ms;
+  raw.type = item.type;
+}
+
+// Adapts a C++ function to tessera_update_fn.
 template <class Function>
 struct Updater {
   Function& function;
   Item item;
-  std::exception_ptr thrown;
-
-  tessera_action run(tessera_item& raw) {
-    item = {raw.present != 0, std::string(view_of(raw.value)), raw.expires_at_ms, raw.version};
-    const tessera_action action = function(item);
-    raw.value = c_bytes(item.value);
-    raw.expires_at_ms = item.expires_at_ms;
-    return action;
-  }
+  LastRun last_run;
 
   static tessera_action call(void* context, tessera_item* raw) noexcept {
     auto& self = *static_cast<Updater*>(context);
-#ifdef __cpp_exceptions
-    try {
-      return self.run(*raw);
-    } catch (...) {
-      self.thrown = std::current_exception();
-      return TESSERA_KEEP;
-    }
-#else
-    return self.run(*raw);
-#endif
+    return self.last_run.run([&] {
+      self.item = item_of(*raw);
+      const tessera_action action = self.function(self.item);
+      point_at(self.item, *raw);
+      return action;
+    });
+  }
+};
+
+inline tessera_action change_between(const tessera_item& before, const Item& after) {
+  if (!after.present && after.value.empty()) return before.present != 0 ? TESSERA_REMOVE : TESSERA_KEEP;
+  if (!after.present && before.present != 0) return TESSERA_REMOVE;
+  const bool same = before.present != 0 && after.value == view_of(before.value) &&
+                    after.expires_at_ms == before.expires_at_ms && after.type == before.type;
+  return same ? TESSERA_KEEP : TESSERA_WRITE;
+}
+
+// Adapts a C++ function to tessera_transaction_fn.
+template <class Function>
+struct Transactor {
+  Function& function;
+  std::vector<Item> items;
+  LastRun last_run;
+
+  static tessera_action call(void* context, tessera_item* const* raw, std::size_t count) noexcept {
+    auto& self = *static_cast<Transactor*>(context);
+    return self.last_run.run([&] {
+      self.items.clear();
+      for (std::size_t i = 0; i < count; ++i) self.items.push_back(item_of(*raw[i]));
+      const tessera_action action = self.function(self.items);
+      for (std::size_t i = 0; i < count; ++i) {
+        raw[i]->action = change_between(*raw[i], self.items.at(i));
+        point_at(self.items[i], *raw[i]);
+      }
+      return action;
+    });
   }
 };
 
@@ -270,9 +431,12 @@ class Client {
     raw.config_path = options.config_path.empty() ? nullptr : options.config_path.c_str();
     raw.value_cache_bytes = options.value_cache_bytes;
     raw.max_in_flight = options.max_in_flight;
+    raw.max_in_flight_mib = options.max_in_flight_mib;
+    raw.poll_budget_us = options.poll_budget_us;
     raw.io_thread = options.io_thread ? 1 : 0;
     raw.spin = options.spin ? 1 : 0;
     raw.index_copy_bytes = options.index_copy_bytes;
+    raw.open_in_background = options.open_in_background ? 1 : 0;
     std::array<char, 1024> error{};
     tessera_client* opened = nullptr;
     open_status_ = tessera_open(&raw, &opened, error.data(), error.size());
@@ -284,7 +448,8 @@ class Client {
   }
 
   bool is_open() const { return handle_ != nullptr; }
-  tessera_status open_status() const { return open_status_; }
+  // After an open in the background, this is TESSERA_BUSY at first, and then tells of the latest attempt.
+  tessera_status open_status() const { return handle_ ? tessera_open_status(handle_.get()) : open_status_; }
   // Why the client did not open, or why the last submit was refused.
   const char* last_error() const {
     return handle_ && own_error_.empty() ? tessera_last_error(handle_.get()) : own_error_.c_str();
@@ -314,6 +479,12 @@ class Client {
     return {batch_.data(), lent_.size() + fresh};
   }
 
+  // Waits at most `limit` for every submitted request to end, and returns how many have not. Later polls
+  // return their results.
+  std::size_t flush(std::chrono::microseconds limit) {
+    return handle_ ? tessera_flush(handle_.get(), limit.count()) : 0;
+  }
+
   // For a caller's own event loop: poll when fd() is readable, after submitting, and when poll_due() has
   // passed.
   int fd() const { return handle_ ? tessera_fd(handle_.get()) : -1; }
@@ -323,6 +494,9 @@ class Client {
     if (due_us < 0) return std::nullopt;
     return std::chrono::microseconds{due_us};
   }
+
+  // The cluster's Unix time, by which keys expire.
+  std::int64_t time_ms() const { return handle_ ? tessera_time_ms(handle_.get()) : 0; }
 
   tessera_stats stats() const {
     tessera_stats stats{};
@@ -352,10 +526,7 @@ class Client {
   // `keys` is any range of strings. Each key is read at a moment of its own.
   template <class Keys = std::vector<std::string_view>>
   std::vector<Answer> multi_get(const Keys& keys) {
-    std::vector<Request> requests;
-    requests.reserve(std::size(keys));
-    for (const auto& key : keys) requests.push_back(Request::get(key));
-    return call_all(requests);
+    return call_all(internal::Gets(keys).requests());
   }
 
   Answer put(std::string_view key, std::string_view value) { return call(Request::put(key, value)); }
@@ -385,34 +556,107 @@ class Client {
     using std::chrono::milliseconds;
     const Answer read = get(key);
     if (!read.found() || read.expires_at_ms == 0) return {read.status, std::nullopt};
-    const auto now = std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch());
-    return {read.status, std::max(milliseconds{read.expires_at_ms} - now, milliseconds{0})};
+    return {read.status, std::max(milliseconds{read.expires_at_ms - time_ms()}, milliseconds{0})};
+  }
+
+  // The token is in `counter`. If another holds the lease, the status is TESSERA_CONFLICT.
+  Answer acquire_lease(std::string_view key, std::string_view owner, std::chrono::milliseconds life) {
+    return call(Request::acquire_lease(key, owner, life));
+  }
+  Answer renew_lease(std::string_view key, std::int64_t token, std::chrono::milliseconds life) {
+    return call(Request::renew_lease(key, token, life));
+  }
+  Answer release_lease(std::string_view key, std::int64_t token) {
+    return call(Request::release_lease(key, token));
   }
 
   // Reads, calls `tessera_action function(Item&)`, and writes, atomically. The function runs again after
-  // each conflict, perhaps on the I/O thread, and must not call the client. If it throws, that run writes
-  // nothing and update throws the same.
+  // each conflict, perhaps on the I/O thread, and must not call the client. Only its last run counts. If that
+  // throws, nothing is written and update throws the same.
   template <class Function>
   Answer update(std::string_view key, Function function, std::string_view request_id = {}) {
     internal::Updater<Function> updater{function, {}, {}};
-    Answer answer = call(Request::update(key, &updater.call, &updater).request_id(request_id));
-    if (updater.thrown) std::rethrow_exception(updater.thrown);
-    return answer;
+    return updater.last_run.conclude(
+        call(Request::update(key, &updater.call, &updater).request_id(request_id)));
+  }
+
+  // Carries out the steps, each on a different key, all at one instant or not at all. The answer has an
+  // entry for each. The first step's key remembers the request id.
+  Answer commit(const std::vector<Request>& steps, std::string_view request_id = {}) {
+    return call(Request::transaction(steps).request_id(request_id));
+  }
+
+  // Reads the keys as they were at one instant. The answer has an entry for each.
+  template <class Keys = std::vector<std::string_view>>
+  Answer snapshot(const Keys& keys) {
+    return commit(internal::Gets(keys).requests());
+  }
+
+  // Like update, for several keys. `tessera_action function(std::vector<Item>&)` is shown them in their
+  // order, and returns TESSERA_WRITE to commit its changes or TESSERA_KEEP to refuse.
+  template <class Function, class Keys = std::vector<std::string_view>>
+  Answer transact(const Keys& keys, Function function, std::string_view request_id = {}) {
+    internal::Transactor<Function> transactor{function, {}, {}};
+    return transactor.last_run.conclude(
+        call(Request::transaction(internal::Gets(keys).requests(), &transactor.call, &transactor)
+                 .request_id(request_id)));
   }
 
   // Calls `visit(const ScanEntry&)`, which may use the client, for the keys that start with `prefix`, in no
   // order. A key that is there throughout is visited at least once. Stops at the first page that fails.
   template <class Visit>
   Answer scan(std::string_view prefix, Visit visit, bool with_values = false) {
-    for (std::uint64_t cursor = 0;;) {
-      Answer page = call(Request::scan(prefix, cursor).with_values(with_values));
-      for (const ScanEntry& entry : std::exchange(page.entries, {})) visit(entry);
-      if (page.status != TESSERA_OK || page.cursor == 0) return page;
-      cursor = page.cursor;
-    }
+    return for_each_page(Request::scan(prefix).with_values(with_values), [&](Answer& page) {
+      for (const Entry& entry : std::exchange(page.entries, {})) visit(entry);
+    });
+  }
+
+  // The same for the keys of a group. Its time depends only on the size of the group.
+  template <class Visit>
+  Answer scan_group(std::string_view group, Visit visit, bool with_values = false) {
+    if (group.empty())
+      return erase_group(group);  // Which refuses the name, where a scan would list every key.
+    return for_each_page(Request::scan({}).group(group).with_values(with_values), [&](Answer& page) {
+      for (const Entry& entry : std::exchange(page.entries, {})) visit(entry);
+    });
+  }
+
+  // The number of deleted keys is in `counter`.
+  Answer erase_group(std::string_view group) { return call(Request::erase_group(group)); }
+
+  // Scans the whole store, and deletes the keys that start with `prefix`, each at a moment of its own. Their
+  // number is in `counter`. If it fails after deleting any, the status is TESSERA_UNKNOWN, and it is safe to
+  // repeat.
+  Answer erase_prefix(std::string_view prefix) {
+    std::int64_t erased = 0;
+    Answer end = for_each_page(Request::scan(prefix).count(kErasedAtOnce), [&](Answer& page) {
+      std::vector<Request> erases;
+      erases.reserve(page.entries.size());
+      for (const Entry& entry : page.entries) erases.push_back(Request::erase(entry.key));
+      for (Answer& answer : call_all(erases)) {
+        erased += answer.status == TESSERA_OK ? 1 : 0;
+        if (answer.status > TESSERA_ABSENT && page.status != TESSERA_UNKNOWN) page = std::move(answer);
+      }
+      page.entries.clear();
+    });
+    end.counter = erased;
+    if (end.status != TESSERA_OK && erased > 0) end.status = TESSERA_UNKNOWN;
+    return end;
   }
 
  private:
+  static constexpr std::uint32_t kErasedAtOnce = 2048;
+
+  template <class TakePage>
+  Answer for_each_page(tessera_request request, TakePage take_page) {
+    for (;;) {
+      Answer page = call(request);
+      take_page(page);
+      if (page.status != TESSERA_OK || page.cursor == 0) return page;
+      request.cursor = page.cursor;
+    }
+  }
+
   static constexpr std::size_t kBatchResults = 256;
 
   struct Close {
@@ -430,16 +674,19 @@ class Client {
             handle_ ? tessera_poll(handle_.get(), batch_.data(), kBatchResults, wait.count()) : 0};
   }
 
+  // It returns or throws only once all of its requests have ended, because they may point at the caller's
+  // stack. A result that cannot be copied for lack of memory becomes a std::bad_alloc.
   template <class RequestAt>
   void call_each(Answer* answers, std::size_t count, RequestAt request_at) {
     std::size_t waiting = 0;
+    internal::Caught caught;
     const auto collect = [&] {
       const Results results = poll_library(kWhileInFlight);
       for (const tessera_result& result : results) {
         if (result.tag <= kMaxTag) {
-          held_.emplace_back(result);
+          caught.run([&] { held_.emplace_back(result); });
         } else {
-          answers[result.tag - kMaxTag - 1] = Answer(result);
+          caught.run([&] { answers[result.tag - kMaxTag - 1] = Answer(result); });
           --waiting;
         }
       }
@@ -454,10 +701,11 @@ class Client {
         ++waiting;
       } else {
         answers[i].status = status;
-        answers[i].message = last_error();
+        caught.run([&] { answers[i].message = last_error(); });
       }
     }
     while (waiting > 0) collect();  // NOLINT(bugprone-infinite-loop): collect lowers it.
+    caught.rethrow();
   }
 
   std::unique_ptr<tessera_client, Close> handle_;
@@ -468,7 +716,7 @@ class Client {
   std::vector<internal::HeldResult> lent_;  // Behind the results of the last poll.
 };
 
-}  // namespace v1
+}  // namespace v2
 }  // namespace tessera
 
 #endif

@@ -1,41 +1,48 @@
 #include "backup/crew.h"
 
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <future>
 #include <iostream>
 
 #include "backup/failure.h"
+#include "net/stop_signals.h"
 
 namespace tessera::backup {
 namespace {
 
-std::atomic<bool> interrupted = false;
-
-// The first signal stops the work in order. A second ends the process.
-void catch_stop_signals() {
-  struct sigaction action{};
-  action.sa_handler = [](int /*signal*/) { interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
-  for (const int signal : {SIGINT, SIGTERM}) ::sigaction(signal, &action, nullptr);
-}
+bool on_terminal() { return ::isatty(STDERR_FILENO) == 1; }
 
 }  // namespace
 
-int64_t unix_ms() {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+void check_interruption() {
+  if (net::stop_requested()) throw Failure(TESSERA_UNAVAILABLE, "interrupted");
 }
 
-Client open_client() {
-  Client client({.timeout = kRequestTimeout, .value_cache_bytes = -1});
-  if (!client.is_open()) throw Failure(client.open_status(), client.last_error());
-  return client;
+std::string time_text(int64_t unix_ms) {
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_ms / 1000), unix_ms % 1000);
+}
+
+Progress::~Progress() {
+  if (!activity_.empty() && on_terminal()) std::cerr << "\x1b[K";
+}
+
+void Progress::show(uint64_t keys, uint64_t bytes) {
+  const Clock::time_point now = Clock::now();
+  if (now < next_line_ || activity_.empty()) return;
+  next_line_ = now + std::chrono::seconds(on_terminal() ? 1 : 5);
+  const auto done = static_cast<double>(bytes);
+  const auto total = static_cast<double>(total_bytes_);
+  const double rate = done / std::chrono::duration<double>(now - started_).count();
+  std::string line =
+      fmt::format("{}: {} keys, {:.0f} MB, {:.0f} MB/s", activity_, keys, done / 1e6, rate / 1e6);
+  if (total > 0 && done > 0)
+    line += fmt::format(", {:.0f}%, {:.0f} s left", 100 * done / total, (total - done) / rate);
+  std::cerr << line << (on_terminal() ? "\x1b[K\r" : "\n");
 }
 
 void Crew::run(unsigned threads, const std::function<void()>& work) {
-  catch_stop_signals();
   std::exception_ptr first_failure;
   std::vector<std::future<void>> running(threads);
   for (std::future<void>& thread : running) {
@@ -47,37 +54,18 @@ void Crew::run(unsigned threads, const std::function<void()>& work) {
       }
     });
   }
-
-  const bool terminal = ::isatty(STDERR_FILENO) == 1;
-  const Clock::time_point started = Clock::now();
-  Clock::time_point next_report = started + std::chrono::seconds(1);
   for (const std::future<void>& thread : running) {
-    while (thread.wait_until(next_report) == std::future_status::timeout) {
-      std::cerr << progress(Clock::now() - started) << (terminal ? "\x1b[K\r" : "\n");
-      next_report = Clock::now() + std::chrono::seconds(terminal ? 1 : 5);
-    }
+    while (thread.wait_for(kRetryAfter) == std::future_status::timeout) progress_.show(keys_, bytes_);
   }
-  if (terminal) std::cerr << "\x1b[K";
   if (first_failure) std::rethrow_exception(first_failure);
-  if (interrupted) throw Failure(TESSERA_UNAVAILABLE, "interrupted");
+  check_interruption();
 }
 
-bool Crew::stopping() const { return failed_ || interrupted; }
+bool Crew::stopping() const { return failed_ || net::stop_requested(); }
 
 void Crew::advance(uint64_t keys, uint64_t bytes) {
   keys_ += keys;
   bytes_ += bytes;
-}
-
-std::string Crew::progress(Clock::duration elapsed) const {
-  const auto done = static_cast<double>(bytes_);
-  const auto total = static_cast<double>(total_bytes_);
-  const double rate = done / std::chrono::duration<double>(elapsed).count();
-  std::string line =
-      fmt::format("{}: {} keys, {:.0f} MB, {:.0f} MB/s", activity_, keys(), done / 1e6, rate / 1e6);
-  if (total > 0 && done > 0)
-    line += fmt::format(", {:.0f}%, {:.0f} s left", 100 * done / total, (total - done) / rate);
-  return line;
 }
 
 }  // namespace tessera::backup

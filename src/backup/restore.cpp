@@ -1,149 +1,140 @@
 #include "backup/restore.h"
 
-#include <deque>
+#include <fmt/format.h>
 
-#include "backup/crew.h"
-#include "backup/failure.h"
+#include <mutex>
+
+#include "admin/room_check.h"
+#include "backup/survey.h"
 
 namespace tessera::backup {
 namespace {
 
-constexpr size_t kBlocksInFlight = 4;
-// More puts than this fall out of the cache between their steps, and cost half as much again.
-constexpr size_t kMaxPutsInFlight = 512;
-constexpr size_t kReadAheadBytes = 2 * kMiB;
-constexpr int kSlotShift = 32;  // A tag is a block's slot, and then the index of an entry.
-// The keeper may still be making room, by cleaning or by growing an index.
-constexpr std::chrono::seconds kPatienceWhenFull{5};
+using Verdict = LostKeys::Verdict;
 
-// One thread's share of a restore.
-class Loader {
- public:
-  Loader(Reader& file, Crew& crew, bool overwrite, Restored& tally)
-      : file_(file), crew_(crew), overwrite_(overwrite), tally_(tally) {}
+bool has_keys(Connection& connection) {
+  bool found = false;
+  visit_records(
+      connection, [](Slot /*slot*/) { return true; },
+      [&](const Record& record) {
+        found = !record.ghost && !record.expired(connection.time_ms());
+        return !found;
+      });
+  return found;
+}
 
-  void run() {
-    while (!crew_.stopping() && refill()) {
-      submit();
-      // Taking every result before sending more keeps the puts in step, so that they share messages.
-      for (Results results = client_.poll(kRetryAfter); !results.empty(); results = client_.poll()) {
-        for (const tessera_result& result : results) take(result);
-      }
-      tally_.written += std::exchange(written_, 0);
-    }
-  }
-
- private:
-  struct Slot {
-    Block block;
-    size_t unfinished = 0;
-  };
-
-  const Entry& entry_of(uint64_t tag) const {
-    return slots_[tag >> kSlotShift].block.entries[low_bits(tag, kSlotShift)];
-  }
-
-  // Returns whether there is anything left to do.
-  bool refill() {
-    for (uint64_t i = 0; i < slots_.size() && held_bytes_ < kReadAheadBytes; ++i) {
-      Slot& slot = slots_[i];
-      if (slot.unfinished == 0 && file_.next(slot.block)) {
-        slot.unfinished = slot.block.entries.size();
-        held_bytes_ += slot.block.bytes.size();
-        for (uint64_t entry = 0; entry < slot.unfinished; ++entry) unsent_.push_back(i << kSlotShift | entry);
-      }
-    }
-    return held_bytes_ > 0;
-  }
-
-  void submit() {
-    if (Clock::now() < resume_at_) return;
-    const int64_t now_ms = unix_ms();
-    for (; !unsent_.empty() && in_flight_ < kMaxPutsInFlight; unsent_.pop_front()) {
-      const uint64_t tag = unsent_.front();
-      const Entry& entry = entry_of(tag);
-      if (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms) {
-        ++tally_.expired;
-        finish(tag);
+void require_room(Connection& connection, Image& image, const RestoreOptions& options) {
+  const ClusterStatus status = connection.loop.run(inspect(connection.loop, connection.cluster.settings()));
+  // The file's size is an upper bound, which nearly always settles it.
+  const uint64_t most_stored = image.bytes() + (image.keys() * kRecordHeaderBytes);
+  if (status.verdict.status != TESSERA_OK ||
+      !find_lack_of_room(status, DataSize{image.keys(), image.bytes(), most_stored}))
+    return;
+  DataSize contents{};
+  const int64_t now_ms = connection.time_ms();
+  for (Block block; image.next(block); check_interruption()) {
+    for (const Entry& entry : block.entries) {
+      const Item& item = image.item_of(entry);
+      if (!options.selection.has(entry.key) || (item.expires_at_ms != 0 && item.expires_at_ms <= now_ms))
         continue;
+      ++contents.keys;
+      contents.live_bytes += entry.key.size() + item.value.size();
+      contents.stored_bytes += Record{.key = entry.key, .value = item.value}.stored_size();
+    }
+  }
+  image.rewind();
+  if (const std::optional<std::string> lack = find_lack_of_room(status, contents))
+    throw Failure(TESSERA_FULL, "the backup does not fit, so nothing was restored: " + *lack);
+}
+
+// A key that was written and deleted after the backup still remembers those writes' ids. They are being
+// rolled back, so a request that is sent again must take effect again.
+void forget_ids_of_absent_keys(Connection& connection, const Selection& selection) {
+  Tally unused;
+  Loader loader(connection.cluster.settings(), unused);
+  const auto keys = std::make_shared<std::deque<std::string>>();
+  std::vector<Loader::Load> loads;
+  visit_records(
+      connection, [](Slot slot) { return slot.annotated() && slot.expires(); },
+      [&](const Record& record) {
+        if (record.ghost && !record.request_ids.empty() && selection.has(record.key))
+          loads.push_back({.key = keys->emplace_back(record.key), .item = {.state = State::kAbsent}});
+        return true;
+      });
+  loader.add(std::move(loads), keys);
+  loader.finish();
+}
+
+void load_image(const ClientSettings& settings, Image& image, const RestoreOptions& options, LostKeys& lost,
+                bool same_cluster, Tally& tally, std::vector<std::string>& older_keys) {
+  std::mutex mutex;
+  Crew crew("restoring", image.bytes());
+  crew.run(options.threads, [&] {
+    Loader loader(settings, tally, [&](Bytes key) {
+      const std::scoped_lock lock(mutex);
+      older_keys.emplace_back(key);
+    });
+    for (auto block = std::make_shared<Block>(); !crew.stopping() && image.next(*block);
+         block = std::make_shared<Block>()) {
+      std::vector<Loader::Load> loads;
+      loads.reserve(block->entries.size());
+      for (const Entry& entry : block->entries) {
+        const Verdict verdict = lost.judge(entry, same_cluster);
+        if (!options.selection.has(entry.key) ||
+            (options.mode == Mode::kOnlyLost && verdict == Verdict::kNotLost))
+          continue;
+        loads.push_back({entry.key, image.item_of(entry), entry.request_ids,
+                         options.mode == Mode::kOverwrite || verdict == Verdict::kOutdated,
+                         verdict == Verdict::kOlder});
       }
-      Request put = Request::put(entry.key, entry.value).tag(tag);
-      if (entry.expires_at_ms != 0) put.expire_at(entry.expires_at_ms);
-      if (!overwrite_) put.if_absent();
-      const tessera_status status = client_.submit(put);
-      if (status == TESSERA_BUSY) return;
-      if (status != TESSERA_OK) throw Failure(status, client_.last_error());
-      ++in_flight_;
+      crew.advance(loads.size(), block->bytes.size());
+      loader.add(std::move(loads), block);
     }
-  }
-
-  void take(const tessera_result& result) {
-    --in_flight_;
-    if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
-      result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
-      finish(result.tag);
-      return;
-    }
-    // Writing the same entry twice does no harm, so an unknown outcome is repeated too.
-    const bool full = result.status == TESSERA_FULL;
-    const bool passing = full || result.status == TESSERA_BUSY || result.status == TESSERA_UNAVAILABLE ||
-                         result.status == TESSERA_UNKNOWN;
-    if (!passing || Clock::now() - progress_at_ > (full ? kPatienceWhenFull : kPatience)) {
-      tally_.written += std::exchange(written_, 0);
-      throw Failure(result.status, result.message);
-    }
-    unsent_.push_back(result.tag);
-    resume_at_ = Clock::now() + kRetryAfter;
-  }
-
-  void finish(uint64_t tag) {
-    Slot& slot = slots_[tag >> kSlotShift];
-    if (--slot.unfinished > 0) return;
-    crew_.advance(slot.block.entries.size(), slot.block.bytes.size());
-    held_bytes_ -= slot.block.bytes.size();
-    progress_at_ = Clock::now();
-  }
-
-  Reader& file_;
-  Crew& crew_;
-  bool overwrite_;
-  Restored& tally_;
-  Client client_ = open_client();
-  std::array<Slot, kBlocksInFlight> slots_;
-  std::deque<uint64_t> unsent_;
-  size_t in_flight_ = 0;
-  size_t held_bytes_ = 0;  // Of the blocks that are unfinished.
-  uint64_t written_ = 0;   // And not yet in the tally.
-  Clock::time_point progress_at_ = Clock::now();
-  Clock::time_point resume_at_;
-};
+    if (!crew.stopping()) loader.finish();
+  });
+}
 
 }  // namespace
 
-uint64_t verify(Reader& file, unsigned threads) {
-  file.rewind();
-  Crew crew("checking", file.file_bytes());
-  crew.run(threads, [&] {
-    for (Block block; !crew.stopping() && file.next(block);)
-      crew.advance(block.entries.size(), block.bytes.size());
-  });
-  return crew.keys();
-}
-
-bool cluster_has_keys() {
-  Client client = open_client();
-  for (uint64_t cursor = 0;;) {
-    const Answer page = client.call(Request::scan({}, cursor).count(kPageKeys));
-    if (page.status != TESSERA_OK) throw Failure(page.status, page.message);
-    if (!page.entries.empty() || page.cursor == 0) return !page.entries.empty();
-    cursor = page.cursor;
+LossReport restore(const ClientSettings& settings, Image& image, RestoreOptions options, Tally& tally) {
+  ClientSettings own = settings;
+  own.restores = true;
+  Connection connection(own);
+  const bool partial = options.selection.is_partial();
+  LostKeys lost(connection);
+  // These two are asked first, because checking a large backup takes a long time.
+  if (options.mode == Mode::kOnlyLost && lost.open_loss() == 0)
+    throw Failure(TESSERA_CONFLICT,
+                  "no keys await a restore. Unreadable keys do after `tessera accept-loss`");
+  if (options.mode == Mode::kIntoEmpty && !partial && has_keys(connection)) {
+    throw Failure(
+        TESSERA_CONFLICT,
+        "the cluster already has keys, so nothing was restored. Pass --lost to write only lost keys, "
+        "--overwrite to replace those that the backup also has, or --keep-existing to leave them");
   }
-}
+  image.verify(options.threads);
+  options.selection.erased.add_members_from(image);
+  if (!partial && options.mode != Mode::kOnlyLost) require_room(connection, image, options);
 
-void restore(Reader& file, unsigned threads, bool overwrite, Restored& tally) {
-  file.rewind();
-  Crew crew("restoring", file.file_bytes());
-  crew.run(threads, [&] { Loader(file, crew, overwrite, tally).run(); });
+  LossReport report{.number = lost.open_loss(), .blind_shards = lost.blind_shards()};
+  try {
+    const bool rolls_back =
+        options.mode == Mode::kOverwrite || (options.mode == Mode::kIntoEmpty && !partial);
+    // That reads the whole index, which a few named keys are not worth.
+    if (rolls_back && (!partial || !options.selection.prefixes.empty()))
+      forget_ids_of_absent_keys(connection, options.selection);
+    if (!partial) announce_keys(connection, image.keys());
+    load_image(settings, image, options, lost, image.cluster_id() == connection.cluster.geometry().cluster_id,
+               tally, report.older_keys);
+  } catch (const Failure& failure) {
+    throw Failure(
+        failure.status(),
+        fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again{}",
+                    failure.what(), tally.written.load(), image.keys(),
+                    options.mode == Mode::kIntoEmpty ? " with --keep-existing" : ""));
+  }
+  report.unmatched_slots = lost.unmatched();
+  return report;
 }
 
 }  // namespace tessera::backup

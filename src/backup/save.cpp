@@ -1,63 +1,66 @@
 #include "backup/save.h"
 
-#include <thread>
+#include <fmt/format.h>
 
 #include "backup/crew.h"
-#include "backup/failure.h"
+#include "backup/recorder.h"
+#include "backup/writer.h"
 
 namespace tessera::backup {
 namespace {
 
-constexpr int kShardShift = 32;  // In a scan's cursor.
+using Stage = Recorder::Stage;
 
-// The page lasts until the client is next used. It is null if the crew is stopping.
-const tessera_result* read_page(Client& client, uint64_t cursor, const Crew& crew) {
-  const Clock::time_point give_up_at = Clock::now() + kPatience;
-  while (!crew.stopping()) {
-    const tessera_status refused = client.submit(Request::scan({}, cursor).count(kPageKeys).with_values());
-    if (refused != TESSERA_OK) throw Failure(refused, client.last_error());
-    Results results = client.poll(kRetryAfter);
-    while (results.empty() && !crew.stopping()) results = client.poll(kRetryAfter);
-    if (results.empty()) break;
-    const tessera_result& page = results[0];
-    if (page.status == TESSERA_OK) return &page;
-    if (page.status != TESSERA_UNAVAILABLE || Clock::now() > give_up_at) {
-      throw Failure(page.status,
-                    "cannot read shard " + std::to_string(cursor >> kShardShift) + ": " + page.message);
-    }
-    std::this_thread::sleep_for(kRetryAfter);
-  }
-  return nullptr;
-}
+// Servers that were only paused get this long to return.
+constexpr Duration kPatienceWithLoss = 5s;
 
-// Takes one shard after another, until it meets the end of the scan.
-void save_shards(std::atomic<uint64_t>& next_shard, Writer& file, Crew& crew) {
-  Client client = open_client();
-  BlockBuilder block;
-  const auto write_block = [&] {
-    crew.advance(block.entries(), block.size());
-    file.append(block);
-  };
-  uint64_t cursor = next_shard++ << kShardShift;
-  while (const tessera_result* page = read_page(client, cursor, crew)) {
-    for (const tessera_entry& entry : std::span(page->entries, page->entry_count)) {
-      block.add({view_of(entry.key), view_of(entry.value), entry.expires_at_ms});
-      if (block.full()) write_block();
-    }
-    if (page->cursor == 0) break;
-    const bool same_shard = page->cursor >> kShardShift == cursor >> kShardShift;
-    cursor = same_shard ? page->cursor : next_shard++ << kShardShift;
-  }
-  if (block.entries() > 0) write_block();
+bool any_at(const Recorder& recorder, Stage stage) {
+  return std::ranges::count(recorder.standings(), stage, &Follower::Standing::stage) > 0;
 }
 
 }  // namespace
 
-uint64_t save(Writer& file, unsigned threads) {
-  Crew crew("backing up", 0);
-  std::atomic<uint64_t> next_shard = 0;
-  crew.run(threads, [&] { save_shards(next_shard, file, crew); });
-  return crew.keys();
+Saved save(const ClientSettings& settings, const std::filesystem::path& path, const SaveOptions& options) {
+  Writer::check_target(path, options.replace);
+  Connection connection(settings);
+  Writer file(path,
+              {.started_at_ms = connection.time_ms(), .cluster_id = connection.cluster.geometry().cluster_id},
+              options.replace);
+  Recorder recorder(connection, options.threads, {}, [&](BlockBuilder& block) { file.append(block); });
+  Progress progress("backing up", 0);
+
+  Time whole_at = connection.loop.now();     // When nothing was last unreadable.
+  Time scanning_at = connection.loop.now();  // When a scan was last under way, with every shard in reach.
+  for (;;) {
+    recorder.advance();
+    file.check();
+    check_interruption();
+    progress.show(file.entries(), file.bytes());
+    const Time now = connection.loop.now();
+    const bool lost = any_at(recorder, Stage::kLost) || recorder.unreadable_keys() > 0;
+    const bool out_of_reach = any_at(recorder, Stage::kOutOfReach);
+    const bool scanning = any_at(recorder, Stage::kScanning);
+    if (!lost && !(out_of_reach && options.readable_only)) whole_at = now;
+    if (scanning && (!out_of_reach || options.readable_only)) scanning_at = now;
+
+    const bool does_without = now - whole_at > kPatienceWithLoss;
+    if (does_without && !options.readable_only) {
+      throw Failure(
+          TESSERA_LOST,
+          "some keys are unreadable, as `tessera status` shows. To back up the others, pass --readable");
+    }
+    if (!scanning && (does_without || (!lost && !out_of_reach))) {
+      if (const std::optional<Point> point = recorder.cut()) {
+        file.mark(*point);
+        file.finish();
+        return {*point, recorder.saved_keys(), file.bytes()};
+      }
+    }
+    if (now - scanning_at > kPatience) {
+      throw Failure(TESSERA_UNAVAILABLE,
+                    recorder.find_laggard().value_or("the servers answer too slowly to fix one instant"));
+    }
+  }
 }
 
 }  // namespace tessera::backup

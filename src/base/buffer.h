@@ -65,7 +65,8 @@ class ByteRun {
 
  private:
   [[gnu::noinline]] void grow(size_t bytes) {
-    Buffer larger(capacity_ = std::max(bytes, 2 * capacity_));
+    Buffer larger(std::max(bytes, 2 * capacity_));
+    capacity_ = larger.size();
     if (size_ > 0) std::memcpy(larger.data(), buffer_.data(), size_);
     buffer_ = std::move(larger);
   }

@@ -8,6 +8,8 @@
 #include <span>
 #include <string_view>
 
+#include "base/numbers.h"
+
 namespace tessera {
 
 static_assert(std::endian::native == std::endian::little);

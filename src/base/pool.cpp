@@ -3,7 +3,7 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
-#include <deque>
+#include <boost/intrusive/list.hpp>
 #include <memory>
 #include <mutex>
 #include <utility>
@@ -15,10 +15,18 @@ constexpr size_t kSlabBytes = size_t{2} << 20;
 // malloc gives a large block back to the system, and touching its pages again costs more than sending them.
 constexpr size_t kKeptLargeBytes = kLargestBytes == 0 ? 0 : size_t{32} << 20;
 
-struct LargeBlock {
-  void* start;
-  size_t bytes;
+// The depot's lists run through the free blocks themselves, so that releasing a block needs no memory.
+struct LargeBlock : boost::intrusive::list_base_hook<> {
+  size_t bytes = 0;
 };
+
+// The first block of a free list that was passed on.
+struct Lot {
+  Block block;
+  size_t bytes;
+  Lot* next;
+};
+static_assert(sizeof(Lot) <= kLineBytes);
 
 size_t large_size(size_t bytes) {
   return kLargestBytes == 0 ? bytes : bytes + (-bytes & (kLargestBytes / 2 - 1));
@@ -27,16 +35,17 @@ size_t large_size(size_t bytes) {
 // What threads have passed on, or left when they ended.
 struct Depot {
   std::mutex mutex;
-  std::array<std::vector<FreeList>, kClasses> lots;
+  std::array<Lot*, kClasses> lots{};
   char* slab = nullptr;
   size_t slab_left = 0;
-  std::deque<LargeBlock> large;  // The latest first.
+  boost::intrusive::list<LargeBlock> large;  // The latest first.
   size_t large_bytes = 0;
 };
 
 // Never destroyed, because a static destructor may still close a client.
 Depot& depot() {
-  static auto* const depot = new Depot;
+  alignas(Depot) static std::array<char, sizeof(Depot)> room;
+  static auto* const depot = new (room.data()) Depot;
   return *depot;
 }
 
@@ -45,32 +54,38 @@ void lock_depot() { depot().mutex.lock(); }
 void unlock_depot() { depot().mutex.unlock(); }
 [[maybe_unused]] const int kForksAreGuarded = pthread_atfork(lock_depot, unlock_depot, unlock_depot);
 
-struct AtThreadEnd {
-  ~AtThreadEnd() {
-    for (size_t size_class = 0; size_class < kClasses; ++size_class)
-      pass_on(size_class, (*lists)[size_class]);
-  }
-};
+// Unlike the destructor of a thread_local, this runs after those of the host, which may still close a client.
+void end_thread(void* mine) {
+  for (size_t size_class = 0; size_class < kClasses; ++size_class) pass_on(size_class, (*lists)[size_class]);
+  lists = nullptr;
+  delete static_cast<FreeLists*>(mine);
+}
 
 }  // namespace
 
-FreeLists& start_thread() {
-  thread_local FreeLists mine;
-  thread_local const AtThreadEnd at_end;
-  return *(lists = &mine);
+bool start_thread() noexcept {
+  static pthread_key_t at_end;
+  static const bool has_key = pthread_key_create(&at_end, end_thread) == 0;
+  lists = new (std::nothrow) FreeLists;
+  if (has_key) pthread_setspecific(at_end, lists);
+  return lists != nullptr;
 }
 
-void pass_on(size_t size_class, FreeList& list) {
+void pass_on(size_t size_class, FreeList& list) noexcept {
+  if (list.head == nullptr) return;
   const std::scoped_lock lock(depot().mutex);
-  if (list.head != nullptr) depot().lots[size_class].push_back(std::exchange(list, {}));
+  Lot*& first = depot().lots[size_class];
+  const FreeList passed = std::exchange(list, {});
+  Block* const second = passed.head->next;
+  first = new (passed.head) Lot{{second}, passed.bytes, first};
 }
 
 void refill(size_t size_class, size_t size, FreeList& list) {
   Depot& shared = depot();
   const std::scoped_lock lock(shared.mutex);
-  if (auto& lots = shared.lots[size_class]; !lots.empty()) {
-    list = lots.back();
-    lots.pop_back();
+  if (Lot*& first = shared.lots[size_class]; first != nullptr) {
+    list = {&first->block, first->bytes};
+    first = first->next;
     return;
   }
   if (shared.slab_left < size) {
@@ -90,7 +105,7 @@ void* allocate_large(size_t bytes) {
     const std::scoped_lock lock(shared.mutex);
     if (const auto kept = std::ranges::find(shared.large, size, &LargeBlock::bytes);
         kept != shared.large.end()) {
-      void* const block = kept->start;
+      void* const block = &*kept;
       shared.large.erase(kept);
       shared.large_bytes -= size;
       return block;
@@ -99,15 +114,17 @@ void* allocate_large(size_t bytes) {
   return ::operator new(size, std::align_val_t{kLineBytes});
 }
 
-void release_large(void* block, size_t bytes) {
+void release_large(void* block, size_t bytes) noexcept {
   const size_t size = large_size(bytes);
   if (size >= kKeptLargeBytes / 4) return ::operator delete(block, std::align_val_t{kLineBytes});
   Depot& shared = depot();
   const std::scoped_lock lock(shared.mutex);
-  shared.large.push_front({block, size});
-  for (shared.large_bytes += size; shared.large_bytes > kKeptLargeBytes; shared.large.pop_back()) {
-    ::operator delete(shared.large.back().start, std::align_val_t{kLineBytes});
-    shared.large_bytes -= shared.large.back().bytes;
+  shared.large.push_front(*new (block) LargeBlock{{}, size});
+  for (shared.large_bytes += size; shared.large_bytes > kKeptLargeBytes;) {
+    LargeBlock& oldest = shared.large.back();
+    shared.large.pop_back();
+    shared.large_bytes -= oldest.bytes;
+    ::operator delete(&oldest, std::align_val_t{kLineBytes});
   }
 }
 

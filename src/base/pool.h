@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstddef>
 #include <new>
+#include <utility>
 #include <vector>
 
 namespace tessera {
@@ -29,23 +30,27 @@ constexpr size_t kLargestBytes = size_t{1} << 20;
 
 struct Block {
   Block* next;
+  const void* ahead;  // The block that will be handed out a few after this one. It is only prefetched.
 };
 
 struct FreeList {
   Block* head = nullptr;
   size_t bytes = 0;
+  std::array<const void*, 4> recent{};  // The last blocks that were released.
+  size_t releases = 0;
 };
 using FreeLists = std::array<FreeList, kClasses>;
 
 // One pointer, so that it fits the static thread-local storage that is left for a library loaded late.
 [[gnu::tls_model("initial-exec")]] inline thread_local constinit FreeLists* lists = nullptr;
 
-FreeLists& start_thread();
+// False if there is no memory for this thread's lists.
+bool start_thread() noexcept;
 void refill(size_t size_class, size_t size, FreeList& list);
-void pass_on(size_t size_class, FreeList& list);
+void pass_on(size_t size_class, FreeList& list) noexcept;
 // Only the last few of these are kept.
 void* allocate_large(size_t bytes);
-void release_large(void* block, size_t bytes);
+void release_large(void* block, size_t bytes) noexcept;
 
 constexpr std::pair<size_t, size_t> class_and_size(size_t bytes) {
   if (bytes > kSmallBytes)
@@ -54,32 +59,43 @@ constexpr std::pair<size_t, size_t> class_and_size(size_t bytes) {
   return {lines, lines * kLineBytes};
 }
 
-inline FreeList& list_of(size_t size_class) {
-  return (lists != nullptr ? *lists : start_thread())[size_class];
-}
-
 inline void* allocate(size_t bytes) {
   if (bytes > kLargestBytes || kLargestBytes == 0) return allocate_large(bytes);
   const auto [size_class, size] = class_and_size(bytes);
-  FreeList& list = list_of(size_class);
+  if (lists == nullptr && !start_thread()) throw std::bad_alloc();
+  FreeList& list = (*lists)[size_class];
   if (list.head == nullptr) refill(size_class, size, list);
   Block* const block = list.head;
-  list = {block->next, list.bytes - size};
-  const char* next = reinterpret_cast<const char*>(list.head != nullptr ? list.head : block);
+  list.head = block->next;
+  list.bytes -= size;
+  const char* next = static_cast<const char*>(block->ahead != nullptr ? block->ahead : block);
   for (size_t at = 0; at < std::min(size, kFetchedAheadBytes); at += kLineBytes)
     __builtin_prefetch(next + at, 1);
   return block;
 }
 
-inline void release(void* block, size_t bytes) {
+// It allocates nothing, because destructors call it.
+inline void release(void* block, size_t bytes) noexcept {
   if (bytes > kLargestBytes || kLargestBytes == 0) return release_large(block, bytes);
   const auto [size_class, size] = class_and_size(bytes);
-  FreeList& list = list_of(size_class);
+  if (lists == nullptr && !start_thread()) {
+    FreeList alone{new (block) Block{}, size};
+    return pass_on(size_class, alone);
+  }
+  FreeList& list = (*lists)[size_class];
   if (list.bytes >= kLotBytes) pass_on(size_class, list);
-  list = {new (block) Block{list.head}, list.bytes + size};
+  list.head =
+      new (block) Block{list.head, std::exchange(list.recent[list.releases++ % list.recent.size()], block)};
+  list.bytes += size;
 }
 
 }  // namespace detail
+
+// Starts fetching a range into the cache.
+inline void prefetch(const void* start, size_t bytes) {
+  for (size_t at = 0; at < bytes; at += detail::kLineBytes)
+    __builtin_prefetch(static_cast<const char*>(start) + at, 1);
+}
 
 using detail::allocate;
 using detail::release;

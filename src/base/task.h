@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 #include <coroutine>
 #include <exception>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -14,9 +15,29 @@ namespace tessera {
 
 namespace detail {
 
-struct PooledPromise : Pooled {
-  static void unhandled_exception() { std::terminate(); }
+// Holds an exception between the end of the task that it left and the return of the call that resumed that
+// task. unhandled_exception() could simply throw it on, but clang 19 then destroys the task's frame wrongly.
+class Escaped {
+ public:
+  void hold() {
+    new (room_.data()) std::exception_ptr(std::current_exception());
+    held_ = true;
+  }
+  void throw_if_held() {
+    if (held_) [[unlikely]] {
+      held_ = false;
+      auto* const held = std::launder(reinterpret_cast<std::exception_ptr*>(room_.data()));
+      const std::exception_ptr exception = std::move(*held);
+      std::destroy_at(held);
+      std::rethrow_exception(exception);
+    }
+  }
+
+ private:
+  alignas(std::exception_ptr) std::array<char, sizeof(std::exception_ptr)> room_{};
+  bool held_ = false;
 };
+[[gnu::tls_model("initial-exec")]] inline thread_local constinit Escaped escaped;
 
 template <class T>
 struct Returned {
@@ -33,10 +54,17 @@ struct Returned<void> {
 
 }  // namespace detail
 
+// An exception that leaves a task comes out of this call or of Scope::spawn, and so out of the event loop.
+// The tasks that await that one never resume. Whoever catches the exception must destroy them all.
+inline void resume_task(std::coroutine_handle<> task) {
+  task.resume();
+  detail::escaped.throw_if_held();
+}
+
 template <class T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : detail::PooledPromise, detail::Returned<T> {
+  struct promise_type : Pooled, detail::Returned<T> {
     struct ResumeCaller : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().caller;
@@ -45,9 +73,16 @@ class [[nodiscard]] Task {
 
     std::coroutine_handle<> caller;
 
+    // An aggregate would be initialised from the coroutine's arguments.
+    promise_type() = default;
+
     Task get_return_object() { return Task(std::coroutine_handle<promise_type>::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     ResumeCaller final_suspend() noexcept { return {}; }
+    void unhandled_exception() {
+      detail::escaped.hold();
+      caller = std::noop_coroutine();
+    }
   };
 
   Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
@@ -88,17 +123,21 @@ class Scope {
   }
 
   // Runs the task up to its first wait.
-  void spawn(Task<> task) { run(*this, std::move(task)); }
+  void spawn(Task<> task) {
+    run(*this, std::move(task));
+    detail::escaped.throw_if_held();
+  }
   bool empty() const { return running_.empty(); }
 
  private:
   struct Root {
-    struct promise_type : detail::PooledPromise, ListHook {
+    struct promise_type : Pooled, ListHook {
       promise_type(Scope& scope, Task<>& /*task*/) { scope.running_.push_back(*this); }
       Root get_return_object() { return {}; }
       std::suspend_never initial_suspend() noexcept { return {}; }
       std::suspend_never final_suspend() noexcept { return {}; }
       void return_void() {}
+      static void unhandled_exception() { std::terminate(); }
     };
   };
 

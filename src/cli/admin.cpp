@@ -5,26 +5,46 @@
 #include "command/options.h"
 
 namespace tessera::cli {
+namespace {
 
-ClusterStatus Admin::look() { return loop_.run(inspect(loop_, config_.client)); }
+void require_ok(const Verdict& verdict) {
+  if (verdict.status != TESSERA_OK) fail(exit_code(verdict.status), verdict.message);
+}
 
-bool Admin::etcd_is_doubted() {
-  const auto entries = loop_.run(coordinator_.list(kDoubtKey));
-  return entries && value_of(*entries) == kDoubted;
+}  // namespace
+
+ClusterStatus Admin::look() { return loop_.run(operator_.look()); }
+
+std::optional<ControlStatus> Admin::control(const ClusterStatus& status) {
+  if (config_.etcd.empty()) return std::nullopt;
+  return loop_.run(inspect_control(coordinator_, status.geometry.cluster_id));
 }
 
 std::optional<std::vector<Coordinator::Entry>> Admin::live_keepers() {
   return loop_.run(coordinator_.list(kKeeperPrefix));
 }
 
-std::optional<uint64_t> Admin::spec_serial() {
+void Admin::await_stored_spec() {
   Spec spec;
-  return loop_.run(read_spec(coordinator_, spec)) ? std::nullopt : std::optional(spec.serial);
+  if (config_.etcd.empty()) return;
+  const Verdict verdict = loop_.run(operator_.read(spec));
+  // An etcd that is down or empty is no reason to refuse, but one that holds another cluster is.
+  if (spec.serial != 0) require_ok(verdict);
+}
+
+ClusterStatus Admin::until(Pending pending, Patience patience) {
+  ClusterStatus status = loop_.run(operator_.until(std::move(pending), std::move(patience)));
+  require_ok(status.verdict);
+  return status;
+}
+
+void Admin::run(const std::function<Task<Verdict>(Operator&)>& command) {
+  require_ok(loop_.run(command(operator_)));
 }
 
 ClusterStatus Admin::status() {
   ClusterStatus status = look();
-  if (status.verdict.status != TESSERA_OK) fail(exit_code(status.verdict.status), status.verdict.message);
+  require_ok(status.verdict);
   return status;
 }
 
@@ -44,7 +64,7 @@ void Admin::require(Task<Failure> task) {
 
 Spec Admin::spec() {
   Spec spec;
-  require(read_spec(coordinator_, spec));
+  require_ok(loop_.run(operator_.read(spec)));
   return spec;
 }
 
@@ -52,25 +72,28 @@ void Admin::create(const Spec& spec) {
   require(create_cluster(loop_, coordinator_, spec, config_.client.secret));
 }
 
-void Admin::vet(const std::vector<std::string>& newcomers) {
-  measure(newcomers);  // Which tells one that is out of reach from one that is unfit.
-  require(vet_newcomers(loop_, spec(), newcomers, config_.client.secret));
-}
-
-void Admin::edit(const std::function<Failure(Spec&)>& change) { require(edit_spec(coordinator_, change)); }
+void Admin::edit(const SpecEdit& change) { require_ok(loop_.run(operator_.edit(change))); }
 
 void Admin::recover_etcd(bool force) {
-  status();
+  // An empty prefix does not say whose it is, and a recovery into the wrong one would depose the cluster's
+  // real keepers. Those show up in the right one within seconds, even if it has just been emptied.
+  const Time limit = loop_.now() + 8s;
+  for (;; std::this_thread::sleep_for(200ms)) {
+    const ClusterStatus now = status();
+    const auto keepers = live_keepers();
+    const auto has_keeper = [&](const ShardStatus& shard) { return now.is_attended(shard); };
+    if (!keepers || !keepers->empty() || std::ranges::none_of(now.shards, has_keeper)) break;
+    if (loop_.now() > limit) {
+      fail(kBadInput,
+           "the cluster's keepers use another etcd or etcd_prefix than this file; correct the file, or stop "
+           "them first");
+    }
+  }
   require(recover_coordinator(loop_, coordinator_, config_.client, force));
 }
 
-const ServerStatus* find_server(const ClusterStatus& status, const std::string& address) {
-  const auto found = std::ranges::find(status.servers, address, &ServerStatus::address);
-  return found == status.servers.end() ? nullptr : &*found;
-}
-
 const ServerStatus& require_server(const ClusterStatus& status, const std::string& address) {
-  const ServerStatus* server = find_server(status, address);
+  const ServerStatus* server = status.find(address);
   if (server == nullptr)
     fail(kBadInput, address + " is not in the cluster; `tessera status` lists its servers");
   return *server;

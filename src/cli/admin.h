@@ -1,24 +1,26 @@
 // An operator's connection to a cluster. Each call blocks, and ends the command if it fails.
 #pragma once
 
-#include "keeper/etcd_coordinator.h"
-#include "upkeep/admin.h"
-#include "upkeep/inspect.h"
+#include "admin/control_status.h"
+#include "admin/operator.h"
+#include "etcd/etcd_coordinator.h"
 
 namespace tessera::cli {
 
 class Admin {
  public:
-  explicit Admin(Config config) : config_(std::move(config)), coordinator_(loop_, config_) {}
+  explicit Admin(Config config)
+      : config_(std::move(config)),
+        coordinator_(loop_, config_),
+        operator_(loop_, coordinator_, config_.client) {}
 
   const Config& config() const { return config_; }
-  int64_t now_ms() { return loop_.wall_ms(); }
 
-  // These three do not end the command: the verdict, or an empty result and etcd_error(), tells of a failure.
+  // These three do not end the command. Their results tell of a failure.
   ClusterStatus look();
   std::optional<std::vector<Coordinator::Entry>> live_keepers();
-  std::optional<uint64_t> spec_serial();
-  std::string etcd_error() const { return coordinator_.last_error(); }
+  // Empty if the configuration names no etcd.
+  std::optional<ControlStatus> control(const ClusterStatus& status);
 
   ClusterStatus status();
   // The smallest memory among these servers.
@@ -26,9 +28,11 @@ class Admin {
 
   Spec spec();
   void create(const Spec& spec);
-  void vet(const std::vector<std::string>& newcomers);
-  void edit(const std::function<Failure(Spec&)>& change);
-  bool etcd_is_doubted();
+  void edit(const SpecEdit& change);
+  // Makes until() wait for the spec that is in etcd now, if etcd answers.
+  void await_stored_spec();
+  ClusterStatus until(Pending pending, Patience patience);
+  void run(const std::function<Task<Verdict>(Operator&)>& command);
   void recover_etcd(bool force);
 
  private:
@@ -37,10 +41,9 @@ class Admin {
   Config config_;
   net::Loop loop_;
   keeper::EtcdCoordinator coordinator_;
+  Operator operator_;
 };
 
-// Null if the cluster has no such server.
-const ServerStatus* find_server(const ClusterStatus& status, const std::string& address);
 const ServerStatus& require_server(const ClusterStatus& status, const std::string& address);
 
 }  // namespace tessera::cli

@@ -2,13 +2,14 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "command/options.h"
-#include "keeper/commands.h"
+#include "keeperd/commands.h"
 
 namespace tessera::cli {
 namespace {
@@ -18,7 +19,9 @@ struct Options {
   TuningOptions tuning;
   bool json = false;
   bool yes = false;
+  bool no_backup = false;
   bool force = false;
+  bool switched_off = false;
   Waiting waiting;
 };
 
@@ -30,8 +33,7 @@ void create(const Options& options) {
                            count_text(spec.servers.size(), "server"), spec.geometry.k, spec.geometry.m,
                            count_text(spec.geometry.shards, "shard"))
             << std::flush;
-  const auto keepers = admin.live_keepers();
-  if (keepers && keepers->empty()) {
+  if (const auto keepers = admin.live_keepers(); keepers && keepers->empty()) {
     std::cout << "It will serve once a `tessera keeper` runs.\n";
     return;
   }
@@ -48,6 +50,11 @@ void tune(const Options& options) {
       options.tuning.apply(spec.tuning);
       return Failure();
     });
+    if (const auto keepers = admin.live_keepers(); keepers && keepers->empty()) {
+      std::cerr << "The change is stored. It takes effect once a `tessera keeper` runs.\n";
+    } else {
+      options.waiting.until(admin, [](const ClusterStatus&) { return std::nullopt; }, kBriefWait);
+    }
   }
   const Tuning tuning = admin.spec().tuning;
   std::cout << (options.json ? tuning_json(tuning).dump(2) + "\n" : tuning_text(tuning));
@@ -88,27 +95,57 @@ void scrub(const Options& options) {
   }
 }
 
+// The address of a voter that may still be serving clients, in a shard that has too few of the others.
+std::optional<std::string> awaited_voter(const ClusterStatus& status) {
+  for (const View& view : status.views) {
+    if (!status.shards[view.shard].lacks_quorum) continue;
+    for (const Voter& voter : view.voters) {
+      const Member* member = view.member(voter.member);
+      const ServerStatus* server = member != nullptr ? status.find(member->address) : nullptr;
+      if (server != nullptr && server->silent) return server->address;
+    }
+  }
+  return std::nullopt;
+}
+
 void accept_loss(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
-  const std::string losses = losses_text(admin.status());
+  // After a power cut the servers hold no cluster until the keepers have found them again.
+  const ClusterStatus found =
+      admin.until([](const ClusterStatus&) { return std::nullopt; }, options.waiting.patience(kBriefWait));
+  admin.spec();  // Refuses a file whose servers and etcd belong to different clusters.
+  const std::string losses = losses_text(found);
   if (losses.empty()) fail(kNotApplied, "nothing is lost");
   std::cout << "Unreadable:\n" << losses << std::flush;
   if (!options.yes) {
     fail(kNotApplied,
-         "nothing was changed. These keys return if their servers are only paused or cut off. To delete them "
-         "for ever, run this again with --yes");
+         "nothing was changed. These keys return if their servers are only paused or cut off. To give them "
+         "up for ever, run this again with --yes");
   }
-  admin.edit([](Spec& spec) {
-    ++spec.losses_accepted;
+  if (const auto silent = awaited_voter(found); silent && !options.switched_off) {
+    fail(kNotApplied, "nothing was changed. Most of a group is out, and " + *silent +
+                          " is silent, so it may still be serving clients. Make sure that the silent "
+                          "machines are switched off, and add --switched-off");
+  }
+  uint64_t number = 0;
+  admin.edit([&](Spec& spec) {
+    number = ++spec.losses_accepted;
+    if (options.no_backup) spec.losses_settled = number;
+    if (options.switched_off) spec.losses_switched_off = number;
     return Failure();
   });
-  const auto done =
-      options.waiting.until(admin, [](const ClusterStatus& status) -> std::optional<std::string> {
-        if (status.serving && losses_text(status).empty()) return std::nullopt;
-        return "giving up what is lost";
-      });
-  std::cout << (done ? "Those keys are now absent, and the cluster is serving.\n"
-                     : "The loss has been accepted.\n");
+  const auto is_done = [&](const ShardStatus& shard) {
+    return shard.serving && (options.no_backup ? shard.losses_settled : shard.losses_accepted) >= number;
+  };
+  options.waiting.until(admin, [&](const ClusterStatus& status) -> std::optional<std::string> {
+    if (std::ranges::all_of(status.shards, is_done) && (!options.no_backup || losses_text(status).empty()))
+      return std::nullopt;
+    return "giving up what is lost";
+  });
+  std::cout << (options.no_backup
+                    ? "The loss is accepted, and those keys become absent.\n"
+                    : "The loss is accepted. Those keys answer \"lost\", and take no writes, until "
+                      "`tessera restore --lost BACKUP` has finished.\n");
 }
 
 void recover_etcd(const Options& options) {
@@ -134,12 +171,17 @@ void add_admin_commands(CLI::App& app) {
   CLI::App& change = add("tune", "Show the settings that can change while it runs, or change them", tune);
   change.add_flag("--json", options->json, "Print one object");
   options->tuning.add_to(change);
+  options->waiting.add_options(change);
 
   options->waiting.add_options(
       add("scrub", "Check parity, checksums and checkpoints, and repair them", scrub));
 
   CLI::App& accept = add("accept-loss", "Give up the keys that are unreadable, and go on", accept_loss);
   accept.add_flag("--yes", options->yes, "Do it. Without this, it only lists what would go");
+  accept.add_flag("--switched-off", options->switched_off,
+                  "Vouch that the silent servers are switched off. Needed when they are most of a group");
+  accept.add_flag("--no-backup", options->no_backup,
+                  "No restore will follow, so make those keys absent at once");
   options->waiting.add_options(accept);
 
   add("recover-etcd", "Refill an empty or outdated etcd from the servers", recover_etcd)

@@ -5,6 +5,8 @@
 #include <cstdio>
 
 #include "cli/commands.h"
+#include "cli/status_text.h"
+#include "command/duration.h"
 #include "command/options.h"
 #include "tessera/tessera.hpp"
 
@@ -12,8 +14,6 @@ namespace tessera::cli {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr int64_t kCenturyMs = int64_t{100} * 365 * 86'400'000;
 
 struct Options {
   std::string key;
@@ -26,6 +26,8 @@ struct Options {
   bool if_present = false;
   std::optional<tessera_version> if_version;
   std::string request_id;
+  std::string group;
+  std::string prefix;
 
   std::optional<milliseconds> ttl;
   std::optional<int64_t> expire_at_ms;
@@ -54,19 +56,6 @@ int64_t parse_integer(const std::string& word) {
   return number;
 }
 
-milliseconds parse_duration(const std::string& word) {
-  static const std::map<std::string_view, int64_t> kUnits = {
-      {"ms", 1}, {"", 1000}, {"s", 1000}, {"m", 60'000}, {"h", 3'600'000}, {"d", 86'400'000}};
-  std::string_view unit = word;
-  int64_t count = 0;
-  if (!take_number(unit, count) || !kUnits.contains(unit) || count <= 0 ||
-      count > kCenturyMs / kUnits.at(unit)) {
-    throw CLI::ValidationError("'" + word +
-                               "' is not a time from 1ms to 100 years, such as 500ms, 30s, 10m or 7d");
-  }
-  return milliseconds(count * kUnits.at(unit));
-}
-
 tessera_version parse_version(const std::string& word) {
   tessera_version version{};
   std::string_view rest = word;
@@ -86,19 +75,6 @@ std::string read_value_from_input() {
 }
 
 void print(std::string_view bytes) { std::cout << bytes; }
-
-// So that one key is one line, and no key can drive a terminal.
-std::string escape(std::string_view bytes) {
-  std::string text;
-  for (const unsigned char byte : bytes) {
-    if (byte >= ' ' && byte <= '~' && byte != '\\') {
-      text += static_cast<char>(byte);
-    } else {
-      text += fmt::format("\\x{:02x}", byte);
-    }
-  }
-  return text;
-}
 
 Client open_client(const Options& options) {
   Client client({.timeout = milliseconds(options.timeout_ms)});
@@ -122,7 +98,7 @@ Answer call(Request request, const Options& options) {
   if (options.expire_at_ms) request.expire_at(*options.expire_at_ms);
   if (options.keep_ttl) request.keep_expiry();
   if (options.never) request.never_expire();
-  request.request_id(options.request_id);
+  request.request_id(options.request_id).group(options.group);
 
   Answer answer = require_ok(open_client(options).call(request));
   if (answer.repeated) std::cerr << "tessera: this request id was applied before, and is not applied again\n";
@@ -139,6 +115,15 @@ void put(Options& options) {
 
 void del(Options& options) { std::ignore = call(Request::erase(options.key), options); }
 
+void erase(Options& options) {
+  if (options.group.empty() == options.prefix.empty())
+    fail(kBadInput, "give either --group or --prefix, with a name that is not empty");
+  Client client = open_client(options);
+  const Answer erased =
+      options.group.empty() ? client.erase_prefix(options.prefix) : client.erase_group(options.group);
+  print(fmt::format("{}\n", require_ok(erased).counter));
+}
+
 void incr(Options& options) {
   print(fmt::format("{}\n", call(Request::increment(options.key, options.delta), options).counter));
 }
@@ -151,9 +136,9 @@ void expire(Options& options) {
 }
 
 void ttl(Options& options) {
-  const int64_t expires_at_ms = call(Request::get(options.key), options).expires_at_ms;
-  const auto now = std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch());
-  const int64_t left_ms = std::max<int64_t>(expires_at_ms - now.count(), 0);
+  Client client = open_client(options);
+  const int64_t expires_at_ms = require_ok(client.get(options.key)).expires_at_ms;
+  const int64_t left_ms = std::max<int64_t>(expires_at_ms - client.time_ms(), 0);
   print(expires_at_ms == 0 ? "never\n" : fmt::format("{}.{:03}\n", left_ms / 1000, left_ms % 1000));
 }
 
@@ -161,8 +146,8 @@ void scan(Options& options) {
   Client client = open_client(options);
   uint64_t cursor = 0;
   do {
-    const Answer page =
-        require_ok(client.call(Request::scan(options.key, cursor).with_values(options.values)));
+    const Answer page = require_ok(
+        client.call(Request::scan(options.key, cursor).group(options.group).with_values(options.values)));
     for (const ScanEntry& entry : page.entries) {
       if (options.raw) {
         print(entry.key + '\0');
@@ -228,6 +213,19 @@ class KeyCommand {
     return *this;
   }
 
+  KeyCommand& group(const std::string& help) {
+    command_.add_option("--group", options_->group, help)->check([](const std::string& name) {
+      return name.empty() ? "the group's name is empty" : "";
+    });
+    return *this;
+  }
+
+  KeyCommand& prefix() {
+    command_.add_option("--prefix", options_->prefix,
+                        "Every key that starts with this. It reads the whole store");
+    return *this;
+  }
+
   KeyCommand& listing() {
     command_.add_option("PREFIX", options_->key, "Only keys that start with this");
     one_of(
@@ -260,12 +258,28 @@ class KeyCommand {
 
 void add_key_commands(CLI::App& app) {
   KeyCommand(app, "get", "Print a key's value, byte for byte", get).key().shows_version();
-  KeyCommand(app, "put", "Set a key's value", put).key().value().conditions().expiry("--ttl").shows_version();
+  KeyCommand(app, "put", "Set a key's value", put)
+      .key()
+      .value()
+      .conditions()
+      .expiry("--ttl")
+      .shows_version()
+      .group("Add the key to this group");
   KeyCommand(app, "del", "Delete a key", del).key().conditions();
-  KeyCommand(app, "incr", "Add to a counter, and print it", incr).key().delta().conditions().expiry("--ttl");
+  KeyCommand(app, "incr", "Add to a counter, and print it", incr)
+      .key()
+      .delta()
+      .conditions()
+      .expiry("--ttl")
+      .group("Add the key to this group");
   KeyCommand(app, "expire", "Change a key's expiry", expire).key().conditions().expiry("TIME");
   KeyCommand(app, "ttl", "Print the seconds until a key expires, or 'never'", ttl).key();
-  KeyCommand(app, "scan", "List keys, in no order and perhaps more than once", scan).listing();
+  KeyCommand(app, "scan", "List keys, in no order and perhaps more than once", scan)
+      .listing()
+      .group("Only the keys of this group");
+  KeyCommand(app, "erase", "Delete many keys, and print how many", erase)
+      .group("Every key of this group")
+      .prefix();
 }
 
 }  // namespace tessera::cli

@@ -1,9 +1,6 @@
 // Commands that run a whole cluster on this machine.
 #include <fmt/format.h>
 
-#include <atomic>
-#include <csignal>
-
 #include "cli/admin.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
@@ -11,6 +8,7 @@
 #include "cli/status_text.h"
 #include "command/options.h"
 #include "local/cluster_dir.h"
+#include "net/stop_signals.h"
 
 namespace tessera::cli {
 namespace {
@@ -30,18 +28,12 @@ struct Options {
   std::map<std::string, std::string> relays;
 };
 
-std::atomic<bool> interrupted = false;
-
-// From here on a signal makes await() throw, so that the processes are ended on the way out.
-void catch_interruptions() {
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, [](int) { interrupted = true; });
-}
-
+// Once stop signals are caught, one of them makes this throw, so that the processes are ended on the way out.
 void await(const std::string& what, const std::function<bool()>& done) {
   const Clock::time_point deadline = Clock::now() + 120s;
   for (;; std::this_thread::sleep_for(20ms)) {
     const bool finished = done();
-    if (interrupted) throw std::runtime_error("interrupted");
+    if (net::stop_requested()) throw std::runtime_error("interrupted");
     if (finished) return;
     if (Clock::now() > deadline) throw std::runtime_error("gave up waiting for " + what);
   }
@@ -103,7 +95,7 @@ void up(const Options& options) {
   const Config config = dir.lay_out(spec.servers, options.server, options.relays);
   spec.servers = config.servers;
 
-  catch_interruptions();
+  net::catch_stop_signals();
   try {
     const ClusterStatus status = bring_up(dir, options, config, spec);
     std::cout << fmt::format(
@@ -132,7 +124,7 @@ void down(const Options& options) {
 void start(const Options& options) {
   require_cluster_in(options.dir);
   ClusterDir dir(options.dir);
-  catch_interruptions();
+  net::catch_stop_signals();
   const std::string address = dir.launch(options.node);
   try {
     await(options.node + " to listen", [&] { return dir.ready(options.node); });

@@ -1,48 +1,49 @@
 // The `tessera` program. Each folder adds its own subcommands.
-#include <csignal>
+#include <unistd.h>
 
-#include "backup/commands.h"
-#include "bench/commands.h"
-#include "chaos/commands.h"
 #include "cli/commands.h"
-#include "command/options.h"
+#include "command/program.h"
 #include "gateway/commands.h"
-#include "keeper/commands.h"
-#include "net/service.h"
+#include "keeperd/commands.h"
+#include "migrate/commands.h"
+#include "net/descriptor.h"
 
-int main(int argc, char** argv) try {
-  // A peer that closes its socket is an error to report, not a reason to die.
-  std::signal(SIGPIPE, SIG_IGN);
-  tessera::net::allow_many_connections();
+namespace tessera::cli {
+namespace {
 
-  CLI::App app("Tessera: a key-value store in the memory of servers that may fail.", "tessera");
-  app.set_version_flag("--version", "tessera " TESSERA_VERSION);
-  app.require_subcommand(0, 1);
-  tessera::cli::add_config_option(app);
-
-  tessera::cli::add_local_commands(app);
-  tessera::cli::add_key_commands(app);
-  tessera::cli::add_status_commands(app);
-  tessera::backup::add_commands(app);
-  tessera::gateway::add_commands(app);
-  tessera::keeper::add_commands(app);
-  tessera::cli::add_admin_commands(app);
-  tessera::cli::add_server_commands(app);
-  tessera::bench::add_commands(app);
-  tessera::chaos::add_commands(app);
-  // One add_commands(app) for each folder.
-
-  try {
-    app.parse(argc, argv);
-  } catch (const CLI::RuntimeError& ended) {
-    return ended.get_exit_code();
-  } catch (const CLI::ParseError& misuse) {
-    return app.exit(misuse) == 0 ? 0 : tessera::cli::kBadInput;
+// Adds the commands that `tessera-lab` runs. That program replaces this one, and parses the same arguments.
+void add_lab_commands(CLI::App& app, char** argv) {
+  for (const auto& [name, help] : {
+           std::pair{"bench", "Put a checked load on a cluster; by default, the main job"},
+           {"compare", "Run the same load on local Tessera and Valkey clusters"},
+           {"demo", "Run the main job on a local cluster, and kill a server"},
+           {"measure", "Measure one property on a local cluster"},
+           {"chaos", "Start a cluster, load it under random faults, and check every answer"},
+       }) {
+    app.add_subcommand(name, help)->preparse_callback([argv](size_t /*remaining*/) {
+      const std::string lab = sibling_program("tessera-lab");
+      net::or_throw(::execv(lab.c_str(), argv), "cannot run " + lab);
+    });
   }
-  if (!app.get_subcommands().empty()) return 0;
-  std::cerr << app.help();
-  return tessera::cli::kBadInput;
-} catch (const std::exception& problem) {
-  std::cerr << "tessera: " << problem.what() << '\n';
-  return tessera::cli::kUnavailable;
+}
+
+}  // namespace
+}  // namespace tessera::cli
+
+int main(int argc, char** argv) {
+  const char* description = "Tessera: a key-value store in the memory of servers that may fail.";
+  return tessera::cli::run_program(argc, argv, description, [argv](CLI::App& app) {
+    app.set_version_flag("--version", "tessera " TESSERA_VERSION);
+    tessera::cli::add_local_commands(app);
+    tessera::cli::add_key_commands(app);
+    tessera::cli::add_status_commands(app);
+    tessera::cli::add_backup_commands(app);
+    tessera::migrate::add_commands(app);
+    tessera::gateway::add_commands(app);
+    tessera::keeper::add_commands(app);
+    tessera::cli::add_admin_commands(app);
+    tessera::cli::add_secret_command(app);
+    tessera::cli::add_server_commands(app);
+    tessera::cli::add_lab_commands(app, argv);
+  });
 }

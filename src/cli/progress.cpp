@@ -69,23 +69,10 @@ std::optional<std::string> unsettled(const ClusterStatus& status) {
   return std::nullopt;
 }
 
-Pending confirmed(Pending pending) {
-  return [pending = std::move(pending),
-          first = std::vector<ShardStatus>()](const ClusterStatus& status) mutable {
-    std::optional<std::string> open = pending(status);
-    if (open || first.empty()) first = open ? std::vector<ShardStatus>() : status.shards;
-    const auto renewed = [](const ShardStatus& then, const ShardStatus& now) {
-      return now.report.written_at_ms != then.report.written_at_ms;
-    };
-    if (!open && !std::ranges::equal(first, status.shards, renewed))
-      open = "waiting for the keepers to report";
-    return open;
-  };
-}
-
 void Waiting::add_timeout_option(CLI::App& command) {
-  command.add_option("--timeout-s", timeout_s_,
-                     "Stop waiting after this long, with exit code 3 (default: never)");
+  command.add_option(
+      "--timeout-s", timeout_s_,
+      "Stop waiting after this long, with exit code 3 (0: never; default: 30 if no data moves, else 0)");
 }
 
 void Waiting::add_options(CLI::App& command) {
@@ -93,31 +80,22 @@ void Waiting::add_options(CLI::App& command) {
   command.add_flag("--no-wait", no_wait_, "Return once the keepers have been asked");
 }
 
-std::optional<ClusterStatus> Waiting::until(Admin& admin, const Pending& pending) const {
+Patience Waiting::patience(Duration usual_limit) const {
+  const auto show = [line = std::make_shared<ProgressLine>(), meter = std::make_shared<MoveMeter>()](
+                        const ClusterStatus& status, std::string awaited) {
+    meter->observe(Clock::now(), status.total.to_move_bytes);
+    if (const std::string moves = meter->text(); !moves.empty()) awaited += "; " + moves;
+    if (unattended_shards(status) > 0) awaited += "; no keeper is reporting";
+    line->show(awaited);
+  };
+  return {
+      .waits = !no_wait_, .limit = timeout_s_ ? Duration(*timeout_s_ * 1s) : usual_limit, .progress = show};
+}
+
+std::optional<ClusterStatus> Waiting::until(Admin& admin, const Pending& pending,
+                                            Duration usual_limit) const {
   if (no_wait_) return std::nullopt;
-  const Clock::time_point began = Clock::now();
-  std::string awaited;
-  {
-    ProgressLine line;
-    MoveMeter meter;
-    do {
-      ClusterStatus status = admin.look();
-      awaited = status.verdict.message;
-      if (status.verdict.status == TESSERA_DENIED) break;
-      if (status.verdict.status == TESSERA_OK) {
-        const std::optional<std::string> open = pending(status);
-        if (!open) return status;
-        meter.observe(Clock::now(), status.total.to_move_bytes);
-        awaited = *open;
-        if (const std::string moves = meter.text(); !moves.empty()) awaited += "; " + moves;
-        if (unattended_shards(status, admin.now_ms()) > 0) awaited += "; no keeper is reporting";
-      }
-      line.show(awaited);
-      // Each look connects to every server, so a long wait looks less often.
-      std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - began) / 20, 100ms, 1s));
-    } while (timeout_s_ == 0 || Clock::now() - began < std::chrono::seconds(timeout_s_));
-  }
-  fail(kUnavailable, "stopped waiting: " + awaited);
+  return admin.until(pending, patience(usual_limit));
 }
 
 }  // namespace tessera::cli

@@ -19,15 +19,11 @@ class MoveMeter {
   std::deque<std::pair<Time, uint64_t>> samples_;
 };
 
-// Says what is still awaited, or nothing when all is done.
-using Pending = std::function<std::optional<std::string>(const ClusterStatus&)>;
-
-// Is done only when `pending` has stayed done through a new report on every shard. A report that was written
-// before the keeper saw a change shows none of the work that follows from it.
-Pending confirmed(Pending pending);
-
 // Done when the cluster is serving and whole, every live server has joined, and nothing is moving.
 std::optional<std::string> unsettled(const ClusterStatus& status);
+
+// How long a command waits, by default, for a change that moves no data.
+constexpr Duration kBriefWait = 30s;
 
 class Waiting {
  public:
@@ -35,12 +31,15 @@ class Waiting {
   // Adds --timeout-s and --no-wait.
   void add_options(CLI::App& command);
 
+  bool waits() const { return !no_wait_; }
+  // What the options ask for. `usual_limit` applies if they name none.
+  Patience patience(Duration usual_limit = 0s) const;
   // Returns the first status with nothing pending, or nothing at once after --no-wait. Ends the command if
   // the timeout passes.
-  std::optional<ClusterStatus> until(Admin& admin, const Pending& pending) const;
+  std::optional<ClusterStatus> until(Admin& admin, const Pending& pending, Duration usual_limit = 0s) const;
 
  private:
-  uint32_t timeout_s_ = 0;
+  std::optional<uint32_t> timeout_s_;
   bool no_wait_ = false;
 };
 

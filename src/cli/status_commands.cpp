@@ -4,7 +4,7 @@
 #include "cli/status_json.h"
 #include "cli/status_text.h"
 #include "command/options.h"
-#include "keeper/commands.h"
+#include "keeperd/commands.h"
 
 namespace tessera::cli {
 namespace {
@@ -16,14 +16,6 @@ struct Options {
   bool wait = false;
   Waiting waiting;
 };
-
-std::string ask_etcd_for_keepers(Admin& admin) {
-  if (admin.config().etcd.empty()) return "";
-  const auto keepers = admin.live_keepers();
-  if (!keepers) return "NO FAILOVER IS POSSIBLE (" + admin.etcd_error() + ")";
-  if (admin.etcd_is_doubted()) return "A FAILOVER MAY WAIT (etcd has lost data; run `tessera recover-etcd`)";
-  return keepers->empty() ? "NONE IS RUNNING" : std::to_string(keepers->size()) + " running";
-}
 
 void status(const Options& options) {
   Admin admin(keeper::require_config());
@@ -43,7 +35,7 @@ void status(const Options& options) {
     now = admin.status();
     meter.observe(std::chrono::steady_clock::now(), now.total.to_move_bytes);
   }
-  const StatusExtras extras = {admin.now_ms(), ask_etcd_for_keepers(admin), meter.text()};
+  const StatusExtras extras = {admin.control(now), meter.text()};
   std::cout << summary_text(now, extras) << '\n' << servers_text(now);
   if (options.shards) std::cout << '\n' << shards_text(now);
 }
@@ -51,17 +43,14 @@ void status(const Options& options) {
 void wait(const Options& options) {
   Admin admin(keeper::require_config());
   // The servers show nothing of a change until a keeper has read it in etcd.
-  const uint64_t asked = admin.config().etcd.empty() ? 0 : admin.spec_serial().value_or(0);
-  options.waiting.until(admin, confirmed([asked](const ClusterStatus& status) {
-                          return status.spec_serial < asked
-                                     ? "the keepers have yet to take up the latest change"
-                                     : unsettled(status);
-                        }));
+  admin.await_stored_spec();
+  options.waiting.until(admin, confirmed(unsettled));
   std::cout << "The cluster is serving and whole, and nothing is moving.\n";
 }
 
 void ok_to_stop(const Options& options) {
   Admin admin(keeper::require_config());
+  admin.await_stored_spec();  // So that keepers of another cluster in the same etcd cannot pass for its own.
   const auto objection = [&](const ClusterStatus& status) -> std::optional<std::string> {
     const ServerStatus& server = require_server(status, options.address);
     if (!server.ok_to_stop) return "some data would be unreadable without " + options.address;
@@ -69,13 +58,9 @@ void ok_to_stop(const Options& options) {
     // Clients settle the writes that a failover left in doubt only once it is over.
     if (!status.serving) return "a failover is still under way";
     // The data would be safe, but nobody would fail its shards over.
-    if (unattended_shards(status, admin.now_ms()) > 0) return "some shards have no keeper";
-    if (admin.config().etcd.empty()) return std::nullopt;
-    const auto keepers = admin.live_keepers();
-    if (!keepers) return "a failover needs etcd (" + admin.etcd_error() + ")";
-    if (keepers->empty()) return "no keeper is running";
-    if (admin.etcd_is_doubted()) return "etcd has lost data; run `tessera recover-etcd`";
-    return std::nullopt;
+    if (unattended_shards(status) > 0) return "some shards have no keeper";
+    const std::optional<ControlStatus> control = admin.control(status);
+    return control ? control->obstacle() : std::nullopt;
   };
   if (options.wait) {
     options.waiting.until(admin, objection);
@@ -96,6 +81,8 @@ void add_status_commands(CLI::App& app) {
   show.add_flag("--json", options->json, "Print everything, as one object");
   show.add_flag("--shards", options->shards, "List the shards too");
   show.callback([options] { status(*options); });
+
+  add_top_command(app);
 
   CLI::App& settle =
       add_cluster_command(app, kGroup, "wait", "Wait until the cluster is whole and nothing moves");

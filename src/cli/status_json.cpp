@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/spec_options.h"
-#include "keeper/report_fields.h"
+#include "keeperd/report_fields.h"
 
 namespace tessera::cli {
 namespace {
@@ -23,14 +23,19 @@ Json server_json(const ServerStatus& server) {
           {"rack", server.rack},
           {"group", server.group},
           {"reachable", server.reachable},
+          {"silent", server.silent},
           {"joined", server.joined},
           {"draining", server.draining},
+          {"slow", server.slow},
           {"holds_data", server.holds_data},
           {"ok_to_stop", server.ok_to_stop},
           {"homes", server.homes},
           {"standbys", server.standbys},
           {"region_bytes", server.region_bytes},
-          {"allocated_bytes", server.allocated_bytes}};
+          {"allocated_bytes", server.allocated_bytes},
+          {"clock_error_ms", server.clock_error / 1ms},
+          {"release", server.release()},
+          {"connections", server.load.connections}};
 }
 
 Json shard_json(const ShardStatus& shard) {
@@ -45,7 +50,9 @@ Json shard_json(const ShardStatus& shard) {
                       {"moving", shard.moving},
                       {"can_lose", shard.can_lose},
                       {"index_lost", shard.index_lost},
+                      {"lacks_quorum", shard.lacks_quorum},
                       {"log_lost", shard.log_lost},
+                      {"awaits_restore", shard.awaits_restore},
                       {"lost_segments", shard.lost_segments}},
                      shard.report);
 }
@@ -76,6 +83,8 @@ std::string status_json(const ClusterStatus& status) {
   object["shards"] = Json::array();
   for (const ShardStatus& shard : status.shards) object["shards"].push_back(shard_json(shard));
   if (status.verdict.status == TESSERA_OK) {
+    object["now_ms"] = status.now_ms;
+    object["own_clock_error_ms"] = status.own_clock_error / 1ms;
     object["geometry"] = geometry_json(status.geometry);
     object["tuning"] = tuning_json(status.tuning);
   } else {

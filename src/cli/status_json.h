@@ -1,7 +1,7 @@
 // A cluster's status, for scripts. Fields may be added, but none is renamed.
 #pragma once
 
-#include "upkeep/inspect.h"
+#include "admin/inspect.h"
 
 namespace tessera::cli {
 

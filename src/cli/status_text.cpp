@@ -10,27 +10,6 @@
 namespace tessera::cli {
 namespace {
 
-using Row = std::vector<std::string>;
-
-constexpr int64_t kReportOverdueMs = 5000;
-
-std::string table(const std::vector<Row>& rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column + 1 < row.size(); ++column) {
-      text += fmt::format("{:<{}}  ", row[column], widths[column]);
-    }
-    text += row.back() + "\n";
-  }
-  return text;
-}
-
 double ratio(uint64_t part, uint64_t all) {
   return all == 0 ? 0 : static_cast<double>(part) / static_cast<double>(all);
 }
@@ -38,7 +17,13 @@ double ratio(uint64_t part, uint64_t all) {
 std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
 
 std::string health_text(const ClusterStatus& status) {
+  const size_t silent = std::ranges::count(status.servers, true, &ServerStatus::silent);
+  if (status.can_lose < 0 && silent > 0)
+    return "DATA OUT OF REACH: no answer from " + count_text(silent, "server") +
+           ", which may only be cut off";
   if (status.can_lose < 0) return "DATA UNREADABLE: more servers are out than the code covers";
+  if (std::ranges::any_of(status.shards, &ShardStatus::awaits_restore))
+    return "NOT SERVING: a loss was accepted, and shards await a restore";
   if (!status.serving) {
     return fmt::format("NOT SERVING on {} of {}",
                        std::ranges::count(status.shards, false, &ShardStatus::serving),
@@ -88,20 +73,56 @@ std::string memory_text(const ClusterStatus& status) {
 std::string log_text(const ClusterStatus& status) {
   uint64_t fullest = 0;
   for (const ShardStatus& shard : status.shards) fullest = std::max(fullest, shard.report.log_bytes);
-  return fmt::format("{} to fold; the fullest log is at {:.0f}%{}", size_text(status.total.log_bytes),
-                     100 * ratio(fullest, status.geometry.log_bytes),
-                     status.tuning.fold_paused != 0 ? "; FOLDING IS PAUSED" : "");
+  return fmt::format("{} to fold; the fullest log is at {:.0f}%", size_text(status.total.log_bytes),
+                     100 * ratio(fullest, status.geometry.log_bytes));
 }
 
 std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras) {
-  const size_t unattended = unattended_shards(status, extras.now_ms);
-  const std::string reports = unattended == 0 ? "every shard has a recent report"
-                                              : "NO RECENT REPORT for " + count_text(unattended, "shard");
-  return extras.keepers.empty() ? reports : extras.keepers + "; " + reports;
+  const size_t unattended = unattended_shards(status);
+  std::string reports = unattended == 0 ? "every shard has a recent report"
+                                        : "NO RECENT REPORT for " + count_text(unattended, "shard");
+  if (!extras.control) return reports;
+  const ControlStatus& control = *extras.control;
+  if (control.etcd_error) return "NO FAILOVER IS POSSIBLE (" + *control.etcd_error + "); " + reports;
+  if (control.doubted)
+    return "A FAILOVER MAY WAIT (etcd has lost data; run `tessera recover-etcd`); " + reports;
+  if (control.keepers.empty()) return "NONE IS RUNNING; " + reports;
+  std::set<std::string> releases;
+  for (const KeeperStatus& keeper : control.keepers) releases.insert(keeper.heartbeat.release);
+  return fmt::format("{} running, of release {}; {}", control.keepers.size(), fmt::join(releases, " and "),
+                     reports);
+}
+
+// Names each machine whose clock is off.
+std::string clocks_text(const ClusterStatus& status, const StatusExtras& extras) {
+  std::vector<std::string> notes;
+  const auto check = [&](const std::string& machine, Duration error) {
+    if (std::chrono::abs(error) <= kClockTolerance) return;
+    notes.push_back(fmt::format("{} IS {} {}", machine,
+                                time_text(static_cast<double>(std::chrono::abs(error) / 1s)),
+                                error > 0s ? "AHEAD" : "BEHIND"));
+  };
+  for (const ServerStatus& server : status.servers) check(server.address, server.clock_error);
+  for (const KeeperStatus& keeper : extras.control.value_or(ControlStatus{}).keepers)
+    check("keeper " + keeper.name, keeper.heartbeat.clock_error_s * 1s);
+  check("this machine", status.own_clock_error);
+  return fmt::format("{}", fmt::join(notes, "; "));
+}
+
+// Follows a change of the secret, which this machine takes part in.
+std::string secret_text(const ClusterStatus& status) {
+  std::vector<std::string> lacking;
+  for (const ServerStatus& server : status.servers) {
+    if (!server.knows_secret) lacking.push_back(server.address);
+  }
+  return lacking.empty() ? "" : fmt::format("the next secret IS MISSING on {}", fmt::join(lacking, ", "));
 }
 
 std::string state_text(const ServerStatus& server) {
-  if (!server.reachable) return server.draining && !server.holds_data ? "drained, down" : "DOWN";
+  if (!server.reachable)
+    return server.draining && !server.holds_data ? "drained, down" : server.silent ? "SILENT" : "DOWN";
+  if (server.slow)
+    return !server.draining ? "SLOW LINK" : server.holds_data ? "SLOW LINK, draining" : "SLOW LINK, drained";
   if (server.draining) return server.holds_data ? "draining" : "drained";
   return server.joined ? "up" : "joining";
 }
@@ -114,6 +135,35 @@ std::string state_text(const ShardStatus& shard) {
 }
 
 }  // namespace
+
+std::string table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+std::string escape(std::string_view bytes) {
+  std::string text;
+  for (const unsigned char byte : bytes) {
+    if (byte >= ' ' && byte <= '~' && byte != '\\') {
+      text += static_cast<char>(byte);
+    } else {
+      text += fmt::format("\\x{:02x}", byte);
+    }
+  }
+  return text;
+}
 
 std::string size_text(uint64_t bytes) {
   if (bytes < kKiB) return fmt::format("{} B", bytes);
@@ -131,9 +181,9 @@ std::string count_text(uint64_t count, const std::string& noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-size_t unattended_shards(const ClusterStatus& status, int64_t now_ms) {
+size_t unattended_shards(const ClusterStatus& status) {
   return std::ranges::count_if(status.shards, [&](const ShardStatus& shard) {
-    return shard.report.written_at_ms != 0 && now_ms - shard.report.written_at_ms > kReportOverdueMs;
+    return shard.report.written_at_ms != 0 && !status.is_attended(shard);
   });
 }
 
@@ -148,12 +198,18 @@ std::string losses_text(const ClusterStatus& status) {
           "shard {}: all its keys, because its log is damaged. Giving that part up "
           "returns the keys in it to older values\n",
           shard.shard);
+    } else if (shard.awaits_restore) {
+      text += fmt::format("shard {}: all its keys, until a restore has finished\n", shard.shard);
     } else if (segments != 0) {
       text += fmt::format("shard {}: keys in {}, at most {}\n", shard.shard, count_text(segments, "segment"),
                           size_text(segments * status.geometry.segment_bytes()));
+    } else if (shard.lacks_quorum) {
+      text += fmt::format(
+          "shard {}: it waits for most of its group. Giving those servers up loses none of its keys\n",
+          shard.shard);
     }
     if (shard.report.lost_keys != 0) {
-      text += fmt::format("shard {}: {}, damaged on every copy\n", shard.shard,
+      text += fmt::format("shard {}: {}, whose records are gone\n", shard.shard,
                           count_text(shard.report.lost_keys, "key"));
     }
   }
@@ -168,19 +224,23 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
     rows.push_back(
         {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});
   }
+  for (const Row& warning :
+       {Row{"Clocks", clocks_text(status, extras)}, Row{"Secret", secret_text(status)}}) {
+    if (!warning.back().empty()) rows.push_back(warning);
+  }
   const std::string losses = losses_text(status);
   if (losses.empty()) return table(rows);
   return table(rows) + "\nUnreadable:\n" + losses +
          "If the servers are only paused or cut off, it all returns with them. If not, see `tessera "
-         "accept-loss`.\n";
+         "accept-loss` and `tessera restore --lost`.\n";
 }
 
 std::string servers_text(const ClusterStatus& status) {
-  std::vector<Row> rows = {{"SERVER", "GROUP", "RACK", "STATE", "HOMES", "STANDBYS", "ALLOCATED"}};
+  std::vector<Row> rows = {{"SERVER", "GROUP", "RACK", "STATE", "HOMES", "STANDBYS", "RELEASE", "ALLOCATED"}};
   for (const ServerStatus& server : status.servers) {
     const std::string memory = size_text(server.allocated_bytes) + " of " + size_text(server.region_bytes);
     rows.push_back({server.address, std::to_string(server.group), or_dash(server.rack), state_text(server),
-                    std::to_string(server.homes), std::to_string(server.standbys),
+                    std::to_string(server.homes), std::to_string(server.standbys), or_dash(server.release()),
                     server.reachable ? memory : "-"});
   }
   return table(rows);

@@ -1,9 +1,16 @@
 // A cluster's status, in words.
 #pragma once
 
-#include "upkeep/inspect.h"
+#include "admin/control_status.h"
+#include "admin/inspect.h"
 
 namespace tessera::cli {
+
+using Row = std::vector<std::string>;
+// Lines up the columns.
+std::string table(const std::vector<Row>& rows);
+// Writes bytes as \xNN where needed, so that one key is one line, and no key can drive a terminal.
+std::string escape(std::string_view bytes);
 
 std::string size_text(uint64_t bytes);
 std::string time_text(double seconds);
@@ -11,16 +18,15 @@ std::string time_text(double seconds);
 std::string count_text(uint64_t count, const std::string& noun);
 
 // Those whose keeper has not reported for several seconds.
-size_t unattended_shards(const ClusterStatus& status, int64_t now_ms);
+size_t unattended_shards(const ClusterStatus& status);
 
 // A line for each shard that has unreadable data. Empty if there is none.
 std::string losses_text(const ClusterStatus& status);
 
 // What the memory servers alone cannot tell.
 struct StatusExtras {
-  int64_t now_ms = 0;
-  std::string keepers;  // What etcd says of them. Empty if it was not asked.
-  std::string moves;    // From a MoveMeter.
+  std::optional<ControlStatus> control;
+  std::string moves;  // From a MoveMeter.
 };
 
 std::string summary_text(const ClusterStatus& status, const StatusExtras& extras);

@@ -10,8 +10,10 @@
 #include <stdexcept>
 #include <system_error>
 
+#include "config/misspelling.h"
 #include "config/toml.h"
-#include "net/service.h"
+#include "net/address.h"
+#include "net/secret_file.h"
 
 namespace tessera {
 namespace {
@@ -21,6 +23,35 @@ constexpr size_t kMaxFileBytes = 256 * kKiB;
 constexpr std::ptrdiff_t kMaxDots = 8192;
 constexpr size_t kMaxNameBytes = 255;
 constexpr int64_t kDayMs = 86'400'000;
+
+constexpr const char* kAtTop = "above the first table";
+constexpr const char* kInServer = "in a [[server]]";
+constexpr const char* kInClient = "in [client]";
+// Every key, and where it belongs.
+constexpr auto kKeys =
+    std::to_array<std::pair<std::string_view, const char*>>({{"secret_file", kAtTop},
+                                                             {"etcd", kAtTop},
+                                                             {"cluster_id", kAtTop},
+                                                             {"etcd_prefix", kAtTop},
+                                                             {"etcd_user", kAtTop},
+                                                             {"server", kAtTop},
+                                                             {"client", kAtTop},
+                                                             {"encryption", kAtTop},
+                                                             {"etcd_ca_file", kAtTop},
+                                                             {"etcd_cert_file", kAtTop},
+                                                             {"etcd_key_file", kAtTop},
+                                                             {"etcd_password_file", kAtTop},
+                                                             {"address", kInServer},
+                                                             {"rack", kInServer},
+                                                             {"group", kInServer},
+                                                             {"timeout_ms", kInClient},
+                                                             {"connect_timeout_ms", kInClient},
+                                                             {"silence_ms", kInClient},
+                                                             {"value_cache_bytes", kInClient},
+                                                             {"index_copy_bytes", kInClient},
+                                                             {"remembered_keys", kInClient},
+                                                             {"max_in_flight", kInClient},
+                                                             {"max_in_flight_bytes", kInClient}});
 
 bool is_control(char c) { return static_cast<unsigned char>(c) < 0x20 || c == 0x7f; }
 
@@ -44,8 +75,15 @@ struct Field {
     reject(node.source(), quote(key.str()) + " must be " + what);
   }
 
-  [[noreturn]] void unknown(const std::string& known) const {
-    reject(key.source(), "unknown key " + quote(key.str()) + "; the keys here are " + known);
+  // All machines share the file, and some may run a later release. So a key is refused only if it looks like
+  // a mistake: one of ours that is misspelt, or in the wrong table.
+  void unknown(Config& config) const {
+    for (const auto& [known, place] : kKeys) {
+      if (resembles(key.str(), known))
+        reject(key.source(),
+               "unknown key " + quote(key.str()) + "; did you mean " + quote(known) + ", " + place + "?");
+    }
+    config.ignored_keys.push_back(quote(key.str()) + " on line " + std::to_string(key.source().begin.line));
   }
 
   std::string text(size_t max_bytes = kMaxNameBytes) const {
@@ -76,7 +114,8 @@ struct Field {
   }
 };
 
-void read_client(const Field& section, ClientSettings& client) {
+void read_client(const Field& section, Config& config) {
+  ClientSettings& client = config.client;
   if (!section.node.is_table()) section.must_be("a table, written [client]");
   for (const auto& [key, node] : *section.node.as_table()) {
     const Field field{key, node};
@@ -89,7 +128,7 @@ void read_client(const Field& section, ClientSettings& client) {
     } else if (key == "value_cache_bytes") {
       client.value_cache_bytes = field.number<uint64_t>(0, 1024 * kGiB);
     } else if (key == "index_copy_bytes") {
-      client.index_copy_bytes = field.number<uint64_t>(0, 1024 * kGiB);
+      field.number<uint64_t>(0, 1024 * kGiB);  // Files of 0.1.0 may have it. It has no effect.
     } else if (key == "remembered_keys") {
       client.remembered_keys = field.number<uint32_t>(16, 1 << 26);
       if (!std::has_single_bit(client.remembered_keys)) field.must_be("a power of two");
@@ -98,14 +137,12 @@ void read_client(const Field& section, ClientSettings& client) {
     } else if (key == "max_in_flight_bytes") {
       client.max_in_flight_bytes = field.number<uint64_t>(8 * kMiB, 1024 * kGiB);
     } else {
-      field.unknown(
-          "timeout_ms, connect_timeout_ms, silence_ms, value_cache_bytes, index_copy_bytes, remembered_keys, "
-          "max_in_flight and max_in_flight_bytes");
+      field.unknown(config);
     }
   }
 }
 
-ServerSpec read_server(const toml::table& table) {
+ServerSpec read_server(const toml::table& table, Config& config) {
   ServerSpec server;
   for (const auto& [key, node] : table) {
     const Field field{key, node};
@@ -116,7 +153,7 @@ ServerSpec read_server(const toml::table& table) {
     } else if (key == "group") {
       server.group = field.number<uint32_t>(0, kMaxShards - 1);
     } else {
-      field.unknown("address, rack and group (top-level keys go above the first [[server]])");
+      field.unknown(config);
     }
   }
   if (server.address.empty()) reject(table.source(), "this [[server]] has no address");
@@ -126,7 +163,7 @@ ServerSpec read_server(const toml::table& table) {
 void read_servers(const Field& section, Config& config) {
   if (!section.node.is_array_of_tables()) section.must_be("a list of tables, each written [[server]]");
   for (const toml::node& node : *section.node.as_array()) {
-    ServerSpec server = read_server(*node.as_table());
+    ServerSpec server = read_server(*node.as_table(), config);
     if (std::ranges::count(config.client.servers, server.address) != 0) {
       reject(node.source(), "server " + server.address + " is listed twice");
     }
@@ -139,10 +176,41 @@ std::vector<std::string> read_etcd(const Field& field) {
   if (!field.node.is_array()) field.must_be("a list, such as [\"10.0.0.1:2379\"]");
   std::vector<std::string> endpoints;
   for (const toml::node& node : *field.node.as_array()) {
-    endpoints.push_back(Field{field.key, node}.address("http://"));
+    const Field member{field.key, node};
+    const std::string text = member.text(4095);
+    if (text.starts_with(std::string(kUnixScheme) + "/")) {
+      endpoints.push_back(text);
+    } else if (text.starts_with("https://")) {
+      endpoints.push_back("https://" + member.address("https://"));
+    } else {
+      endpoints.push_back(member.address("http://"));
+    }
   }
   return endpoints;
 }
+
+Encryption read_encryption(const Field& field) {
+  const std::string text = field.text();
+  if (text == "auto") return Encryption::kAuto;
+  if (text == "always") return Encryption::kAlways;
+  if (text == "trusted-network") return Encryption::kTrustedNetwork;
+  field.must_be(R"("auto", "always" or "trusted-network")");
+}
+
+uint64_t read_cluster_id(const Field& field) {
+  const std::string text = field.text();
+  uint64_t id = 0;
+  const auto [end, problem] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (problem != std::errc() || end != text.data() + text.size() || id == 0)
+    field.must_be("the hexadecimal id that `tessera status --json` shows");
+  return id;
+}
+
+// The keys that name a file, and where each goes.
+constexpr std::array kEtcdFiles = {std::pair{"etcd_ca_file", &EtcdAccess::ca_file},
+                                   std::pair{"etcd_cert_file", &EtcdAccess::cert_file},
+                                   std::pair{"etcd_key_file", &EtcdAccess::key_file},
+                                   std::pair{"etcd_password_file", &EtcdAccess::password_file}};
 
 Config read_config(const toml::table& file) {
   Config config;
@@ -150,20 +218,32 @@ Config read_config(const toml::table& file) {
     const Field field{key, node};
     if (key == "secret_file") {
       config.secret_file = field.text(4095);
+    } else if (key == "cluster_id") {
+      config.client.cluster_id = read_cluster_id(field);
+    } else if (key == "encryption") {
+      config.client.secret.encryption = read_encryption(field);
     } else if (key == "etcd") {
       config.etcd = read_etcd(field);
     } else if (key == "etcd_prefix") {
       config.etcd_prefix = field.text();
       if (!config.etcd_prefix.ends_with('/')) field.must_be("a name that ends in '/'");
+    } else if (key == "etcd_user") {
+      config.etcd_access.user = field.text();
+    } else if (const auto* named =
+                   std::ranges::find(kEtcdFiles, key.str(), [](auto each) { return each.first; });
+               named != kEtcdFiles.end()) {
+      config.etcd_access.*named->second = field.text(4095);
     } else if (key == "server") {
       read_servers(field, config);
     } else if (key == "client") {
-      read_client(field, config.client);
+      read_client(field, config);
     } else {
-      field.unknown("secret_file, etcd, etcd_prefix, [[server]] and [client]");
+      field.unknown(config);
     }
   }
   if (config.secret_file.empty()) throw std::runtime_error("secret_file is missing");
+  if (config.etcd_access.user.empty() != config.etcd_access.password_file.empty())
+    throw std::runtime_error("etcd_user and etcd_password_file go together");
   if (config.servers.empty()) throw std::runtime_error("there is no [[server]]");
   return config;
 }
@@ -187,20 +267,8 @@ bool is_name(std::string_view text) {
 }
 
 bool is_address(std::string_view text) {
-  const size_t colon = text.rfind(':');
-  if (colon == std::string_view::npos || text.size() > kMaxNameBytes) return false;
-  uint16_t port = 0;
-  const auto [end, problem] = std::from_chars(text.data() + colon + 1, text.data() + text.size(), port);
-  // A leading zero would give one server two names.
-  if (problem != std::errc() || end != text.data() + text.size() || text[colon + 1] == '0') return false;
-
-  std::string_view host = text.substr(0, colon);
-  std::string_view allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_";
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-    allowed = "abcdefABCDEF0123456789:.";
-  }
-  return !host.empty() && host.find_first_not_of(allowed) == std::string_view::npos;
+  const std::optional<net::Address> address = net::parse_address(text);
+  return address && address->port != 0;
 }
 
 std::optional<Config> parse_config(std::string_view text, const std::string& name, std::string& error) {
@@ -215,6 +283,19 @@ std::optional<Config> parse_config(std::string_view text, const std::string& nam
   return std::nullopt;
 }
 
+namespace {
+
+std::vector<std::string> servers_in(const std::string& path) {
+  try {
+    std::string ignored;
+    return parse_config(read_file(path), path, ignored).value_or(Config{}).client.servers;
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
+}  // namespace
+
 std::optional<Config> load_config(const std::string& path, std::string& error) {
   const char* from_environment = std::getenv("TESSERA_CONFIG");  // NOLINT(concurrency-mt-unsafe)
   const std::string name = path.empty() && from_environment != nullptr ? from_environment : path;
@@ -225,8 +306,17 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
   try {
     std::optional<Config> config = parse_config(read_file(name), name, error);
     if (config) {
-      config->client.secret =
-          net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
+      Secret secret =
+          net::follow_secret_file(std::filesystem::path(name).parent_path() / config->secret_file);
+      secret.encryption = config->client.secret.encryption;
+      config->client.secret = std::move(secret);
+      config->client.reread_servers = [file = std::filesystem::absolute(name).string()] {
+        return servers_in(file);
+      };
+      for (const auto& [key, member] : kEtcdFiles) {
+        std::string& file = config->etcd_access.*member;
+        if (!file.empty()) file = std::filesystem::absolute(name).parent_path() / file;
+      }
     }
     return config;
   } catch (const std::exception& problem) {

@@ -11,7 +11,7 @@
 
 namespace tessera {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 namespace archive {
 
@@ -23,7 +23,7 @@ class Writer {
  private:
   template <class T>
   void put(T& value) {
-    if constexpr (std::is_arithmetic_v<T>) {
+    if constexpr (std::is_arithmetic_v<T> || TypedNumber<T>) {
       out_.append(bytes_of(value));
     } else if constexpr (requires { value.size(); }) {
       auto count = static_cast<uint32_t>(value.size());
@@ -50,7 +50,7 @@ class Reader {
       uint8_t byte = 0;
       get(byte);
       value = byte != 0;
-    } else if constexpr (std::is_arithmetic_v<T>) {
+    } else if constexpr (std::is_arithmetic_v<T> || TypedNumber<T>) {
       good_ = good_ && in_.size() >= sizeof value;
       if (!good_) return;
       value = load<T>(in_.data());

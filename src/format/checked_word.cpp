@@ -4,7 +4,7 @@
 
 namespace tessera {
 
-Word sealed(Word word) {
+Word with_word_check(Word word) {
   const uint64_t check =
       crc16_t10dif(0, reinterpret_cast<const unsigned char*>(&word), kWordBytes - (kWordCheckBits / 8));
   return {word.low, low_bits(word.high, 64 - kWordCheckBits) | (check << (64 - kWordCheckBits))};

@@ -9,9 +9,9 @@ namespace tessera {
 
 constexpr int kWordCheckBits = 16;
 
-// Puts the check in the highest bits. Zero stays zero, and any two sealed words are four bits apart.
-Word sealed(Word word);
-inline bool is_sealed(Word word) { return sealed(word) == word; }
+// Puts the check in the highest bits. Zero stays zero, and any two such words are four bits apart.
+Word with_word_check(Word word);
+inline bool passes_word_check(Word word) { return with_word_check(word) == word; }
 
 // The word, or the one a single bit away, of which `is_intact` holds.
 std::optional<Word> nearest_intact(Word word, auto is_intact) {
@@ -24,11 +24,11 @@ std::optional<Word> nearest_intact(Word word, auto is_intact) {
   return std::nullopt;
 }
 
-// A sealed word without its flipped bit, if it has just one.
+// A checked word without its flipped bit, if it has just one.
 template <class T>
 T corrected(T value) {
   const auto word = std::bit_cast<Word>(value);
-  return std::bit_cast<T>(nearest_intact(word, is_sealed).value_or(word));
+  return std::bit_cast<T>(nearest_intact(word, passes_word_check).value_or(word));
 }
 
 }  // namespace tessera

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "format/checked_word.h"
 
@@ -34,11 +35,24 @@ class ChunkEntry {
 
   Word word() const { return word_; }
   // Fails for up to three flipped bits, and for most other changes.
-  bool intact() const { return is_sealed(word_); }
+  bool intact() const { return passes_word_check(word_); }
   // The intact entry that is at most one bit away.
   std::optional<ChunkEntry> corrected() const {
-    const auto word = nearest_intact(word_, is_sealed);
+    const auto word = nearest_intact(word_, passes_word_check);
     return word ? std::optional(ChunkEntry(*word)) : std::nullopt;
+  }
+
+  // The connections that may own a chunk whose entry is damaged: the one that it names, and those of the open
+  // entries that are two bits away.
+  std::set<uint64_t> possible_owners() const {
+    std::set<uint64_t> owners{connection()};
+    for (uint64_t bit = 1; bit != 0; bit <<= 1) {
+      for (const Word flip : {Word{bit, 0}, Word{0, bit}}) {
+        const auto near = ChunkEntry(word_ ^ flip).corrected();
+        if (near && near->open()) owners.insert(near->connection());
+      }
+    }
+    return owners;
   }
 
   bool free() const { return word_ == Word{}; }
@@ -58,7 +72,7 @@ class ChunkEntry {
   static constexpr uint64_t kOpen = uint64_t{1} << 62;
   static constexpr uint64_t kClosed = uint64_t{1} << 63;
 
-  static ChunkEntry of(uint64_t low, uint64_t high) { return ChunkEntry(sealed({low, high})); }
+  static ChunkEntry of(uint64_t low, uint64_t high) { return ChunkEntry(with_word_check({low, high})); }
 
   Word word_;
 };

@@ -44,13 +44,15 @@ ErasureCode::Tables ErasureCode::decoding_tables(uint32_t column, uint32_t sourc
   }
   std::vector<unsigned char> inverse(k * k);
   TESSERA_CHECK(gf_invert_matrix(rows.data(), inverse.data(), k_) == 0, "the code's matrix is singular");
-  std::vector<unsigned char> weights(k);
-  for (size_t source = 0; source < k; ++source) {
-    for (size_t data = 0; data < k; ++data) {
-      weights[source] ^= gf_mul(matrix_[(column * k) + data], inverse[(data * k) + source]);
-    }
-  }
+  // The weights are the column's row of the matrix times the inverse, which is itself an encoding. ISA-L's
+  // gf_mul() must not be called: the library links OpenSSL statically, and that has a function of this name.
   Tables tables(kTableBytes * k);
+  std::vector<unsigned char> weights(&matrix_[column * k], &matrix_[column * k] + k);
+  ec_init_tables(k_, 1, weights.data(), tables.data());
+  std::array<unsigned char*, kMaxColumns> inverse_rows{};
+  for (size_t row = 0; row < k; ++row) inverse_rows[row] = &inverse[row * k];
+  unsigned char* product = weights.data();
+  ec_encode_data_base(k_, k_, 1, tables.data(), inverse_rows.data(), &product);
   ec_init_tables(k_, 1, weights.data(), tables.data());
   return tables;
 }

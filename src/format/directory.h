@@ -1,14 +1,17 @@
 // The start of every server's region. These addresses are never reused.
 //
-//   region header | for each shard: signs, call, owner, report, log signs, priority words, view | extent
-//   table
+//   words of the server | epoch words | witness words | words and views of each shard | pulses | extent table
+//
+// The epoch words of all shards lie side by side, behind the progress word, so that one READ covers them all.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/random.h"
 #include "format/archive.h"
 #include "format/checked_word.h"
+#include "format/pulse.h"
 #include "format/report.h"
 #include "format/spec.h"
 
@@ -31,12 +34,30 @@ struct RegionHeader {
   }
   friend bool operator==(const RegionHeader&, const RegionHeader&) = default;
 };
-constexpr uint64_t kRegionHeaderAt = 0;
+constexpr RegionOffset kRegionHeaderAt{0};
 // When that was, in Unix milliseconds. The longest-serving servers hold the indexes.
-constexpr uint64_t kJoinedAt = 16;
+constexpr RegionOffset kJoinedAt{16};
+// See remote/expiry_horizon.h.
+constexpr RegionOffset kExpiryHorizonAt{32};
+constexpr RegionOffset kProgressAt{48};
+
+// How far a server's memory has come. See remote/progress.h.
+struct ProgressWord {
+  uint64_t life = 0;  // It changes when the server is found to have gone back.
+  uint64_t count : 48 = 0;
+  uint64_t check : kWordCheckBits = 0;
+};
+
+// A count that another server is known to have reached.
+struct WitnessWord {
+  uint64_t server = 0;  // Its incarnation plus its life.
+  uint64_t count : 48 = 0;
+  uint64_t check : kWordCheckBits = 0;
+};
+constexpr uint32_t kWitnessWords = kMaxGroupServers;
 
 struct EpochWord {
-  uint32_t epoch = 0;
+  Epoch epoch{};
   uint16_t full = 0;  // Clients refuse writes that store a value.
   uint16_t side = 0;  // Where the view is. The next goes to the other side, so a torn one harms nothing.
   uint64_t revision : 48 = 0;  // Of the view on this server.
@@ -51,9 +72,50 @@ struct PriorityWord {
 };
 constexpr uint32_t kPriorityWords = 32;  // Of a shard.
 
+// A request that transactions keep waiting asks younger ones to keep off a key. Only progress rests on it.
+// See client/transaction/wait_list.h.
+struct WaiterWord {
+  static constexpr int kKeyBits = 48;
+
+  uint64_t priority = 0;
+  uint64_t key : kKeyBits = 0;
+  uint64_t beats : 16 = 0;  // Its owner raises this to show that it is alive.
+};
+constexpr uint32_t kWaiterWords = 64;  // Of a shard.
+
+// A counter that backups raise, to divide all writes into those before an instant and those after it. A write
+// stamps its frame with the value that it read, and waits a little while that is odd. See follower/cut.h.
+class ClockWord {
+ public:
+  // The value of a word that fails its check. It is odd, and a frame with this stamp voids a cut.
+  static constexpr uint32_t kDamaged = ~uint32_t{0};
+
+  ClockWord() = default;
+  explicit ClockWord(uint32_t value, uint64_t cut_at_ms = 0) : word_(with_word_check({value, cut_at_ms})) {}
+  uint32_t value() const {
+    return word_ == Word{} || passes_word_check(word_) ? static_cast<uint32_t>(word_.low) : kDamaged;
+  }
+  // With an even value: the Unix time of the cut that it ended, if every clock had been odd. Otherwise 0.
+  uint64_t cut_at_ms() const { return value() % 2 == 0 ? low_bits(word_.high, 64 - kWordCheckBits) : 0; }
+  friend bool operator==(const ClockWord&, const ClockWord&) = default;
+
+ private:
+  Word word_;
+};
+
+// A backup that follows a shard's log holds one of these on the home. The keeper empties it before it frees a
+// chunk that the backup may not have read. See keeper/compaction/followers.h.
+struct FollowerSeat {
+  uint64_t token = 0;   // Random. 0: the seat is free.
+  uint64_t passes = 0;  // How often it has read the chunk table, and then every closed chunk in it.
+};
+constexpr uint32_t kFollowerSeats = 4;  // Of a shard.
+using FollowerSeats = std::array<FollowerSeat, kFollowerSeats>;
+
 // What a client reads behind its other verbs.
 struct Signs {
   EpochWord epoch;
+  ClockWord clock;
 };
 
 // A writer whose frame finds no run of the log long enough asks others to keep out of one. Only fairness
@@ -67,19 +129,27 @@ struct Reservation {
 
 // What a client reads as it looks for room in the log.
 struct LogSigns {
-  static constexpr uint64_t kLongestPaceUs = 400'000;
+  static constexpr uint64_t kLongestPaceUs = 60'000'000;
 
   Reservation reservation;
   uint64_t pace_us = 0;  // From the keeper: how long each client should leave between two chunks.
   uint64_t unused = 0;
 };
 
-// What clients ask of the keeper, in the call word.
-enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub };
+// What clients ask of the keeper, in the call word. The bits above a call hold its argument. A restore says
+// how many keys the shard is about to have, and a reader names the segment that it found damaged.
+enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub, kExpectKeys, kScrubSegment };
 
 struct OwnerWord {
   uint64_t term = 0;
   uint64_t connection : 48 = 0;
+  uint64_t check : kWordCheckBits = 0;
+};
+
+// The latest view that a keeper has announced to this server. See Generation.
+struct PromiseWord {
+  uint64_t generation = 0;
+  uint64_t stamp : 48 = 0;
   uint64_t check : kWordCheckBits = 0;
 };
 
@@ -95,7 +165,7 @@ class ExtentEntry {
   enum class Use : uint8_t { kBlock = 1, kCopy = 2, kFirstOfCopy = 3 };
 
   ExtentEntry() = default;
-  ExtentEntry(uint32_t shard, Use use, uint64_t salt)
+  ExtentEntry(ShardId shard, Use use, uint64_t salt)
       : word_{shard | (uint64_t{static_cast<uint8_t>(use)} << 16), salt} {
     word_.low |= check() << 32;
   }
@@ -104,7 +174,8 @@ class ExtentEntry {
   bool free() const { return word_ == Word{}; }
   bool intact() const { return free() || word_.low >> 32 == check(); }
   // A damaged entry belongs to nobody, and so is never freed.
-  bool belongs_to(uint32_t shard) const { return !free() && low_bits(word_.low, 16) == shard && intact(); }
+  bool belongs_to(ShardId owner) const { return !free() && shard() == owner && intact(); }
+  ShardId shard() const { return static_cast<ShardId>(low_bits(word_.low, 16)); }
   Use use() const { return static_cast<Use>(low_bits(word_.low >> 16, 8)); }
   uint64_t salt() const { return word_.high; }
 
@@ -120,16 +191,26 @@ class Directory {
       : shards_(shards), view_bytes_(view_bytes), stride_(kViewAt + (2 * uint64_t{view_bytes})) {}
   explicit Directory(const Geometry& geometry) : Directory(geometry.shards, geometry.view_bytes) {}
 
-  uint64_t signs(uint32_t shard) const { return kShardsAt + (shard * stride_); }
-  uint64_t call(uint32_t shard) const { return signs(shard) + sizeof(Signs); }
-  uint64_t owner(uint32_t shard) const { return call(shard) + kWordBytes; }
-  uint64_t report(uint32_t shard) const { return owner(shard) + kWordBytes; }
-  uint64_t log_signs(uint32_t shard) const { return priorities(shard) - sizeof(LogSigns); }
-  uint64_t priorities(uint32_t shard) const { return signs(shard) + kPrioritiesAt; }
-  uint64_t view(uint32_t shard, uint16_t side) const {
-    return signs(shard) + kViewAt + (side % 2 * view_bytes_);
+  static RegionOffset signs(ShardId shard) { return kProgressAt + kWordBytes + (shard * sizeof(Signs)); }
+  RegionOffset witness(uint32_t place) const { return signs(ShardId{shards_}) + (place * kWordBytes); }
+  RegionOffset promise(ShardId shard) const {
+    return RegionOffset{round_up(witness(kWitnessWords), 64)} + (shard * stride_);
   }
-  uint64_t extent_entry(uint64_t extent) const { return signs(shards_) + (extent * kWordBytes); }
+  RegionOffset call(ShardId shard) const { return promise(shard) + kWordBytes; }
+  static RegionOffset clock(ShardId shard) { return signs(shard) + offsetof(Signs, clock); }
+  RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }
+  RegionOffset report(ShardId shard) const { return owner(shard) + kWordBytes; }
+  RegionOffset followers(ShardId shard) const { return log_signs(shard) - sizeof(FollowerSeats); }
+  RegionOffset log_signs(ShardId shard) const { return priorities(shard) - sizeof(LogSigns); }
+  RegionOffset priorities(ShardId shard) const { return promise(shard) + kPrioritiesAt; }
+  RegionOffset waiters(ShardId shard) const { return promise(shard) + kWaitersAt; }
+  RegionOffset view(ShardId shard, uint16_t side) const {
+    return promise(shard) + kViewAt + (side % 2 * view_bytes_);
+  }
+  RegionOffset pulse(uint32_t seat) const { return promise(ShardId{shards_}) + (seat * sizeof(Pulse)); }
+  RegionOffset extent_entry(uint64_t extent) const {
+    return pulse(pulse_seats(shards_)) + (extent * kWordBytes);
+  }
 
   // Extent i is at i * extent_bytes. Those below this one are the directory's.
   uint64_t first_extent(uint64_t extent_bytes, uint64_t region_bytes) const {
@@ -137,10 +218,11 @@ class Directory {
   }
 
  private:
-  static constexpr uint64_t kShardsAt = 64;
-  static constexpr uint64_t kPrioritiesAt = 384;
-  static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
-  static_assert(sizeof(Signs) + (2 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
+  static constexpr uint64_t kPrioritiesAt = 512;
+  static constexpr uint64_t kWaitersAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
+  static constexpr uint64_t kViewAt = kWaitersAt + (kWaiterWords * kWordBytes);
+  static_assert((3 * kWordBytes) + sizeof(Report) + sizeof(FollowerSeats) + sizeof(LogSigns) <=
+                kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t view_bytes_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/crc_repair.h"
+
 namespace tessera {
 namespace {
 
@@ -34,10 +36,10 @@ class Examination {
     } else if (size) {
       frame.state = has_arrived(frame, true) ? State::kDamaged : State::kTorn;
     } else {
-      // Old bytes may look like a trailer by chance, so that takes the header's word too.
-      const bool sized = frame.bytes.size() >= frame_bytes(kRecordHeaderBytes) &&
-                         frame_bytes(RecordCodec::peek_size(frame.record().data())) == frame.bytes.size();
-      if (!has_arrived(frame, sized)) return std::nullopt;
+      // Old bytes may look like a tag by chance, so the header's size or the stamp's check must agree.
+      const bool agrees = frame.bytes.size() >= frame_bytes(kRecordHeaderBytes) &&
+                          (fills(frame) || RecordCodec::stamp_of(bytes_in(frame.bytes)));
+      if (!has_arrived(frame, agrees)) return std::nullopt;
       frame.state = State::kUnreadable;
     }
     return frame;
@@ -49,8 +51,20 @@ class Examination {
   bool is_whole(const Frame& frame) const {
     return codec_.decode(frame.record(), RecordCodec::Place::kLog).has_value();
   }
+  // Allows for one flipped bit in the mark.
+  bool is_marked(const Frame& frame) const {
+    return std::popcount(load<uint64_t>(frame.bytes.data()) ^
+                         RecordCodec::frame_mark(frame.bytes.data(), entry_.nonce(), frame.offset)) <= 1;
+  }
+  static bool fills(const Frame& frame) {
+    return frame_bytes(RecordCodec::peek_size(frame.record().data())) == frame.bytes.size();
+  }
   bool follows_trailer(uint64_t offset) const {
-    return load<FrameTrailer>(&chunk_[offset - sizeof(FrameTrailer)]).tag == tag_;
+    return load<uint32_t>(&chunk_[offset - sizeof(FrameTrailer::tag)]) == tag_;
+  }
+  // Allows for one flipped bit. Other bytes pass too often for this to prove that a frame has arrived.
+  bool may_follow_trailer(uint64_t offset) const {
+    return std::popcount(load<uint32_t>(&chunk_[offset - sizeof(FrameTrailer::tag)]) ^ tag_) <= 1;
   }
   bool has_arrived(const Frame& frame, bool trust_trailer) const {
     return !entry_.patched() &&
@@ -61,7 +75,7 @@ class Examination {
   uint64_t written() {
     if (!written_) {
       written_ = chunk_.size();
-      while (!entry_.used() && *written_ > 0 && !follows_trailer(*written_)) *written_ -= kRecordAlignment;
+      while (!entry_.used() && *written_ > 0 && !may_follow_trailer(*written_)) *written_ -= kRecordAlignment;
     }
     return *written_;
   }
@@ -77,32 +91,28 @@ class Examination {
 
   // The CRC only suggests where the damage is. The record's own checksum decides.
   bool repair(const Frame& frame) const {
-    if (frame.bytes.size() < frame_bytes(kRecordHeaderBytes) || !follows_trailer(frame.end())) return false;
-    const MutableBytes record = frame.bytes.subspan(kFrameMarkBytes, frame.record().size());
-    const auto mends = [&](uint64_t at, uint32_t flips) {
-      const auto flip = [&] {
-        store(&record[at], static_cast<uint16_t>(load<uint16_t>(&record[at]) ^ flips));
-      };
-      flip();
-      if (is_whole(frame) && frame_bytes(RecordCodec::peek_size(record.data())) == frame.bytes.size()) {
-        RecordCodec::mark_frame(frame.bytes, entry_.nonce(), frame.offset);
-        return true;
-      }
-      flip();
+    if (frame.bytes.size() < frame_bytes(kRecordHeaderBytes) || !may_follow_trailer(frame.end()))
       return false;
-    };
-    uint32_t syndrome = load<FrameTrailer>(record.data() + record.size()).crc ^
-                        FrameTrailer::of(frame.record(), entry_.nonce(), frame.offset).crc;
-    if (syndrome == 0) return mends(0, 0);
-    // Running the CRC backwards over zeros gives, at the first damaged byte, the flipped bits themselves.
-    for (uint64_t at = record.size(); at-- > 0;) {
-      for (int bit = 0; bit < 8; ++bit) syndrome = (syndrome << 1) ^ ((syndrome >> 31) * kCrcBackwards);
-      if (syndrome <= UINT16_MAX && at + 1 < record.size() && mends(at, syndrome)) return true;
-    }
-    return false;
+    const MutableBytes inside = inside_of_frame(frame.bytes);
+    std::vector<Mismatch> mismatches;
+    bool first_matches = true;
+    for_each_piece(frame.bytes, [&](MutableBytes piece, const char* crc) {
+      const uint32_t syndrome =
+          load<uint32_t>(crc) ^ FrameTrailer::crc_of(bytes_in(piece), entry_.nonce(), frame.offset);
+      if (syndrome != 0) mismatches.push_back({piece, syndrome});
+      if (piece.data() == inside.data()) first_matches = std::popcount(syndrome) <= 1;
+    });
+    // That checksum does not cover the slot and the key tag. The mark vouches for those, or else the CRC
+    // does, if it matches as it is or after a change that the checksum has confirmed.
+    const auto target = load<uint64_t>(inside.data());
+    const bool crc_vouches = first_matches || !is_whole(frame);
+    const bool mended = undo_flips(mismatches, [&] {
+      return is_whole(frame) && fills(frame) &&
+             (is_marked(frame) || (crc_vouches && load<uint64_t>(inside.data()) == target));
+    });
+    if (mended) RecordCodec::mark_frame_again(frame.bytes, entry_.nonce(), frame.offset);
+    return mended;
   }
-
-  static constexpr uint32_t kCrcBackwards = (0x82f63b78U << 1) | 1;  // From CRC-32C's polynomial.
 
   const RecordCodec& codec_;
   ChunkEntry entry_;

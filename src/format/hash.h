@@ -16,9 +16,10 @@ struct KeyHash {
   KeyHash() = default;
   KeyHash(Bytes key, uint64_t seed);
 
-  uint32_t shard(uint32_t shards) const { return static_cast<uint32_t>(((high >> 37) * shards) >> 27); }
+  ShardId shard(uint32_t shards) const { return static_cast<ShardId>(((high >> 37) * shards) >> 27); }
   uint32_t fingerprint() const { return static_cast<uint32_t>(low_bits(high, 15)); }
-  uint32_t tag() const { return static_cast<uint32_t>(low_bits(high >> 15, 22)); }
+  // It picks the key's buckets.
+  uint32_t tag() const { return static_cast<uint32_t>(low >> 32); }
 
   friend bool operator==(const KeyHash&, const KeyHash&) = default;
 };

@@ -9,158 +9,286 @@
 namespace tessera {
 namespace {
 
+// The header's flags.
 constexpr uint64_t kTombstone = 1;
 constexpr uint64_t kBlind = 2;
 constexpr uint64_t kGhost = 4;
 constexpr uint64_t kHasExpiry = 8;
 constexpr uint64_t kHasIds = 16;
+constexpr uint64_t kHasExtras = 32;
+constexpr uint64_t kPending = 64;
+
+// Few records have these, so a byte behind them says which are there.
+constexpr uint8_t kHasType = 1;
+constexpr uint8_t kHasKeptVersion = 2;
+constexpr uint8_t kHasGuard = 4;
+
 constexpr uint64_t kInStripe = 0x5bd1e9955bd1e995;
 
+// A writer often reads only the header and the key, so these fields have a check of their own. It is XORed
+// with a byte of the key's tag.
+struct [[gnu::packed]] Fields {
+  uint64_t check : 8, version : 48, flags : 7, size : 24, key_length : 11, gap : 7, epoch : kRecordEpochBits,
+                                                                                            place : 5;
+};
 struct Header {
   uint64_t checksum;
-  uint64_t version : 48, flags : 5, key_length : 11;
-  uint64_t slot : 32, size : 23, gap : 6, epoch : 3;
-  uint64_t write_id : kWriteIdBits, key_tag : 22;
+  Fields fields;
 };
-static_assert(sizeof(Header) == kRecordHeaderBytes);
+// What lies between a frame's mark and its record.
+struct Target {
+  SlotIndex slot;
+  uint32_t key_tag;
+};
+static_assert(sizeof(Header) == kRecordHeaderBytes && kMaxRecordBytes < 1 << 24);
 
-uint64_t frame_mark(const char* header, uint64_t nonce, uint64_t offset) {
-  const uint64_t place = TESSERA_MUTANT(no_nonce) ? 0 : mix(mix(nonce) + offset);
-  return place ^ checksum({header, kRecordHeaderBytes});
+Fields with_check(Fields fields, uint32_t key_tag) {
+  return std::bit_cast<Fields>(with_byte_check(load<Word>(bytes_of(fields).data())) ^
+                               Word{key_tag & 0xff, 0});
 }
 
-}  // namespace
-
-FrameTrailer FrameTrailer::of(Bytes record, uint64_t nonce, uint64_t offset) {
-  auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(record.data()));
-  const auto place = static_cast<uint32_t>(mix(mix(~nonce) + offset));
-  return {crc32_iscsi(bytes, static_cast<int>(record.size()), place), tag_of(nonce)};
+// Whether these first bytes hold the whole key and an undamaged header, at the slot's version.
+bool starts_well(Bytes start, Slot slot, uint32_t key_tag) {
+  if (start.size() < kRecordHeaderBytes) return false;
+  const Fields fields = load<Header>(start.data()).fields;
+  return (with_check(fields, key_tag).check == fields.check || TESSERA_MUTANT(trust_header)) &&
+         fields.version == slot.version() && (fields.flags & kTombstone) == 0 &&
+         start.size() >= kRecordHeaderBytes + fields.key_length;
 }
 
-uint64_t Record::size() const {
-  return kRecordHeaderBytes + key.size() + value.size() + (expires_at_ms != 0 ? sizeof expires_at_ms : 0) +
-         (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t));
+uint8_t extras_of(const Record& record) {
+  return (record.type != 0 ? kHasType : 0) | (record.kept_version != Word{} ? kHasKeptVersion : 0) |
+         (record.guard.empty() ? 0 : kHasGuard);
 }
 
-Slot Record::to_slot(uint32_t fingerprint, uint64_t address) const {
-  if (tombstone) return Slot::of_tombstone(version, replaced, write_id);
-  return Slot::of_record(version, fingerprint, address, size(), blind, expires_at_ms != 0);
+uint64_t flags_of(const Record& record) {
+  return (record.tombstone ? kTombstone : 0) | (record.blind ? kBlind : 0) | (record.ghost ? kGhost : 0) |
+         (record.expires_at_ms != 0 ? kHasExpiry : 0) | (record.request_ids.empty() ? 0 : kHasIds) |
+         (extras_of(record) != 0 ? kHasExtras : 0) | (record.pending ? kPending : 0);
 }
 
-uint64_t largest_frame(uint64_t max_value_bytes, uint64_t max_request_ids) {
-  const uint64_t trailer = sizeof(int64_t) + (max_request_ids * sizeof(RequestId)) + sizeof(uint32_t);
-  return frame_bytes(kRecordHeaderBytes + kMaxKeyBytes + max_value_bytes + trailer);
+SlotFlags slot_flags(uint64_t flags) {
+  return {.blind = (flags & kBlind) != 0,
+          .expires = (flags & kHasExpiry) != 0,
+          .annotated = (flags & (kHasIds | kHasExtras)) != 0,
+          .pending = (flags & kPending) != 0};
 }
 
-uint64_t RecordCodec::seal(Bytes record, Place place) const {
-  return mix(checksum(record.substr(sizeof(uint64_t))) ^ seed_) ^ (place == Place::kStripe ? kInStripe : 0);
-}
-
-Buffer RecordCodec::encode_frame(const Record& record) const {
-  Buffer frame(frame_bytes(record.size()));
-  char* const start = frame.data() + kFrameMarkBytes;
-  const uint64_t flags = (record.tombstone ? kTombstone : 0) | (record.blind ? kBlind : 0) |
-                         (record.ghost ? kGhost : 0) | (record.expires_at_ms != 0 ? kHasExpiry : 0) |
-                         (record.request_ids.empty() ? 0 : kHasIds);
-  store(start, Header{.version = record.version,
-                      .flags = flags,
-                      .key_length = record.key.size(),
-                      .slot = record.slot,
-                      .size = record.size(),
-                      .gap = record.version - record.replaced - 1,
-                      .epoch = record.epoch % kRecordEpochs,
-                      .write_id = record.write_id,
-                      .key_tag = record.key_tag});
-  char* end = append(append(start + kRecordHeaderBytes, record.key), record.value);
+// Writes the fields that follow the value, and returns their end.
+char* append_options(char* end, const Record& record) {
+  if (const uint8_t extras = extras_of(record); extras != 0) {
+    if ((extras & kHasGuard) != 0)
+      end = append(append(end, record.guard), bytes_of(static_cast<uint32_t>(record.guard.size())));
+    if ((extras & kHasKeptVersion) != 0) end = append(end, bytes_of(record.kept_version));
+    if ((extras & kHasType) != 0) end = append(end, bytes_of(record.type));
+    end = append(end, bytes_of(extras));
+  }
   if (record.expires_at_ms != 0) end = append(end, bytes_of(record.expires_at_ms));
   if (!record.request_ids.empty()) {
     const auto count = static_cast<uint32_t>(record.request_ids.size() / sizeof(RequestId));
     end = append(append(end, record.request_ids), bytes_of(count));
   }
+  return end;
+}
+
+// Takes those fields off the end of `record.value`. False unless they are just what the flags announce.
+bool take_options(uint64_t flags, Record& record) {
+  bool fits = true;
+  const auto take_bytes = [&](uint64_t count) {
+    fits = fits && count <= record.value.size();
+    if (!fits) return Bytes();
+    const Bytes last = record.value.substr(record.value.size() - count);
+    record.value.remove_suffix(count);
+    return last;
+  };
+  const auto take = [&]<class T>(T none) {
+    const Bytes bytes = take_bytes(sizeof(T));
+    return fits ? load<T>(bytes.data()) : none;
+  };
+  if ((flags & kHasIds) != 0) record.request_ids = take_bytes(take(uint32_t{0}) * sizeof(RequestId));
+  if ((flags & kHasExpiry) != 0) record.expires_at_ms = take(int64_t{0});
+  const uint8_t extras = (flags & kHasExtras) != 0 ? take(uint8_t{0}) : 0;
+  if ((extras & kHasType) != 0) record.type = take(uint8_t{0});
+  if ((extras & kHasKeptVersion) != 0) record.kept_version = take(Word{});
+  if ((extras & kHasGuard) != 0) record.guard = take_bytes(take(uint32_t{0}));
+  return fits && flags == flags_of(record) && extras == extras_of(record);
+}
+
+uint32_t crc32c(Bytes bytes, uint32_t start) {
+  return crc32_iscsi(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
+                     static_cast<int>(bytes.size()), start);
+}
+
+// The mark takes part, so that a stamp which an earlier chunk left in the same place does not pass. A
+// change to one bit of the stamp changes three bits here.
+uint32_t stamp_check(Bytes frame, uint32_t stamp) {
+  return load<uint32_t>(frame.data()) ^ stamp ^ std::rotl(stamp, 7) ^ std::rotl(stamp, 18);
+}
+
+}  // namespace
+
+uint32_t FrameTrailer::crc_of(Bytes piece, uint64_t nonce, uint64_t offset) {
+  return crc32c(piece, static_cast<uint32_t>(mix(mix(~nonce) + offset)));
+}
+
+uint64_t Record::size() const {
+  const uint64_t extras = (guard.empty() ? 0 : guard.size() + sizeof(uint32_t)) +
+                          (kept_version != Word{} ? sizeof kept_version : 0) + (type != 0 ? sizeof type : 0);
+  return kRecordHeaderBytes + key.size() + value.size() + (extras != 0 ? extras + sizeof(uint8_t) : 0) +
+         (expires_at_ms != 0 ? sizeof expires_at_ms : 0) +
+         (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t));
+}
+
+Slot Record::to_slot(uint32_t fingerprint, RecordAddress address) const {
+  if (tombstone) return Slot::of_tombstone(version, replaced, epoch);
+  return Slot::of_record(version, fingerprint, address, size(), slot_flags(flags_of(*this)));
+}
+
+uint64_t largest_frame(uint64_t max_value_bytes, uint64_t max_request_ids) {
+  const Record with_options{.type = 1, .expires_at_ms = 1, .kept_version = {1, 1}};
+  const uint64_t ids = (max_request_ids * sizeof(RequestId)) + sizeof(uint32_t);
+  return frame_bytes(with_options.size() + kMaxKeyBytes + max_value_bytes + ids);
+}
+
+uint64_t RecordCodec::checksum_of(Bytes record, Place place) const {
+  return mix(checksum(record.substr(sizeof(uint64_t))) ^ seed_) ^ (place == Place::kStripe ? kInStripe : 0);
+}
+
+Buffer RecordCodec::draft_frame(const Record& record) {
+  Buffer draft(frame_bytes(record.size()));
+  append(append(draft.data() + kFrameKeyAt, record.key), record.value);
+  return draft;
+}
+
+Buffer RecordCodec::encode_frame(const Record& record, Buffer draft) const {
+  const uint64_t size = record.size();
+  const uint64_t gap = gap_between(record.replaced, record.version);
+  TESSERA_CHECK(size <= kMaxRecordBytes, "the record is too large");
+  TESSERA_CHECK(record.version <= kMaxVersion, "the slot has run out of versions");
+  TESSERA_CHECK(gap < 128 && version_before(record.version, gap) == record.replaced,
+                "no slot grants that number");
+  Buffer frame = draft.size() == frame_bytes(size) ? std::move(draft) : draft_frame(record);
+  char* const start = frame.data() + kFrameHeadBytes;
+  const Fields fields{.version = record.version,
+                      .flags = flags_of(record),
+                      .size = size,
+                      .key_length = record.key.size(),
+                      .gap = gap,
+                      .epoch = record.epoch,
+                      .place = record.place};
+  store(start - sizeof(Target), Target{record.slot, record.key_tag});
+  store(start, Header{.fields = with_check(fields, record.key_tag)});
+  char* const end =
+      append_options(frame.data() + kFrameKeyAt + record.key.size() + record.value.size(), record);
   std::fill(end, frame.data() + frame.size(), 0);
-  store(start, seal({start, record.size()}, Place::kLog));
+  store(start, checksum_of({start, size}, Place::kLog));
   return frame;
 }
 
+uint64_t RecordCodec::frame_mark(const char* frame, uint64_t nonce, uint64_t offset) {
+  const uint64_t place = TESSERA_MUTANT(no_nonce) ? 0 : mix(mix(nonce) + offset);
+  return place ^ checksum({frame + kFrameMarkBytes, sizeof(Target) + kRecordHeaderBytes});
+}
+
 void RecordCodec::mark_frame(MutableBytes frame, uint64_t nonce, uint64_t offset) {
-  store(frame.data(), frame_mark(frame.data() + kFrameMarkBytes, nonce, offset));
-  store(&frame[frame.size() - sizeof(FrameTrailer)],
-        FrameTrailer::of(record_of_frame(bytes_in(frame)), nonce, offset));
+  mark_frame_again(frame, nonce, offset);
+  set_stamp(frame, 0);
+}
+
+void RecordCodec::mark_frame_again(MutableBytes frame, uint64_t nonce, uint64_t offset) {
+  store(frame.data(), frame_mark(frame.data(), nonce, offset));
+  char* const trailer = &frame[frame.size() - sizeof(FrameTrailer)];
+  for_each_piece(frame, [&](MutableBytes piece, char* crc) {
+    store(crc, FrameTrailer::crc_of(bytes_in(piece), nonce, offset));
+  });
+  store(trailer + offsetof(FrameTrailer, tag), FrameTrailer::tag_of(nonce));
+}
+
+void RecordCodec::set_stamp(MutableBytes frame, uint32_t stamp) {
+  char* const trailer = &frame[frame.size() - sizeof(FrameTrailer)];
+  store(trailer + offsetof(FrameTrailer, stamp), stamp);
+  store(trailer + offsetof(FrameTrailer, stamp_check), stamp_check(bytes_in(frame), stamp));
+}
+
+std::optional<uint32_t> RecordCodec::stamp_of(Bytes frame) {
+  const auto trailer = load<FrameTrailer>(&frame[frame.size() - sizeof(FrameTrailer)]);
+  if (trailer.stamp_check != stamp_check(frame, trailer.stamp)) return std::nullopt;
+  return trailer.stamp;
 }
 
 std::optional<uint64_t> RecordCodec::frame_size(Bytes chunk, uint64_t nonce, uint64_t offset) {
-  if (offset + kFrameMarkBytes + kRecordHeaderBytes > chunk.size()) return std::nullopt;
-  const char* header = chunk.data() + offset + kFrameMarkBytes;
-  if (load<uint64_t>(chunk.data() + offset) != frame_mark(header, nonce, offset)) return std::nullopt;
+  if (offset + kFrameHeadBytes + kRecordHeaderBytes > chunk.size()) return std::nullopt;
+  const char* header = chunk.data() + offset + kFrameHeadBytes;
+  if (load<uint64_t>(chunk.data() + offset) != frame_mark(chunk.data() + offset, nonce, offset))
+    return std::nullopt;
   const uint64_t size = frame_bytes(peek_size(header));
   if (size < frame_bytes(kRecordHeaderBytes) || offset + size > chunk.size()) return std::nullopt;
   return size;
 }
 
 Record RecordCodec::peek(const char* header) {
-  const auto fields = load<Header>(header);
-  return {.slot = static_cast<uint32_t>(fields.slot),
-          .version = fields.version,
-          .replaced = fields.version - fields.gap - 1,
-          .write_id = fields.write_id,
-          .key_tag = static_cast<uint32_t>(fields.key_tag),
-          .epoch = static_cast<uint32_t>(fields.epoch),
+  const Fields fields = load<Header>(header).fields;
+  return {.version = SlotVersion{fields.version},
+          .replaced = version_before(SlotVersion{fields.version}, fields.gap),
+          .epoch = static_cast<RecordEpoch>(fields.epoch),
+          .place = static_cast<uint32_t>(fields.place),
           .tombstone = (fields.flags & kTombstone) != 0,
           .blind = (fields.flags & kBlind) != 0,
-          .ghost = (fields.flags & kGhost) != 0};
+          .ghost = (fields.flags & kGhost) != 0,
+          .pending = (fields.flags & kPending) != 0};
 }
 
-uint64_t RecordCodec::peek_size(const char* header) { return load<Header>(header).size; }
+Record RecordCodec::peek_logged(const char* header) {
+  const auto target = load<Target>(header - sizeof(Target));
+  Record record = peek(header);
+  record.slot = target.slot;
+  record.key_tag = target.key_tag;
+  return record;
+}
 
-Slot RecordCodec::peek_slot(const char* header, uint32_t fingerprint, uint64_t address) {
+uint64_t RecordCodec::peek_size(const char* header) { return load<Header>(header).fields.size; }
+
+Slot RecordCodec::peek_slot(const char* header, uint32_t fingerprint, RecordAddress address) {
   const Record record = peek(header);
   if (record.tombstone) return record.to_slot(fingerprint, address);
-  return Slot::of_record(record.version, fingerprint, address, peek_size(header), record.blind,
-                         (load<Header>(header).flags & kHasExpiry) != 0);
+  return Slot::of_record(record.version, fingerprint, address, peek_size(header),
+                         slot_flags(load<Header>(header).fields.flags));
 }
 
 std::optional<Record> RecordCodec::decode(Bytes bytes, Place place) const {
   if (bytes.size() < kRecordHeaderBytes) return std::nullopt;
   const auto header = load<Header>(bytes.data());
-  if (header.size > bytes.size() || header.size < kRecordHeaderBytes + header.key_length) return std::nullopt;
-  bytes = bytes.substr(0, header.size);
-  if (header.checksum != seal(bytes, place)) return std::nullopt;
+  const Fields& fields = header.fields;
+  if (fields.size > bytes.size() || fields.size < kRecordHeaderBytes + fields.key_length) return std::nullopt;
+  bytes = bytes.substr(0, fields.size);
+  if (header.checksum != checksum_of(bytes, place)) return std::nullopt;
 
   Record record = peek(bytes.data());
-  record.key = bytes.substr(kRecordHeaderBytes, header.key_length);
-  Bytes rest = bytes.substr(kRecordHeaderBytes + header.key_length);
-  const auto take_last = [&rest](uint64_t count) -> std::optional<Bytes> {
-    if (count > rest.size()) return std::nullopt;
-    const Bytes last = rest.substr(rest.size() - count);
-    rest.remove_suffix(count);
-    return last;
-  };
-  if ((header.flags & kHasIds) != 0) {
-    const auto count = take_last(sizeof(uint32_t));
-    const auto ids = count ? take_last(load<uint32_t>(count->data()) * sizeof(RequestId)) : std::nullopt;
-    if (!ids || ids->empty()) return std::nullopt;
-    record.request_ids = *ids;
-  }
-  if ((header.flags & kHasExpiry) != 0) {
-    const auto expiry = take_last(sizeof(int64_t));
-    if (!expiry || load<int64_t>(expiry->data()) == 0) return std::nullopt;
-    record.expires_at_ms = load<int64_t>(expiry->data());
-  }
-  record.value = rest;
+  record.key = bytes.substr(kRecordHeaderBytes, fields.key_length);
+  record.value = bytes.substr(kRecordHeaderBytes + fields.key_length);
+  if ((fields.flags & (kHasExpiry | kHasIds | kHasExtras)) != 0 && !take_options(fields.flags, record))
+    return std::nullopt;
   return record;
 }
 
 Bytes RecordCodec::peek_key(Bytes start) {
   if (start.size() < kRecordHeaderBytes) return {};
-  return start.substr(kRecordHeaderBytes, load<Header>(start.data()).key_length);
+  return start.substr(kRecordHeaderBytes, load<Header>(start.data()).fields.key_length);
 }
 
-bool RecordCodec::starts_plain(Bytes start, Sighting sighting, Bytes key, KeyHash hash) {
-  if (start.size() < kRecordHeaderBytes + key.size()) return false;
-  const auto header = load<Header>(start.data());
-  return header.slot == sighting.index && header.version == sighting.slot.version() &&
-         header.key_tag == hash.tag() && (header.flags & (kHasIds | kTombstone)) == 0 &&
-         header.key_length == key.size() && start.substr(kRecordHeaderBytes, key.size()) == key;
+bool RecordCodec::starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash hash) {
+  return starts_well(start, sighting.slot, hash.tag()) && peek_key(start) == key &&
+         (!sighting.slot.annotated() || TESSERA_MUTANT(trust_header));
+}
+
+// Damage to the key would have to spare its fingerprint, its bucket and the byte in the header's check.
+std::optional<KeyHash> RecordCodec::key_hash_of(Bytes start, SlotAt sighting, const IndexShape& index,
+                                                uint64_t hash_seed) {
+  const KeyHash hash(peek_key(start), hash_seed);
+  const bool fits = starts_well(start, sighting.slot, hash.tag()) &&
+                    hash.fingerprint() == sighting.slot.fingerprint() &&
+                    index.place_of(hash.tag(), sighting.index) < kPlaces;
+  return fits ? std::optional(hash) : std::nullopt;
 }
 
 void RecordCodec::move_to_stripe(char* record) { store(record, load<uint64_t>(record) ^ kInStripe); }

@@ -10,7 +10,8 @@ struct Report {
   uint64_t live_bytes = 0;       // Their keys and values, to within 0.4%.
   uint64_t used_bytes = 0;       // Stripes with their parity and garbage, indexes, tables, and log in use.
   uint64_t allocated_bytes = 0;  // All the shard's extents: that, and empty log and unfilled segments.
-  uint64_t usable_bytes = 0;     // The shard's share of the record bytes that its group can take.
+  uint64_t usable_bytes = 0;     // The live bytes at which puts are refused, for data like the present.
+  uint64_t stored_bytes = 0;     // What the live records take in segments, without parity.
   uint64_t garbage_bytes = 0;
   uint64_t log_bytes = 0;  // In chunks that wait to be folded, on one copy.
   uint64_t index_slots = 0;
@@ -23,6 +24,7 @@ struct Report {
   uint64_t full = 0;
 
   // Totals since this keeper took the shard.
+  uint64_t logged_writes = 0;  // Records that it has taken from the log.
   uint64_t folded_bytes = 0;   // From the log into stripes.
   uint64_t cleaned_bytes = 0;  // From stripes into stripes.
   uint64_t moved_bytes = 0;
@@ -31,7 +33,7 @@ struct Report {
   uint64_t clients_cut = 0;
   uint64_t failovers = 0;
 
-  int64_t written_at_ms = 0;  // On the keeper's wall clock. Renewed every second.
+  int64_t written_at_ms = 0;  // In the cluster's time. Renewed every second.
 };
 
 }  // namespace tessera

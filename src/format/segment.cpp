@@ -6,7 +6,10 @@
 namespace tessera {
 namespace {
 
-uint64_t column_check(uint32_t id, uint64_t bits) { return mix(mix(id + 1) + bits) >> 48; }
+// A CRC, so that no three flipped bits pass.
+uint64_t column_check(uint32_t id, uint64_t bits) {
+  return with_word_check({bits, id + uint64_t{1}}).high >> 48;
+}
 bool is_header(Word word) { return word.high == mix(~word.low); }
 uint64_t entry_bytes(uint64_t columns) {
   return kWordBytes + round_up(columns * sizeof(uint64_t), kWordBytes);

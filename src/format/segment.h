@@ -57,15 +57,15 @@ struct SegmentPlace {
   uint64_t offset;
 };
 
-inline bool in_log(const Geometry& geometry, uint64_t address) { return address < geometry.log_bytes; }
+inline bool in_log(const Geometry& geometry, RecordAddress address) { return address < geometry.log_bytes; }
 
-inline SegmentPlace segment_place(const Geometry& geometry, uint64_t address) {
-  address -= geometry.log_bytes;
-  return {static_cast<uint32_t>(address / geometry.segment_bytes()), address % geometry.segment_bytes()};
+inline SegmentPlace segment_place(const Geometry& geometry, RecordAddress address) {
+  const uint64_t past_log = address - geometry.log_bytes;
+  return {static_cast<uint32_t>(past_log / geometry.segment_bytes()), past_log % geometry.segment_bytes()};
 }
 
-inline uint64_t segment_address(const Geometry& geometry, SegmentPlace place) {
-  return geometry.log_bytes + (place.id * geometry.segment_bytes()) + place.offset;
+inline RecordAddress segment_address(const Geometry& geometry, SegmentPlace place) {
+  return RecordAddress{geometry.log_bytes} + (place.id * geometry.segment_bytes()) + place.offset;
 }
 
 inline uint32_t segment_ids(const Geometry& geometry) {

@@ -1,132 +1,171 @@
-// One entry of a shard's index: a single word, so that one CAS changes all of it.
+// One entry of a shard's index: a single word, so that one CAS changes all of it. Widths are in bits.
 //
-//   low    version 48 | claims 6 | full | blind | expires | fingerprint 7
-//   high   fingerprint 8 | address 36, length class 12 | check 8
+//   low    check 8 | version 48 | claims 6 | full 1 | blind 1
+//   high   fingerprint 15 | address 36 | length class 10 | expires 1 | annotated 1 | pending 1
 //
-// An empty slot keeps, in place of the address and length, which delete emptied it: write id 42, gap 6.
+// In place of everything behind the fingerprint, an empty slot says which delete emptied it:
+//
+//   high   fingerprint 15 | epoch 18 | gap 7 | hash 24
+//
+// The hash covers the version, epoch and gap. It lets a repair tell an empty slot from a damaged full one.
 // A length that no record has says that the record is lost.
 #pragma once
 
-#include <array>
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/random.h"
+#include "format/byte_check.h"
 
 namespace tessera {
 
 constexpr uint32_t kBucketSlots = 8;
 constexpr uint32_t kMaxClaims = 63;
-constexpr int kWriteIdBits = 42;
 constexpr uint64_t kRecordAlignment = 8;
 constexpr uint64_t kAddressSpace = kRecordAlignment << 36;
+constexpr uint64_t kMaxVersion = (uint64_t{1} << 48) - 1;
+
+// An empty slot grants numbers that are this much higher. So if a slot is full at two versions that are
+// closer than this, it holds the same key at both.
+constexpr uint64_t kEmptySlotJump = 1024;
+// No slot grants a number that is further above its version.
+constexpr uint64_t kLargestStep = kEmptySlotJump + kMaxClaims + 1;
+
+// No key is inserted in an empty slot above this version, so each has 2^46 numbers or more for its writes.
+// The next rehash gives such a slot a low version again.
+constexpr SlotVersion kLastInsertVersion{uint64_t{3} << 46};
+// Only a delete may take a higher number than this, so that there is always one for it.
+constexpr SlotVersion kLastValueVersion{kMaxVersion - (kMaxClaims + 1)};
+
+// Records and empty slots keep the epoch in which they were logged, modulo this. A slot grants each number
+// once in an epoch, so the two together say whose write it was.
+constexpr int kRecordEpochBits = 18;
+constexpr uint32_t kRecordEpochs = 1U << kRecordEpochBits;
+constexpr RecordEpoch in_record(Epoch epoch) { return RecordEpoch{epoch % kRecordEpochs}; }
+
+// The step from a replaced version to the next one, in 7 bits: the claims, and whether it jumped.
+constexpr uint64_t gap_between(SlotVersion replaced, SlotVersion version) {
+  const uint64_t skipped = version - replaced - 1;
+  return skipped < kEmptySlotJump ? skipped : skipped - kEmptySlotJump + kMaxClaims + 1;
+}
+constexpr SlotVersion version_before(SlotVersion version, uint64_t gap) {
+  return version - 1 - (gap & kMaxClaims) - (gap > kMaxClaims ? kEmptySlotJump : 0);
+}
+
+// What a full slot repeats of its record, so that a writer need not read that.
+struct SlotFlags {
+  bool blind = false;      // The record came from a plain put.
+  bool expires = false;    // It has an expiry.
+  bool annotated = false;  // It has request ids, a type, a kept version or a guard.
+  bool pending = false;    // A transaction has unfinished work in its guard.
+};
 
 class Slot {
  public:
   Slot() = default;
   explicit Slot(Word word) : word_(word) {}
 
-  static Slot of_record(uint64_t version, uint32_t fingerprint, uint64_t address, uint64_t size, bool blind,
-                        bool expires) {
-    const uint64_t flags = kFull | (blind ? kBlind : 0) | (expires ? kExpires : 0);
-    return Slot({version | flags, length_class(size) << 44})
-        .with_address(address)
-        .with_fingerprint(fingerprint);
+  static Slot of_record(SlotVersion version, uint32_t fingerprint, RecordAddress address, uint64_t size,
+                        SlotFlags flags = {}) {
+    return checked((version << 8) | kFull | (flags.blind ? kBlind : 0),
+                   fingerprint | (address / kRecordAlignment << kAddressAt) |
+                       (length_class(size) << kLengthAt) | (flags.expires ? kExpires : 0) |
+                       (flags.annotated ? kAnnotated : 0) | (flags.pending ? kPending : 0));
   }
-  static Slot of_tombstone(uint64_t version, uint64_t replaced, uint64_t write_id) {
-    return sealed(version, (write_id << 8) | ((version - replaced - 1) << 50));
+  static Slot of_tombstone(SlotVersion version, SlotVersion replaced, RecordEpoch epoch) {
+    return empty(version, epoch | (gap_between(replaced, version) << kRecordEpochBits));
   }
-  static Slot unused(uint64_t version) { return sealed(version, 0); }
+  static Slot unused(SlotVersion version) { return empty(version, 0); }
 
   // Its key answers "lost". If not even the fingerprint is known, so does every key that might be here.
-  static Slot of_lost(uint64_t version, std::optional<uint32_t> fingerprint, uint64_t address) {
-    return of_record(version, fingerprint.value_or(0), address, fingerprint ? kLost : kLostWithKey, false,
-                     false);
+  static Slot of_lost(SlotVersion version, std::optional<uint32_t> fingerprint, RecordAddress address) {
+    return of_record(version, fingerprint.value_or(0), address, fingerprint ? kLost : kLostWithKey);
   }
 
   Word word() const { return word_; }
-  // Fails for any change within one byte, and for most others.
-  bool intact() const { return fold(word_.low ^ word_.high) == 0; }
+  // Fails for any change within one byte, for any two flipped bits, and for most other damage.
+  bool intact() const { return passes_byte_check(word_); }
   bool lost() const { return full() && length() <= kLost; }
   // Whether a key with another fingerprint is certainly not here.
   bool tells_key() const { return intact() && !(full() && length() == kLostWithKey); }
-  // The intact slots that differ from a damaged one in one byte.
-  std::array<Slot, kWordBytes> neighbours() const {
-    std::array<Slot, kWordBytes> all;
-    for (size_t byte = 0; byte < all.size(); ++byte) {
-      const uint64_t flips = fold(word_.low ^ word_.high) << (byte % 8 * 8);
-      all[byte] = Slot(word_ ^ (byte < 8 ? Word{flips, 0} : Word{0, flips}));
-    }
-    return all;
-  }
-  // With no flags, claims or fingerprint, which damage to a full one is most unlikely to leave.
-  bool plainly_empty() const { return word_.low == version() && fingerprint() == 0; }
+  // Whether it is empty and unclaimed, with the right hash, which a damaged slot is most unlikely to be.
+  bool plainly_empty() const { return *this == empty(version(), deletion()); }
 
-  uint64_t version() const { return low_bits(word_.low, 48); }
-  uint32_t claims() const { return static_cast<uint32_t>(low_bits(word_.low >> 48, 6)); }
+  SlotVersion version() const { return SlotVersion{(word_.low >> 8) & kMaxVersion}; }
+  uint32_t claims() const { return static_cast<uint32_t>(word_.low >> kClaimsAt) & kMaxClaims; }
   bool full() const { return (word_.low & kFull) != 0; }
-  bool blind() const { return (word_.low & kBlind) != 0; }  // Its record came from a plain put.
-  bool expires() const { return (word_.low & kExpires) != 0; }
+  bool blind() const { return (word_.low & kBlind) != 0; }
+  bool expires() const { return full() && (word_.high & kExpires) != 0; }
+  bool annotated() const { return full() && (word_.high & kAnnotated) != 0; }
+  bool pending() const { return full() && (word_.high & kPending) != 0; }
   // Of the key that it holds, or that it is claimed for.
-  uint32_t fingerprint() const {
-    return static_cast<uint32_t>((word_.low >> 57) | ((word_.high & 0xff) << 7));
-  }
+  uint32_t fingerprint() const { return static_cast<uint32_t>(low_bits(word_.high, kAddressAt)); }
   // The version that the latest claim may publish. With no claims, the one that the last writer may.
-  uint64_t granted_number() const { return version() + 1 + claims(); }
+  SlotVersion granted_number() const { return version() + 1 + claims() + (full() ? 0 : kEmptySlotJump); }
 
-  uint64_t address() const { return low_bits(word_.high >> 8, 36) * kRecordAlignment; }
-  // No less than the record's size, and within 0.4% of it.
+  RecordAddress address() const {
+    return RecordAddress{low_bits(word_.high >> kAddressAt, 36) * kRecordAlignment};
+  }
+  // No less than the record's size. It is exact up to 256 bytes, within 1.6% up to 64 KiB, and then 3.2%.
   uint64_t length() const {
-    const uint64_t code = low_bits(word_.high >> 44, 12);
-    return code < 512 ? code : (256 + (code & 255)) << ((code >> 8) - 1);
+    const uint64_t code = low_bits(word_.high >> kLengthAt, 10);
+    if (code < 256) return code;
+    return code < 768 ? (64 + (code % 64)) << ((code / 64) - 2) : (32 + (code % 32)) << ((code / 32) - 13);
   }
 
-  uint64_t deleted_by() const { return low_bits(word_.high >> 8, kWriteIdBits); }
-  uint64_t deleted_version() const { return version() - 1 - low_bits(word_.high >> 50, 6); }
+  // These two describe the delete that emptied the slot.
+  RecordEpoch deleted_in_epoch() const { return static_cast<RecordEpoch>(deletion() % kRecordEpochs); }
+  SlotVersion deleted_version() const { return version_before(version(), deletion() >> kRecordEpochBits); }
 
-  Slot with_address(uint64_t address) const {
-    return sealed(word_.low, replace(word_.high, 8, 36, address / kRecordAlignment));
+  Slot with_address(RecordAddress address) const {
+    return checked(word_.low, replace(word_.high, kAddressAt, 36, address / kRecordAlignment));
   }
   Slot with_claims(uint32_t claims) const {
-    const Slot slot = sealed(replace(word_.low, 48, 6, claims), word_.high);
-    return claims == 0 && !full() ? slot.with_fingerprint(0) : slot;
+    const uint64_t high = claims == 0 && !full() ? replace(word_.high, 0, kAddressAt, 0) : word_.high;
+    return checked(replace(word_.low, kClaimsAt, 6, claims), high);
   }
   Slot with_fingerprint(uint32_t fingerprint) const {
-    return sealed(replace(word_.low, 57, 7, fingerprint & 127), replace(word_.high, 0, 8, fingerprint >> 7));
+    return checked(word_.low, replace(word_.high, 0, kAddressAt, fingerprint));
   }
 
   friend bool operator==(const Slot&, const Slot&) = default;
 
  private:
-  static constexpr uint64_t kFull = uint64_t{1} << 54;
-  static constexpr uint64_t kBlind = uint64_t{1} << 55;
-  static constexpr uint64_t kExpires = uint64_t{1} << 56;
+  static constexpr int kClaimsAt = 56;
+  static constexpr uint64_t kFull = uint64_t{1} << 62;
+  static constexpr uint64_t kBlind = uint64_t{1} << 63;
+
+  static constexpr int kAddressAt = 15;
+  static constexpr int kLengthAt = 51;
+  static constexpr uint64_t kExpires = uint64_t{1} << 61;
+  static constexpr uint64_t kAnnotated = uint64_t{1} << 62;
+  static constexpr uint64_t kPending = uint64_t{1} << 63;
+  static constexpr int kDeletionBits = kRecordEpochBits + 7;
+
   static constexpr uint64_t kLostWithKey = 1;
   static constexpr uint64_t kLost = 2;
 
   static uint64_t length_class(uint64_t size) {
-    if (size < 512) return size;
-    const int shift = static_cast<int>(std::bit_width(size)) - 9;
-    return (static_cast<uint64_t>(shift) << 8) + divide_up(size, uint64_t{1} << shift);
+    if (size < 256) return size;
+    const uint64_t bits = std::bit_width(size);
+    if (size < 64 * kKiB) return ((bits - 6) * 64) + divide_up(size, uint64_t{1} << (bits - 7));
+    return ((bits + 6) * 32) + divide_up(size, uint64_t{1} << (bits - 6));
   }
   static uint64_t replace(uint64_t bits, int at, int count, uint64_t value) {
     return (bits & ~(low_bits(~uint64_t{0}, count) << at)) | (value << at);
   }
-  static uint64_t fold(uint64_t bits) {
-    bits ^= bits >> 32;
-    bits ^= bits >> 16;
-    return (bits ^ (bits >> 8)) & 0xff;
+  static Slot checked(uint64_t low, uint64_t high) { return Slot(with_byte_check({low, high})); }
+  static Slot empty(SlotVersion version, uint64_t deletion) {
+    const uint64_t hash = mix(mix(version) + deletion);
+    return checked(version << 8, (deletion | (hash << kDeletionBits)) << kAddressAt);
   }
-  static Slot sealed(uint64_t low, uint64_t high) {
-    high = low_bits(high, 56);
-    return Slot({low, high | (fold(low ^ high) << 56)});
-  }
+  uint64_t deletion() const { return low_bits(word_.high >> kAddressAt, kDeletionBits); }
 
   Word word_;
 };
 
 // A slot, as it was when it was read.
-struct Sighting {
-  uint32_t index = 0;
+struct SlotAt {
+  SlotIndex index{};
   Slot slot;
 };
 

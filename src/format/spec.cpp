@@ -35,7 +35,7 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
       return "the log and other sizes must be powers of two, from 64";
   }
   const uint64_t frame = largest_frame(g.max_value_bytes, g.max_request_ids);
-  if (g.max_value_bytes > TESSERA_MAX_VALUE_BYTES || frame >= 8 * kMiB)
+  if (g.max_value_bytes > TESSERA_MAX_VALUE_BYTES || frame > kMaxRecordBytes)
     return "the largest record is too large";
   if (g.cell_bytes > g.extent_bytes || frame > g.segment_bytes())
     return "a segment must hold the largest record";
@@ -46,8 +46,9 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
       g.log_units() * kWordBytes > g.extent_bytes) {
     return "the log's chunk table must have at least 16 entries, and fit one extent";
   }
-  if (g.first_level_slots == 0 || g.first_level_slots % kBucketSlots != 0)
+  if (g.first_index_slots == 0 || g.first_index_slots % kBucketSlots != 0)
     return "the index must be whole buckets";
+  if (g.first_index_slots > kMaxIndexSlots) return "so many keys need more shards";
   if (g.max_segments < 8 || g.max_segments > segment_ids(g)) return "max_segments is out of range";
   if (g.lease_ms > 2000) return "the lease must be at most 2000 ms, or a failover could not end in time";
   return std::nullopt;
@@ -60,15 +61,22 @@ const ServerSpec* Spec::find(const std::string& address) const {
   return found == servers.end() ? nullptr : &*found;
 }
 
+const ServerSpec& Spec::entry_of(const std::string& address, uint64_t host) const {
+  const ServerSpec& listed = *find(address);
+  const auto own = std::ranges::find(servers, host, &ServerSpec::host);
+  return listed.host == host || own == servers.end() ? listed : *own;
+}
+
 Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups, uint64_t region_bytes,
                        uint32_t shards, uint64_t log_bytes) {
   Geometry g{
       .k = k, .m = m, .lease_ms = 100, .max_value_bytes = TESSERA_MAX_VALUE_BYTES, .max_request_ids = 4096};
   groups = std::max(groups, 1U);
   k = std::max(k, 1U);
-  // A shard is one core's worth of a keeper's work, and what moves when a group is added.
-  // A group's memory must also fit its shards' addresses.
-  const uint64_t usual_per_group = std::max(std::clamp<uint64_t>(region_bytes / (4 * kGiB), 4, 32),
+  // A shard is one core's worth of a keeper's work, and what moves when a group is added. They are few,
+  // because a client keeps a chunk of the log open in each. But a group's memory must fit its shards'
+  // addresses.
+  const uint64_t usual_per_group = std::max(std::clamp<uint64_t>(region_bytes / (16 * kGiB), 4, 8),
                                             divide_up(region_bytes * servers / groups, kAddressSpace));
   g.shards =
       shards != 0 ? shards : static_cast<uint32_t>(std::min<uint64_t>(groups * usual_per_group, kMaxShards));
@@ -85,30 +93,51 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
       std::max({std::clamp(std::bit_floor(region_bytes / 1024), 2 * kMiB, 64 * kMiB),
                 std::bit_ceil(divide_up(frame, k)),
                 std::min(std::bit_ceil(divide_up(frame, narrowest)), std::bit_floor(region_bytes / 256))});
-  // The cap keeps a replay well under a second.
+  // The log holds every writer's open chunk, and the writes of the seconds for which folding can stop. Its
+  // size does not slow a failover, since folding keeps it nearly empty. The logs take at most an eighth of a
+  // home.
+  const uint64_t for_a_log = std::bit_floor(region_bytes / 8 / per_group);
   g.log_bytes = log_bytes != 0 ? log_bytes
-                               : std::clamp(std::bit_floor(region_bytes / 32 / per_group),
-                                            std::bit_ceil(4 * frame), 256 * kMiB);
-  g.log_unit_bytes = std::max(8 * kKiB, g.log_bytes / 16384);
-  // About one slot for every 4 KiB of the cluster's memory. Typical data then needs few levels.
-  g.first_level_slots = round_up(
+                               : std::max({std::bit_ceil(4 * frame), std::min(for_a_log, 256 * kMiB),
+                                           std::min(for_a_log / 2, kGiB)});
+  // Each open chunk takes at least a unit, and the keeper reads a word for each unit at every poll.
+  g.log_unit_bytes = std::max(std::clamp(g.log_bytes / 16384, 8 * kKiB, 16 * kKiB), g.log_bytes / 32768);
+  // About one slot for every 4 KiB of the cluster's memory. That costs under 1% of it, and the index grows as
+  // it must.
+  g.first_index_slots = round_up(
       std::clamp<uint64_t>(region_bytes * servers / (4 * kKiB) / g.shards, 4096, 1U << 28), kBucketSlots);
   if (g.k > 0 && g.log_bytes < kAddressSpace) g.max_segments = std::min(segment_ids(g), 4096U);
   return g;
 }
 
+uint32_t plan_homes(uint64_t group_bytes, uint32_t network_gbit) {
+  // A game's fleet makes about four operations a second for each MB of its servers' memory, and a home sends
+  // about 700 bytes for each.
+  const uint64_t bits_per_second = group_bytes / 250'000 * 700 * 8;
+  return static_cast<uint32_t>(
+      std::max<uint64_t>(divide_up(bits_per_second, network_gbit * uint64_t{1'000'000'000}), 1));
+}
+
+uint64_t index_slots_for(uint64_t keys, uint32_t shards) {
+  return round_up(std::max<uint64_t>(divide_up(keys, shards) * 3 / 2, 4096), kBucketSlots);
+}
+
 void assign_shards(Spec& spec) {
-  const auto sizes = group_sizes(spec);
+  std::map<uint32_t, uint64_t> sizes;
+  for (const ServerSpec& server : spec.servers) {
+    if (!server.draining) sizes[server.group] += std::max<uint64_t>(server.memory_bytes, 1);
+  }
   if (sizes.empty()) return;
   constexpr uint32_t kNowhere = ~0U;
   spec.shard_groups.resize(spec.geometry.shards, kNowhere);
 
-  // Deal the shards out in proportion to the groups' sizes, to learn each group's share.
+  // Each shard goes to the group where it would have the most memory. That gives each group's share, and
+  // makes the tightest shard as roomy as it can be.
   std::map<uint32_t, uint32_t> shares;
-  for (uint32_t shard = 0; shard < spec.geometry.shards; ++shard) {
+  for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
     const auto load = [&](const auto& group) {
       const bool stays = std::ranges::count(spec.shard_groups, group.first) > shares[group.first];
-      return std::pair((shares[group.first] + 0.5) / group.second, !stays);
+      return std::pair((shares[group.first] + 1.0) / static_cast<double>(group.second), !stays);
     };
     ++shares[std::ranges::min_element(sizes, {}, load)->first];
   }
@@ -137,8 +166,7 @@ std::optional<std::string> find_fault(const Spec& spec) {
   }
   const auto sizes = group_sizes(spec);
   if (sizes.empty()) return "the cluster needs servers that are not draining";
-  // After m losses there must still be a home and a standby.
-  const uint32_t least = std::max(g.columns(), g.m + 2);
+  const uint32_t least = g.least_servers();
   for (const auto& [group, size] : sizes) {
     if (size >= least && size <= kMaxGroupServers) continue;
     return "group " + std::to_string(group) + " would have " + std::to_string(size) + " servers, and a " +

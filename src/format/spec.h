@@ -1,6 +1,7 @@
 // What an operator asks of a cluster. It lives in etcd, and each shard's keeper works towards it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,33 +31,39 @@ struct Geometry {
   uint64_t cell_bytes = 0;         // One server's part of a stripe.
   uint64_t log_bytes = 0;          // Of one shard.
   uint64_t log_unit_bytes = 0;     // A chunk is a run of these. Their table, a word each, fits one extent.
-  uint64_t first_level_slots = 0;  // Of one shard's index. A multiple of 8.
+  uint64_t first_index_slots = 0;  // Of one shard's index, which never gets smaller. A multiple of 8.
 
   uint32_t columns() const { return k + m; }
+  // So many votes leave a majority after m losses. See format/voters.h.
+  uint32_t least_votes() const { return (2 * m) + 1; }
+  uint32_t least_servers() const { return std::max(columns(), least_votes()); }
   uint64_t stripe_bytes() const { return k * cell_bytes; }
   uint64_t segment_bytes() const { return k * extent_bytes; }
   uint32_t log_units() const { return static_cast<uint32_t>(log_bytes / log_unit_bytes); }
 
   void fields(auto& io) {
     io(cluster_id, hash_seed, k, m, shards, lease_ms, max_value_bytes, max_request_ids, view_bytes,
-       max_segments, extent_bytes, cell_bytes, log_bytes, log_unit_bytes, first_level_slots);
+       max_segments, extent_bytes, cell_bytes, log_bytes, log_unit_bytes, first_index_slots);
   }
 };
 
 // May change while the cluster runs.
 struct Tuning {
-  uint32_t homes = 1;              // How many servers of a group share its indexes and logs.
-  uint32_t silence_ms = 400;       // Until a silent server is dropped.
-  uint32_t open_chunk_ms = 3000;   // Until a client that holds a chunk open is cut. Clients close at a third.
-  uint32_t fold_age_ms = 2000;     // The longest that a closed chunk waits to be folded.
-  uint32_t garbage_percent = 22;   // Dead bytes that are left uncleaned under load, over live ones.
-  uint32_t rebuild_mib_per_s = 0;  // Of rebuilt or moved blocks, for each group. 0 is no limit.
+  uint32_t homes = 1;             // How many servers of a group share its indexes and logs.
+  uint32_t silence_ms = 400;      // Until a silent server is dropped.
+  uint32_t open_chunk_ms = 3000;  // Until a client that holds a chunk open is cut. Clients close at a third.
+  uint32_t fold_age_ms = 2000;    // The longest that a closed chunk waits to be folded.
+  uint32_t garbage_percent = 22;  // Dead bytes that are left uncleaned under load, over live ones.
+  // Of rebuilt or moved blocks, for each group. 0 is no limit. In one run a limit kept the p99 at 1.4 times
+  // normal, against 2.1. It is off because data is at risk for as long as a rebuild lasts. Set it for a
+  // planned move, or with m above 1, if latency matters more. See journal/runs-of-release-0.1.md.
+  uint32_t rebuild_mib_per_s = 0;
   uint32_t scrub_interval_s = 86400;  // 0 scrubs only on demand.
-  uint32_t fold_paused = 0;           // For tests and benchmarks of a stale checkpoint.
+  uint32_t purge_after_s = 86400;     // Until a deleted value is gone from every server. 0 promises nothing.
 
   void fields(auto& io) {
     io(homes, silence_ms, open_chunk_ms, fold_age_ms, garbage_percent, rebuild_mib_per_s, scrub_interval_s,
-       fold_paused);
+       purge_after_s);
   }
 };
 
@@ -65,8 +72,11 @@ struct ServerSpec {
   std::string rack;  // Servers with one name fail together. Empty: it fails alone.
   uint32_t group = 0;
   bool draining = false;
+  uint64_t memory_bytes = 0;  // As it was when the server was added. Groups get shards in proportion to it.
+  bool slow = false;          // Keepers have found its link slow. If it is draining too, that is their doing.
+  uint64_t host = 0;          // Its wire::Load::host, as it was when the server was added.
 
-  void fields(auto& io) { io(address, rack, group, draining); }
+  void fields(auto& io) { io(address, rack, group, draining, memory_bytes, slow, host); }
 };
 
 struct Spec {
@@ -77,10 +87,20 @@ struct Spec {
   std::vector<uint32_t> shard_groups;  // The group that each shard belongs in.
   uint64_t scrubs_requested = 0;       // Raise it to start a scrub.
   uint64_t losses_accepted = 0;        // Raise it to give up what is unreadable at that moment.
+  // Keys that were given up answer "lost" until this count has caught up with that one. The end of a restore
+  // raises it, and so does an operator who has no backup. Those that are still lost then become absent.
+  uint64_t losses_settled = 0;
+  // Set it to `losses_accepted` to vouch that the silent servers are switched off. Without that, a shard
+  // waits while most of its group is silent, because those servers may still be serving clients.
+  uint64_t losses_switched_off = 0;
 
   const ServerSpec* find(const std::string& address) const;
+  // The entry of a server that answers at one of the listed addresses. That is the address's own, unless the
+  // server's host was added under another address, and so has only borrowed this one.
+  const ServerSpec& entry_of(const std::string& address, uint64_t host) const;
   void fields(auto& io) {
-    io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted);
+    io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted, losses_settled,
+       losses_switched_off);
   }
 };
 
@@ -89,7 +109,16 @@ struct Spec {
 Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups, uint64_t region_bytes,
                        uint32_t shards = 0, uint64_t log_bytes = 0);
 
-// Spreads the shards over the groups that are not wholly draining, moving as few as it can.
+// The slots that each shard's index needs for so many keys in the cluster, even if they keep coming and
+// going.
+uint64_t index_slots_for(uint64_t keys, uint32_t shards);
+
+// How many servers of a group with that much memory should share its homes, so that the load which such a
+// group is meant for fits their network links.
+uint32_t plan_homes(uint64_t group_bytes, uint32_t network_gbit);
+
+// Spreads the shards over the groups that are not wholly draining, in proportion to their memory,
+// moving as few as it can.
 void assign_shards(Spec& spec);
 
 // Why no cluster can follow this spec, if there is a reason.

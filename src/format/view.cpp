@@ -6,6 +6,13 @@
 #include "format/hash.h"
 
 namespace tessera {
+namespace {
+
+constexpr size_t kMostFormerAddresses = 256;
+
+uint32_t hash_of(const std::string& address) { return static_cast<uint32_t>(checksum(address)); }
+
+}  // namespace
 
 const Member* View::member(uint32_t id) const {
   const auto found = std::ranges::find(members, id, &Member::id);
@@ -13,8 +20,11 @@ const Member* View::member(uint32_t id) const {
 }
 
 const Member* View::member_at(const std::string& address) const {
-  const auto found = std::ranges::find(members, address, &Member::address);
-  return found == members.end() ? nullptr : &*found;
+  const Member* found = nullptr;
+  for (const Member& member : members) {
+    if (member.address == address && (found == nullptr || !found->up)) found = &member;
+  }
+  return found;
 }
 
 bool View::is_up(uint32_t id) const {
@@ -22,9 +32,17 @@ bool View::is_up(uint32_t id) const {
   return found != nullptr && found->up;
 }
 
-const std::string& View::failure_domain(const Member& member) const {
-  const ServerSpec* server = spec.find(member.address);
-  return server == nullptr || server->rack.empty() ? member.address : server->rack;
+void View::follow(Spec next) {
+  for (const ServerSpec& server : spec.servers) {
+    if (next.find(server.address) != nullptr || once_had(server.address)) continue;
+    if (former_addresses.size() == kMostFormerAddresses) former_addresses.erase(former_addresses.begin());
+    former_addresses.push_back(hash_of(server.address));
+  }
+  spec = std::move(next);
+}
+
+bool View::once_had(const std::string& address) const {
+  return std::ranges::count(former_addresses, hash_of(address)) != 0;
 }
 
 std::string publishable(const View& view) {

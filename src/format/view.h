@@ -1,26 +1,41 @@
 // A view: which servers hold a shard, as agreed in etcd and published in every member's directory.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/random.h"
+#include "format/generation.h"
 #include "format/segment.h"
 #include "format/spec.h"
+#include "format/voters.h"
 
 namespace tessera {
 
-// One incarnation of a server. Once it has restarted or left the spec, it is no longer listed.
+// How long a client may use a view after a quorum of its voters has shown no newer one. A keeper that gives
+// up all of a shard's copies waits this out before the shard starts afresh.
+constexpr std::chrono::seconds kViewLease{2};
+
+// One incarnation of a server, at the address where it was last found.
+//
+// When another server answers there, the member is displaced. It has probably ended, but it may also turn up
+// at another address, so it stays listed, as down, until every address has been heard from.
 struct Member {
   uint32_t id = 0;  // Never reused within the shard.
   std::string address;
   uint64_t incarnation = 0;
+  uint64_t life = 0;  // See ProgressWord.
   uint64_t joined_at_ms = 0;
   bool up = false;  // One that is down may only be paused, with its bytes intact.
+  uint64_t region_bytes = 0;
+  std::string rack;  // It is settled when the member joins, and stays when the address changes.
 
+  // Members that fail together have the same one.
+  const std::string& failure_domain() const { return rack.empty() ? address : rack; }
   friend bool operator==(const Member&, const Member&) = default;
-  void fields(auto& io) { io(id, address, incarnation, joined_at_ms, up); }
+  void fields(auto& io) { io(id, address, incarnation, life, joined_at_ms, up, region_bytes, rack); }
 };
 
 // A shard's tables, log and index on one server. See CopyLayout.
@@ -42,33 +57,49 @@ constexpr CopySet kHomeCopy = 1;
 // How an epoch ended: on which of its copies the owners of open chunks were cut before any later one was
 // active.
 struct Ending {
-  uint32_t epoch = 0;
+  Epoch epoch{};
   CopySet cut_on = 0;
 
   void fields(auto& io) { io(epoch, cut_on); }
 };
 
 struct View {
-  uint32_t shard = 0;
+  ShardId shard{};
   uint64_t revision = 0;  // Rises with every commit.
   uint64_t term = 0;      // Rises whenever a keeper takes the shard.
   std::string keeper;
+  Generation generation;  // Rises with every commit but those that only change the keeper.
 
-  uint32_t epoch = 0;           // Rises whenever the copies or the index's size change.
+  Epoch epoch{};                // Rises whenever the copies or the index's size change.
   bool active = false;          // Clients may work in this epoch.
   bool must_replay = false;     // The home has yet to replay its log.
-  uint32_t replayed_epoch = 0;  // The latest that began with a replay.
-  uint32_t fenced_epoch = 0;    // The latest that was active when it was fenced.
+  Epoch replayed_epoch{};       // The latest that began with a replay.
+  Epoch fenced_epoch{};         // The latest that was active when it was fenced.
   bool stranded = false;        // No copy that could become the home is up.
   CopySet unreadable_logs = 0;  // Copies whose logs, taken together, lack records that nobody can name.
 
-  uint32_t levels = 1;
-  uint64_t first_version = 0;  // Of unused slots. It jumps when the index is given up, so no version repeats.
-  uint64_t losses_accepted = 0;  // These two answer the spec's counts.
+  uint64_t index_slots = 0;   // 0 until the first rehash. See slots().
+  uint32_t rehashes = 0;      // Each moves the keys to other slots.
+  Epoch index_epoch{};        // The first epoch of the present index.
+  bool index_churns = false;  // Deletes and inserts have crowded its buckets before, so it is kept emptier.
+  // Where a slot starts again if its version is unknown. It rises each time, so that no version repeats.
+  SlotVersion restart_version{uint64_t{1} << 47};
+  uint64_t losses_accepted = 0;  // These three answer the spec's counts.
+  uint64_t losses_settled = 0;
   uint64_t scrubs_done = 0;
+  int64_t scrubbed_at_ms = 0;  // When the last whole scrub began, in Unix time.
+  int64_t purged_at_ms = 0;    // Likewise, the last whole pass of the purge.
+  // The count of the last accepted loss that could have hit any key: that of the index, or of part of the
+  // log.
+  uint64_t blind_loss = 0;
   uint32_t last_member = 0;
 
   std::vector<Member> members;
+  std::vector<Voter> voters;
+  // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
+  std::vector<Voter> former_voters;
+  // Hashes of the last few addresses that have left the spec. Old configuration files still list them.
+  std::vector<uint32_t> former_addresses;
   std::vector<Copy> copies;  // The home, then the standbys.
   // Complete copies that were dropped since the last fold. With any current log, each still holds everything.
   std::vector<Copy> retired;
@@ -76,21 +107,38 @@ struct View {
   Spec spec;
 
   const Geometry& geometry() const { return spec.geometry; }
+  uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }
+  // Whether a frame with this epoch in its record names a slot of the present index. That epoch is modulo
+  // kRecordEpochs, and no frame stays in the log for so many.
+  bool logged_in_index(RecordEpoch record_epoch) const {
+    return (in_record(epoch) - record_epoch) % kRecordEpochs <= epoch - index_epoch;
+  }
+  // The same for a record in a segment, which may be of any age. False is always a safe answer.
+  bool stored_in_index(RecordEpoch record_epoch) const {
+    return index_epoch == 0 || (epoch < kRecordEpochs && record_epoch >= in_record(index_epoch));
+  }
   const Member* member(uint32_t id) const;
+  // Of the members with that address, the one that is up, or else the last to join.
   const Member* member_at(const std::string& address) const;
+  bool is_displaced(const Member& member) const { return member_at(member.address)->id != member.id; }
   bool is_up(uint32_t id) const;
   bool can_decode(const Segment& segment) const {
     return segment.decodable([this](uint32_t id) { return is_up(id); });
   }
   // Whether the operator has accepted a loss that this shard has yet to act on.
   bool accepts_losses() const { return spec.losses_accepted > losses_accepted; }
-  // The rack, or the address of a server that names none.
-  const std::string& failure_domain(const Member& member) const;
+  bool settles_losses() const { return spec.losses_settled > losses_settled; }
+  // Whether every key answers "lost", because nothing says which ones the shard has given up.
+  bool awaits_restore() const { return blind_loss > spec.losses_settled; }
+  // Replaces the spec, and remembers the addresses that it no longer has.
+  void follow(Spec next);
+  bool once_had(const std::string& address) const;
 
   void fields(auto& io) {
     io(shard, revision, term, keeper, epoch, active, must_replay, replayed_epoch, fenced_epoch, stranded,
-       unreadable_logs, levels, first_version, losses_accepted, scrubs_done, last_member, members, copies,
-       retired, endings, spec);
+       unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
+       losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
+    io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, purged_at_ms);
   }
 };
 

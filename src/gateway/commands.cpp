@@ -1,25 +1,33 @@
 #include "gateway/commands.h"
 
 #include <arpa/inet.h>
-#include <sys/signalfd.h>
 #include <systemd/sd-daemon.h>
 
-#include <csignal>
-
 #include "command/options.h"
+#include "gateway/heap.h"
 #include "gateway/server.h"
 #include "metrics/endpoint.h"
+#include "net/address.h"
 #include "net/service.h"
+#include "net/stop_signals.h"
 
 namespace tessera::gateway {
 namespace {
+
+// A thread needs this much of --buffer-memory, for its client and for one command on the largest value.
+constexpr uint64_t kBytesOfAThread = 64 * kMiB;
 
 struct Flags {
   Settings settings;
   std::string bind = "127.0.0.1";
   uint16_t port = 6379;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
+  // A password and a certificate keep strangers out, and `metrics` lets Prometheus in. They are off because
+  // they need the operator's own files and address. Set all of them for a gateway that other machines reach.
+  // See journal/switches.md.
   std::string password_file;
+  std::string certificate_file;
+  std::string key_file;
   std::string metrics;
 };
 
@@ -33,14 +41,11 @@ bool is_loopback(const std::string& host) {
   throw std::runtime_error("--bind takes an IPv4 or IPv6 address");
 }
 
-std::string join_address(const std::string& host, uint16_t port) {
-  return (host.find(':') == std::string::npos ? host : "[" + host + "]") + ":" + std::to_string(port);
-}
-
 Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
-  settings.address = join_address(flags.bind, flags.port);
+  settings.address = net::Address{flags.bind, flags.port}.text();
   if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
+  if (!flags.certificate_file.empty()) settings.certificate.emplace(flags.certificate_file, flags.key_file);
   if (!is_loopback(flags.bind) && settings.password.empty()) {
     throw std::runtime_error("listening on " + flags.bind +
                              " needs --password-file, because it is not loopback");
@@ -48,40 +53,38 @@ Settings settings_from(const Flags& flags) {
   return settings;
 }
 
-std::vector<Client> open_clients(unsigned count) {
-  std::vector<Client> clients(count);
+// Only a client learns a value's size before its bytes arrive, so each must bound what it fetches.
+std::vector<Client> open_clients(unsigned count, uint64_t bytes) {
+  ClientOptions options;
+  options.max_in_flight_mib = std::clamp<uint64_t>(bytes / count / kMiB, 4, 256);
+  std::vector<Client> clients;
+  clients.reserve(count);
+  while (clients.size() < count) clients.emplace_back(options);
   for (const Client& client : clients) {
     if (!client.is_open()) cli::fail(cli::exit_code(client.open_status()), client.last_error());
   }
   return clients;
 }
 
-// Threads that start later inherit the mask.
-net::Descriptor divert_stop_signals() {
-  sigset_t signals{};
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return net::Descriptor(net::or_throw(::signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"));
-}
-
 void serve(const Flags& flags) {
   Settings settings = settings_from(flags);
-  const net::Descriptor signals = divert_stop_signals();
+  const auto threads =
+      static_cast<unsigned>(std::clamp<uint64_t>(settings.buffer_bytes / kBytesOfAThread, 1, flags.threads));
+  configure_heap();
+  const int signals = net::catch_stop_signals();
   net::Loop loop;
-  const Server server(loop, std::move(settings), open_clients(flags.threads));
+  const Server server(loop, std::move(settings), open_clients(threads, flags.settings.client_bytes()));
   std::optional<metrics::Endpoint> endpoint;
   if (!flags.metrics.empty()) {
     endpoint.emplace(
         flags.metrics, [&](metrics::Page& page) { server.collect(page); }, [&] { return server.problem(); });
     std::cout << "metrics on " << endpoint->address() << '\n';
   }
-  std::cout << "listening on " << join_address(flags.bind, server.port()) << '\n' << std::flush;
+  std::cout << "listening on " << net::Address{flags.bind, server.port()}.text() << '\n' << std::flush;
   ::sd_notify(0, "READY=1");
 
   bool stopping = false;
-  const auto watch = loop.watch(signals.get(), [&] { stopping = true; });
+  const auto watch = loop.watch(signals, [&] { stopping = true; });
   while (!stopping) loop.turn();
   ::sd_notify(0, "STOPPING=1");
 }
@@ -96,14 +99,19 @@ void add_commands(CLI::App& app) {
   command.add_option("--port", flags->port, "0 picks a free one");
   command.add_option("--bind", flags->bind, "The address to listen on. Any but loopback needs a password");
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
+  CLI::Option* certificate = command.add_option("--tls-cert-file", flags->certificate_file,
+                                                "A certificate in PEM. The gateway then speaks only TLS");
+  certificate->needs(
+      command.add_option("--tls-key-file", flags->key_file, "Its private key")->needs(certificate));
   command.add_option("--metrics", flags->metrics, "HOST:PORT on which to serve /metrics and /health");
-  command.add_option("--threads", flags->threads, "Each has its own client")->check(CLI::Range(1, 64));
+  command.add_option("--threads", flags->threads, "At most one for each 64 MiB of --buffer-memory")
+      ->check(CLI::Range(1, 64));
   command.add_option("--timeout-ms", flags->settings.timeout_ms, "How long a command waits for the store")
       ->check(CLI::Range(10, 60'000));
   command.add_option("--max-connections", flags->settings.max_connections, "Further ones are refused")
       ->check(CLI::Range(1, 1'000'000));
   command
-      .add_option("--buffer-memory", flags->settings.buffer_bytes, "Past this, connections are slowed down")
+      .add_option("--buffer-memory", flags->settings.buffer_bytes, "The most memory that the gateway takes")
       ->transform(CLI::AsSizeValue(false))
       ->check(CLI::Range(16 * kMiB, kGiB * kKiB).description("at least 16MiB"))
       ->default_str("1GiB");

@@ -1,6 +1,6 @@
 #include "gateway/connection.h"
 
-#include "gateway/text.h"
+#include "gateway/resp/text.h"
 
 namespace tessera::gateway {
 namespace {
@@ -10,49 +10,75 @@ constexpr Limits kAnonymousLimits{.word_bytes = 16 * kKiB, .command_bytes = 16 *
 
 constexpr size_t kLeastReadBytes = 16 * kKiB;
 constexpr size_t kMostReadBytes = 256 * kKiB;
-// No further command starts while this much is unsent.
-constexpr size_t kOutputBytes = 8 * kMiB;
-// Many clients send a whole pipeline before they read a reply. If the gateway stopped reading as soon as its
-// output was full, each side would wait for the other.
-constexpr size_t kBacklogBytes = 64 * kMiB;
-// What a connection may hold when the gateway is short of memory, or before it has authenticated.
-constexpr size_t kScantBytes = kMaxInlineBytes;
+// Many clients send a whole pipeline before they read a reply, and send it all again if that takes too long.
+// So the gateway reads ahead of the commands that it runs, up to this share of its memory.
+constexpr size_t kBacklogShare = 8;
 
 // Replies to commands that came together leave together, unless they are large or one is slow.
 constexpr size_t kSendBytes = 64 * kKiB;
 constexpr Duration kLinger = 1ms;
 
+// A client that closes its side sooner than this after its last command has not timed out. It wants no
+// replies, or goes on reading them.
+constexpr Duration kShortestTimeout = 100ms;
+
 constexpr unsigned kAnonymousSeconds = 10;
 constexpr unsigned kStuckSeconds = 60;
+
+constexpr Bytes kRepeated =
+    "UNKNOWN the write may have been applied: a client has just sent the same one, and left without its "
+    "reply";
 
 // Any web page can make a browser post to a loopback port, and the body would run as inline commands.
 bool is_http(Bytes first_word) { return is(first_word, "post") || is(first_word, "host:"); }
 
 }  // namespace
 
-Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
-                       std::function<void()> on_end)
-    : session_(backend, shared, id),
+Connection::Connection(net::Loop& loop, net::Descriptor socket, const Tools& tools, Shared& shared,
+                       uint64_t id, std::function<void()> on_end)
+    : session_(tools, shared, id),
       on_end_(std::move(on_end)),
       wake_(loop, [this] { pump(); }),
+      recheck_(loop, [this] { wake_.soon(); }),
+      look_(loop, [this] { look_at_client(); }),
       linger_(loop, [this] { on_writable(); }),
       pipeline_(session_, wake_),
+      resends_(shared.abandoned),
       read_bytes_(kLeastReadBytes),
-      stream_(loop.adopt(std::move(socket), *this)) {}
-
-Connection::~Connection() { account(0); }
+      stream_(loop.adopt(std::move(socket), *this,
+                         shared.settings.certificate ? &*shared.settings.certificate : nullptr)) {}
 
 void Connection::on_readable() {
-  const MutableBytes room = in_.room(read_bytes_).first(read_bytes_);
+  const bool owed = owes_client();
+  const Time looked_at = now();
+  const MutableBytes room = in_.room(read_bytes_);
+  input_full_ = room.empty();
+  if (input_full_) return wake_.soon();
   const Transfer received = stream_->receive(room);
   in_.commit(received.bytes);
   pipeline_.note_arrival();
-  active_ = true;
+  if (received.bytes > 0) {
+    last_arrival_ = now();
+    client_waits_ = false;
+    if (!owed) resends_.start_pipeline();
+    active_ = true;
+  } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
+    client_waits_ = true;
+  }
   socket_drained_ = received.bytes < room.size();
   if (!socket_drained_ && session_.authenticated) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
   // Commands that have arrived still run: a client may close its side and wait for the replies.
-  session_.end_of_input |= received.error != StreamError::kNone;
+  if (received.error != StreamError::kNone) {
+    if (owed && client_waits_) abandon();
+    end_of_input_ = true;
+  }
   wake_.soon();
+}
+
+// The time at which the end of the input is read proves nothing, because this thread may have been held up.
+// So the connection must be seen to be open after the client has waited.
+void Connection::look_at_client() {
+  if (!end_of_input_ && socket_drained_ && owes_client()) on_readable();
 }
 
 void Connection::on_writable() {
@@ -64,6 +90,8 @@ void Connection::on_writable() {
 void Connection::pump() {
   pipeline_.retire(out_);
   start_commands();
+  if (!output_full()) pipeline_.advance();
+  control_shedding();
   if (out_.size() >= kSendBytes || !pipeline_.in_mid_batch()) {
     const bool was_full = output_full();
     send();
@@ -71,35 +99,34 @@ void Connection::pump() {
   } else if (!out_.empty() && !linger_.armed()) {
     linger_.after(kLinger);
   }
-  if (starved_ && socket_drained_) session_.channel.caught_up();
-  if (session_.shared.short_of_memory()) {
-    in_.trim();
-    out_.trim();
-  }
+  if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
-  account(in_.capacity() + out_.capacity() + pipeline_.held_bytes() + session_.transaction.queued_bytes);
+  held_.set(out_.held_bytes() + pipeline_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
+            resends_.held_bytes());
 
-  const bool no_more =
-      session_.quitting || (starved_ && (session_.end_of_input || (stopping_ && socket_drained_)));
-  if (no_more && idle() && out_.empty()) std::exchange(on_end_, {})();
+  const bool no_more = session_.quitting || (starved_ && (end_of_input_ || (stopping_ && socket_drained_)));
+  if (no_more && answered() && out_.empty()) std::exchange(on_end_, {})();
 }
 
 void Connection::start_commands() {
   uint64_t started = 0;
   starved_ = false;
-  while (!session_.quitting && jobs_.empty() && !output_full()) {
+  while (!session_.quitting) {
+    const bool refusing = shedding();
+    if (!refusing && (!jobs_.empty() || output_full() || refused_ > 0)) break;
     const Parser::Step step = parser_.parse(in_.bytes(), session_.authenticated ? kLimits : kAnonymousLimits);
     if (step.kind == Parser::Kind::kIncomplete) {
-      if (in_.size() > kScantBytes && session_.shared.short_of_memory() &&
-          parser_.abandon("TRYAGAIN not applied: the gateway has no memory for so large a command")) {
+      if (std::exchange(input_full_, false) &&
+          parser_.abandon("UNAVAILABLE not applied: the gateway has no memory for so large a command")) {
         continue;
       }
       starved_ = true;
       break;
     }
-    if (!take(step)) break;
+    if (!(refusing ? shed(step) : take(step))) break;
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     in_.drop(step.bytes);
+    input_full_ = false;
     parser_.next();
     resolved_ = nullptr;
   }
@@ -117,6 +144,28 @@ bool Connection::take(const Parser::Step& step) {
   return true;
 }
 
+bool Connection::shed(const Parser::Step& step) {
+  if (step.kind == Parser::Kind::kNothing || step.kind == Parser::Kind::kMalformed) return take(step);
+  note_refused(step.kind == Parser::Kind::kCommand ? parser_.args(in_.bytes()) : Args());
+  ++session_.shared.unavailable;
+  ++refused_;
+  return true;
+}
+
+void Connection::control_shedding() {
+  if (!idle()) return;
+  const bool owed = refused_ > 0;
+  for (; refused_ > 0 && !output_full(); --refused_)
+    out_.append("-UNAVAILABLE not applied: an earlier command failed, or too many were waiting\r\n");
+  if (refused_ > 0) return;
+  if (owed) wake_.soon();
+  // A client that leaves its replies unread is still sending the same pipeline.
+  if (starved_ && socket_drained_ && !socket_full_ && in_.empty() && !parser_.in_mid_command()) {
+    shedding_ = false;
+    session_.channel.caught_up();
+  }
+}
+
 bool Connection::dispatch(Args words) {
   if (resolved_ == nullptr) {
     try {
@@ -124,84 +173,123 @@ bool Connection::dispatch(Args words) {
     } catch (const Refusal& refusal) {
       if (is_http(words[0]))
         return take({Parser::Kind::kMalformed, 0, "ERR Protocol error: this is not an HTTP server"});
-      return refuse(refusal.what());
+      return refuse(refusal.what(), words);
     }
   }
   const Command& command = *resolved_;
-  if (!session_.authenticated && !command.before_auth) return refuse("NOAUTH Authentication required.");
-  const bool queued = session_.transaction.open && !command.steers_transaction;
-  if (!queued && command.on_cell() != nullptr) return pipeline_.start(command, words.from(1));
+  if (!session_.authenticated && !command.has(Command::kBeforeAuth))
+    return refuse("NOAUTH Authentication required.", words);
+  if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_cells())) {
+    return refuse("ERR the connection has asked for a database other than 0, which is the only one", words);
+  }
+  const bool queued = session_.multi.open && !command.has(Command::kSteersMulti);
+  Fingerprint fingerprint = command.name == "exec" ? session_.multi.fingerprint : Fingerprint();
+  if (!queued) fingerprint.add({&command, words.from(1)});
+  // The command is copied when it starts.
+  const size_t bytes = words.total_bytes();
+  if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), words);
+  const bool repeat = resends_.is_repeat(fingerprint, last_arrival_);
+  const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
+  if (taken) resends_.note(fingerprint);
+  return taken;
+}
+
+bool Connection::start(const Command& command, Args words, bool queued) {
+  if (!queued && command.on_cells()) return pipeline_.start(command, words.from(1));
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
   try {
+    if (queued && session_.multi.queued.bytes() > kScantBytes && session_.memory.is_short()) {
+      std::exchange(session_.multi.queued, {});
+      throw Refusal(Shortage().what());
+    }
     if (queued) {
-      session_.transaction.queue(command, words.from(1));
+      session_.multi.queue(command, words.from(1));
       lone_reply_.status("QUEUED");
-    } else if (command.job != nullptr) {
-      jobs_.spawn(run_job(command.job(words.from(1), session_, lone_reply_)));
+    } else if (const Job* job = std::get_if<Job>(&command.run)) {
+      jobs_.spawn(run_job((*job)(words.from(1), session_, lone_reply_)));
     } else {
-      command.local(words.from(1), session_, lone_reply_);
+      std::get<Local>(command.run)(words.from(1), session_, lone_reply_);
     }
   } catch (const Refusal& refusal) {
-    session_.transaction.spoiled |= queued;
+    note_refused(words);
     lone_reply_.error(refusal.what());
   }
-  out_.append(std::exchange(lone_text_, {}));
+  out_.take(lone_text_);
   return true;
 }
 
 Task<> Connection::run_job(Task<> job) {
   co_await job;
-  out_.append(std::exchange(lone_text_, {}));
+  out_.take(lone_text_);
   wake_.soon();
 }
 
-bool Connection::refuse(Bytes error) {
-  if (!idle()) return false;
-  session_.transaction.spoiled |= session_.transaction.open;
+void Connection::note_refused(Args words) {
+  session_.multi.spoiled |= session_.multi.open;
+  const Command* command = words.empty() ? nullptr : find_command(words[0]);
+  if (command != nullptr && command->on_refused != nullptr) command->on_refused(words.from(1), session_);
+}
+
+bool Connection::refuse(Bytes error, Args words) {
+  if (!answered()) return false;
+  note_refused(words);
   lone_reply_.error(error);
-  out_.append(std::exchange(lone_text_, {}));
+  out_.take(lone_text_);
   return true;
 }
 
 bool Connection::output_full() const {
   if (out_.size() < kScantBytes) return false;
-  return out_.size() >= kOutputBytes || !session_.authenticated || session_.shared.short_of_memory();
+  return out_.size() >= kOutputBytes || !session_.authenticated || session_.memory.is_short();
 }
 
 void Connection::send() {
   linger_.cancel();
-  if (!stream_) out_.drop(out_.size());
+  if (!stream_) out_.clear();
   if (out_.empty() || socket_full_) return;
-  const Bytes unsent = out_.bytes();
-  const Transfer sent = stream_->send({&unsent, 1});
-  out_.drop(sent.bytes);
+  const Transfer sent = out_.send_to(*stream_);
   active_ |= sent.bytes > 0;
   socket_full_ = !out_.empty();
   if (sent.error != StreamError::kNone) hang_up();
 }
 
+// The client may send its commands again on another connection, so those that have not begun never do.
+void Connection::abandon() {
+  resends_.abandon(now());
+  shedding_ = true;
+}
+
 void Connection::hang_up() {
   stream_.reset();
-  session_.end_of_input = true;
-  out_.drop(out_.size());
+  if (!std::exchange(end_of_input_, true)) abandon();
+  out_.clear();
   wake_.soon();
 }
 
+// A client that cannot finish sending would time out, and send its pipeline again. So a connection whose
+// backlog has no room and does not shrink has that backlog refused.
 void Connection::control_reading() {
-  size_t ahead = socket_full_ ? kBacklogBytes : kMostReadBytes;
-  if (!session_.authenticated || session_.shared.short_of_memory()) ahead = kScantBytes;
-  const bool reading = !session_.end_of_input && !session_.quitting && (starved_ || in_.size() < ahead);
+  const Settings& settings = session_.shared.settings;
+  const bool short_of_memory = session_.memory.is_short() || input_full_;
+  const size_t ahead =
+      !session_.authenticated || short_of_memory ? kScantBytes : settings.buffer_bytes / kBacklogShare;
+  const bool open = !end_of_input_ && !session_.quitting;
+  const bool reading = open && (starved_ || in_.size() < ahead);
   if (!reading) socket_drained_ = false;
   if (stream_) stream_->set_reading(reading);
-}
+  if (reading && !client_waits_ && !look_.armed() && owes_client())
+    look_.at(last_arrival_ + kShortestTimeout);
 
-void Connection::account(size_t bytes) {
-  // In coarse steps, so that threads seldom touch the shared count.
-  const size_t rounded = bytes / kScantBytes * kScantBytes;
-  if (rounded != accounted_bytes_)
-    session_.shared.buffer_bytes += rounded - std::exchange(accounted_bytes_, rounded);
+  if (reading || !open || !session_.authenticated) return paused_since_.reset();
+  paused_since_ = paused_since_.value_or(now());
+  if (!shedding() && now() - *paused_since_ >= settings.timeout()) {
+    shedding_ = true;
+    wake_.soon();
+  } else if (!recheck_.armed()) {
+    recheck_.after(settings.timeout() / 4);
+  }
 }
 
 void Connection::tend() {
@@ -212,10 +300,10 @@ void Connection::tend() {
     session_.quitting = true;
     hang_up();
   }
-  if (quiet_seconds_ == 1 || session_.shared.short_of_memory()) {
+  if (quiet_seconds_ == 1 || session_.memory.is_short()) {
     in_.trim();
-    out_.trim();
     parser_.trim();
+    pipeline_.trim();
     read_bytes_ = kLeastReadBytes;
     wake_.soon();
   }

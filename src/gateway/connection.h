@@ -1,17 +1,17 @@
 // One client's socket: it reads commands, starts them when they may start, and sends the replies.
 #pragma once
 
-#include "gateway/parser.h"
-#include "gateway/pipeline.h"
+#include "gateway/execute/pipeline.h"
+#include "gateway/resp/buffer.h"
+#include "gateway/resp/parser.h"
 
 namespace tessera::gateway {
 
 class Connection final : StreamEvents {
  public:
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
-  Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
+  Connection(net::Loop& loop, net::Descriptor socket, const Tools& tools, Shared& shared, uint64_t id,
              std::function<void()> on_end);
-  ~Connection();
 
   // To be called about once a second.
   void tend();
@@ -22,42 +22,63 @@ class Connection final : StreamEvents {
   void on_readable() override;
   void on_writable() override;
 
+  void look_at_client();
   void pump();
   void start_commands();
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
   bool dispatch(Args words);
+  bool start(const Command& command, Args words, bool queued);
   Task<> run_job(Task<> job);
-  bool refuse(Bytes error);
+  bool refuse(Bytes error, Args words = {});
+  void note_refused(Args words);
+  bool shed(const Parser::Step& step);
+  // Whether commands are refused until the connection has caught up with its client.
+  bool shedding() const { return shedding_ || session_.channel.shedding(); }
+  void control_shedding();
+  Time now() const { return session_.channel.env().now(); }
+  // Whether every command that has been taken has its reply.
+  bool answered() const { return idle() && refused_ == 0; }
+  bool owes_client() const { return !answered() || !in_.empty() || !out_.empty(); }
   bool idle() const { return pipeline_.empty() && jobs_.empty(); }
   bool output_full() const;
   void send();
+  void abandon();
   void hang_up();
   void control_reading();
-  void account(size_t bytes);
 
   Session session_;
   std::function<void()> on_end_;
   Timer wake_;
+  Timer recheck_;  // For rules that depend on time alone.
+  Timer look_;
   Timer linger_;
   Pipeline pipeline_;
+  Resends resends_;
+  uint64_t refused_ = 0;  // Commands that were shed and have no reply yet. Counting them needs no memory.
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
-  Buffer in_;
-  Buffer out_;
+  Buffer in_{session_.memory};
+  Output& out_ = session_.output;
+  Charge held_{session_.memory};  // For all that has no charge of its own.
   size_t read_bytes_;
   std::string lone_text_;  // The reply to a command that runs alone.
   Reply lone_reply_{lone_text_, Protocol::kResp2};
   std::unique_ptr<Stream> stream_;  // Null once it is broken.
 
-  bool starved_ = true;  // Every whole command that has been received has started.
+  bool starved_ = true;      // Every whole command that has been received has started.
+  bool input_full_ = false;  // There was no memory to read more.
   bool socket_drained_ = true;
   bool socket_full_ = false;
+  bool end_of_input_ = false;  // The client has closed its side, and may have gone.
+  bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
   bool stopping_ = false;
-  bool active_ = false;  // Bytes have moved since the last tend().
+  bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
+  bool active_ = false;    // Bytes have moved since the last tend().
   unsigned quiet_seconds_ = 0;
   unsigned anonymous_seconds_ = 0;
-  size_t accounted_bytes_ = 0;
+  Time last_arrival_;
+  std::optional<Time> paused_since_;  // When it stopped reading.
   Scope jobs_;
 };
 

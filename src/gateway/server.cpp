@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "gateway/peer.h"
+
 namespace tessera::gateway {
 namespace {
 
@@ -23,6 +25,11 @@ void add_latencies(metrics::Page& page, const std::string& kind, const std::vect
                  seconds, {{"kind", kind}});
 }
 
+bool is_own_user_or_root(const net::Descriptor& socket) {
+  const std::optional<uid_t> user = peer_user(socket.get());
+  return user == ::geteuid() || user == 0;
+}
+
 }  // namespace
 
 Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients)
@@ -39,10 +46,15 @@ Server::~Server() {
 }
 
 void Server::accept(net::Descriptor socket) {
+  Bytes refusal;
   if (shared_.connections >= shared_.settings.max_connections) {
-    constexpr Bytes kFull = "-ERR max number of clients reached\r\n";
+    refusal = "-ERR max number of clients reached\r\n";
+  } else if (shared_.settings.password.empty() && !is_own_user_or_root(socket)) {
+    refusal = "-DENIED without --password-file, the gateway serves only its own user and root\r\n";
+  }
+  if (!refusal.empty()) {
     ++shared_.rejected;
-    ::send(socket.get(), kFull.data(), kFull.size(), MSG_NOSIGNAL);
+    ::send(socket.get(), refusal.data(), refusal.size(), MSG_NOSIGNAL);
     return;
   }
   std::ranges::min_element(workers_, {}, &Worker::load)->serve(std::move(socket), ++shared_.accepted);
@@ -57,11 +69,12 @@ void Server::collect(metrics::Page& page) const {
   };
   gauge("healthy", "Whether the store answered the last probe.", problem() ? 0 : 1);
   gauge("connections", "Open connections.", shared_.connections);
-  gauge("buffer_bytes", "Memory that holds commands and replies.", shared_.buffer_bytes);
+  gauge("buffer_bytes", "Memory that holds commands and replies.", shared_.memory.used());
   counter("accepted", "Connections accepted.", shared_.accepted);
-  counter("rejected", "Connections refused because there were too many.", shared_.rejected);
+  counter("rejected", "Connections refused because there were too many, or as another user's.",
+          shared_.rejected);
   counter("commands", "Commands received.", shared_.commands);
-  counter("unavailable", "Requests that ended as TRYAGAIN.", shared_.unavailable);
+  counter("unavailable", "Requests that ended as UNAVAILABLE.", shared_.unavailable);
   counter("unknown", "Writes that ended as UNKNOWN.", shared_.unknown);
   counter("wrong_passwords", "Failed attempts to authenticate.", shared_.wrong_passwords);
   counter("protocol_errors", "Connections closed for malformed input.", shared_.protocol_errors);

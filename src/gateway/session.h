@@ -1,23 +1,42 @@
 // The state of one connection that commands can see.
 #pragma once
 
-#include "gateway/channel.h"
-#include "gateway/transaction.h"
+#include "gateway/command/multi.h"
+#include "gateway/execute/put_writer.h"
+#include "gateway/memory.h"
+#include "gateway/resp/output.h"
+#include "gateway/script/interpreter.h"
 
 namespace tessera::gateway {
 
+// What the connections of one thread use together.
+struct Tools {
+  Backend& backend;
+  Interpreter& interpreter;
+  PutWriter& put_writer;
+};
+
 struct Session {
-  Session(Backend& backend, Shared& all, uint64_t number) : shared(all), channel(backend, all), id(number) {}
+  Session(const Tools& tools, Shared& all, uint64_t number)
+      : shared(all),
+        interpreter(tools.interpreter),
+        put_writer(tools.put_writer),
+        channel(tools.backend, all),
+        id(number) {}
 
   Shared& shared;
+  Interpreter& interpreter;
+  PutWriter& put_writer;
   Channel channel;
+  Account memory{shared.memory};
   const uint64_t id;
   Protocol protocol = Protocol::kResp2;
   bool authenticated = shared.settings.password.empty();
   std::string name;
-  Transaction transaction;
-  bool quitting = false;      // No further command runs.
-  bool end_of_input = false;  // The client has closed its side, and may have gone.
+  Multi multi;
+  Output output;                // A job may add its reply here, in place of a copy in its Reply.
+  bool quitting = false;        // No further command runs.
+  bool other_database = false;  // The client has asked for a database that does not exist.
 };
 
 }  // namespace tessera::gateway

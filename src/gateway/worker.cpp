@@ -1,5 +1,7 @@
 #include "gateway/worker.h"
 
+#include "gateway/heap.h"
+
 namespace tessera::gateway {
 namespace {
 
@@ -7,6 +9,7 @@ namespace {
 constexpr Bytes kProbeKey = "tessera:gateway:health";
 // After the timeout, for the last replies to leave.
 constexpr Duration kStopGrace = 1s;
+constexpr Duration kTrimInterval = 10ms;
 
 }  // namespace
 
@@ -19,7 +22,7 @@ void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
   loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
-    connections_.try_emplace(id, loop_, std::move(*held), *backend_, shared_, id, [this, id] {
+    connections_.try_emplace(id, loop_, std::move(*held), *tools_, shared_, id, [this, id] {
       --load_;
       --shared_.connections;
       connections_.erase(id);
@@ -46,14 +49,24 @@ std::optional<std::string> Worker::problem() const {
 
 void Worker::run(Client client) {
   Scope chores;
+  std::optional<PutWriter> put_writer;
   {
     // Closed before the connections and chores go, because requests in flight point into them.
     Backend backend(loop_, std::move(client));
-    backend_ = &backend;
+    const Tools tools{backend, interpreter_, put_writer.emplace(loop_, backend, shared_)};
+    tools_ = &tools;
     chores.spawn(tend(backend));
     chores.spawn(probe(backend));
-    while (!stop_by_ || (!connections_.empty() && loop_.now() < *stop_by_)) loop_.turn();
-    backend_ = nullptr;
+    const auto busy = [&] { return !connections_.empty() || !put_writer->idle(); };
+    Time next_trim;
+    while (!stop_by_ || (busy() && loop_.now() < *stop_by_)) {
+      loop_.turn();
+      if (const Time now = loop_.now(); now >= next_trim) {
+        trim_heap(shared_.settings.buffer_bytes / 8 * 5);
+        next_trim = now + kTrimInterval;
+      }
+    }
+    tools_ = nullptr;
   }
   connections_.clear();
 }
@@ -69,9 +82,9 @@ Task<> Worker::tend(Backend& backend) {
 
 Task<> Worker::probe(Backend& backend) {
   Shared uncounted{shared_.settings};
-  Channel channel(backend, uncounted);
   for (;;) {
     co_await sleep_for(loop_, 1s);
+    Channel channel(backend, uncounted);
     const tessera_result result = co_await channel.ask(Request::get(kProbeKey));
     const std::scoped_lock lock(mutex_);
     problem_ = failed(result.status) ? std::optional<std::string>(result.message) : std::nullopt;

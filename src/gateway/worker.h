@@ -32,7 +32,8 @@ class Worker {
 
   Shared& shared_;
   net::Loop loop_;
-  Backend* backend_ = nullptr;
+  Interpreter interpreter_{shared_.memory};
+  const Tools* tools_ = nullptr;
   std::map<uint64_t, Connection> connections_;
   std::optional<Time> stop_by_;
   std::atomic<size_t> load_ = 0;

@@ -15,11 +15,20 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 constexpr const char* kSettings = "local.json";
-constexpr auto kOwnedNames = std::to_array({"cluster.toml", "secret", "etcd", "nodes", "pids", "logs"});
+constexpr auto kOwnedNames =
+    std::to_array({kSettings, "cluster.toml", "secret", "etcd", "sockets", "nodes", "pids", "logs"});
+// etcd has no login here. It listens only on Unix sockets, in a folder that admits nobody but its owner. It
+// makes them in its working directory, and wants their names in the form host:port.
+constexpr const char* kEtcdSocket = "etcd:0";
+constexpr const char* kEtcdPeerSocket = "peers:0";
 // Giving back a large region takes the kernel a while.
 constexpr int kExitLimitMs = 60'000;
 // A script that kills a node and starts it at once may find it still on its way out.
 constexpr int kDyingLimitMs = 2000;
+
+bool is_node_name(const std::string& name) {
+  return name.size() <= 16 && std::regex_match(name, std::regex(R"(etcd|(memd|keeper)-(0|[1-9]\d*))"));
+}
 
 // Readers see the whole file or none of it.
 void write_file(const fs::path& path, const std::string& text, mode_t mode = 0644) {
@@ -62,7 +71,13 @@ ClusterDir::ClusterDir(const fs::path& path)
   net::or_throw(flock(lock_.get(), LOCK_EX), "cannot lock " + path_.string());
 }
 
-bool ClusterDir::holds_cluster() const { return fs::exists(path_ / kSettings); }
+// Other programs have a local.json too, so the name alone proves nothing.
+bool ClusterDir::holds_cluster() const {
+  if (!fs::is_regular_file(path_ / kSettings)) return false;
+  const json settings = json::parse(std::ifstream(path_ / kSettings), nullptr, false);
+  return std::ranges::all_of(std::array{"memory_bytes", "prefault", "spin_us"},
+                             [&](const char* name) { return settings.contains(name); });
+}
 
 fs::path ClusterDir::record_path(const std::string& node) const { return path_ / "nodes" / (node + ".json"); }
 fs::path ClusterDir::pid_path(const std::string& node) const { return path_ / "pids" / (node + ".pid"); }
@@ -72,7 +87,8 @@ std::vector<std::string> ClusterDir::nodes() const {
   std::vector<std::string> names;
   if (!holds_cluster() || !fs::exists(path_ / "nodes")) return names;
   for (const fs::directory_entry& file : fs::directory_iterator(path_ / "nodes")) {
-    if (file.path().extension() == ".json") names.push_back(file.path().stem());
+    if (file.path().extension() == ".json" && is_node_name(file.path().stem()))
+      names.push_back(file.path().stem());
   }
   // Keepers come before servers, so that they end first and log no failovers.
   std::ranges::sort(names);
@@ -96,19 +112,23 @@ Config ClusterDir::lay_out(std::vector<ServerSpec> servers, const MemoryServerFl
     throw std::invalid_argument("a cluster is running in " + path_.string() + "; end it with `tessera down`");
   }
   for (const char* name : kOwnedNames) {
-    if (!holds_cluster() && fs::exists(path_ / name) &&
+    if (!holds_cluster() && fs::exists(fs::symlink_status(path_ / name)) &&
         !(fs::is_directory(path_ / name) && fs::is_empty(path_ / name))) {
       throw std::invalid_argument((path_ / name).string() +
                                   " is not from `tessera up`; choose another folder");
     }
   }
-  write_file(path_ / kSettings, json{{"memory_bytes", flags.memory_bytes},
-                                     {"prefault", flags.prefault},
-                                     {"spin_us", flags.spin_us},
-                                     {"etcd_peer", ports_.pick()}}
-                                    .dump());
-  for (const char* name : kOwnedNames) fs::remove_all(path_ / name);
-  for (const char* name : {"nodes", "pids", "logs"}) fs::create_directory(path_ / name);
+  write_file(
+      path_ / kSettings,
+      json{{"memory_bytes", flags.memory_bytes}, {"prefault", flags.prefault}, {"spin_us", flags.spin_us}}
+          .dump());
+  // Only what the last cluster made goes. Its owner may have put other files beside those.
+  for (const std::string& node : nodes()) {
+    for (const fs::path& file : {log_path(node), pid_path(node), record_path(node)}) fs::remove(file);
+  }
+  fs::remove_all(path_ / "etcd" / "member");
+  for (const char* name : {"nodes", "pids", "logs", "sockets"}) fs::create_directory(path_ / name);
+  fs::permissions(path_ / "sockets", fs::perms::owner_all);
 
   const auto way_to = [&](const std::string& node) {
     return relays.contains(node) ? relays.at(node) : address_of(node);
@@ -120,13 +140,18 @@ Config ClusterDir::lay_out(std::vector<ServerSpec> servers, const MemoryServerFl
     config.client.servers.push_back(servers[i].address);
   }
   config.servers = std::move(servers);
-  write_file(path_ / config.secret_file, config.client.secret + "\n", 0600);
+  write_file(path_ / config.secret_file, config.client.secret.values()[0] + "\n", 0600);
   write_file(config_path(), format_config(config));
   return config;
 }
 
 std::string ClusterDir::address_of(const std::string& node) {
-  if (!fs::exists(record_path(node))) write_file(record_path(node), json{{"address", ports_.pick()}}.dump());
+  if (!fs::exists(record_path(node))) {
+    const std::string address = node == "etcd"
+                                    ? std::string(kUnixScheme) + (path_ / "sockets" / kEtcdSocket).string()
+                                    : ports_.pick();
+    write_file(record_path(node), json{{"address", address}}.dump());
+  }
   return read_json(record_path(node)).at("address");
 }
 
@@ -145,8 +170,8 @@ std::vector<std::string> ClusterDir::command_of(const std::string& node, const s
   if (node.starts_with("keeper")) {
     return {self, "keeper", "--config", config_path(), "--name", node, "--metrics", address};
   }
-  const std::string clients = "http://" + address;
-  const std::string peers = "http://" + settings.at("etcd_peer").get<std::string>();
+  const std::string clients = std::string(kUnixScheme) + kEtcdSocket;
+  const std::string peers = std::string(kUnixScheme) + kEtcdPeerSocket;
   return {"etcd",
           "--name=local",
           "--data-dir=" + (path_ / "etcd").string(),
@@ -161,7 +186,7 @@ std::vector<std::string> ClusterDir::command_of(const std::string& node, const s
 }
 
 std::string ClusterDir::launch(const std::string& node) {
-  if (node.size() > 16 || !std::regex_match(node, std::regex(R"(etcd|(memd|keeper)-(0|[1-9]\d*))"))) {
+  if (!is_node_name(node)) {
     throw std::invalid_argument("a node is called etcd, memd-N or keeper-N");
   }
   if (const std::optional<Daemon> old = find(node); old && !old->wait(kDyingLimitMs)) {
@@ -175,7 +200,12 @@ std::string ClusterDir::launch(const std::string& node) {
     write_file(record_path(node),
                json{{"address", address}, {"pid", born.pid}, {"birth", born.birth}}.dump());
   };
-  const Daemon::Identity process = Daemon::launch(command_of(node, address), log_path(node), record);
+  if (node == "etcd") {
+    for (const char* left_behind : {kEtcdSocket, kEtcdPeerSocket})
+      fs::remove(path_ / "sockets" / left_behind);
+  }
+  const Daemon::Identity process =
+      Daemon::launch(command_of(node, address), path_ / "sockets", log_path(node), record);
   write_file(pid_path(node), std::to_string(process.pid) + "\n");
   return address;
 }

@@ -4,6 +4,7 @@
 //   local.json             what starting a node needs; it also marks the folder as ours
 //   nodes/NAME.json        the node's address, and the identity of its last process
 //   pids/NAME.pid, logs/NAME.log, etcd/
+//   sockets/               where etcd listens; only the owner may enter
 //
 // A node's name is "etcd", "memd-N" or "keeper-N".
 #pragma once
@@ -17,6 +18,7 @@
 
 namespace tessera::local {
 
+// These are passed to tessera-memd, whose main.cpp says what each switch gains and why it is off.
 struct MemoryServerFlags {
   uint64_t memory_bytes = kGiB;
   bool prefault = false;

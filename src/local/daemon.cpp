@@ -30,7 +30,7 @@ std::string birth_of(pid_t pid) {
 }
 
 // The child's side of a launch. It tells `parent` why, if it cannot run the program.
-[[noreturn]] void run_when_told(char* const* argv, int output, int parent) {
+[[noreturn]] void run_when_told(char* const* argv, const char* folder, int output, int parent) {
   setsid();
   for (int number = 1; number < NSIG; ++number) signal(number, SIG_DFL);
   sigset_t none;
@@ -47,7 +47,7 @@ std::string birth_of(pid_t pid) {
 
   char go = 0;
   if (read(kParent, &go, 1) == 1) {
-    execvp(argv[0], argv);
+    if (chdir(folder) == 0) execvp(argv[0], argv);
     const int error = errno;
     send(kParent, &error, sizeof error, MSG_NOSIGNAL);
   }
@@ -56,7 +56,8 @@ std::string birth_of(pid_t pid) {
 
 }  // namespace
 
-Daemon::Identity Daemon::launch(const std::vector<std::string>& command, const std::filesystem::path& log,
+Daemon::Identity Daemon::launch(const std::vector<std::string>& command, const std::filesystem::path& folder,
+                                const std::filesystem::path& log,
                                 const std::function<void(const Identity&)>& record) {
   std::vector<char*> argv;
   argv.reserve(command.size() + 1);
@@ -69,7 +70,7 @@ Daemon::Identity Daemon::launch(const std::vector<std::string>& command, const s
   net::or_throw(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   const net::Descriptor child(ends[0]);
   const pid_t pid = fork();
-  if (pid == 0) run_when_told(argv.data(), output.get(), ends[1]);
+  if (pid == 0) run_when_told(argv.data(), folder.c_str(), output.get(), ends[1]);
   close(ends[1]);
   Identity identity{net::or_throw(pid, "fork"), birth_of(pid)};
 

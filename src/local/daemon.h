@@ -20,9 +20,10 @@ class Daemon {
     std::string birth;
   };
 
-  // Starts it in a session of its own, with its output appended to `log`. The program runs only once `record`
-  // has returned, so no process is left that nobody can find, whenever this one is killed.
-  static Identity launch(const std::vector<std::string>& command, const std::filesystem::path& log,
+  // Starts it in `folder` and in a session of its own, with its output appended to `log`. The program runs
+  // only once `record` has returned, so no process is left that nobody can find, whenever this one is killed.
+  static Identity launch(const std::vector<std::string>& command, const std::filesystem::path& folder,
+                         const std::filesystem::path& log,
                          const std::function<void(const Identity&)>& record);
   // Empty if it has ended, whatever has its pid now.
   static std::optional<Daemon> find(const Identity& identity);

@@ -2,8 +2,13 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <random>
+
+#include "config/config.h"
+#include "net/address.h"
+#include "net/short_path.h"
 
 namespace tessera::local {
 namespace {
@@ -13,8 +18,8 @@ namespace {
 constexpr uint16_t kFirstPort = 12000;
 constexpr uint16_t kLastPort = 32000;
 
-net::Descriptor new_socket() {
-  return net::Descriptor(net::or_throw(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+net::Descriptor new_socket(int family = AF_INET) {
+  return net::Descriptor(net::or_throw(socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
 }
 
 sockaddr_in loopback(uint16_t port) {
@@ -39,12 +44,24 @@ std::string PortPicker::pick() {
   throw std::runtime_error("cannot find a free loopback port");
 }
 
-bool is_listening(const std::string& address) {
-  const sockaddr_in peer = loopback(std::stoi(address.substr(address.rfind(':') + 1)));
-  const net::Descriptor probe = new_socket();
-  const timeval limit = {.tv_sec = 1};
-  setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
-  return connect(probe.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer) == 0;
+net::Descriptor connect_to(const std::string& address) {
+  const auto attempt = [](const auto& peer, int family) {
+    net::Descriptor socket = new_socket(family);
+    const auto limit_sends = [&](timeval limit) {
+      setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
+    };
+    limit_sends({.tv_sec = 1});
+    if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer) != 0)
+      return net::Descriptor();
+    limit_sends({});
+    return socket;
+  };
+  if (!address.starts_with(kUnixScheme))
+    return attempt(loopback(net::parse_address(address).value().port), AF_INET);
+  const net::ShortPath path(address.substr(kUnixScheme.size()));
+  sockaddr_un peer{.sun_family = AF_UNIX};
+  path.text().copy(peer.sun_path, sizeof peer.sun_path - 1);
+  return attempt(peer, AF_UNIX);
 }
 
 }  // namespace tessera::local

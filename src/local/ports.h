@@ -18,7 +18,9 @@ class PortPicker {
   std::vector<net::Descriptor> held_;
 };
 
-// `address` is one that pick() returned.
-bool is_listening(const std::string& address);
+// `address` is one that pick() returned, or that of a Unix socket. The result is closed if nothing listens
+// there.
+net::Descriptor connect_to(const std::string& address);
+inline bool is_listening(const std::string& address) { return connect_to(address).is_open(); }
 
 }  // namespace tessera::local

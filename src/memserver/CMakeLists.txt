@@ -1,9 +1,5 @@
 tessera_folder(memserver tessera_verbs)
-
-if(NOT TESSERA_SIMULATION)
-  find_package(CLI11 REQUIRED)
-  pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-  add_executable(tessera-memd main.cpp)
-  target_compile_definitions(tessera-memd PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")
-  target_link_libraries(tessera-memd PRIVATE tessera_memserver tessera_net CLI11::CLI11 PkgConfig::systemd)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  # Intel and AMD promise that an aligned load or store of 16 bytes is atomic on every processor that has AVX.
+  target_compile_options(tessera_memserver PRIVATE -mavx -mcx16)
 endif()

@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "memserver/region.h"
 #include "verbs/wire.h"
 
 namespace tessera::memserver {
 
 class Lookahead {
  public:
-  Lookahead(Bytes verbs, Bytes region) : verbs_(verbs), region_(region) {
+  Lookahead(Bytes verbs, const Region& region) : verbs_(verbs), region_(region) {
     for (int i = 0; i < kLeadVerbs; ++i) advance();
   }
 
@@ -24,9 +25,8 @@ class Lookahead {
 
     const uint64_t offset = header.offset;
     const uint64_t end = std::min(offset + std::min<uint64_t>(header.length, kMostBytes), region_.size());
-    for (uint64_t at = offset - (offset % kLineBytes); at < end; at += kLineBytes) {
-      __builtin_prefetch(&region_[at]);
-    }
+    for (uint64_t at = offset - (offset % kLineBytes); at < end; at += kLineBytes)
+      header.verb == wire::Verb::kRead ? region_.prefetch(at) : region_.prefetch_to_change(at);
   }
 
  private:
@@ -35,7 +35,7 @@ class Lookahead {
   static constexpr uint64_t kMostBytes = 2 * kKiB;  // The processor follows a longer run by itself.
 
   Bytes verbs_;
-  Bytes region_;
+  Region region_;
 };
 
 }  // namespace tessera::memserver

@@ -2,24 +2,73 @@
 
 #include <algorithm>
 
-#include "memserver/session.h"
-
 namespace tessera::memserver {
 
-Server::Server(Env& env, MutableBytes region, std::string secret, size_t turn_bytes)
+Server::Server(Env& env, MutableBytes region, Secret secret, std::function<wire::Load()> describe)
     : env_(env),
       region_(region),
       secret_(std::move(secret)),
-      turn_bytes_(std::max<size_t>(turn_bytes, kWordBytes)),
-      incarnation_(std::max<uint64_t>(env.random(), 1)),
-      input_(turn_bytes_ + Session::kLongestPartBytes),
-      replies_(turn_bytes_) {}
+      describe_(std::move(describe)),
+      incarnation_(std::max<uint64_t>(env.random(), 1)) {}
 
-Server::~Server() = default;
+Workspace& Server::add_workspace(size_t turn_bytes) {
+  const std::scoped_lock lock(mutex_);
+  return workspaces_.emplace_back(turn_bytes);
+}
 
-void Server::accept(const std::function<std::unique_ptr<Stream>(StreamEvents&)>& open) {
-  const uint64_t id = ++last_connection_;
-  sessions_.emplace(id, std::make_unique<Session>(*this, id)).first->second->greet(open);
+uint64_t Server::enrol(std::shared_ptr<Gate> gate) {
+  const std::scoped_lock lock(mutex_);
+  gates_.emplace(++last_connection_, std::move(gate));
+  return last_connection_;
+}
+
+void Server::forget(uint64_t connection) {
+  const std::scoped_lock lock(mutex_);
+  gates_.erase(connection);
+}
+
+void Server::cut(uint64_t connection) {
+  std::unique_lock lock(mutex_);
+  const auto found = gates_.find(connection);
+  if (found == gates_.end()) return;
+  const std::shared_ptr<Gate> gate = found->second;
+  lock.unlock();
+  gate->shut(Gate::State::kCut);
+}
+
+void Server::sweep() {
+  std::vector<std::shared_ptr<Gate>> gates;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [connection, gate] : gates_) gates.push_back(gate);
+  }
+  const Secret::Values values = secret_.values();
+  const Time now = env_.now();
+  for (const auto& gate : gates) {
+    std::unique_lock held(gate->mutex);
+    const std::optional<Time> deadline = gate->deadline;
+    const bool still_known = std::ranges::find_first_of(gate->proved, values) != gate->proved.end();
+    held.unlock();
+    if (deadline && now >= *deadline) gate->shut(Gate::State::kDropped);
+    if (!deadline && !still_known) gate->shut(Gate::State::kCut);
+  }
+}
+
+wire::Welcome Server::facts_for(uint64_t connection) {
+  wire::Load load = describe_ ? describe_() : wire::Load{};
+  const std::scoped_lock lock(mutex_);
+  load.connections = gates_.size();
+  load.denied = denied_;
+  for (const Workspace& workspace : workspaces_) {
+    load.verbs += workspace.verbs.get();
+    load.bytes_received += workspace.bytes_received.get();
+    load.bytes_sent += workspace.bytes_sent.get();
+  }
+  return {.incarnation = incarnation_,
+          .connection = connection,
+          .region_bytes = region_.size(),
+          .wall_ms = env_.wall_ms(),
+          .load = load};
 }
 
 }  // namespace tessera::memserver

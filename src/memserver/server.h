@@ -1,42 +1,56 @@
 // A memory server: one region of bytes, and the verbs of verbs/wire.h on it. It knows nothing else.
+//
+// This class holds what all connections share, and any thread may call it. A Session is one connection.
+// Neither waits for anything: memd/socket_host.h decides which thread runs which session when, and in the
+// simulator stream_host.h does.
 #pragma once
 
-#include <map>
-#include <memory>
-#include <string>
-#include <vector>
+#include <deque>
+#include <unordered_map>
 
-#include "memserver/replies.h"
-#include "verbs/env.h"
+#include "memserver/gate.h"
+#include "memserver/region.h"
+#include "memserver/workspace.h"
 
 namespace tessera::memserver {
 
-class Session;
+// A peer that has not proved the secret by then is dropped.
+constexpr Duration kHandshakeLimit = 10s;
 
 class Server {
  public:
-  // `region` starts as zeros. `turn_bytes` bounds what one connection moves before others get their turn,
-  // and what is buffered for it. A READ or WRITE that spans turns is split between words, and so may tear.
-  Server(Env& env, MutableBytes region, std::string secret, size_t turn_bytes = 256 * kKiB);
-  ~Server();
+  // `region` starts as zeros. Of `env`, it uses only the clocks and random numbers, but on every thread.
+  // `describe` gives the figures of the process for each welcome, and the server adds its own counts.
+  Server(Env& env, MutableBytes region, Secret secret, std::function<wire::Load()> describe = {});
 
-  // Serves a new connection. `open` returns its stream, bound to the events that it is given.
-  void accept(const std::function<std::unique_ptr<Stream>(StreamEvents&)>& open);
+  // One for each thread. It lasts as long as the server.
+  Workspace& add_workspace(size_t turn_bytes);
+
+  // Drops the peers that are past their deadline, and cuts those that proved only a secret that the server no
+  // longer has. Call it every second or so.
+  void sweep();
 
   uint64_t incarnation() const { return incarnation_; }
 
  private:
   friend class Session;
+
+  uint64_t enrol(std::shared_ptr<Gate> gate);
+  void forget(uint64_t connection);
+  void cut(uint64_t connection);
+  wire::Welcome facts_for(uint64_t connection);
+
   Env& env_;
-  MutableBytes region_;
-  std::string secret_;
-  size_t turn_bytes_;
-  uint64_t incarnation_;
+  Region region_;
+  const Secret secret_;
+  const std::function<wire::Load()> describe_;
+  const uint64_t incarnation_;
+  std::atomic<uint64_t> denied_ = 0;
+
+  std::mutex mutex_;  // Guards the rest. Nobody takes a gate while holding it.
   uint64_t last_connection_ = 0;
-  // One session runs at a time, so all share these, and they stay in the cache.
-  std::vector<char> input_;
-  Replies replies_;
-  std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  std::unordered_map<uint64_t, std::shared_ptr<Gate>> gates_;
+  std::deque<Workspace> workspaces_;
 };
 
 }  // namespace tessera::memserver

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "memserver/admission.h"
 #include "memserver/lookahead.h"
 
 namespace tessera::memserver {
@@ -9,198 +11,206 @@ namespace tessera::memserver {
 using wire::Reply;
 using wire::Verb;
 
-Session::Session(Server& server, uint64_t id)
-    : server_(server), id_(id), timer_(server.env_, [this] { on_timer(); }) {}
-
-void Session::greet(const std::function<std::unique_ptr<Stream>(StreamEvents&)>& open) {
-  stream_ = open(*this);
-  for (uint64_t& part : nonce_) part = server_.env_.random();
-  timer_.after(kHandshakeLimit);
-  server_.replies_.copy(bytes_of(wire::Greeting{.nonce = nonce_}));
-  end_turn();
+Session::Session(Server& server, Channel& channel, std::function<void()> wake)
+    : server_(server), region_(server.region_), channel_(channel), gate_(std::make_shared<Gate>()) {
+  gate_->wake = std::move(wake);
+  gate_->deadline = server.env_.now() + kHandshakeLimit;
+  for (uint64_t& part : nonce_) part = server.env_.random();
+  id_ = server.enrol(gate_);
 }
 
-// ---- Turns: at most one receive and one send each ----
+Session::~Session() {
+  server_.forget(id_);
+  const std::scoped_lock held(gate_->mutex);
+  gate_->wake = nullptr;
+}
 
-void Session::on_readable() {
-  if (!unsent_.empty()) return;
-  Bytes input = unused_input_;
-  if (!behind_) {
-    const MutableBytes buffer = server_.input_;
-    std::ranges::copy(input, buffer.begin());
-    const Transfer received = stream_->receive(buffer.subspan(input.size(), server_.turn_bytes_));
-    if (received.error != StreamError::kNone) return close();
-    input = {buffer.data(), input.size() + received.bytes};
+// ---- Turns ----
+
+Session::Next Session::turn(Workspace& workspace) {
+  const Gate::State state = gate_->state;
+  if (state == Gate::State::kDropped || (state == Gate::State::kCut && !trusted_)) return Next::kClose;
+  if (!unsent_.empty()) return send(workspace, {});
+  if (phase_ == Phase::kClosing) return Next::kClose;
+  if (phase_ == Phase::kGreeting) {
+    phase_ = Phase::kHandshake;
+    return send(workspace, bytes_of(wire::Greeting{.nonce = nonce_}));
   }
-  consume(input);
-  std::string(input).swap(unused_input_);  // Assigning would keep the memory of the longest ever.
-  end_turn();
-}
 
-void Session::end_turn() {
-  if (server_.replies_.send(*stream_, unsent_) != StreamError::kNone) return close();
-  if (!unsent_.empty()) return stream_->set_reading(false);
-  go_on();
-}
-
-void Session::on_writable() {
-  if (unsent_.empty()) return;
-  const Bytes rest = Bytes(unsent_).substr(unsent_from_);
-  const Transfer sent = stream_->send({&rest, 1});
-  if (sent.error != StreamError::kNone) return close();
-  unsent_from_ += sent.bytes;
-  if (unsent_from_ < unsent_.size()) return;
-  std::string().swap(unsent_);
-  unsent_from_ = 0;
-  stream_->set_reading(true);
-  go_on();
-}
-
-void Session::go_on() {
-  if (phase_ == Phase::kClosing) return close();
-  if (behind_) timer_.after(0ns);  // Not soon(), which would run ahead of the other connections.
-}
-
-void Session::on_timer() {
-  if (phase_ == Phase::kHandshake) return close();
-  if (behind_) on_readable();
-}
-
-void Session::consume(Bytes& input) {
-  if (phase_ == Phase::kCut) return give_notice();
-  if (phase_ == Phase::kHandshake && !admit(input)) return;
-  const size_t body_bytes = run_.writing ? std::min(run_.left, input.size()) : 0;
-  Lookahead lookahead(input.substr(body_bytes), bytes_in(server_.region_));
-  behind_ = false;
-  while (phase_ == Phase::kServing) {
-    behind_ = server_.replies_.room() == 0;
-    if (behind_ || !(run_.left > 0 ? move_run(input) : start_verb(input))) return;
-    lookahead.advance();
+  char* const replies = workspace.replies.data();
+  Turn turn{workspace, unused_input_, replies, replies + workspace.turn_bytes};
+  if (!behind_ && state == Gate::State::kOpen) {
+    char* const input = workspace.input.data();
+    const Transfer received = channel_.receive({append(input, unused_input_), workspace.turn_bytes});
+    if (received.error != StreamError::kNone) return Next::kClose;
+    workspace.bytes_received.add(received.bytes);
+    turn.input = {input, unused_input_.size() + received.bytes};
   }
+  phase_ == Phase::kHandshake ? admit(turn) : serve(turn);
+  // Assigning would keep the memory of the longest ever.
+  if (!turn.input.empty() || !unused_input_.empty()) std::string(turn.input).swap(unused_input_);
+  return send(workspace, {replies, turn.out});
+}
+
+// Sends this turn's replies, or what is left of an earlier turn's.
+Session::Next Session::send(Workspace& workspace, Bytes bytes) {
+  const bool resuming = !unsent_.empty();
+  if (resuming) bytes = Bytes(unsent_).substr(unsent_from_);
+  if (!bytes.empty()) {
+    const Transfer sent = channel_.send({&bytes, 1});
+    if (sent.error != StreamError::kNone) return Next::kClose;
+    workspace.bytes_sent.add(sent.bytes);
+    if (sent.bytes < bytes.size()) {
+      resuming ? void(unsent_from_ += sent.bytes) : void(unsent_ = bytes.substr(sent.bytes));
+      return Next::kRoom;
+    }
+  }
+  if (resuming) {
+    std::string().swap(unsent_);
+    unsent_from_ = 0;
+  }
+  if (traffic_key_) channel_.encrypt(Side::kCallee, bytes_of(*std::exchange(traffic_key_, {})));
+  if (phase_ == Phase::kClosing) return Next::kClose;
+  if (!trusted_ && phase_ == Phase::kServing && !channel_.shaking_hands()) {
+    const std::scoped_lock held(gate_->mutex);
+    gate_->deadline.reset();
+    trusted_ = true;
+  }
+  return behind_ || gate_->state != Gate::State::kOpen ? Next::kNothing : Next::kInput;
 }
 
 // ---- Connection set-up ----
 
-bool Session::admit(Bytes& input) {
+void Session::admit(Turn& turn) {
   // Another version's proof may have another length, so the version is judged as soon as it is there.
   const wire::Proof ours;
   const Bytes version = bytes_of(ours).substr(0, offsetof(wire::Proof, nonce));
-  wire::Welcome welcome;
-  if (input.size() >= version.size() && !input.starts_with(version)) {
-    welcome.admission = wire::Admission::kWrongVersion;
-  } else if (input.size() < sizeof(wire::Proof)) {
-    return false;
-  } else if (const auto proof = load<wire::Proof>(input.data());
-             !wire::same(proof.mac, wire::peer_mac(server_.secret_, nonce_, proof.nonce))) {
-    welcome.admission = wire::Admission::kWrongSecret;
+  Verdict verdict;
+  if (turn.input.size() >= version.size() && !turn.input.starts_with(version)) {
+    verdict.welcome.admission = wire::Admission::kWrongVersion;
+  } else if (turn.input.size() < sizeof(wire::Proof)) {
+    return;
   } else {
-    input.remove_prefix(sizeof proof);
-    welcome = {
-        .incarnation = server_.incarnation_, .connection = id_, .region_bytes = server_.region_.size()};
-    welcome.mac = wire::server_mac(server_.secret_, nonce_, proof.nonce, welcome);
-    timer_.cancel();
+    verdict = judge(load<wire::Proof>(turn.input.data()), nonce_, server_.secret_,
+                    channel_.path(Side::kCallee), server_.facts_for(id_));
   }
-  phase_ = welcome.admission == wire::Admission::kAdmitted ? Phase::kServing : Phase::kClosing;
-  server_.replies_.copy(bytes_of(welcome));
-  return true;
+  // A port scanner is no peer.
+  if (verdict.welcome.admission != wire::Admission::kAdmitted && turn.input.starts_with(bytes_of(ours.magic)))
+    ++server_.denied_;
+  // A peer waits for the welcome. Bytes behind its proof would escape the encryption.
+  turn.input = {};
+  phase_ = verdict.welcome.admission == wire::Admission::kAdmitted ? Phase::kServing : Phase::kClosing;
+  if (verdict.welcome.encrypted != 0) traffic_key_ = verdict.traffic_key;
+  turn.put(bytes_of(verdict.welcome));
+  const std::scoped_lock held(gate_->mutex);
+  gate_->proved = std::move(verdict.proved);
 }
 
-void Session::cut(uint64_t connection) {
-  reply(Reply::kOk);
+bool Session::cut(Turn& turn, uint64_t connection) {
+  reply(turn, Reply::kOk);
   if (connection == id_) {
     phase_ = Phase::kClosing;
-  } else if (const auto other = server_.sessions_.find(connection); other != server_.sessions_.end()) {
-    other->second->end_by_cut();
+    return false;
   }
+  region_.finish_writes();
+  turn.gate.unlock();
+  server_.cut(connection);
+  turn.gate.lock();
+  return gate_->state == Gate::State::kOpen;
 }
 
 // The peer is still sent the replies that it is owed, and then a notice, so it knows just what was applied.
-void Session::end_by_cut() {
-  if (phase_ == Phase::kHandshake) return close();
-  if (phase_ != Phase::kServing) return;
-  phase_ = Phase::kCut;
-  unused_input_.clear();
-  behind_ = true;
-  timer_.after(0ns);
-}
-
-void Session::give_notice() {
-  Bytes nothing;
+void Session::give_notice(Turn& turn) {
+  turn.input = {};
+  behind_ = false;
   if (!run_.writing && run_.left > 0) {
-    move_run(nothing);
+    move_run(turn);
   } else {
-    reply(run_.left > 0 ? Reply::kCutInWrite : Reply::kCut);
+    reply(turn, run_.left > 0 ? Reply::kCutInWrite : Reply::kCut);
   }
 }
 
 // ---- Verbs ----
 
-bool Session::start_verb(Bytes& input) {
-  if (input.size() < sizeof(wire::VerbHeader)) return false;
-  const auto header = load<wire::VerbHeader>(input.data());
+void Session::serve(Turn& turn) {
+  turn.gate = std::unique_lock(gate_->mutex);
+  if (gate_->state != Gate::State::kOpen) {
+    give_notice(turn);
+  } else {
+    const size_t body_bytes = run_.writing ? std::min(run_.left, turn.input.size()) : 0;
+    Lookahead lookahead(turn.input.substr(body_bytes), region_);
+    while (phase_ == Phase::kServing) {
+      behind_ = turn.out >= turn.out_limit;
+      if (behind_ || !(run_.left > 0 ? move_run(turn) : start_verb(turn))) break;
+      lookahead.advance();
+    }
+  }
+  region_.finish_writes();
+  turn.gate.unlock();
+}
+
+bool Session::start_verb(Turn& turn) {
+  if (turn.input.size() < sizeof(wire::VerbHeader)) return false;
+  const auto header = load<wire::VerbHeader>(turn.input.data());
   const Verb verb = header.verb;
   const uint64_t offset = header.offset;
   const uint64_t length = header.length;
   const bool well_formed = verb == Verb::kRead || verb == Verb::kWrite ||
                            (verb == Verb::kCut && length == 0) ||
                            (verb == Verb::kCas && length == kWordBytes && offset % kWordBytes == 0);
-  if (!well_formed) {
-    reply(Reply::kMalformed);
-  } else if (verb == Verb::kCut) {
-    input.remove_prefix(sizeof header);
-    cut(offset);
-  } else if (offset + length > server_.region_.size()) {  // 56 bits and 32 cannot overflow.
-    reply(Reply::kOutOfRange);
-  } else if (verb == Verb::kCas) {
-    return compare_and_swap(offset, input);
+  // 56 bits and 32 cannot overflow.
+  if (!well_formed || (verb != Verb::kCut && offset + length > region_.size())) {
+    reply(turn, well_formed ? Reply::kOutOfRange : Reply::kMalformed);
+    return false;
+  }
+  if (verb == Verb::kCas && turn.input.size() < sizeof header + (2 * kWordBytes)) return false;
+  if (const auto& ends_turn = turn.workspace.ends_turn_before; ends_turn && ends_turn(verb)) {
+    behind_ = true;
+    return false;
+  }
+
+  turn.input.remove_prefix(sizeof header);
+  turn.workspace.verbs.add(1);
+  pings_ = verb == Verb::kRead && length == 0 ? pings_ + 1 : 0;
+  if (verb == Verb::kCut) return cut(turn, offset);
+  if (verb == Verb::kCas) return compare_and_swap(turn, offset);
+  run_ = {.writing = verb == Verb::kWrite, .offset = offset, .left = length};
+  if (!run_.writing) reply(turn, Reply::kOk);
+  return move_run(turn);
+}
+
+// Other connections run before the rest moves, so a run may pause only between words.
+bool Session::move_run(Turn& turn) {
+  const Run run = run_;
+  const uint64_t unit = TESSERA_MUTANT(words_tear) ? 1 : kWordBytes;
+  uint64_t bytes = run.left;
+  if (run.writing) {
+    const size_t arrived = turn.input.size();
+    if (arrived < bytes) bytes = arrived - std::min(arrived, (run.offset + arrived) % unit);
+    region_.write(run.offset, turn.input.substr(0, bytes));
+    turn.input.remove_prefix(bytes);
+    if (bytes == run.left) reply(turn, Reply::kOk);
   } else {
-    input.remove_prefix(sizeof header);
-    run_ = {.writing = verb == Verb::kWrite, .offset = offset, .left = length};
-    if (!run_.writing) reply(Reply::kOk);
-    return move_run(input);
+    const auto room = static_cast<uint64_t>(turn.out_limit - turn.out);
+    if (room < bytes) bytes = std::min(bytes, round_up(run.offset + room, unit) - run.offset);
+    region_.read(run.offset, {turn.out, bytes});
+    turn.out += bytes;
   }
+  run_.offset = run.offset + bytes;
+  run_.left = run.left - bytes;
+  return !run.writing || bytes == run.left;
+}
+
+bool Session::compare_and_swap(Turn& turn, uint64_t offset) {
+  const auto [expected, desired] = load<std::array<Word, 2>>(turn.input.data());
+  turn.input.remove_prefix(2 * kWordBytes);
+  reply(turn, Reply::kOk);
+  turn.put(bytes_of(region_.compare_and_swap(offset, expected, desired)));
   return true;
 }
 
-bool Session::move_run(Bytes& input) {
-  uint64_t bytes = run_.left;
-  // Other connections run before the rest moves, so a run may pause only between words.
-  if (run_.writing && input.size() < bytes) {
-    bytes = input.size() - std::min(input.size(), (run_.offset + input.size()) % kWordBytes);
-  } else if (!run_.writing && server_.replies_.room() < bytes) {
-    bytes = std::min(bytes, round_up(run_.offset + server_.replies_.room(), kWordBytes) - run_.offset);
-  }
-  char* const memory = server_.region_.data() + run_.offset;
-  run_.offset += bytes;
-  run_.left -= bytes;
-  if (!run_.writing) {
-    server_.replies_.copy_or_lend({memory, bytes});
-    return true;
-  }
-  server_.replies_.settle();
-  input.remove_prefix(input.copy(memory, bytes));
-  if (run_.left == 0) reply(Reply::kOk);
-  return run_.left == 0;
-}
-
-bool Session::compare_and_swap(uint64_t offset, Bytes& input) {
-  constexpr size_t kVerbBytes = sizeof(wire::VerbHeader) + (2 * kWordBytes);
-  if (input.size() < kVerbBytes) return false;
-  const auto [expected, desired] = load<std::array<Word, 2>>(&input[sizeof(wire::VerbHeader)]);
-  input.remove_prefix(kVerbBytes);
-  char* const memory = &server_.region_[offset];
-  const auto before = load<Word>(memory);
-  if (before == expected) {
-    server_.replies_.settle();
-    store(memory, desired);
-  }
-  reply(Reply::kOk);
-  server_.replies_.copy(bytes_of(before));
-  return true;
-}
-
-void Session::reply(Reply reply) {
-  server_.replies_.copy(bytes_of(reply));
+void Session::reply(Turn& turn, Reply reply) {
+  *turn.out++ = static_cast<char>(reply);
   if (reply != Reply::kOk) phase_ = Phase::kClosing;
 }
 

@@ -2,25 +2,34 @@
 #pragma once
 
 #include "memserver/server.h"
-#include "verbs/wire.h"
 
 namespace tessera::memserver {
 
-// A peer that has not proved the secret by then is dropped.
-constexpr Duration kHandshakeLimit = 10s;
-
-class Session final : StreamEvents {
+class Session {
  public:
-  // The most input that must be seen in one piece.
-  static constexpr size_t kLongestPartBytes = sizeof(wire::Proof);
+  // What must happen before another turn is of use.
+  enum class Next : uint8_t {
+    kInput,    // The channel has bytes or an error to give.
+    kRoom,     // The channel can take more.
+    kNothing,  // The session has more to do, once other connections have had their turn.
+    kClose,    // There is no other turn. Destroy the session, and close the channel.
+  };
 
-  Session(Server& server, uint64_t id);
+  // The first turn is due at once. Any thread may call `wake`, to ask for a turn whatever the session awaits.
+  Session(Server& server, Channel& channel, std::function<void()> wake);
+  Session(const Session&) = delete;
+  ~Session();
 
-  // May destroy the session, as may each event.
-  void greet(const std::function<std::unique_ptr<Stream>(StreamEvents&)>& open);
+  // At most one receive and one send. Turns may run on any thread, but only one at a time.
+  Next turn(Workspace& workspace);
+
+  // Whether its last few verbs have all been empty READs, which is how a keeper asks whether the server is
+  // alive.
+  bool only_pings() const { return pings_ >= kPingsOfAProbe; }
 
  private:
-  enum class Phase : uint8_t { kHandshake, kServing, kCut, kClosing };
+  enum class Phase : uint8_t { kGreeting, kHandshake, kServing, kClosing };
+  static constexpr uint64_t kPingsOfAProbe = 3;
 
   // The part of a READ or WRITE that is still to move.
   struct Run {
@@ -29,35 +38,43 @@ class Session final : StreamEvents {
     uint64_t left = 0;
   };
 
-  void on_readable() override;
-  void on_writable() override;
-  void on_timer();
-  void end_turn();
-  void go_on();
-  void close() { server_.sessions_.erase(uint64_t{id_}); }
+  // What one turn has to work on. The functions below take from the front of `input` what they can use.
+  struct Turn {
+    Workspace& workspace;
+    Bytes input;
+    char* out;  // Where the next reply goes.
+    const char* out_limit;
+    std::unique_lock<std::mutex> gate;
 
-  // These take what they can use from the front of `input`. False means that they need more of it.
-  void consume(Bytes& input);
-  bool admit(Bytes& input);
-  bool start_verb(Bytes& input);
-  bool move_run(Bytes& input);
-  bool compare_and_swap(uint64_t offset, Bytes& input);
-  void cut(uint64_t connection);
-  void end_by_cut();
-  void give_notice();
-  void reply(wire::Reply reply);
+    void put(Bytes bytes) { out = append(out, bytes); }
+  };
+
+  Next send(Workspace& workspace, Bytes bytes);
+  void admit(Turn& turn);
+  void serve(Turn& turn);
+  // These return false if the turn can do no more.
+  bool start_verb(Turn& turn);
+  bool move_run(Turn& turn);
+  bool compare_and_swap(Turn& turn, uint64_t offset);
+  bool cut(Turn& turn, uint64_t connection);
+  void give_notice(Turn& turn);
+  void reply(Turn& turn, wire::Reply reply);
 
   Server& server_;
-  uint64_t id_;
-  std::unique_ptr<Stream> stream_;
-  Phase phase_ = Phase::kHandshake;
-  bool behind_ = false;  // The last turn ran out of room for replies before it ran out of work.
+  Region region_;
+  Channel& channel_;
+  const std::shared_ptr<Gate> gate_;
+  Phase phase_ = Phase::kGreeting;
+  bool behind_ = false;   // The last turn ended before it ran out of work.
+  bool trusted_ = false;  // The deadline of the handshake has been lifted.
+  uint64_t pings_ = 0;
   Run run_;
   std::string unused_input_;
   std::string unsent_;  // While there is any, no verb runs. That bounds both strings.
   size_t unsent_from_ = 0;
+  uint64_t id_ = 0;
   wire::Nonce nonce_{};
-  Timer timer_;  // The handshake's deadline, and then the next turn of a session that is behind.
+  std::optional<wire::Mac> traffic_key_;  // Until the welcome has left.
 };
 
 }  // namespace tessera::memserver

@@ -1,71 +1,131 @@
 #include "metrics/endpoint.h"
 
-#include <httplib.h>
-
-#include <charconv>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <list>
 #include <stdexcept>
+#include <thread>
+
+#include "net/address.h"
 
 namespace tessera::metrics {
 namespace {
 
-constexpr size_t kThreads = 4;  // So that a slow scrape does not hold up a health check.
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::beast::error_code;
+using namespace std::chrono_literals;
 
-// Returns the address with the port that it got.
-std::string bind(httplib::Server& server, const std::string& address) {
-  const size_t colon = address.rfind(':');
-  const char* end = address.data() + address.size();
-  uint16_t wanted = 0;
-  const auto parsed = std::from_chars(address.data() + (colon + 1), end, wanted);
-  if (colon == std::string::npos || colon == 0 || parsed.ec != std::errc() || parsed.ptr != end) {
-    throw std::runtime_error("'" + address + "' is not host:port");
-  }
-  const std::string host = address.starts_with('[') ? address.substr(1, colon - 2) : address.substr(0, colon);
+// The port asks for no login, so these bound all that its peers can take of the process.
+constexpr size_t kMostConnections = 64;
+constexpr uint32_t kMostRequestBytes = 8192;
+constexpr auto kConnectionLimit = 10s;
 
-  // The library's default, SO_REUSEPORT, would let two programs share a port unnoticed.
-  server.set_socket_options([](int socket) {
-    const int on = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
-  int port = wanted;
-  if (wanted == 0) {
-    port = server.bind_to_any_port(host);
-  } else if (!server.bind_to_port(host, wanted)) {
-    port = -1;
+// One request and its reply.
+struct Exchange {
+  explicit Exchange(tcp::socket socket) : stream(std::move(socket)) {
+    stream.expires_after(kConnectionLimit);
+    parser.header_limit(kMostRequestBytes);
+    reply.keep_alive(false);
   }
-  if (port < 0)
-    throw std::runtime_error("cannot listen on " + address + ": it is taken, or not this machine's");
-  return address.substr(0, colon + 1) + std::to_string(port);
-}
+
+  boost::beast::tcp_stream stream;
+  boost::beast::flat_buffer received{kMostRequestBytes};
+  http::request_parser<http::empty_body> parser;
+  http::response<http::string_body> reply{http::status::ok, 11};
+};
 
 }  // namespace
 
-Endpoint::Endpoint(const std::string& address, Collect collect, FindProblem find_problem)
-    : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  server_->set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
-  server_->set_keep_alive_timeout(1);
-  server_->set_read_timeout(1);
-  server_->set_payload_max_length(0);
-  server_->Get("/metrics", [collect = std::move(collect)](const httplib::Request&, httplib::Response& reply) {
-    Page page;
-    collect(page);
-    reply.set_content(page.text(), "text/plain; version=0.0.4");
-  });
-  server_->Get("/health",
-               [find = std::move(find_problem)](const httplib::Request&, httplib::Response& reply) {
-                 const std::optional<std::string> problem = find();
-                 reply.status = problem ? 503 : 200;
-                 reply.set_content(problem.value_or("ok") + "\n", "text/plain");
-               });
-  address_ = bind(*server_, address);
-  thread_ = std::thread([this] { server_->listen_after_bind(); });
-  // Until then, stop() would do nothing.
-  while (!server_->is_running()) std::this_thread::yield();
+class Endpoint::Server {
+ public:
+  Server(const net::Address& address, Collect collect, FindProblem find_problem)
+      : collect_(std::move(collect)),
+        find_problem_(std::move(find_problem)),
+        acceptor_(io_, tcp::resolver(io_).resolve(address.host, std::to_string(address.port))->endpoint()) {
+    accept();
+    thread_ = std::thread([this] { io_.run(); });
+  }
+
+  ~Server() {
+    io_.stop();
+    thread_.join();
+  }
+
+  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+      if (!error) {
+        read(std::make_shared<Exchange>(std::move(socket)));
+        return accept();
+      }
+      // The process is probably out of descriptors, and trying again at once would spin.
+      pause_.expires_after(100ms);
+      pause_.async_wait([this](error_code /*cancelled*/) { accept(); });
+    });
+  }
+
+  void read(const std::shared_ptr<Exchange>& exchange) {
+    // The oldest makes way, so that idle connections cannot keep a scrape out.
+    std::erase_if(exchanges_, [](const auto& each) { return each.expired(); });
+    if (exchanges_.size() == kMostConnections) {
+      exchanges_.front().lock()->stream.close();
+      exchanges_.pop_front();
+    }
+    exchanges_.push_back(exchange);
+    http::async_read_header(exchange->stream, exchange->received, exchange->parser,
+                            [this, exchange](error_code error, size_t /*bytes*/) {
+                              if (error) return;
+                              answer(exchange->parser.get(), exchange->reply);
+                              http::async_write(exchange->stream, exchange->reply,
+                                                [exchange](error_code, size_t) {});
+                            });
+  }
+
+  void answer(const http::request<http::empty_body>& request,
+              http::response<http::string_body>& reply) const {
+    const auto path = request.target().substr(0, request.target().find('?'));
+    reply.set(http::field::content_type, "text/plain; version=0.0.4");
+    if (request.method() != http::verb::get && request.method() != http::verb::head) {
+      reply.result(http::status::method_not_allowed);
+    } else if (path == "/metrics") {
+      Page page;
+      collect_(page);
+      reply.body() = page.text();
+    } else if (path == "/health") {
+      const std::optional<std::string> problem = find_problem_();
+      if (problem) reply.result(http::status::service_unavailable);
+      reply.body() = problem.value_or("ok") + "\n";
+    } else {
+      reply.result(http::status::not_found);
+    }
+    reply.prepare_payload();
+    if (request.method() == http::verb::head) reply.body().clear();
+  }
+
+  const Collect collect_;
+  const FindProblem find_problem_;
+  asio::io_context io_;
+  tcp::acceptor acceptor_;
+  asio::steady_timer pause_{io_};
+  std::list<std::weak_ptr<Exchange>> exchanges_;
+  std::thread thread_;
+};
+
+Endpoint::Endpoint(const std::string& address, Collect collect, FindProblem find_problem) {
+  const std::optional<net::Address> wanted = net::parse_address(address);
+  if (!wanted) throw std::runtime_error("'" + address + "' is not host:port");
+  try {
+    server_ = std::make_unique<Server>(*wanted, std::move(collect), std::move(find_problem));
+  } catch (const boost::system::system_error& problem) {
+    throw std::runtime_error("cannot listen on " + address + ": " + problem.code().message());
+  }
+  address_ = net::Address{wanted->host, server_->port()}.text();
 }
 
-Endpoint::~Endpoint() {
-  server_->stop();
-  thread_.join();
-}
+Endpoint::~Endpoint() = default;
 
 }  // namespace tessera::metrics

@@ -1,23 +1,18 @@
-// Serves GET /metrics and GET /health over HTTP, from threads of its own, until it is destroyed.
+// Serves GET /metrics and GET /health over HTTP, from a thread of its own, until it is destroyed.
 #pragma once
 
 #include <functional>
 #include <memory>
 #include <optional>
 #include <string>
-#include <thread>
 
 #include "metrics/page.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace tessera::metrics {
 
 class Endpoint {
  public:
-  // Both are called on the endpoint's threads, possibly at once.
+  // Both are called on the endpoint's thread, and must return within a second.
   using Collect = std::function<void(Page&)>;
   using FindProblem = std::function<std::optional<std::string>()>;  // /health is 503 with it, or 200.
 
@@ -29,9 +24,10 @@ class Endpoint {
   const std::string& address() const { return address_; }
 
  private:
-  std::unique_ptr<httplib::Server> server_;
+  class Server;
+
+  std::unique_ptr<Server> server_;
   std::string address_;
-  std::thread thread_;
 };
 
 }  // namespace tessera::metrics

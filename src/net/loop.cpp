@@ -75,26 +75,23 @@ struct Loop::State {
   Poller poller;
   Mailbox mailbox;
   std::optional<Resolver> resolver;
-  std::array<uint64_t, 32> entropy{};  // 256 bytes, the most that getrandom never cuts short.
-  size_t entropy_left = 0;
 };
 
 Loop::Loop() : state_(std::make_unique<State>(*this)) {}
 
-// The resolver's threads call post(), so they must end while the loop is whole.
+// The resolver's threads call post(), so they must be shut out while the loop is whole.
 Loop::~Loop() { state_->resolver.reset(); }
 
 Time Loop::now() { return Time(read_clock(CLOCK_BOOTTIME)); }
 
 int64_t Loop::wall_ms() { return read_clock(CLOCK_REALTIME) / 1ms; }
 
+// Nothing is kept for a later call, because two clones of this process would then share it.
 uint64_t Loop::random() {
-  while (state_->entropy_left == 0) {
-    const ssize_t got = ::getrandom(state_->entropy.data(), sizeof state_->entropy, 0);
-    TESSERA_CHECK(got >= 0 || errno == EINTR, "the kernel gives no random numbers");
-    if (got > 0) state_->entropy_left = got / sizeof(uint64_t);
-  }
-  return state_->entropy[--state_->entropy_left];
+  uint64_t number = 0;
+  while (::getrandom(&number, sizeof number, 0) < 0)
+    TESSERA_CHECK(errno == EINTR, "the kernel gives no random numbers");
+  return number;
 }
 
 std::unique_ptr<Stream> Loop::connect(const std::string& address, StreamEvents& events) {
@@ -113,8 +110,8 @@ std::unique_ptr<Listener> Loop::listen_for_sockets(const std::string& address,
   return tcp_listen(*this, state_->poller, address, std::move(accept));
 }
 
-std::unique_ptr<Stream> Loop::adopt(Descriptor socket, StreamEvents& events) {
-  return tcp_adopt(*this, state_->poller, std::move(socket), events);
+std::unique_ptr<Stream> Loop::adopt(Descriptor socket, StreamEvents& events, const Certificate* certificate) {
+  return tcp_adopt(*this, state_->poller, std::move(socket), events, certificate);
 }
 
 std::unique_ptr<Watch> Loop::watch(int fd, std::function<void()> on_readable) {

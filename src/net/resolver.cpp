@@ -1,78 +1,214 @@
 #include "net/resolver.h"
 
+#include <fcntl.h>
 #include <netdb.h>
+#include <netinet/in.h>
+#include <pthread.h>
+#include <unistd.h>
 
-#include <charconv>
+#include <algorithm>
+#include <mutex>
 #include <system_error>
+
+#include "net/guest.h"
+#include "net/socket.h"
 
 namespace tessera::net {
 namespace {
 
-constexpr Duration kRefreshAfter = 5s;
-constexpr Duration kRetryAfter = 500ms;
+using Clock = std::chrono::steady_clock;
 
-// getaddrinfo would take 65536 for port 0.
-bool is_port(const std::string& text) {
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), port);
-  return error == std::errc{} && end == text.data() + text.size();
+// A name is looked up only when it is dialled, and no sooner than this after the last look-up ended.
+constexpr Duration kRefreshAfter = 1s;
+constexpr Duration kAfterShortage = 10ms;
+
+Resolved look_up(const std::string& host, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  errno = 0;
+  if (::getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) {
+    const StreamError cause = stream_error(errno);
+    return {.error = cause == StreamError::kNoDescriptors ? cause : StreamError::kUnknownName};
+  }
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
+  Resolved resolved;
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+      if (each->ai_family != family) continue;
+      Endpoint& endpoint = resolved.endpoints.emplace_back(Endpoint{.length = each->ai_addrlen});
+      std::memcpy(&endpoint.storage, each->ai_addr, each->ai_addrlen);
+    }
+  }
+  return resolved;
 }
+
+// Nobody waits for a look-up's thread, so it can outwait a lack of memory or of threads. An exception that
+// left it would abort the host.
+void persist(const auto& step) {
+  for (;; std::this_thread::sleep_for(kAfterShortage)) {
+    try {
+      return step();
+    } catch (const std::exception&) {
+      continue;
+    }
+  }
+}
+
+// getaddrinfo opens sockets of its own, and one of them would take the number of a standard descriptor that
+// the host has closed. A thread with its own table of descriptors prevents that. It is used only then,
+// because a name-service module that keeps a socket between calls would not find it there.
+Resolved look_up_as_a_guest(const std::string& host) {
+  const auto is_open = [](int fd) { return ::fcntl(fd, F_GETFD) >= 0; };
+  if (std::ranges::all_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, is_open))
+    return look_up(host, 0);
+  Resolved found;
+  start_guest_thread("tessera-names", [&] {
+    ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
+    persist([&] { found = look_up(host, 0); });
+  }).join();
+  return found;
+}
+
+void set_port(Endpoint& endpoint, uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  store(&mutable_bytes_of(endpoint.storage)[offsetof(sockaddr_in, sin_port)], htons(port));
+}
+
+Resolved with_port(Resolved resolved, uint16_t port) {
+  for (Endpoint& endpoint : resolved.endpoints) set_port(endpoint, port);
+  return resolved;
+}
+
+// What the process knows of names. Its endpoints have no port.
+class NameCache {
+ public:
+  using Waiter = std::function<void(const Resolved&)>;
+
+  // It is never destroyed, because a look-up may outlast main(). A forked child starts a new one, since it
+  // has none of the threads that the old one waits for.
+  static NameCache& instance() {
+    static NameCache* cache = [] {
+      ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(cache); });
+      return new NameCache;
+    }();
+    return *cache;
+  }
+
+  // Gives the answer if there is one. Otherwise another thread will call `waiter` with it, once for
+  // each `asker`.
+  std::optional<Resolved> ask(const std::string& host, const void* asker, Waiter waiter) {
+    const std::scoped_lock lock(mutex_);
+    Name& name = names_[host];
+    if (!name.looking && Clock::now() >= name.refresh_at) start_look_up(host, name);
+    if (!name.known.endpoints.empty() || !name.looking) return name.known;
+    name.waiters.try_emplace(asker, std::move(waiter));
+    return std::nullopt;
+  }
+
+  void try_last(const std::string& host, const Endpoint& endpoint) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto name = names_.find(host); name != names_.end()) {
+      name->second.unanswered = endpoint;
+      name->second.put_in_order();
+    }
+  }
+
+ private:
+  struct Name {
+    Resolved known{.error = StreamError::kUnknownName};
+    Endpoint unanswered;
+    Clock::time_point refresh_at;
+    bool looking = false;
+    std::map<const void*, Waiter> waiters;
+
+    // Starts behind the endpoint that went unanswered, so that repeated failures visit every one.
+    void put_in_order() {
+      const auto last = std::ranges::find(known.endpoints, unanswered);
+      if (last != known.endpoints.end()) std::ranges::rotate(known.endpoints, last + 1);
+    }
+  };
+
+  void start_look_up(const std::string& host, Name& name) {
+    try {
+      start_guest_thread("tessera-names", [this, host, &name] {
+        Resolved found;
+        persist([&] { found = look_up_as_a_guest(host); });
+        finish(name, found);
+      }).detach();
+      name.looking = true;
+    } catch (const std::system_error&) {
+      name.refresh_at = Clock::now() + kRefreshAfter;  // Out of threads, which counts as a failed look-up.
+    }
+  }
+
+  void finish(Name& name, const Resolved& found) {
+    std::map<const void*, Waiter> waiters;
+    persist([&] {
+      const std::scoped_lock lock(mutex_);
+      // The last known addresses outlast an outage of the name service.
+      if (!found.endpoints.empty() || name.known.endpoints.empty()) name.known = found;
+      name.put_in_order();
+      name.looking = false;
+      name.refresh_at = Clock::now() + kRefreshAfter;
+      waiters.swap(name.waiters);
+    });
+    for (const auto& entry : waiters) persist([&] { entry.second(found); });
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, Name> names_;
+};
 
 }  // namespace
 
-std::optional<Endpoint> resolve(const std::string& address, Names names) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos) return std::nullopt;
-  std::string host = address.substr(0, colon);
-  const std::string port = address.substr(colon + 1);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  if (host.empty() || !is_port(port)) return std::nullopt;
-
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV | (names == Names::kRefuse ? AI_NUMERICHOST : 0),
-                       .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(host.c_str(), port.c_str(), &hints, &found) != 0) return std::nullopt;
-  const addrinfo* chosen = found;
-  while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) chosen = chosen->ai_next;
-  if (chosen->ai_family != AF_INET) chosen = found;
-  Endpoint endpoint{.length = chosen->ai_addrlen};
-  std::memcpy(&endpoint.storage, chosen->ai_addr, chosen->ai_addrlen);
-  ::freeaddrinfo(found);
-  return endpoint;
+bool Endpoint::is_loopback() const {
+  const char* bytes = bytes_of(storage).data();
+  if (storage.ss_family == AF_INET)
+    return ntohl(load<sockaddr_in>(bytes).sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  const in6_addr host = load<sockaddr_in6>(bytes).sin6_addr;
+  return IN6_IS_ADDR_LOOPBACK(&host);
 }
 
-void Resolver::ask(const std::string& address, Question& question) {
-  if (const std::optional<Endpoint> numeric = resolve(address, Names::kRefuse)) {
-    question.answer(numeric);
-    return;
-  }
-  Name& name = names_[address];
-  if (!name.lookup.joinable() && loop_.now() >= name.refresh_at) start_lookup(address, name);
-  if (name.endpoint || !name.lookup.joinable()) {
-    question.answer(name.endpoint);
-  } else {
-    name.questions.push_back(question);
-  }
+Resolved resolve_now(const Address& address) { return with_port(look_up(address.host, 0), address.port); }
+
+void try_last(const Address& address, Endpoint endpoint) {
+  set_port(endpoint, 0);
+  NameCache::instance().try_last(address.host, endpoint);
 }
 
-void Resolver::start_lookup(const std::string& address, Name& name) {
-  try {
-    name.lookup = std::jthread([this, address, &name] {
-      loop_.post([this, &name, found = resolve(address, Names::kLookUp)] { finish_lookup(name, found); });
-    });
-  } catch (const std::system_error&) {
-    name.refresh_at = loop_.now() + kRetryAfter;  // Out of threads, which counts as a failed look-up.
-  }
+// The way from a look-up's thread to a loop that may be gone by then.
+struct Resolver::Doorway {
+  std::mutex mutex;
+  Loop* loop = nullptr;
+};
+
+Resolver::Resolver(Loop& loop) : doorway_(std::make_shared<Doorway>()) { doorway_->loop = &loop; }
+
+Resolver::~Resolver() {
+  const std::scoped_lock lock(doorway_->mutex);
+  doorway_->loop = nullptr;
 }
 
-void Resolver::finish_lookup(Name& name, const std::optional<Endpoint>& found) {
-  name.lookup.join();
-  if (found) name.endpoint = found;  // The last known address outlasts an outage of the name service.
-  name.refresh_at = loop_.now() + (found ? kRefreshAfter : kRetryAfter);
-  while (!name.questions.empty()) {
-    Question& question = name.questions.front();
+void Resolver::ask(Question& question) {
+  const auto& [host, port] = question.address;
+  Resolved numeric = look_up(host, AI_NUMERICHOST);
+  if (!numeric.endpoints.empty()) return question.answer(with_port(std::move(numeric), port));
+  const auto pass_on = [this, doorway = doorway_, name = host](const Resolved& resolved) {
+    const std::scoped_lock lock(doorway->mutex);
+    if (doorway->loop != nullptr) doorway->loop->post([this, name, resolved] { answer_all(name, resolved); });
+  };
+  if (std::optional<Resolved> known = NameCache::instance().ask(host, doorway_.get(), pass_on))
+    return question.answer(with_port(std::move(*known), port));
+  waiting_[host].push_back(question);
+}
+
+void Resolver::answer_all(const std::string& host, const Resolved& resolved) {
+  const auto entry = waiting_.extract(host);
+  if (entry.empty()) return;
+  for (List<Question>& questions = entry.mapped(); !questions.empty();) {
+    Question& question = questions.front();
     question.unlink();
-    question.answer(name.endpoint);
+    question.answer(with_port(resolved, question.address.port));
   }
 }
 

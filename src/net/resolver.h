@@ -1,14 +1,18 @@
-// Turns "host:port" into a socket address. The host is a name, an IPv4 address or an [IPv6] address.
+// Turns an Address into socket addresses.
+//
+// Names are looked up by getaddrinfo, on threads that nobody ever waits for. The whole process shares one
+// cache. A name that has been resolved once is answered from it at once, and refreshed behind the answer, so
+// an outage of the name service delays nothing that has run before.
 #pragma once
 
 #include <sys/socket.h>
 
 #include <functional>
 #include <map>
-#include <optional>
-#include <string>
-#include <thread>
+#include <memory>
+#include <vector>
 
+#include "net/address.h"
 #include "net/loop.h"
 
 namespace tessera::net {
@@ -18,39 +22,46 @@ struct Endpoint {
   socklen_t length = 0;
 
   const sockaddr* address() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  bool is_loopback() const;
+  friend bool operator==(const Endpoint& a, const Endpoint& b) {
+    return bytes_of(a.storage) == bytes_of(b.storage);
+  }
 };
 
-enum class Names : uint8_t { kRefuse, kLookUp };
+// The addresses of a host in the order in which to try them, or why there are none.
+struct Resolved {
+  std::vector<Endpoint> endpoints;
+  StreamError error = StreamError::kNone;
+};
 
-// Blocks only to look up a name. Of several addresses it prefers IPv4, so that both ends pick the same.
-std::optional<Endpoint> resolve(const std::string& address, Names names);
+// Blocks to look up a name, and uses no cache. IPv4 comes first, so a listener and its callers pick the same.
+Resolved resolve_now(const Address& address);
 
-// Looks names up on other threads. It answers from memory when it can, and refreshes behind the answer.
+// Notes that a connection to this endpoint of a name was given up unanswered. The others are tried first now.
+void try_last(const Address& address, Endpoint endpoint);
+
+// Delivers answers on one loop's thread.
 class Resolver {
  public:
   // Destroying one withdraws it.
   struct Question : ListHook {
-    std::function<void(const std::optional<Endpoint>&)> answer;
+    Address address;
+    std::function<void(Resolved)> answer;
   };
 
-  explicit Resolver(Loop& loop) : loop_(loop) {}
+  explicit Resolver(Loop& loop);
+  Resolver(const Resolver&) = delete;
+  ~Resolver();
 
   // May answer before it returns.
-  void ask(const std::string& address, Question& question);
+  void ask(Question& question);
 
  private:
-  struct Name {
-    std::optional<Endpoint> endpoint;
-    Time refresh_at;
-    List<Question> questions;
-    std::jthread lookup;
-  };
+  struct Doorway;
+  void answer_all(const std::string& host, const Resolved& resolved);
 
-  void start_lookup(const std::string& address, Name& name);
-  void finish_lookup(Name& name, const std::optional<Endpoint>& found);
-
-  Loop& loop_;
-  std::map<std::string, Name> names_;
+  std::shared_ptr<Doorway> doorway_;
+  std::map<std::string, List<Question>> waiting_;
 };
 
 }  // namespace tessera::net

@@ -1,5 +1,6 @@
 #include "net/service.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <boost/algorithm/string/trim.hpp>
@@ -7,6 +8,7 @@
 #include <system_error>
 
 #include "base/bytes.h"
+#include "net/descriptor.h"
 
 namespace tessera::net {
 
@@ -32,11 +34,26 @@ std::string read_own_secret(const std::string& path) {
   return secret;
 }
 
+void hold_standard_descriptors() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // open() takes the lowest free number, which is this one.
+    if (::fcntl(number, F_GETFD) < 0)
+      or_throw(::open("/dev/null", number == STDIN_FILENO ? O_WRONLY : O_RDONLY), "cannot open /dev/null");
+  }
+}
+
 void allow_many_connections() {
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &files);
+
+  // Once a process has threads, each doubling of its table of descriptors stalls for an RCU grace period,
+  // which is tens of milliseconds on a busy machine. A storm of connections would meet several, so the table
+  // grows now.
+  constexpr rlim_t kExpected = 8192;
+  const Descriptor any(::open("/", O_PATH | O_CLOEXEC));
+  const Descriptor high(::fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(kExpected, files.rlim_max) - 1));
 }
 
 }  // namespace tessera::net

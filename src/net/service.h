@@ -10,7 +10,11 @@ std::string read_secret(const std::string& path);
 // The same for a server, which also refuses one that is short.
 std::string read_own_secret(const std::string& path);
 
-// Raises the limit on open files as far as the process may.
+// Opens a stand-in for each of standard input, output and error that is closed. The next file or socket would
+// otherwise get that number, and with it the program's messages. Using a stand-in fails, as it did before.
+void hold_standard_descriptors();
+
+// Raises the limit on open files as far as the process may. Call it before starting threads.
 void allow_many_connections();
 
 }  // namespace tessera::net

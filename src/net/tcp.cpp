@@ -3,8 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <algorithm>
-#include <climits>
+#include "net/socket.h"
 
 namespace tessera::net {
 namespace {
@@ -13,6 +12,12 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbes = 3;
+
+// TCP waits at least 200 ms before it sends a lost packet again, and a round waits for its slowest
+// connection. This is just above the 40 ms for which a peer may hold back its ACK. Linux before 6.15 ignores
+// the option.
+constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, which older headers lack.
+constexpr int kLeastRetransmissionUs = 50'000;
 
 constexpr int kAcceptsPerTurn = 64;
 constexpr Duration kAcceptPause = 50ms;
@@ -26,6 +31,13 @@ Descriptor open_socket(const Endpoint& endpoint) {
   Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) return socket;
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Loopback has no congestion to control, and a default such as BBR would spend time on pacing it.
+  constexpr Bytes kCheapest = "reno";
+  if (endpoint.is_loopback())
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kCheapest.data(), kCheapest.size());
+  if (!endpoint.is_loopback()) set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmissionUs);
+  // With only a few packets under way, the first six of those waits do not double.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
@@ -33,60 +45,67 @@ Descriptor open_socket(const Endpoint& endpoint) {
   return socket;
 }
 
-StreamError error_from_errno() {
-  return errno == ECONNREFUSED ? StreamError::kRefused : StreamError::kBroken;
-}
-
-ssize_t send_pieces(int fd, std::span<const Bytes> pieces) {
-  if (pieces.size() == 1) return ::send(fd, pieces[0].data(), pieces[0].size(), MSG_NOSIGNAL);
-  std::array<iovec, IOV_MAX> vectors;
-  const size_t count = std::min(pieces.size(), vectors.size());
-  for (size_t i = 0; i < count; ++i) vectors[i] = {const_cast<char*>(pieces[i].data()), pieces[i].size()};
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
-  return ::sendmsg(fd, &message, MSG_NOSIGNAL);
-}
-
 class TcpStream final : public Stream, Poller::Handler {
  public:
   TcpStream(Env& env, Poller& poller, StreamEvents& events)
-      : Handler(poller), events_(events), failure_(env, [this] { report_failure(); }) {}
-  ~TcpStream() override { leave(socket_.get()); }
+      : Handler(poller), events_(events), unpolled_(env, [this] { report_unpolled(); }) {}
 
-  void adopt(Descriptor socket) {
-    socket_ = std::move(socket);
+  ~TcpStream() override {
+    if (!socket_) return;
+    if (!untried_.empty()) try_last(question_.address, dialled_);
+    leave(socket_->fd());
+  }
+
+  void adopt(Descriptor socket, const Certificate* certificate = nullptr) {
+    socket_.emplace(std::move(socket));
+    if (certificate != nullptr) socket_->accept_tls(*certificate);
     update_interest();
   }
 
-  void dial(Resolver& resolver, const std::string& address) {
-    question_.answer = [this](const std::optional<Endpoint>& endpoint) {
-      if (!endpoint) return fail(StreamError::kBroken);
-      Descriptor socket = open_socket(*endpoint);
-      if (!socket.is_open()) return fail(StreamError::kBroken);
-      if (::connect(socket.get(), endpoint->address(), endpoint->length) < 0 && errno != EINPROGRESS) {
-        return fail(error_from_errno());
-      }
-      adopt(std::move(socket));
+  void dial(Resolver& resolver, const std::string& text) {
+    std::optional<Address> address = parse_address(text);
+    if (!address) return fail(StreamError::kBroken);
+    question_.address = std::move(*address);
+    question_.answer = [this](Resolved resolved) {
+      untried_ = std::move(resolved.endpoints);
+      dial_next(resolved.error);
     };
-    resolver.ask(address, question_);
+    resolver.ask(question_);
   }
 
   Transfer send(std::span<const Bytes> pieces) override {
-    const Transfer sent =
-        socket_.is_open() ? outcome(send_pieces(socket_.get(), pieces)) : Transfer{0, error_};
+    const Transfer sent = usable() ? socket_->send(pieces) : Transfer{.error = error_};
     size_t offered = 0;
     for (const Bytes piece : pieces) offered += piece.size();
-    if (sent.bytes < offered && sent.error == StreamError::kNone) {
-      writing_ = true;
-      update_interest();
-    }
+    const bool short_send = sent.bytes < offered && sent.error == StreamError::kNone;
+    if (short_send) writing_ = true;
+    if (short_send || tls() != nullptr) update_interest();
     return sent;
   }
 
   Transfer receive(MutableBytes into) override {
-    if (!socket_.is_open() || into.empty()) return {0, error_};
-    const ssize_t result = ::recv(socket_.get(), into.data(), into.size(), 0);
-    return result == 0 ? note(StreamError::kBroken) : outcome(result);
+    if (!usable()) return {.error = error_};
+    const Transfer got = socket_->receive(into);
+    if (tls() != nullptr) update_interest();
+    return got;
   }
+
+  Path path(Side side) const override { return socket_ ? socket_->path(side) : Path{}; }
+
+  std::optional<Duration> network_round_trip() const override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (!socket_ || ::getsockopt(socket_->fd(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+      return std::nullopt;
+    return info.tcpi_rtt == 0 ? std::nullopt : std::optional<Duration>(info.tcpi_rtt * 1us);
+  }
+
+  void encrypt(Side side, Bytes key) override {
+    if (socket_) socket_->encrypt(side, key);
+    update_interest();
+  }
+
+  bool shaking_hands() const override { return socket_ && socket_->shaking_hands(); }
 
   void set_reading(bool reading) override {
     reading_ = reading;
@@ -94,62 +113,93 @@ class TcpStream final : public Stream, Poller::Handler {
   }
 
  private:
+  // While a name has more addresses to try, a failure to connect is kept from the owner.
+  bool usable() const { return socket_ && untried_.empty(); }
+  Tls* tls() const { return socket_ ? socket_->tls() : nullptr; }
+
+  // `error` is reported if no address is left.
+  void dial_next(StreamError error) {
+    while (!untried_.empty()) {
+      dialled_ = untried_.front();
+      untried_.erase(untried_.begin());
+      Descriptor socket = open_socket(dialled_);
+      if (socket.is_open() &&
+          (::connect(socket.get(), dialled_.address(), dialled_.length) == 0 || errno == EINPROGRESS))
+        return adopt(std::move(socket));
+      error = stream_error(errno);
+    }
+    fail(error);
+  }
+
+  void finish_dialling(uint32_t events) {
+    if ((events & (EPOLLERR | EPOLLHUP)) == 0) {
+      untried_.clear();
+      return update_interest();
+    }
+    close();
+    dial_next(StreamError::kBroken);
+  }
+
   void on_ready(uint32_t events) override {
+    if (!untried_.empty()) return finish_dialling(events);
     const Poller& owner = poller();
-    if (writing_ && (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0) {
-      writing_ = false;
-      events_.on_writable();
-      if (owner.handler_has_left()) return;
+    if ((events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0) {
+      if (tls() != nullptr) tls()->flush();
+      if (std::exchange(writing_, false)) {
+        events_.on_writable();
+        if (owner.handler_has_left()) return;
+      }
       update_interest();  // Only now, because another short send would have undone it.
     }
     if (reading_ && (events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) events_.on_readable();
   }
 
   void update_interest() {
-    if (socket_.is_open()) {
-      const uint32_t events = (reading_ ? uint32_t{EPOLLIN} : 0) | (writing_ ? uint32_t{EPOLLOUT} : 0);
-      if (wait_for(socket_.get(), events) < 0) fail(StreamError::kBroken);
-    } else if (error_ != StreamError::kNone) {
-      failure_.after(0ns);
+    if (!socket_) {
+      if (error_ != StreamError::kNone) unpolled_.after(0ns);
+      return;
     }
+    bool wants_room = writing_ || !untried_.empty();
+    if (const Tls* encrypted = tls()) {
+      wants_room = encrypted->has_unsent() || (writing_ && !encrypted->shaking_hands());
+      reading_ && encrypted->has_unread() ? unpolled_.after(0ns) : unpolled_.cancel();
+    }
+    const uint32_t events = (reading_ ? uint32_t{EPOLLIN} : 0) | (wants_room ? uint32_t{EPOLLOUT} : 0);
+    if (wait_for(socket_->fd(), events) < 0) fail(StreamError::kBroken);
   }
 
-  Transfer outcome(ssize_t result) {
-    if (result >= 0) return {.bytes = static_cast<size_t>(result)};
-    return errno == EAGAIN || errno == EINTR ? Transfer{} : note(error_from_errno());
+  void close() {
+    if (socket_) wait_for(socket_->fd(), 0);
+    socket_.reset();
   }
 
-  // The kernel tells of a refusal only once, to whichever call comes first.
-  Transfer note(StreamError error) {
-    if (error_ == StreamError::kNone) error_ = error;
-    return {.error = error_};
-  }
-
-  // For failures that epoll will not report.
   void fail(StreamError error) {
-    note(error);
-    wait_for(socket_.get(), 0);
-    socket_ = Descriptor();
-    failure_.after(0ns);
+    error_ = error;
+    untried_.clear();
+    close();
+    unpolled_.after(0ns);
   }
 
-  void report_failure() {
-    if (std::exchange(writing_, false)) {
-      failure_.after(0ns);
+  // Tells of what epoll cannot see: a failure with no socket, or bytes that TLS has already taken from it.
+  void report_unpolled() {
+    if (!socket_ && std::exchange(writing_, false)) {
+      unpolled_.after(0ns);
       events_.on_writable();
     } else if (reading_) {
-      failure_.after(0ns);
+      unpolled_.after(0ns);
       events_.on_readable();
     }
   }
 
   StreamEvents& events_;
-  Descriptor socket_;  // Not open while the name is looked up, or after fail().
+  std::optional<Socket> socket_;  // There is none while the name is looked up, or after fail().
   StreamError error_ = StreamError::kNone;
   bool reading_ = true;
   bool writing_ = false;
+  std::vector<Endpoint> untried_;
+  Timer unpolled_;
   Resolver::Question question_;
-  Timer failure_;
+  Endpoint dialled_;
 };
 
 class TcpListener final : public Listener, Poller::Handler {
@@ -157,14 +207,16 @@ class TcpListener final : public Listener, Poller::Handler {
   TcpListener(Env& env, Poller& poller, const std::string& address, std::function<void(Descriptor)> accept)
       : Handler(poller), accept_(std::move(accept)), pause_(env, [this] { resume(); }) {
     const std::string what = "cannot listen on " + address;
-    const std::optional<Endpoint> endpoint = resolve(address, Names::kLookUp);
-    if (!endpoint) {
+    const std::optional<Address> parsed = parse_address(address);
+    const Resolved resolved = parsed ? resolve_now(*parsed) : Resolved{};
+    if (resolved.endpoints.empty()) {
       throw std::system_error(EINVAL, std::generic_category(), what + " (not HOST:PORT, or an unknown host)");
     }
-    socket_ = open_socket(*endpoint);
+    const Endpoint& endpoint = resolved.endpoints.front();
+    socket_ = open_socket(endpoint);
     or_throw(socket_.get(), what);
     set_option(socket_, SOL_SOCKET, SO_REUSEADDR, 1);
-    or_throw(::bind(socket_.get(), endpoint->address(), endpoint->length), what);
+    or_throw(::bind(socket_.get(), endpoint.address(), endpoint.length), what);
     or_throw(::listen(socket_.get(), SOMAXCONN), what);
     or_throw(wait_for(socket_.get(), EPOLLIN), what);
   }
@@ -215,9 +267,10 @@ std::unique_ptr<Stream> tcp_connect(Env& env, Poller& poller, Resolver& resolver
   return stream;
 }
 
-std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, StreamEvents& events) {
+std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, StreamEvents& events,
+                                  const Certificate* certificate) {
   auto stream = std::make_unique<TcpStream>(env, poller, events);
-  stream->adopt(std::move(socket));
+  stream->adopt(std::move(socket), certificate);
   return stream;
 }
 

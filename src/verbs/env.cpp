@@ -44,7 +44,7 @@ std::optional<Time> Env::next_timer() const {
 }
 
 Signal::Wait::Wait(Env& env, Signal* signal, std::optional<Duration> limit)
-    : timer_(env, [this] { waiter_.resume(); }) {
+    : timer_(env, [this] { resume_task(waiter_); }) {
   if (signal != nullptr) signal->waiting_.push_back(*this);
   if (limit) *limit > Duration::zero() ? timer_.after(*limit) : timer_.soon();
 }

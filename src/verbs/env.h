@@ -21,8 +21,10 @@ using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
 enum class StreamError : uint8_t {
   kNone,
-  kRefused,  // The peer's host answered the connection request: nothing listens there.
-  kBroken,   // Closed, reset or unreachable.
+  kRefused,        // The peer's host answered the connection request: nothing listens there.
+  kBroken,         // Closed, reset or unreachable.
+  kUnknownName,    // The host's name has never been resolved.
+  kNoDescriptors,  // This process or machine could not open another socket. That says nothing of the peer.
 };
 
 // No bytes and no error means "not now".
@@ -31,15 +33,40 @@ struct Transfer {
   StreamError error = StreamError::kNone;
 };
 
-// A non-blocking byte stream. Destroying it closes it, which is allowed inside its own events. Bytes that
-// were sent may still arrive after that.
-class Stream {
+// Which end of a connection this is.
+enum class Side : uint8_t { kCaller, kCallee };
+
+// A connection as one of its ends sees it.
+struct Path {
+  // It is the same at both ends if they are joined directly, and differs if a relay or address translation
+  // lies between them. It is empty if this end cannot tell.
+  std::string name;
+  bool loopback = false;
+};
+
+// The two directions of a connection. No call blocks.
+class Channel {
  public:
-  virtual ~Stream() = default;
+  virtual ~Channel() = default;
   virtual Transfer send(std::span<const Bytes> pieces) = 0;
   virtual Transfer receive(MutableBytes into) = 0;
+  // Call it once the connection is established.
+  virtual Path path(Side side) const = 0;
+  // Encrypts and authenticates all further bytes under a key of 32 bytes that both ends know. Nothing is
+  // taken or given until the other end has proved the key, and the channel breaks if it cannot.
+  virtual void encrypt(Side side, Bytes key) = 0;
+  // Whether it is still waiting for that proof.
+  virtual bool shaking_hands() const { return false; }
+};
+
+// A channel that tells its owner when to call it. Destroying it closes it, which is allowed inside its own
+// events. Bytes that were sent may still arrive after that.
+class Stream : public Channel {
+ public:
   // Stops or resumes on_readable, to push back on a peer.
   virtual void set_reading(bool reading) = 0;
+  // The network's round trip as the kernel has measured it, which leaves out any queue in the peer's process.
+  virtual std::optional<Duration> network_round_trip() const { return std::nullopt; }
 };
 
 // Never called from inside a call on the Env or the Stream.

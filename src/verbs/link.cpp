@@ -10,10 +10,6 @@ constexpr size_t kReplyBufferBytes = 255 * kKiB;
 // An owner that is slower than this may not turn its loop again until its next frame.
 constexpr Duration kPromptTurn = 2ms;
 
-Link::Fault fault_of(StreamError error) {
-  return error == StreamError::kRefused ? Link::Fault::kRefused : Link::Fault::kBroken;
-}
-
 // Most are one word, which needs no call.
 void copy_body(char* to, Bytes body) {
   body.size() == kWordBytes ? std::memcpy(to, body.data(), kWordBytes)
@@ -22,55 +18,45 @@ void copy_body(char* to, Bytes body) {
 
 }  // namespace
 
-const char* describe(Link::Fault fault) {
-  switch (fault) {
-    case Link::Fault::kNone:
-      return "connected";
-    case Link::Fault::kRefused:
-      return "connection refused";
-    case Link::Fault::kBroken:
-      return "connection broken";
-    case Link::Fault::kSilent:
-      return "no answer";
-    case Link::Fault::kWrongSecret:
-      return "wrong secret";
-    case Link::Fault::kWrongVersion:
-      return "not a memory server of this wire version";
-    case Link::Fault::kRestarted:
-      return "restarted";
-  }
-  return "";
-}
-
-Link::Link(Dialing& dialing)
-    : dialing_(dialing),
+Link::Link(SendScheduler& sender, uint64_t incarnation)
+    : sender_(sender),
       fault_(Fault::kBroken),
-      flush_timer_(dialing.env, [this] { on_flush_timer(); }),
-      silence_timer_(dialing.env, [this] { close(Fault::kSilent); }) {}
+      flush_timer_(sender.env, [this] { on_flush_timer(); }),
+      silence_timer_(sender.env, [this] { close(Fault::kSilent); }),
+      handshake_(sender.env, sender.secret, incarnation) {}
 
-Link::Link(Dialing& dialing, const std::string& address, uint64_t incarnation) : Link(dialing) {
-  incarnation_ = incarnation;
+Link::Link(SendScheduler& sender, const std::string& address, uint64_t incarnation)
+    : Link(sender, incarnation) {
+  address_ = address;
   fault_ = Fault::kNone;
-  stream_ = dialing.env.connect(address, *this);
+  stream_ = sender.env.connect(address, *this);
   watch_silence();
 }
 
-void Link::write(uint64_t offset, Bytes bytes, const Buffer& owner) {
+Link::~Link() {
+  if (open()) sender_.clock_.remove(welcome().incarnation);
+}
+
+void SendScheduler::check_clocks() {
+  next_clock_check_ = env.now() + kBetweenClockChecks;
+  for (const auto& [incarnation, reading] : clock_.readings())
+    clock_checks_.push_back(std::make_unique<Link>(*this, reading.address, incarnation));
+  end_of_clock_check_.after(silence);
+}
+
+void Link::write(RegionOffset offset, Bytes bytes, const Buffer& owner) {
   if (failed()) return;
   queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {});
   owner ? out_.copy_or_borrow(bytes, owner) : out_.copy(bytes);
 }
 
-void Link::cas(uint64_t offset, Word expected, Word desired) {
+void Link::cas(RegionOffset offset, Word expected, Word desired) {
   if (!failed()) queue_cas(offset, expected, desired, {.length = kWordBytes});
 }
 
-void Link::flush_after(Duration patience) {
-  if (patience == Duration::zero()) return flush();
-  patience == Round::kUntilIdle ? dialing_.add_rider(*this) : flush_within(patience);
-}
+void Link::flush_after(Duration patience) { patience == Duration::zero() ? flush() : flush_within(patience); }
 
-void Dialing::add(Link& link) {
+void SendScheduler::add(Link& link) {
   link.flush_timer_.cancel();
   link.unlink();
   link.due_ = true;
@@ -78,21 +64,16 @@ void Dialing::add(Link& link) {
   if (!timer_.armed() || lockstep == Duration::zero()) timer_.at_turn_end();
 }
 
-void Dialing::add_rider(Link& link) {
-  if (!link.is_linked()) riders_.push_back(link);
-  if (!timer_.armed()) timer_.at_turn_end();
-}
-
-void Dialing::after_next_step(Timer& timer) {
+void SendScheduler::after_next_step(Timer& timer) {
   follower_ = &timer;
   if (!timer_.armed()) timer_.at_turn_end();
 }
 
-void Dialing::answered(Link& link) {
+void SendScheduler::answered(Link& link) {
   if (std::exchange(link.step_, 0) == step_ && --unanswered_ == 0 && timer_.armed()) timer_.at_turn_end();
 }
 
-void Dialing::take_step() {
+void SendScheduler::take_step() {
   if (lockstep > Duration::zero()) {
     const Time now = env.now();
     if (unanswered_ > 0 && now < stepped_at_ + lockstep) return timer_.at(stepped_at_ + lockstep);
@@ -103,21 +84,20 @@ void Dialing::take_step() {
   yielded_ = false;
   ++step_;
   unanswered_ = 0;
-  if (due_.empty()) due_.swap(riders_);
   while (!due_.empty()) {
     Link& link = due_.front();
     due_.pop_front();
     link.due_ = false;
+    link.queue_last_read();
     if (!link.open() || link.blocked_ || link.out_.empty()) continue;
     link.step_ = step_;
     ++unanswered_;
     link.send();
   }
   if (follower_ != nullptr) std::exchange(follower_, nullptr)->soon();
-  if (!riders_.empty()) unanswered_ > 0 ? timer_.after(lockstep) : timer_.at_turn_end();
 }
 
-MutableBytes Dialing::room_for_replies() {
+MutableBytes SendScheduler::room_for_replies() {
   if (!replies_ || (replies_.shared() && replies_used_ > kReplyBufferBytes / 8 * 7))
     replies_ = Buffer(kReplyBufferBytes);
   if (!replies_.shared()) replies_used_ = 0;
@@ -126,7 +106,7 @@ MutableBytes Dialing::room_for_replies() {
 
 void Link::flush_within(Duration delay) {
   if (due_ || failed()) return;
-  const Time time = dialing_.env.now() + delay;
+  const Time time = sender_.env.now() + delay;
   if (flush_timer_.armed() && flush_at_ <= time) return;
   flush_at_ = time;
   flush_timer_.at(time);
@@ -134,13 +114,15 @@ void Link::flush_within(Duration delay) {
 
 void Link::close(Fault fault) {
   if (failed()) return;
+  if (welcomed_) sender_.clock_.remove(welcome().incarnation);
   fault_ = fault;
+  if (is_local(fault)) sender_.local_fault_ = fault;
   verbs_answered_ = verbs_forgotten_ + next_reply_;
-  dialing_.answered(*this);
+  sender_.answered(*this);
   stream_.reset();
   silence_timer_.cancel();
   flush_timer_.soon();
-  dialing_.failed.notify();
+  sender_.failed.notify();
 }
 
 void Link::on_flush_timer() {
@@ -153,16 +135,47 @@ void Link::on_flush_timer() {
       round->answered();
     }
   }
+  for (; next_last_read_ < last_reads_.size(); ++next_last_read_) {
+    last_reads_[next_last_read_].round->failed_ = true;
+    last_reads_[next_last_read_].round->answered();
+  }
+  last_reads_.clear();
+}
+
+void Link::queue_last_read() {
+  if (unsent_last_reads_ == 0 || failed()) return;
+  uint32_t begin = ~uint32_t{0};
+  uint32_t end = 0;
+  const std::span sharers = std::span(last_reads_).last(std::exchange(unsent_last_reads_, 0));
+  for (const LastRead& read : sharers) {
+    begin = std::min(begin, read.offset);
+    end = std::max(end, read.offset + read.length);
+  }
+  for (LastRead& read : sharers) read.offset -= begin;
+  sharers.back().ends_message = true;
+  queue(wire::Verb::kRead, begin, end - begin, {.length = end - begin, .ticket = kLastRead});
+}
+
+void Link::share_last_read(Bytes body) {
+  // A round that ends here may add to the list, and so move it.
+  for (bool more = true; more;) {
+    const LastRead read = last_reads_[next_last_read_++];
+    copy_body(read.into, body.substr(read.offset, read.length));
+    more = !read.ends_message;
+    read.round->answered();
+  }
+  last_reads_.erase(last_reads_.begin(),
+                    last_reads_.begin() + static_cast<ptrdiff_t>(std::exchange(next_last_read_, 0)));
 }
 
 void Link::watch_silence() {
-  heard_at_ = dialing_.env.now();
-  silence_timer_.at(heard_at_ + dialing_.silence);
+  heard_at_ = sender_.env.now();
+  silence_timer_.at(heard_at_ + sender_.silence);
 }
 
 void Link::on_writable() {
   blocked_ = false;
-  if (stage_ != Stage::kOpen) return;
+  if (!welcomed_) return;
   watch_silence();
   send();
 }
@@ -170,7 +183,10 @@ void Link::on_writable() {
 void Link::send() {
   if (out_.empty()) return;
   replies_owed_ = replies_.size();
-  if (!silence_timer_.armed()) watch_silence();
+  if (!silence_timer_.armed()) {
+    watch_silence();
+    owed_since_ = heard_at_;
+  }
   while (!out_.empty() && !blocked_) {
     const Transfer sent = out_.send_some(*stream_, blocked_);
     if (sent.error != StreamError::kNone) {
@@ -178,15 +194,16 @@ void Link::send() {
       blocked_ = true;
       return;
     }
-    ++dialing_.traffic.messages;
-    dialing_.traffic.bytes_sent += sent.bytes;
+    ++sender_.traffic.messages;
+    sender_.traffic.bytes_sent += sent.bytes;
   }
 }
 
 void Link::on_readable() {
-  if (stage_ != Stage::kOpen) return shake_hands();
+  if (!welcomed_) return shake_hands();
 
-  MutableBytes into = dialing_.room_for_replies();
+  if (prefetched_until_ < verbs_forgotten_ + replies_owed_) prefetch_listeners();
+  MutableBytes into = sender_.room_for_replies();
   bool direct = false;
   if (received_ > 0) {
     const Reply& reply = replies_[next_reply_];
@@ -197,22 +214,55 @@ void Link::on_readable() {
   const Transfer got = stream_->receive(into);
   if (got.error != StreamError::kNone) return close(fault_of(got.error));
   if (got.bytes == 0) return;
-  dialing_.traffic.bytes_received += got.bytes;
-  if (!direct) dialing_.replies_used_ += got.bytes;
+  sender_.traffic.bytes_received += got.bytes;
+  if (!direct) sender_.replies_used_ += got.bytes;
   direct ? count_received(got.bytes) : deliver({into.data(), got.bytes});
   if (failed()) return;
 
   if (next_reply_ < replies_owed_) {
+    const Time heard_before = heard_at_;
     watch_silence();
+    longest_quiet_ = std::max(longest_quiet_, heard_at_ - heard_before);
   } else {
+    note_reply_time();
     silence_timer_.cancel();
-    dialing_.answered(*this);
+    sender_.answered(*this);
   }
   if (next_reply_ * 2 >= replies_.size()) {
     replies_.erase(replies_.begin(), replies_.begin() + static_cast<ptrdiff_t>(next_reply_));
     verbs_forgotten_ += next_reply_;
     replies_owed_ -= std::exchange(next_reply_, 0);
   }
+}
+
+void Link::note_reply_time() {
+  const Time now = sender_.env.now();
+  quiet_before_ = std::max(std::exchange(longest_quiet_, 0ns), now - heard_at_);
+  quickest_reply_.note(now, now - owed_since_);
+  sender_.common_delay_.note(now, now - owed_since_);
+}
+
+// Three tight loops, so that the misses of each overlap.
+void Link::prefetch_listeners() {
+  constexpr size_t kMostAtOnce = 1024;
+  const size_t first =
+      std::max<uint64_t>(prefetched_until_, verbs_forgotten_ + next_reply_) - verbs_forgotten_;
+  const std::span owed = std::span(replies_).subspan(first, std::min(replies_owed_ - first, kMostAtOnce));
+  prefetched_until_ = verbs_forgotten_ + first + owed.size();
+  const auto for_each_round = [&](auto visit) {
+    const Round* last = nullptr;
+    for (const Reply& reply : owed) {
+      if (reply.round != nullptr && std::exchange(last, reply.round) != reply.round) visit(*reply.round);
+    }
+  };
+  for_each_round(
+      [](const Round& round) { __builtin_prefetch(static_cast<const void*>(&round.listener_), 1); });
+  for_each_round([](const Round& round) {
+    if (round.listener_ != nullptr) round.listener_->prefetch_self();
+  });
+  for_each_round([](const Round& round) {
+    if (round.listener_ != nullptr) round.listener_->prefetch_more();
+  });
 }
 
 void Link::deliver(Bytes bytes) {
@@ -230,7 +280,7 @@ void Link::deliver(Bytes bytes) {
         const Bytes body(bytes.data(), reply.length);
         bytes.remove_prefix(body.size());
         if (reply.into != nullptr) copy_body(reply.into, body);
-        finish_reply(dialing_.replies_, body);
+        finish_reply(sender_.replies_, body);
         continue;
       }
       received_ = 1;
@@ -254,38 +304,23 @@ inline void Link::count_received(size_t bytes) {
 
 [[gnu::always_inline]] inline void Link::finish_reply(const Buffer& buffer, Bytes body) {
   const Reply reply = replies_[next_reply_++];
-  if (reply.ticket != kNoTicket) reply.round->sink_->on_reply(reply.ticket, buffer, body);
+  if (reply.ticket == kLastRead) return share_last_read(body);
+  if (reply.ticket != kNoTicket) reply.round->listener_->on_reply(reply.ticket, buffer, body);
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
   if (reply.round != nullptr) reply.round->answered();
 }
 
 void Link::shake_hands() {
-  const MutableBytes message =
-      stage_ == Stage::kGreeting ? mutable_bytes_of(greeting_) : mutable_bytes_of(welcome_);
-  const Transfer got = stream_->receive(message.subspan(received_));
-  if (got.error != StreamError::kNone) return close(fault_of(got.error));
-  received_ += got.bytes;
-  if (received_ < message.size()) return;
-  received_ = 0;
-
-  if (stage_ == Stage::kGreeting) {
-    if (greeting_.magic != wire::kMagic || greeting_.version != wire::kVersion)
-      return close(Fault::kWrongVersion);
-    for (uint64_t& part : nonce_) part = dialing_.env.random();
-    const wire::Proof proof{.nonce = nonce_, .mac = wire::peer_mac(dialing_.secret, greeting_.nonce, nonce_)};
-    const Bytes piece = bytes_of(proof);
-    // A new connection's buffer has room for these few bytes.
-    if (stream_->send({&piece, 1}).bytes != piece.size()) return close();
-    stage_ = Stage::kWelcome;
-    return watch_silence();
-  }
-  if (welcome_.admission == wire::Admission::kWrongVersion) return close(Fault::kWrongVersion);
-  if (welcome_.admission != wire::Admission::kAdmitted ||
-      !wire::same(welcome_.mac, wire::server_mac(dialing_.secret, greeting_.nonce, nonce_, welcome_))) {
-    return close(Fault::kWrongSecret);
-  }
-  if (incarnation_ != 0 && incarnation_ != welcome_.incarnation) return close(Fault::kRestarted);
-  stage_ = Stage::kOpen;
+  // A client that meets a server under overload would otherwise take its queue for distance.
+  if (const auto round_trip = stream_->network_round_trip())
+    quickest_reply_.note(sender_.env.now(), *round_trip);
+  const std::optional<Fault> outcome = handshake_.advance(stream_);
+  if (!outcome) return watch_silence();
+  if (*outcome != Fault::kNone) return close(*outcome);
+  welcomed_ = true;
+  ++sender_.connections_opened_;
+  sender_.local_fault_ = Fault::kNone;
+  sender_.clock_.add(welcome().incarnation, address_, handshake_.asked_at(), welcome().wall_ms);
   silence_timer_.cancel();
   flush();
 }

@@ -5,8 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "verbs/cluster_clock.h"
 #include "verbs/env.h"
+#include "verbs/handshake.h"
 #include "verbs/outbox.h"
+#include "verbs/recent_minimum.h"
 #include "verbs/wire.h"
 
 namespace tessera {
@@ -21,28 +24,51 @@ struct Traffic {
 
 class Link;
 
-// Is shown the bytes of READs where they arrive. It may keep them by keeping the buffer that they lie in.
-class ReplySink {
+// The owner of a round that no coroutine awaits.
+class RoundListener {
  public:
+  // Shows the bytes of a READ where they arrived. The listener may keep them by keeping their buffer.
   virtual void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) = 0;
+  // Every verb has been answered, or its link has failed. This may destroy the round.
+  virtual void on_round_end() = 0;
+  // Replies are about to be delivered. A thread that has slept often wakes on another core, with cold caches,
+  // so the listener should start fetching its own memory, and then whatever that points at.
+  virtual void prefetch_self() const {}
+  virtual void prefetch_more() const {}
 
  protected:
-  ~ReplySink() = default;
+  ~RoundListener() = default;
 };
 
 // What the links of one owner have in common. It sends their messages together, as a step.
-class Dialing {
+class SendScheduler {
  public:
-  Dialing(Env& on, std::string with_secret, Duration most_silence)
+  SendScheduler(Env& on, Secret with_secret, Duration most_silence)
       : env(on), secret(std::move(with_secret)), silence(most_silence), timer_(on, [this] { take_step(); }) {}
 
   Env& env;
-  std::string secret;
+  Secret secret;
   Duration silence;  // How long a server that owes a reply may say nothing.
   // How long a step may wait for the replies to the last one. Replies trickle in, and each would otherwise
   // set off messages of its own.
   Duration lockstep{0};
   Traffic traffic;
+
+  // Returns the cluster's Unix time, in milliseconds, at an instant of the monotonic clock. That clock
+  // drifts, so an owner that keeps asking also has the servers' clocks read again every minute.
+  int64_t cluster_ms(Time at) {
+    if (at > next_clock_check_) check_clocks();
+    return clock_.unix_ms(at);
+  }
+  const ClusterClock& clock() const { return clock_; }
+  // How many connections have opened. A copy of this process must open new ones before it can do anything.
+  uint64_t connections_opened() const { return connections_opened_; }
+  // The fault of this machine that stopped a connection, if none has opened since. Otherwise, kNone.
+  LinkFault local_fault() const { return local_fault_; }
+
+  // The quickest that any server has answered just lately, or zero if none has. When that is slow, the delay
+  // lies in this machine or its network, and no server should be suspected for it.
+  Duration common_delay(Time now) const { return common_delay_.is_stale(now) ? 0ns : common_delay_.get(); }
 
   // How many steps have left. Verbs that are queued now leave with the next.
   uint64_t step() const { return step_; }
@@ -53,16 +79,17 @@ class Dialing {
   Signal failed{env};  // Notified when a link does.
 
  private:
+  static constexpr Duration kBetweenClockChecks = 1min;
   friend class Link;
   void add(Link& link);
-  void add_rider(Link& link);
   void answered(Link& link);
   void take_step();
   MutableBytes room_for_replies();
+  void check_clocks();
 
   List<Link> due_;
-  List<Link> riders_;  // They go with any message of their own, or when nothing else is left.
   Timer* follower_ = nullptr;
+  LinkFault local_fault_ = LinkFault::kNone;
   uint64_t step_ = 1;
   uint64_t yields_until_step_ = 0;
   bool yielded_ = false;
@@ -71,30 +98,46 @@ class Dialing {
   // The links share one buffer, which stays cached. Not those of a whole thread: an update function may drive
   // another client while this is still being read.
   Buffer replies_;
-  size_t replies_used_ = 0;  // A sink may have kept some of these bytes.
+  size_t replies_used_ = 0;  // A listener may have kept some of these bytes.
   Timer timer_;
+  RecentMinimum common_delay_{500ms};
+  uint64_t connections_opened_ = 0;
+  ClusterClock clock_{env};
+  Time next_clock_check_ = env.now() + kBetweenClockChecks;
+  std::vector<std::unique_ptr<Link>> clock_checks_;  // Connections that are opened only to read a clock.
+  Timer end_of_clock_check_{env, [this] { clock_checks_.clear(); }};
 };
 
 // A link never reconnects, because memory is owned in the name of one connection. Verbs that are queued
 // in one turn leave as one message. Its owner must keep it until `drained`, or destroy its rounds with it.
 class Link final : StreamEvents, public ListHook {
  public:
-  enum class Fault : uint8_t { kNone, kRefused, kBroken, kSilent, kWrongSecret, kWrongVersion, kRestarted };
+  using Fault = LinkFault;
 
   // No verb is sent unless the server is at `incarnation`. 0 accepts any.
-  Link(Dialing& dialing, const std::string& address, uint64_t incarnation);
+  Link(SendScheduler& sender, const std::string& address, uint64_t incarnation);
   // One that has failed without dialing.
-  explicit Link(Dialing& dialing);
+  explicit Link(SendScheduler& sender) : Link(sender, 0) {}
+  ~Link();
 
   bool failed() const { return fault_ != Fault::kNone; }
-  bool open() const { return stage_ == Stage::kOpen && !failed(); }
-  bool drained() const { return failed() && !flush_timer_.armed() && next_reply_ == replies_.size(); }
+  bool open() const { return welcomed_ && !failed(); }
+  bool drained() const {
+    return failed() && !flush_timer_.armed() && next_reply_ == replies_.size() && last_reads_.empty();
+  }
   Fault fault() const { return fault_; }
   // Valid once a round has succeeded.
-  const wire::Welcome& welcome() const { return welcome_; }
+  const wire::Welcome& welcome() const { return handshake_.welcome(); }
   // Whether the server has owed a reply, and said nothing, since before `time`.
   bool quiet_since(Time time) const { return silence_timer_.armed() && heard_at_ < time; }
+  // For how long it has been so quiet, but no longer than it was for the exchange before. A queue delays
+  // every reply, and a lost packet only one.
+  Duration queued_for(Time now) const {
+    return silence_timer_.armed() ? std::min(now - heard_at_, std::max(longest_quiet_, quiet_before_)) : 0ns;
+  }
 
+  // The quickest that the server has lately answered a message.
+  Duration quickest_reply() const { return quickest_reply_.get(); }
   // A place in the sequence of this link's verbs, for the two questions below.
   uint64_t verbs_queued() const { return verbs_forgotten_ + replies_.size(); }
   // Whether it failed before any verb from `place` on was answered.
@@ -103,12 +146,12 @@ class Link final : StreamEvents, public ListHook {
   bool cut_before(uint64_t place) const { return failed() && refused_from_ <= place; }
 
   // Verbs that nobody waits for. They leave with the next message. Bytes that lie in no `owner` are copied.
-  void write(uint64_t offset, Bytes bytes, const Buffer& owner = {});
-  void cas(uint64_t offset, Word expected, Word desired);
+  void write(RegionOffset offset, Bytes bytes, const Buffer& owner = {});
+  void cas(RegionOffset offset, Word expected, Word desired);
 
   // Sends what is queued at the end of this turn, or with another message but within `delay`.
   void flush() {
-    if (!due_ && !failed()) dialing_.add(*this);
+    if (!due_ && !failed()) sender_.add(*this);
   }
   void flush_within(Duration delay);
 
@@ -117,15 +160,25 @@ class Link final : StreamEvents, public ListHook {
 
  private:
   friend class Round;
-  friend class Dialing;
-  enum class Stage : uint8_t { kGreeting, kWelcome, kOpen };
+  friend class SendScheduler;
   struct Reply {
     Round* round;
     char* into;  // Null discards the body.
     uint32_t length;
-    uint32_t ticket = kNoTicket;  // With one, the body goes to the round's sink.
+    uint32_t ticket = kNoTicket;  // With one, the body goes to the round's listener.
   };
   static constexpr uint32_t kNoTicket = ~uint32_t{0};
+  static constexpr uint32_t kLastRead = kNoTicket - 1;  // The reply serves the first few of `last_reads_`.
+  // One round's part of the READ that ends a message.
+  struct LastRead {
+    Round* round;
+    char* into;
+    uint32_t offset;
+    uint16_t length;
+    bool ends_message = false;
+  };
+
+  Link(SendScheduler& sender, uint64_t incarnation);
 
   // Field by field. A copy of a struct that was just built would wait for every earlier store to reach
   // memory.
@@ -133,13 +186,17 @@ class Link final : StreamEvents, public ListHook {
     wire::write_header(out_.extend(sizeof(wire::VerbHeader)), verb, offset, length);
     replies_.emplace_back(reply.round, reply.into, reply.length, reply.ticket);
   }
-  [[gnu::always_inline]] void queue_cas(uint64_t offset, Word expected, Word desired, Reply reply) {
+  [[gnu::always_inline]] void queue_cas(RegionOffset offset, Word expected, Word desired, Reply reply) {
     queue(wire::Verb::kCas, offset, kWordBytes, reply);
     char* body = out_.extend(2 * kWordBytes);
     for (const uint64_t half : {expected.low, expected.high, desired.low, desired.high})
       body = append(body, bytes_of(half));
   }
   void flush_after(Duration patience);
+  void prefetch_listeners();
+  void note_reply_time();
+  void queue_last_read();
+  void share_last_read(Bytes body);
   void on_readable() override;
   void on_writable() override;
   void shake_hands();
@@ -150,9 +207,9 @@ class Link final : StreamEvents, public ListHook {
   void on_flush_timer();
   void watch_silence();
 
-  Dialing& dialing_;
-  uint64_t incarnation_ = 0;
-  Stage stage_ = Stage::kGreeting;
+  SendScheduler& sender_;
+  std::string address_;
+  bool welcomed_ = false;
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
   bool due_ = false;
@@ -163,25 +220,31 @@ class Link final : StreamEvents, public ListHook {
 
   PooledVector<Reply> replies_;
   size_t next_reply_ = 0;
-  size_t replies_owed_ = 0;  // Up to here, the verbs have been given to the stream.
-  size_t received_ = 0;      // Of the next reply, with its status byte, or of a set-up message.
+  size_t replies_owed_ = 0;        // Up to here, the verbs have been given to the stream.
+  uint64_t prefetched_until_ = 0;  // A place in the sequence of verbs.
+  size_t received_ = 0;            // Of the next reply, with its status byte.
 
-  Buffer pieced_;  // A body for a sink, which is arriving in pieces.
+  PooledVector<LastRead> last_reads_;
+  size_t next_last_read_ = 0;     // The first that has not been answered.
+  size_t unsent_last_reads_ = 0;  // How many at the end have no verb yet.
+
+  Buffer pieced_;  // A body for a listener, which is arriving in pieces.
 
   uint64_t verbs_forgotten_ = 0;  // Answered, and no longer in `replies_`.
   uint64_t verbs_answered_ = 0;   // When the link failed.
 
   Time heard_at_;
+  Time owed_since_;
+  Duration longest_quiet_{0};  // Since it last owed nothing.
+  Duration quiet_before_ = 1h;
+  // Old figures are forgotten, so that a path which has become longer is not taken for a queue for ever.
+  RecentMinimum quickest_reply_{15s};
   Time flush_at_;
   Timer flush_timer_;
   Timer silence_timer_;
-  wire::Greeting greeting_;
-  wire::Nonce nonce_{};
-  wire::Welcome welcome_;
+  Handshake handshake_;
   std::unique_ptr<Stream> stream_;
 };
-
-const char* describe(Link::Fault fault);
 
 // Verbs to any servers, awaited together: one co_await is one round trip. It yields whether all were
 // answered. A verb that was not may still be applied. A round must be awaited, and what it reads into or
@@ -191,27 +254,34 @@ class [[nodiscard]] Round {
   Round() = default;
   // A round that rides on other traffic, and makes its own messages only after `patience`.
   explicit Round(Duration patience) : patience_(patience) {}
-  explicit Round(ReplySink& sink) : sink_(&sink) {}
-  // A patience that lasts until the owner's other rounds are over. It needs no timer.
-  static constexpr Duration kUntilIdle{-1};
+  // A round that is used again and again, and never awaited.
+  explicit Round(RoundListener& listener) : listener_(&listener) {}
   Round(const Round&) = delete;
   Round& operator=(const Round&) = delete;
 
-  void read(Link& link, uint64_t offset, MutableBytes into) {
+  void read(Link& link, RegionOffset offset, MutableBytes into) {
     const auto length = static_cast<uint32_t>(into.size());
     if (admit(link)) link.queue(wire::Verb::kRead, offset, length, {this, into.data(), length});
   }
-  // For a round that has a sink.
-  void read_in_place(Link& link, uint64_t offset, uint32_t length, uint32_t ticket) {
+  // A READ of a few bytes near the start of the region, which follows every other verb of the link's next
+  // message. All such READs of one message share one verb.
+  void read_last(Link& link, RegionOffset offset, MutableBytes into) {
+    if (!admit(link)) return;
+    link.last_reads_.emplace_back(this, into.data(), static_cast<uint32_t>(offset),
+                                  static_cast<uint16_t>(into.size()));
+    ++link.unsent_last_reads_;
+  }
+  // For a round that has a listener.
+  void read_in_place(Link& link, RegionOffset offset, uint32_t length, uint32_t ticket) {
     if (admit(link)) link.queue(wire::Verb::kRead, offset, length, {this, nullptr, length, ticket});
   }
-  void write(Link& link, uint64_t offset, Bytes bytes) {
+  void write(Link& link, RegionOffset offset, Bytes bytes) {
     if (!admit(link)) return;
     link.queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {this});
     link.out_.copy_or_borrow(bytes);
   }
   // The swap happened if `before` comes back as `expected`.
-  void cas(Link& link, uint64_t offset, Word expected, Word desired, Word& before) {
+  void cas(Link& link, RegionOffset offset, Word expected, Word desired, Word& before) {
     if (admit(link))
       link.queue_cas(offset, expected, desired, {this, mutable_bytes_of(before).data(), kWordBytes});
   }
@@ -219,7 +289,15 @@ class [[nodiscard]] Round {
     if (admit(link)) link.queue(wire::Verb::kCut, connection, 0, {this});
   }
   // Waits for the link to open, and for the verbs before this one.
-  void ping(Link& link) { read(link, 0, {}); }
+  void ping(Link& link) { read(link, RegionOffset{}, {}); }
+
+  // Begins the next use of a round that has a listener.
+  void restart(Duration patience = {}) {
+    patience_ = patience;
+    failed_ = false;
+  }
+  bool pending() const { return waiting_ != 0; }
+  bool failed() const { return failed_; }
 
   bool await_ready() const noexcept { return waiting_ == 0; }
   void await_suspend(std::coroutine_handle<> waiter) noexcept { waiter_ = waiter; }
@@ -238,11 +316,13 @@ class [[nodiscard]] Round {
     return true;
   }
   void answered() {
-    if (--waiting_ == 0 && waiter_) std::exchange(waiter_, {}).resume();
+    if (--waiting_ != 0) return;
+    if (listener_ != nullptr) return listener_->on_round_end();
+    if (waiter_) resume_task(std::exchange(waiter_, {}));
   }
 
+  RoundListener* listener_ = nullptr;
   std::coroutine_handle<> waiter_;
-  ReplySink* sink_ = nullptr;
   Duration patience_{0};
   uint32_t waiting_ = 0;
   bool failed_ = false;

@@ -2,31 +2,41 @@
 
 #include <sodium.h>
 
-#include <initializer_list>
+#include "base/check.h"
 
 namespace tessera::wire {
 namespace {
 
 const unsigned char* raw(Bytes bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
 
-Mac hmac(Bytes secret, std::initializer_list<Bytes> parts) {
+void start_sodium() {
+  static const int kResult = sodium_init();
+  TESSERA_CHECK(kResult >= 0, "libsodium cannot start");
+}
+
+}  // namespace
+
+Mac Derivation::derive(Bytes label, Bytes more) const {
+  start_sodium();
   crypto_auth_hmacsha256_state state;
-  crypto_auth_hmacsha256_init(&state, raw(secret), secret.size());
-  for (const Bytes part : parts) crypto_auth_hmacsha256_update(&state, raw(part), part.size());
+  crypto_auth_hmacsha256_init(&state, raw(secret_), secret_.size());
+  for (const Bytes part :
+       {label, bytes_of(server_nonce_), bytes_of(proof_).substr(0, offsetof(Proof, macs)), more})
+    crypto_auth_hmacsha256_update(&state, raw(part), part.size());
   Mac mac;
   crypto_auth_hmacsha256_final(&state, mac.data());
   return mac;
 }
 
-}  // namespace
-
-Mac peer_mac(Bytes secret, const Nonce& server, const Nonce& peer) {
-  return hmac(secret, {"peer", bytes_of(server), bytes_of(peer)});
+Mac Derivation::welcome_mac(const Welcome& welcome) const {
+  return derive("server", bytes_of(welcome).substr(0, offsetof(Welcome, mac)));
 }
 
-Mac server_mac(Bytes secret, const Nonce& server, const Nonce& peer, const Welcome& welcome) {
-  const Bytes fields = bytes_of(welcome).substr(0, offsetof(Welcome, mac));
-  return hmac(secret, {"server", bytes_of(server), bytes_of(peer), fields});
+Mac digest_of(const Path& path) {
+  start_sodium();
+  Mac digest;
+  crypto_hash_sha256(digest.data(), raw(path.name), path.name.size());
+  return digest;
 }
 
 bool same(const Mac& a, const Mac& b) { return crypto_verify_32(a.data(), b.data()) == 0; }

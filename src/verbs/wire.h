@@ -1,6 +1,9 @@
 // What crosses the wire between a memory server and its peers.
 //
-// Set-up:  the server sends a Greeting, the peer a Proof, and the server a Welcome.
+// Set-up:  the server sends a Greeting, the peer a Proof, and the server a Welcome. Each side proves
+//          that it knows the secret. A stranger in the middle could pass those proofs on, so they admit to
+//          plain traffic only if both ends see the same path, which leaves no room for a middle. In every
+//          other case TLS follows, with a key that is derived from the secret.
 // After:   the peer sends verbs, each a VerbHeader and a body. The server answers each, in order, with one
 //          Reply byte and a body. After any reply but kOk it applies nothing more, and closes.
 //
@@ -10,20 +13,33 @@
 //   kCas    aligned to 16   16            expected, desired     the word before the swap
 //   kCut    connection id   0             none                  none
 //
-// kCut belongs to connection set-up, not to memory: once it is answered, no further byte from that
-// connection is applied. Cutting a connection that has gone, or never was, succeeds. The cut
-// connection gets the replies that it is owed and a last byte: Reply::kCut, or Reply::kCutInWrite if its
-// first unanswered verb is a WRITE that was applied in part.
+// A server may run the verbs of different connections at the same time. It gives four guarantees:
+//
+//   1. No word tears. What a verb does to 16 aligned bytes, or to a part of them, is atomic. Nothing is
+//   promised
+//      about the order of the words within one READ or WRITE.
+//   2. The verbs of one connection take effect in order. Each has ended before the next begins.
+//   3. All connections see one order. If two each write and then read, at least one reads what the other
+//   wrote.
+//   4. A cut is a barrier. Before the cutter's next verb begins, the cut connection has applied its last
+//   byte.
+//      That holds for every cutter, also when the connection has been cut before.
+//
+// kCut belongs to connection set-up, not to memory. Cutting a connection that has gone, or never was,
+// succeeds. The cut connection gets the replies that it is owed and a last byte: Reply::kCut, or
+// Reply::kCutInWrite if its first unanswered verb is a WRITE that was applied in part.
 #pragma once
 
 #include <array>
 
 #include "base/bytes.h"
+#include "verbs/env.h"
+#include "verbs/secret.h"
 
 namespace tessera::wire {
 
 constexpr uint32_t kMagic = 0x41525354;  // "TSRA"
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
 
 using Nonce = std::array<uint64_t, 4>;
 using Mac = std::array<unsigned char, 32>;
@@ -38,10 +54,28 @@ struct Proof {
   uint32_t magic = kMagic;
   uint32_t version = kVersion;
   Nonce nonce{};
-  Mac mac{};
+  // The digest of the connection's path, if the peer would do without encryption, and otherwise zeros.
+  Mac path{};
+  // One for each value of the peer's secret, and then zeros.
+  std::array<Mac, Secret::kMostValues> macs{};
 };
 
 enum class Admission : uint64_t { kAdmitted = 0, kWrongSecret = 1, kWrongVersion = 2 };
+
+// What a server is, and how hard it works. The counts and times run from its start.
+struct Load {
+  std::array<char, 16> release{};  // Such as "0.2.0", and then zeros.
+  // A hash of its machine's name and of the address that it was told to listen on. It outlasts a restart.
+  uint64_t host = 0;
+  uint64_t uptime_ns = 0;
+  uint64_t busy_ns = 0;      // The CPU time of all its threads.
+  uint64_t threads = 0;      // The most that it may keep busy.
+  uint64_t connections = 0;  // That are open now.
+  uint64_t verbs = 0;
+  uint64_t bytes_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t denied = 0;  // Peers that had a wrong secret, or another version of this protocol.
+};
 
 // Unless the peer is admitted, all else is zero and the server closes.
 struct Welcome {
@@ -49,12 +83,37 @@ struct Welcome {
   uint64_t incarnation = 0;  // Random at each start, and never zero.
   uint64_t connection = 0;   // Counts up from 1.
   uint64_t region_bytes = 0;
+  int64_t wall_ms = 0;  // The server's Unix time when it sent this.
+  // Bit i says that the server knows the secret of the proof's MAC i. The highest of them keys the
+  // connection.
+  uint32_t known_secrets = 0;
+  uint32_t encrypted = 0;  // 1 if TLS follows.
+  Load load;
   Mac mac{};
 };
 
-// Each side proves that it knows the secret, over both nonces. Compare with `same`.
-Mac peer_mac(Bytes secret, const Nonce& server, const Nonce& peer);
-Mac server_mac(Bytes secret, const Nonce& server, const Nonce& peer, const Welcome& welcome);
+// What each side derives from one value of the secret, for one connection.
+class Derivation {
+ public:
+  // Both must outlast this. It does not read the proof's MACs.
+  Derivation(Bytes secret, const Nonce& server_nonce, const Proof& proof)
+      : secret_(secret), server_nonce_(server_nonce), proof_(proof) {}
+
+  Mac proof_mac() const { return derive("peer", {}); }
+  Mac welcome_mac(const Welcome& welcome) const;
+  // The pre-shared key of TLS.
+  Mac traffic_key() const { return derive("traffic", {}); }
+
+ private:
+  Mac derive(Bytes label, Bytes more) const;
+
+  Bytes secret_;
+  Nonce server_nonce_;
+  const Proof& proof_;
+};
+
+Mac digest_of(const Path& path);
+// Compares in constant time.
 bool same(const Mac& a, const Mac& b);
 
 enum class Verb : uint8_t { kRead = 1, kWrite = 2, kCas = 3, kCut = 4 };

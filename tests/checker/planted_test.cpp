@@ -199,31 +199,27 @@ TEST_F(Planted, IncrementIsLostOrDoubled) {
   }
 }
 
-TEST_F(Planted, UpdateOfAStaleValue) {
-  put(10, item(1, 1));
-  put(20, item(2, 2));
-  Operation& update = put(30, item(3, 3));
-  update.op = TESSERA_UPDATE;
-  update.update_ran = update.shown_present = true;
-  update.action = TESSERA_WRITE;
-  update.shown = item(2, 2);
-  ASSERT_EQ(verdict(), "");
-  update.shown = item(1, 1);
-  EXPECT_THAT(verdict(), HasSubstr("after another had replaced it"));
-}
+class StaleUpdate : public Planted {
+ protected:
+  // The verdict on an update that was shown the older of two values, which have these versions.
+  std::string verdict_with(uint64_t older, uint64_t newer) {
+    put(10, item(1, older));
+    put(20, item(2, newer));
+    Operation& update = put(30, item(3, 3));
+    update.op = TESSERA_UPDATE;
+    update.update_ran = update.shown_present = true;
+    update.action = TESSERA_WRITE;
+    update.shown = item(2, newer);
+    EXPECT_EQ(verdict(), "");
+    update.shown = item(1, older);
+    return verdict();
+  }
+};
 
-TEST_F(Planted, UpdateOfAStaleValueThatHasNoVersion) {
-  put(10, item(1, 0));
-  put(20, item(2, 0));
-  Operation& update = put(30, item(3, 3));
-  update.op = TESSERA_UPDATE;
-  update.update_ran = update.shown_present = true;
-  update.action = TESSERA_WRITE;
-  update.shown = item(2, 0);
-  ASSERT_EQ(verdict(), "");
-  update.shown = item(1, 0);
-  EXPECT_THAT(verdict(), HasSubstr("no order"));
+TEST_F(StaleUpdate, IsFoundByItsVersion) {
+  EXPECT_THAT(verdict_with(1, 2), HasSubstr("after another had replaced it"));
 }
+TEST_F(StaleUpdate, IsFoundWithoutAVersion) { EXPECT_THAT(verdict_with(0, 0), HasSubstr("no order")); }
 
 class PlantedKeep : public Planted {
  protected:
@@ -336,6 +332,16 @@ TEST_F(Planted, RepeatOfARequestThatNeverApplied) {
   first.status = TESSERA_UNAVAILABLE;
   get_absent(30);
   EXPECT_THAT(verdict(), HasSubstr("absent after a write"));
+}
+
+TEST_F(Planted, RepeatReturnsARivalsVersion) {
+  increment(10, TESSERA_OK, item(1, 1), 7);
+  put(20, item(5, 2));
+  Operation& repeat = increment(30, TESSERA_OK, {}, 7);
+  repeat.repeated = true;
+  ASSERT_EQ(verdict(), "");
+  repeat.result = item(5, 2);
+  EXPECT_THAT(verdict(), HasSubstr("version of another write"));
 }
 
 TEST_F(Planted, ClientsWritesAreReordered) {

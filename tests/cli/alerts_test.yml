@@ -1,5 +1,6 @@
 # Minute by minute: healthy for an hour, and then everything goes wrong.
 rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 5s
 tests:
   - interval: 1m
     input_series:
@@ -27,3 +28,24 @@ tests:
       - {series: 'tessera_shard_lost_keys{job="tessera",shard="0"}', values: 1+0x5}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TesseraDamageBeyondRepair"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tessera-backup",instance="b"}', values: 1+0x9 0+0x5}
+      - {series: 'tessera_backup_age_seconds{job="tessera-backup",instance="b"}', values: 1 1 8 1 70 130 1 1 1 1}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[4m])', eval_time: 4m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m30s, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 14m, exp_samples: [{labels: '{}', value: 1}]}
+  # A server is late only if every keeper finds it so, for a while, and by more than its distance explains.
+  - interval: 15s
+    input_series:
+      - {series: 'tessera_server_round_trip_seconds{job="tessera",instance="a",server="prompt"}', values: 0.0002 0.008+0x19}
+      - {series: 'tessera_server_round_trip_seconds{job="tessera",instance="a",server="far"}', values: 0.04+0x20}
+      - {series: 'tessera_server_round_trip_seconds{job="tessera",instance="a",server="once"}', values: 0.0002+0x9 0.5 0.0002+0x9}
+      - {series: 'tessera_server_round_trip_seconds{job="tessera",instance="a",server="to one"}', values: 0.0002 0.5+0x19}
+      - {series: 'tessera_server_round_trip_seconds{job="tessera",instance="b",server="to one"}', values: 0.0002+0x20}
+      - {series: 'tessera_server_round_trip_seconds{job="tessera",instance="a",server="late"}', values: 0.0002 0.02+0x19}
+    promql_expr_test:
+      - expr: 'group by (server) (count_over_time(ALERTS{alertstate="firing"}[5m]))'
+        eval_time: 5m
+        exp_samples: [{labels: '{server="late"}', value: 1}]

@@ -30,6 +30,21 @@ TEST(Local, ANodeThatCannotBeRecordedDoesNotRun) {
   EXPECT_TRUE(eventually([&] { return processes_in(cluster.dir()) == 0; }));
 }
 
+TEST(Local, UpDestroysNoFileThatItDidNotMake) {
+  const TempDir foreign;
+  support::write_file(foreign.path() / "local.json", R"({"port": 8080})");
+  EXPECT_EQ(tessera({"up", "--dir", foreign.path()}).code, 2);
+  EXPECT_EQ(tessera({"down", "--dir", foreign.path()}).code, 2);
+  EXPECT_EQ(support::read_file(foreign.path() / "local.json"), R"({"port": 8080})");
+
+  const LocalCluster cluster;
+  cluster.down();
+  const std::array others = {"logs/game.log", "nodes/quest.json", "pids/game.pid", "etcd/notes"};
+  for (const char* name : others) support::write_file(cluster.dir() / name, "mine");
+  EXPECT_THAT(tessera({"up", "--dir", cluster.dir(), "--memory=256MiB"}), succeeds());
+  for (const char* name : others) EXPECT_EQ(support::read_file(cluster.dir() / name), "mine");
+}
+
 TEST(Local, DownEndsAllThatAKilledUpHadStarted) {
   for (const char* node : {"etcd", "memd-0", "memd-3", "keeper-0", "keeper-1"}) {
     const TempDir dir;
@@ -126,6 +141,23 @@ TEST(Local, UpRefusesABadShapeAndOtherPeoplesFiles) {
   const TempDir other;
   EXPECT_THAT(tessera({"up", "--dir", other.path(), "--memory", "2MiB"}), ends_with(2, "memory"));
   EXPECT_EQ(processes_in(other.path()), 0);
+}
+
+TEST(Local, EtcdListensOnlyWhereItsOwnerAloneMayEnter) {
+  const LocalCluster cluster;
+  const std::filesystem::path sockets = cluster.dir() / "sockets";
+  EXPECT_EQ(std::filesystem::status(sockets).permissions(), std::filesystem::perms::owner_all);
+  EXPECT_THAT(cluster.address("etcd"), HasSubstr(sockets));
+  const std::string process = "/proc/" + std::to_string(cluster.pid("etcd"));
+  const std::string tcp =
+      support::read_file(process + "/net/tcp") + support::read_file(process + "/net/tcp6");
+  for (const auto& descriptor : std::filesystem::directory_iterator(process + "/fd")) {
+    std::error_code closed_meanwhile;
+    const std::string target = std::filesystem::read_symlink(descriptor, closed_meanwhile);
+    if (target.starts_with("socket:["))
+      EXPECT_THAT(tcp, ::testing::Not(HasSubstr(" " + target.substr(8, target.size() - 9) + " ")))
+          << "a TCP socket";
+  }
 }
 
 }  // namespace

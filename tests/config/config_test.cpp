@@ -46,7 +46,7 @@ max_in_flight_bytes = 70_000_000
   std::string error;
   const Config config = load_config(dir.path() / "c.toml", error).value_or(Config{});
   ASSERT_EQ(error, "");
-  EXPECT_EQ(config.client.secret, "open sesame");
+  EXPECT_EQ(config.client.secret.values()[0], "open sesame");
   EXPECT_THAT(config.etcd, ElementsAre("e1:2379", "[::1]:2379"));
   EXPECT_EQ(config.etcd_prefix, "eu/");
   EXPECT_THAT(config.client.servers, ElementsAre("m1:7400", "m2:7400"));
@@ -56,7 +56,6 @@ max_in_flight_bytes = 70_000_000
   EXPECT_EQ(config.client.connect_timeout, 2ms);
   EXPECT_EQ(config.client.silence, 3ms);
   EXPECT_EQ(config.client.value_cache_bytes, 4);
-  EXPECT_EQ(config.client.index_copy_bytes, 5);
   EXPECT_EQ(config.client.remembered_keys, 64);
   EXPECT_EQ(config.client.max_in_flight, 6);
   EXPECT_EQ(config.client.max_in_flight_bytes, 70'000'000);
@@ -65,7 +64,7 @@ max_in_flight_bytes = 70_000_000
 TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
   const std::string least = kLeast;
   EXPECT_THAT(error_of(least + "rak = 'x'"), HasSubstr("f.toml:4: unknown key 'rak'"));
-  EXPECT_THAT(error_of("\nsecrets = 1\n" + least), HasSubstr("f.toml:2: unknown key 'secrets'"));
+  EXPECT_THAT(error_of("\nsecret = 1\n" + least), HasSubstr("f.toml:2: unknown key 'secret'"));
   EXPECT_THAT(error_of(least + "group = -1"), HasSubstr("f.toml:4: 'group' must be an integer from 0"));
   EXPECT_THAT(error_of(least + "rack = \"a\\nb\""), HasSubstr("no control characters"));
   EXPECT_THAT(error_of(least + "[[server]]\naddress = 'a:1'"),
@@ -73,11 +72,39 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
   EXPECT_THAT(error_of(least + "[[server]]"), HasSubstr("f.toml:4: this [[server]] has no address"));
   EXPECT_THAT(error_of(least + "[client]\ntimeout_ms = '1s'"), HasSubstr("f.toml:5: 'timeout_ms' must be"));
   EXPECT_THAT(error_of(least + "[client]\nremembered_keys = 100"), HasSubstr("a power of two"));
-  EXPECT_THAT(error_of("etcd = ['https://e:1']\n" + least),
+  EXPECT_THAT(error_of("etcd = ['ftp://e:1']\n" + least),
               HasSubstr("f.toml:1: 'etcd' must be \"host:port\""));
   EXPECT_THAT(error_of(least + "rack = "), HasSubstr("f.toml:4: "));
   EXPECT_EQ(error_of("secret_file = 's'"), "f.toml: there is no [[server]]");
   EXPECT_EQ(error_of(""), "f.toml: secret_file is missing");
+}
+
+TEST(Config, IgnoresKeysOfALaterReleaseButNotMistakes) {
+  const std::string least = kLeast;
+  std::string error;
+  const Config config =
+      parse_config("audit_log = 'x'\n" + least + "zone = 'b'\n[client]\nhedge_us = 5\n[tracing]\nrate = 1",
+                   "f", error)
+          .value_or(Config{});
+  EXPECT_EQ(config.ignored_keys.size(), 4) << error;
+  for (const char* mistake :
+       {"encryption = 'always'", "adress = 'a:1'", "[client]\ntimeout = 1", "[clients]"})
+    EXPECT_FALSE(parse_config(least + mistake, "f", error)) << mistake;
+}
+
+TEST(Config, SaysWhenToEncrypt) {
+  const support::TempDir dir;
+  support::write_file(dir.path() / "s", "open sesame");
+  const auto setting = [&](const std::string& line) -> std::optional<Encryption> {
+    support::write_file(dir.path() / "f.toml", line + "\n" + kLeast);
+    std::string error;
+    const std::optional<Config> config = load_config(dir.path() / "f.toml", error);
+    return config ? std::optional(config->client.secret.encryption) : std::nullopt;
+  };
+  EXPECT_EQ(setting(""), Encryption::kAuto);
+  EXPECT_EQ(setting("encryption = 'always'"), Encryption::kAlways);
+  EXPECT_EQ(setting("encryption = 'trusted-network'"), Encryption::kTrustedNetwork);
+  EXPECT_EQ(setting("encryption = false"), std::nullopt);
 }
 
 TEST(Config, RefusesWhatTheTomlLibraryTakesToBeImpossible) {

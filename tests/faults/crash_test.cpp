@@ -18,7 +18,7 @@ TEST_P(OneServer, DiesWhileRecordsAreInTheLog) {
   story.work();
   story.expect_stored_keys_intact();
 
-  story.tessera({"tune", "--fold-paused=0"});
+  story.resume_folding();
   story.cluster.wait_until_whole();
   story.expect_promises_kept();
 }
@@ -127,7 +127,7 @@ TEST_P(HalfWrittenStripe, MixesNoOldAndNewBytes) {
                      Way::kRequests,
                      Obstacle::kCut,
                      700'001});
-  story.tessera({"tune", "--fold-paused=0"});
+  story.resume_folding();
   ASSERT_TRUE(rig::eventually([&] { return story.network.bytes_held() > 0; }));
   story.kill_together({roles.keeper, server_in(roles, GetParam())});
 

@@ -101,6 +101,8 @@ TEST_P(TooManyServers, DieAndTheOperatorAcceptsTheLoss) {
   EXPECT_EQ(asked.code, 1);
   EXPECT_THAT(asked.out, HasSubstr("shard"));
   story_.tessera({"accept-loss", "--yes"});
+  EXPECT_EQ(expect_value_or(TESSERA_LOST), lost);
+  story_.tessera({"accept-loss", "--yes", "--no-backup"});
   EXPECT_EQ(expect_value_or(TESSERA_ABSENT), lost);
 
   story_.testbed.wait_until_healed();

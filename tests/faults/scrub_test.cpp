@@ -1,69 +1,15 @@
 // Bits flip in a server's memory.
-#include <fcntl.h>
 #include <sys/prctl.h>
 
-#include <fstream>
-#include <sstream>
-
-#include "base/bytes.h"
+#include "faults/damage.h"
 #include "faults/story.h"
-#include "net/descriptor.h"
 
 namespace tessera::faults {
 namespace {
 
 using testing::HasSubstr;
 
-constexpr uint64_t kPageBytes = 4 * kKiB;
 const Shape kShape{.memory = "512MiB"};
-
-struct Mapping {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-};
-
-// The server keeps its region, and nothing else of that size, out of core files.
-Mapping region_of(pid_t server) {
-  std::ifstream maps("/proc/" + std::to_string(server) + "/smaps");
-  Mapping mapping;
-  for (std::string line; std::getline(maps, line);) {
-    char dash = 0;
-    Mapping next;
-    if (std::istringstream(line) >> std::hex >> next.begin >> dash >> next.end && dash == '-') mapping = next;
-    if (line.starts_with("VmFlags:") && line.find(" dd") != std::string::npos &&
-        mapping.end - mapping.begin == 512 * kMiB) {
-      return mapping;
-    }
-  }
-  throw std::runtime_error("the server has no region");
-}
-
-// No word repeats in a page of values or parity. In a page of an index or a table, the empty entries do.
-enum class Pages : uint8_t { kOfBlocks, kOfIndexes };
-
-// Flips one bit of a word in use, in every `stride`-th such page. Returns how many.
-size_t damage(pid_t server, Pages kind, size_t stride) {
-  const Mapping region = region_of(server);
-  const std::string path = "/proc/" + std::to_string(server) + "/mem";
-  const net::Descriptor memory(net::or_throw(open(path.c_str(), O_RDWR | O_CLOEXEC), path));
-  Random random(1);
-  std::array<Word, kPageBytes / kWordBytes> page{};
-  size_t found = 0;
-  for (uint64_t address = region.begin; address < region.end; address += kPageBytes) {
-    net::or_throw(pread(memory.get(), page.data(), kPageBytes, address), path);
-    const auto pair = std::ranges::adjacent_find(page);
-    const bool is_block = pair == page.end();
-    const auto in_use = [&](const Word& word) { return is_block || word != *pair; };
-    if (is_block != (kind == Pages::kOfBlocks) || std::ranges::none_of(page, in_use) || ++found % stride != 0)
-      continue;
-    size_t victim = random.below(page.size());
-    while (!in_use(page[victim])) victim = random.below(page.size());
-    const uint64_t offset = victim * kWordBytes + random.below(kWordBytes);
-    const auto flipped = static_cast<char>(bytes_in(page)[offset] ^ 1 << random.below(8));
-    net::or_throw(pwrite(memory.get(), &flipped, 1, address + offset), path);
-  }
-  return found / stride;
-}
 
 class Scrub : public testing::Test {
  protected:

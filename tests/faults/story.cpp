@@ -29,17 +29,24 @@ void Story::store_in_stripes() {
 }
 
 void Story::store_in_logs() {
-  tessera({"tune", "--fold-paused=1"});
-  cluster.wait_for([](const json& status) { return status.at("tuning").at("fold_paused") != 0; });
+  tessera({"tune", "--fold-age-ms=3600000"});
+  cluster.wait_for([](const json& status) { return status.at("tuning").at("fold_age_ms") == 3'600'000; });
+  folded_bytes_ = cluster.status().at("folded_bytes").get<uint64_t>();
   stored.sweep(TESSERA_PUT);
   const uint64_t bytes = uint64_t{stored.keys().size()} * stored.keys().value_bytes;
   cluster.wait_for([&](const json& status) { return status.at("log_bytes") >= bytes; });
 }
 
+void Story::resume_folding() { tessera({"tune", "--fold-age-ms=2000"}); }
+
 std::vector<pid_t> Story::start_load() {
   load.sweep(TESSERA_PUT);
   std::vector<pid_t> clients = load.start(4, kClientRate);
   work();
+  // A log that fills is folded whatever the age of its records, and the test would then show less than it
+  // says.
+  if (folded_bytes_ && cluster.status().at("folded_bytes") != *folded_bytes_)
+    throw std::runtime_error("records that should be only in the logs have been folded");
   return clients;
 }
 

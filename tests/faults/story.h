@@ -28,8 +28,9 @@ class Story {
 
   // Writes the stored keys, and waits until only stripes hold them.
   void store_in_stripes();
-  // Stops folding, and writes the stored keys. Only the logs hold them.
+  // Puts folding off for an hour, and writes the stored keys. Only the logs hold them.
   void store_in_logs();
+  void resume_folding();
 
   // Starts four clients, and lets them work for a moment.
   std::vector<pid_t> start_load();
@@ -51,6 +52,9 @@ class Story {
   chaos::Network& network = testbed.network();
   chaos::Load stored;
   chaos::Load load;
+
+ private:
+  std::optional<uint64_t> folded_bytes_;  // When folding was put off.
 };
 
 // Picks servers by role.

@@ -55,7 +55,7 @@ TEST(TwoParitiesInTurn, SuccessorDiesDuringRecovery) {
   story.network.heal();
 
   story.work();
-  story.tessera({"tune", "--fold-paused=0"});
+  story.resume_folding();
   story.cluster.wait_until_whole();
   story.expect_promises_kept();
 }

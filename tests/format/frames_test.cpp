@@ -18,8 +18,11 @@ class ThreeFrames : public testing::Test {
     starts_.clear();
     for (const uint64_t size : {13, 0, 90}) {
       const std::string value = random_bytes(random_, size);
-      const Buffer frame = codec_.encode_frame(
-          {.slot = 9, .version = nonce, .replaced = nonce - 1, .key = "key", .value = value});
+      const Buffer frame = codec_.encode_frame({.slot = SlotIndex{9},
+                                                .version = SlotVersion{nonce},
+                                                .replaced = SlotVersion{nonce - 1},
+                                                .key = "key",
+                                                .value = value});
       RecordCodec::mark_frame(frame.writable(), nonce, chunk.size());
       starts_.push_back(chunk.size());
       chunk += frame.bytes();
@@ -38,7 +41,7 @@ class ThreeFrames : public testing::Test {
   }
 
   Random random_{1};
-  const RecordCodec codec_{5, 3};
+  const RecordCodec codec_{5, ShardId{3}};
   std::vector<uint64_t> starts_;
   const std::string stale_ = frames_of(41) + random_bytes(random_, 200);
   const std::string frames_ = frames_of(42);
@@ -60,7 +63,7 @@ TEST_F(ThreeFrames, SurviveAnyChangeToOneByte) {
           const auto record = codec_.decode(frame.record(), RecordCodec::Place::kLog).value_or(Record{});
           ASSERT_EQ(record.key, "key");
           ASSERT_EQ(record.value,
-                    Bytes(chunk_).substr(frame.offset + kFrameMarkBytes + kRecordHeaderBytes + 3,
+                    Bytes(chunk_).substr(frame.offset + kFrameHeadBytes + kRecordHeaderBytes + 3,
                                          record.value.size()));
         }
       }
@@ -104,14 +107,20 @@ TEST_F(ThreeFrames, MayHaveGapsOnceTheyArePatched) {
   EXPECT_EQ(states(cut_.as_patched(), chunk), (States{State::kTorn, State::kWhole, State::kWhole}));
 }
 
+TEST(Frames, OfEverySizeGiveBackTheirRecords) {
+  for (uint64_t size = kRecordHeaderBytes; size <= kMaxRecordBytes; size += kRecordAlignment)
+    ASSERT_EQ(kFrameMarkBytes + inside_bytes(frame_bytes(size)), kFrameHeadBytes + size);
+}
+
 TEST(LargestFrame, IsRepaired) {
   Random random(2);
-  const RecordCodec codec(5, 3);
+  const RecordCodec codec(5, ShardId{3});
   const std::string value = random_bytes(random, TESSERA_MAX_VALUE_BYTES);
-  const Buffer frame = codec.encode_frame({.version = 1, .key = "key", .value = value});
+  const Buffer frame = codec.encode_frame({.version = SlotVersion{1}, .key = "key", .value = value});
   RecordCodec::mark_frame(frame.writable(), 42, 0);
   std::string chunk(frame.bytes());
   chunk[100] ^= 4;
+  chunk[3 * kMiB] ^= 1;
   const std::vector<Frame> frames =
       examine_chunk(codec, ChunkEntry::opened(42, 1, 7).closed(std::nullopt), chunk);
   ASSERT_EQ(frames.size(), 1);

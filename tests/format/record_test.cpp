@@ -10,48 +10,104 @@ namespace {
 using Place = RecordCodec::Place;
 
 auto fields_of(const Record& r) {
-  return std::tuple(r.slot, r.version, r.replaced, r.write_id, r.key_tag, r.epoch, r.tombstone, r.blind,
-                    r.ghost, r.expires_at_ms, r.key, r.value, r.request_ids);
+  return std::tuple(r.version, r.replaced, r.epoch, r.place, r.tombstone, r.blind, r.ghost, r.expires_at_ms,
+                    r.key, r.value, r.request_ids, r.pending, r.type, r.kept_version, r.guard);
 }
 
 Bytes record_in(const Buffer& frame) { return record_of_frame(frame.bytes()); }
 
 TEST(Record, DecodesToWhatWasEncoded) {
   Random random(1);
-  const RecordCodec codec(5, 3);
+  const RecordCodec codec(5, ShardId{3});
   const std::string bytes = random_bytes(random, TESSERA_MAX_VALUE_BYTES);
   const auto some = [&](uint64_t size) {
     return Bytes(bytes).substr(random.below(bytes.size() - size + 1), size);
   };
   for (int i = 0; i < 3000; ++i) {
     const bool largest = i == 0;
-    const uint64_t replaced = random_bits(random, 47);
-    const Record record{.slot = static_cast<uint32_t>(random_bits(random, 32)),
-                        .version = replaced + 1 + random_bits(random, 6),
+    const SlotVersion replaced = SlotVersion{random_bits(random, 47)};
+    const Record record{.slot = SlotIndex{static_cast<uint32_t>(random_bits(random, 32))},
+                        .version = replaced + 1 + random_bits(random, 6) + (random.below(2) * kEmptySlotJump),
                         .replaced = replaced,
-                        .write_id = random_bits(random, kWriteIdBits),
                         .key_tag = static_cast<uint32_t>(random_bits(random, 22)),
-                        .epoch = static_cast<uint32_t>(random.below(kRecordEpochs)),
+                        .epoch = static_cast<RecordEpoch>(random.below(kRecordEpochs)),
+                        .place = static_cast<uint32_t>(random.below(kPlaces)),
                         .tombstone = random.below(2) == 0,
                         .blind = random.below(2) == 0,
                         .ghost = random.below(2) == 0,
+                        .pending = random.below(2) == 0,
+                        .type = static_cast<uint8_t>(largest ? 255 : random_bits(random, 8)),
                         .expires_at_ms = largest ? INT64_MAX : static_cast<int64_t>(random_bits(random, 3)),
                         .key = some(largest ? kMaxKeyBytes : random_bits(random, 10)),
                         .value = some(largest ? bytes.size() : random_bits(random, 16)),
-                        .request_ids = some(sizeof(RequestId) * (largest ? 4096 : random_bits(random, 2)))};
+                        .request_ids = some(sizeof(RequestId) * (largest ? 4096 : random_bits(random, 2))),
+                        .kept_version = {largest ? 1 : random_bits(random, 2), random_bits(random, 1)},
+                        .guard = some(largest ? 0 : random_bits(random, 4))};
     const Buffer frame = codec.encode_frame(record);
     ASSERT_EQ(frame.size(), largest ? largest_frame(bytes.size(), 4096) : frame_bytes(record.stored_size()));
+    const Record logged = RecordCodec::peek_logged(record_in(frame).data());
+    ASSERT_EQ(std::pair(logged.slot, logged.key_tag), std::pair(record.slot, record.key_tag));
     // A slot's length is rounded up, so a reader has some bytes too many.
     const std::string read = std::string(record_in(frame)).append(some(random.below(40)));
     ASSERT_TRUE(fields_of(codec.decode(read, Place::kLog).value_or(Record{})) == fields_of(record)) << i;
   }
 }
 
+TEST(Record, AFrameIsTheSameWhetherOrNotItsDraftFits) {
+  const RecordCodec codec(5, ShardId{3});
+  const Record plain{.version = SlotVersion{1}, .key = "key", .value = "a value"};
+  Record expiring = plain;
+  expiring.expires_at_ms = 7;
+  for (const Record& drafted : {plain, expiring}) {
+    for (const Record& record : {plain, expiring}) {
+      const Buffer draft = RecordCodec::draft_frame(drafted);
+      const Buffer frame = codec.encode_frame(record, draft);
+      EXPECT_EQ(frame.data() == draft.data(), drafted.size() == record.size());
+      EXPECT_EQ(frame.bytes().substr(kFrameMarkBytes),
+                codec.encode_frame(record).bytes().substr(kFrameMarkBytes));
+    }
+  }
+}
+
+TEST(Record, HoldsTwoValuesOfTheLargestSize) {
+  const RecordCodec codec(5, ShardId{3});
+  const std::string value(TESSERA_MAX_VALUE_BYTES, 'v');
+  std::string guard = "g";
+  Record record{.version = SlotVersion{1}, .key = "key", .value = value, .guard = guard};
+  guard.resize(guard.size() + kMaxRecordBytes - record.size(), 'g');
+  record.guard = guard;
+  const Buffer frame = codec.encode_frame(record);
+  EXPECT_TRUE(fields_of(codec.decode(record_in(frame), Place::kLog).value_or(Record{})) == fields_of(record));
+  EXPECT_GE(record.to_slot(0, RecordAddress{0}).length(), kMaxRecordBytes);
+}
+
+TEST(Record, ItsSlotSaysWhetherAWriterMustReadIt) {
+  const RecordCodec codec(5, ShardId{3});
+  const KeyHash hash("key", 5);
+  const RequestId id{.low = 1};
+  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.type = 1},
+                        Record{.kept_version = {1, 2}}, Record{.pending = true, .guard = "g"}}) {
+    const bool plain = record.size() == kRecordHeaderBytes;
+    record.version = SlotVersion{1};
+    record.key_tag = hash.tag();
+    record.key = "key";
+    const Buffer frame = codec.encode_frame(record);
+    const Slot slot = record.to_slot(hash.fingerprint(), RecordAddress{8});
+    EXPECT_EQ(std::pair(slot.annotated(), slot.pending()), std::pair(!plain, record.pending));
+    EXPECT_EQ(RecordCodec::peek_slot(record_in(frame).data(), hash.fingerprint(), RecordAddress{8}), slot);
+    EXPECT_EQ(RecordCodec::starts_plain(record_in(frame), {SlotIndex{0}, slot}, "key", hash), plain);
+  }
+}
+
 class OneRecord : public testing::Test {
  protected:
-  const RecordCodec codec_{5, 3};
-  const Record record_{
-      .slot = 9, .version = 4, .replaced = 3, .expires_at_ms = 77, .key = "key", .value = "value"};
+  const RecordCodec codec_{5, ShardId{3}};
+  const Record record_{.slot = SlotIndex{9},
+                       .version = SlotVersion{4},
+                       .replaced = SlotVersion{3},
+                       .expires_at_ms = 77,
+                       .key = "key",
+                       .value = "value"};
   const Buffer frame_ = codec_.encode_frame(record_);
 };
 
@@ -66,12 +122,24 @@ TEST_F(OneRecord, IsRefusedIfAnyBitIsFlippedOrItIsCutShort) {
 
 TEST_F(OneRecord, PassesOnlyInItsOwnClusterShardAndPlace) {
   std::string bytes(record_in(frame_));
-  EXPECT_FALSE(RecordCodec(77, 3).decode(bytes, Place::kLog));
-  EXPECT_FALSE(RecordCodec(5, 4).decode(bytes, Place::kLog));
+  EXPECT_FALSE(RecordCodec(77, ShardId{3}).decode(bytes, Place::kLog));
+  EXPECT_FALSE(RecordCodec(5, ShardId{4}).decode(bytes, Place::kLog));
   EXPECT_FALSE(codec_.decode(bytes, Place::kStripe));
   RecordCodec::move_to_stripe(bytes.data());
   EXPECT_FALSE(codec_.decode(bytes, Place::kLog));
   EXPECT_TRUE(codec_.decode(bytes, Place::kStripe));
+}
+
+TEST_F(OneRecord, ItsStampCanChangeWithoutTheRestOfItsFrame) {
+  RecordCodec::mark_frame(frame_.writable(), 42, 0);
+  EXPECT_EQ(RecordCodec::stamp_of(frame_.bytes()), 0);
+  RecordCodec::set_stamp(frame_.writable(), 7);
+  EXPECT_EQ(RecordCodec::stamp_of(frame_.bytes()), 7);
+  EXPECT_EQ(RecordCodec::frame_size(frame_.bytes(), 42, 0), frame_.size());
+  EXPECT_TRUE(codec_.decode(record_in(frame_), Place::kLog));
+  // As if the next chunk in this place had sent all but the trailer.
+  RecordCodec::mark_frame_again(frame_.writable(), 43, 0);
+  EXPECT_EQ(RecordCodec::stamp_of(frame_.bytes()), std::nullopt);
 }
 
 TEST_F(OneRecord, ItsFrameParsesOnlyWhereItWasAppended) {

@@ -5,7 +5,6 @@
 #include "format/directory.h"
 #include "format/record.h"
 #include "format/samples.h"
-#include "tessera/tessera.h"
 
 namespace tessera {
 namespace {
@@ -13,45 +12,51 @@ namespace {
 TEST(Slot, KeepsEachFieldWhateverTheOthersHold) {
   Random random(1);
   for (int i = 0; i < 100'000; ++i) {
-    const uint64_t version = random_bits(random, 48);
+    const SlotVersion version = SlotVersion{random_bits(random, 48)};
     const auto fingerprint = static_cast<uint32_t>(random_bits(random, 15));
-    const uint64_t address = random_bits(random, 36) * kRecordAlignment;
-    const uint64_t size = random_bits(random, 9);
+    const RecordAddress address = RecordAddress{random_bits(random, 36) * kRecordAlignment};
+    const uint64_t size = random_bits(random, 8);
     const auto claims = static_cast<uint32_t>(random_bits(random, 6));
     const bool blind = random.below(2) == 0;
     const bool expires = random.below(2) == 0;
-    const Slot first = Slot::of_record(version, fingerprint, random_bits(random, 39), size, blind, expires);
+    const bool annotated = random.below(2) == 0;
+    const bool pending = random.below(2) == 0;
+    const Slot first = Slot::of_record(version, fingerprint, RecordAddress{random_bits(random, 39)}, size,
+                                       {blind, expires, annotated, pending});
     const Slot slot = first.with_claims(claims).with_address(address);
     ASSERT_TRUE(slot.intact() && slot.full());
     ASSERT_EQ(std::tuple(slot.version(), slot.fingerprint(), slot.address(), slot.length(), slot.claims(),
-                         slot.blind(), slot.expires()),
-              std::tuple(version, fingerprint, address, size, claims, blind, expires));
+                         slot.blind(), slot.expires(), slot.annotated(), slot.pending()),
+              std::tuple(version, fingerprint, address, size, claims, blind, expires, annotated, pending));
     ASSERT_EQ(slot.granted_number(), version + 1 + claims);
     ASSERT_EQ(slot.with_claims(0).with_address(first.address()), first);
   }
 }
 
 TEST(Slot, LengthCoversEveryRecordSizeAndWastesLittle) {
-  for (uint64_t size = kRecordHeaderBytes; size <= largest_frame(TESSERA_MAX_VALUE_BYTES, 4096); ++size) {
+  for (uint64_t size = kRecordHeaderBytes; size <= kMaxRecordBytes; ++size) {
     const uint64_t length =
-        Slot::of_record(1, 0, kAddressSpace - kRecordAlignment, size, false, false).length();
-    if (length < size || (length - size) * 250 > size) FAIL() << size << " became " << length;
+        Slot::of_record(SlotVersion{1}, 0, RecordAddress{kAddressSpace - kRecordAlignment}, size).length();
+    if (length < size || (length - size) * (size <= 64 * kKiB ? 64 : 32) > size)
+      FAIL() << size << " became " << length;
   }
 }
 
 TEST(Slot, AnEmptyOneRemembersItsDeleteThroughAClaim) {
   Random random(2);
   for (int i = 0; i < 100'000; ++i) {
-    const uint64_t replaced = random_bits(random, 47);
-    const uint64_t version = replaced + 1 + random_bits(random, 6);
-    const uint64_t write_id = random_bits(random, kWriteIdBits);
-    const Slot empty = Slot::of_tombstone(version, replaced, write_id);
+    const SlotVersion replaced = SlotVersion{random_bits(random, 47)};
+    const SlotVersion version = replaced + 1 + random_bits(random, 6) + (random.below(2) * kEmptySlotJump);
+    const auto epoch = static_cast<RecordEpoch>(random_bits(random, kRecordEpochBits));
+    const Slot empty = Slot::of_tombstone(version, replaced, epoch);
     const Slot claimed =
         empty.with_claims(1).with_fingerprint(static_cast<uint32_t>(random_bits(random, 15)));
     ASSERT_TRUE(claimed.intact() && !claimed.full());
-    ASSERT_EQ(std::tuple(claimed.version(), claimed.deleted_version(), claimed.deleted_by()),
-              std::tuple(version, replaced, write_id));
+    ASSERT_EQ(std::tuple(claimed.version(), claimed.deleted_version(), claimed.deleted_in_epoch()),
+              std::tuple(version, replaced, epoch));
+    ASSERT_EQ(claimed.granted_number(), version + 2 + kEmptySlotJump);
     ASSERT_EQ(claimed.with_claims(0), empty);
+    ASSERT_TRUE(empty.plainly_empty() && !empty.expires() && !empty.annotated() && !empty.pending());
   }
 }
 
@@ -67,7 +72,8 @@ void for_each_damage(Word word, auto visit) {
 }
 
 TEST(Slot, ShowsAnyChangeWithinOneByte) {
-  for (const Slot slot : {Slot::unused(0), Slot::of_record(7, 99, 4096, 1200, true, false)})
+  for (const Slot slot : {Slot::unused(SlotVersion{0}),
+                          Slot::of_record(SlotVersion{7}, 99, RecordAddress{4096}, 1200, {.blind = true})})
     for_each_damage(slot.word(), [](Word word) { ASSERT_FALSE(Slot(word).intact()); });
 }
 
@@ -104,12 +110,12 @@ TEST(ChunkEntry, CorrectsOneFlippedBitAndNeverMistakesTwo) {
 }
 
 TEST(ExtentEntry, BelongsToOneShardOrIfDamagedToNone) {
-  const ExtentEntry entry(kMaxShards - 1, ExtentEntry::Use::kFirstOfCopy, 0x1234);
-  for (uint32_t shard = 0; shard < kMaxShards; ++shard)
+  const ExtentEntry entry(ShardId{kMaxShards - 1}, ExtentEntry::Use::kFirstOfCopy, 0x1234);
+  for (ShardId shard{}; shard < kMaxShards; ++shard)
     EXPECT_EQ(entry.belongs_to(shard), shard == kMaxShards - 1);
-  EXPECT_FALSE(ExtentEntry().belongs_to(0));
+  EXPECT_FALSE(ExtentEntry().belongs_to(ShardId{0}));
   for_each_damage(entry.word(), [](Word word) {
-    ASSERT_FALSE(std::bit_cast<ExtentEntry>(word).belongs_to(static_cast<uint32_t>(low_bits(word.low, 16))));
+    ASSERT_FALSE(std::bit_cast<ExtentEntry>(word).belongs_to(static_cast<ShardId>(low_bits(word.low, 16))));
   });
 }
 

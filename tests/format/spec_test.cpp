@@ -28,25 +28,37 @@ TEST(Geometry, WhatIsPlannedIsValidAndAddressesAllTheMemory) {
   }
 }
 
-TEST(CopyLayout, BucketsStayInTheirLevelAndInOneExtentUpToTheLargestIndex) {
+TEST(Geometry, ALargeGroupGetsFewShardsAndHomesAndLogsForSecondsOfItsWrites) {
+  const Geometry fleet = plan_geometry(8, 1, 40, 4, 229 * kGiB);
+  EXPECT_EQ(fleet.shards, 32U);
+  EXPECT_EQ(fleet.log_bytes, kGiB);
+  EXPECT_EQ(plan_homes(2290 * kGiB, 25), 3U);
+  EXPECT_EQ(plan_homes(2290 * kGiB, 100), 1U);
+  EXPECT_EQ(plan_homes(6 * kGiB, 1), 1U);
+}
+
+TEST(CopyLayout, BucketsStayInTheirAreaAndInOneExtentUpToTheLargestIndex) {
   const Geometry geometry = plan_geometry(8, 1, 40, 4, 200 * kGiB);
   Random random(1);
-  uint64_t level_start = 0;
-  for (uint32_t levels = 1; CopyLayout(geometry, levels).slots() < uint64_t{1} << 32; ++levels) {
-    const CopyLayout layout(geometry, levels);
+  for (uint64_t slots = kMaxIndexSlots; slots >= kBucketSlots;
+       slots = slots / 3 / kBucketSlots * 2 * kBucketSlots) {
+    const CopyLayout layout(geometry, slots);
     Copy copy;
     while (copy.extents.size() < layout.extents()) copy.extents.push_back(3199 - copy.extents.size());
     for (int key = 0; key < 2000; ++key) {
-      for (const uint32_t start : layout.buckets(KeyHash(random_bytes(random, 8), 1), levels - 1)) {
-        ASSERT_TRUE(start >= level_start && start + kBucketSlots <= layout.slots()) << start;
-        const uint64_t first = layout.locate(copy, layout.slot(start));
+      const KeyHash hash(random_bytes(random, 8), 1);
+      for (uint32_t bucket = 0; bucket < kKeyBuckets; ++bucket) {
+        const SlotIndex start = layout.buckets(hash)[bucket];
+        const IndexShape::Area area =
+            bucket < kUsualBuckets ? layout.index().main() : layout.index().overflow();
+        ASSERT_TRUE(area.holds(start / kBucketSlots) && start + kBucketSlots <= layout.slots()) << start;
+        const uint64_t first = layout.locate(copy, layout.slot(SlotIndex{start}));
         ASSERT_EQ(first / geometry.extent_bytes, 3199 - (layout.slot(start) / geometry.extent_bytes));
         ASSERT_EQ(layout.locate(copy, layout.slot(start + kBucketSlots - 1)), first + (7 * kWordBytes));
+        ASSERT_EQ(layout.index().slot_at(hash.tag(), layout.place_of(hash, start + 3)), start + 3);
       }
     }
-    level_start = layout.slots();
   }
-  EXPECT_GT(level_start, uint64_t{1} << 31);
 }
 
 std::map<uint32_t, int> shards_by_group(const Spec& spec) {

@@ -11,7 +11,7 @@ constexpr uint64_t kNonce = 42;
 
 // Gives the record at the start of `bytes` the checksum that it should have. See docs/formats.md.
 void forge_checksum(MutableBytes bytes, uint64_t seed) {
-  const uint64_t size = low_bits(load<uint64_t>(&bytes[16]) >> 32, 23);
+  const uint64_t size = RecordCodec::peek_size(bytes.data());
   if (size < sizeof(uint64_t) || size > bytes.size()) return;
   store(bytes.data(), mix(checksum(bytes_in(bytes).substr(8, size - 8)) ^ mix(seed)));
 }
@@ -19,9 +19,14 @@ void forge_checksum(MutableBytes bytes, uint64_t seed) {
 void read_record(const RecordCodec& codec, Bytes bytes) {
   const auto record = codec.decode(bytes, RecordCodec::Place::kLog);
   if (!record) return;
+  if (record->size() > kMaxRecordBytes) return;
   const Buffer again = codec.encode_frame(*record);
-  TESSERA_CHECK(again.bytes().substr(kFrameMarkBytes, record->size()) == bytes.substr(0, record->size()),
-                "a record is not what its fields encode to");
+  // The forged header may have a wrong check, or bits that are unused.
+  TESSERA_CHECK(
+      record->size() == RecordCodec::peek_size(bytes.data()) &&
+          again.bytes().substr(kFrameHeadBytes + kRecordHeaderBytes, record->size() - kRecordHeaderBytes) ==
+              bytes.substr(kRecordHeaderBytes, record->size() - kRecordHeaderBytes),
+      "a record is not what its fields encode to");
 }
 
 void examine(const RecordCodec& codec, std::vector<char> chunk) {
@@ -38,14 +43,14 @@ void examine(const RecordCodec& codec, std::vector<char> chunk) {
 
 void fuzz(std::vector<char> chunk) {
   constexpr uint64_t kSeed = 7;
-  const RecordCodec codec(kSeed, 0);
+  const RecordCodec codec(kSeed, ShardId{0});
   read_record(codec, bytes_in(chunk));
   const std::vector<char> input = chunk;
   for (uint64_t offset = 0; offset + frame_bytes(kRecordHeaderBytes) <= chunk.size();) {
     MutableBytes frame = MutableBytes(chunk).subspan(offset);
-    const uint64_t claimed = frame_bytes(RecordCodec::peek_size(&frame[kFrameMarkBytes]));
+    const uint64_t claimed = frame_bytes(RecordCodec::peek_size(&frame[kFrameHeadBytes]));
     frame = frame.first(std::clamp(claimed, frame_bytes(kRecordHeaderBytes), frame.size()));
-    forge_checksum(frame.subspan(kFrameMarkBytes), kSeed);
+    forge_checksum(frame.subspan(kFrameHeadBytes), kSeed);
     RecordCodec::mark_frame(frame, kNonce, offset);
     const auto size = RecordCodec::frame_size(bytes_in(chunk), kNonce, offset);
     if (!size) break;

@@ -1,82 +1,20 @@
 // The `tessera gateway` program on a real cluster, with unmodified clients.
-#include <gmock/gmock.h>
 #include <hiredis/hiredis.h>
-#include <httplib.h>
 #include <sys/un.h>
 
 #include <csignal>
 #include <future>
-#include <regex>
 
 #include "base/bytes.h"
-#include "gateway/raw_client.h"
-#include "support/local_cluster.h"
+#include "gateway/on_cluster.h"
 
 namespace tessera::gateway {
 namespace {
 
 using namespace std::chrono_literals;
-using support::Arguments;
-using support::Process;
-using support::Ran;
 using testing::AnyOf;
 using testing::HasSubstr;
 using testing::StartsWith;
-
-constexpr const char* kPassword = "open-sesame-open-barley";
-
-Arguments operator+(Arguments first, const Arguments& second) {
-  first.insert(first.end(), second.begin(), second.end());
-  return first;
-}
-
-void wait_until_it_says(const Process& process, const std::string& text) {
-  const auto said = [&] { return process.out().find(text) != std::string::npos; };
-  if (!support::eventually([&] { return said() || !process.running(); }) || !said()) {
-    throw std::runtime_error("expected '" + text + "', and got: " + process.out() + process.err());
-  }
-}
-
-class GatewayOnCluster : public testing::Test {
- protected:
-  GatewayOnCluster() { wait_until_it_says(gateway, "listening on"); }
-
-  Arguments gateway_command() const {
-    support::write_file(cluster.dir() / "password", std::string(kPassword) + "\n");
-    return cluster.command({"gateway", "--port", "0", "--metrics", "127.0.0.1:0", "--threads", "2",
-                            "--password-file", cluster.dir() / "password"});
-  }
-
-  std::string port(const std::string& of = "listening") const {
-    const std::string out = gateway.out();
-    std::smatch found;
-    std::regex_search(out, found, std::regex(of + " on 127.0.0.1:([0-9]+)"));
-    return found[1];
-  }
-
-  Arguments tool(const std::string& name) const {
-    return {name, "-h", "127.0.0.1", "-p", port(), "-a", kPassword};
-  }
-  Ran cli(const Arguments& words, const std::string& input = "") const {
-    return support::run(tool("redis-cli") + words, input);
-  }
-
-  RawClient connect() const {
-    RawClient redis(std::stoi(port()));
-    redis.call({"AUTH", kPassword});
-    return redis;
-  }
-
-  httplib::Response http(const std::string& path) const {
-    const httplib::Result result = httplib::Client("127.0.0.1", std::stoi(port("metrics"))).Get(path);
-    return result ? *result : httplib::Response();
-  }
-
-  std::string home() const { return cluster.node_at(cluster.status()["shards"][0]["home"]); }
-
-  support::LocalCluster cluster;
-  Process gateway{gateway_command()};
-};
 
 TEST_F(GatewayOnCluster, SharesItsKeysWithOtherClients) {
   const std::string value("a\0\r\n\xff", 5);
@@ -199,7 +137,7 @@ long long count_with_hiredis(const std::string& port, const std::filesystem::pat
   while (!std::filesystem::exists(stop_file)) {
     const auto reply = call("INCR %s", "c:counter");
     if (reply->type == REDIS_REPLY_ERROR) {
-      EXPECT_THAT(reply->str, AnyOf(StartsWith("TRYAGAIN"), StartsWith("UNKNOWN")));
+      EXPECT_THAT(reply->str, AnyOf(StartsWith("UNAVAILABLE"), StartsWith("UNKNOWN")));
       unknown += Bytes(reply->str).starts_with("UNKNOWN") ? 1 : 0;
       continue;
     }
@@ -211,12 +149,7 @@ long long count_with_hiredis(const std::string& port, const std::filesystem::pat
 }
 
 TEST_F(GatewayOnCluster, ClientsGetRightAnswersWhileAHomeIsKilled) {
-  const std::filesystem::path scripts = cluster.dir() / "clients";
-  std::filesystem::copy(TESSERA_CLIENTS_DIR, scripts);
-  const Ran installed =
-      support::run({"npm", "ci", "--prefix", scripts, "--prefer-offline", "--ignore-scripts", "--no-audit"});
-  ASSERT_EQ(installed.code, 0) << installed;
-
+  const std::filesystem::path scripts = install_clients();
   const std::filesystem::path stop_file = cluster.dir() / "stop";
   const Arguments arguments = {port(), kPassword, stop_file};
   Process python(Arguments{"/usr/bin/python3", scripts / "counter.py"} +
@@ -250,6 +183,123 @@ TEST_F(GatewayOnCluster, ClientsGetRightAnswersWhileAHomeIsKilled) {
   EXPECT_GT(expected, 0);
 }
 
+// TESSERA_TEST_PYTHON names an interpreter with other versions of the libraries than Debian's.
+TEST_F(GatewayOnCluster, LibrariesWorkUnmodifiedWhileAHomeIsKilled) {
+  const std::filesystem::path scripts = install_clients();
+  const std::filesystem::path stop_file = cluster.dir() / "stop";
+  const Arguments arguments = {port(), kPassword, stop_file};
+  const char* chosen = std::getenv("TESSERA_TEST_PYTHON");
+  Process python(Arguments{chosen != nullptr ? chosen : "/usr/bin/python3", scripts / "libraries.py"} +
+                 arguments);
+  Process node(Arguments{"node", scripts / "libraries.js"} + arguments);
+  Process php(Arguments{"php", scripts / "sessions.php"} + arguments);
+  EXPECT_NO_THROW({
+    for (const Process* client : {&python, &node, &php}) wait_until_it_says(*client, "running");
+    cluster.kill(home());
+    cluster.wait_until_whole();
+  });
+  support::write_file(stop_file, "");
+  for (Process* client : {&python, &node, &php}) {
+    const Ran ran = client->wait();
+    EXPECT_EQ(ran.code, 0) << ran;
+  }
+}
+
+size_t peak_mib_of(const Process& process) {
+  const std::string status = support::read_file("/proc/" + std::to_string(process.pid()) + "/status");
+  const size_t peak_mib = std::stoul(status.substr(status.find("VmHWM:") + 6)) / kKiB;
+  std::cout << "The peak was " << peak_mib << " MiB.\n";
+  return peak_mib;
+}
+
+TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+    GTEST_SKIP() << "it adds memory of its own";
+  constexpr size_t kLimitMib = 256;
+  const Process bounded(gateway_command() + Arguments{"--buffer-memory", std::to_string(kLimitMib) + "MiB"});
+  wait_until_it_says(bounded, "listening on");
+  const std::string value(4 * kMiB, 'v');
+  for (int i = 0; i < 16; ++i)
+    ASSERT_EQ(connect().call({"SET", "big:" + std::to_string(i), value}), "+OK\r\n");
+
+  std::vector<RawClient> readers;
+  for (int i = 0; i < 8; ++i) {
+    RawClient& reader = readers.emplace_back(std::stoi(port_of(bounded, "listening")));
+    reader.call({"AUTH", kPassword});
+    for (int j = 0; j < 20; ++j) reader("GET small");
+  }
+  std::string reads;
+  for (int i = 0; i < 100; ++i) reads += "GET big:" + std::to_string(i % 16) + "\r\n";
+  for (const RawClient& reader : readers) reader.send(reads);
+  int values = 0;
+  for (RawClient& reader : readers) {
+    for (int i = 0; i < 100; ++i) {
+      const std::string reply = reader.reply();
+      values += reply.starts_with('$') ? 1 : 0;
+      ASSERT_TRUE(reply.starts_with("-UNAVAILABLE") || reply == bulk(value)) << reply.substr(0, 100);
+    }
+  }
+  EXPECT_GT(values, 0);
+  EXPECT_LT(peak_mib_of(bounded), kLimitMib);
+}
+
+TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenSmallCommandsAskForMuch) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+    GTEST_SKIP() << "it adds memory of its own";
+  constexpr size_t kLimitMib = 256;
+  RawClient loader = connect();
+  std::vector<std::string> mget = {"MGET"};
+  std::string keys;
+  for (int i = 0; i < 12; ++i) {
+    ASSERT_EQ(loader.call({"SET", mget.emplace_back("big:" + std::to_string(i)), std::string(kMiB, 'v')}),
+              "+OK\r\n");
+  }
+  for (int i = 0; i < 10'000; ++i) keys += encode({"SET", std::to_string(i) + std::string(1000, 'k'), ""});
+  loader.send(keys);
+  for (int i = 0; i < 10'000; ++i) ASSERT_EQ(loader.reply(), "+OK\r\n");
+
+  const std::string script = "local t = {}; for i = 1, 20 do t[i] = string.rep('x', 1e6) .. i end; return t";
+  for (const std::string& command : {encode({"KEYS", "*"}), encode(mget), encode({"EVAL", script, "0"})}) {
+    const Process bounded(gateway_command() +
+                          Arguments{"--buffer-memory", std::to_string(kLimitMib) + "MiB"});
+    wait_until_it_says(bounded, "listening on");
+    std::vector<RawClient> readers;
+    for (int i = 0; i < 30; ++i)
+      readers.emplace_back(std::stoi(port_of(bounded, "listening"))).call({"AUTH", kPassword});
+    for (const RawClient& reader : readers) reader.send(command);
+    for (RawClient& reader : readers) {
+      const std::string reply = reader.reply();
+      ASSERT_TRUE(reply.starts_with("-UNAVAILABLE") || reply.size() > 10'000'000) << reply.substr(0, 100);
+    }
+    EXPECT_LT(peak_mib_of(bounded), kLimitMib) << command;
+    EXPECT_TRUE(
+        support::eventually([&] { return readers[0].send(command), readers[0].reply().starts_with('*'); }));
+  }
+}
+
+TEST_F(GatewayOnCluster, WithACertificateItSpeaksOnlyTls) {
+  const std::string certificate = cluster.dir() / "certificate.pem";
+  const std::string key = cluster.dir() / "key.pem";
+  const Ran made = support::run({"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj",
+                                 "/CN=localhost", "-keyout", key, "-out", certificate});
+  ASSERT_EQ(made.code, 0) << made;
+  const Process secure(gateway_command() + Arguments{"--tls-cert-file", certificate, "--tls-key-file", key});
+  wait_until_it_says(secure, "listening on");
+  const Arguments plain = {"redis-cli", "-p", port_of(secure, "listening"), "-a", kPassword};
+  const Arguments encrypted = plain + Arguments{"--tls", "--cacert", certificate};
+
+  const std::string value(4 * kMiB, 'v');
+  EXPECT_EQ(support::run(encrypted + Arguments{"-x", "set", "k"}, value).out, "OK\n");
+  EXPECT_TRUE(support::run(encrypted + Arguments{"get", "k"}).out == value + "\n");
+  EXPECT_NE(support::run(plain + Arguments{"del", "k"}).code, 0);
+  EXPECT_EQ(cli({"exists", "k"}).out, "1\n");
+
+  for (const Arguments& flags : {Arguments{"--tls-cert-file", certificate}, Arguments{"--tls-key-file", key},
+                                 Arguments{"--tls-cert-file", certificate, "--tls-key-file", certificate}}) {
+    EXPECT_EQ(support::run(gateway_command() + flags).code, 2);
+  }
+}
+
 TEST_F(GatewayOnCluster, AnswersAndReportsAnOutageThatOutlastsItsTimeout) {
   RawClient redis = connect();
   ASSERT_EQ(redis("INCR n"), ":1\r\n");
@@ -258,7 +308,7 @@ TEST_F(GatewayOnCluster, AnswersAndReportsAnOutageThatOutlastsItsTimeout) {
   for (int i = 0; i < 6; ++i) cluster.stop("memd-" + std::to_string(i));
   const auto started = std::chrono::steady_clock::now();
   redis.send("GET n\r\nINCR n\r\nGET n\r\nINCR n\r\nGET n\r\nINCR n\r\nGET n\r\n");
-  for (int i = 0; i < 7; ++i) EXPECT_THAT(redis.reply(), StartsWith("-TRYAGAIN"));
+  for (int i = 0; i < 7; ++i) EXPECT_THAT(redis.reply(), StartsWith("-UNAVAILABLE"));
   EXPECT_LT(std::chrono::steady_clock::now() - started, 5s) << "clients send a command again after this";
   EXPECT_TRUE(support::eventually([&] { return http("/health").status == 503; }));
   EXPECT_THAT(http("/metrics").body, HasSubstr("\ntessera_gateway_unavailable_total 7\n"));

@@ -67,11 +67,23 @@ TEST_F(Commands, ExpireHonoursItsConditions) {
   EXPECT_EQ(redis("PTTL k"), integer(-2));
 }
 
+TEST_F(Commands, ExpiryGoesByTheClustersClock) {
+  const int64_t in_an_hour = tessera_time_ms(nullptr) / 1000 + 3600;
+  const auto number = [&](const std::string& line) { return std::stoll(redis(line).substr(1)); };
+  for (const std::string& line :
+       std::vector<std::string>{"SET k v EX 3600", "SET k v GET EX 3600", "EXPIRE k 3600",
+                                "EXPIREAT k " + std::to_string(in_an_hour)}) {
+    redis(line);
+    EXPECT_LT(std::abs(number("EXPIRETIME k") - in_an_hour), 100) << line;
+    EXPECT_LT(std::abs(number("TTL k") - 3600), 100) << line;
+  }
+}
+
 TEST_F(Commands, ARefusedEditChangesNothing) {
   redis("SET k 9223372036854775807");
   for (const std::string edit :
        {"INCR k", "DECRBY k -9223372036854775808", "INCRBYFLOAT k inf", "SETRANGE k 4194304 x",
-        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j 2", "LPUSH k x"}) {
+        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "LPUSH k x"}) {
     EXPECT_THAT(redis(edit), is_error("ERR")) << edit;
   }
   EXPECT_EQ(redis("GETRANGE k -3 99"), bulk("807"));
@@ -111,7 +123,7 @@ TEST_F(Commands, HelloSwitchesTheProtocol) {
 
 TEST_F(Commands, WhatClientsProbeForLeavesTheConnectionOpen) {
   for (const std::string probe : {"CLIENT MAINT_NOTIFICATIONS ON", "SENTINEL MASTERS", "CLUSTER NODES",
-                                  "SUBSCRIBE c", "SELECT 1", "CONFIG SET save 1", "GET"}) {
+                                  "SUBSCRIBE c", "CONFIG SET save 1", "GET"}) {
     EXPECT_THAT(redis(probe), is_error("ERR")) << probe;
   }
   EXPECT_THAT(redis("INFO"),
@@ -164,23 +176,86 @@ TEST_F(Commands, WatchOfAnAbsentKeyEndsOnceTheConnectionHasMetTheKey) {
     EXPECT_EQ(exec_after(line, false), "*1\r\n:0\r\n") << line;
 }
 
+TEST_F(Commands, ATransactionTakesSeveralKeysAndAnyWatchedOneStopsIt) {
+  const auto trade_after = [&](const std::string& interference) {
+    for (const std::string line : {"WATCH a none", "WATCH c"}) EXPECT_EQ(redis(line), kOk);
+    gateway.connect()(interference);
+    for (const std::string line : {"MULTI", "DECR a", "INCR b"}) redis(line);
+    return redis("EXEC");
+  };
+  EXPECT_EQ(redis("MSETNX a 5 c 0"), integer(1));
+  EXPECT_EQ(redis("MSETNX b 5 c 0"), integer(0));
+  for (const std::string line : {"SET a 5", "DEL c", "SET none 1"})
+    EXPECT_EQ(trade_after(line), "*-1\r\n") << line;
+  EXPECT_EQ(trade_after("SET b 10"), "*2\r\n:4\r\n:11\r\n");
+}
+
+TEST_F(Commands, AsManyKeysAsATransactionTakesAreOneStepAndMoreAreRefused) {
+  std::vector<std::string> keys;
+  std::vector<std::string> pairs;
+  std::vector<std::string> values;
+  for (int i = 0; i < TESSERA_MAX_TRANSACTION_KEYS; ++i) {
+    pairs.push_back(keys.emplace_back("k" + std::to_string(i)));
+    pairs.push_back(values.emplace_back(std::to_string(-i)));
+  }
+  const auto call = [&](const std::string& name, std::vector<std::string> words,
+                        const std::vector<std::string>& more = {}) {
+    words.insert(words.begin(), name);
+    words.insert(words.end(), more.begin(), more.end());
+    return redis.call(words);
+  };
+  for (const std::string name : {"MSET", "MSETNX"})
+    EXPECT_THAT(call(name, pairs, {"extra", "1"}), is_error("ERR one atomic step"));
+  redis("MULTI");
+  call("MSET", pairs, {"extra", "1"});
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
+  EXPECT_THAT(call("MSET", {pairs.begin() + 2, pairs.end()}, {"full:a", "1"}), is_error("OOM"));
+  EXPECT_EQ(call("EXISTS", keys), integer(0));
+  EXPECT_EQ(call("MSET", pairs), kOk);
+  for (const std::string name : {"MGET", "DEL", "EXISTS"})
+    EXPECT_THAT(call(name, keys, {"extra"}), is_error("ERR one atomic step"));
+  EXPECT_EQ(call("MGET", keys), encode(values));
+  EXPECT_EQ(call("DEL", keys), integer(TESSERA_MAX_TRANSACTION_KEYS));
+}
+
 TEST_F(Commands, ATransactionThatCannotKeepItsMeaningDoesNotRun) {
   using Script = std::vector<std::string>;
   for (const Script& script :
-       {Script{"MULTI", "SET k 1", "SET j 1"}, Script{"WATCH ''", "MULTI", "SET k 1"},
-        Script{"WATCH k", "WATCH j", "MULTI", "SET k 1"}, Script{"WATCH k j", "MULTI", "SET k 1"},
-        Script{"MULTI", "SET k 1", "DEL k j"}, Script{"MULTI", "SET k 1", "FLUSHALL"},
-        Script{"MULTI", "SET k 1", "NONSENSE"}}) {
+       {Script{"WATCH " + std::string(1025, 'k'), "MULTI", "SET k 1"}, Script{"MULTI", "SET k 1", "MULTI"},
+        Script{"MULTI", "SET k 1", "FLUSHALL"}, Script{"MULTI", "SET k 1", "NONSENSE"}}) {
     for (const std::string& line : script) EXPECT_THAT(redis(line), AnyOf(kOk, kQueued, is_error("ERR")));
     EXPECT_THAT(redis("EXEC"), is_error("EXECABORT")) << testing::PrintToString(script);
     EXPECT_EQ(redis("EXISTS k j"), integer(0));
   }
 }
 
-TEST_F(Commands, AFailedWatchDoesNotHauntAPooledConnection) {
-  EXPECT_THAT(redis("WATCH a b"), is_error("ERR"));
+TEST_F(Commands, AFailedWatchStopsTheNextExecWhateverIsWatchedAfterIt) {
+  EXPECT_THAT(redis("WATCH full:a"), is_error("OOM"));
+  for (const std::string line : {"WATCH c", "MULTI", "INCR c"}) redis(line);
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
   for (const std::string line : {"WATCH c", "MULTI", "INCR c"}) redis(line);
   EXPECT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
+}
+
+TEST_F(Commands, AClientOfAnotherDatabaseTouchesNoKey) {
+  using Script = std::vector<std::string>;
+  redis("SET k sword");
+  for (const Script& script : {Script{"SELECT 1"}, Script{"SELECT x"}, Script{"MULTI", "SELECT 1", "EXEC"}}) {
+    for (const std::string& line : script) redis(line);
+    for (const std::string line : {"GET k", "DEL k", "FLUSHDB", "FLUSHALL", "KEYS *", "SCAN 0", "DBSIZE"}) {
+      EXPECT_THAT(redis(line), is_error("ERR")) << line;
+    }
+    EXPECT_EQ(redis("SELECT 0"), kOk);
+    EXPECT_EQ(redis("GET k"), bulk("sword"));
+  }
+}
+
+TEST_F(Commands, GetexTakesARepeatedOption) {
+  redis("SET k v");
+  EXPECT_EQ(redis("GETEX k EXAT 1 EXAT 99999999999"), bulk("v"));
+  EXPECT_EQ(redis("EXPIRETIME k"), integer(99999999999));
+  EXPECT_THAT(redis("GETEX k EX 1 PERSIST"), is_error("ERR syntax"));
+  EXPECT_EQ(redis("GETEX k PERSIST PERSIST"), bulk("v"));
 }
 
 }  // namespace

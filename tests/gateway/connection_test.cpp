@@ -1,4 +1,6 @@
 // Order, outcomes, limits and passwords.
+#include <sys/fsuid.h>
+
 #include "base/random.h"
 #include "gateway/in_process.h"
 #include "support/process.h"
@@ -126,25 +128,42 @@ TEST(Order, ReadsOverlap) {
   EXPECT_LT(Clock::now() - started, 100 * 100ms);
 }
 
-TEST(Outcomes, TryagainMeansThatNothingChanged) {
+TEST(Outcomes, UnavailableMeansThatNothingChanged) {
   const InProcess gateway({.timeout_ms = 50});
   RawClient redis = gateway.connect();
   for (const std::string line : {"GET down:a", "INCR down:a", "MGET k down:a", "MSET down:a 1 down:b 2",
-                                 "DEL none down:a", "KEYS down:*"}) {
-    EXPECT_THAT(redis(line), is_error("TRYAGAIN")) << line;
+                                 "DEL none down:a", "KEYS down:*", "MSET k 1 down:a 2"}) {
+    EXPECT_THAT(redis(line), is_error("UNAVAILABLE")) << line;
   }
-  for (const std::string line : {"INCR doubt:a", "MSET k 1 down:a 2", "DEL down:a k",
-                                 "MSET doubt:a 1 down:a 1", "MSET k 1 full:a 1"}) {
+  for (const std::string line : {"INCR doubt:a", "MSET doubt:b 1 j 1"}) {
     EXPECT_THAT(redis(line), is_error("UNKNOWN")) << line;
   }
-  EXPECT_THAT(redis("SET full:a 1"), is_error("OOM"));
+  for (const std::string line : {"SET full:a 1", "MSET k 1 full:a 1"})
+    EXPECT_THAT(redis(line), is_error("OOM")) << line;
+  EXPECT_EQ(redis("EXISTS k"), integer(0));
   for (const std::string line : {"MULTI", "INCR doubt:a"}) redis(line);
   EXPECT_THAT(redis("EXEC"), is_error("UNKNOWN"));
   for (const std::string line : {"WATCH down:a", "MULTI", "SET k 2"}) redis(line);
   EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
   EXPECT_EQ(gateway.metric("unknown_total"), 3);
-  EXPECT_THAT(redis("WATCH doubt:absent"), is_error("TRYAGAIN"));
+  EXPECT_THAT(redis("WATCH doubt:absent"), is_error("UNAVAILABLE"));
   EXPECT_THAT(redis("WATCH full:absent"), is_error("OOM"));
+}
+
+TEST(Outcomes, EachCommandOfARunHasItsOwn) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis.send("SET a 1\r\nSET full:b 1\r\nHSET a f 1\r\nINCR a\r\nGET a\r\n");
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_THAT(redis.reply(), is_error("OOM"));
+  EXPECT_THAT(redis.reply(), is_error("WRONGTYPE"));
+  EXPECT_EQ(redis.reply(), integer(2));
+  EXPECT_EQ(redis.reply(), bulk("2"));
+
+  RawClient fresh = gateway.connect();
+  fresh.send("INCR doubt:a\r\nGET doubt:a\r\nINCR doubt:a\r\n");
+  for (const std::string code : {"UNKNOWN", "UNAVAILABLE", "UNKNOWN"})
+    EXPECT_THAT(fresh.reply(), is_error(code));
 }
 
 TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachCommand) {
@@ -152,9 +171,74 @@ TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachCommand) {
   RawClient redis = gateway.connect();
   const Clock::time_point started = Clock::now();
   redis.send(repeat("INCR down:a\r\nGET down:a\r\n", 50) + "INCR k\r\n");
-  for (int i = 0; i < 101; ++i) ASSERT_THAT(redis.reply(), is_error("TRYAGAIN"));
+  for (int i = 0; i < 101; ++i) ASSERT_THAT(redis.reply(), is_error("UNAVAILABLE"));
   EXPECT_LT(Clock::now() - started, 10 * 500ms);
   EXPECT_EQ(redis("INCR k"), integer(1));
+}
+
+TEST_P(EitherOrder, TheBacklogBehindATimeoutIsRefused) {
+  const InProcess failing({.timeout_ms = 100, .unordered = GetParam()});
+  RawClient redis = failing.connect();
+  // The last command is cut in two, and its end arrives well after the first has failed.
+  redis.send("GET down:a\r\n" + repeat(encode({"SET", "pad", std::string(1200, 'x')}), 5000) +
+             "MULTI\r\nINCR k");
+  std::this_thread::sleep_for(300ms);
+  redis.send("\r\nEXEC\r\nINCR k\r\n");
+  EXPECT_THAT(redis.reply(), is_error("UNAVAILABLE"));
+  for (int i = 0; i < 5004; ++i) redis.reply();
+  if (!GetParam()) EXPECT_EQ(redis("EXISTS pad"), integer(0));
+  EXPECT_EQ(redis("INCR k"), integer(1));
+}
+
+TEST_P(EitherOrder, APipelineThatPausesAtAFailureGetsNoCodeOnWhichClientsSendItAgain) {
+  const InProcess failing({.timeout_ms = 50, .unordered = GetParam()});
+  RawClient redis = failing.connect();
+  redis.send("GET down:a\r\n");
+  ASSERT_TRUE(support::eventually([&] { return failing.metric("unavailable_total") == 1; }));
+  std::this_thread::sleep_for(100ms);
+  redis.send("INCR k\r\n");
+  EXPECT_THAT(redis.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(redis.reply(), integer(1));
+}
+
+// Sends the commands, and then one that takes the whole timeout. It leaves without waiting for that one's
+// reply.
+void time_out(const InProcess& gateway, const std::string& commands) {
+  const double before = gateway.metric("commands_total");
+  const double connections = gateway.metric("connections");
+  {
+    const RawClient redis = gateway.connect();
+    redis.send(commands + "GET down:a\r\n");
+    const auto count = static_cast<double>(std::ranges::count(commands, '\n') + 1);
+    ASSERT_TRUE(support::eventually([&] { return gateway.metric("commands_total") == before + count; }));
+    std::this_thread::sleep_for(1s);
+  }
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == connections; }));
+}
+
+TEST_P(EitherOrder, WritesThatAClientSendsAgainAfterItsOwnTimeoutApplyOnce) {
+  const InProcess slow({.timeout_ms = 2000, .unordered = GetParam()});
+  const std::string commands = "SET a 5\r\nINCR a\r\nMULTI\r\nINCR b\r\nEXEC\r\n";
+  time_out(slow, commands);
+  time_out(slow, commands);
+  RawClient redis = slow.connect();
+  redis.send(commands + "INCR c\r\n");
+  for (const std::string start : {"-UNKNOWN", "-UNKNOWN", "+OK", "+QUEUED", "-UNKNOWN", ":1"})
+    EXPECT_THAT(redis.reply(), testing::StartsWith(start));
+  EXPECT_EQ(redis("MGET a b"), encode({"6", "1"}));
+  EXPECT_EQ(redis("SET a 5"), kOk);
+  EXPECT_EQ(redis("INCR a"), integer(6));
+}
+
+TEST(Outcomes, WritesThatAreSafeToRepeatAndWritesOfClientsThatNeverWaitAreNotTakenForResends) {
+  const InProcess gateway({.timeout_ms = 2000});
+  time_out(gateway, "SET a 5\r\n");
+  EXPECT_EQ(gateway.connect()("SET a 5"), kOk);
+  for (int i = 1; i <= 3; ++i) {
+    RawClient redis = gateway.connect();
+    redis.send_and_close_own_side("INCR slow:n\r\n");
+    EXPECT_EQ(redis.reply(), integer(i));
+  }
 }
 
 TEST(Outcomes, AConnectionThatFindsTheClientBusyGoesBeforeThoseThatKeepItSo) {
@@ -188,11 +272,35 @@ TEST(Outcomes, StoppingAnswersWhatIsInFlight) {
 TEST(Connections, AClientThatClosesItsSideStillGetsItsReplies) {
   const InProcess gateway;
   RawClient redis = gateway.connect();
-  redis.send("SET slow:a 1\r\nGET slow:a\r\n*2\r\n$3\r\nDEL\r\n$6\r\nslow");
-  redis.close_own_side();
+  redis.send_and_close_own_side("SET slow:a 1\r\nGET slow:a\r\n*2\r\n$3\r\nDEL\r\n$6\r\nslow");
   EXPECT_EQ(redis.reply(), kOk);
   EXPECT_EQ(redis.reply(), bulk("1"));
   EXPECT_EQ(redis.reply(), "");
+}
+
+TEST(Connections, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
+  const InProcess gateway({.timeout_ms = 150});
+  RawClient redis = gateway.connect();
+  for (int i = 0; i < 10; ++i) redis("SET slow:" + std::to_string(i) + " v");
+  redis.send_and_close_own_side("FLUSHALL\r\nDBSIZE\r\n");
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), integer(0));
+}
+
+TEST(Connections, WithoutAPasswordAnotherUserIsNotServed) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  const InProcess gateway;
+  const auto connect_as_nobody = [&] {
+    ::setfsuid(65534);  // It decides whose a new socket is, for this thread alone.
+    RawClient stranger = gateway.connect();
+    ::setfsuid(0);
+    return stranger;
+  };
+  EXPECT_THAT(connect_as_nobody().reply(), is_error("DENIED"));
+  // These have closed their sockets by the time that the gateway asks whose they are.
+  for (int i = 0; i < 200; ++i) connect_as_nobody().send("SET k 1\r\n");
+  EXPECT_EQ(gateway.connect()("GET k"), kNull);
+  EXPECT_EQ(gateway.metric("rejected_total"), 201);
 }
 
 TEST(Connections, ClientsThatVanishLeaveNothingBehind) {
@@ -253,11 +361,70 @@ TEST(Limits, AClientMaySendAWholePipelineBeforeItReads) {
   for (int i = 0; i < 500; ++i) ASSERT_TRUE(redis.reply() == bulk(word));
 }
 
+TEST(Limits, ALongPipelineIsReadWhileItsFirstCommandWaits) {
+  const InProcess gateway({.timeout_ms = 60'000});
+  const RawClient redis = gateway.connect();
+  // Far more than the kernel buffers. The slow commands would take 25 s.
+  redis.send(repeat("PING\r\nINCR slow:a\r\n", 250) + repeat(encode({"ECHO", std::string(kMiB, 'x')}), 64));
+  EXPECT_LT(gateway.metric("commands_total"), 500);
+}
+
+TEST(Limits, APipelineThatOutgrowsTheMemoryIsAppliedUpToSomePointAndRefusedAfterIt) {
+  const InProcess gateway({.buffer_bytes = 16 * kMiB, .timeout_ms = 200});
+  RawClient redis = gateway.connect();
+  constexpr int kPairs = 1000;
+  const std::string word(100'000, 'w');
+  redis.send(repeat("INCR n\r\n" + encode({"ECHO", word}), kPairs));
+  int applied = 0;
+  for (int i = 0; i < kPairs; ++i) {
+    const std::string reply = redis.reply();
+    if (reply == integer(i + 1)) {
+      ASSERT_EQ(applied++, i);
+    } else {
+      ASSERT_THAT(reply, is_error("UNAVAILABLE"));
+    }
+    redis.reply();
+  }
+  EXPECT_LT(applied, kPairs);
+  EXPECT_EQ(redis("INCR n"), integer(applied + 1));
+}
+
+TEST(Limits, ManyConnectionsTogetherStayWithinTheLimit) {
+  constexpr size_t kLimit = 64 * kMiB;
+  const InProcess gateway({.buffer_bytes = kLimit});
+  const std::string value(4 * kMiB, 'v');
+  gateway.connect().call({"SET", "k", value});
+  std::vector<RawClient> readers;
+  for (int i = 0; i < 100; ++i) readers.emplace_back(gateway.connect()).send(repeat("GET k\r\n", 8));
+  int values = 0;
+  for (RawClient& reader : readers) {
+    for (int i = 0; i < 8; ++i) {
+      const std::string reply = reader.reply();
+      values += reply.starts_with('$') ? 1 : 0;
+      ASSERT_TRUE(reply.starts_with("-UNAVAILABLE") || reply == bulk(value));
+      ASSERT_LT(gateway.metric("buffer_bytes"), kLimit);
+    }
+  }
+  EXPECT_GT(values, 0);
+}
+
 TEST(Limits, WithoutMemoryLargeCommandsAreRefusedAndSmallOnesRun) {
   const InProcess gateway({.buffer_bytes = kMiB});
   RawClient redis = gateway.connect();
-  EXPECT_THAT(redis.call({"SET", "k", std::string(4 * kMiB, 'v')}), is_error("TRYAGAIN"));
+  EXPECT_THAT(redis.call({"SET", "k", std::string(4 * kMiB, 'v')}), is_error("UNAVAILABLE"));
   EXPECT_EQ(redis("SETNX k small"), integer(1));
+}
+
+TEST(Limits, WithoutMemoryALargeTransactionIsDropped) {
+  const InProcess gateway({.buffer_bytes = kMiB});
+  RawClient redis = gateway.connect();
+  redis("MULTI");
+  std::string reply;
+  for (int i = 0; i < 400 && !reply.starts_with('-'); ++i)
+    reply = redis.call({"SET", "k", std::string(10'000, 'v')});
+  EXPECT_THAT(reply, is_error("UNAVAILABLE"));
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
+  EXPECT_EQ(redis("EXISTS k"), integer(0));
 }
 
 TEST(Password, NothingRunsWithoutIt) {

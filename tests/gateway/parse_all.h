@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "gateway/parser.h"
+#include "gateway/resp/parser.h"
 
 namespace tessera::gateway {
 

@@ -2,7 +2,7 @@
 
 #include "gateway/parse_all.h"
 #include "gateway/raw_client.h"
-#include "gateway/text.h"
+#include "gateway/resp/text.h"
 
 namespace tessera::gateway {
 namespace {

@@ -1,5 +1,8 @@
 #include "gateway/raw_client.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <array>
 
 #include "net/resolver.h"
@@ -17,8 +20,7 @@ std::string encode(const std::vector<std::string>& words) {
 }
 
 RawClient::RawClient(uint16_t port) : socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
-  const net::Endpoint gateway =
-      net::resolve("127.0.0.1:" + std::to_string(port), net::Names::kRefuse).value();
+  const net::Endpoint gateway = net::resolve_now({"127.0.0.1", port}).endpoints.at(0);
   net::or_throw(::connect(socket_.get(), gateway.address(), gateway.length), "connect");
   const timeval patience{.tv_sec = 60};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
@@ -32,7 +34,12 @@ void RawClient::send(std::string_view bytes) const {
   }
 }
 
-void RawClient::close_own_side() const { ::shutdown(socket_.get(), SHUT_WR); }
+void RawClient::send_and_close_own_side(std::string_view bytes) const {
+  const int on = 1;
+  ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+  send(bytes);
+  ::shutdown(socket_.get(), SHUT_WR);
+}
 
 std::string RawClient::reply() {
   while (received_.find("\r\n", taken_) == std::string::npos) {

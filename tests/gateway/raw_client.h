@@ -16,7 +16,8 @@ class RawClient {
   explicit RawClient(uint16_t port);
 
   void send(std::string_view bytes) const;
-  void close_own_side() const;
+  // The end leaves in the same packet as the last bytes.
+  void send_and_close_own_side(std::string_view bytes) const;
   // One whole reply, or "" if the gateway has closed the connection.
   std::string reply();
   // Sends an inline command.

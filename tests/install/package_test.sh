@@ -12,13 +12,27 @@ trap clean_up EXIT
 cd "$work"
 
 cpack --config "$1/CPackConfig.cmake" -B package
+
+# The library's package works alone, and brings neither the servers nor what only they need.
+dpkg-deb --extract package/libtessera_*.deb root
+[[ ! -e $usr/bin && $(dpkg-deb --field package/libtessera_*.deb Depends) != *libcurl* ]]
+PYTHONPATH=$usr/lib/python3/dist-packages /usr/bin/python3 -c 'import tessera'
+
 dpkg-deb --extract package/tessera_*.deb root
-[[ $(dpkg-deb --field package/tessera_*.deb Depends) == *libisal2* ]]
+[[ $(dpkg-deb --field package/tessera_*.deb Depends) == *libtessera* ]]
+[[ $(dpkg-deb --field package/libtessera_*.deb Depends) == *libisal2* ]]
 [[ $(ldd "$usr/bin/tessera") == *"libtessera.so.0 => $usr/"* ]]
 
-# The library exports the functions of the header, and nothing else.
+# The library exports the functions of the header, the poll that programs built for 0.1 call, and nothing else.
 diff <(nm --dynamic --defined-only --just-symbols "$usr/lib/libtessera.so" | sort) \
-  <(grep '^TESSERA_API' "$usr/include/tessera/tessera.h" | grep -Po 'tessera_\w+(?=\()' | sort)
+  <({ echo tessera_poll && grep '^TESSERA_API' "$usr/include/tessera/tessera.h" | grep -Po 'tessera_\w+(?=\()'; } | sort)
+
+# Every link in the manual leads to a file of the package.
+for page in "$usr"/share/doc/tessera/{README.md,CHANGELOG.md,docs/*.md}; do
+  for target in $(grep -Po '\]\(\K(?!https?:)[^)#\s]+(?=[)#])' "$page" || true); do
+    [[ -e $(dirname "$page")/$target ]]
+  done
+done
 
 # Each unit gives its program only flags that it takes.
 for unit in "$usr"/lib/systemd/system/*.service; do
@@ -42,10 +56,10 @@ for compiler in g++ clang++-19; do
 
   "$compiler" -std=c++17 -fno-exceptions -fno-rtti "${strict[@]}" "$examples/purchase.cpp" "${flags[@]}" -o purchase
   "$usr/bin/tessera" put player:bo "gold 1"
-  [[ $(LD_LIBRARY_PATH=$usr/lib ./purchase bo hat 1 "$compiler") == bought ]]
+  [[ $(./purchase bo hat 1 "$compiler") == bought ]]
 done
 
 gcc -std=c99 "${strict[@]}" "$here/hello.c" "${flags[@]}" -o hello
-[[ $(LD_LIBRARY_PATH=$usr/lib ./hello) == sword ]]
+[[ $(./hello) == sword ]]
 [[ $(PYTHONPATH=$usr/lib/python3/dist-packages /usr/bin/python3 -c \
   'import tessera; print(tessera.Client().get("player:ann"))') == "b'sword'" ]]

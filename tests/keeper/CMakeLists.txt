@@ -1,1 +1,1 @@
-tessera_tests(keeper tessera_keeper tessera_local tessera_support PkgConfig::httplib)
+tessera_tests(keeper tessera_keeper tessera_admin)

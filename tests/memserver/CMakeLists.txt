@@ -1,2 +1,1 @@
-tessera_tests(memserver tessera_memserver tessera_net tessera_support)
-add_dependencies(memserver_test tessera-memd)
+tessera_tests(memserver tessera_memserver Threads::Threads PROCESSORS 2)

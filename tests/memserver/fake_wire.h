@@ -5,7 +5,7 @@
 #include <list>
 
 #include "base/random.h"
-#include "memserver/server.h"
+#include "memserver/stream_host.h"
 #include "verbs/wire.h"
 
 namespace tessera::memserver {
@@ -31,9 +31,11 @@ inline std::string answer(wire::Reply reply, Bytes body = {}) {
 }
 inline std::string ok(Bytes body = {}) { return answer(wire::Reply::kOk, body); }
 
-inline wire::Proof proof_for(Bytes greeting, Bytes secret) {
-  wire::Proof proof{.nonce = {1, 2, 3, 4}};
-  proof.mac = wire::peer_mac(secret, load<wire::Greeting>(greeting.data()).nonce, proof.nonce);
+inline Path fake_path() { return {.name = "by hand", .loopback = true}; }
+
+inline wire::Proof proof_for(Bytes greeting, Bytes secret, const Path& path = fake_path()) {
+  wire::Proof proof{.nonce = {1, 2, 3, 4}, .path = wire::digest_of(path)};
+  proof.macs[0] = wire::Derivation(secret, load<wire::Greeting>(greeting.data()).nonce, proof).proof_mac();
   return proof;
 }
 
@@ -46,6 +48,7 @@ struct Peer {
   size_t receives = 0;
   size_t sends = 0;
   wire::Welcome welcome;
+  std::string traffic_key;  // Once the server has turned encryption on.
 
   StreamEvents* events = nullptr;
   bool reading = true;
@@ -58,14 +61,16 @@ struct Peer {
 class FakeWire final : public Env {
  public:
   FakeWire(size_t region_bytes, size_t turn_bytes)
-      : region_(region_bytes, '\0'), server_(*this, region_, std::string(kSecret), turn_bytes) {}
+      : region_(region_bytes, '\0'),
+        server_(*this, region_, Secret([this] { return secrets; })),
+        host_(*this, server_, turn_bytes) {}
 
   const std::string& region() const { return region_; }
   const Server& server() const { return server_; }
 
   Peer& dial() {
     Peer& peer = peers_.emplace_back();
-    server_.accept([&](StreamEvents& events) { return std::make_unique<PeerStream>(peer, events); });
+    host_.accept([&](StreamEvents& events) { return std::make_unique<PeerStream>(peer, events); });
     return peer;
   }
 
@@ -104,15 +109,18 @@ class FakeWire final : public Env {
 
   void pass(Duration time) {
     now_ += time;
+    server_.sweep();
     turn();
   }
 
   Time now() override { return now_; }
-  int64_t wall_ms() override { return 0; }
+  int64_t wall_ms() override { return now_.time_since_epoch() / 1ms; }
   uint64_t random() override { return random_.next(); }
   std::unique_ptr<Stream> connect(const std::string& /*address*/, StreamEvents& /*events*/) override {
     return nullptr;
   }
+
+  Secret::Values secrets{std::string(kSecret)};
 
  private:
   class PeerStream final : public Stream {
@@ -142,6 +150,8 @@ class FakeWire final : public Env {
     }
 
     void set_reading(bool reading) override { peer_.reading = reading; }
+    Path path(Side /*side*/) const override { return fake_path(); }
+    void encrypt(Side /*side*/, Bytes key) override { peer_.traffic_key = key; }
 
    private:
     Peer& peer_;
@@ -152,6 +162,7 @@ class FakeWire final : public Env {
   std::list<Peer> peers_;
   std::string region_;
   Server server_;
+  StreamHost host_;
 };
 
 }  // namespace tessera::memserver

@@ -40,8 +40,33 @@ TEST_F(MemoryServer, ProvesItselfAndDescribesTheConnection) {
   EXPECT_EQ(welcome.incarnation, net.server().incarnation());
   EXPECT_EQ(welcome.connection, 3);
   EXPECT_EQ(welcome.region_bytes, kRegionBytes);
-  EXPECT_EQ(welcome.mac,
-            wire::server_mac(kSecret, load<wire::Greeting>(greeting.data()).nonce, proof.nonce, welcome));
+  EXPECT_EQ(welcome.wall_ms, net.wall_ms());
+  EXPECT_EQ(
+      welcome.mac,
+      wire::Derivation(kSecret, load<wire::Greeting>(greeting.data()).nonce, proof).welcome_mac(welcome));
+  EXPECT_EQ(welcome.encrypted, 0);
+  EXPECT_EQ(peer.traffic_key, "");
+}
+
+TEST_F(MemoryServer, TakesNoPlainVerbAfterAProofForAnotherPath) {
+  Peer& peer = net.dial();
+  const std::string greeting = peer.take();
+  const wire::Proof proof = proof_for(greeting, kSecret, {.name = "to a relay"});
+  const std::string reply = net.exchange(peer, std::string(bytes_of(proof)) + write_verb(0, "x"));
+  ASSERT_EQ(reply.size(), sizeof(wire::Welcome));
+  EXPECT_EQ(load<wire::Welcome>(reply.data()).encrypted, 1);
+  EXPECT_EQ(
+      peer.traffic_key,
+      bytes_of(wire::Derivation(kSecret, load<wire::Greeting>(greeting.data()).nonce, proof).traffic_key()));
+  EXPECT_EQ(net.region()[0], 0);
+}
+
+TEST_F(MemoryServer, RefusesAProofWhosePathWasChanged) {
+  Peer& peer = net.dial();
+  wire::Proof proof = proof_for(peer.take(), kSecret, {.name = "to a relay"});
+  proof.path = wire::digest_of(fake_path());
+  EXPECT_EQ(net.exchange(peer, bytes_of(proof)),
+            bytes_of(wire::Welcome{.admission = Admission::kWrongSecret}));
 }
 
 TEST_F(MemoryServer, AppliesAndTellsNothingAfterAWrongSecret) {
@@ -78,6 +103,31 @@ TEST_F(MemoryServer, DropsOnlyUnprovenPeersAtTheDeadline) {
   net.pass(1ms);
   EXPECT_TRUE(slow.closed());
   EXPECT_FALSE(ann.closed());
+}
+
+TEST_F(MemoryServer, AdmitsEitherSecretWhileItChangesAndThenCutsWhoeverKnewOnlyTheOld) {
+  constexpr Bytes kNext = "the secret that comes next";
+  net.secrets.emplace_back(kNext);
+  Peer& early = net.admit(kNext);
+  Peer& late = net.admit(kSecret);
+  net.pass(1s);
+  EXPECT_EQ(net.exchange(late, read_verb(0, 0)), ok());
+
+  net.secrets = {std::string(kNext)};
+  net.pass(1s);
+  EXPECT_EQ(net.exchange(late, write_verb(0, "x")), answer(Reply::kCut));
+  EXPECT_EQ(net.exchange(early, read_verb(0, 1)), ok(Bytes("\0", 1)));
+  EXPECT_EQ(net.admit(kSecret).welcome.admission, Admission::kWrongSecret);
+}
+
+TEST_F(MemoryServer, TellsEachNewPeerItsLoad) {
+  const wire::Load before = net.admit().welcome.load;
+  net.exchange(ann, read_verb(0, 100) + write_verb(0, "abc"));
+  const wire::Load after = net.admit().welcome.load;
+  EXPECT_EQ(after.connections, 4);
+  EXPECT_EQ(after.verbs - before.verbs, 2);
+  EXPECT_EQ(after.bytes_received - before.bytes_received, 12 + 15 + sizeof(wire::Proof));
+  EXPECT_EQ(after.bytes_sent - before.bytes_sent, 101 + 1 + sizeof(wire::Welcome) + sizeof(wire::Greeting));
 }
 
 TEST_F(MemoryServer, RunsVerbsInOrder) {

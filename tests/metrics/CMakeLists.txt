@@ -1,1 +1,1 @@
-tessera_tests(metrics tessera_metrics)
+tessera_tests(metrics tessera_metrics tessera_support)

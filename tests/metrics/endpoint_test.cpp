@@ -6,6 +6,9 @@
 
 #include <atomic>
 
+#include "net/address.h"
+#include "net/descriptor.h"
+
 namespace tessera::metrics {
 namespace {
 
@@ -36,6 +39,29 @@ TEST(MetricsEndpoint, ServesMetricsAndHealth) {
   sick = true;
   EXPECT_EQ(client.Get("/health")->status, 503);
   EXPECT_EQ(client.Get("/health")->body, "no etcd\n");
+}
+
+TEST(MetricsEndpoint, HangsUpOnALongRequestAndServesBesideIdleConnections) {
+  const Endpoint endpoint("127.0.0.1:0", [](Page&) {}, no_problem);
+  const auto dial = [&] {
+    const sockaddr_in address{
+        AF_INET, htons(net::parse_address(endpoint.address())->port), {htonl(INADDR_LOOPBACK)}};
+    net::Descriptor peer(socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(connect(peer.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+    return peer;
+  };
+  const std::string filler = "fffb\r\n" + std::string(0xfffb, 'a') + "\r\n";
+  for (const std::string start : {"POST /metrics HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", "GET /"}) {
+    const net::Descriptor peer = dial();
+    const std::string piece = start.starts_with("POST") ? filler : std::string(filler.size(), 'a');
+    size_t sent = send(peer.get(), start.data(), start.size(), MSG_NOSIGNAL);
+    while (sent < 64 << 20 && send(peer.get(), piece.data(), piece.size(), MSG_NOSIGNAL) > 0)
+      sent += piece.size();
+    EXPECT_LT(sent, 32 << 20) << start;  // The sockets' buffers take some.
+  }
+  std::vector<net::Descriptor> idle(200);
+  std::ranges::generate(idle, dial);
+  EXPECT_EQ(httplib::Client("http://" + endpoint.address()).Get("/health")->status, 200);
 }
 
 TEST(MetricsEndpoint, RefusesABadOrTakenAddress) {

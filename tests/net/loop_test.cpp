@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <list>
 #include <set>
@@ -21,6 +22,7 @@ struct End final : StreamEvents {
   std::unique_ptr<Stream> stream;
   std::string unsent;
   std::string received;
+  std::string buffer = std::string(64 * kKiB, 0);
   StreamError error = StreamError::kNone;
   std::function<void()> after_reading = [] {};
 
@@ -36,7 +38,6 @@ struct End final : StreamEvents {
   }
 
   void on_readable() override {
-    std::array<char, 64 * kKiB> buffer;
     const Transfer got = stream->receive(buffer);
     received.append(buffer.data(), got.bytes);
     error = got.error;
@@ -98,6 +99,43 @@ TEST_F(EventLoop, CarriesMoreThanTheSocketBuffersHold) {
   turn_until([&] { return !servers.empty() && servers.back().received.size() == data.size(); });
   EXPECT_TRUE(servers.back().received == data);
   EXPECT_LT(turns_in(50ms), 10);
+}
+
+TEST_F(EventLoop, CarriesEncryptedBytesToAReaderWithASmallBuffer) {
+  const auto [client, server] = connected_pair();
+  EXPECT_TRUE(client.stream->path(Side::kCaller).loopback);
+  EXPECT_EQ(client.stream->path(Side::kCaller).name, server.stream->path(Side::kCallee).name);
+  EXPECT_NE(client.stream->path(Side::kCaller).name,
+            connected_pair().second.stream->path(Side::kCallee).name);
+  const std::string key(32, 'k');
+  client.stream->encrypt(Side::kCaller, key);
+  server.stream->encrypt(Side::kCallee, key);
+  std::string data;
+  for (int i = 0; data.size() < 16 * kMiB; ++i) data += std::to_string(i);
+  server.buffer.resize(1000);
+  client.send(data);
+  turn_until([&] { return server.received.size() == data.size(); });
+  EXPECT_TRUE(server.received == data);
+  EXPECT_LT(turns_in(50ms), 10);
+}
+
+TEST_F(EventLoop, BlamesItselfWhenItHasNoDescriptorToDialWith) {
+  rlimit usual{};
+  ::getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{.rlim_cur = 0, .rlim_max = usual.rlim_max};
+  ::setrlimit(RLIMIT_NOFILE, &none);
+  End& end = dial(address());
+  ::setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(failure_of(end), StreamError::kNoDescriptors);
+}
+
+TEST_F(EventLoop, LeavesClosedStandardDescriptorsAlone) {
+  const Descriptor saved(::dup(STDIN_FILENO));
+  ::close(STDIN_FILENO);
+  const Loop another;
+  connected_pair();
+  EXPECT_EQ(::fcntl(STDIN_FILENO, F_GETFD), -1);
+  ::dup2(saved.get(), STDIN_FILENO);
 }
 
 TEST_F(EventLoop, ConnectsByNameAndSendsWhatWaited) {
@@ -248,6 +286,21 @@ TEST_F(EventLoop, WatchesADescriptorAndShowsItOnItsOwn) {
   watch.reset();
   loop.turn(0ns);
   EXPECT_EQ(calls, 2);
+}
+
+TEST_F(EventLoop, RandomNumbersDifferInAClone) {
+  loop.random();
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe(ends.data()), 0);
+  const Descriptor out(ends[0]);
+  const Descriptor in(ends[1]);
+  const pid_t child = ::fork();
+  const uint64_t next = loop.random();
+  if (child == 0) ::_exit(::write(in.get(), &next, sizeof next) < 0 ? 1 : 0);
+  uint64_t clones = next;
+  ASSERT_EQ(::read(out.get(), &clones, sizeof clones), sizeof clones);
+  ::waitpid(child, nullptr, 0);
+  EXPECT_NE(clones, next);
 }
 
 TEST_F(EventLoop, RandomNumbersDoNotRepeat) {

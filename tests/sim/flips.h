@@ -8,7 +8,7 @@ namespace tessera::sim {
 // Bytes of one of the view's copies.
 struct Stretch {
   size_t copy;
-  uint64_t offset;
+  CopyOffset offset;
   uint64_t length;
 
   Stretch part(uint64_t at, uint64_t count) const { return {copy, offset + at, count}; }

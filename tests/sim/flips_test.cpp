@@ -4,10 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "base/check.h"
+#include "keeper/log_io.h"
 #include "sim/audit.h"
 #include "sim/workload.h"
 #include "stories.h"
-#include "upkeep/chunks.h"
 
 namespace tessera::sim {
 namespace {
@@ -74,7 +74,7 @@ class FlipRun {
 
  private:
   // Mostly one that a key depends on.
-  Sighting draw_slot(const ShardImage& image) {
+  SlotAt draw_slot(const ShardImage& image) {
     const std::vector<Slot> slots = image.slots(stage_.view().copies.front());
     const auto matters = [&](Slot slot) {
       return target_ == Target::kIndex ? slot.version() > 0
@@ -83,7 +83,7 @@ class FlipRun {
     uint32_t index = dice_.below(slots.size());
     for (int tries = dice_.one_in(8) ? 0 : 200; tries > 0 && !matters(slots[index]); --tries)
       index = dice_.below(slots.size());
-    return {index, slots[index]};
+    return {SlotIndex{index}, slots[index]};
   }
 
   void damage() {
@@ -94,12 +94,12 @@ class FlipRun {
     const auto [index, slot] = draw_slot(image);
     const bool logged = slot.full() && in_log(geometry, slot.address());
     // Any other place may hold a tombstone, a dead record or nothing.
-    const uint64_t at = logged ? slot.address() - kFrameMarkBytes : dice_.below(geometry.log_bytes);
+    const uint64_t at = logged ? slot.address() - kFrameHeadBytes : dice_.below(geometry.log_bytes);
     const uint64_t length =
         logged ? frame_bytes(dice_.one_in(2) ? slot.length() - 1 : kRecordHeaderBytes) : 1;
     switch (target_) {
       case Target::kLog:
-        return flip_a_bit(stage_, {copy, image.layout.log(at), length});
+        return flip_a_bit(stage_, {copy, image.layout.log(RecordAddress{at}), length});
       case Target::kChunkTable:
         return flip_a_bit(stage_, {copy, CopyLayout::chunk_entry(at / geometry.log_unit_bytes), kWordBytes});
       case Target::kDirectory:
@@ -121,10 +121,10 @@ class FlipRun {
     const Directory directory(geometry);
     const auto [at, length] =
         dice_.pick<std::pair<uint64_t, uint64_t>>({{kRegionHeaderAt, 2 * kWordBytes},
-                                                   {directory.signs(0), kWordBytes},
-                                                   {directory.call(0), kWordBytes},
-                                                   {directory.owner(0), kWordBytes},
-                                                   {directory.view(0, dice_.below(2)), 500},
+                                                   {directory.signs(ShardId{0}), kWordBytes},
+                                                   {directory.call(ShardId{0}), kWordBytes},
+                                                   {directory.owner(ShardId{0}), kWordBytes},
+                                                   {directory.view(ShardId{0}, dice_.below(2)), 500},
                                                    {directory.extent_entry(0), 20 * kWordBytes}});
     flip_a_bit(stage_, server.region()[at + dice_.below(length)]);
   }
@@ -197,9 +197,7 @@ class FlipRun {
 class Flips : public testing::TestWithParam<size_t> {};
 
 TEST_P(Flips, NeverGiveAWrongAnswer) {
-  const char* wanted = std::getenv("TESSERA_FLIP_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  const uint64_t usual = __has_feature(address_sanitizer) ? 4 : 100;
-  const uint64_t seeds = wanted != nullptr ? std::stoull(wanted) : usual;
+  const uint64_t seeds = seeds_wanted("TESSERA_FLIP_SEEDS", __has_feature(address_sanitizer) ? 4 : 100);
   uint64_t with_losses = 0;
   for (uint64_t seed = 1; seed <= seeds; ++seed) {
     try {
@@ -218,16 +216,16 @@ INSTANTIATE_TEST_SUITE_P(, Flips, testing::Range<size_t>(0, kTargetNames.size())
 
 TEST(FlipRuns, FindAWrongAnswerIfDamagePassesForTearing) {
   hooks.mutant = "damage_as_tear";
-  std::string why;
-  for (uint64_t seed = 1; seed <= 200 && !why.starts_with("not linearizable"); ++seed) {
+  Harm harm = Harm::kUnproven;
+  for (uint64_t seed = 1; seed <= 200 && harm != Harm::kWrongAnswer; ++seed) {
     try {
       FlipRun(seed, Target::kLog).play();
     } catch (const Violation& violation) {
-      why = violation.what();
+      harm = violation.harm;
     }
   }
   hooks.mutant = "";
-  EXPECT_TRUE(why.starts_with("not linearizable")) << why;
+  EXPECT_EQ(harm, Harm::kWrongAnswer);
 }
 
 #endif

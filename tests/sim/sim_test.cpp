@@ -17,37 +17,48 @@ constexpr uint64_t kStorySeeds = kSanitized ? 2 : 10;
 
 std::vector<Story> stories() {
   std::vector<Story> all = write_stories();
-  std::ranges::move(upkeep_stories(), std::back_inserter(all));
-  std::ranges::move(damage_stories(), std::back_inserter(all));
+  std::ranges::move(failover_stories(), std::back_inserter(all));
+  std::ranges::move(repair_stories(), std::back_inserter(all));
   std::ranges::move(wait_stories(), std::back_inserter(all));
-  std::ranges::move(cold_stories(), std::back_inserter(all));
+  std::ranges::move(transaction_stories(), std::back_inserter(all));
+  std::ranges::move(time_stories(), std::back_inserter(all));
+  std::ranges::move(backup_stories(), std::back_inserter(all));
+  std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
-  std::ranges::move(turn_stories(), std::back_inserter(all));
-  std::ranges::move(table_stories(), std::back_inserter(all));
-  std::ranges::move(control_stories(), std::back_inserter(all));
+  std::ranges::move(identity_stories(), std::back_inserter(all));
+  std::ranges::move(move_stories(), std::back_inserter(all));
+  std::ranges::move(room_stories(), std::back_inserter(all));
+  std::ranges::move(scheduler_stories(), std::back_inserter(all));
+  std::ranges::move(purge_stories(), std::back_inserter(all));
+  std::ranges::move(segment_table_stories(), std::back_inserter(all));
+  std::ranges::move(etcd_stories(), std::back_inserter(all));
+  std::ranges::move(command_stories(), std::back_inserter(all));
+  std::ranges::move(membership_stories(), std::back_inserter(all));
   return all;
 }
 
-// Why the store failed the story, or nothing.
-std::string play(const Story& story, uint64_t seed, std::string_view mutant = "") {
-  std::string why;
+// Why the store failed the story, if it did.
+std::optional<Violation> play(const Story& story, uint64_t seed, std::string_view mutant = "") {
+  std::optional<Violation> failure;
   hooks.mutant = mutant;
   try {
     Stage stage(seed, story.cast);
     story.play(stage);
     stage.check();
   } catch (const Violation& violation) {
-    why = violation.what();
+    failure = violation;
   }
   hooks.mutant = "";
-  return why;
+  return failure;
 }
 
 class Stories : public testing::TestWithParam<size_t> {};
 
 TEST_P(Stories, KeepsThePromises) {
-  for (uint64_t seed = 1; seed <= kStorySeeds; ++seed)
-    ASSERT_EQ(play(stories()[GetParam()], seed), "") << "seed " << seed;
+  const Story story = stories()[GetParam()];
+  for (uint64_t seed = 1; seed <= seeds_wanted("TESSERA_STORY_SEEDS", kStorySeeds); ++seed) {
+    if (const auto failure = play(story, seed)) ADD_FAILURE() << "seed " << seed << ": " << failure->what();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Stories, testing::Range<size_t>(0, stories().size()),
@@ -58,12 +69,13 @@ class Seeds : public testing::TestWithParam<std::tuple<size_t, uint64_t>> {};
 
 TEST_P(Seeds, Pass) {
   const auto [profile, part] = GetParam();
-  const Campaign campaign{.first_seed = (part * kSeedsPerPart) + 1,
-                          .last_seed = (part + 1) * kSeedsPerPart,
-                          .profile = &profiles()[profile]};
+  // A fleet's run takes ten times as long as the others.
+  const uint64_t seeds = profiles()[profile].name == "fleet" ? kSeedsPerPart / 3 : kSeedsPerPart;
+  const Campaign campaign{
+      .first_seed = (part * seeds) + 1, .last_seed = (part + 1) * seeds, .profile = &profiles()[profile]};
   const Findings findings = run_campaign(campaign);
   for (const FailedSeed& failure : findings.failures) FAIL() << describe(campaign, failure);
-  EXPECT_EQ(findings.totals.runs, kSeedsPerPart);
+  EXPECT_EQ(findings.totals.runs, seeds);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -97,19 +109,27 @@ TEST(Simulator, ReachesEveryProbe) {
   std::set<std::string_view> missed(probe_names().begin(), probe_names().end());
   const ProbeWatch watch([&](std::string_view name) { missed.erase(name); });
   for (const Story& story : stories()) play(story, 1);
-  for (uint64_t seed = 1; seed <= 2000 && !missed.empty(); ++seed) run_seed(seed);
+  // Transactions reach most of what the stories do not.
+  for (uint64_t seed = 1; seed <= 2000 && !missed.empty(); ++seed)
+    run_seed(seed, seed % 2 == 0 ? find_profile("transactions") : nullptr);
   EXPECT_THAT(missed, testing::IsEmpty());
 }
 
 // Where to search for a mutant that no story catches.
 const Profile* hunting_ground(std::string_view mutant) {
   const std::map<std::string_view, std::vector<std::string_view>> grounds{
-      {"stale",
-       {"no_get_home_epoch", "no_get_standby_epoch", "no_lease_wait", "no_take_epoch", "read_log_first"}},
-      {"inserts", {"ignore_claims", "no_recheck", "held_on_empty"}},
+      {"stale", {"no_take_epoch", "read_log_first"}},
+      {"transactions",
+       {"blind_commit",   "blind_resolve",    "check_early",      "collect_early",    "get_old",
+        "get_past_check", "get_trusts_abort", "id_any_anchor",    "intent_drops",     "intent_over_intent",
+        "lasting_ticket", "missing_is_abort", "no_anchor_intent", "no_check",         "no_fence",
+        "no_second_read", "put_over_intent",  "refusal_hides_id", "ticket_of_intent", "undo_in_doubt",
+        "write_drops"}},
+      {"inserts", {"ignore_claims", "no_recheck"}},
       {"folding",
-       {"no_keeper_cut", "drop_tombstones", "free_before_ckpt", "ckpt_strictly_higher", "blind_free"}},
-      {"failovers", {"no_fold_old", "copy_beside_fold"}},
+       {"no_keeper_cut", "drop_tombstones", "free_before_ckpt", "ckpt_strictly_higher", "publish_stale_slots",
+        "drop_saved_copy"}},
+      {"failovers", {"no_fold_old"}},
   };
   for (const auto& [profile, mutants] : grounds) {
     if (std::ranges::count(mutants, mutant) != 0) return find_profile(profile);
@@ -118,10 +138,7 @@ const Profile* hunting_ground(std::string_view mutant) {
 }
 
 // A mutant that merely slows the store down has not shown what its rule is for.
-bool is_unsafe(const std::string& why) {
-  return why.starts_with("broken") || why.starts_with("lost") ||
-         (why.starts_with("not linearizable") && why.find("could not decide") == std::string::npos);
-}
+bool is_unsafe(Harm harm) { return harm != Harm::kUnproven; }
 
 class Mutants : public testing::TestWithParam<std::string_view> {};
 
@@ -129,17 +146,22 @@ TEST_P(Mutants, AreCaught) {
   const std::string_view mutant = GetParam();
   for (const Story& story : stories()) {
     if (std::ranges::count(story.catches, mutant) == 0) continue;
-    const std::string why = play(story, 1, mutant);
-    ASSERT_TRUE(is_unsafe(why)) << story.name << ": " << why;
-    return fmt::print("{} is caught by {}: {}\n", mutant, story.name, why);
+    // Whether the missing rule does harm may depend on where the seed puts things.
+    Violation failure("it passes");
+    for (uint64_t seed = 1; seed <= kStorySeeds && !is_unsafe(failure.harm); ++seed)
+      failure = play(story, seed, mutant).value_or(failure);
+    ASSERT_TRUE(is_unsafe(failure.harm)) << story.name << ": " << failure.what();
+    return fmt::print("{} is caught by {}: {}\n", mutant, story.name, failure.what());
   }
-  Campaign campaign{.last_seed = 5000, .profile = hunting_ground(mutant), .mutant = std::string(mutant)};
+  // A few hunts take minutes of one core, and would be left running long after all other tests.
+  Campaign campaign{
+      .last_seed = 5000, .profile = hunting_ground(mutant), .mutant = std::string(mutant), .jobs = 4};
   for (;;) {
     const Findings findings = run_campaign(campaign);
     ASSERT_FALSE(findings.failures.empty()) << "no seed caught it";
     const FailedSeed& failure = findings.failures.front();
     campaign.first_seed = failure.seed + 1;
-    if (!is_unsafe(failure.why)) continue;
+    if (!is_unsafe(failure.harm)) continue;
     ASSERT_NO_THROW(run_seed(failure.seed, campaign.profile)) << "the seed fails without the mutant too";
     return fmt::print("{} is caught: {}\n", mutant, describe(campaign, failure));
   }

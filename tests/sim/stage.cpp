@@ -2,31 +2,28 @@
 
 #include <set>
 
+#include "admin/admin.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
-#include "upkeep/admin.h"
 
 namespace tessera::sim {
 namespace {
 
 Layout layout_of(const Stage::Cast& cast) {
-  Layout layout{.region_bytes = 512 * kKiB,
-                .turn_bytes = 16 * kKiB,
-                .keepers = 1,
-                .writers_per_home = cast.writers_per_home};
+  Layout layout{.region_bytes = 512 * kKiB, .turn_bytes = 16 * kKiB, .keepers = 1};
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,
                           .shards = cast.shards,
                           .lease_ms = 100,
                           .max_value_bytes = 600,
                           .max_request_ids = 4,
-                          .view_bytes = 2 * kKiB,
-                          .max_segments = 64,
-                          .extent_bytes = 4 * kKiB,
+                          .view_bytes = 4 * kKiB,
+                          .max_segments = cast.max_segments,
+                          .extent_bytes = cast.extent_bytes,
                           .cell_bytes = 64,
                           .log_bytes = cast.log_bytes,
                           .log_unit_bytes = cast.log_unit_bytes,
-                          .first_level_slots = cast.slots};
+                          .first_index_slots = cast.slots};
   layout.spec.tuning = {
       .silence_ms = 100, .open_chunk_ms = cast.open_chunk_ms, .fold_age_ms = cast.fold_age_ms};
   layout.spec.servers.resize(cast.servers);
@@ -39,12 +36,17 @@ Layout layout_of(const Stage::Cast& cast) {
 
 }  // namespace
 
-Stage::Stage(uint64_t seed, Cast cast) : Cluster(seed, layout_of(cast)) { create(); }
+// NOLINTNEXTLINE(concurrency-mt-unsafe)
+Stage::Stage(uint64_t seed, Cast cast)
+    : Cluster(seed, layout_of(cast),
+              std::getenv("TESSERA_STORY_TRACE") != nullptr ? Detail::kEvents : Detail::kNothing) {
+  create();
+}
 
 std::vector<ServerProcess*> Stage::bystanders() {
   std::vector<ServerProcess*> found;
   for (ServerProcess& each : servers) {
-    if (std::ranges::count(copy_servers(0), each.role.address) == 0) found.push_back(&each);
+    if (std::ranges::count(copy_servers(ShardId{0}), each.role.address) == 0) found.push_back(&each);
   }
   return found;
 }
@@ -85,7 +87,8 @@ Answer Stage::definite(ClientProcess& client, Request request) {
   Answer answer = finish(start(client, std::move(request)));
   if (answer.status <= TESSERA_ABSENT) return answer;
   throw Violation(
-      fmt::format("{}: {}: {}", answer.status == TESSERA_LOST ? "lost" : "no progress", key, answer.message));
+      fmt::format("{}: {}: {}", answer.status == TESSERA_LOST ? "lost" : "no progress", key, answer.message),
+      answer.status == TESSERA_LOST ? Harm::kBrokenRule : Harm::kUnproven);
 }
 
 Answer Stage::put(ClientProcess& client, const std::string& key, const std::string& value) {
@@ -97,6 +100,13 @@ Answer Stage::remove(ClientProcess& client, const std::string& key) {
 }
 
 Answer Stage::get(ClientProcess& client, const std::string& key) { return definite(client, {.key = key}); }
+
+void Stage::expect_value(const std::string& key, const std::string& value) {
+  const Answer answer = get(client(), key);
+  if (answer.value == value && (answer.status == TESSERA_ABSENT) == value.empty()) return;
+  throw Violation(fmt::format("broken promise: {} is {:?}, and not {:?}", key, answer.value, value),
+                  Harm::kBrokenRule);
+}
 
 void Stage::until_probe(std::string_view name) {
   bool reached = false;
@@ -114,7 +124,7 @@ void Stage::until_sends(const Process& from, const Process& to) {
 }
 
 void Stage::until_failover() {
-  const uint32_t epoch = view().epoch;
+  const Epoch epoch = view().epoch;
   await("a failover has ended", [&] { return view().epoch > epoch && view().active; });
   world.run_for(1ms);  // For the servers to hear of it.
 }
@@ -128,12 +138,37 @@ void Stage::replace_keeper() {
   add_keeper();
 }
 
+KeeperProcess& Stage::grant_one_term_twice() {
+  const Etcd::Disk backup = etcd.disk();
+  const uint64_t term = view().term;
+  replace_keeper();
+  KeeperProcess& first = keeper();
+  await("a keeper has the next term", [&] { return view().term > term; });
+  first.machine.pause();
+  etcd.restore(backup);
+  add_keeper();
+  return first;
+}
+
 void Stage::edit(const std::function<void(Spec&)>& change) {
-  const Failure failure = run(edit_spec(*coordinator, [&](Spec& spec) {
+  const Verdict verdict = run(edit_spec(operator_thread, *coordinator, [&](Spec& spec) {
     change(spec);
     return Failure();
   }));
-  if (failure) throw Violation("cannot edit the spec: " + *failure);
+  if (verdict.status != TESSERA_OK) throw Violation("cannot edit the spec: " + verdict.message);
+}
+
+void Stage::waive_quorum() {
+  edit([](Spec& spec) { spec.losses_switched_off = ~uint64_t{0}; });
+  await("the keeper has read the edit", [&] { return view().spec.losses_switched_off != 0; });
+}
+
+void Stage::begin_to_drain_the_home() {
+  edit([leaving = copy_servers(ShardId{0}).at(0)](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == leaving;
+  });
+  await("a standby is added",
+        [&] { return view().active && view().copies.size() > 2 && view().copies.back().complete; });
 }
 
 void Stage::recover_etcd() {
@@ -141,9 +176,10 @@ void Stage::recover_etcd() {
   if (failure) throw Violation("cannot recover etcd: " + *failure);
 }
 
-void Stage::put_some(int count) {
+void Stage::put_some(int count, size_t value_bytes) {
   ClientProcess& writer = client();
-  for (int key = 0; key < count; ++key) put(writer, fmt::format("item{}", key), std::string(200, 'a' + key));
+  for (int key = 0; key < count; ++key)
+    put(writer, fmt::format("item{}", key), std::string(value_bytes, 'a' + key));
   writer.leave();
 }
 
@@ -153,6 +189,7 @@ void Stage::check() {
   for (const std::string& key : ledger.keys()) get(reader, key);
   check_history();
   audit_copies(*this);
+  if (!unreached_.empty()) throw Violation(fmt::format("the story never reached: {}", *unreached_.begin()));
 }
 
 }  // namespace tessera::sim

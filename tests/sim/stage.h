@@ -1,6 +1,9 @@
 // A quiet cluster of one shard, on which a story stops machines at named steps of the protocol.
 #pragma once
 
+#include <set>
+
+#include "sim/probes.h"
 #include "sim/shard_image.h"
 
 namespace tessera::sim {
@@ -20,16 +23,17 @@ class Stage : public Cluster {
     const char* racks = nullptr;  // A letter for each server.
     uint32_t groups = 1;          // With equal shares of the servers.
     uint32_t shards = 1;
-    uint32_t writers_per_home = 0;
+    uint32_t extent_bytes = 4 * kKiB;
+    uint32_t max_segments = 64;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 
   Stage(uint64_t seed, Cast cast);
 
-  const View& view() const { return views().at(0); }
+  const View& view() const { return views().at(ShardId{0}); }
   ShardImage image() { return {*this, view()}; }
-  ServerProcess& home() { return server(copy_servers(0).at(0)); }
-  ServerProcess& standby(size_t which = 0) { return server(copy_servers(0).at(1 + which)); }
+  ServerProcess& home() { return server(copy_servers(ShardId{0}).at(0)); }
+  ServerProcess& standby(size_t which = 0) { return server(copy_servers(ShardId{0}).at(1 + which)); }
   // The servers that have no copy.
   std::vector<ServerProcess*> bystanders();
   size_t count_homes() const;
@@ -45,6 +49,11 @@ class Stage : public Cluster {
   Answer remove(ClientProcess& client, const std::string& key);
   Answer get(ClientProcess& client, const std::string& key);
 
+  // Throws unless a new client finds this value. An empty one stands for an absent key.
+  void expect_value(const std::string& key, const std::string& value);
+
+  // Names a branch that the story is about. check() fails unless it is reached from now on.
+  void must_reach(std::string_view probe) { unreached_.insert(probe); }
   // Returns at the end of that turn. What was sent in it has not arrived, so hold() still stops it.
   void until_probe(std::string_view name);
   void until_sends(const Process& from, const Process& to);
@@ -54,15 +63,25 @@ class Stage : public Cluster {
   void release(const Process& from, const Process& to) { network.unblock(from.machine, to.machine); }
   // The new one takes the shard once the lease of the old one has lapsed.
   void replace_keeper();
+  // Has etcd forget the term of a keeper, and grant it to a second one. Returns the first, which is paused.
+  KeeperProcess& grant_one_term_twice();
   void edit(const std::function<void(Spec&)>& change);
+  // Lets keepers go on with a minority of the voters, as an operator can for servers that are switched off.
+  void waive_quorum();
+  // Returns once the home's move waits its turn. Closed chunks are folded during that wait, so only a writer
+  // that comes now and stays has records in the log when the move begins.
+  void begin_to_drain_the_home();
   void recover_etcd();
-  void put_some(int count = 12);
+  void put_some(int count = 12, size_t value_bytes = 200);
 
   // Audits the servers' memory, reads every key with a new client, and checks the history.
   void check();
 
  private:
   Answer definite(ClientProcess& client, Request request);
+
+  std::set<std::string_view> unreached_;
+  ProbeWatch watch_{[this](std::string_view probe) { unreached_.erase(probe); }};
 };
 
 }  // namespace tessera::sim

@@ -1,6 +1,10 @@
 // Short runs that each set up one race or fault by hand. A story throws a Violation if the store fails it.
+//
+// A story states what should come of it, with `expect` or `await`. If it is about a rare branch, it names
+// that branch's probe, with `must_reach` or `until_probe`. Stage::check follows every story.
 #pragma once
 
+#include <cstdlib>
 #include <vector>
 
 #include "stage.h"
@@ -17,24 +21,48 @@ struct Story {
 // Writers that race, stall and lose their connections.
 std::vector<Story> write_stories();
 // Servers and keepers that fail, and damaged memory.
-std::vector<Story> upkeep_stories();
+std::vector<Story> failover_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
-std::vector<Story> damage_stories();
+std::vector<Story> repair_stories();
 // Requests that wait: behind a silent server, or for one key on a slow link and after a fault.
 std::vector<Story> wait_stories();
-// Lone gets of keys that are new to their client, and its copy of the index.
-std::vector<Story> cold_stories();
+// Wrong clocks, keys that expire, and requests that are repeated.
+std::vector<Story> time_stories();
+// Backups that follow the logs, and make cuts across shards.
+std::vector<Story> backup_stories();
+// An index that is resized while it is in use.
+std::vector<Story> index_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();
 // Planned moves, which pause one shard of a group at a time.
-std::vector<Story> turn_stories();
+std::vector<Story> move_stories();
+// Clusters that are full, or short of servers.
+std::vector<Story> room_stories();
+// A keeper's jobs that run side by side.
+std::vector<Story> scheduler_stories();
+// Deleted values, which must leave the servers' memory in time.
+std::vector<Story> purge_stories();
 // A segment table that is full.
-std::vector<Story> table_stories();
+std::vector<Story> segment_table_stories();
 // An etcd that goes back, and an operator who goes by status.
-std::vector<Story> control_stories();
+std::vector<Story> etcd_stories();
+// Commands that race each other, and keepers that miss some of their edits.
+std::vector<Story> command_stories();
+// Servers, views and addresses that come back from the past.
+std::vector<Story> identity_stories();
+// Keepers that watch the servers and each other, and share the shards.
+std::vector<Story> membership_stories();
+// Transactions whose owners die or freeze.
+std::vector<Story> transaction_stories();
+
+// How many seeds a test runs: the usual number, unless that environment variable asks for another.
+inline uint64_t seeds_wanted(const char* variable, uint64_t usual) {
+  const char* wanted = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
+  return wanted != nullptr ? std::stoull(wanted) : usual;
+}
 
 inline void expect(bool holds, const std::string& what) {
-  if (!holds) throw Violation("broken promise: " + what);
+  if (!holds) throw Violation("broken promise: " + what, Harm::kBrokenRule);
 }
 
 inline Request putting(std::string key, std::string value) {

@@ -20,13 +20,13 @@ class SimulatedWorld : public testing::Test {
   static Task<std::string> read_all(Link& link) {
     std::string bytes(kRegionBytes, '\0');
     Round round;
-    round.read(link, 0, bytes);
+    round.read(link, RegionOffset{0}, bytes);
     co_await round;
     co_return bytes;
   }
 
   void fill(char letter) {
-    link.write(0, std::string(kRegionBytes, letter));
+    link.write(RegionOffset{0}, std::string(kRegionBytes, letter));
     link.flush();
     cluster.operator_thread.wake();
   }
@@ -34,12 +34,12 @@ class SimulatedWorld : public testing::Test {
   Cluster cluster{1, {.region_bytes = kRegionBytes, .turn_bytes = 64}};
   Machine& machine = cluster.operator_thread.machine();
   ServerProcess& server = cluster.add_server({});
-  Dialing dialing{cluster.operator_thread, kSecret, 1s};
-  Link link{dialing, server.role.address, 0};
+  SendScheduler sender{cluster.operator_thread, kSecret, 1s};
+  Link link{sender, server.role.address, 0};
 };
 
 TEST_F(SimulatedWorld, TearsALongReadThatMeetsALongWrite) {
-  Link reader(dialing, server.role.address, 0);
+  Link reader(sender, server.role.address, 0);
   int torn = 0;
   for (char letter = 'a'; letter <= 'z'; ++letter) {
     fill(letter);
@@ -75,18 +75,18 @@ TEST_F(SimulatedWorld, RefusesForAKilledServerAndIsSilentForAMachineWithoutPower
   ASSERT_TRUE(cluster.run(ping(link)));
   const uint64_t first_incarnation = server.incarnation();
   server.kill();
-  Link refused(dialing, server.role.address, 0);
+  Link refused(sender, server.role.address, 0);
   EXPECT_FALSE(cluster.run(ping(refused)));
   EXPECT_EQ(refused.fault(), Link::Fault::kRefused);
   EXPECT_EQ(link.fault(), Link::Fault::kBroken);
 
   server.lose_power();
-  Link ignored(dialing, server.role.address, 0);
+  Link ignored(sender, server.role.address, 0);
   EXPECT_FALSE(cluster.run(ping(ignored)));
   EXPECT_EQ(ignored.fault(), Link::Fault::kSilent);
 
   server.start();
-  Link stale(dialing, server.role.address, first_incarnation);
+  Link stale(sender, server.role.address, first_incarnation);
   EXPECT_FALSE(cluster.run(ping(stale)));
   EXPECT_EQ(stale.fault(), Link::Fault::kRestarted);
 }

@@ -15,7 +15,7 @@ async function count(client, key) {
       assert.ok(least < value && value <= least + unknown + 1, `${key} went from ${least} to ${value}`);
       [least, unknown] = [value, 0];
     } catch (error) {
-      if (last || !/^(TRYAGAIN|UNKNOWN)/.test(error.message)) throw error;
+      if (last || !/^(UNAVAILABLE|UNKNOWN)/.test(error.message)) throw error;
       if (error.message.startsWith("UNKNOWN")) unknown++;
     }
   }

@@ -16,7 +16,7 @@ with client.pipeline() as transaction:
     transaction.multi()
     assert transaction.append("py:blob", "!").ttl("py:blob").execute()[0] == 257
 
-# What each counter may hold: an UNKNOWN increment widens the range, and a TRYAGAIN one does not.
+# What each counter may hold: an UNKNOWN increment widens the range, and an UNAVAILABLE one does not.
 least = {f"py:{i}": 0 for i in range(32)}
 most = dict(least)
 
@@ -33,9 +33,9 @@ def run_batch() -> None:
         elif str(written).startswith("UNKNOWN"):
             most[key] += 1
         else:
-            assert str(written).startswith("TRYAGAIN"), written
+            assert str(written).startswith("UNAVAILABLE"), written
         if isinstance(read, Exception):
-            assert str(read).startswith("TRYAGAIN"), read
+            assert str(read).startswith("UNAVAILABLE"), read
         else:
             assert least[key] <= int(read or 0) <= most[key], (key, least[key], most[key], read)
 

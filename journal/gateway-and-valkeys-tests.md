@@ -1,0 +1,34 @@
+# The gateway under Valkey's own tests
+
+Valkey's tests (the tree of 24 October 2024) run from a Valkey checkout. **They erase the cluster.**
+
+```sh
+./runtest --host 127.0.0.1 --port 6379 --clients 1 --singledb --ignore-encoding --ignore-digest --durable \
+  --tags "-needs:debug -needs:repl -needs:config-maxmemory" --single unit/type/hash
+```
+
+They tune Valkey's internals as they go, so the runner needs three edits. Its `r` must answer `CONFIG SET`, `CONFIG GET`, `DEBUG RELOAD` and
+`MEMORY USAGE` by itself, its `test` must reconnect and go on after an error, and `unit/scripting` must leave out its pass with functions.
+
+| unit | pass | stop at a command that is left out | others |
+|---|---|---|---|
+| `type/hash`, `type/set` | 183 | 5 | 0 |
+| `multi` | 21 | 11 | 0 |
+| `scripting` | 86 | 30 | 1 |
+| `type/string`, `type/incr`, `expire`, `scan` | 163 | 26 | 1 |
+| `keyspace` | 27 | 18 | 1, whose key is over 1,024 bytes |
+
+Tests of `scripting` that run twice, for `redis` and for `server`, count once. The one other failure among the strings saw a time to live that was 1 ms
+longer than the test's own clock allowed, since expiry follows the cluster's time.
+
+Most of the tests that stop use lists, sorted sets, streams, `SORT`, `WAIT`, `SAVE`, `SHUTDOWN`, `DUMP`, ACLs or Cluster. These are the rest, for `multi` and `scripting`.
+
+| tests | what they need |
+|---|---|
+| The four on `MULTI` or `EXEC` "and script timeout", and three that start with "Timedout" | `CONFIG SET lua-time-limit`, and a server that answers `BUSY` to everyone while a script runs. Here other threads go on serving, and the script ends by itself. |
+| "MULTI with config error", "not enough good replicas", "reject script do not cause a Lua stack leak" | `CONFIG SET` of `maxmemory` or `min-replicas-to-write` |
+| "Consistent eval error reporting", and the three on `error_reply` and `status_reply` | `CONFIG RESETSTAT`, and the counts of errors in `INFO` |
+| "cmsgpack can pack and unpack circular references" | The order in which Lua 5.1 happens to list a table's two keys. Lua 5.4 draws that order at random, so the test passes about half the time. |
+
+An earlier run had 75 passes in `scripting`. The others needed `cmsgpack`, the settings of `cjson`, `loadstring`, `SCRIPT SHOW`, an undeclared key, a script that
+runs for a second, or the words of Lua 5.1's errors.

@@ -1,0 +1,1 @@
+tessera_folder(admin tessera_keeper)

@@ -1,0 +1,470 @@
+#include "admin/inspect.h"
+
+#include "admin/log_reader.h"
+#include "base/check.h"
+#include "client/routing/cluster.h"
+#include "keeper/failover/election.h"
+#include "keeper/space/failover_room.h"
+#include "keeper/space/placement.h"
+#include "keeper/space/segment_table.h"
+
+namespace tessera {
+namespace {
+
+// How long a server that the keepers count as up may be silent here. One lost packet costs a new connection
+// 1 s, and a second one 2 s more.
+constexpr Duration kPatience = 4s;
+constexpr Duration kPulseLasts = 2s;
+
+struct ServerReading {
+  std::shared_ptr<Link> link;  // Null unless it answered.
+  std::vector<ExtentEntry> extents;
+  std::vector<EpochWord> epochs;
+  Duration round_trip{0};
+  std::optional<uint64_t> life;  // Empty if its memory has gone back in time.
+};
+
+class Inspection {
+ public:
+  Inspection(Env& env, ClientSettings settings) : env_(env), cluster_(env, std::move(settings)) {}
+
+  Task<ClusterStatus> run() {
+    const Duration usual = cluster_.settings().silence;
+    cluster_.peers().sender().silence = std::max(kPatience, usual);
+    watcher_.spawn(watch_silence(usual));
+    status_.verdict = co_await cluster_.open();
+    if (status_.verdict.status != TESSERA_OK) co_return status_;
+    const uint64_t first_revisions = sum_of_revisions();
+    const std::set<std::string> answered = co_await cluster_.ask_everyone();
+    status_.geometry = cluster_.geometry();
+    for (ShardId number{}; number < status_.geometry.shards; ++number) {
+      const Shard* shard = cluster_.shard(number);
+      views_.push_back(shard != nullptr ? shard->view() : View{.shard = number});
+    }
+    merge_specs();
+    status_.tuning = spec_.tuning;
+    status_.now_ms = cluster_.peers().sender().clock().unix_ms(env_.now());
+    status_.spec = spec_;
+
+    TaskGroup reads(env_);
+    for (const ServerSpec& server : spec_.servers) {
+      if (answered.contains(server.address)) {
+        reads.spawn(read_server(server.address));
+      } else {
+        redials_[server.address] = std::make_unique<Link>(cluster_.peers().sender(), server.address, 0);
+      }
+    }
+    co_await reads.join();
+    co_await compare_progress();
+    if (servers_.size() < spec_.servers.size()) co_await read_pulses();
+    status_.shards.resize(views_.size());
+    segments_.resize(views_.size());
+    for (const View& view : views_) reads.spawn(read_shard(view));
+    co_await reads.join();
+
+    overtaken_ = overtaken_ || sum_of_revisions() != first_revisions;
+
+    const FailoverRoom room(spec_, views_, free_extents());
+    for (const View& view : views_) judge_shard(view, room);
+    for (const ServerSpec& server : spec_.servers) judge_server(server, room);
+    add_up();
+    read_welcomes();
+    status_.views = views_;
+    co_return status_;
+  }
+
+  // Whether a view changed meanwhile, so that the readings may not fit together.
+  bool overtaken() const { return overtaken_; }
+
+ private:
+  // Ends the wait for a server after the usual silence, unless the latest views have it as up.
+  Task<> watch_silence(Duration usual) {
+    for (;;) {
+      co_await sleep_for(env_, usual / 10);
+      cluster_.peers().for_each([&](Peer& peer) {
+        if (peer.current() == nullptr || !peer.current()->quiet_since(env_.now() - usual)) return;
+        if (const Shard* shard = shard_that_counts_on(peer.address())) {
+          cluster_.look_for_views(*shard);
+        } else {
+          peer.current()->close(Link::Fault::kSilent);
+        }
+      });
+    }
+  }
+
+  const Shard* shard_that_counts_on(const std::string& address) {
+    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+      const Shard* shard = cluster_.shard(number);
+      const Member* member = shard != nullptr ? shard->view().member_at(address) : nullptr;
+      if (member != nullptr && member->up) return shard;
+    }
+    return nullptr;
+  }
+
+  // Keepers that are told to bear a longer silence than this reading has would not suspect a server yet.
+  Task<> read_pulses() {
+    const auto board =
+        std::ranges::find_if(servers_, [](const auto& entry) { return !entry.second.extents.empty(); });
+    if (board == servers_.end() || 2 * spec_.tuning.silence_ms * 1ms > kPatience) co_return;
+    pulses_.resize(pulse_seats(status_.geometry.shards));
+    Round round;
+    round.read(*board->second.link, Directory(status_.geometry).pulse(0), mutable_bytes_in(pulses_));
+    const int64_t oldest_ms = cluster_.peers().sender().clock().unix_ms(env_.now() - kPulseLasts);
+    co_await round;
+    std::erase_if(pulses_,
+                  [&](const Pulse& pulse) { return !pulse.intact() || pulse.sent_at_ms < oldest_ms; });
+  }
+
+  bool has_refused(const std::string& address) const {
+    const auto redial = redials_.find(address);
+    return redial != redials_.end() && redial->second->fault() == Link::Fault::kRefused;
+  }
+
+  // Whether a keeper hears a member that does not answer this machine.
+  bool is_silent_only_here(const View& view, uint32_t id) const {
+    if (!view.is_up(id)) return false;
+    const std::string& address = view.member(id)->address;
+    return !servers_.contains(address) && !has_refused(address) &&
+           std::ranges::any_of(pulses_, [&](const Pulse& pulse) { return pulse.hears(address); });
+  }
+
+  // Takes the latest spec. A server that has left it is listed as draining while any shard still knows it.
+  void merge_specs() {
+    const auto serial = [](const View& view) { return view.spec.serial; };
+    spec_ = std::ranges::max_element(views_, {}, serial)->spec;
+    status_.followed_serial = std::ranges::min_element(views_, {}, serial)->spec.serial;
+    for (const View& view : views_) {
+      for (const Member& member : view.members) {
+        if (spec_.find(member.address) != nullptr) continue;
+        spec_.servers.push_back(*view.spec.find(member.address));
+        spec_.servers.back().draining = true;
+      }
+    }
+  }
+
+  uint64_t sum_of_revisions() {
+    uint64_t sum = 0;
+    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+      if (const Shard* shard = cluster_.shard(number)) sum += shard->view().revision;
+    }
+    return sum;
+  }
+
+  Task<> read_server(std::string address) {
+    const Geometry& geometry = status_.geometry;
+    const Directory directory(geometry);
+    ServerReading reading{.link = cluster_.peers().at(address).shared_link()};
+    RegionHeader header;
+    Round opening;
+    opening.read(*reading.link, kRegionHeaderAt, mutable_bytes_of(header));
+    const Time asked_at = env_.now();
+    if (!co_await opening) co_return;
+    reading.round_trip = env_.now() - asked_at;
+    reading.epochs.resize(geometry.shards);
+    Round round;
+    if (header == RegionHeader::of(geometry)) {
+      reading.extents.resize(reading.link->welcome().region_bytes / geometry.extent_bytes);
+      round.read(*reading.link, directory.extent_entry(0), mutable_bytes_in(reading.extents));
+      for (ShardId shard{}; shard < geometry.shards; ++shard) {
+        round.read(*reading.link, directory.signs(shard), mutable_bytes_of(reading.epochs[shard]));
+      }
+    }
+    if (co_await round) servers_[address] = std::move(reading);
+  }
+
+  Task<> compare_progress() {
+    std::vector<ProgressCheck::Server> links;
+    links.reserve(servers_.size());
+    for (const auto& [address, reading] : servers_) links.push_back({reading.link});
+    ProgressCheck check(Directory(status_.geometry), std::move(links));
+    co_await check.compare();
+    auto seen = check.servers().begin();
+    for (auto& [address, reading] : servers_) {
+      if (seen->finding == ProgressCheck::Finding::kCurrent) reading.life = seen->progress.life;
+      ++seen;
+    }
+  }
+
+  // Null unless that incarnation has answered.
+  const ServerReading* reading_of(const View& view, uint32_t id) const {
+    const Member* member = view.member(id);
+    if (member == nullptr) return nullptr;
+    const auto found = servers_.find(member->address);
+    return found != servers_.end() && found->second.link->welcome().incarnation == member->incarnation &&
+                   found->second.life == member->life
+               ? &found->second
+               : nullptr;
+  }
+
+  // Of each server that has answered.
+  std::map<std::string, uint64_t> free_extents() const {
+    std::map<std::string, uint64_t> free;
+    for (const auto& [address, server] : servers_) {
+      const uint64_t all = extents_in(status_.geometry, server.link->welcome().region_bytes);
+      const uint64_t taken =
+          server.extents.size() - std::ranges::count_if(server.extents, &ExtentEntry::free);
+      free[address] = all - std::min(all, taken);
+    }
+    return free;
+  }
+
+  // While a block is being moved the copies' tables differ, and either could be the one that lasts.
+  static void merge(const std::vector<Segment>& table, std::optional<std::vector<Segment>>& all) {
+    if (!all) all.emplace();
+    std::map<uint32_t, Segment> known;
+    for (const Segment& segment : *all) known[segment.id] = segment;
+    for (const Segment& segment : table) {
+      if (known[segment.id].columns != segment.columns) all->push_back(segment);
+    }
+  }
+
+  // Without a keeper the report stands still, while the log goes on filling.
+  Task<> measure_log(Link& home, const View& view) {
+    const std::vector<ChunkEntry> entries = co_await read_chunk_entries(home, view);
+    status_.shards[view.shard].report.log_bytes =
+        (entries.size() - std::ranges::count_if(entries, &ChunkEntry::free)) *
+        status_.geometry.log_unit_bytes;
+  }
+
+  Task<> read_shard(const View& view) {
+    for (const Copy& copy : view.copies) {
+      const ServerReading* server = reading_of(view, copy.member);
+      if (server == nullptr) continue;
+      Report report;
+      Round round;
+      if (&copy == view.copies.data())
+        round.read(*server->link, Directory(status_.geometry).report(view.shard), mutable_bytes_of(report));
+      if (co_await round && &copy == view.copies.data()) {
+        status_.shards[view.shard].report = report;
+        if (!status_.is_attended(status_.shards[view.shard])) co_await measure_log(*server->link, view);
+      }
+      const auto table = co_await read_segments(*server->link, view, copy);
+      if (table) merge(*table, segments_[view.shard]);
+      if (!table && !TESSERA_MUTANT(whole_unread)) half_read_.insert(view.shard);
+      EpochWord latest;
+      Round behind;
+      behind.read(*server->link, Directory(status_.geometry).signs(view.shard), mutable_bytes_of(latest));
+      if (co_await behind && latest.revision > view.revision) overtaken_ = true;
+      if (TESSERA_MUTANT(home_table_first) && segments_[view.shard]) break;
+    }
+  }
+
+  int can_lose(const View& view, const IsAlive& alive) const {
+    if (!segments_[view.shard]) return -1;
+    int least = std::min(index_can_lose(view, alive), static_cast<int>(status_.geometry.m));
+    for (const Segment& segment : *segments_[view.shard])
+      least = std::min(least, segment_can_lose(view, segment, alive));
+    return least;
+  }
+
+  // How well the next segment could be placed, which is all there is to say of a shard that has none.
+  static int next_segment_can_lose(const View& view, const IsAlive& alive) {
+    std::map<uint32_t, uint64_t> free;
+    for (const Member& member : view.members) free[member.id] = alive(member.id) ? kMaxColumns : 0;
+    const auto segment = place_segment(view, widest_k(view, free), free);
+    return segment ? segment_can_lose(view, *segment, alive) : 0;
+  }
+
+  void judge_shard(const View& view, const FailoverRoom& room) {
+    ShardStatus& shard = status_.shards[view.shard];
+    const IsAlive alive = [&](uint32_t member) {
+      return view.is_up(member) && reading_of(view, member) != nullptr;
+    };
+    // Such a server is no loss, but nothing counts on it for protection.
+    const IsAlive only_cut_off = [&](uint32_t member) { return is_silent_only_here(view, member); };
+    const IsAlive exists = [&](uint32_t member) { return alive(member) || only_cut_off(member); };
+    shard.shard = view.shard;
+    shard.group = spec_.shard_groups[view.shard];
+    shard.epoch = view.epoch;
+    shard.keeper = view.keeper;
+    shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, exists) < 0;
+    shard.serving = view.active && !shard.lacks_quorum;
+    shard.moving = view.spec.serial != spec_.serial || view.copies.size() > status_.geometry.m + 1 ||
+                   shard.report.to_move_bytes > 0;
+    for (const Copy& copy : view.copies) {
+      const Member* member = view.member(copy.member);
+      (&copy == view.copies.data() ? shard.home : shard.standbys.emplace_back()) =
+          member != nullptr ? member->address : "";
+      shard.serving =
+          shard.serving &&
+          (only_cut_off(copy.member) ||
+           (alive(copy.member) && reading_of(view, copy.member)->epochs[view.shard].epoch == view.epoch));
+      shard.moving = shard.moving || (view.is_up(copy.member) && !is_eligible(view, copy.member));
+    }
+    shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, exists) < 0;
+    shard.awaits_restore = view.awaits_restore();
+    shard.losses_accepted = view.losses_accepted;
+    shard.losses_settled = view.losses_settled;
+    shard.log_lost = view.stranded && view.unreadable_logs != 0;
+    std::set<uint32_t> lost;  // A segment is listed twice while the copies' tables differ.
+    for (const Segment& segment : segments_[view.shard].value_or(std::vector<Segment>())) {
+      shard.stored_bytes += segment.stripes * segment.stripe_bytes(status_.geometry);
+      if (segment_can_lose(view, segment, exists) < 0) lost.insert(segment.id);
+      for (const Column& column : segment.columns)
+        shard.moving = shard.moving || (view.is_up(column.member) && !is_eligible(view, column.member));
+    }
+    shard.lost_segments = lost.size();
+    shard.index_slots = view.index_slots;
+    if (shard.report.counted != 0) shard.stored_bytes = shard.report.stored_bytes;
+    shard.can_lose = shard.log_lost ? -1 : can_lose(view, alive);
+    if (!shard.log_lost && !shard.index_lost && lost.empty() &&
+        std::ranges::any_of(view.members, only_cut_off, &Member::id))
+      shard.can_lose = std::max(shard.can_lose, 0);
+    if (shard.can_lose > 0)
+      shard.can_lose = std::min({shard.can_lose, next_segment_can_lose(view, alive),
+                                 room.can_lose(view.shard), std::max(quorum_can_lose(view, alive), 0)});
+    // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
+    const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
+    // The view itself must survive too, should etcd not.
+    const auto told = [&](const Copy& copy) {
+      return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
+    };
+    shard.whole = shard.serving && view.former_voters.empty() &&
+                  std::ranges::all_of(view.voters, alive, &Voter::member) &&
+                  !half_read_.contains(view.shard) &&
+                  std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
+                  std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);
+  }
+
+  void judge_server(const ServerSpec& spec, const FailoverRoom& room) {
+    ServerStatus server{.address = spec.address,
+                        .rack = spec.rack,
+                        .group = spec.group,
+                        .draining = spec.draining,
+                        .slow = spec.slow,
+                        .ok_to_stop = room.suffices_without(spec.address)};
+    if (const auto found = servers_.find(spec.address); found != servers_.end()) {
+      server.reachable = server.joined = true;
+      server.region_bytes = found->second.link->welcome().region_bytes;
+      server.allocated_bytes =
+          (found->second.extents.size() - std::ranges::count_if(found->second.extents, &ExtentEntry::free)) *
+          status_.geometry.extent_bytes;
+    }
+    for (const View& view : views_) {
+      const Member* member = view.member_at(spec.address);
+      const uint32_t id = member != nullptr ? member->id : ~0U;
+      if (spec_.shard_groups[view.shard] == spec.group)
+        server.joined = server.joined && view.is_up(id) && reading_of(view, id) != nullptr;
+      // A shard whose view is unread may be anywhere, and one that has not let go of the server may use it.
+      const ServerSpec* known = view.spec.find(spec.address);
+      const bool unaware = spec.draining && (known == nullptr || !known->draining ||
+                                             (member != nullptr && !TESSERA_MUTANT(use_drained)));
+      if ((view.revision == 0 || unaware) && (member != nullptr || !TESSERA_MUTANT(drained_unseen)))
+        server.holds_data = true;
+      if (view.revision == 0) server.ok_to_stop = false;
+      if (member == nullptr) continue;
+      if (member->up) server.rack = member->rack;
+      for (const Copy& copy : view.copies) {
+        if (copy.member == id) ++(&copy == view.copies.data() ? server.homes : server.standbys);
+      }
+      const auto holds = [id](const Segment& segment) {
+        return std::ranges::count(segment.columns, id, &Column::member) != 0;
+      };
+      const bool involved = !segments_[view.shard] || std::ranges::any_of(*segments_[view.shard], holds) ||
+                            std::ranges::count(view.copies, id, &Copy::member) != 0 ||
+                            std::ranges::count(view.retired, id, &Copy::member) != 0;
+      server.holds_data = server.holds_data || involved;
+      const IsAlive others = [&](uint32_t other) {
+        return other != id && view.is_up(other) && reading_of(view, other) != nullptr;
+      };
+      // A shard serves only with a home and a standby.
+      const bool two_left = std::ranges::count_if(view.members, others, &Member::id) >= 2;
+      if (involved && (can_lose(view, others) < 0 || !two_left)) server.ok_to_stop = false;
+      if (view.is_up(id) && votes(view, id) && quorum_can_lose(view, others) < 0) server.ok_to_stop = false;
+    }
+    status_.servers.push_back(std::move(server));
+  }
+
+  // Takes what the servers said of themselves as the connections were set up.
+  void read_welcomes() {
+    const SendScheduler& sender = cluster_.peers().sender();
+    const ClusterClock& clock = sender.clock();
+    status_.own_clock_error = clock.own_error();
+    const size_t last_secret = sender.secret.values().size() - 1;
+    for (ServerStatus& server : status_.servers) {
+      if (!server.reachable) {
+        server.silent = !has_refused(server.address);
+        continue;
+      }
+      server.round_trip = servers_.at(server.address).round_trip;
+      const wire::Welcome& welcome = servers_.at(server.address).link->welcome();
+      server.load = welcome.load;
+      server.knows_secret = (welcome.known_secrets >> last_secret & 1) != 0;
+      if (const auto reading = clock.readings().find(welcome.incarnation); reading != clock.readings().end())
+        server.clock_error = clock.error_of(reading->second);
+    }
+  }
+
+  void add_up() {
+    const auto& shards = status_.shards;
+    status_.serving = std::ranges::all_of(shards, &ShardStatus::serving) &&
+                      std::ranges::none_of(shards, &ShardStatus::awaits_restore);
+    status_.whole = std::ranges::all_of(shards, &ShardStatus::whole);
+    status_.moving = std::ranges::any_of(shards, &ShardStatus::moving);
+    status_.can_lose = std::ranges::min(shards, {}, &ShardStatus::can_lose).can_lose;
+    Report& total = status_.total = shards.front().report;
+    for (const ShardStatus& shard : std::span(shards).subspan(1)) {
+      for (const auto field : {&Report::keys,
+                               &Report::live_bytes,
+                               &Report::used_bytes,
+                               &Report::allocated_bytes,
+                               &Report::usable_bytes,
+                               &Report::stored_bytes,
+                               &Report::garbage_bytes,
+                               &Report::log_bytes,
+                               &Report::index_slots,
+                               &Report::to_move_bytes,
+                               &Report::damaged_segments,
+                               &Report::lost_keys,
+                               &Report::full,
+                               &Report::logged_writes,
+                               &Report::folded_bytes,
+                               &Report::cleaned_bytes,
+                               &Report::moved_bytes,
+                               &Report::repairs,
+                               &Report::expired_keys,
+                               &Report::clients_cut,
+                               &Report::failovers}) {
+        total.*field += shard.report.*field;
+      }
+      for (const auto field : {&Report::scrubs_done, &Report::scrub_percent, &Report::counted}) {
+        total.*field = std::min(total.*field, shard.report.*field);
+      }
+      total.written_at_ms = std::min(total.written_at_ms, shard.report.written_at_ms);
+    }
+  }
+
+  Env& env_;
+  Cluster cluster_;
+  ClusterStatus status_;
+  bool overtaken_ = false;
+  std::set<ShardId> half_read_;  // Shards with a copy that went silent before its table was read.
+  Spec spec_;
+  std::vector<View> views_;
+  std::map<std::string, ServerReading> servers_;
+  // To the servers that did not answer. Nothing waits for these, since a refusal takes only one round trip.
+  std::map<std::string, std::unique_ptr<Link>> redials_;
+  std::vector<std::optional<std::vector<Segment>>> segments_;
+  std::vector<Pulse> pulses_;  // Of the keepers that are running. They are read only if a server is missing.
+  Scope watcher_;
+};
+
+}  // namespace
+
+const ServerStatus* ClusterStatus::find(const std::string& address) const {
+  const auto found = std::ranges::find(servers, address, &ServerStatus::address);
+  return found == servers.end() ? nullptr : &*found;
+}
+
+Task<ClusterStatus> inspect(Env& env, ClientSettings settings) {
+  for (int tries = 1;; ++tries) {
+    Inspection inspection(env, settings);
+    ClusterStatus status = co_await inspection.run();
+    // A link must not be destroyed from inside its own event.
+    co_await sleep_for(env, 0ns);
+    // Bad news from a reading that a change overtook may be false.
+    if (status.whole || !inspection.overtaken() || tries == 4) co_return status;
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,90 @@
+// The state of a cluster, as read from its memory servers at this moment. It needs no etcd and no keeper.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/store.h"
+#include "format/report.h"
+#include "format/spec.h"
+#include "format/view.h"
+#include "verbs/wire.h"
+
+namespace tessera {
+
+// A clock that is further than this from the cluster's time is reported. Expiry does not depend on it.
+constexpr Duration kClockTolerance = 2s;
+
+struct ServerStatus {
+  std::string address;
+  std::string rack;
+  uint32_t group = 0;
+  bool reachable = false;
+  bool silent =
+      false;  // It is not reachable, and has not refused the connection either. It may only be cut off.
+  bool joined = false;  // Every shard of its group counts this incarnation as up.
+  bool draining = false;
+  bool slow = false;        // See ServerSpec::slow.
+  bool holds_data = false;  // Some shard has an index, a log or a block there.
+  bool ok_to_stop = false;  // Everything stays readable without it.
+  uint32_t homes = 0;
+  uint32_t standbys = 0;
+  uint64_t region_bytes = 0;
+  uint64_t allocated_bytes = 0;
+  Duration clock_error{0};   // How far its machine's clock is ahead of the cluster's time.
+  bool knows_secret = true;  // While the secret is being changed, whether it has the next one.
+  wire::Load load;
+  Duration round_trip{0};  // Of one small READ.
+
+  std::string release() const { return {load.release.begin(), std::ranges::find(load.release, '\0')}; }
+};
+
+struct ShardStatus {
+  ShardId shard{};
+  uint32_t group = 0;
+  Epoch epoch{};
+  std::string keeper;
+  std::string home;
+  std::vector<std::string> standbys;
+  bool serving = false;
+  bool whole = false;
+  bool moving = false;           // A planned move is under way.
+  int can_lose = 0;              // -1 if something is unreadable now.
+  bool index_lost = false;       // No copy of its index answers: all its keys are affected.
+  bool lacks_quorum = false;     // Most of its voters are out, so it can neither serve nor fail over.
+  bool log_lost = false;         // Its log lacks writes that nobody can name: all its keys are affected.
+  bool awaits_restore = false;   // One of those two losses was accepted, and all its keys answer "lost".
+  uint64_t losses_accepted = 0;  // The spec's counts, as far as it has acted on them.
+  uint64_t losses_settled = 0;
+  uint32_t lost_segments = 0;  // With more than m blocks missing.
+  uint64_t index_slots = 0;    // As in its view.
+  uint64_t stored_bytes = 0;   // From the report, or else all that its segments hold.
+  Report report;
+};
+
+struct ClusterStatus {
+  Verdict verdict;              // If it is not TESSERA_OK, no cluster was found and the rest is empty.
+  int64_t now_ms = 0;           // The cluster's Unix time, as of this reading.
+  Duration own_clock_error{0};  // Of the machine that has read the status.
+  Geometry geometry;
+  uint64_t followed_serial = 0;  // Every shard follows the spec with this serial, or a later one.
+  Tuning tuning;
+  Spec spec;             // The latest that any shard follows.
+  bool serving = false;  // Every shard takes gets and puts.
+  bool whole = false;    // It can lose m servers.
+  bool moving = false;
+  int can_lose = 0;  // How many more servers, or racks where they are named, whichever they are.
+  std::vector<ServerStatus> servers;
+  std::vector<ShardStatus> shards;
+  std::vector<View> views;
+  Report total;  // Sums; the least of scrubs_done, scrub_percent, counted and written_at_ms.
+
+  // Whether the shard's keeper has reported in the last few seconds.
+  bool is_attended(const ShardStatus& shard) const { return now_ms - shard.report.written_at_ms <= 5000; }
+  // Returns null if the cluster has no such server.
+  const ServerStatus* find(const std::string& address) const;
+};
+
+Task<ClusterStatus> inspect(Env& env, ClientSettings settings);
+
+}  // namespace tessera

@@ -1,0 +1,134 @@
+// Refills etcd from the servers' directories.
+#include "admin/admin.h"
+#include "base/check.h"
+#include "client/routing/cluster.h"
+#include "keeper/failover/pause.h"
+#include "keeper/failover/witnesses.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMostTries = 4;
+
+// A term or a serial above any that a keeper was given and has not yet told the servers of. That may be one
+// from an earlier recovery, which etcd has lost too, so only the clock can tell. If it is behind, keepers ask
+// for another recovery.
+uint64_t jump_above(uint64_t known, Env& env) {
+  constexpr uint64_t kJump = 1000;
+  return std::max(known + kJump, static_cast<uint64_t>(env.wall_ms()) * kJump);
+}
+
+// What etcd has is kept if it is as new, so this does no harm to a cluster that is well.
+class Recovery {
+ public:
+  Recovery(Env& env, Coordinator& coordinator, ClientSettings settings, bool force)
+      : env_(env), coordinator_(coordinator), cluster_(env, std::move(settings)), force_(force) {}
+
+  Task<Failure> run() {
+    if (!co_await read_mark()) co_return coordinator_.last_error();
+    if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
+      co_return verdict.message;
+    co_await cluster_.ask_everyone();
+    std::vector<View> views;
+    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+      const Shard* shard = cluster_.shard(number);
+      if (shard == nullptr) co_return "no server of shard " + std::to_string(number) + " answers";
+      views.push_back(shard->view());
+    }
+    health_.spec = std::ranges::max(views, {}, [](const View& view) { return view.spec.serial; }).spec;
+    for (const View& view : views) {
+      if (Failure failure = co_await store_view(view)) co_return failure;
+    }
+    if (Failure failure = co_await store_spec()) co_return failure;
+    // A keeper may be setting the mark just now.
+    for (size_t tries = 0; tries < kMostTries; ++tries) {
+      if (co_await read_mark() &&
+          co_await coordinator_.commit(kDoubtKey, std::to_string(env_.random()), mark_))
+        co_return std::nullopt;
+    }
+    co_return coordinator_.last_error();
+  }
+
+ private:
+  Task<bool> read_mark() {
+    const auto entries = co_await coordinator_.list(kDoubtKey);
+    if (entries) mark_ = value_of(*entries);
+    co_return entries.has_value();
+  }
+
+  Task<Failure> store_view(View published) {
+    const std::string shard = "shard " + std::to_string(published.shard);
+    for (size_t tries = 0; tries < kMostTries + health_.dead.size(); ++tries) {
+      const auto entries = co_await coordinator_.list(view_key(published.shard));
+      if (!entries) co_return coordinator_.last_error();
+      const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
+      if (stored.revision != 0 && stored.geometry().cluster_id != published.geometry().cluster_id)
+        co_return "etcd holds another cluster under this prefix";
+      View view = age_of(stored) >= age_of(published) ? stored : published;
+
+      Witnesses witnesses(view, health_);
+      co_await witnesses.ask(env_, cluster_.peers());
+      // While it waited for a silent server, what the others said has aged.
+      const size_t known_silent = health_.dead.size();
+      health_.dead.insert(witnesses.silent().begin(), witnesses.silent().end());
+      if (health_.dead.size() > known_silent) continue;
+      if (age_of(witnesses.latest()) > age_of(view) && !TESSERA_MUTANT(recover_stale)) {
+        published = (co_await witnesses.read_latest(cluster_.peers())).value_or(published);
+        continue;
+      }
+
+      if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
+        // Nor may a keeper go on without them.
+        co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
+        co_return *witnesses.silent().begin() + " is silent, and may have a later view of " + shard +
+            "; if the silent servers are dead for good, add --force";
+      }
+      view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
+      // The servers may have heard of a view that was never published, and that etcd has lost.
+      view.generation =
+          Generation{jump_above(std::max(view.generation.number, witnesses.highest_generation()), env_)}.next(
+              env_.random());
+      // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
+      view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
+      Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
+                                      .puts = {{view_key(view.shard), archive::encode(view)}}};
+      record_pause(view, false, std::nullopt, commit);
+      if (!co_await coordinator_.transact(std::move(commit))) continue;  // A keeper may have been quicker.
+      // A keeper may still hold a commit that etcd has lost, and would go on from it.
+      if (TESSERA_MUTANT(recover_unfenced) || co_await witnesses.depose(cluster_.peers(), view.term))
+        co_return std::nullopt;
+    }
+    co_return shard + " kept changing while the servers were read; run this again";
+  }
+
+  Task<Failure> store_spec() {
+    const auto entries = co_await coordinator_.list(kSpecKey);
+    if (!entries) co_return coordinator_.last_error();
+    Spec spec = archive::decode<Spec>(value_of(*entries)).value_or(Spec{});
+    if (spec.serial < health_.spec.serial) spec = health_.spec;
+    // A keeper may know a later spec than any server does, and would ignore the next edits.
+    spec.serial = jump_above(spec.serial, env_);
+    if (!co_await coordinator_.commit(kSpecKey, archive::encode(spec), value_of(*entries)))
+      co_return coordinator_.last_error();
+    co_return std::nullopt;
+  }
+
+  Env& env_;
+  Coordinator& coordinator_;
+  Cluster cluster_;
+  bool force_;
+  std::string mark_;
+  ClusterHealth health_;
+};
+
+}  // namespace
+
+Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings, bool force) {
+  Recovery recovery(env, coordinator, std::move(settings), force);
+  const Failure failure = co_await recovery.run();
+  // A link must not be destroyed from inside its own event.
+  co_await sleep_for(env, 0ns);
+  co_return failure;
+}
+
+}  // namespace tessera

@@ -1,0 +1,199 @@
+#include "admin/servers.h"
+
+#include "admin/room_check.h"
+#include "format/directory.h"
+#include "remote/peers.h"
+
+namespace tessera {
+namespace {
+
+// How far a command has got with one server. A failed verdict ends the command.
+struct Step {
+  std::optional<std::string> awaited;
+  Verdict verdict;
+};
+// `server` is null if the cluster does not have it.
+using StepOf =
+    std::function<Step(const ClusterStatus&, const std::string& address, const ServerStatus* server)>;
+
+Step undone(std::string why) { return {.verdict = {TESSERA_CONFLICT, std::move(why)}}; }
+
+// Stores the edit, and then waits until each server is as it asks. `refine` may make the wait stricter.
+Task<Verdict> carry_out(Operator& admin, SpecEdit change, Addresses addresses, StepOf step_of,
+                        Patience patience, Pending (*refine)(Pending) = nullptr) {
+  Verdict verdict = co_await admin.edit(std::move(change));
+  if (verdict.status != TESSERA_OK || !patience.waits) co_return verdict;
+  const Pending pending = [&](const ClusterStatus& status) -> std::optional<std::string> {
+    std::optional<std::string> awaited;
+    for (const std::string& address : addresses) {
+      Step step = step_of(status, address, status.find(address));
+      if (step.verdict.status != TESSERA_OK) verdict = std::move(step.verdict);
+      if (!awaited) awaited = std::move(step.awaited);
+    }
+    return verdict.status == TESSERA_OK ? awaited : std::nullopt;
+  };
+  const ClusterStatus last =
+      co_await admin.until(refine != nullptr ? refine(pending) : pending, std::move(patience));
+  co_return verdict.status != TESSERA_OK ? verdict : last.verdict;
+}
+
+// Refuses an edit that the cluster has no room for. A fault of the spec itself is left to edit_spec().
+SpecEdit if_there_is_room(ClusterStatus status, SpecEdit change) {
+  return [status = std::move(status), change = std::move(change)](Spec& spec) -> Failure {
+    if (Failure failure = change(spec)) return failure;
+    return find_fault(spec) ? std::nullopt : find_lack_of_room(status, spec);
+  };
+}
+
+Task<ClusterStatus> look_at_room(Operator& admin) {
+  Spec spec;
+  ClusterStatus status{.verdict = co_await admin.read(spec)};
+  co_return status.verdict.status == TESSERA_OK ? co_await admin.look() : status;
+}
+
+Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> chosen_group, Spec& spec) {
+  const uint32_t group = chosen_group.value_or(spec.servers.front().group);
+  if (!chosen_group &&
+      std::ranges::count(spec.servers, group, &ServerSpec::group) != std::ssize(spec.servers))
+    return "the cluster has several groups, so say which with --group";
+  for (const ServerSpec& server : servers) {
+    const ServerSpec* known = spec.find(server.address);
+    if (known == nullptr) {
+      spec.servers.push_back({.address = server.address,
+                              .rack = server.rack,
+                              .group = group,
+                              .memory_bytes = server.memory_bytes,
+                              .host = server.host});
+    } else if (known->rack != server.rack || known->group != group) {
+      return known->address + " is in the cluster already, with another group or rack";
+    } else if (known->draining) {
+      return known->address + " is in the cluster, and draining; `tessera drain --undo` takes it back";
+    }
+  }
+  return std::nullopt;
+}
+
+// A server that was removed while it was silent still has the extents that it had then. Only the shards that
+// own them can free them, and those look at no server of another group.
+Task<Verdict> refuse_leftovers(Operator& admin, const Spec& spec, std::string address, uint32_t group) {
+  Peers peers(admin.env(), admin.settings().secret, admin.settings().silence);
+  const std::shared_ptr<Link> link = peers.at(address).shared_link();
+  std::vector<ExtentEntry> extents;
+  Round opening;
+  opening.ping(*link);
+  if (co_await opening) extents.resize(link->welcome().region_bytes / spec.geometry.extent_bytes);
+  Round reading;
+  reading.read(*link, Directory(spec.geometry).extent_entry(0), mutable_bytes_in(extents));
+  const bool answered = co_await reading;
+  co_await sleep_for(admin.env(), 0ns);  // A link must not be destroyed from inside its own event.
+  if (!answered) co_return Verdict{TESSERA_UNAVAILABLE, address + ": " + describe(link->fault())};
+  for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
+    const auto owns = [shard](const ExtentEntry& extent) { return extent.belongs_to(shard); };
+    if (spec.shard_groups[shard] != group && std::ranges::any_of(extents, owns))
+      co_return Verdict{TESSERA_INVALID, address + " still holds data of another group; restart it first"};
+  }
+  co_return Verdict{};
+}
+
+Failure set_draining(const Addresses& addresses, bool draining, Spec& spec) {
+  for (const std::string& address : addresses) {
+    const auto server = std::ranges::find(spec.servers, address, &ServerSpec::address);
+    if (server == spec.servers.end()) return address + " is not in the cluster";
+    server->draining = draining;
+    server->slow = false;  // So keepers do not undo an operator's drain.
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std::optional<uint32_t> group,
+                          Patience patience) {
+  Addresses addresses;
+  for (const ServerSpec& server : servers) addresses.push_back(server.address);
+  Spec spec;
+  Verdict verdict = co_await admin.read(spec);
+  if (verdict.status == TESSERA_OK)
+    verdict = co_await vet_newcomers(admin.env(), spec, servers, admin.settings());
+  for (const std::string& address : addresses) {
+    if (verdict.status == TESSERA_OK && spec.find(address) == nullptr)
+      verdict = co_await refuse_leftovers(admin, spec, address, group.value_or(spec.servers.front().group));
+  }
+  if (verdict.status != TESSERA_OK) co_return verdict;
+
+  const auto step = [](const ClusterStatus& status, const std::string& address, const ServerStatus* server) {
+    if (server == nullptr || server->draining) return undone(address + " was drained or removed meanwhile");
+    if (!server->joined) return Step{address + " is joining"};
+    return status.moving ? Step{"spreading the data"} : Step{};
+  };
+  SpecEdit change = [&](Spec& edited) { return append(servers, group, edited); };
+  // Servers may be added to a cluster that shows nothing, in place of dead ones.
+  if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK)
+    change = if_there_is_room(std::move(now), std::move(change));
+  co_return co_await carry_out(admin, std::move(change), addresses, step, std::move(patience), confirmed);
+}
+
+Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patience) {
+  // A server of the group may die while the drain runs. One that is merely restarting is waited for.
+  constexpr Duration kHopeless = 15s;
+  Time feasible_at = admin.env().now();
+  const auto step = [&](const ClusterStatus& status, const std::string& address, const ServerStatus* server) {
+    if (server == nullptr) return Step{};  // Someone has removed it already.
+    if (!server->draining) return undone("the drain of " + address + " was undone");
+    if (!server->holds_data) return Step{};
+    ClusterStatus undrained = status;
+    set_draining({address}, false, undrained.spec);
+    const Failure lack = find_lack_of_room(undrained, status.spec);
+    if (!lack) feasible_at = admin.env().now();
+    if (lack && admin.env().now() - feasible_at > kHopeless)
+      return undone("the drain of " + address + " cannot finish: " + *lack +
+                    "; it goes on once that has changed");
+    return Step{"draining " + address + ", which holds " + std::to_string(server->allocated_bytes / kMiB) +
+                " MiB"};
+  };
+  ClusterStatus now = co_await look_at_room(admin);
+  if (now.verdict.status != TESSERA_OK) co_return now.verdict;
+  const SpecEdit change = [&](Spec& spec) { return set_draining(addresses, true, spec); };
+  co_return co_await carry_out(admin, if_there_is_room(std::move(now), change), addresses, step,
+                               std::move(patience));
+}
+
+Task<Verdict> undo_drain(Operator& admin, Addresses addresses, Patience patience) {
+  const auto step = [](const ClusterStatus&, const std::string& address, const ServerStatus* server) {
+    return server == nullptr || server->draining ? undone(address + " was drained again meanwhile") : Step{};
+  };
+  co_return co_await carry_out(
+      admin, [&](Spec& spec) { return set_draining(addresses, false, spec); }, addresses, step,
+      std::move(patience));
+}
+
+Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience patience) {
+  Spec spec;
+  if (Verdict verdict = co_await admin.read(spec); verdict.status != TESSERA_OK) co_return verdict;
+  const ClusterStatus status =
+      co_await admin.until([](const ClusterStatus&) { return std::nullopt; }, patience);
+  if (status.verdict.status != TESSERA_OK) co_return status.verdict;
+
+  // This check only spares the operator a surprise. If a server is given data after it, the keepers drain the
+  // server before they let go of it, and the wait below covers that.
+  const auto change = [&](Spec& edited) -> Failure {
+    for (const std::string& address : addresses) {
+      const ServerStatus* server = status.find(address);
+      if (server == nullptr) return address + " is not in the cluster";
+      const ServerSpec* wanted = edited.find(address);
+      if (wanted == nullptr) continue;  // An earlier try has stored its removal.
+      if (server->holds_data || (server->reachable && !(server->draining && wanted->draining)))
+        return address + " is still in use; run `tessera drain` on it first";
+      std::erase_if(edited.servers, [&](const ServerSpec& other) { return other.address == address; });
+    }
+    return std::nullopt;
+  };
+  const auto step = [](const ClusterStatus&, const std::string& address, const ServerStatus* server) {
+    if (server == nullptr) return Step{};
+    return server->draining ? Step{"the keepers are moving the last data off " + address}
+                            : undone(address + " was added again meanwhile");
+  };
+  co_return co_await carry_out(admin, change, addresses, step, std::move(patience));
+}
+
+}  // namespace tessera

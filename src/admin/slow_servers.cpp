@@ -1,0 +1,178 @@
+#include "admin/slow_servers.h"
+
+#include "admin/room_check.h"
+#include "base/check.h"
+#include "remote/peers.h"
+
+namespace tessera {
+namespace {
+
+// A link is slow if it carries less than this each way, and the link to another server carries eight times
+// more.
+constexpr double kLeastBytesPerSecond = 20e6;
+constexpr int kFasterOther = 8;
+constexpr size_t kGlanceBytes = 128 * kKiB;
+constexpr size_t kTrialBytes = kMiB;
+constexpr int kTrials = 3;
+constexpr Duration kBetweenRounds = 1s;
+// How long a server must have been fast to be taken back. It doubles each time, so that a link cannot flap.
+constexpr Duration kFirstProbation = 5s;
+constexpr Duration kLongestProbation = 1h;
+
+bool is_slow(size_t bytes, Duration took) {
+  return static_cast<double>(bytes) < kLeastBytesPerSecond * std::chrono::duration<double>(took).count();
+}
+
+// Returns how long it takes to send about that many bytes and to receive as many, or nothing if the link
+// fails.
+Task<std::optional<Duration>> time_transfer(Env& env, std::shared_ptr<Link> link, size_t bytes) {
+  constexpr size_t kCasBytes = sizeof(wire::VerbHeader) + (2 * kWordBytes);
+  constexpr size_t kReadBytes = 64;
+  Round opening;
+  opening.ping(*link);
+  if (!co_await opening) co_return std::nullopt;
+  const Time start = env.now();
+  Word found;
+  std::array<char, kReadBytes> ignored{};
+  Round round;
+  for (size_t sent = 0; sent < bytes; sent += (2 * kCasBytes) + sizeof(wire::VerbHeader)) {
+    round.cas(*link, RegionOffset{0}, Word{}, Word{}, found);
+    round.cas(*link, RegionOffset{0}, Word{}, Word{}, found);
+    round.read(*link, RegionOffset{0}, ignored);
+  }
+  co_return co_await round ? std::optional(env.now() - start) : std::nullopt;
+}
+
+class SlowServerWatch final : public KeeperHost::Running {
+ public:
+  SlowServerWatch(Env& env, Coordinator& coordinator, KeeperHost& host, const HealthBoard& board,
+                  ClientSettings settings)
+      : env_(env),
+        coordinator_(coordinator),
+        host_(host),
+        board_(board),
+        settings_(std::move(settings)),
+        peers_(env, settings_.secret, 2s) {
+    tasks_.spawn(run());
+  }
+
+ private:
+  struct Record {
+    std::shared_ptr<Link> measured_on;
+    Time slow_at;
+    Duration probation = kFirstProbation / 2;
+  };
+
+  Task<> run() {
+    for (size_t turn = 0;; ++turn) {
+      // A server that has just returned is measured at once, before much data has gone to it.
+      const bool some_are_dead = board_.read() && !board_.read()->dead.empty();
+      const Time next_round = env_.now() + kBetweenRounds;
+      const auto dead_before = some_are_dead ? board_.read()->dead : std::set<std::string>();
+      while (env_.now() < next_round && (!some_are_dead || board_.read()->dead == dead_before))
+        co_await sleep_for(env_, some_are_dead ? 20ms : kBetweenRounds);
+      const auto health = board_.read();
+      if (!health || !health->leads || !health->in_touch || health->doubted) continue;
+      const std::vector<ServerSpec>& servers = health->spec.servers;
+      for (const ServerSpec& server : servers) {
+        if (health->dead.contains(server.address) || (server.draining && !server.slow)) continue;
+        const std::shared_ptr<Link> link = peers_.at(server.address).shared_link();
+        const bool is_new = std::exchange(records_[server.address].measured_on, link) != link;
+        if (is_new || server.slow || &server == &servers[turn % servers.size()])
+          co_await examine(server, *health);
+      }
+    }
+  }
+
+  Task<> examine(const ServerSpec& server, const ClusterHealth& health) {
+    Record& record = records_[server.address];
+    const auto glance = co_await time_transfer(env_, record.measured_on, kGlanceBytes);
+    if (!glance) co_return;
+    if (is_slow(kGlanceBytes, *glance) && co_await proves_slow(server, health)) {
+      record.slow_at = env_.now();
+      if (!server.slow) record.probation = std::min(2 * record.probation, kLongestProbation);
+      if (!server.slow || !server.draining) co_await mark(server, true);
+    } else if (server.slow && env_.now() - record.slow_at >= record.probation) {
+      co_await mark(server, false);
+    }
+  }
+
+  Task<bool> proves_slow(const ServerSpec& server, const ClusterHealth& health) {
+    const auto is_reference = [&](const ServerSpec& other) {
+      return other.address != server.address && !other.slow && !health.dead.contains(other.address);
+    };
+    const auto reference = std::ranges::find_if(health.spec.servers, is_reference);
+    if (reference == health.spec.servers.end()) co_return false;
+    const auto before = co_await read_load(server.address);
+    for (int trial = 0; trial < kTrials; ++trial) {
+      const auto took = co_await time_transfer(env_, peers_.at(server.address).shared_link(), kTrialBytes);
+      if (!took || !is_slow(kTrialBytes, *took)) co_return false;
+      // If another is nearly as slow, the cause is this keeper's own link or machine.
+      const auto other =
+          co_await time_transfer(env_, peers_.at(reference->address).shared_link(), kTrialBytes);
+      if (!other || kFasterOther * *other > *took) co_return false;
+    }
+    // A server that is merely busy moves many bytes both ways meanwhile, and a drain would only add to its
+    // load.
+    const auto after = co_await read_load(server.address);
+    if (!before || !after) co_return false;
+    const uint64_t moved =
+        std::min(after->bytes_received - before->bytes_received, after->bytes_sent - before->bytes_sent);
+    co_return moved == 0 || is_slow(moved, Duration(after->uptime_ns - before->uptime_ns));
+  }
+
+  // A server tells its counters when a connection is set up.
+  Task<std::optional<wire::Load>> read_load(std::string address) {
+    Link link(peers_.sender(), address, 0);
+    Round round;
+    round.ping(link);
+    const bool answered = co_await round;
+    co_await sleep_for(env_, 0ns);  // A link must not be destroyed from inside its own event.
+    co_return answered ? std::optional(link.welcome().load) : std::nullopt;
+  }
+
+  // A slow server is reported in any case, and drained if its group can do without it.
+  Task<> mark(const ServerSpec& server, bool slow) {
+    Operator admin(env_, coordinator_, settings_);
+    const ClusterStatus status = slow ? co_await admin.look() : ClusterStatus{};
+    bool drains = false;
+    const Verdict verdict = co_await admin.edit([&](Spec& spec) -> Failure {
+      // A higher serial on an old copy of the spec would hide that etcd has gone back.
+      if (spec.serial < board_.read()->spec.serial) return "etcd has lost data";
+      const auto listed = std::ranges::find(spec.servers, server.address, &ServerSpec::address);
+      if (listed == spec.servers.end() || (listed->draining && !listed->slow))
+        return "an operator is taking it out";
+      const std::pair before(listed->slow, listed->draining);
+      listed->slow = listed->draining = slow;
+      if (slow &&
+          (status.verdict.status != TESSERA_OK || find_fault(spec) || find_lack_of_room(status, spec)))
+        listed->draining = false;
+      drains = listed->draining;
+      return std::pair(slow, drains) == before ? Failure("nothing changes") : std::nullopt;
+    });
+    if (verdict.status != TESSERA_OK) co_return;
+    host_.log(slow ? Severity::kWarning : Severity::kInfo,
+              server.address + (!slow    ? " is no longer slow"
+                                : drains ? " is behind a slow link, and is being drained"
+                                         : " is behind a slow link, and its group cannot do without it"));
+  }
+
+  Env& env_;
+  Coordinator& coordinator_;
+  KeeperHost& host_;
+  const HealthBoard& board_;
+  const ClientSettings settings_;
+  Peers peers_;
+  std::map<std::string, Record> records_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeeperHost::Running> watch_for_slow_servers(Env& env, Coordinator& coordinator,
+                                                            KeeperHost& host, const HealthBoard& board,
+                                                            ClientSettings settings) {
+  return std::make_unique<SlowServerWatch>(env, coordinator, host, board, std::move(settings));
+}
+
+}  // namespace tessera

@@ -1,0 +1,311 @@
+#include "client/engine/engine.h"
+
+#include "base/check.h"
+#include "client/read/get.h"
+#include "client/read/outage.h"
+#include "client/read/scan.h"
+#include "client/write/write.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kWatchInterval = 25ms;
+
+// The observer of requests whose results nobody wants.
+class Discard final : public Submission::Observer {
+  void on_end(std::unique_ptr<Submission> /*request*/) override {}
+};
+
+}  // namespace
+
+Engine::Engine(Cluster& cluster, Results& results)
+    : cluster_(cluster),
+      env_(cluster.env()),
+      results_(results),
+      start_timer_(env_, [this] { start_in_phase(); }),
+      hold_timer_(env_, [this] { start_fresh(); }),
+      lateness_timer_(env_, [this] { check_lateness(); }),
+      watch_timer_(env_, [this] { watch(); }) {}
+
+Engine::~Engine() {
+  tasks_.reset();
+  for (auto& [shard, lot] : lots_) running_.splice(running_.end(), lot.parked);
+  for (List<Operation>* operations : {&fresh_, &running_, &awaiting_memory_, &releasing_})
+    operations->clear_and_dispose(std::default_delete<Operation>());
+}
+
+// ---- Starting ----
+
+void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash hash, Duration timeout) {
+  if (fresh_gets_.empty()) fresh_gets_.prefetch();
+  Get* earlier =
+      request.if_changed != 0 ? nullptr : fresh_gets_.find(hash, {request.key.data, request.key.size});
+  if (earlier != nullptr && earlier->timeout() == timeout) return earlier->add_twin(tag);
+  cluster_.hints().prefetch(hash);
+  Get& get = *new Get(*this, cluster_, hash, request, tag, timeout);
+  add(get);
+  shortest_fresh_timeout_ = std::min(shortest_fresh_timeout_, timeout);
+  if (request.if_changed == 0) fresh_gets_.add(get);
+}
+
+void Engine::start(std::unique_ptr<Submission> request) {
+  next_deadline_ = std::min(next_deadline_, request->deadline);
+  cluster_.hints().prefetch(request->hash);
+  // Others may be waiting for a transaction that has begun.
+  if (request->observer != nullptr) fresh_may_wait_ = false;
+  if (request->op == TESSERA_GET) return add(*new Get(*this, cluster_, std::move(request)));
+  if (request->op == TESSERA_SCAN) return add(*new Scan(*this, cluster_, std::move(request)));
+  if (waits_for_transaction(*request)) return transactions_.take(std::move(request));
+  if (writes_.empty()) writes_.prefetch();
+  Write* write = writes_.find(request->hash, request->key());
+  if (write == nullptr) {
+    write = new Write(*this, cluster_, *request);
+    add(*write);
+    writes_.add(*write);
+  }
+  write->queued().push_back(*request.release());
+}
+
+// A user's write stays behind an earlier one that has met a transaction's intent.
+bool Engine::waits_for_transaction(const Submission& write) const {
+  return write.observer == nullptr && transactions_.holds(write.key());
+}
+
+void Engine::clear_expired(Bytes key) {
+  const KeyHash hash(key, cluster_.geometry().hash_seed);
+  if (writes_.find(hash, key) != nullptr) return;
+  TESSERA_PROBE("expired key deleted");
+  static Discard discard;
+  // Any write clears an expired record away, and this one can change nothing else.
+  auto request = std::make_unique<Submission>(TESSERA_DELETE, 0, Record{.key = key}, hash);
+  request->condition = TESSERA_IF_ABSENT;
+  request->deadline = env_.now() + cluster_.settings().timeout;
+  request->observer = &discard;
+  start(std::move(request));
+}
+
+void Engine::add(Operation& operation) {
+  fresh_.push_back(operation);
+  ++operations_;
+  ++fresh_operations_;
+  cluster_.count_jobs(1);
+  if (!start_timer_.armed()) start_timer_.soon();
+}
+
+// An operation's second round goes to every server with data, and its others only to the home or the
+// standbys. So operations start on every other step, and those wide rounds coincide.
+void Engine::start_in_phase() {
+  if (throttle_.is_slowing() && fresh_may_wait_ && env_.now() < throttle_.not_before()) {
+    TESSERA_PROBE("batch held back");
+    return hold_timer_.at(std::min(throttle_.start_of_held(env_.now()), next_deadline_));
+  }
+  SendScheduler& sender = cluster_.peers().sender();
+  if (!running_.empty()) sender.expect_more();
+  if (cluster_.batching() && sender.step() == started_at_step_ + 1)
+    return sender.after_next_step(start_timer_);
+  start_fresh();
+}
+
+void Engine::start_fresh() {
+  started_at_step_ = cluster_.peers().sender().step();
+  fresh_gets_.clear();
+  const Moment begin = cluster_.moment();
+  hold_timer_.cancel();
+  fresh_may_wait_ = true;
+  cluster_.set_longest_step(throttle_.longest_step());
+  throttle_.note_batch(begin.time, std::exchange(fresh_operations_, 0), results_.in_flight(),
+                       cluster_.random());
+  if (const Time look = throttle_.next_look(begin.time); !lateness_timer_.armed() || look < next_look_)
+    lateness_timer_.at(next_look_ = look);
+  if (const Duration timeout = std::exchange(shortest_fresh_timeout_, Duration::max());
+      timeout != Duration::max())
+    next_deadline_ = std::min(next_deadline_, begin.time + timeout);
+
+  releasing_.swap(fresh_);
+  release([&](Operation& operation) {
+    operation.set_begin(begin);
+    return false;
+  });
+  if (!watch_timer_.armed() && operations_ > 0)
+    watch_timer_.at(std::min(begin.time + kWatchInterval, next_deadline_));
+}
+
+// Resumes each operation in `releasing_`, or ends it with what has held it up.
+void Engine::release(auto should_end) {
+  while (!releasing_.empty()) {
+    Operation& operation = releasing_.front();
+    releasing_.pop_front();
+    running_.push_back(operation);
+    should_end(operation) ? operation.end(operation.job().delay) : operation.resume();
+  }
+}
+
+// ---- Waiting ----
+
+void Engine::park(Operation& operation, const std::shared_ptr<Route>& tried) {
+  Shard* shard = cluster_.shard(operation.shard_number());
+  if (operation.job().abandoned || (shard != nullptr && is_hopeless(*shard, operation.job())))
+    return operation.end(operation.job().delay);
+  Lot& lot = lots_[operation.shard_number()];
+  // If any of them has yet to try the latest route, they all go on as soon as that is usable.
+  if (lot.parked.empty() || shard == nullptr || tried != shard->latest_route()) lot.tried = tried;
+  operation.unlink();
+  lot.parked.push_back(operation);
+  if (!std::exchange(lot.watched, true)) spawn(watch_lot(lot, operation.shard_number()));
+}
+
+// Thousands of operations may wait for one shard. They sleep, and this one coroutine looks out for them all.
+Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
+  for (uint32_t setbacks = 0; !lot.parked.empty();) {
+    co_await sleep_for(env_, 0ns);  // Others join in this turn.
+    Shard* shard = cluster_.shard(shard_number);
+    bool gone = false;
+    if (shard == nullptr) {
+      co_await cluster_.await_missing_shard();
+    } else if (gone = co_await is_gone(*shard); !gone && !lot.parked.empty()) {
+      setbacks = std::max(setbacks, lot.parked.front().job().setbacks);
+      co_await shard->await_retry(lot.tried.get(), setbacks);
+      if (lot.parked.empty()) break;
+      if (!shard->view().stranded && !shard->route(lot.parked.front().job().begin)) continue;
+    }
+    releasing_.swap(lot.parked);
+    release([&](Operation& operation) {
+      ++operation.job().setbacks;
+      if (gone) operation.job().delay = kShardGone;
+      return gone;
+    });
+  }
+  lot.tried.reset();
+  lot.watched = false;
+}
+
+// A timer runs only after the replies that have arrived. So an owner that polls rarely sees no false
+// lateness.
+void Engine::check_lateness() {
+  // A client with only a few requests in flight slows down by itself.
+  const Time now = env_.now();
+  if (!cluster_.batching()) return throttle_.note_look(now, 0ns);
+  Duration owed{0};
+  for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+    const Shard* shard = cluster_.shard(number);
+    const Link* home =
+        shard != nullptr && shard->latest_route() ? shard->latest_route()->home().peer->current() : nullptr;
+    if (home != nullptr) owed = std::max(owed, home->queued_for(now) - (home->quickest_reply() * 5 / 4));
+  }
+  throttle_.note_look(now, owed);
+  lateness_timer_.at(next_look_ = throttle_.next_look(now));
+}
+
+bool Engine::admit_fetch(Operation& get, uint64_t bytes) {
+  const uint64_t held = fetched_bytes_ + results_.answer_bytes();
+  if (held > 0 && held + bytes > cluster_.settings().max_in_flight_bytes) {
+    get.unlink();
+    awaiting_memory_.push_back(get);
+    return false;
+  }
+  fetched_bytes_ += bytes;
+  return true;
+}
+
+void Engine::note_results_taken() {
+  // Each looks its key up again. Any that find no room then come back, so only a few are woken at a time.
+  constexpr int kAtOnce = 64;
+  if (awaiting_memory_.empty() ||
+      fetched_bytes_ + results_.answer_bytes() > cluster_.settings().max_in_flight_bytes / 2)
+    return;
+  for (int i = 0; i < kAtOnce && !awaiting_memory_.empty(); ++i)
+    releasing_.splice(releasing_.end(), awaiting_memory_, awaiting_memory_.begin());
+  release([](Operation& /*get*/) { return false; });
+}
+
+// Ends requests at their deadlines, and notices a server that has gone quiet.
+void Engine::watch() {
+  const Time now = env_.now();
+  if (now >= next_deadline_) {
+    if (!fresh_.empty()) start_fresh();
+    next_deadline_ = Time::max();
+    const auto expire_all = [&](List<Operation>& operations, bool idle) {
+      for (auto next = operations.begin(); next != operations.end();) {
+        Operation& operation = *next++;
+        const Time deadline = operation.expire(now);
+        next_deadline_ = std::min(next_deadline_, deadline);
+        // One that waits for replies ends when they have come.
+        if (idle && operation.job().abandoned)
+          releasing_.splice(releasing_.end(), operations, List<Operation>::s_iterator_to(operation));
+      }
+    };
+    expire_all(running_, false);
+    expire_all(awaiting_memory_, true);
+    for (auto& [shard, lot] : lots_) expire_all(lot.parked, true);
+    release([](Operation& /*operation*/) { return true; });
+  }
+  note_results_taken();
+  throttle_.check_backlog(now, cluster_.stats().view_changes);
+  cluster_.look_if_stalled();
+  if (operations_ > 0) watch_timer_.at(std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
+}
+
+// ---- Ending ----
+
+void Engine::finish(Submission& request, Cause cause, bool in_doubt) {
+  request.unlink();
+  if (std::exchange(request.admitted, false))
+    cluster_.shard(request.hash.shard(cluster_.geometry().shards))->log().admission().remove(request);
+  request.in_doubt = request.in_doubt || in_doubt;
+  std::unique_ptr<Submission> ended(&request);
+  if (cause.status == TESSERA_OK && request.observer == nullptr && Transactions::is_needed_by(request))
+    return transactions_.take(std::move(ended));
+  answer(std::move(ended), cause);
+}
+
+Cause Engine::explained(Cause cause) {
+  const LinkFault fault = cluster_.peers().sender().local_fault();
+  if (fault != LinkFault::kNone && cause.kind == Cause::Kind::kNoAnswer) cause.message = describe(fault);
+  return cause;
+}
+
+void Engine::answer(std::unique_ptr<Submission> request, Cause cause) {
+  if (cause.status != TESSERA_OK) {
+    request->result = {.tag = request->result.tag};
+    request->end({request->in_doubt ? TESSERA_UNKNOWN : cause.status, explained(cause).message});
+  }
+  Submission::Observer* const observer = request->observer;
+  observer != nullptr ? observer->on_end(std::move(request)) : results_.add(std::move(request));
+}
+
+void Engine::retire(Operation& operation) {
+  throttle_.note_answered_read(operation.job().begin.time);
+  destroy(operation);
+}
+
+void Engine::destroy(Operation& operation) {
+  delete &operation;
+  cluster_.count_jobs(-1);
+  throttle_.note_ended();
+  if (--operations_ > 0) return;
+  const Time now = env_.now();
+  throttle_.check_backlog(now, cluster_.stats().view_changes);
+  throttle_.note_idle(now);
+  watch_timer_.cancel();
+  lateness_timer_.cancel();
+}
+
+void Engine::retire(Write& write, List<Submission>& queued) {
+  writes_.remove(write);
+  for (auto next = queued.begin(); next != queued.end();) {
+    Submission& request = *next++;
+    if (!waits_for_transaction(request)) continue;
+    request.end({kMetIntent});
+    finish(request, {}, false);
+  }
+  if (queued.empty()) return destroy(write);
+  Write& next = *new Write(*this, cluster_, queued.front());
+  next.queued().swap(queued);
+  running_.push_back(next);
+  delete &write;
+  writes_.add(next);
+  next.set_begin(cluster_.moment());
+  next.resume();
+}
+
+}  // namespace tessera

@@ -1,0 +1,103 @@
+// The engine runs a client's requests. It merges those on one key into one operation, starts the operations
+// of a turn together, keeps their deadlines, and holds those that must wait for a shard.
+#pragma once
+
+#include "client/engine/key_table.h"
+#include "client/engine/operation.h"
+#include "client/policy/throttle.h"
+#include "client/results.h"
+#include "client/transaction/transactions.h"
+
+namespace tessera {
+
+class Get;
+class Write;
+
+class Engine final : public Host {
+ public:
+  Engine(Cluster& cluster, Results& results);
+  Engine(const Engine&) = delete;
+  ~Engine();
+
+  // These two accept a request, which starts later in this turn of the event loop. The first is for a user's
+  // get.
+  void start_get(const tessera_request& request, uint64_t tag, KeyHash hash, Duration timeout);
+  void start(std::unique_ptr<Submission> request) override;
+  Transactions& transactions() { return transactions_; }
+  // Whether the homes are overloaded, and have no room for one more request. A client with nothing in flight
+  // is never refused, because its caller would have no result to wait for.
+  bool is_throttled() const {
+    return throttle_.is_wary() && results_.in_flight() > 0 &&
+           throttle_.refuses(env_.now(), results_.in_flight());
+  }
+  // The caller has taken results, which may leave room for gets that wait for memory.
+  void note_results_taken();
+
+  // The rest is for operations.
+  Results& results() { return results_; }
+  // Hands the request to its observer, or its result to the user.
+  void finish(Submission& request, Cause cause, bool in_doubt);
+  // The cause to tell the caller. Servers that this process could not dial are not blamed for their silence.
+  Cause explained(Cause cause);
+  // Destroys a get or a scan that has ended.
+  void retire(Operation& operation);
+  // The same for a write. The writes that have queued behind it start next.
+  void retire(Write& write, List<Submission>& queued);
+  // Resumes the operation once its shard has a route other than `tried`, or after a short wait.
+  void park(Operation& operation, const std::shared_ptr<Route>& tried);
+  // Whether a get may fetch another large value now. If not, it is resumed when results have been taken.
+  bool admit_fetch(Operation& get, uint64_t bytes);
+  void release_fetch(uint64_t bytes) { fetched_bytes_ -= bytes; }
+  // Deletes the key if it has expired, in the background.
+  void clear_expired(Bytes key);
+  void spawn(Task<> task) { tasks_->spawn(std::move(task)); }
+
+ private:
+  // The operations that wait for one shard, the oldest first.
+  struct Lot {
+    List<Operation> parked;
+    std::shared_ptr<Route> tried;
+    bool watched = false;
+  };
+
+  void answer(std::unique_ptr<Submission> request, Cause cause) override;
+  Cluster& cluster() override { return cluster_; }
+  bool waits_for_transaction(const Submission& write) const;
+  void add(Operation& operation);
+  void destroy(Operation& operation);
+  void start_in_phase();
+  void start_fresh();
+  void check_lateness();
+  Task<> watch_lot(Lot& lot, ShardId shard_number);
+  void release(auto should_end);
+  void watch();
+
+  Cluster& cluster_;
+  Env& env_;
+  Results& results_;
+
+  KeyTable<Write> writes_;    // All that have not ended.
+  KeyTable<Get> fresh_gets_;  // Only one that has not started can answer another request.
+  List<Operation> fresh_;
+  List<Operation> running_;
+  List<Operation> awaiting_memory_;
+  List<Operation> releasing_;    // On their way from one of the other lists to `running_`.
+  std::map<ShardId, Lot> lots_;  // By shard.
+  size_t operations_ = 0;
+  uint64_t fetched_bytes_ = 0;        // Of the large values that gets are fetching.
+  Time next_deadline_ = Time::max();  // No request's is earlier.
+  Duration shortest_fresh_timeout_ = Duration::max();
+  uint64_t started_at_step_ = 0;
+  Timer start_timer_;
+  Throttle throttle_;
+  size_t fresh_operations_ = 0;
+  bool fresh_may_wait_ = true;  // For the throttle.
+  Timer hold_timer_;
+  Time next_look_;
+  Timer lateness_timer_;
+  Timer watch_timer_;
+  Transactions transactions_{*this};
+  std::optional<Scope> tasks_{std::in_place};
+};
+
+}  // namespace tessera

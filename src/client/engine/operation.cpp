@@ -1,0 +1,31 @@
+#include "client/engine/operation.h"
+
+#include "client/engine/engine.h"
+
+namespace tessera {
+
+void Operation::resume() {
+  if (job_.abandoned) return end(job_.delay);
+  if (shard_ == nullptr) shard_ = cluster_.shard(shard_number_);
+  if (shard_ == nullptr) return engine_.park(*this, nullptr);
+  const std::shared_ptr<Route>& route = shard_->route(job_.begin);
+  if (!route) return retry();
+  if (route != route_) route_ = route;
+  look_up();
+}
+
+void Operation::retry() { engine_.park(*this, route_); }
+
+void Operation::on_round_end() {
+  ++cluster_.stats().round_trips;
+  go_on_if(!needs_epoch_ || shard_->home_shows_epoch(*route_, signs_));
+}
+
+Task<bool> Operation::sleep(Duration pause) {
+  co_await sleep_for(cluster_.env(), pause);
+  co_return true;
+}
+
+void Operation::spawn(Task<> task) { engine_.spawn(std::move(task)); }
+
+}  // namespace tessera

@@ -1,0 +1,86 @@
+#include "client/log/chunk.h"
+
+#include "base/invariant.h"
+#include "format/record.h"
+
+namespace tessera {
+
+Chunk::Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
+             uint32_t units, uint64_t unit_bytes, uint64_t nonce)
+    : route_(std::move(route)),
+      links_(std::move(links)),
+      first_unit_(first_unit),
+      units_(units),
+      unit_bytes_(unit_bytes),
+      nonce_(nonce) {}
+
+void Chunk::for_each_entry(auto visit) const {
+  for (size_t i = 0; i < links_.size(); ++i) {
+    const Replica& replica = route_->replicas[i];
+    for (uint32_t unit = 0; unit < units_; ++unit) {
+      visit(*links_[i], route_->layout.locate(replica.copy, CopyLayout::chunk_entry(first_unit_ + unit)),
+            replica.mask,
+            ChunkEntry::opened(nonce_, unit == 0 ? units_ : 0, links_[i]->welcome().connection));
+    }
+  }
+}
+
+void Chunk::close() {
+  if (std::exchange(closed_, true)) return;
+  for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
+    if (!link.failed()) return link.cas(address, open.word() ^ mask, open.closed(used_).word() ^ mask);
+    // The last frames may be torn or missing there, so the entry cannot say how many bytes are used.
+    route_->servers->swap_after_cut(link, address, open.word() ^ mask,
+                                    open.closed(std::nullopt).word() ^ mask);
+  });
+  // Others may be waiting for as much room as this.
+  const bool large = units_ > 32;
+  for (const auto& link : links_) large ? link->flush() : link->flush_within(kRideAlong);
+}
+
+void Chunk::give_back() {
+  closed_ = true;
+  for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
+    link.cas(address, open.word() ^ mask, mask);
+  });
+  for (const auto& link : links_) link->flush();
+}
+
+void Chunk::take(Round& round, PooledVector<Word>& before) const {
+  before.resize(links_.size() * units_);
+  size_t next = 0;
+  for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
+    round.cas(link, address, mask, open.word() ^ mask, before[next++]);
+  });
+}
+
+bool Chunk::was_free(const PooledVector<Word>& before) const {
+  for (size_t i = 0; i < before.size(); ++i) {
+    if (before[i] != route_->replicas[i / units_].mask) return false;
+  }
+  return true;
+}
+
+RecordAddress Chunk::append(Round& round, const Buffer& frame) {
+  TESSERA_INVARIANT(6, !closed_ && frame.size() <= room(), closed_, frame.size(), room());
+  RecordCodec::mark_frame(frame.writable(), nonce_, used_);
+  const RecordAddress address = RecordAddress{first_unit_ * unit_bytes_} + used_;
+  used_ += frame.size();
+  // A long frame goes to the home at once too, so that the two transfers overlap.
+  const bool waits = frame.size() < 32 * kKiB;
+  for (size_t i = 0; i < links_.size(); ++i) {
+    route_->layout.for_each_part(route_->replicas[i].copy, route_->layout.log(address), frame.size(),
+                                 [&](RegionOffset at, uint64_t offset, uint64_t length) {
+                                   const Bytes part(frame.data() + offset, length);
+                                   i == 0 && waits ? links_[i]->write(at, part, frame)
+                                                   : round.write(*links_[i], at, part);
+                                 });
+  }
+  return address + kFrameHeadBytes;
+}
+
+bool Chunk::broken() const {
+  return closed_ || std::ranges::any_of(links_, [](const auto& link) { return link->failed(); });
+}
+
+}  // namespace tessera

@@ -1,0 +1,56 @@
+// A run of the log, owned on every copy by this client's connection there. It is closed when the last
+// write in it lets go, behind that write's verbs.
+#pragma once
+
+#include "client/routing/route.h"
+#include "format/chunk.h"
+
+namespace tessera {
+
+// How long the verbs of a close or an early take wait for a message to ride on: two of a game's ticks.
+constexpr Duration kRideAlong = 110ms;
+
+class Chunk {
+ public:
+  Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
+        uint32_t units, uint64_t unit_bytes, uint64_t nonce);
+  Chunk(const Chunk&) = delete;
+  ~Chunk() {
+    try {
+      close();
+    } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): a keeper closes it instead.
+    }
+  }
+  void close();
+  // For a take that has lost its race. Nothing was written, so the units that it did get are free again at
+  // once.
+  void give_back();
+
+  // The CASes that take it. They have all succeeded if `before` comes back free.
+  void take(Round& round, PooledVector<Word>& before) const;
+  bool was_free(const PooledVector<Word>& before) const;
+
+  // Marks the frame and sends it to the standbys. The home's copy leaves with the publish. Appending at
+  // once to every copy keeps frames in offset order, with no holes. Returns the record's address.
+  RecordAddress append(Round& round, const Buffer& frame);
+
+  // In the order of the route's replicas.
+  Link& link(size_t replica) const { return *links_[replica]; }
+  bool broken() const;
+  uint64_t size() const { return units_ * unit_bytes_; }
+  uint64_t room() const { return size() - used_; }
+
+ private:
+  void for_each_entry(auto visit) const;
+
+  std::shared_ptr<Route> route_;
+  PooledVector<std::shared_ptr<Link>> links_;
+  uint32_t first_unit_;
+  uint32_t units_;
+  uint64_t unit_bytes_;
+  uint64_t nonce_;
+  uint64_t used_ = 0;
+  bool closed_ = false;
+};
+
+}  // namespace tessera

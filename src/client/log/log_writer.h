@@ -1,0 +1,101 @@
+// Shares a client's chunks of one shard's log among its writes. Those that lack room wait in line, and send
+// nothing meanwhile.
+#pragma once
+
+#include "client/log/chunk_taker.h"
+#include "client/policy/admission.h"
+
+namespace tessera {
+
+class LogWriter {
+ public:
+  // Room that is kept for one write from before its claim, so that it need not wait while it holds that.
+  class Ticket {
+   public:
+    Ticket(LogWriter& writer, Job& job) : writer_(writer), job_(job) {}
+    Ticket(const Ticket&) = delete;
+    ~Ticket() { give_back(); }
+    // Also just before the frame is appended.
+    void give_back() { writer_.promised_bytes_ -= std::exchange(bytes_, 0); }
+
+   private:
+    friend class LogWriter;
+    LogWriter& writer_;
+    Job& job_;
+    uint64_t bytes_ = 0;
+    bool served_ = false;  // If it needs room again, it goes to the head of the line.
+  };
+
+  LogWriter(Env& env, Shard& shard);
+
+  // Whether a frame can be appended now. It also takes the next chunk ahead of need.
+  bool has_room(const std::shared_ptr<Route>& route, uint64_t bytes, Ticket& ticket);
+  // Starts taking a chunk if there is none, beside the caller's own round.
+  void prepare();
+  // False if the route is in trouble, or the ticket's job has been abandoned.
+  Task<bool> make_room(std::shared_ptr<Route> route, uint64_t bytes, Ticket& ticket);
+  // Call it straight after has_room().
+  std::shared_ptr<Chunk> chunk_for(uint64_t bytes);
+  // Whether so many writes wait for the log, or have waited so long, that more should not be accepted.
+  bool backed_up(Time now) const;
+  Admission& admission() { return admission_; }
+
+  // The route has ended.
+  void leave_chunks();
+  // The client is closing.
+  void leave();
+
+ private:
+  struct Held {
+    std::shared_ptr<Chunk> chunk;
+    Time taken_at;
+  };
+  struct Waiter : ListHook {
+    Ticket& ticket;
+    uint64_t bytes;
+    Time since;
+    Signal called;
+    bool turned_away = false;
+
+    bool abandoned() const { return ticket.job_.abandoned; }
+  };
+
+  bool overloaded(Time now) const { return taker_.overloaded() && now > recovering_until_; }
+  bool line_is_stuck(Time now) const;
+  bool promise(Ticket& ticket, uint64_t bytes);
+  uint64_t room() const;
+  void call(Waiter& waiter, bool turned_away);
+  void tell_of_full_log();
+  ChunkTaker::Demand demand(bool ahead) const;
+  void take_ahead(uint64_t below_bytes);
+  Duration pause(Time tried_at);
+  void plan_sizes();
+  Task<> take(bool ahead);
+  Task<ChunkTaker::Result> try_take(std::shared_ptr<Route> route, bool ahead);
+  Duration lifetime() const;
+  void on_expiry();
+  void watch_expiry();
+
+  Env& env_;
+  Shard& shard_;
+  ChunkTaker taker_;
+  Admission admission_;
+  boost::container::small_vector<Held, 2> held_;  // The oldest first.
+  List<Waiter> line_;
+  uint64_t promised_bytes_ = 0;
+  uint64_t waiting_bytes_ = 0;
+  uint64_t usual_bytes_ = 0;      // The size that this writer fills in good time.
+  uint64_t low_water_bytes_ = 0;  // With less room, it takes the next chunk.
+  uint64_t appended_bytes_ = 0;
+  Time appending_since_;
+  bool taking_ = false;
+  std::optional<Epoch> fenced_epoch_;
+  Time recovering_until_;
+  Time missed_at_;
+  Time told_at_;
+  Signal route_ended_;
+  Timer expiry_;
+  Scope tasks_;
+};
+
+}  // namespace tessera

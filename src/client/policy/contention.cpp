@@ -1,0 +1,137 @@
+#include "client/policy/contention.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kLeastPatience = 10ms;
+constexpr Duration kLeastPatienceOfAPut = 2ms;
+constexpr Duration kAskAfter = 20ms;
+constexpr Duration kLongestPause = 80ms;
+// The few that have waited this long look more often again.
+constexpr Duration kOverdue = 300ms;
+// A fault ages all writers alike, and must not make them equals.
+constexpr Duration kClearlyOlder = 100ms;
+// Enough for a client that polls 20 times a second to claim, log and publish.
+constexpr Duration kMostPatience = 400ms;
+
+}  // namespace
+
+bool Contention::is_stale(SlotAt seen, bool plain_put) {
+  const Time now = shard_.cluster().env().now();
+  auto watched = std::ranges::find(watched_, seen.index, &Watched::index);
+  if (watched == watched_.end()) watched = watched_.insert(watched_.end(), {seen.index, SlotVersion{}, now});
+  if (watched->number != seen.slot.granted_number()) *watched = {seen.index, seen.slot.granted_number(), now};
+  // Each claim over another doubles the wait, so that slow writers do not overtake each other for ever.
+  // Those that piled up during a fault do not count: their writers were waiting for a server.
+  if (std::exchange(after_fault_, false)) left_by_fault_ = seen.slot.granted_number();
+  const SlotVersion number = seen.slot.granted_number();
+  const uint64_t overtaken =
+      std::min<uint64_t>(seen.slot.claims() - 1, number - std::min(number, left_by_fault_));
+  const Duration round_trip = shard_.priorities().round_trip();
+  const Duration patience = ((plain_put ? kLeastPatienceOfAPut : kLeastPatience) + (4 * round_trip)) *
+                            (1 << std::min<uint64_t>(overtaken, 7));
+  const Duration most = kMostPatience + (8 * round_trip);
+  return now - watched->since >=
+         (follows_another_ && number > left_by_fault_ ? most : std::min(patience, most));
+}
+
+uint64_t Contention::ticket() const { return write_id_ | (uint64_t{shard_.view().epoch} << kIdBits); }
+
+bool Contention::priority_is_stale() const {
+  // Its holder may be the last to learn that the pause is over, or may have been cut as it withdrew.
+  if ((priority().ticket ^ ticket()) >> kIdBits != 0) return true;
+  // Its holder sits out the write that is under way, looks, and then makes its own.
+  const Priorities& priorities = shard_.priorities();
+  return shard_.cluster().env().now() - priorities.since(place()) >
+         kMostPatience + (12 * priorities.round_trip());
+}
+
+bool Contention::must_stand_back(const Route& route) {
+  const PriorityWord& priority = this->priority();
+  if (priority.ticket == 0 || priority.ticket == ticket() || priority.key != key_) return false;
+  if (!priority_is_stale()) return true;
+  TESSERA_PROBE("stale priority cleared");
+  shard_.priorities().swap(route, place(), priority, {});
+  return false;
+}
+
+// Time that a fault took tells nothing of how many writers there are.
+void Contention::note_fault(const Route* route) {
+  // Whoever took the word next would be patient with a claim that is dead.
+  if (route != nullptr && passed_on_) withdraw(*route);
+  passed_on_ = false;
+  losing_since_.reset();
+  after_fault_ = true;
+  follows_another_ = false;
+}
+
+void Contention::count_loss() {
+  ++shard_.cluster().stats().write_conflicts;
+  ++losses_;
+  if (!losing_since_) losing_since_ = shard_.cluster().env().now();
+}
+
+// The more writers there are, the longer each has waited. So together they look at a steady rate, and do
+// not swamp the home that the winner needs.
+Duration Contention::back_off() {
+  count_loss();
+  const Duration age = shard_.cluster().env().now() - losing_since_.value_or(begin_);
+  Duration most = std::clamp<Duration>(age / 2, 300us, kLongestPause);
+  if (age > kOverdue) most /= 4;
+  return (most / 2) + Duration(shard_.cluster().random().below(static_cast<uint64_t>(most.count() / 2)));
+}
+
+void Contention::start_look(Round& round, const Route& route, Duration patience, bool plain_put) {
+  const Time now = shard_.cluster().env().now();
+  shown_.resize(plain_put ? 0 : kPriorityWords);
+  plain_put ? shard_.priorities().refresh(route, now)
+            : shard_.priorities().read(round, route.home().peer->link(), shown_);
+  look_due_at_ = now + patience;
+}
+
+void Contention::end_look() {
+  if (!shown_.empty()) shard_.priorities().note(shown_);
+  // One that rode on an earlier message tells nothing.
+  if (const Duration took = shard_.cluster().env().now() - look_due_at_; took > 0ns)
+    shard_.priorities().note_round_trip(took);
+}
+
+bool Contention::press(const Route& route) {
+  Env& env = shard_.cluster().env();
+  const PriorityWord& priority = this->priority();
+  if (losses_ == 0 || priority.ticket == ticket()) return false;
+  const Duration age = env.now() - begin_;
+  if (age < kAskAfter) return false;
+  const bool asked_before = asked_.has_value();
+  if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket()};
+  // Taking it from a writer of about the same age would only waste that one's turn.
+  const bool much_older =
+      static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > std::min(age / 4, kClearlyOlder);
+  const bool passed_on = priority.ticket != 0 && priority.since_ms == 0;
+  if (priority.ticket != 0 && !much_older && !passed_on && !priority_is_stale()) return false;
+  TESSERA_PROBE("priority asked for");
+  follows_another_ = passed_on && priority.key == key_ && !priority_is_stale();
+  if (place() != asked_at_ && asked_before) withdraw(route);
+  asked_at_ = place();
+  asked_->ticket = ticket();
+  shard_.priorities().swap(route, asked_at_, priority, *asked_);
+  return true;
+}
+
+// The next in line is then chosen while this write is made. Otherwise every second turn would go to whoever
+// looked first.
+void Contention::pass_on(const Route& route) {
+  if (!asked_ || !has_priority()) return;
+  passed_on_ = true;
+  shard_.priorities().swap(route, asked_at_, *asked_, {key_, 0, ticket()});
+}
+
+void Contention::withdraw(const Route& route) {
+  if (!asked_) return;
+  shard_.priorities().swap(route, asked_at_, *asked_, {});
+  if (passed_on_) shard_.priorities().swap(route, asked_at_, {key_, 0, asked_->ticket}, {});
+}
+
+}  // namespace tessera

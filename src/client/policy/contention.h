@@ -1,0 +1,77 @@
+// When a writer waits for others, and for how long. Only fairness rests on this, never safety.
+#pragma once
+
+#include "client/read/lookup.h"
+
+namespace tessera {
+
+class Contention {
+ public:
+  static constexpr int kIdBits = 42;
+
+  // In a batch, a waiting writer's look waits this long for a message to ride on, before it makes its own.
+  static constexpr Duration kRide = 1ms;
+
+  Contention(Shard& shard, KeyHash hash, Time begin)
+      : shard_(shard),
+        key_(static_cast<uint32_t>(hash.low)),
+        write_id_(1 + shard.cluster().random().below((uint64_t{1} << kIdBits) - 1)),
+        begin_(begin) {}
+
+  // Whether this claim has stood unchanged for so long that its holder is presumably dead.
+  // A plain put is the less patient, because a holder that it overtakes is usually another plain put, which
+  // then ends as overwritten.
+  bool is_stale(SlotAt seen, bool plain_put = false);
+  // Whether it is the first claim that is_stale() saw after a fault.
+  bool left_by_fault(SlotAt seen) const {
+    return seen.slot.claims() > 0 && seen.slot.granted_number() == left_by_fault_;
+  }
+  // Whether an older writer of this key has asked the others to stand back.
+  bool must_stand_back(const Route& route);
+
+  void count_loss();
+  void note_fault(const Route* route);
+  uint32_t losses() const { return losses_; }
+  // Counts a loss, and returns how long to wait before looking again.
+  Duration back_off();
+  // A waiting writer reads the priority words with each look at its slot. A plain put never asks for
+  // priority, and so makes do with what the shard's writers read between them.
+  void start_look(Round& round, const Route& route, Duration patience, bool plain_put);
+  void end_look();
+  // Asks for priority if it has been losing for a while, and says whether it did.
+  bool press(const Route& route);
+  bool has_priority() const { return priority().ticket == ticket(); }
+  // It has the claim now, and lets any writer that has waited take the priority word.
+  void pass_on(const Route& route);
+  void withdraw(const Route& route);
+
+ private:
+  struct Watched {
+    SlotIndex index;
+    SlotVersion number;
+    Time since;
+  };
+  uint32_t place() const { return shard_.priorities().place_of(key_); }
+  const PriorityWord& priority() const { return shard_.priorities().at(place()); }
+  // Names this write, and the epoch in which it asks.
+  uint64_t ticket() const;
+  bool priority_is_stale() const;
+
+  Shard& shard_;
+  uint32_t key_;
+  uint64_t write_id_;
+  Time begin_;
+  std::optional<Time> losing_since_;
+  uint32_t losses_ = 0;
+  std::optional<PriorityWord> asked_;
+  uint32_t asked_at_ = 0;  // The place.
+  bool passed_on_ = false;
+  bool follows_another_ = false;  // Whose claim it then leaves alone, however slow that writer is.
+  bool after_fault_ = false;
+  SlotVersion left_by_fault_{};  // The number of the first claim that was seen after it.
+  PooledVector<Watched> watched_;
+  PooledVector<PriorityWord> shown_;  // It is empty unless the look under way reads them.
+  Time look_due_at_;
+};
+
+}  // namespace tessera

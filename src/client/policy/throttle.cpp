@@ -1,0 +1,130 @@
+#include "client/policy/throttle.h"
+
+#include <cmath>
+
+namespace tessera {
+namespace {
+
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+// A few requests are no batch, and open no gap.
+constexpr size_t kLeastBatch = 9;
+// Requests that come this long before a gap ends are accepted, and wait for its end.
+constexpr Duration kLongestHold = 10ms;
+constexpr Duration kLongestWaitForCompany = 55ms;  // A little more than a game's tick.
+// Lateness takes a while to show, so a client that starts batches all the time does not judge each of them.
+constexpr Duration kBetweenJudgements = 20ms;
+
+// The gap opens when replies that were each this late have been so late in all, or a client's first is so
+// late.
+constexpr Duration kLate = 5ms;
+constexpr Duration kLateInAll = 25ms;
+constexpr Duration kLateAtFirst = 200ms;
+
+// These steer it. A step is the logarithm of the factor by which it changes.
+constexpr Duration kShortestGap = 2ms;
+constexpr Duration kLongestGap = 500ms;
+constexpr double kWantedDelayMs = 3;
+constexpr Duration kPrompt = 2ms;
+constexpr double kFairnessGain = 0.3;
+constexpr double kExcessGain = 0.4;
+constexpr double kRecoveryGain = 0.1;
+constexpr Duration kShortestSpan = 100ms;
+constexpr double kLargestStep = 0.7;
+
+// These are of the limit on requests in flight.
+constexpr Duration kBacklog = 500ms;
+constexpr size_t kLeastWindow = 256;
+constexpr Duration kWindowLasts = 5s;
+
+}  // namespace
+
+bool Throttle::refuses(Time now, size_t in_flight) const {
+  return now + kLongestHold < not_before_ || (in_flight >= window_ && now - window_set_at_ < kWindowLasts);
+}
+
+// One that comes in the middle of the gap is alone. It would cost a quarter of a batch's messages, so it
+// waits for the next batch to join. If none comes, its result tells the caller to submit the rest.
+Time Throttle::start_of_held(Time now) const {
+  return not_before_ + (now + kLongestHold < not_before_ ? std::min(gap_ / 2, kLongestWaitForCompany) : 0ns);
+}
+
+void Throttle::note_batch(Time now, size_t operations, size_t in_flight, Random& random) {
+  batch_at_ = now;
+  in_flight_ = std::exchange(checked_, false) ? in_flight : std::max(in_flight_, in_flight);
+  judge(now);
+  if (!is_slowing()) return;
+  started_ += operations;
+  if (started_ < kLeastBatch) return;
+  started_ = 0;
+  // The spread keeps clients that slowed down together from coming back together.
+  not_before_ = std::max(not_before_, now + (gap_ / 2) + Duration(random.below(gap_.count())));
+}
+
+void Throttle::note_look(Time now, Duration owed) {
+  if (owed < owed_) delay_ = std::max(delay_, owed_);
+  owed_ = owed;
+  if (!is_slowing()) gap_ = std::min(2 * standing_delay(now), kLongestGap);
+  // A queue can grow much faster than the gap does. So the gap does not end while a home is far behind.
+  if (is_slowing()) not_before_ = std::max(not_before_, now + std::min(owed / 2, kLongestGap));
+}
+
+// It takes two late replies in a row, because neither one stall nor a failover may cause refusals. But a
+// fleet that starts at once may get no reply at all until it has queued more than can be served in time.
+Duration Throttle::standing_delay(Time now) const {
+  if (judged_at_ == Time{} && ended_ == 0) return owed_ > kLateAtFirst ? owed_ : 0ns;
+  if (std::min(owed_, last_delay_) < kLate || now - owed_ - judged_at_ > kLongestGap) return 0ns;
+  const Duration delay = late_in_a_row_ + std::min(owed_, last_delay_);
+  return delay > kLateInAll ? delay : 0ns;
+}
+
+// A gap does not bound a batch, and a caller that submits again what was refused makes ever larger ones. Nor
+// do the homes seem late to a client that is itself waiting for a processor. Either way even its quickest get
+// is slow, and it then accepts only as many requests as would make a get take half as long as a backlog.
+void Throttle::check_backlog(Time now, uint64_t view_changes) {
+  // A get that has waited for a failover shows no backlog.
+  if (std::exchange(view_changes_, view_changes) != view_changes) newest_read_ = now;
+  if (now - window_set_at_ > kWindowLasts) window_ = kNoWindow;
+  checked_ = true;
+  const Time began = newest_read_;
+  if (!std::exchange(has_read_, false) || (window_ == kNoWindow && now - began < kBacklog)) return;
+  const Duration took = std::max(now - began, kBacklog / 4);
+  const bool slow = took > kBacklog / 2;
+  if (!slow && in_flight_ < window_) return;
+  window_ = std::max<size_t>(in_flight_ * (kBacklog / 2) / took, slow ? kLeastWindow : window_);
+  window_set_at_ = now;
+}
+
+void Throttle::note_idle(Time now) {
+  note_look(now, 0ns);
+  const Duration gap_before = gap_;
+  judge(now);
+  if (now < not_before_) not_before_ += gap_ - gap_before;
+}
+
+void Throttle::judge(Time now) {
+  if (now - judged_at_ < kBetweenJudgements || (delay_ == 0ns && (owed_ > 0ns || ended_ < kLeastBatch)))
+    return;
+  const Duration span = now - std::exchange(judged_at_, now);
+  const Duration delay = std::exchange(delay_, 0ns);
+  ended_ = 0;
+  prompt_in_a_row_ = delay < kPrompt ? prompt_in_a_row_ + 1 : 0;
+  if (is_slowing()) gap_ = steered_gap(delay, span);
+  const Duration both = std::min(delay, std::exchange(last_delay_, delay));
+  late_in_a_row_ = both >= kLate && !is_slowing() ? late_in_a_row_ + both : 0ns;
+}
+
+Duration Throttle::steered_gap(Duration delay, Duration span) {
+  if (span > 4 * kLongestGap && delay == 0ns) return 0ns;
+  // A client with a long gap puts up with a longer queue. That draws all clients' gaps together.
+  const Milliseconds wanted(kWantedDelayMs + (kFairnessGain * std::sqrt(Milliseconds(gap_).count())));
+  // A queue that has grown by a tenth of the time that has passed is offered a tenth too much.
+  double step = ((delay - last_delay_) + (kExcessGain * (delay - wanted))) / std::max(span, kShortestSpan);
+  // An empty queue does not show how much room there is, so the steps grow.
+  if (prompt_in_a_row_ > 1) step -= kRecoveryGain * (prompt_in_a_row_ - 1);
+  const auto gap =
+      std::chrono::duration_cast<Duration>(gap_ * std::exp(std::clamp(step, -kLargestStep, kLargestStep)));
+  return gap < kShortestGap ? 0ns : std::min(gap, kLongestGap);
+}
+
+}  // namespace tessera

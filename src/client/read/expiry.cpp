@@ -1,0 +1,48 @@
+#include "client/read/expiry.h"
+
+#include "base/check.h"
+#include "client/engine/engine.h"
+#include "client/routing/home_round.h"
+#include "remote/expiry_horizon.h"
+
+namespace tessera {
+
+int64_t HorizonRead::expired_through_ms(Cluster& cluster, Time begin) const {
+  const int64_t now_ms = cluster.peers().sender().cluster_ms(begin);
+  return TESSERA_MUTANT(no_horizon) ? now_ms : std::max(now_ms, horizon_ms(word_, now_ms));
+}
+
+Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen,
+                            Fetched expired) {
+  if (route->raised_horizon_ms < expired.record.expires_at_ms) {
+    const int64_t now_ms = shard.cluster().peers().sender().cluster_ms(job.begin.time);
+    const int64_t to_ms = std::max(now_ms, expired.record.expires_at_ms);
+    std::vector<std::shared_ptr<Link>> kept;
+    std::vector<Link*> links;
+    for (const Replica& replica : route->replicas)
+      links.push_back(kept.emplace_back(replica.peer->shared_link()).get());
+    if (!co_await raise_horizon(links, to_ms, now_ms)) co_return Fetch::kTrouble;
+    // If the epoch still stands behind the raise, any later failover carries the horizon to its new copies.
+    if (!co_await shard.confirm(route, shard.cluster().moment(), Shard::Trust::kExact))
+      co_return Fetch::kTrouble;
+    route->raised_horizon_ms = std::max(route->raised_horizon_ms, to_ms);
+  }
+
+  // A writer reads the horizon behind its claim. So one that has not claimed yet will find the key expired.
+  Word word;
+  HomeRound round(shard, *route);
+  round.read_slot(seen.index, word);
+  if (!co_await round) co_return Fetch::kTrouble;
+  const Slot slot = route->loaded(word);
+  if (!slot.intact() || slot.version() != seen.slot.version()) co_return Fetch::kChanged;
+  if (slot.claims() == 0 || TESSERA_MUTANT(expire_under_claim)) {
+    TESSERA_PROBE("expiry made final");
+    co_return Fetch::kFound;
+  }
+  // The claim's holder may be extending the key's life, so only a write can settle which of the two came
+  // first.
+  engine.clear_expired(expired.record.key);
+  co_return Fetch::kTrouble;
+}
+
+}  // namespace tessera

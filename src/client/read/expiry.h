@@ -1,0 +1,26 @@
+// How a reader decides that a key has expired, so that no other client can find it alive afterwards.
+#pragma once
+
+#include "client/read/lookup.h"
+
+namespace tessera {
+
+class Engine;
+
+// A READ of the home's expiry horizon, which must follow the start of the request.
+class HorizonRead {
+ public:
+  void start(Round& round, Link& home) { round.read_last(home, kExpiryHorizonAt, mutable_bytes_of(word_)); }
+  // Returns the Unix time up to which records count as expired, for a request that began at `begin`.
+  int64_t expired_through_ms(Cluster& cluster, Time begin) const;
+
+ private:
+  Word word_;
+};
+
+// Makes the expiry of the sighted record final. Fetch::kFound means that the key may be reported as absent,
+// and Fetch::kChanged that its slot must be read again.
+Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen,
+                            Fetched expired);
+
+}  // namespace tessera

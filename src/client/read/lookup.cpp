@@ -1,0 +1,207 @@
+#include "client/read/lookup.h"
+
+#include "base/check.h"
+#include "client/read/outage.h"
+#include "client/routing/home_round.h"
+
+namespace tessera {
+namespace {
+
+using Place = RecordCodec::Place;
+
+// A lone get that meets an unknown segment learns its neighbours too. Each would cost another a round trip.
+constexpr uint32_t kEntriesAtOnce = 16;
+
+uint64_t readable_length(const Geometry& geometry, Slot slot) {
+  if (in_log(geometry, slot.address())) return std::min(slot.length(), geometry.log_bytes - slot.address());
+  return std::min(slot.length(), geometry.segment_bytes() - segment_place(geometry, slot.address()).offset);
+}
+
+bool accept(const Shard& shard, SlotAt seen, const Buffer& bytes, Place place, Fetched& fetched) {
+  return accept_record(shard, seen, bytes, bytes.bytes(), place, fetched);
+}
+
+// Reads the slot again, and its segment's entry. kFound means that the slot still points there.
+Task<Fetch> look_again(Shard& shard, const Route& route, SlotAt seen) {
+  const Geometry& geometry = shard.geometry();
+  Word word;
+  PooledVector<SegmentEntry> entries;
+  HomeRound round(shard, route);
+  if (!in_log(geometry, seen.slot.address())) {
+    const uint32_t id = segment_place(geometry, seen.slot.address()).id;
+    const bool just_one = shard.segment(id) != nullptr || shard.cluster().batching();
+    entries.resize(just_one ? 1 : std::min(kEntriesAtOnce, geometry.max_segments));
+    const auto first = static_cast<uint32_t>(id - (id % entries.size()));
+    for (uint32_t i = 0; i < entries.size(); ++i) shard.read_entry(round, route, first + i, entries[i]);
+  }
+  round.read_slot(seen.index, word);
+  if (!co_await round) co_return Fetch::kTrouble;
+  for (SegmentEntry& entry : entries) {
+    correct_segment_header(entry.data());
+    shard.remember(entry);
+  }
+  co_return route.loaded(word).with_claims(0) == seen.slot.with_claims(0) ? Fetch::kFound : Fetch::kChanged;
+}
+
+void report_damage(Shard& shard, const Route& route, Slot slot) {
+  if (in_log(shard.geometry(), slot.address())) return shard.call_keeper(route, Call::kScrub);
+  shard.call_keeper(route, Call::kScrubSegment, segment_place(shard.geometry(), slot.address()).id);
+}
+
+enum class Search : uint8_t { kFound, kUnreadable, kWrongBytes };
+
+// Tries the usual source, and with `thorough` the others too.
+Task<Search> search(Shard& shard, const Route& route, SlotAt seen, bool thorough, Fetched& fetched) {
+  const Geometry& geometry = shard.geometry();
+  const Buffer bytes(readable_length(geometry, seen.slot));
+  if (in_log(geometry, seen.slot.address())) {
+    for (const Replica& replica : thorough ? route.standbys() : std::span(route.replicas).first(1)) {
+      Round round;
+      route.read(round, replica, route.layout.log(seen.slot.address()), bytes.writable());
+      if (!co_await round) co_return Search::kUnreadable;
+      if (accept(shard, seen, bytes, Place::kLog, fetched)) co_return Search::kFound;
+    }
+    co_return Search::kWrongBytes;
+  }
+
+  const SegmentPlace place = segment_place(geometry, seen.slot.address());
+  if (shard.segment(place.id) == nullptr) co_return Search::kWrongBytes;
+  const Segment segment = *shard.segment(place.id);
+  shard.refresh_if_degraded(place.id);
+  if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
+  if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
+  for (const uint32_t without : thorough ? segment.suspects() : std::vector<uint32_t>()) {
+    if (co_await shard.segments().read(segment, place.offset, bytes.writable(), without) &&
+        accept(shard, seen, bytes, Place::kStripe, fetched)) {
+      TESSERA_PROBE("read around a damaged block");
+      report_damage(shard, route, seen.slot);
+      co_return Search::kFound;
+    }
+  }
+  co_return Search::kWrongBytes;
+}
+
+bool too_many_lost(const Shard& shard, Slot slot) {
+  if (in_log(shard.geometry(), slot.address()) || shard.view_is_behind()) return false;
+  const Segment* segment = shard.segment(segment_place(shard.geometry(), slot.address()).id);
+  return segment != nullptr && !shard.view().can_decode(*segment);
+}
+
+}  // namespace
+
+void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
+  mask_ = route.home().mask;
+  fingerprint_ = hash.fingerprint();
+  starts_ = route.layout.buckets(hash);
+  for (size_t i = 0; i < starts_.size(); ++i) {
+    round.read(home, route.slot_address(starts_[i]),
+               mutable_bytes_in(std::span(&words_[i * kBucketSlots], kBucketSlots)));
+  }
+}
+
+bool Buckets::intact(bool restores) const {
+  return std::ranges::all_of(words_, [&](Word word) {
+    const Slot slot(word ^ mask_);
+    return restores ? slot.intact() : !casts_doubt(slot, fingerprint_);
+  });
+}
+
+Cause Buckets::damage() const { return intact(true) ? kRecordGone : kDamagedIndex; }
+
+std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {
+  std::optional<SlotAt> best;
+  uint32_t most_free = 0;
+  for (size_t bucket = 0; bucket < starts_.size() && (bucket < kUsualBuckets || !best); ++bucket) {
+    SlotAt candidate;
+    uint32_t free = 0;
+    for (uint32_t step = 0; step < kBucketSlots; ++step) {
+      // Keys start at different places, so that concurrent inserts seldom meet.
+      const SlotAt seen = (*this)[(bucket * kBucketSlots) + ((hash.tag() + step) % kBucketSlots)];
+      if (seen.slot.full() || seen.slot.claims() > 0 || seen.slot.version() > kLastInsertVersion) continue;
+      candidate = seen;
+      ++free;
+    }
+    if (free > most_free) best = candidate;
+    most_free = std::max(most_free, free);
+  }
+  return best;
+}
+
+bool accept_record(const Shard& shard, SlotAt seen, const Buffer& buffer, Bytes bytes, Place place,
+                   Fetched& fetched) {
+  const auto record = shard.codec().decode(bytes, place);
+  if (!record || record->tombstone) return false;
+  if (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check)) return false;
+  fetched = {buffer, *record};
+  return true;
+}
+
+Spot spot_of_whole(Shard& shard, const Route& route, Slot slot) {
+  const Geometry& geometry = shard.geometry();
+  const uint64_t length = readable_length(geometry, slot);
+  Spot spot{.length = static_cast<uint32_t>(length)};
+  if (in_log(geometry, slot.address())) {
+    route.layout.for_each_part(route.home().copy, route.layout.log(slot.address()), length,
+                               [&](RegionOffset at, uint64_t, uint64_t part) {
+                                 if (part == length) spot = {&route.home().peer->link(), at, spot.length};
+                               });
+  } else if (const SegmentPlace place = segment_place(geometry, slot.address());
+             const Segment* segment = shard.segment(place.id)) {
+    for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
+      const Column& column = segment->columns[piece.column];
+      if (piece.length == length)
+        spot = {shard.if_up(column.member), shard.segments().address(column, piece.extent_offset),
+                spot.length};
+    });
+  }
+  return spot.link != nullptr && spot.link->failed() ? Spot{} : spot;
+}
+
+bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
+  const Geometry& geometry = shard.geometry();
+  bytes_ = Buffer(std::min(limit, readable_length(geometry, slot)));
+  place_ = place_of(geometry, slot);
+  slot_ = slot;
+  if (place_ == Place::kLog) {
+    route.read(round, route.home(), route.layout.log(slot.address()), bytes_.writable());
+    return true;
+  }
+  const SegmentPlace place = segment_place(geometry, slot.address());
+  const Segment* segment = shard.segment(place.id);
+  if (segment == nullptr || !shard.segments().start(round, *segment, place.offset, bytes_.writable()))
+    bytes_ = {};
+  return static_cast<bool>(bytes_);
+}
+
+bool RecordRead::finish(const Shard& shard, SlotAt seen, Fetched& fetched) {
+  // A replay gives out again the number of a record that was never published, whose bytes may linger at the
+  // address of an older version.
+  if (slot_.version() != seen.slot.version() && !TESSERA_MUTANT(any_address)) return false;
+  return bytes_ && accept(shard, seen, bytes_, place_, fetched);
+}
+
+Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen, Fetched& fetched) {
+  if (seen.slot.lost()) {
+    job.delay = kRecordGone;
+    co_return Fetch::kLost;
+  }
+  Search result = Search::kWrongBytes;
+  for (const bool thorough : {false, false, true}) {
+    result = co_await search(shard, *route, seen, thorough, fetched);
+    if (result == Search::kFound) co_return Fetch::kFound;
+    ++shard.cluster().stats().round_trips;
+    if (const Fetch again = co_await look_again(shard, *route, seen); again != Fetch::kFound) co_return again;
+    // Each search waits for the silent servers, and a deadline that came first would hide the cause.
+    if (result == Search::kUnreadable && too_many_lost(shard, seen.slot)) {
+      job.delay = {TESSERA_LOST, "more of the key's servers are lost than the erasure code covers"};
+      if (record_is_gone(shard, seen.slot)) job.delay = kRecordGone;
+      co_return Fetch::kLost;
+    }
+  }
+  if (result != Search::kWrongBytes) co_return Fetch::kTrouble;
+  report_damage(shard, *route, seen.slot);
+  job.delay = {TESSERA_LOST, "the key's record is damaged, and parity cannot repair it"};
+  co_return Fetch::kLost;
+}
+
+}  // namespace tessera

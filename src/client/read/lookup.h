@@ -1,0 +1,99 @@
+// The steps that gets, writes and scans share: reading slots and buckets, fetching records, and waiting
+// out trouble.
+#pragma once
+
+#include "client/job.h"
+#include "client/routing/cluster.h"
+
+namespace tessera {
+
+constexpr Cause kDamagedIndex{TESSERA_UNAVAILABLE,
+                              "the key's part of the index is damaged; a keeper is repairing it"};
+
+// All the slots in which a key may be.
+class Buckets : public Pooled {
+ public:
+  // Not defaulted, which would clear the room for the slots.
+  Buckets() {}  // NOLINT(modernize-use-equals-default)
+  void read(Round& round, Link& home, const Route& route, KeyHash hash);
+
+  size_t size() const { return words_.size(); }
+  SlotAt operator[](size_t i) const {
+    return {static_cast<SlotIndex>(starts_[i / kBucketSlots] + (i % kBucketSlots)), Slot(words_[i] ^ mask_)};
+  }
+  // If not, a key that seems absent may not be. To a restore, a lost slot holds no key.
+  bool intact(bool restores = false) const;
+  // Why they are not.
+  Cause damage() const;
+  // An unclaimed empty slot in the emptier of the usual buckets, or else in the overflow area.
+  std::optional<SlotAt> free_slot(KeyHash hash) const;
+
+ private:
+  Word mask_;
+  uint32_t fingerprint_;
+  std::array<SlotIndex, kKeyBuckets> starts_;
+  std::array<Word, kPlaces> words_;
+};
+
+inline bool may_hold(Slot slot, KeyHash hash) {
+  return slot.full() && slot.fingerprint() == hash.fingerprint() && !slot.lost();
+}
+
+// The slots of a bucket that show the fingerprint, as bits. A branch for each slot would often be
+// mispredicted.
+inline uint32_t places_of_fingerprint(const char* bucket, Word mask, uint32_t fingerprint) {
+  uint32_t places = 0;
+  for (uint32_t i = 0; i < kBucketSlots; ++i)
+    places |= uint32_t{Slot(load<Word>(bucket + (i * kWordBytes)) ^ mask).fingerprint() == fingerprint} << i;
+  return places;
+}
+
+// Whether the slot is damaged, or may have held a key with this fingerprint whose record is lost.
+inline bool casts_doubt(Slot slot, uint32_t fingerprint) {
+  return !slot.tells_key() || (slot.lost() && slot.fingerprint() == fingerprint);
+}
+
+inline RecordCodec::Place place_of(const Geometry& geometry, Slot slot) {
+  return in_log(geometry, slot.address()) ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe;
+}
+
+// Whether `bytes`, which lie in `buffer`, start with the whole record of the sighted version.
+bool accept_record(const Shard& shard, SlotAt seen, const Buffer& buffer, Bytes bytes,
+                   RecordCodec::Place place, Fetched& fetched);
+
+// Where one READ finds all of a slot's record. It has no link if there is no such place, or none within
+// reach.
+struct Spot {
+  Link* link = nullptr;
+  RegionOffset address{};
+  uint32_t length = 0;
+};
+Spot spot_of_whole(Shard& shard, const Route& route, Slot slot);
+
+// A READ of the record that a slot points at, sent beside other verbs.
+class RecordRead {
+ public:
+  // False, with nothing sent, unless the bytes can be read directly. `limit` reads only the start.
+  bool start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit = ~uint64_t{0});
+  // The record, if what came back is all of it, at the sighted version.
+  bool finish(const Shard& shard, SlotAt seen, Fetched& fetched);
+  Bytes bytes() const { return bytes_ ? bytes_.bytes() : Bytes(); }
+  const Buffer& buffer() const { return bytes_; }
+
+ private:
+  Buffer bytes_;
+  Slot slot_;  // Whose address was read.
+  RecordCodec::Place place_ = RecordCodec::Place::kLog;
+};
+
+enum class Fetch : uint8_t {
+  kFound,
+  kChanged,  // The slot has moved on, so look again.
+  kTrouble,  // A server did not answer, or the epoch has ended.
+  kLost,     // Too few of its servers are left, or it is damaged. Job::delay has the words for the user.
+};
+
+// Gets the sighted record by whatever means remain: a fresh segment entry, parity, or a standby's log.
+Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen, Fetched& fetched);
+
+}  // namespace tessera

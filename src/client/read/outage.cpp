@@ -1,0 +1,61 @@
+#include "client/read/outage.h"
+
+#include "client/routing/cluster.h"
+
+namespace tessera {
+namespace {
+
+// Servers that are silent may only be paused. Their loss is reported once it has lasted this long.
+constexpr Duration kLostAfter = 3s;
+
+// Whether the member's process has ended, and its memory with it.
+bool has_ended(Shard& shard, uint32_t id) {
+  const Member* member = shard.view().member(id);
+  if (member == nullptr || member->up) return member == nullptr;
+  const Link::Fault fault = shard.cluster().peers().at(member->address, member->incarnation).link().fault();
+  return fault == Link::Fault::kRefused || fault == Link::Fault::kRestarted;
+}
+
+bool index_is_gone(Shard& shard) {
+  const auto ended = [&](const Copy& copy) { return has_ended(shard, copy.member); };
+  return shard.view().stranded && std::ranges::all_of(shard.view().copies, ended);
+}
+
+// Whether a server that is up has no later view. A client that was idle may have missed a whole restore.
+Task<bool> view_is_current(Shard& shard) {
+  const View& view = shard.view();
+  const uint64_t revision = view.revision;
+  if (view.members.empty()) co_return false;
+  Link* link = shard.if_up(view.members[shard.cluster().random().below(view.members.size())].id);
+  if (link == nullptr) co_return false;
+  Signs signs;
+  Round round;
+  shard.read_signs(round, *link, signs);
+  co_return (co_await round) && signs.epoch.revision == revision&& shard.view().revision == revision;
+}
+
+}  // namespace
+
+bool record_is_gone(Shard& shard, Slot slot) {
+  const Segment& segment = *shard.segment(segment_place(shard.geometry(), slot.address()).id);
+  return !segment.decodable([&](uint32_t id) { return !has_ended(shard, id); });
+}
+
+Task<bool> is_gone(Shard& shard) {
+  const bool gated = shard.view().awaits_restore() && !shard.cluster().settings().restores;
+  // Some of the members that it draws are down.
+  for (int tries = 0; tries < 4 && (gated || index_is_gone(shard)); ++tries) {
+    if (co_await view_is_current(shard)) co_return true;
+  }
+  co_return false;
+}
+
+bool is_hopeless(Shard& shard, Job& job) {
+  if (job.delay.kind == Cause::Kind::kRecordGone) return true;
+  if (shard.view().stranded)
+    job.delay = {TESSERA_LOST, "no server that is up has this key's index and log intact"};
+  return job.delay.status == TESSERA_LOST && job.setbacks > 8 &&
+         shard.cluster().env().now() - job.begin.time > kLostAfter;
+}
+
+}  // namespace tessera

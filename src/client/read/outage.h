@@ -1,0 +1,22 @@
+// When a request that has met trouble should stop waiting, and report that its key is lost.
+#pragma once
+
+#include "client/job.h"
+#include "client/routing/shard.h"
+
+namespace tessera {
+
+// Waiting cannot cure these two, so they are reported at once.
+inline constexpr Cause kRecordGone{
+    TESSERA_LOST, "the key's record is lost, and only a restore can bring it back", Cause::Kind::kRecordGone};
+inline constexpr Cause kShardGone{TESSERA_LOST,
+                                  "the key's shard has lost its data, and only a restore can bring it back"};
+
+// Whether the job should end now, with Job::delay as the cause.
+bool is_hopeless(Shard& shard, Job& job);
+// Whether the whole shard has lost its data. If it seems so, this asks a server whether that is still true.
+Task<bool> is_gone(Shard& shard);
+// Whether too many of the processes that held the slot's record have ended for it ever to be decoded.
+bool record_is_gone(Shard& shard, Slot slot);
+
+}  // namespace tessera

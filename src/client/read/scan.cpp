@@ -1,0 +1,195 @@
+#include "client/read/scan.h"
+
+#include "base/check.h"
+#include "client/engine/engine.h"
+#include "client/read/expiry.h"
+#include "client/routing/home_round.h"
+
+namespace tessera {
+namespace {
+
+constexpr uint64_t kPageBytes = 2 * kMiB;
+constexpr uint64_t kMostSlots = 16384;
+// So much of a record's start holds most keys, and so much holds any. With one byte to spare, a key that ends
+// where the read does is known to be cut short.
+constexpr uint64_t kShortStartBytes = kRecordHeaderBytes + 104;
+constexpr uint64_t kLongStartBytes = kRecordHeaderBytes + kMaxKeyBytes + 1;
+constexpr uint64_t kWhole = ~uint64_t{0};
+
+struct Wish {
+  Bytes prefix;
+  uint32_t count;
+  bool with_values;
+
+  // A record's expiry and its annotations lie behind its value, and only the checksum of all of it covers
+  // them.
+  bool needs_whole(Slot slot) const { return with_values || slot.expires() || slot.annotated(); }
+};
+
+struct Item {
+  SlotAt seen;
+  RecordRead read;
+  Fetched fetched;
+  Fetch result = Fetch::kFound;
+  uint64_t next_bytes = kWhole;  // How much of the record to read next, or 0 for no more.
+  bool usable = false;           // `fetched` has all that the scan needs.
+};
+
+// Takes what a read has brought, and decides whether to read more of the record.
+void finish_read(const Shard& shard, const Route& route, const Wish& wish, Item& item) {
+  const uint64_t asked = std::exchange(item.next_bytes, 0);
+  if (asked >= item.seen.slot.length()) {
+    item.usable = item.read.finish(shard, item.seen, item.fetched);
+    return;
+  }
+  const Bytes key = RecordCodec::peek_key(item.read.bytes());
+  if (kRecordHeaderBytes + key.size() == asked) {
+    item.next_bytes = asked == kShortStartBytes ? kLongStartBytes : kWhole;
+    return;
+  }
+  const auto hash = RecordCodec::key_hash_of(item.read.bytes(), item.seen, route.layout.index(),
+                                             shard.geometry().hash_seed);
+  if (!hash || !may_hold(item.seen.slot, *hash)) return;
+  if (key.starts_with(wish.prefix) && wish.needs_whole(item.seen.slot)) {
+    item.next_bytes = kWhole;
+    return;
+  }
+  item.fetched = {item.read.buffer(), {.key = key}};
+  item.usable = true;
+}
+
+// Gets whatever the slot holds by now, for a record that could not simply be read.
+Task<> settle(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job,
+              int64_t expired_through_ms, Item& item) {
+  while (item.seen.slot.full() && !job.abandoned) {
+    item.result = co_await fetch(shard, route, job, item.seen, item.fetched);
+    if (item.result == Fetch::kTrouble || item.result == Fetch::kLost) co_return;
+    if (item.result == Fetch::kFound) {
+      if (!item.fetched.record.expired(expired_through_ms)) co_return;
+      const Fetch end = co_await finalize_expiry(engine, shard, route, job, item.seen, item.fetched);
+      if (end == Fetch::kFound) item.seen.slot = {};
+      if (end != Fetch::kChanged) break;
+    }
+    Word word;
+    HomeRound round(shard, *route);
+    round.read_slot(item.seen.index, word);
+    if (!co_await round || !route->loaded(word).intact()) break;
+    item.seen.slot = route->loaded(word);
+  }
+  item.result = item.seen.slot.full() ? Fetch::kTrouble : Fetch::kFound;
+}
+
+// Reads the page that starts at slot `next`, and moves `next` past it.
+Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, Wish wish,
+                     uint64_t& next, std::vector<Item>& items) {
+  const auto first = static_cast<SlotIndex>(std::min(next, route->layout.slots()));
+  std::vector<Word> words(std::min({route->layout.slots() - first, uint64_t{wish.count} * 8, kMostSlots}));
+  HomeRound listing(shard, *route);
+  listing.read_range(route->layout.slot(first), mutable_bytes_in(words));
+  HorizonRead horizon;
+  horizon.start(listing, listing.home());
+  if (!co_await listing) co_return false;
+  shard.start_confirming(route, job.begin, Shard::Trust::kLease);
+
+  uint64_t end = first;
+  for (uint64_t bytes = 0; end < first + words.size() && items.size() < wish.count && bytes < kPageBytes;
+       ++end) {
+    const Slot slot = route->loaded(words[end - first]);
+    if (!slot.intact()) {
+      shard.call_keeper(*route, Call::kScrub);
+      job.delay = kDamagedIndex;
+      co_return false;
+    }
+    if (!slot.full()) continue;
+    const bool whole = wish.needs_whole(slot);
+    items.push_back({.seen = {static_cast<SlotIndex>(end), slot},
+                     .next_bytes = whole && wish.prefix.empty() ? kWhole : kShortStartBytes});
+    // Its start may not say enough, so it still counts for something.
+    bytes += whole ? slot.length() : slot.length() / 32;
+  }
+
+  ++shard.cluster().stats().round_trips;
+  const auto wants_more = [](const Item& item) { return item.next_bytes != 0; };
+  do {
+    Round reading;
+    for (Item& item : items) {
+      if (wants_more(item)) item.read.start(reading, shard, *route, item.seen.slot, item.next_bytes);
+    }
+    ++shard.cluster().stats().round_trips;
+    if (!co_await reading) break;
+    for (Item& item : items) {
+      if (wants_more(item)) finish_read(shard, *route, wish, item);
+    }
+  } while (std::ranges::any_of(items, wants_more));
+  // The cluster's time is known only once a standby has answered too.
+  if (!co_await shard.confirm(route, job.begin, Shard::Trust::kLease)) co_return false;
+  const int64_t expired_through_ms = horizon.expired_through_ms(shard.cluster(), job.begin.time);
+  TaskGroup stragglers(shard.cluster().env());
+  for (Item& item : items) {
+    if (!item.usable || item.fetched.record.expired(expired_through_ms)) {
+      stragglers.spawn(settle(engine, shard, route, job, expired_through_ms, item));
+    }
+  }
+  co_await stragglers.join();
+  if (std::ranges::any_of(items, [](const Item& item) { return item.result != Fetch::kFound; }))
+    co_return false;
+  next = end;
+  co_return true;
+}
+
+}  // namespace
+
+Scan::Scan(Engine& engine, Cluster& cluster, std::unique_ptr<Submission> request)
+    : Operation(engine, cluster,
+                std::min(cursor_shard(request->page->cursor), ShardId{cluster.geometry().shards - 1})),
+      request_(std::move(request)) {}
+
+void Scan::look_up() {
+  // A cursor that is past the last shard gives an empty last page.
+  if (cursor_shard(request_->page->cursor) != shard_number()) return end({});
+  detour_then(fill_page(), &Scan::after_page);
+}
+
+void Scan::end(Cause cause) {
+  if (request_) engine_.finish(*request_.release(), cause, false);
+  engine_.retire(*this);
+}
+
+Time Scan::expire(Time now) {
+  if (request_ && request_->deadline <= now) engine_.finish(*request_.release(), job_.delay, false);
+  job_.abandoned = request_ == nullptr;
+  return request_ ? request_->deadline : Time::max();
+}
+
+Task<bool> Scan::fill_page() {
+  std::vector<Item> items;
+  const auto given = std::bit_cast<Cursor>(request_->page->cursor);
+  Cursor cursor{.shard = shard_number(), .rehashes = route_->rehashes};
+  uint64_t next = given.rehashes == cursor.rehashes || TESSERA_MUTANT(scan_ignores_rehash) ? given.slot : 0;
+  // The request may end while the page is read, and its bytes with it.
+  const std::string prefix(request_->key());
+  const Wish wish{prefix, request_->page->count, request_->page->with_values};
+  const bool read = co_await read_page(engine_, *shard_, route_, job_, wish, next, items);
+  if (!read || job_.abandoned) co_return false;
+
+  Submission& request = *request_;
+  ScanPage& page = *request.page;
+  for (const Item& item : items) {
+    const Record& record = item.fetched.record;
+    if (!item.seen.slot.full() || !record.key.starts_with(request.key())) continue;
+    if (record.pending) {
+      page.pending.push_back(record.key);
+      page.records.push_back(item.fetched.bytes);
+    } else if (!record.ghost) {
+      page.add(record.key, contents_of(record, {}), item.fetched.bytes);
+    }
+  }
+  cursor.slot = next;
+  if (next >= route_->layout.slots()) cursor = {.shard = (shard_number() + 1) % shard_->geometry().shards};
+  request.result.cursor = std::bit_cast<uint64_t>(cursor);
+  request.result.entries = page.entries.data();
+  request.result.entry_count = page.entries.size();
+  co_return true;
+}
+
+}  // namespace tessera

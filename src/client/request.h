@@ -1,0 +1,34 @@
+// Checks what a caller submits, and copies it.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/job.h"
+
+namespace tessera {
+
+inline Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
+
+inline std::span<const tessera_request> steps_of(const tessera_request& given) {
+  return {given.steps, given.step_count};
+}
+
+constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT || op == TESSERA_LEASE; }
+
+constexpr Cause kTooMuchInFlight{TESSERA_BUSY,
+                                 "too much is in flight; poll for results before submitting more"};
+
+// Writes may wait for the log, so they leave an eighth of each limit on what is in flight to gets.
+inline bool reaches_limit(const tessera_request& given, uint64_t used, uint64_t most) {
+  return used >= most - (is_write(given.op) ? most / 8 : 0);
+}
+
+// False, with the reason in `error`, if the request is not valid.
+bool check_request(const tessera_request& given, uint64_t max_value_bytes, std::string& error);
+
+// Of a checked write or scan. Null, with the reason in `error`, if its expiry is out of range.
+std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash hash, int64_t now_ms,
+                                         std::string& error);
+
+}  // namespace tessera

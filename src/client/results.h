@@ -1,0 +1,60 @@
+// The results of requests that have ended, until the caller has taken them and is done with them.
+#pragma once
+
+#include "client/job.h"
+
+namespace tessera {
+
+// Smaller values are bounded well enough by the limit on requests in flight.
+constexpr uint64_t kLargeAnswerBytes = 8 * kKiB;
+
+class Results {
+ public:
+  explicit Results(tessera_stats& stats) : stats_(stats) {}
+
+  void count_request(uint64_t bytes) {
+    ++in_flight_;
+    in_flight_bytes_ += bytes;
+  }
+  // Requests count until their results are taken.
+  size_t in_flight() const { return in_flight_; }
+  uint64_t in_flight_bytes() const { return in_flight_bytes_; }
+
+  // Of a get that has no Submission.
+  void add(const tessera_result& result, uint64_t tag, Time submitted, const Buffer& answer,
+           uint32_t key_size) {
+    entries_.emplace_back(result, submitted, answer, nullptr, key_size).result.tag = tag;
+    answer_bytes_ += large_bytes(result);
+  }
+  void add(std::unique_ptr<Submission> request);
+  // The bytes of the large values among the results that the caller has yet to take, or is still using.
+  uint64_t answer_bytes() const { return answer_bytes_; }
+
+  bool empty() const { return taken_ == entries_.size(); }
+  size_t take(std::span<tessera_result> results, Time now);
+  void release_taken();
+
+ private:
+  struct Entry {
+    tessera_result result;
+    Time submitted;
+    Buffer answer;  // What result.value points into.
+    std::unique_ptr<ScanPage> page;
+    uint32_t request_bytes = 0;
+    bool writes = false;
+  };
+
+  static uint64_t large_bytes(const tessera_result& result) {
+    return result.value.size >= kLargeAnswerBytes ? result.value.size : 0;
+  }
+
+  tessera_stats& stats_;
+  PooledVector<Entry> entries_;
+  size_t taken_ = 0;
+  size_t released_ = 0;
+  size_t in_flight_ = 0;
+  uint64_t in_flight_bytes_ = 0;
+  uint64_t answer_bytes_ = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,51 @@
+#include "client/routing/hints.h"
+
+namespace tessera {
+
+Hint& Hints::note(KeyHash hash, SlotAt seen) {
+  Hint& hint = hints_[place(hash)];
+  if (hint.key != hash.high || hint.index != seen.index || hint.slot.version() != seen.slot.version()) {
+    hint = {.key = hash.high, .index = seen.index};
+    drop_value(place(hash));
+  }
+  hint.slot = seen.slot;
+  return hint;
+}
+
+void Hints::forget(KeyHash hash) {
+  if (Hint* hint = find(hash)) {
+    *hint = {};
+    drop_value(place(hash));
+  }
+}
+
+const Fetched* Hints::value(KeyHash hash, SlotAt seen) const {
+  if (values_.empty() || hints_[place(hash)].key != hash.high) return nullptr;
+  const Fetched* kept = values_[place(hash)].get();
+  const bool same = kept != nullptr && kept->record.version == seen.slot.version();
+  return same ? kept : nullptr;
+}
+
+void Hints::keep_value(KeyHash hash, const Fetched& fetched) {
+  const uint64_t cost = fetched.bytes.size() + sizeof(Fetched);
+  if (cost > budget_ / 4) return;
+  drop_value(place(hash));
+  while (cached_bytes_ + cost > budget_) drop_value(hand_++ & (values_.size() - 1));
+  values_[place(hash)] = std::make_unique<Fetched>(fetched);
+  cached_bytes_ += cost;
+}
+
+void Hints::keep_frame(KeyHash hash, const RecordCodec& codec, const Buffer& frame) {
+  if (values_.empty()) return;
+  if (const auto record = codec.decode(frame.bytes().substr(kFrameHeadBytes), RecordCodec::Place::kLog)) {
+    keep_value(hash, {frame, *record});
+  }
+}
+
+void Hints::drop_value(size_t at) {
+  if (values_.empty() || !values_[at]) return;
+  cached_bytes_ -= values_[at]->bytes.size() + sizeof(Fetched);
+  values_[at].reset();
+}
+
+}  // namespace tessera

@@ -1,0 +1,60 @@
+// What a client remembers of keys: their slots, and optionally their records. All of it may be stale.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "format/record.h"
+
+namespace tessera {
+
+// A checked record, and the bytes that it points into.
+struct Fetched {
+  Buffer bytes;
+  Record record;
+};
+
+struct alignas(32) Hint {
+  uint64_t key = 0;  // With the hint's place in the table, 64 bits and more of the key's hash.
+  SlotIndex index{};
+  uint32_t held_epoch : 31 =
+      0;  // This client published the version in that epoch, and holds the next number.
+  uint32_t usual_writer : 1 = 0;  // It published the version before that too.
+  Slot slot;                      // As last seen holding the key.
+
+  SlotAt sighting() const { return {index, slot}; }
+};
+
+class Hints {
+ public:
+  Hints(uint32_t keys, uint64_t value_bytes)
+      : hints_(std::bit_ceil(keys)), values_(value_bytes > 0 ? hints_.size() : 0), budget_(value_bytes) {}
+
+  void prefetch(KeyHash hash) const { __builtin_prefetch(&hints_[place(hash)], 1); }
+  // Valid until the caller next waits.
+  Hint* find(KeyHash hash) {
+    Hint& hint = hints_[place(hash)];
+    return hint.key == hash.high && hint.slot.full() ? &hint : nullptr;
+  }
+  // Notes that the slot held this key at that version.
+  Hint& note(KeyHash hash, SlotAt seen);
+  void forget(KeyHash hash);
+
+  bool keeps_values() const { return !values_.empty(); }
+  // The record, if the cache has it at exactly that version.
+  const Fetched* value(KeyHash hash, SlotAt seen) const;
+  void keep_value(KeyHash hash, const Fetched& fetched);
+  void keep_frame(KeyHash hash, const RecordCodec& codec, const Buffer& frame);
+
+ private:
+  size_t place(KeyHash hash) const { return hash.low & (hints_.size() - 1); }
+  void drop_value(size_t at);
+
+  PooledVector<Hint> hints_;
+  std::vector<std::unique_ptr<Fetched>> values_;
+  uint64_t budget_;
+  uint64_t cached_bytes_ = 0;
+  size_t hand_ = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,60 @@
+// One active epoch of a shard, as a client uses it.
+#pragma once
+
+#include "client/routing/replica_set.h"
+#include "format/layout.h"
+
+namespace tessera {
+
+// One copy of a shard, and how to reach it.
+struct Replica {
+  Peer* peer;  // It never dials: see ReplicaSet.
+  EpochPoll* epochs;
+  Copy copy;
+  Word mask;
+};
+
+struct Route {
+  Route(const View& view, std::shared_ptr<ReplicaSet> its_servers)
+      : epoch(view.epoch),
+        replayed_epoch(view.replayed_epoch),
+        index_epoch(view.index_epoch),
+        rehashes(view.rehashes),
+        layout(view),
+        servers(std::move(its_servers)) {
+    for (const Copy& copy : view.copies) {
+      const ReplicaSet::Server& server = servers->server(*view.member(copy.member));
+      replicas.push_back({server.vetted.get(), server.epochs.get(), copy, copy.mask()});
+    }
+  }
+
+  const Replica& home() const { return replicas.front(); }
+  std::span<const Replica> standbys() const { return std::span(replicas).subspan(1); }
+  RegionOffset slot_address(SlotIndex index) const { return layout.locate(home().copy, layout.slot(index)); }
+  // Adds the READs of a range of one copy to a round.
+  void read(Round& round, const Replica& replica, CopyOffset offset, MutableBytes into) const {
+    Link& link = replica.peer->link();
+    layout.for_each_part(replica.copy, offset, into.size(),
+                         [&](RegionOffset at, uint64_t done, uint64_t length) {
+                           round.read(link, at, into.subspan(done, length));
+                         });
+  }
+  Word stored(Slot slot) const { return slot.word() ^ home().mask; }
+  Slot loaded(Word word) const { return Slot(word ^ home().mask); }
+
+  Epoch epoch;
+  Epoch replayed_epoch;
+  Epoch index_epoch;  // Slot numbers from before this epoch mean nothing.
+  uint32_t rehashes;
+  CopyLayout layout;
+  std::shared_ptr<ReplicaSet> servers;
+  std::vector<Replica> replicas;
+
+  // When the latest READs were sent that every standby answered with this epoch.
+  mutable Moment confirmed;
+  uint32_t odd_clock = 0;  // The last odd number that a write read from the clock, and when it first did.
+  Time odd_since;
+  int64_t raised_horizon_ms = 0;  // This client has seen every copy's expiry horizon at least here.
+};
+
+}  // namespace tessera

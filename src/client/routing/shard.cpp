@@ -1,0 +1,263 @@
+#include "client/routing/shard.h"
+
+#include "base/check.h"
+#include "client/routing/cluster.h"
+#include "client/routing/home_round.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kBetweenRefreshes = 500ms;
+constexpr Duration kBetweenReadsAhead = 10ms;
+constexpr Duration kHopelessWait = 250ms;
+constexpr Duration kLongestRetry = 15ms;
+constexpr Duration kRenewAfter = Duration(kViewLease) / 2;
+constexpr Duration kBetweenChecks = 20ms;  // While a renewal is under way.
+
+}  // namespace
+
+Shard::Shard(Cluster& cluster, View view)
+    : cluster_(cluster),
+      geometry_(view.geometry()),
+      directory_(geometry_),
+      codec_(geometry_.hash_seed, view.shard),
+      roll_call_(cluster, view_),
+      priorities_(cluster.env(), directory_.priorities(view.shard)),
+      reader_(cluster.env(), geometry_, *this),
+      view_changed_(cluster.env()),
+      look_timer_(cluster.env(), [this] { keep_looking(); }),
+      log_(cluster.env(), *this) {
+  adopt(std::move(view));
+}
+
+void Shard::adopt(View view) {
+  // Requests that wait on a dropped server go elsewhere now, and not after their own timeout.
+  for (const auto& [member, peer] : up_) {
+    // One that this shard has merely left may have another shard's write in flight.
+    const bool left =
+        view.member_at(peer->address()) == nullptr && view.spec.find(peer->address()) != nullptr;
+    if (!view.is_up(member) && !left) cluster_.drop(peer, *this);
+  }
+  view_ = std::move(view);
+  roll_call_.note_new_view();
+  up_.clear();
+  for (const Member& member : view_.members) {
+    if (member.up) up_.emplace_back(member.id, cluster_.peers().hold(member.address, member.incarnation));
+  }
+
+  const bool gated = view_.awaits_restore() && !cluster_.settings().restores;
+  const bool usable = view_.active && !gated && std::ranges::all_of(view_.copies, [&](const Copy& copy) {
+                        return view_.is_up(copy.member);
+                      });
+  if (!usable || !route_ || route_->epoch != view_.epoch || !route_->servers->suits(view_)) {
+    log_.leave_chunks();
+    route_ = usable ? std::make_shared<Route>(view_, cluster_.replica_set_of(view_)) : nullptr;
+    check_at_ = Time::min();
+  }
+  if (route_) route_->servers->follow(view_);
+  view_changed_.notify();
+  cluster_.heard().notify();
+}
+
+const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
+  static const std::shared_ptr<Route> kNone;
+  if (!route_) return route_;
+  const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
+  const Moment compared = route_->servers->compared();
+  // A roll call counts once the servers have shown that they are as far on as its voters know them to be.
+  const bool contested = agreed.order > uncontested_.order && route_->servers->is_contested();
+  if (!contested) uncontested_ = agreed;
+  const Moment checked = earlier(uncontested_, compared);
+  in_check_ = !covers(checked, begin, kViewLease);
+
+  // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
+  const Duration patience = in_check_ ? Duration::zero() : kRenewalPatience;
+  if (!covers(agreed, begin, kRenewAfter)) {
+    roll_call_.ask(begin, kRenewAfter, patience);
+    if (const std::string* address = roll_call_.informant()) cluster_.look_for_views(*this, address);
+  }
+  if (contested || !covers(compared, begin, kRenewAfter)) route_->servers->compare(patience);
+  if (in_check_) return kNone;
+  check_at_ = std::clamp(begin.time + kBetweenChecks, checked.time + kRenewAfter, checked.time + kViewLease);
+  return route_;
+}
+
+Task<> Shard::call_the_roll(Time deadline) {
+  const Moment begin = cluster_.moment();
+  roll_call_.ask(begin, kViewLease, {});
+  if (route_) route_->servers->compare({});
+  while (!covers(roll_call_.agreed(), begin, kViewLease) && roll_call_.is_asking(begin, kViewLease) &&
+         cluster_.env().now() < deadline) {
+    co_await cluster_.polled().wait_at_most(deadline - cluster_.env().now());
+  }
+}
+
+bool Shard::needs_new_view() const { return !route_ || route_->servers->is_refused(); }
+
+void Shard::keep_looking() {
+  if (needs_new_view() && cluster_.env().now() < awaited_until_)
+    look_timer_.at(cluster_.look_for_views(*this));
+}
+
+Signal::Wait Shard::await_view(Duration limit) {
+  if (!needs_new_view()) {
+    cluster_.look_for_views(*this);
+    return view_changed_.wait_at_most(limit);
+  }
+  // Thousands of requests may wait here. They sleep, and one timer looks for them all.
+  awaited_until_ = cluster_.env().now() + kHopelessWait;
+  if (!look_timer_.armed()) keep_looking();
+  return view_changed_.wait_at_most(kHopelessWait);
+}
+
+Task<> Shard::await_retry(const Route* tried, uint32_t& setbacks) {
+  if (route_ && route_->servers->compared().order == 0) check_at_ = Time::min();
+  if (route_ && in_check_ && !needs_new_view()) {
+    // A check usually takes one round trip. One that takes longer may be asking servers that have gone.
+    if (setbacks++ > 2) cluster_.look_for_views(*this);
+    co_await cluster_.heard().wait_at_most(kLongestRetry);
+  } else if (!route_ || in_check_ || route_.get() == tried) {
+    co_await await_view(std::min<Duration>(250us * (1 << std::min(setbacks++, 8U)), kLongestRetry));
+  }
+}
+
+bool Shard::shows_epoch(const Route& route, const Signs& signs) {
+  // A flipped bit must not pass for an epoch that has ended, for news, or for full memory.
+  if (as_word(signs.epoch) != last_checked_ && !passes_word_check(as_word(signs.epoch))) return false;
+  last_checked_ = as_word(signs.epoch);
+  if (signs.epoch.revision > view_.revision) {
+    heard_revision_ = std::max<uint64_t>(heard_revision_, signs.epoch.revision);
+    cluster_.look_for_views(*this);
+  }
+  return signs.epoch.epoch == route.epoch;
+}
+
+bool Shard::home_shows_epoch(const Route& route, const Signs& signs) {
+  if (!shows_epoch(route, signs)) return TESSERA_MUTANT(no_get_home_epoch) && signs.epoch.epoch != 0;
+  full_ = signs.epoch.full != 0;
+  return true;
+}
+
+void Shard::call_keeper(const Route& route, Call call, uint32_t argument) {
+  Link& home = route.home().peer->link();
+  home.cas(directory_.call(view_.shard), {},
+           {static_cast<uint64_t>(call) | (uint64_t{argument} << 8), route.epoch});
+  home.flush();
+}
+
+bool Shard::confirmed_by_polls(const Route& route, Moment begin, Trust trust) {
+  Moment shown{.order = ~uint64_t{0}};
+  for (const Replica& standby : route.standbys()) {
+    const bool shows = shows_epoch(route, standby.epochs->signs(view_.shard));
+    shown = earlier(shown, shows ? standby.epochs->sent() : Moment{});
+  }
+  if (shown.order > route.confirmed.order) route.confirmed = shown;
+  return covers(route.confirmed, begin, lease(trust)) || TESSERA_MUTANT(no_get_standby_epoch);
+}
+
+void Shard::start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust) {
+  if (confirmed(*route, begin, trust)) return;
+  for (const Replica& standby : route->standbys()) {
+    const EpochPoll& poll = *standby.epochs;
+    if (!covers(poll.sent(), begin, lease(trust)) || !shows_epoch(*route, poll.signs(view_.shard)))
+      standby.epochs->ask(begin, lease(trust), {});
+  }
+}
+
+Task<bool> Shard::confirm(std::shared_ptr<Route> route, Moment begin, Trust trust) {
+  start_confirming(route, begin, trust);
+  const auto is_asking = [&](const Replica& standby) {
+    return standby.epochs->is_asking(begin, lease(trust));
+  };
+  while (!confirmed(*route, begin, trust) && std::ranges::any_of(route->standbys(), is_asking))
+    co_await cluster_.polled().wait();
+  co_return confirmed(*route, begin, trust);
+}
+
+void Shard::note_logged(const Route& route, Moment sent) {
+  if (sent.order > route.confirmed.order) route.confirmed = sent;
+  note_write(route);
+}
+
+const Segment* Shard::segment(uint32_t id) const {
+  const uint32_t entry = id % geometry_.max_segments;
+  const Known* known = entry < known_.size() ? known_[entry] : nullptr;
+  return known != nullptr && known->segment.id == id ? &known->segment : nullptr;
+}
+
+void Shard::prefetch_segment(Slot slot) const {
+  if (in_log(geometry_, slot.address())) return;
+  const uint32_t entry = segment_place(geometry_, slot.address()).id % geometry_.max_segments;
+  if (entry >= known_.size()) return;
+  const auto* known = reinterpret_cast<const char*>(known_[entry]);
+  for (size_t at = 0; known != nullptr && at < sizeof(Segment); at += 64) __builtin_prefetch(known + at);
+}
+
+void Shard::read_entry(Round& round, const Route& route, uint32_t id, SegmentEntry& entry) const {
+  entry.resize(segment_entry_bytes(geometry_));
+  route.read(round, route.home(), route.layout.segment_entry(id), entry);
+}
+
+void Shard::remember(Bytes entry) {
+  auto segment = entry.empty() ? std::nullopt : decode_segment(geometry_, entry);
+  if (!segment) return;
+  // Ids wrap round at last, and one that is far below the newest is then newer still.
+  if (segment->id > newest_segment_ || newest_segment_ - segment->id > segment_ids(geometry_) / 2)
+    newest_segment_ = segment->id;
+  const uint32_t place = segment->id % geometry_.max_segments;
+  if (place >= known_.size()) known_.resize(place + 1);
+  if (known_[place] == nullptr) known_[place] = &segments_.emplace_back();
+  *known_[place] = {std::move(*segment), cluster_.env().now() + kBetweenRefreshes};
+}
+
+void Shard::refresh_if_degraded(uint32_t id) {
+  Known& known = *known_[id % geometry_.max_segments];
+  const auto up = [&](const Column& column) { return view_.is_up(column.member); };
+  if (!route_ || cluster_.env().now() < known.refresh_at || std::ranges::all_of(known.segment.columns, up))
+    return;
+  known.refresh_at = cluster_.env().now() + kBetweenRefreshes;
+  checks_.spawn(refresh(route_, id, 1));
+}
+
+void Shard::read_next_entries(Time now) {
+  read_ahead_at_ = now + kBetweenReadsAhead;
+  checks_.spawn(refresh(route_, newest_segment_ + 1, 2));
+}
+
+Task<> Shard::refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count) {
+  std::array<SegmentEntry, 2> entries;
+  HomeRound round(*this, *route);
+  for (uint32_t i = 0; i < count; ++i) read_entry(round, *route, first_id + i, entries[i]);
+  if (!co_await round) co_return;
+  for (const SegmentEntry& entry : entries) remember(entry);
+}
+
+Link* Shard::if_up(uint32_t member) {
+  for (const auto& [id, peer] : up_) {
+    if (id == member && !cluster_.avoids(*peer)) return &peer->link();
+  }
+  return nullptr;
+}
+
+Link* Shard::if_lagging(uint32_t member) {
+  for (const auto& [id, peer] : up_) {
+    if (id == member && cluster_.avoids(*peer)) return &peer->link();
+  }
+  return nullptr;
+}
+
+bool Shard::can_do_without(const Peer& server) const {
+  const auto listed = std::ranges::find(up_, &server, [](const auto& entry) { return entry.second.get(); });
+  if (listed == up_.end()) return true;
+  const auto avoided =
+      std::ranges::count_if(up_, [&](const auto& entry) { return cluster_.avoids(*entry.second); });
+  return std::ranges::count(view_.copies, listed->first, &Copy::member) == 0 && avoided < geometry_.m;
+}
+
+Link* Shard::if_down(uint32_t member) {
+  const Member* found = view_.member(member);
+  if (found == nullptr || found->up) return nullptr;
+  return &cluster_.peers().at(found->address, found->incarnation).link();
+}
+
+}  // namespace tessera

@@ -1,0 +1,133 @@
+// What a client knows of one shard: its view, whether that view still holds, and where its segments are.
+#pragma once
+
+#include <deque>
+
+#include "client/log/log_writer.h"
+#include "client/policy/priorities.h"
+#include "client/routing/roll_call.h"
+#include "client/routing/route.h"
+#include "format/directory.h"
+#include "format/record.h"
+#include "remote/segment_reader.h"
+
+namespace tessera {
+
+class Cluster;
+
+// The bytes of one entry of the segment table.
+using SegmentEntry = std::basic_string<char, std::char_traits<char>, pool::Allocator<char>>;
+
+class Shard final : SegmentReader::Members {
+ public:
+  Shard(Cluster& cluster, View view);
+
+  // Takes a view of a higher revision.
+  void adopt(View view);
+  const View& view() const { return view_; }
+  const Geometry& geometry() const { return geometry_; }
+  // The route for a request that began at `begin`. It is null while the shard is recovering, or while the
+  // client checks that the view has not been given up and that no copy has gone back in time. Wait with
+  // await_retry() then.
+  const std::shared_ptr<Route>& route(Moment begin) {
+    return begin.time < check_at_ ? route_ : check_route(begin);
+  }
+  // Only for telling whether a route is still the latest. No request may start on it.
+  const std::shared_ptr<Route>& latest_route() const { return route_; }
+  // Waits until most of the shard's voters have answered, or until no more will.
+  Task<> call_the_roll(Time deadline);
+  // For a request that has met trouble on `tried`, or found no route. It waits longer after each setback.
+  Task<> await_retry(const Route* tried, uint32_t& setbacks);
+  bool view_is_behind() const { return heard_revision_ > view_.revision; }
+
+  void read_signs(Round& round, Link& link, Signs& signs) const {
+    round.read_last(link, Directory::signs(view_.shard), mutable_bytes_of(signs));
+  }
+  // Whether the server showed the route's epoch. It then also answered every verb before that READ.
+  bool shows_epoch(const Route& route, const Signs& signs);
+  bool home_shows_epoch(const Route& route, const Signs& signs);
+  bool full() const { return full_; }
+  Priorities& priorities() { return priorities_; }
+  void call_keeper(const Route& route, Call call, uint32_t argument = 0);
+
+  // Whether the route's home was still the shard's home when a request began. kExact trusts no clock.
+  enum class Trust : uint8_t { kLease, kExact };
+  bool confirmed(const Route& route, Moment begin, Trust trust) {
+    return covers(route.confirmed, begin, lease(trust)) || confirmed_by_polls(route, begin, trust);
+  }
+  // Renews the lease if need be, for all shards that have the same servers.
+  void start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust);
+  Task<bool> confirm(std::shared_ptr<Route> route, Moment begin, Trust trust);
+  // Call it when a write is about to start on the route.
+  static void note_write(const Route& route) { route.servers->note_write(); }
+  // Call it when every standby has shown the epoch behind a record that was sent at `sent`.
+  static void note_logged(const Route& route, Moment sent);
+
+  // Null if this client has not seen that segment. An entry may be stale, which a record's checks reveal.
+  const Segment* segment(uint32_t id) const;
+  void prefetch_segment(Slot slot) const;
+  void read_entry(Round& round, const Route& route, uint32_t id, SegmentEntry& entry) const;
+  // Call it only if the home showed the epoch behind the READ.
+  void remember(Bytes entry);
+  // These two read entries in the background. A lost block may have been rebuilt. And ids are used in
+  // order, so a busy client can know a segment before any slot points there.
+  void refresh_if_degraded(uint32_t id);
+  void read_ahead(Time now) {
+    if (now >= read_ahead_at_) read_next_entries(now);
+  }
+
+  // Null too while this client reads around the member, because it lags.
+  Link* if_up(uint32_t member) override;
+  // Whether the server has no copy of this shard, and parity could stand in for its blocks.
+  bool can_do_without(const Peer& server) const;
+
+  Cluster& cluster() { return cluster_; }
+  const RecordCodec& codec() const { return codec_; }
+  SegmentReader& segments() { return reader_; }
+  LogWriter& log() { return log_; }
+
+ private:
+  Link* if_lagging(uint32_t member) override;
+  Link* if_down(uint32_t member) override;
+  void read_next_entries(Time now);
+  bool needs_new_view() const;
+  void keep_looking();
+  // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
+  Signal::Wait await_view(Duration limit);
+  const std::shared_ptr<Route>& check_route(Moment begin);
+  Duration lease(Trust trust) const { return trust == Trust::kLease ? geometry_.lease_ms * 1ms : 0ms; }
+  bool confirmed_by_polls(const Route& route, Moment begin, Trust trust);
+  Task<> refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count);
+
+  Cluster& cluster_;
+  Geometry geometry_;
+  Directory directory_;
+  RecordCodec codec_;
+  View view_;
+  std::vector<std::pair<uint32_t, std::shared_ptr<Peer>>> up_;
+  std::shared_ptr<Route> route_;
+  RollCall roll_call_;
+  Moment uncontested_;
+  Time check_at_ = Time::min();  // A request that began before this may use the route without a check.
+  bool in_check_ = false;        // The last request that asked for the route must wait for a check.
+  Word last_checked_;            // The last epoch word that passed its check.
+  uint64_t heard_revision_ = 0;
+  bool full_ = false;
+  Priorities priorities_;
+  struct Known {
+    Segment segment;
+    Time refresh_at;
+  };
+  PooledVector<Known*> known_;  // By entry.
+  std::deque<Known, pool::Allocator<Known>> segments_;
+  uint32_t newest_segment_ = 0;
+  Time read_ahead_at_;
+  SegmentReader reader_;
+  Signal view_changed_;
+  Time awaited_until_;
+  Timer look_timer_;
+  LogWriter log_;
+  Scope checks_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "verbs/env.h"
+#include "verbs/secret.h"
+
+namespace tessera {
+
+struct ClientSettings {
+  std::vector<std::string> servers;  // Any that answers tells the client of the rest.
+  // Returns that list as it is now. A client calls it when the servers that it knows do not answer.
+  std::function<std::vector<std::string>()> reread_servers;
+  // 0 takes the cluster that `servers` stand for (see ClusterChoice), and is the default because a file is
+  // written before its cluster exists. Set it where clusters share a secret and addresses pass between them,
+  // and the client can use no other. See journal/switches.md.
+  uint64_t cluster_id = 0;
+  Secret secret;
+  Duration timeout = 10s;            // Of a request that names none.
+  Duration connect_timeout = 2s;     // Of open().
+  Duration silence = 1s;             // Until a connection that owes a reply is given up.
+  Duration poll_budget = 2ms;        // See tessera_options.
+  uint64_t value_cache_bytes = 0;    // tessera_options says why it is off.
+  uint32_t remembered_keys = 32768;  // Whose slots the client keeps. A power of two.
+  uint32_t max_in_flight = 16384;
+  uint64_t max_in_flight_bytes = 256 * kMiB;
+  uint64_t burst_bytes = kMiB;  // Of writes to one shard, until its log has shown that it takes more.
+  // Without it, requests that the throttle would refuse are accepted, and wait for the next batch.
+  bool refuses_when_throttled = true;
+  // For `tessera restore`: it may write the keys that answer "lost" to other clients.
+  bool restores = false;
+};
+
+}  // namespace tessera

@@ -1,0 +1,123 @@
+#include "client/store.h"
+
+#include "client/engine/engine.h"
+#include "client/request.h"
+
+namespace tessera {
+
+class Store::Impl {
+ public:
+  Impl(Env& env, ClientSettings settings)
+      : env_(env), settings_(settings), cluster_(env, std::move(settings)) {}
+
+  tessera_status submit(const tessera_request& given, uint64_t tag,
+                        std::vector<RequestId>* restored_ids = nullptr) {
+    if (reaches_limit(given, results_.in_flight(), settings_.max_in_flight) ||
+        reaches_limit(given, results_.in_flight_bytes(), settings_.max_in_flight_bytes)) {
+      error_ = kTooMuchInFlight.message;
+      return TESSERA_BUSY;
+    }
+    if (engine_.is_throttled() && settings_.refuses_when_throttled) {
+      error_ = "the cluster is overloaded; poll for results before submitting more";
+      return TESSERA_BUSY;
+    }
+    if (!check_request(given, cluster_.geometry().max_value_bytes, error_)) return TESSERA_INVALID;
+    const Duration timeout = given.timeout_ms != 0 ? given.timeout_ms * 1ms : settings_.timeout;
+    const bool has_steps = given.op == TESSERA_TRANSACTION && given.step_count > 0;
+    const KeyHash hash(bytes(has_steps ? given.steps->key : given.key), cluster_.geometry().hash_seed);
+    if (given.op != TESSERA_GET) return submit_other(given, tag, hash, timeout, restored_ids);
+    engine_.start_get(given, tag, hash, timeout);
+    results_.count_request(given.key.size);
+    return TESSERA_OK;
+  }
+
+  void release_results() {
+    results_.release_taken();
+    engine_.note_results_taken();
+  }
+
+  size_t take(std::span<tessera_result> results) {
+    release_results();
+    return results_.empty() ? 0 : results_.take(results, env_.now());
+  }
+
+  tessera_stats stats() {
+    tessera_stats stats = cluster_.stats();
+    const Traffic& traffic = cluster_.peers().sender().traffic;
+    stats.size = sizeof stats;
+    stats.in_flight = results_.in_flight();
+    stats.timeout_ms = settings_.timeout / 1ms;
+    stats.messages = traffic.messages;
+    stats.bytes_sent = traffic.bytes_sent;
+    stats.bytes_received = traffic.bytes_received;
+    cluster_.peers().for_each(
+        [&](const Peer& peer) { stats.connections += peer.current() != nullptr && peer.current()->open(); });
+    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+      if (Shard* shard = cluster_.shard(number)) stats.degraded_reads += shard->segments().decoded_reads();
+    }
+    return stats;
+  }
+
+ private:
+  friend class Store;
+
+  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout,
+                              std::vector<RequestId>* restored_ids) {
+    const Time now = env_.now();
+    Shard* written = is_write(given.op) ? cluster_.shard(hash.shard(cluster_.geometry().shards)) : nullptr;
+    // Before the value is copied, because the caller will keep trying. With nothing of its own in flight, it
+    // would have no result to wait for.
+    if (written != nullptr && results_.in_flight() > 0 && written->log().backed_up(now)) {
+      error_ = "earlier writes wait for the shard's log; poll for their results first";
+      return TESSERA_BUSY;
+    }
+    std::unique_ptr<Submission> request =
+        make_request(given, hash, cluster_.peers().sender().clock().unix_ms(now), error_);
+    if (!request) return TESSERA_INVALID;
+    request->result.tag = tag;
+    if (restored_ids != nullptr)
+      request->restored_ids = std::make_unique<std::vector<RequestId>>(std::move(*restored_ids));
+    request->submitted = now;
+    request->deadline = request->submitted + timeout;
+    const uint64_t bytes_in_flight = request->bytes_in_flight();
+    if (Transactions::runs(given)) {
+      if (!engine_.transactions().submit(given, std::move(request), error_)) return TESSERA_INVALID;
+    } else {
+      if (written != nullptr) written->log().admission().add(*request);
+      engine_.start(std::move(request));
+    }
+    results_.count_request(bytes_in_flight);
+    return TESSERA_OK;
+  }
+
+  Env& env_;
+  ClientSettings settings_;
+  Cluster cluster_;
+  std::string error_;
+  Results results_{cluster_.stats()};
+  Engine engine_{cluster_, results_};
+};
+
+Store::Store(Env& env, ClientSettings settings) : impl_(std::make_unique<Impl>(env, std::move(settings))) {}
+Store::~Store() = default;
+
+Task<Verdict> Store::open() { return impl_->cluster_.open(); }
+tessera_status Store::submit(const tessera_request& request, uint64_t tag) {
+  return impl_->submit(request, tag);
+}
+tessera_status Store::submit_restored(const tessera_request& request, std::vector<RequestId> ids) {
+  return impl_->submit(request, request.tag, &ids);
+}
+const char* Store::last_error() const { return impl_->error_.c_str(); }
+size_t Store::take(std::span<tessera_result> results) { return impl_->take(results); }
+void Store::release_results() { impl_->release_results(); }
+bool Store::is_throttled() const { return impl_->engine_.is_throttled(); }
+bool Store::has_results() const { return !impl_->results_.empty(); }
+size_t Store::in_flight() const { return impl_->results_.in_flight(); }
+bool Store::tidying_up() const { return !impl_->engine_.transactions().idle(); }
+bool Store::wind_down() { return impl_->cluster_.hurry_progress() || tidying_up(); }
+void Store::leave() { impl_->cluster_.leave(); }
+int64_t Store::time_ms() { return impl_->cluster_.peers().sender().cluster_ms(impl_->env_.now()); }
+tessera_stats Store::stats() const { return impl_->stats(); }
+
+}  // namespace tessera

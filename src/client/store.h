@@ -1,0 +1,61 @@
+// The client, as pure code: it queues requests, merges those on one key, and keeps their deadlines.
+// include/tessera/tessera.h says what each call means.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "client/settings.h"
+#include "format/record.h"
+#include "tessera/tessera.h"
+
+namespace tessera {
+
+struct Verdict {
+  tessera_status status = TESSERA_OK;
+  std::string message;
+};
+
+class Store {
+ public:
+  Store(Env& env, ClientSettings settings);
+  ~Store();
+
+  // Learns the cluster from its servers. Submit only after this has succeeded. It may be tried again.
+  Task<Verdict> open();
+
+  // The request starts in the Env's next run_timers().
+  tessera_status submit(const tessera_request& request) { return submit(request, request.tag); }
+  // The same, with another tag for its result.
+  tessera_status submit(const tessera_request& request, uint64_t tag);
+  // The same for a put or a delete from a backup. The key then remembers these request ids and no others.
+  tessera_status submit_restored(const tessera_request& request, std::vector<RequestId> ids);
+  const char* last_error() const;
+
+  // Returns finished results, and frees those of the previous call.
+  size_t take(std::span<tessera_result> results);
+  // Frees those now, so that their memory can be used again while it is cached.
+  void release_results();
+  bool has_results() const;
+  // Whether the homes are so overloaded that even gets are refused.
+  bool is_throttled() const;
+  size_t in_flight() const;
+  // Whether transactions that have ended still have intents or decisions to remove.
+  bool tidying_up() const;
+
+  // Hastens what a client owes before it exits: that tidying, and marking its last writes in the servers'
+  // progress. Call it before each turn, for as long as it returns true.
+  bool wind_down();
+  // Closes the client's chunks, so that no keeper has to cut it. Call run_timers() afterwards.
+  void leave();
+
+  tessera_stats stats() const;
+  // The cluster's Unix time, by which keys expire.
+  int64_t time_ms();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera

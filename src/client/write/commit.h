@@ -1,0 +1,98 @@
+// The three steps by which every write takes effect, on one slot:
+//
+//   1. Claim.    A CAS on the home raises the slot's claims, which grants a number that no other record has.
+//   2. Log.      The record goes to every standby, with a READ of the epoch behind it. It is also queued for
+//                the home, where it arrives ahead of the next step.
+//   3. Publish.  A CAS on the home points the slot at the record. The write has then committed.
+//
+// Nothing here decides who waits. write.h chooses the slot, the record and the moment.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "client/engine/operation.h"
+
+namespace tessera {
+
+// A CAS that raises a slot's claims, sent beside other verbs. The route must outlast it.
+class Claim {
+ public:
+  Claim(const Route& route, SlotAt seen, uint32_t fingerprint);
+  void send(Round& round);
+
+  // These count only if the home showed the epoch behind the CAS.
+  bool granted() const { return before_ == route_.stored(seen_.slot); }
+  SlotAt claimed() const { return {seen_.index, claimed_}; }
+  SlotAt found() const { return {seen_.index, route_.loaded(before_)}; }
+
+  // A number belongs to the connection that was granted it. Otherwise two copies of this process could use
+  // it.
+  bool lapsed() const { return link_->failed(); }
+  // Allowed only if no byte of a record has been sent under the claim.
+  void release() const;
+
+ private:
+  const Route& route_;
+  std::shared_ptr<Link> link_;
+  SlotAt seen_;
+  Slot claimed_;
+  Word before_;
+};
+
+// How an attempt to commit ended.
+struct Publication {
+  enum class End : uint8_t {
+    kPublished,
+    kBeaten,      // Someone else has claimed or written the slot.
+    kNotSent,     // The record may be in a log, but no CAS for it was sent or succeeded.
+    kRefused,     // The CAS was sent and changed nothing, and the connection has ended.
+    kUnanswered,  // The CAS may have been applied, or may still be.
+  };
+  End end;
+  SlotAt seen;                     // The slot afterwards, if it was published or beaten.
+  CopySet reached = ~CopySet{0};   // These copies had not cut this client when the write began.
+  CopySet may_hold = ~CopySet{0};  // The other copies say that they cut it before the append.
+};
+
+// The part of a write's state machine that logs and publishes.
+class Commit : public Operation {
+ protected:
+  using Operation::Operation;
+
+  // `base` is the word that granted the record's number, and the log must have room for the record. A number
+  // that was held, and not claimed, may be long out of date: `look_first` then reads the slot beside the log
+  // step.
+  void log(SlotAt base, const Record& record, uint32_t fingerprint, bool look_first, Buffer draft = {});
+  virtual void after_commit(const Publication& publication) = 0;
+
+  // The frame that was logged last.
+  const Buffer& frame() const { return frame_; }
+
+ private:
+  // What one copy of the shard was sent, and what it showed behind that.
+  struct Receipt {
+    uint64_t first_verb = 0;
+    Signs signs;
+  };
+
+  void after_log();
+  void after_stamp(std::optional<uint32_t> stamp);
+  void check_slot();
+  void publish();
+  void after_publish();
+  Publication interrupted() const;
+  void conclude(const Publication& publication);
+
+  // The chunk closes when its last holder lets go, so it is held until the publish has been answered.
+  std::shared_ptr<Chunk> chunk_;
+  Buffer frame_;
+  RecordAddress address_{};  // Of the record, in the log.
+  SlotAt base_;
+  Slot published_;
+  Word before_;
+  Moment logged_at_;
+  bool looked_ = false;
+  boost::container::small_vector<Receipt, 2> receipts_;  // The home's comes first.
+};
+
+}  // namespace tessera

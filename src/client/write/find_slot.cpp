@@ -1,0 +1,199 @@
+// How a write finds its slot.
+#include "base/check.h"
+#include "client/write/write.h"
+
+namespace tessera {
+namespace {
+
+constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
+
+// The sighted record, if the frame is its own and was published in the route's epoch.
+std::optional<Fetched> recall_record(Shard& shard, const Route& route, Bytes key, const Buffer& frame,
+                                     SlotAt seen) {
+  if (!frame || RecordCodec::slot_of_frame(frame.bytes()) != seen.index) return std::nullopt;
+  const auto record = shard.codec().decode(frame.bytes().substr(kFrameHeadBytes), RecordCodec::Place::kLog);
+  if (!record || record->key != key || record->version != seen.slot.version() ||
+      record->epoch != in_record(route.epoch))
+    return std::nullopt;
+  TESSERA_PROBE("own pending record rewritten unread");
+  return Fetched{frame, *record};
+}
+
+}  // namespace
+
+void Write::look_up() {
+  if (!contention_) {
+    contention_.emplace(*shard_, hash_, job_.begin.time);
+    ticket_.emplace(shard_->log(), job_);
+  }
+  Shard::note_write(*route_);
+  shard_->log().prepare();
+  // A plan needs the cluster's time, which is known once the home and a standby have answered.
+  if (!cluster_.peers().sender().clock().has_median()) {
+    Round& round = new_round();
+    for (const Replica& replica : route_->replicas) round.ping(replica.peer->link());
+    return await_unfenced(&Write::after_greeting);
+  }
+  if (logged_ && logged_->index_epoch != route_->index_epoch) return follow_rehash();
+  // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
+  if (logged_ && !TESSERA_MUTANT(doubt_by_key)) return read_slot(logged_->index);
+
+  inserting_ = false;
+  shard_->priorities().refresh(*route_, job_.begin.time);
+  Hint* hint = logged_ ? nullptr : cluster_.hints().find(hash_);
+  if (hint != nullptr && hint->index < route_->layout.slots()) return use_hint(*hint);
+  buckets_.read(new_round(), home(), *route_, hash_);
+  next_in_buckets_ = 0;
+  lost_candidate_.reset();
+  await_home(&Write::search_buckets);
+}
+
+void Write::after_greeting() { round().failed() ? retry() : resume(); }
+
+// A held number lapses with the epoch, and with the connection, which a copy of this process does not have.
+uint32_t Write::holding_period() const {
+  const Link* link = route_->home().peer->current();
+  const uint64_t connection = link != nullptr && link->open() ? link->welcome().connection : 0;
+  return static_cast<uint32_t>(low_bits(mix((connection << 24) + route_->epoch), 30)) | 1;
+}
+
+void Write::use_hint(Hint& hint) {
+  seen_ = hint.sighting();
+  // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
+  // A transaction has usually just read its keys, and others wait while it runs.
+  const bool in_transaction = !requests_.empty() && requests_.front().role != Role::kUser;
+  const bool shortcut = (!cluster_.batching() || hint.usual_writer || in_transaction) && !first_ &&
+                        !shard_->full() && likely_to_write(shard_->geometry(), requests_, seen_) &&
+                        !contention_->must_stand_back(*route_);
+  // A transaction soon rewrites each pending record that it has published, and so need not read it back.
+  std::optional<Fetched> own;
+  if (in_transaction && seen_.slot.pending() && !first_ && hint.held_epoch == holding_period() &&
+      !contention_->must_stand_back(*route_))
+    own = recall_record(*shard_, *route_, key_, requests_.front().pending_frame, seen_);
+  if (own || (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
+              !need_record(requests_, seen_.slot))) {
+    current_ = std::move(own).value_or(Fetched{});
+    plan(&current_, seen_);
+    if (plan_.kind != Plan::Kind::kNothing) {
+      hint.held_epoch = 0;  // A number is used for one record only.
+      held_on_ = route_->home().peer->shared_link();
+      seen_.slot = seen_.slot.with_claims(0);
+      return start_commit();
+    }
+  } else if (shortcut && seen_.slot.claims() == 0) {
+    // If the slot has changed, the claim fails and serves as the READ.
+    return update();
+  }
+  read_slot(seen_.index);
+}
+
+void Write::read_slot(SlotIndex index) {
+  seen_.index = index;
+  new_round().read(home(), route_->slot_address(index), mutable_bytes_of(shown_));
+  await_home(&Write::after_slot);
+}
+
+void Write::after_slot() { see({seen_.index, route_->loaded(shown_)}); }
+
+void Write::search_buckets() {
+  while (next_in_buckets_ < buckets_.size()) {
+    const SlotAt candidate = buckets_[next_in_buckets_++];
+    if (!may_hold(candidate.slot, hash_) || is_other_key(candidate)) continue;
+    // Another key with this fingerprint may change faster than it can be ruled out, one look at a time.
+    if (other_keys_.empty() && !met_lost_record_) return see(candidate);
+    seen_ = candidate;
+    return detour(fetch_identity(candidate), &Write::after_search_identity);
+  }
+  // A lost record may also be this key's, which an insert would then put in two slots.
+  if (lost_candidate_) {
+    job_.delay = *lost_candidate_;
+    return retry();
+  }
+  buckets_.intact(cluster_.settings().restores) ? place_absent_key() : damaged(buckets_.damage());
+}
+
+void Write::after_search_identity(Identity identity) {
+  if (identity == Identity::kMine) return see(seen_);
+  if (identity == Identity::kChanged) return resume();
+  if (identity == Identity::kTrouble) return retry();
+  if (identity == Identity::kLost) {
+    // That may be another key's record, so the rest are still worth a look.
+    lost_candidate_ = std::exchange(job_.delay, kNoAnswer);
+  }
+  search_buckets();
+}
+
+void Write::place_absent_key() {
+  plan(nullptr, {});
+  if (plan_.kind == Plan::Kind::kNothing) return finish_unchanged();
+  std::optional<SlotAt> target;
+  std::optional<SlotAt> foreign_claim;
+  for (size_t i = 0; i < buckets_.size() && !target; ++i) {
+    const SlotAt seen = buckets_[i];
+    if (seen.slot.full() || seen.slot.claims() == 0) continue;
+    // A claim with this fingerprint may be for this key, so there is no going round it.
+    (seen.slot.fingerprint() == hash_.fingerprint() ? target : foreign_claim) = seen;
+  }
+  if (!target || TESSERA_MUTANT(ignore_claims)) target = buckets_.free_slot(hash_);
+  if (target) {
+    inserting_ = true;
+    return see(*target);
+  }
+
+  TESSERA_PROBE("no free slot");
+  shard_->call_keeper(*route_, Call::kGrowIndex);
+  job_.delay = kIndexFull;
+  if (!foreign_claim || !contention_->is_stale(*foreign_claim)) return retry();
+  seen_ = *foreign_claim;
+  bury_stale_claim();
+}
+
+// Learns whose key a slot holds, from the READ in `read_` if that says enough. The record is then in
+// `current_`, unless only its start was needed.
+void Write::identify(SlotAt seen, AfterIdentity next) {
+  if (round().failed()) return detour(fetch_identity(seen), next);
+  if (!needs_whole_record_ && RecordCodec::starts_plain(read_.bytes(), seen, key_, hash_)) {
+    cluster_.hints().note(hash_, seen);
+    return (this->*next)(Identity::kMine);
+  }
+  if (read_.finish(*shard_, seen, current_)) return (this->*next)(identity_of_current(seen));
+  detour(fetch_identity(seen), next);
+}
+
+Task<Write::Identity> Write::fetch_identity(SlotAt seen) {
+  const Fetch result = co_await fetch(*shard_, route_, job_, seen, current_);
+  if (result == Fetch::kFound) co_return identity_of_current(seen);
+  if (result == Fetch::kLost) {
+    met_lost_record_ = true;
+    cluster_.hints().forget(hash_);  // The slot may have passed to another key.
+    co_return Identity::kLost;
+  }
+  co_return result == Fetch::kChanged ? Identity::kChanged : Identity::kTrouble;
+}
+
+Write::Identity Write::identity_of_current(SlotAt seen) {
+  if (current_.record.key == key_) {
+    cluster_.hints().note(hash_, seen);
+    return Identity::kMine;
+  }
+  TESSERA_PROBE("fingerprint of another key");
+  std::erase_if(other_keys_, [&](const SlotAt& other) { return other.index == seen.index; });
+  other_keys_.push_back(seen);
+  return Identity::kOther;
+}
+
+// Whether the slot is known to hold this key.
+bool Write::knows_key_in(SlotAt seen) {
+  const Hint* hint = cluster_.hints().find(hash_);
+  // Another key could enter the slot only by an insert, which makes the version jump.
+  return hint != nullptr && hint->index == seen.index &&
+         seen.slot.version() - hint->slot.version() < kEmptySlotJump;
+}
+
+bool Write::is_other_key(SlotAt seen) const {
+  return std::ranges::any_of(other_keys_, [&](const SlotAt& other) {
+    return other.index == seen.index && other.slot.version() == seen.slot.version();
+  });
+}
+
+}  // namespace tessera

@@ -1,0 +1,181 @@
+// How a write can end without seeing its own publish succeed.
+#include "base/check.h"
+#include "client/write/write.h"
+
+namespace tessera {
+namespace {
+
+// How long a put whose fate is hidden waits for another put to make that fate irrelevant.
+constexpr Duration kHopeForOverwrite = 500ms;
+
+}  // namespace
+
+// ---- A plain put that another has overwritten ----
+
+bool Write::has_first_sight(SlotIndex index) const {
+  // A reading from an older epoch counts only if its home was certainly still the home.
+  return first_ && first_->seen.index == index && first_->route->index_epoch == route_->index_epoch &&
+         (first_->route == route_ || shard_->confirmed(*first_->route, job_.begin, Trust::kExact) ||
+          TESSERA_MUTANT(ow_across_epochs));
+}
+
+// Whether `seen_` shows a plain put that was published after this one began.
+bool Write::saw_newer_put() {
+  if (!all_blind(requests_) || shard_->full()) return false;
+  if (!has_first_sight(seen_.index)) {
+    first_ = {seen_, route_};
+    return false;
+  }
+  const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
+  return seen_.slot.version() > first_->seen.slot.version() && own_record_settled &&
+         may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
+}
+
+// If that put is of this key, this one can be ordered just before it, where nobody could have seen it.
+void Write::check_overwritten() {
+  if (knows_key_in(seen_)) return overwritten_if_confirmed();
+  needs_whole_record_ = false;
+  read_.start(new_round(cluster_.in_batch() ? Contention::kRide : Duration::zero()), *shard_, *route_,
+              seen_.slot, kRecordHeaderBytes + key_.size());
+  await_unfenced(&Write::after_overwriter_read);
+}
+
+void Write::after_overwriter_read() { identify(seen_, &Write::after_overwriter_identity); }
+
+void Write::after_overwriter_identity(Identity identity) {
+  if (identity == Identity::kMine) return overwritten_if_confirmed();
+  if (identity == Identity::kOther) return decide();
+  identity == Identity::kChanged ? resume() : retry();
+}
+
+// An acknowledged write never rests on a clock, so the lease does not count here.
+void Write::overwritten_if_confirmed() {
+  if (!shard_->confirmed(*first_->route, job_.begin, Trust::kExact) &&
+      awaits_standbys(Trust::kExact, &Write::overwritten))
+    return;
+  overwritten();
+}
+
+void Write::overwritten() {
+  TESSERA_PROBE("put overwritten");
+  for (Submission& request : requests_) request.result = {.tag = request.result.tag, .message = ""};
+  end({});
+}
+
+// ---- A record that was logged, and whose publish was not seen to succeed ----
+
+// None if the epoch in which this write logged has not ended, or did so too long ago.
+CopySet Write::cut_at_ending() const {
+  const auto& endings = shard_->view().endings;
+  const auto ending = std::ranges::find(endings, logged_->epoch, &Ending::epoch);
+  return ending == endings.end() ? 0 : ending->cut_on;
+}
+
+// Whether no replay can have found the record. A home that was dropped uncut has passed its log to nobody,
+// whereas a standby may have done so in a hand-over that was never committed.
+bool Write::missed_every_log() const {
+  const CopySet cut_on = cut_at_ending();
+  return logged_->may_hold == 0 ||
+         (logged_->may_hold == kHomeCopy && cut_on != 0 && (cut_on & kHomeCopy) == 0);
+}
+
+// Whether `newest`, which is above the version that this write logged on, was certainly published after the
+// write began. It was if it is of a later epoch, and a cut that preceded all of those had yet to come.
+bool Write::began_before(const Record& newest) const {
+  return newest.epoch != in_record(logged_->epoch) && (cut_at_ending() & logged_->reached) != 0;
+}
+
+// A rehash carries over only what was published, and no later replay looks at older frames. So the record's
+// fate is decided, though it may not be known.
+void Write::follow_rehash() {
+  const bool replayed = route_->replayed_epoch > logged_->epoch;
+  if ((!replayed && !logged_->unanswered) || missed_every_log() || TESSERA_MUTANT(doubt_ignores_rehash)) {
+    forget_record();
+    return resume();
+  }
+  TESSERA_PROBE("write in doubt across a rehash");
+  buckets_.read(new_round(), home(), *route_, hash_);
+  await_home(&Write::find_moved_slot);
+}
+
+void Write::find_moved_slot() {
+  for (size_t i = 0; i < buckets_.size(); ++i) {
+    const SlotAt moved = buckets_[i];
+    if (!moved.slot.intact() || !may_hold(moved.slot, hash_) ||
+        !same_history(logged_->built_on, moved.slot.version()))
+      continue;
+    logged_->index_epoch = route_->index_epoch;
+    logged_->index = moved.index;
+    if (moved.slot.version() == logged_->built_on) forget_record();
+    inserting_ = false;
+    return see(moved);
+  }
+  // The slot was empty at the rehash or has been emptied since, and nothing is left of its history.
+  if (!plan_.repeatable) return end(kFateHidden);
+  maybe_applied_ = true;
+  forget_record();
+  resume();
+}
+
+// Learns the fate of the logged record, now that its slot has changed or its log has been replayed.
+void Write::settle_doubt() {
+  const Slot slot = seen_.slot;
+  const bool replayed = route_->replayed_epoch > logged_->epoch;
+  // A replay that left the version alone did not find the record, and erased it from the other logs.
+  if (slot.version() == logged_->built_on || (!replayed && !logged_->unanswered) || missed_every_log())
+    return start_over();
+  TESSERA_PROBE("write in doubt");
+  if (slot.full()) return detour(fetch(*shard_, route_, job_, seen_, current_), &Write::after_newest_fetched);
+  compare_with_newest(
+      {.version = slot.version(), .replaced = slot.deleted_version(), .epoch = slot.deleted_in_epoch()});
+}
+
+void Write::after_newest_fetched(Fetch fetch) {
+  if (fetch == Fetch::kFound) return compare_with_newest(current_.record);
+  fetch == Fetch::kChanged ? resume() : retry();
+}
+
+void Write::compare_with_newest(const Record& newest) {
+  const Slot slot = seen_.slot;
+  if (std::ranges::count(attempts_, std::pair(newest.version, newest.epoch)) != 0) {
+    TESSERA_PROBE("doubt ended: applied");
+    return applied(version_of(shard_->geometry(), seen_));
+  }
+  // Only the writer of a version holds the number after it, so that record was this write's.
+  if (newest.replaced == logged_->number && logged_->number == logged_->built_on + 1) {
+    TESSERA_PROBE("doubt ended: applied and replaced");
+    return applied(version_of(shard_->geometry(), {seen_.index, Slot::unused(logged_->number)}));
+  }
+  // Had the record won the replay, all that followed it would be of later epochs.
+  const bool predates_replay = slot.full() && !logged_->unanswered &&
+                               route_->epoch - logged_->epoch < kRecordEpochs &&
+                               newest.epoch == in_record(logged_->epoch);
+  if (newest.replaced < logged_->number || predates_replay) return start_over();
+  if (slot.full() && slot.blind() && newest.key == key_ && all_blind(requests_) && !shard_->full() &&
+      began_before(newest))
+    return overwritten();
+
+  // Later writes hide whether the record was applied.
+  if (plan_.repeatable) {
+    maybe_applied_ = true;
+    return start_over();
+  }
+  TESSERA_PROBE("doubt hidden by later writes");
+  if (!hidden_since_) hidden_since_ = cluster_.env().now();
+  if (!all_blind(requests_) || cluster_.env().now() - *hidden_since_ > kHopeForOverwrite)
+    return end(kFateHidden);
+  back_off();
+}
+
+void Write::start_over() {
+  forget_record();
+  inserting_ = false;
+  decide();
+}
+
+void Write::forget_record() {
+  logged_.reset();
+  attempts_.clear();
+}
+
+}  // namespace tessera

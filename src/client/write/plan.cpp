@@ -1,0 +1,327 @@
+#include "client/write/plan.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/check.h"
+#include "client/transaction/members.h"
+#include "client/write/lease.h"
+#include "client/write/planner.h"
+
+namespace tessera {
+namespace {
+
+// Ten minutes are promised. The rest allows for clocks that disagree.
+constexpr uint32_t kRememberIdsSeconds = 15 * 60;
+
+constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
+
+bool same(tessera_version a, tessera_version b) {
+  return a.slot != 0 && a.slot == b.slot && a.number == b.number;
+}
+
+bool is_blind(const Submission& request) {
+  return request.op == TESSERA_PUT && request.condition == TESSERA_ALWAYS && !request.keeps_expiry &&
+         !request.has_id && !request.restored_ids;
+}
+
+Buffer copy_of(Bytes bytes) {
+  Buffer buffer(bytes.size());
+  append(buffer.data(), bytes);
+  return buffer;
+}
+
+// Only what an increment would write: no sign or zeros in front, and no spaces.
+std::optional<int64_t> parse_counter(Bytes text) {
+  int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size() || std::to_string(number) != text)
+    return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+Planner::Planner(const PlanInput& input) : given_(input) {
+  if (given_.current == nullptr) return;
+  const Record& record = given_.current->record;
+  for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
+    const auto id = load<RequestId>(record.request_ids.data() + at);
+    if (int64_t{id.forget_at_s} * 1000 > given_.now_ms) plan_.ids.push_back(id);
+  }
+  if (!record.guard.empty()) {
+    guard_ = guard_of(record);
+    intent_owner_ = given_.current->bytes;
+  }
+  state_ = {contents_of(record, guard_), given_.current->bytes};
+  if (record.ghost) marked_until_ms_ = record.pending ? guard_.expires_at_ms : record.expires_at_ms;
+  if (state_.present || !record.pending || marked_until_ms_ != 0)
+    version_ = visible_version(record, given_.version);
+  // A transaction has tested the value under its intent, so that must stay until the transaction ends.
+  if (!guard_.intent) expire_if_due();
+}
+
+// An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it back.
+void Planner::expire_if_due() {
+  const int64_t expires_at_ms = state_.present ? state_.expires_at_ms : marked_until_ms_;
+  if (expires_at_ms != 0 && expires_at_ms <= given_.expired_through_ms) replace({}, {});
+}
+
+void Planner::replace(State next, tessera_version version) {
+  state_ = next.present ? std::move(next) : State{};
+  version_ = state_.present ? version : tessera_version{};
+  marked_until_ms_ = 0;
+  guard_.fenced = false;
+  if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
+  changed_ = true;
+  last_writer_ = nullptr;
+  marks_.clear();
+}
+
+void Planner::apply(Submission& request) {
+  request.wrote_last = false;
+  request.result = {.tag = request.result.tag};
+  request.end(request.role == Role::kUser ? apply_user(request) : apply_role(request));
+}
+
+Cause Planner::apply_user(Submission& request) {
+  // Those behind a write that must wait keep their order.
+  blocked_ = blocked_ || (guard_.intent && !TESSERA_MUTANT(put_over_intent));
+  if (blocked_) return {kMetIntent, "a transaction holds the key"};
+  const bool marks = request.op == TESSERA_MARK;
+  const RequestId* earlier = remembered(request);
+  // The version of a later value would let a writer that has been replaced write again.
+  const bool replaced = earlier != nullptr && !earlier->wrote_value && !TESSERA_MUTANT(repeat_any_version);
+  const Cause cause = marks ? mark(request) : earlier != nullptr ? repeat(request) : attempt(request);
+  // A plain put does not read the record, which may be a mark, so its refusal names no version.
+  if ((state_.present || marks) && cause.status != TESSERA_FULL && !replaced)
+    request.result.version = version_;
+  if (request.op != TESSERA_LEASE) request.result.expires_at_ms = state_.expires_at_ms;
+  request.result.type = state_.type;
+  return cause;
+}
+
+Cause Planner::attempt(Submission& request) {
+  State next;
+  if (const Cause refusal = evaluate(request, request.op, next); refusal.status != TESSERA_OK) return refusal;
+  if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
+  replace(std::move(next), {});
+  last_writer_ = &request;
+  remember_id(request, true);
+  return {};
+}
+
+Plan Planner::finish() && {
+  if (!changed_) return std::move(plan_);
+  plan_.kind = Plan::Kind::kRecord;
+  for (Submission* mark : marks_) mark->wrote_last = true;
+  if (state_.present) {
+    if (last_writer_ != nullptr) last_writer_->wrote_last = true;
+    plan_.value = state_.value;
+    plan_.value_owner = state_.owner;
+    plan_.type = state_.type;
+    plan_.expires_at_ms = state_.expires_at_ms;
+  } else {
+    plan_.ghost = true;
+    plan_.expires_at_ms = marked_until_ms_;
+    for (const RequestId& id : plan_.ids)
+      plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
+    if (plan_.expires_at_ms == 0 && !guard_.pending()) {
+      plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing,
+               .repeatable = plan_.repeatable};
+      return std::move(plan_);
+    }
+  }
+  plan_.kept_version = word_of(version_);
+  plan_.pending = guard_.pending();
+  guard_.expires_at_ms = plan_.pending ? std::exchange(plan_.expires_at_ms, 0) : 0;
+  if (!guard_.empty()) plan_.guard = guard_.encode();
+  return std::move(plan_);
+}
+
+int64_t Planner::expiry_of(const Submission& request) const {
+  if (!request.expiry_is_relative) return request.expires_at_ms;
+  int64_t time = 0;
+  return __builtin_add_overflow(given_.now_ms, request.expires_at_ms, &time) ? INT64_MAX
+                                                                             : std::max<int64_t>(time, 1);
+}
+
+// Returns the key's memory of this request's id, or null if the request is not a repeat.
+const RequestId* Planner::remembered(const Submission& request) const {
+  if (!request.has_id) return nullptr;
+  const auto found =
+      std::ranges::find_if(plan_.ids, [&](const RequestId& id) { return same_id(id, request.id); });
+  return found != plan_.ids.end() ? &*found : nullptr;
+}
+
+Cause Planner::find_room_for_id(const Submission& request) const {
+  if (!request.has_id || plan_.ids.size() < given_.max_request_ids) return {};
+  return {TESSERA_BUSY, "the key already remembers as many request ids as it can"};
+}
+
+void Planner::remember_id(const Submission& request, bool wrote_value) {
+  if (request.restored_ids) {
+    plan_.ids = *request.restored_ids;
+  } else if (request.has_id) {
+    if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
+    plan_.ids.push_back({request.id.low, request.id.high, wrote_value,
+                         static_cast<uint32_t>((given_.now_ms / 1000) + kRememberIdsSeconds)});
+  } else {
+    plan_.repeatable = false;
+  }
+}
+
+Cause Planner::repeat(Submission& request) const {
+  request.result.repeated = 1;
+  if (request.op == TESSERA_INCREMENT && state_.present)
+    request.result.counter = parse_counter(state_.value).value_or(0);
+  return {};
+}
+
+// A record that stands is left alone, so that those who mark one key do not end each other's marks.
+Cause Planner::mark(Submission& request) {
+  if (version_.slot != 0) return {};
+  if (!state_.present && given_.memory_full) return kFull;
+  if (!state_.present) marked_until_ms_ = std::max(marked_until_ms_, expiry_of(request));
+  changed_ = true;
+  marks_.push_back(&request);
+  return {};
+}
+
+Cause Planner::check_condition(const Submission& request) const {
+  return tessera::check_condition(request.condition, request.version, state_.present, version_);
+}
+
+// Works out the state that the request would leave.
+Cause Planner::evaluate(Submission& request, tessera_op op, State& next) const {
+  if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
+  next = state_;
+  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request);
+  if (const Cause refusal = change(request, op, next); refusal.status != TESSERA_OK) return refusal;
+  if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= given_.now_ms)) next = {};
+  // A change of the expiry alone is how an operator makes room, whichever call it comes through.
+  if (next.present && given_.memory_full &&
+      (!state_.present || request.op == TESSERA_PUT || next.value != state_.value))
+    return kFull;
+  return {};
+}
+
+Cause Planner::change(Submission& request, tessera_op op, State& next) const {
+  const auto set = [&next](Buffer owner, Bytes value, uint8_t type) {
+    next = {{true, type, next.expires_at_ms, value}, std::move(owner)};
+    return Cause{};
+  };
+  const auto set_copy = [&set](Bytes value, uint8_t type) {
+    const Buffer copy = copy_of(value);
+    return set(copy, copy.bytes(), type);
+  };
+  if (op == TESSERA_LEASE || op == kJoin) {
+    std::string value;
+    const Cause cause = op == kJoin ? plan_join(request, state_.value, given_.max_value_bytes, value)
+                                    : plan_lease(request, state_, given_.now_ms, next.expires_at_ms, value);
+    if (op == TESSERA_LEASE) next.expires_at_ms += kLeaseRememberedMs;
+    return cause.status == TESSERA_OK ? set_copy(value, TESSERA_STRING) : cause;
+  }
+  switch (op) {
+    case TESSERA_PUT:
+      return set(request.data, request.value(), request.type);
+    case TESSERA_DELETE:
+      next.present = false;
+      return state_.present || request.restored_ids ? Cause{} : kAbsent;
+    case TESSERA_EXPIRE:
+      return state_.present ? Cause{} : kAbsent;
+    case TESSERA_INCREMENT: {
+      const auto number = state_.present ? parse_counter(state_.value) : 0;
+      if (!number || state_.type != TESSERA_STRING)
+        return {TESSERA_INVALID, "the value is not a 64-bit decimal integer"};
+      if (__builtin_add_overflow(*number, request.delta, &request.result.counter)) {
+        return {TESSERA_INVALID, "the counter would overflow"};
+      }
+      return set_copy(std::to_string(request.result.counter), TESSERA_STRING);
+    }
+    default: {
+      tessera_item item = item_of(state_, version_);
+      const tessera_action action = request.update(request.update_context, &item);
+      if (action == TESSERA_REMOVE) {
+        next.present = false;
+        return state_.present ? Cause{} : kAbsent;
+      }
+      if (action != TESSERA_WRITE) return {TESSERA_CONFLICT, "the update function changed nothing"};
+      if (const Cause misuse = check_item(item, given_.max_value_bytes); misuse.status != TESSERA_OK)
+        return misuse;
+      if (request.keeps_expiry) next.expires_at_ms = item.expires_at_ms;
+      return set_copy({item.value.data, item.value.size}, static_cast<uint8_t>(item.type));
+    }
+  }
+}
+
+Cause check_condition(tessera_condition condition, tessera_version wanted, bool present,
+                      tessera_version version) {
+  if (condition == TESSERA_IF_ABSENT && present) return {TESSERA_CONFLICT, "the key has a value"};
+  if (condition == TESSERA_IF_PRESENT && !present) return {TESSERA_CONFLICT, "the key has no value"};
+  if (condition == TESSERA_IF_VERSION && !same(wanted, version))
+    return {TESSERA_CONFLICT, "the key is not at that version"};
+  return {};
+}
+
+tessera_item item_of(const KeyContents& contents, tessera_version version) {
+  return {.present = contents.present ? 1 : 0,
+          .value = {contents.value.data(), contents.value.size()},
+          .expires_at_ms = contents.expires_at_ms,
+          .version = version,
+          .type = contents.type};
+}
+
+Cause check_item(const tessera_item& item, uint64_t max_value_bytes) {
+  if (item.value.size > max_value_bytes)
+    return {TESSERA_INVALID, "the new value is over the limit of 4194304 bytes"};
+  if (item.value.size != 0 && item.value.data == nullptr)
+    return {TESSERA_INVALID, "the new value has a size but no data"};
+  if (item.type > UINT8_MAX) return {TESSERA_INVALID, "a type must be from 0 to 255"};
+  return {};
+}
+
+Plan make_plan(List<Submission>& requests, const PlanInput& input) {
+  Planner planner(input);
+  for (Submission& request : requests) planner.apply(request);
+  const bool blocked = planner.blocked();
+  Plan plan = std::move(planner).finish();
+  // With full memory some are refused, so what is written may be only the old record's expiry.
+  plan.blind = !input.memory_full && !blocked && all_blind(requests);
+  return plan;
+}
+
+bool all_blind(const List<Submission>& requests) {
+  return !requests.empty() && std::ranges::all_of(requests, is_blind);
+}
+
+bool need_record(const List<Submission>& requests, Slot slot) {
+  if (requests.empty() || (slot.expires() && !all_blind(requests))) return true;
+  return std::ranges::any_of(requests, [](const Submission& request) {
+    return request.op != TESSERA_PUT && request.op != TESSERA_DELETE;
+  });
+}
+
+bool likely_to_write(const Geometry& geometry, const List<Submission>& requests, SlotAt seen) {
+  return std::ranges::any_of(requests, [&](const Submission& request) {
+    if (request.role != Role::kUser) return true;
+    // The version of a value that a transaction wrote is kept in its record.
+    if (request.condition == TESSERA_IF_VERSION) {
+      return same(request.version, version_of(geometry, seen)) ||
+             (seen.slot.annotated() && (request.version.number & kTransactionBit) != 0);
+    }
+    return request.condition != TESSERA_IF_ABSENT && request.op != TESSERA_MARK;
+  });
+}
+
+uint64_t likely_frame_bytes(const List<Submission>& requests, Slot slot) {
+  constexpr uint64_t kUsualGuardBytes = 128;
+  constexpr uint64_t kOverhead = frame_bytes(kRecordHeaderBytes) + 16;
+  if (requests.empty() || requests.back().op == TESSERA_DELETE) return kOverhead;
+  const Submission& last = requests.back();
+  if (last.role != Role::kUser)
+    return kOverhead + kUsualGuardBytes + last.key_and_value_size() + (slot.full() ? slot.length() : 0);
+  return kOverhead + (last.op == TESSERA_PUT || !slot.full() ? last.key_and_value_size() : slot.length());
+}
+
+}  // namespace tessera

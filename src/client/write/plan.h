@@ -1,0 +1,59 @@
+// What a job's writes do to a key, taken in order. This is all the meaning of puts, deletes, conditions,
+// counters, expiry, marks and request ids. It does no I/O.
+#pragma once
+
+#include "client/job.h"
+#include "client/routing/hints.h"
+
+namespace tessera {
+
+struct Plan {
+  enum class Kind : uint8_t { kNothing, kRecord, kTombstone };
+
+  Kind kind = Kind::kNothing;
+  bool blind = false;
+  bool ghost = false;
+  bool repeatable = true;  // Applying it and then planning afresh changes nothing more.
+  bool pending = false;
+  uint8_t type = 0;
+  int64_t expires_at_ms = 0;
+  Bytes value;
+  Buffer value_owner;
+  std::vector<RequestId> ids;
+  Word kept_version;
+  Buffer guard;
+};
+
+struct PlanInput {
+  const Fetched* current = nullptr;  // Null if no slot holds the key.
+  tessera_version version{};
+  // The cluster's time before any READ. A plan that finds its own value expired at once writes nothing, and
+  // so takes effect at its READ.
+  int64_t now_ms = 0;
+  int64_t expired_through_ms = 0;  // That time or the expiry horizon, whichever is later.
+  bool memory_full = false;
+  uint64_t max_value_bytes = 0;
+  uint64_t max_request_ids = 0;
+  uint64_t max_frame_bytes = 0;
+};
+
+// Also sets each request's result, which stands only if the plan is then carried out.
+Plan make_plan(List<Submission>& requests, const PlanInput& input);
+
+// `wanted` is the version that the condition names, and `version` is the key's.
+Cause check_condition(tessera_condition condition, tessera_version wanted, bool present,
+                      tessera_version version);
+// What the function of an update or a transaction is shown, and whether what it leaves there can be stored.
+tessera_item item_of(const KeyContents& contents, tessera_version version);
+Cause check_item(const tessera_item& item, uint64_t max_value_bytes);
+
+// They are all plain puts: nothing of the key's past shows in their results or its future.
+bool all_blind(const List<Submission>& requests);
+// Planning needs more of a record with no request ids than its key.
+bool need_record(const List<Submission>& requests, Slot slot);
+// A guess, from the slot alone, at whether to claim it before the record is known.
+bool likely_to_write(const Geometry& geometry, const List<Submission>& requests, SlotAt seen);
+// About how large a frame they will log.
+uint64_t likely_frame_bytes(const List<Submission>& requests, Slot slot);
+
+}  // namespace tessera

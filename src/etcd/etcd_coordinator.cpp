@@ -1,0 +1,187 @@
+#include "etcd/etcd_coordinator.h"
+
+namespace tessera::keeper {
+namespace {
+
+using etcd::to_base64;
+using nlohmann::json;
+
+int64_t integer(const json& object, const char* name) { return std::stoll(object.value(name, "0")); }
+
+// The first key past all that start with `prefix`. Prefixes are UTF-8, so no byte is 0xff.
+std::string end_of(std::string prefix) {
+  ++prefix.back();
+  return prefix;
+}
+
+}  // namespace
+
+EtcdCoordinator::EtcdCoordinator(net::Loop& loop, std::shared_ptr<etcd::Session> session)
+    : loop_(loop),
+      session_(std::move(session)),
+      prefix_(session_->config().etcd_prefix),
+      secret_(session_->config().client.secret),
+      resealed_with_(secret_.values()) {}
+
+Task<bool> EtcdCoordinator::call(std::string path, json request, std::function<void(const json&)> read) {
+  etcd::Answer answer = co_await session_->call(loop_, "/v3/" + path, std::move(request));
+  try {
+    if (answer.error.empty() && read) read(answer.body);
+  } catch (const std::exception& problem) {
+    answer.error = std::string("etcd's answer makes no sense: ") + problem.what();
+  }
+  if (answer.error.empty()) co_return true;
+  ++unanswered_;
+  last_error_ = std::move(answer.error);
+  co_return false;
+}
+
+std::vector<EtcdCoordinator::Stored> EtcdCoordinator::parse_range(const json& range) const {
+  std::vector<Stored> found;
+  for (const json& pair : range.value("kvs", json::array())) {
+    const std::string lease = pair.value("lease", "0");
+    found.push_back({{etcd::from_base64(pair.at("key")).substr(prefix_.size()), lease == "0" ? "" : lease},
+                     etcd::from_base64(pair.value("value", "")),
+                     integer(pair, "mod_revision")});
+  }
+  return found;
+}
+
+Task<std::optional<std::vector<EtcdCoordinator::Stored>>> EtcdCoordinator::list_sealed(std::string prefix) {
+  std::optional<std::vector<Stored>> found;
+  const json request = {{"key", name_of(prefix)}, {"range_end", to_base64(end_of(prefix_ + prefix))}};
+  co_await call("kv/range", request, [&](const json& range) { found = parse_range(range); });
+  co_return found;
+}
+
+Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::string prefix) {
+  const auto found = co_await list_sealed(prefix);
+  if (!found) co_return std::nullopt;
+  // A lease outlives its key's deletion, and a put that timed out may land after a later one.
+  const auto stands = [&](const Stored& stored) { return stored.sealed == announced_.sealed; };
+  if (announced_.place.key.starts_with(prefix) && std::ranges::none_of(*found, stands))
+    announced_.sealed.clear();
+
+  const Secret::Values secrets = secret_.values();
+  std::vector<Entry> entries;
+  for (const auto& [place, sealed, revision] : *found) {
+    if (auto value = etcd::unseal(secrets, place, sealed)) {
+      entries.push_back({place.key, std::move(*value), revision});
+    } else if (place.key == prefix || place.key == kSpecKey) {
+      // Leaving this one out would say that the cluster or the view does not exist.
+      last_error_ = prefix_ + place.key +
+                    " in etcd was not written with this secret; check secret_file and " +
+                    "etcd_prefix, or for a cluster of release 0.1, see the changelog's upgrade steps";
+      co_return std::nullopt;
+    }
+  }
+  co_return entries;
+}
+
+Task<bool> EtcdCoordinator::transact(Transaction transaction) {
+  json request = {{"compare", json::array()}, {"success", json::array()}, {"failure", json::array()}};
+  std::string keys;
+  for (const Pair& pair : transaction.expects) {
+    const std::string& key = pair.key;
+    const std::string& expected = pair.value;
+    keys += (keys.empty() ? "" : " or ") + key;
+    const auto compare = [&](const char* target, const char* result, const char* field,
+                             const std::string& with) {
+      request["compare"].push_back(
+          {{"key", name_of(key)}, {"target", target}, {"result", result}, {field, with}});
+    };
+    if (expected.empty()) {
+      compare("MOD", "EQUAL", "mod_revision", "0");
+    } else {
+      const auto [lower, upper] = etcd::sealed_bounds(expected);
+      compare("VALUE", "GREATER", "value", to_base64(lower));
+      compare("VALUE", "LESS", "value", to_base64(upper));
+    }
+  }
+  const Secret::Values secrets = secret_.values();
+  for (const auto& [key, value] : transaction.puts) {
+    const std::string sealed = to_base64(etcd::seal(secrets, {key}, value));
+    request["success"].push_back({{"request_put", {{"key", name_of(key)}, {"value", sealed}}}});
+    request["failure"].push_back({{"request_range", {{"key", name_of(key)}}}});
+  }
+  for (const std::string& key : transaction.erases)
+    request["success"].push_back({{"request_delete_range", {{"key", name_of(key)}}}});
+
+  // The session may send the request twice, and the copy that is applied second fails its comparisons. So a
+  // failure reads the keys, and counts as success if they already hold all that was to be put.
+  const auto holds_its_puts = [&](const json& reply) {
+    std::vector<Pair> held;
+    for (const json& response : reply.value("responses", json::array())) {
+      for (const Stored& stored : parse_range(response.at("response_range"))) {
+        if (auto value = etcd::unseal(secrets, stored.place, stored.sealed))
+          held.push_back({stored.place.key, *value});
+      }
+    }
+    return !held.empty() && held == transaction.puts;
+  };
+  bool applied = false;
+  const auto read = [&](const json& reply) {
+    applied = reply.value("succeeded", false) || holds_its_puts(reply);
+  };
+  if (co_await call("kv/txn", std::move(request), read) && !applied)
+    last_error_ = keys + " has changed in etcd";
+  co_return applied;
+}
+
+// The put is in the branch that is never taken. etcd still checks it against its quota and writes the request
+// to its log, but makes no revision that would have to be compacted.
+Task<bool> EtcdCoordinator::could_commit() {
+  const json never = {
+      {"key", name_of("trial")}, {"target", "MOD"}, {"result", "LESS"}, {"mod_revision", "0"}};
+  const json put = {{"request_put", {{"key", name_of("trial")}}}};
+  return call("kv/txn", {{"compare", json::array({never})}, {"success", json::array({put})}});
+}
+
+Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duration ttl) {
+  // The lease of another key is left to lapse. One that has lapsed is renewed without a TTL.
+  bool alive = false;
+  const auto read_ttl = [&](const json& lease) { alive = integer(lease, "TTL") > 0; };
+  if (announced_.place.key == key &&
+      !co_await call("lease/keepalive", {{"ID", announced_.place.lease}}, read_ttl))
+    co_return false;
+  const auto read_id = [&](const json& lease) { announced_ = {{key, lease.at("ID")}}; };
+  const std::string seconds = std::to_string(std::chrono::ceil<std::chrono::seconds>(ttl).count());
+  if (!alive && !co_await call("lease/grant", {{"TTL", seconds}}, read_id)) co_return false;
+
+  const std::string sealed = etcd::seal(secret_.values(), announced_.place, value);
+  if (std::exchange(announced_.sealed, "") != sealed) {
+    const json put = {{"key", name_of(key)}, {"value", to_base64(sealed)}, {"lease", announced_.place.lease}};
+    if (!co_await call("kv/put", put)) co_return false;
+  }
+  announced_.sealed = sealed;
+  co_return true;
+}
+
+Task<bool> EtcdCoordinator::withdraw() {
+  const std::string lease = std::exchange(announced_, {}).place.lease;
+  co_return lease.empty() || co_await call("lease/revoke", {{"ID", lease}});
+}
+
+Task<bool> EtcdCoordinator::reseal() {
+  const Secret::Values secrets = secret_.values();
+  if (secrets.size() == 1 && secrets == resealed_with_) co_return true;
+  const auto found = co_await list_sealed("");
+  if (!found) co_return false;
+  // The old secret may have been replaced before this keeper ever saw the two together.
+  Secret::Values known = resealed_with_;
+  known.insert(known.end(), secrets.begin(), secrets.end());
+  for (const auto& [place, sealed, revision] : *found) {
+    const auto value = etcd::unseal(known, place, sealed);
+    if (!value || !place.lease.empty() || etcd::unseal({secrets.back()}, place, sealed)) continue;
+    const json compare = {
+        {"key", name_of(place.key)}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", to_base64(sealed)}};
+    const json put = {{"key", name_of(place.key)}, {"value", to_base64(etcd::seal(secrets, place, *value))}};
+    const json request = {{"compare", json::array({compare})},
+                          {"success", json::array({{{"request_put", put}}})}};
+    if (!co_await call("kv/txn", request)) co_return false;
+  }
+  resealed_with_ = secrets;
+  co_return true;
+}
+
+}  // namespace tessera::keeper

@@ -1,0 +1,59 @@
+// The Coordinator that ships. It turns each call into requests on an etcd session, and seals every value.
+#pragma once
+
+#include "etcd/seal.h"
+#include "etcd/session.h"
+#include "keeper/coordinator.h"
+
+namespace tessera::keeper {
+
+class EtcdCoordinator final : public Coordinator {
+ public:
+  EtcdCoordinator(net::Loop& loop, std::shared_ptr<etcd::Session> session);
+  // With a session of its own.
+  EtcdCoordinator(net::Loop& loop, const Config& config)
+      : EtcdCoordinator(loop, std::make_shared<etcd::Session>(config)) {}
+
+  Task<std::optional<std::vector<Entry>>> list(std::string prefix) override;
+  Task<bool> transact(Transaction transaction) override;
+  Task<bool> could_commit() override;
+  Task<bool> announce(std::string key, std::string value, Duration ttl) override;
+  std::string last_error() const override { return last_error_; }
+
+  // Ends the announcement now, so that others need not wait for it to lapse.
+  Task<bool> withdraw();
+  // While the secret is being changed, seals every value with the new one too. Keepers call it regularly.
+  Task<bool> reseal();
+  // How many calls etcd has not answered.
+  uint64_t unanswered() const { return unanswered_; }
+  const std::shared_ptr<etcd::Session>& session() const { return session_; }
+
+ private:
+  struct Stored {
+    etcd::Place place;
+    std::string sealed;
+    int64_t revision = 0;
+  };
+  struct Announcement {
+    etcd::Place place;
+    std::string sealed;  // Empty unless it is known to be stored.
+  };
+
+  // Calls etcd, and hands the answer to `read`, which may throw if it makes no sense.
+  Task<bool> call(std::string path, nlohmann::json request,
+                  std::function<void(const nlohmann::json&)> read = {});
+  Task<std::optional<std::vector<Stored>>> list_sealed(std::string prefix);
+  std::vector<Stored> parse_range(const nlohmann::json& range) const;
+  std::string name_of(const std::string& key) const { return etcd::to_base64(prefix_ + key); }
+
+  net::Loop& loop_;
+  const std::shared_ptr<etcd::Session> session_;
+  const std::string prefix_;
+  const Secret secret_;
+  Secret::Values resealed_with_;
+  Announcement announced_;
+  std::string last_error_;
+  uint64_t unanswered_ = 0;
+};
+
+}  // namespace tessera::keeper

@@ -1,0 +1,59 @@
+// A process's way to etcd: calls on its JSON gateway, which any one of its members may answer.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "etcd/http_client.h"
+#include "net/loop.h"
+
+namespace tessera::etcd {
+
+// The gateway spells bytes in base64 and 64-bit integers as strings, and leaves out false, zero and empty.
+std::string to_base64(Bytes bytes);
+// Throws if the text is not base64.
+std::string from_base64(const std::string& text);
+
+struct Answer {
+  nlohmann::json body;
+  std::string error;  // Empty if etcd has answered.
+};
+
+// The threads of a process share one session. Each call runs on its caller's loop.
+class Session {
+ public:
+  // An etcd on a slow disk needs about this long, and still works.
+  static constexpr Duration kCallLimit = 4s;
+
+  explicit Session(const Config& config);
+
+  // Sends the request to the member that answered last. If that one fails or is late, the next gets the
+  // request too, and so on in a circle. The first answer counts, so no member can hold up a call by
+  // misbehaving. The request must therefore be safe to apply twice.
+  Task<Answer> call(net::Loop& loop, std::string path, nlohmann::json request);
+
+  const Config& config() const { return config_; }
+
+ private:
+  class Race;
+
+  Task<Answer> send(net::Loop& loop, std::string path, std::string request);
+  // Yields the first answer of these members that `accepts` takes.
+  using Accepts = std::function<bool(size_t member, const nlohmann::json& body)>;
+  static Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members, Accepts accepts);
+  std::string token();
+  Task<std::string> log_in(net::Loop& loop);
+  Task<std::string> take_census(net::Loop& loop);
+  std::vector<size_t> members_to_try();
+  bool accept(size_t member, const nlohmann::json& body);
+
+  const Config config_;
+  HttpClient http_;
+
+  std::mutex mutex_;  // Guards what follows.
+  size_t preferred_ = 0;
+  std::string token_;
+  std::string cluster_id_;                // Of the etcd in use. Empty while a census is due.
+  std::vector<std::string> cluster_ids_;  // As each member last gave it.
+};
+
+}  // namespace tessera::etcd

@@ -1,0 +1,1 @@
+tessera_folder(follower tessera_client PkgConfig::xxhash)

@@ -1,0 +1,44 @@
+// A shard's voters are the servers that must hear of a view before anybody acts on it.
+//
+// Any two majorities of the voters share a server. So a keeper that has taken over a majority learns of every
+// view that was ever acted on, whatever etcd says, and a client that hears from a majority learns that its
+// view has been replaced.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace tessera {
+
+// What may fail as one, a server or a rack, has this weight. The servers of a rack share it, and every
+// number up to 16 divides it.
+constexpr uint32_t kWholeVote = 720720;
+// One voter has this much more, which breaks ties.
+constexpr uint32_t kCastingVote = 1;
+
+struct Voter {
+  uint32_t member = 0;
+  uint32_t weight = kWholeVote;
+
+  friend bool operator==(const Voter&, const Voter&) = default;
+  void fields(auto& io) { io(member, weight); }
+};
+
+// The weight of the voters for whose member id `counts` holds, and of the others.
+class Tally {
+ public:
+  Tally(std::span<const Voter> voters, auto counts) {
+    for (const Voter& voter : voters) (counts(voter.member) ? present_ : absent_) += voter.weight;
+  }
+
+  bool is_unanimous() const { return absent_ == 0; }
+  // There is no exception for small groups. If half were enough, both halves could go on.
+  bool is_quorum() const { return present_ > absent_; }
+
+ private:
+  uint64_t present_ = 0;
+  uint64_t absent_ = 0;
+};
+
+}  // namespace tessera

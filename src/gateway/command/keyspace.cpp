@@ -1,0 +1,171 @@
+// The commands that walk the keys.
+#include <algorithm>
+#include <array>
+
+#include "gateway/command/scan_options.h"
+#include "gateway/resp/text.h"
+#include "gateway/session.h"
+
+namespace tessera::gateway {
+namespace {
+
+// COUNT is a hint. Honouring the usual 10 would take thousands of calls to cross even an empty index.
+constexpr uint32_t kLeastPageKeys = 256;
+constexpr uint32_t kMaxPageKeys = 4096;
+
+std::span<const tessera_entry> entries(const tessera_result& page) {
+  return {page.entries, page.entry_count};
+}
+
+// The elements of an array of keys.
+class Matches {
+ public:
+  explicit Matches(Session& session) : session_(session), charge_(session.memory) {}
+
+  // Returns false if they have become too many.
+  bool add(const tessera_result& page, Bytes pattern, Bytes type = {}) {
+    Charge charge(session_.memory);
+    Reply reply(pages_.emplace_back(), Protocol::kResp2, kMaxReplyBytes - std::min(bytes_, kMaxReplyBytes),
+                &charge);
+    for (const tessera_entry& entry : entries(page)) {
+      if (!glob_matches(pattern, view_of(entry.key)) || (!type.empty() && type != type_name(entry.type)))
+        continue;
+      reply.bulk(view_of(entry.key));
+      ++count_;
+    }
+    if (reply.overflowed()) error_ = reply.lacked_memory() ? Shortage().what() : kReplyTooLarge;
+    bytes_ += pages_.back().size();
+    charge_.set(charge_.bytes() + charge.bytes());
+    return error_.empty();
+  }
+
+  // Sends the array behind the start of the reply, or else an error.
+  void send(Reply& reply, std::string start = {}) {
+    if (!error_.empty()) return reply.error(error_);
+    Reply(start, Protocol::kResp2).array(count_);
+    session_.output.take(start);
+    for (std::string& page : pages_) session_.output.take(page);
+  }
+
+ private:
+  Session& session_;
+  Charge charge_;
+  std::vector<std::string> pages_;
+  std::string error_;
+  size_t bytes_ = 0;
+  size_t count_ = 0;
+};
+
+// Pages through every key with a prefix.
+class Walk {
+ public:
+  Walk(Session& session, Bytes prefix) : session_(session), prefix_(prefix) {}
+
+  // False at the end, or when there is an error().
+  Task<bool> next() {
+    if (page_ && page_->cursor == 0) co_return false;
+    page_ =
+        co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kMaxPageKeys));
+    if (failed(page_->status)) error_ = error_for(*page_);
+    co_return !failed(page_->status);
+  }
+  const tessera_result& page() const { return *page_; }
+  const std::string& error() const { return error_; }
+
+ private:
+  Session& session_;
+  Bytes prefix_;
+  std::optional<tessera_result> page_;
+  std::string error_;
+};
+
+Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
+  const tessera_result page = co_await session.channel.ask(
+      Request::scan(glob_prefix(options.pattern), options.cursor)
+          .count(std::clamp<int64_t>(options.count, kLeastPageKeys, kMaxPageKeys)));
+  if (failed(page.status)) {
+    reply.error(error_for(page));
+    co_return;
+  }
+  Matches matches(session);
+  matches.add(page, options.pattern, options.type);
+  std::string start = "*2\r\n";
+  Reply(start, Protocol::kResp2).bulk(std::to_string(page.cursor));
+  matches.send(reply, std::move(start));
+}
+
+Task<> scan(Args args, Session& session, Reply& reply) {
+  return scan_page({ScanOptions::Of::kKeys, args}, session, reply);
+}
+
+Task<> list_keys(std::string pattern, Session& session, Reply& reply) {
+  Walk walk(session, glob_prefix(pattern));
+  Matches matches(session);
+  while (co_await walk.next() && matches.add(walk.page(), pattern)) continue;
+  walk.error().empty() ? matches.send(reply) : reply.error(walk.error());
+}
+
+Task<> keys(Args args, Session& session, Reply& reply) {
+  return list_keys(pattern_argument(args[0]), session, reply);
+}
+
+Task<> dbsize(Args /*args*/, Session& session, Reply& reply) {
+  Walk walk(session, {});
+  size_t count = 0;
+  while (co_await walk.next()) count += walk.page().entry_count;
+  if (walk.error().empty()) {
+    reply.integer(static_cast<int64_t>(count));
+  } else {
+    reply.error(walk.error());
+  }
+}
+
+struct Erased {
+  bool any = false;
+  std::string error;
+};
+
+Task<> erase(std::string key, Session& session, Erased& erased) {
+  const tessera_result result = co_await session.channel.ask(Request::erase(key));
+  erased.any |= outcome_of(result.status) != Outcome::kNotApplied;
+  if (failed(result.status)) erased.error = error_for(result);
+}
+
+Task<> erase_all(Session& session, Reply& reply) {
+  Walk walk(session, {});
+  Erased erased;
+  while (erased.error.empty() && co_await walk.next()) {
+    TaskGroup deletes(session.channel.env());
+    for (const tessera_entry& entry : entries(walk.page())) {
+      deletes.spawn(erase(std::string(view_of(entry.key)), session, erased));
+    }
+    co_await deletes.join();
+  }
+  const std::string& error = erased.error.empty() ? walk.error() : erased.error;
+  if (error.empty()) {
+    reply.ok();
+  } else {
+    reply.error(erased.any ? partly_applied(error) : error);
+  }
+}
+
+Task<> flush(Args args, Session& session, Reply& reply) {
+  if (args.size() > 1 || (args.size() == 1 && !is(args[0], "sync") && !is(args[0], "async"))) {
+    throw Refusal(kSyntaxError);
+  }
+  return erase_all(session, reply);
+}
+
+constexpr auto kCommands = std::to_array<Command>({
+    {.name = "scan", .arity = -2, .run = scan, .flags = Command::kUsesDatabase},
+    {.name = "keys", .arity = 2, .run = keys, .flags = Command::kUsesDatabase},
+    {.name = "dbsize", .arity = 1, .run = dbsize, .flags = Command::kUsesDatabase},
+    {.name = "flushdb", .arity = -1, .run = flush, .flags = Command::kUsesDatabase},
+    {.name = "flushall", .arity = -1, .run = flush, .flags = Command::kUsesDatabase},
+});
+
+}  // namespace
+
+std::span<const Command> keyspace_commands() { return kCommands; }
+
+}  // namespace tessera::gateway

@@ -1,0 +1,301 @@
+// The commands on strings.
+#include <algorithm>
+#include <array>
+
+#include "gateway/command/command.h"
+#include "gateway/command/expiry.h"
+#include "gateway/command/numbers.h"
+
+namespace tessera::gateway {
+namespace {
+
+enum class Guard : uint8_t { kNone, kAbsent, kPresent, kEqual, kNotEqual };
+
+bool holds(Guard guard, Bytes operand, const Cell& cell) {
+  if (guard == Guard::kNone) return true;
+  if (guard == Guard::kAbsent || guard == Guard::kPresent)
+    return cell.present() == (guard == Guard::kPresent);
+  cell.expect(TESSERA_STRING);
+  return (cell.present() && cell.value() == operand) == (guard == Guard::kEqual);
+}
+
+std::optional<Guard> comparison(Bytes option) {
+  if (is(option, "ifeq")) return Guard::kEqual;
+  if (is(option, "ifne")) return Guard::kNotEqual;
+  return std::nullopt;
+}
+
+// Any form of SET.
+struct Assignment {
+  Bytes value;
+  Guard guard = Guard::kNone;
+  Bytes operand;
+  int64_t expires_at_ms = 0;
+  bool keep_expiry = false;
+  bool return_old = false;
+};
+
+using ParseAssignment = Assignment (*)(Args args, int64_t now_ms);
+
+// An option may be repeated, but not contradicted.
+template <class T>
+void choose(T& choice, T unset, T wanted) {
+  if (choice != unset && choice != wanted) throw Refusal(kSyntaxError);
+  choice = wanted;
+}
+
+Assignment parse_set(Args args, int64_t now_ms) {
+  Assignment set{.value = args[1]};
+  std::optional<TimeForm> form;
+  Bytes time;
+  for (size_t i = 2; i < args.size(); ++i) {
+    const Bytes option = args[i];
+    const bool has_operand = i + 1 < args.size();
+    if (is(option, "nx") || is(option, "xx")) {
+      choose(set.guard, Guard::kNone, is(option, "nx") ? Guard::kAbsent : Guard::kPresent);
+    } else if (is(option, "get")) {
+      set.return_old = true;
+    } else if (is(option, "keepttl")) {
+      set.keep_expiry = true;
+    } else if (const auto guard = comparison(option); guard && has_operand && set.guard == Guard::kNone) {
+      set.guard = *guard;
+      set.operand = args[++i];
+    } else if (const auto wanted = time_form(option); wanted && has_operand) {
+      choose(form, {}, wanted);
+      time = args[++i];
+    } else {
+      throw Refusal(kSyntaxError);
+    }
+  }
+  if (form && set.keep_expiry) throw Refusal(kSyntaxError);
+  if (form) set.expires_at_ms = positive_expiry(time, *form, now_ms, "set");
+  return set;
+}
+
+Assignment parse_setex(Args args, int64_t now_ms) {
+  return {.value = args[2], .expires_at_ms = positive_expiry(args[1], TimeForm::kSeconds, now_ms, "setex")};
+}
+
+Assignment parse_psetex(Args args, int64_t now_ms) {
+  return {.value = args[2],
+          .expires_at_ms = positive_expiry(args[1], TimeForm::kMilliseconds, now_ms, "psetex")};
+}
+
+Assignment parse_getset(Args args, int64_t /*now_ms*/) { return {.value = args[1], .return_old = true}; }
+
+void get(Args /*args*/, Cell& cell, Reply& reply) {
+  cell.expect(TESSERA_STRING);
+  if (cell.present()) {
+    reply.bulk(cell.value());
+  } else {
+    reply.null();
+  }
+}
+
+template <ParseAssignment Parse>
+void set(Args args, Cell& cell, Reply& reply) {
+  const Assignment assignment = Parse(args, cell.now_ms());
+  const bool allowed = holds(assignment.guard, assignment.operand, cell);
+  if (assignment.return_old) {
+    get(args, cell, reply);
+  } else if (allowed) {
+    reply.ok();
+  } else {
+    reply.null();
+  }
+  if (!allowed) return;
+  cell.point_at(assignment.value);
+  if (assignment.expires_at_ms != 0) {
+    cell.expire_at(assignment.expires_at_ms);
+  } else if (!assignment.keep_expiry) {
+    cell.persist();
+  }
+}
+
+template <ParseAssignment Parse>
+bool blind_set(Args args, int64_t now_ms, tessera_request& request) {
+  const Assignment assignment = Parse(args, now_ms);
+  if (assignment.guard != Guard::kNone || assignment.return_old || assignment.keep_expiry) return false;
+  request.op = TESSERA_PUT;
+  request.value = c_bytes(assignment.value);
+  request.expiry = assignment.expires_at_ms != 0 ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_DEFAULT;
+  request.expiry_ms = assignment.expires_at_ms;
+  return true;
+}
+
+void setnx(Args args, Cell& cell, Reply& reply) {
+  reply.integer(cell.present() ? 0 : 1);
+  if (!cell.present()) cell.point_at(args[1]);
+}
+
+void mget(Args args, Cells& cells, Reply& reply) {
+  reply.array(args.size());
+  for (size_t i = 0; i < args.size(); ++i) {
+    const Cell& cell = cells[args[i]];
+    cell.holds(TESSERA_STRING) ? reply.bulk(cell.value()) : reply.null();
+  }
+}
+
+void set_pairs(Args args, Cells& cells) {
+  for (size_t i = 0; i < args.size(); i += 2) {
+    Cell& cell = cells[args[i]];
+    cell.point_at(args[i + 1]);
+    cell.persist();
+  }
+}
+
+void mset(Args args, Cells& cells, Reply& reply) {
+  set_pairs(args, cells);
+  reply.ok();
+}
+
+void msetnx(Args args, Cells& cells, Reply& reply) {
+  bool all_absent = true;
+  for (size_t i = 0; i < args.size(); i += 2) all_absent &= !cells[args[i]].present();
+  if (all_absent) set_pairs(args, cells);
+  reply.integer(all_absent ? 1 : 0);
+}
+
+void getdel(Args args, Cell& cell, Reply& reply) {
+  get(args, cell, reply);
+  cell.remove();
+}
+
+void getex(Args args, Cell& cell, Reply& reply) {
+  std::optional<TimeForm> form;
+  Bytes time;
+  bool persist = false;
+  for (size_t i = 1; i < args.size(); ++i) {
+    if (is(args[i], "persist")) {
+      persist = true;
+    } else if (const auto wanted = time_form(args[i]); wanted && i + 1 < args.size()) {
+      choose(form, {}, wanted);
+      time = args[++i];
+    } else {
+      throw Refusal(kSyntaxError);
+    }
+  }
+  if (form && persist) throw Refusal(kSyntaxError);
+  const int64_t when_ms = form ? positive_expiry(time, *form, cell.now_ms(), "getex") : 0;
+  get(args, cell, reply);
+  if (form && cell.present()) cell.expire_at(when_ms);
+  if (persist) cell.persist();
+}
+
+void remove_if(Guard guard, Bytes operand, Cell& cell, Reply& reply) {
+  const bool removing = cell.present() && holds(guard, operand, cell);
+  if (removing) cell.remove();
+  reply.integer(removing ? 1 : 0);
+}
+
+void delifeq(Args args, Cell& cell, Reply& reply) { remove_if(Guard::kEqual, args[1], cell, reply); }
+
+void delex(Args args, Cell& cell, Reply& reply) {
+  if (args.size() == 1) return remove_if(Guard::kNone, {}, cell, reply);
+  if (args.size() != 3) throw wrong_arity("delex");
+  const std::optional<Guard> guard = comparison(args[1]);
+  if (!guard) throw Refusal("ERR DELEX supports only IFEQ and IFNE");
+  remove_if(*guard, args[2], cell, reply);
+}
+
+void length(Args /*args*/, Cell& cell, Reply& reply) {
+  reply.integer(static_cast<int64_t>(cell.value().size()));
+}
+
+void overwrite(Cell& cell, uint64_t offset, Bytes patch) {
+  if (offset + patch.size() > TESSERA_MAX_VALUE_BYTES)
+    throw Refusal("ERR string exceeds maximum allowed size");
+  std::string value(std::max(cell.value().size(), offset + patch.size()), '\0');
+  cell.value().copy(value.data(), cell.value().size());
+  patch.copy(value.data() + offset, patch.size());
+  cell.assign(std::move(value));
+}
+
+void append(Args args, Cell& cell, Reply& reply) {
+  overwrite(cell, cell.value().size(), args[1]);
+  length(args, cell, reply);
+}
+
+void setrange(Args args, Cell& cell, Reply& reply) {
+  const int64_t offset = integer_argument(args[1]);
+  if (offset < 0) throw Refusal("ERR offset is out of range");
+  if (!args[2].empty()) overwrite(cell, offset, args[2]);
+  length(args, cell, reply);
+}
+
+void getrange(Args args, Cell& cell, Reply& reply) {
+  const int64_t start = integer_argument(args[1]);
+  const int64_t end = integer_argument(args[2]);
+  const auto size = static_cast<int64_t>(cell.value().size());
+  const auto from_front = [size](int64_t index) {
+    return index < 0 ? std::max<int64_t>(0, size + index) : index;
+  };
+  const int64_t first = from_front(start);
+  const int64_t last = std::min(from_front(end), size - 1);
+  const bool empty = first > last || (start < 0 && start > end);
+  reply.bulk(empty ? Bytes() : cell.value().substr(first, last - first + 1));
+}
+
+void add(int64_t delta, Cell& cell, Reply& reply) {
+  const int64_t sum = integer_sum(cell.present() ? integer_argument(cell.value()) : 0, delta);
+  cell.assign(std::to_string(sum));
+  reply.integer(sum);
+}
+
+void incr(Args /*args*/, Cell& cell, Reply& reply) { add(1, cell, reply); }
+void decr(Args /*args*/, Cell& cell, Reply& reply) { add(-1, cell, reply); }
+void incrby(Args args, Cell& cell, Reply& reply) { add(integer_argument(args[1]), cell, reply); }
+
+void decrby(Args args, Cell& cell, Reply& reply) {
+  const int64_t delta = integer_argument(args[1]);
+  if (delta == INT64_MIN) throw Refusal("ERR decrement would overflow");
+  add(-delta, cell, reply);
+}
+
+void incrbyfloat(Args args, Cell& cell, Reply& reply) {
+  cell.assign(float_sum(cell.present() ? float_argument(cell.value()) : 0, float_argument(args[1])));
+  reply.bulk(cell.value());
+}
+
+template <ParseAssignment Parse>
+constexpr Command assigns(Bytes name, int arity) {
+  return {
+      .name = name, .arity = arity, .run = set<Parse>, .flags = Command::kWrites, .blind = blind_set<Parse>};
+}
+
+constexpr auto kCommands = std::to_array<Command>({
+    reads("get", 2, get),
+    reads("strlen", 2, length, TESSERA_STRING),
+    reads("getrange", 4, getrange, TESSERA_STRING),
+    reads("substr", 4, getrange, TESSERA_STRING),
+    assigns<parse_set>("set", -3),
+    assigns<parse_setex>("setex", 4),
+    assigns<parse_psetex>("psetex", 4),
+    assigns<parse_getset>("getset", 3),
+    writes("setnx", 3, setnx),
+    writes("getdel", 2, getdel),
+    writes("getex", -2, getex),
+    accumulates("append", 3, append, TESSERA_STRING),
+    writes("setrange", 4, setrange, TESSERA_STRING),
+    writes("delifeq", 3, delifeq),
+    writes("delex", -2, delex),
+    accumulates("incr", 2, incr, TESSERA_STRING),
+    accumulates("decr", 2, decr, TESSERA_STRING),
+    accumulates("incrby", 3, incrby, TESSERA_STRING),
+    accumulates("decrby", 3, decrby, TESSERA_STRING),
+    accumulates("incrbyfloat", 3, incrbyfloat, TESSERA_STRING),
+    {.name = "mget", .arity = -2, .run = mget, .keys = Keys::kAll},
+    {.name = "mset",
+     .arity = -3,
+     .run = mset,
+     .flags = Command::kWrites,
+     .keys = Keys::kPairs,
+     .blind = blind_set<parse_set>},
+    {.name = "msetnx", .arity = -3, .run = msetnx, .flags = Command::kWrites, .keys = Keys::kPairs},
+});
+
+}  // namespace
+
+std::span<const Command> string_commands() { return kCommands; }
+
+}  // namespace tessera::gateway

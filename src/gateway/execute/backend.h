@@ -1,0 +1,49 @@
+// One thread's Tessera client, driven by that thread's loop.
+#pragma once
+
+#include "net/loop.h"
+#include "tessera/tessera.hpp"
+
+namespace tessera::gateway {
+
+class Waiter {
+ public:
+  // The result's bytes last only for the call.
+  virtual void on_result(const tessera_result& result) = 0;
+
+ protected:
+  ~Waiter() = default;
+};
+
+class Backend {
+ public:
+  // A connection's place among those that have found the client busy.
+  struct Place : ListHook {
+    Timer* wake = nullptr;
+  };
+
+  Backend(net::Loop& loop, Client client);
+
+  // Everything submitted in one turn leaves as one batch. Unless this returns TESSERA_OK, no result follows.
+  tessera_status submit(tessera_request& request, Waiter& waiter);
+  // Until it is unlinked, it is woken whenever results have made room, in its order and before their owners.
+  void line_up(Place& place) { line_.push_back(place); }
+
+  // The cluster's Unix time, by which keys expire.
+  int64_t time_ms() { return poll_time_ms_ ? *poll_time_ms_ : client_.time_ms(); }
+
+  Env& env() const { return loop_; }
+  const Client& client() const { return client_; }
+
+ private:
+  void poll();
+
+  net::Loop& loop_;
+  Client client_;
+  Timer poll_;
+  std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
+  List<Place> line_;
+  std::unique_ptr<net::Watch> watch_;
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,86 @@
+#include "gateway/execute/channel.h"
+
+#include "gateway/resp/reply.h"
+
+namespace tessera::gateway {
+namespace {
+
+struct Asking final : Waiter, std::suspend_always {
+  std::coroutine_handle<> asker;
+  tessera_result result{};
+
+  void await_suspend(std::coroutine_handle<> waiting) { asker = waiting; }
+  void on_result(const tessera_result& arrived) override {
+    result = arrived;
+    asker.resume();
+  }
+};
+
+}  // namespace
+
+tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
+  if (closed_) return refuse(TESSERA_UNAVAILABLE, "the gateway is stopping");
+  const Duration waited = busy_since_ ? env().now() - *busy_since_ : 0ns;
+  if (waited >= shared_.settings.timeout()) shed();
+  if (shedding_) return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
+  request.timeout_ms = shared_.settings.timeout_ms - static_cast<uint32_t>(waited / 1ms);
+  const tessera_status status = backend_.submit(request, waiter);
+  if (status == TESSERA_BUSY) {
+    if (!busy_since_) busy_since_ = env().now();
+    return status;
+  }
+  busy_since_.reset();
+  place_.unlink();
+  return status == TESSERA_OK ? status : refuse(status, backend_.client().last_error());
+}
+
+// By the timer alone, it would always come after pipelines that refill the room that they have just made.
+void Channel::await_room(Timer& wake) {
+  place_.wake = &wake;
+  if (!place_.is_linked()) backend_.line_up(place_);
+  if (!wake.armed()) wake.after(kRetryAfter);
+}
+
+bool Channel::submit_again(tessera_request& request, Waiter& waiter) {
+  request.timeout_ms = shared_.settings.timeout_ms;
+  return backend_.submit(request, waiter) == TESSERA_OK;
+}
+
+void Channel::observe(const tessera_result& result, Time submitted_at) {
+  if (result.status == TESSERA_UNKNOWN) {
+    ++shared_.unknown;
+    if (env().now() - submitted_at > shared_.settings.timeout() / 2) shed();
+  } else if (is_temporary(result.status)) {
+    ++shared_.unavailable;
+    shed();
+  }
+}
+
+Task<tessera_result> Channel::ask(tessera_request request) {
+  const Time started = env().now();
+  Asking asking;
+  tessera_status status = TESSERA_OK;
+  Timer wake(env(), [&asking] { asking.asker.resume(); });
+  while ((status = submit(request, asking)) == TESSERA_BUSY) {
+    await_room(wake);
+    co_await asking;
+  }
+  if (status != TESSERA_OK) co_return refusal_;
+  co_await asking;
+  observe(asking.result, started);
+  co_return asking.result;
+}
+
+void Channel::shed() {
+  busy_since_.reset();
+  shedding_ = true;
+}
+
+tessera_status Channel::refuse(tessera_status status, const char* message) {
+  place_.unlink();
+  refusal_ = {.status = status, .message = message};
+  observe(refusal_, env().now());
+  return status;
+}
+
+}  // namespace tessera::gateway

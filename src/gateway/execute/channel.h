@@ -1,0 +1,60 @@
+// One connection's way to the store. It sees to it that no command waits much longer than the timeout.
+#pragma once
+
+#include <optional>
+
+#include "gateway/execute/backend.h"
+#include "gateway/shared.h"
+
+namespace tessera::gateway {
+
+class Channel {
+ public:
+  // The longest wait when submit() finds no room.
+  static constexpr Duration kRetryAfter = 1ms;
+
+  Channel(Backend& backend, Shared& shared) : backend_(backend), shared_(shared) {}
+
+  // TESSERA_OK: the waiter gets a result. TESSERA_BUSY: see await_room(). Otherwise refusal() is the result.
+  tessera_status submit(tessera_request& request, Waiter& waiter);
+  // Sets off `wake` when it is time to try again. The timer must last until submit() ends otherwise.
+  void await_room(Timer& wake);
+  // For a command that is under way already, and so is never refused. False: try again.
+  bool submit_again(tessera_request& request, Waiter& waiter);
+  const tessera_result& refusal() const { return refusal_; }
+  // To be told of each result that a waiter gets.
+  void observe(const tessera_result& result, Time submitted_at);
+
+  // The same for a coroutine. The result's bytes last until the caller next waits.
+  Task<tessera_result> ask(tessera_request request);
+  // For a request whose timeout has been running for a while.
+  Task<tessera_result> ask(tessera_request request, Time since) {
+    busy_since_ = since;
+    return ask(request);
+  }
+
+  // After a timeout, every request is refused until the connection has caught up. With
+  // a timeout each, the commands behind would outlast the client's own, and it would send them again.
+  void shed();
+  bool shedding() const { return shedding_; }
+  void caught_up() { shedding_ = false; }
+  // Refuses every further request.
+  void close() { closed_ = true; }
+  bool refuses() const { return closed_ || shedding_; }
+
+  int64_t time_ms() const { return backend_.time_ms(); }
+  Env& env() const { return backend_.env(); }
+
+ private:
+  tessera_status refuse(tessera_status status, const char* message);
+
+  Backend& backend_;
+  Shared& shared_;
+  Backend::Place place_;
+  std::optional<Time> busy_since_;
+  bool shedding_ = false;
+  bool closed_ = false;
+  tessera_result refusal_{};
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,128 @@
+#include "gateway/execute/window.h"
+
+#include "gateway/session.h"
+
+namespace tessera::gateway {
+namespace {
+
+constexpr size_t kMaxOperations = 256;
+constexpr size_t kWindowBytes = 8 * kMiB;
+// A value's size is not known until it arrives, so reads are admitted by the size of recent ones. The least
+// that is assumed caps them at 128 at a time.
+constexpr size_t kLeastExpectedBytes = 64 * kKiB;
+
+// Finished operations, kept for the memory of their strings.
+class Spares {
+ public:
+  std::unique_ptr<Operation> take() {
+    if (spares_.empty()) return std::make_unique<Operation>();
+    std::unique_ptr<Operation> operation = std::move(spares_.back());
+    spares_.pop_back();
+    return operation;
+  }
+
+  void give_back(std::unique_ptr<Operation> operation) {
+    const size_t bytes = operation->args.bytes() + operation->batch.reply_capacity();
+    if (bytes <= 4 * kKiB && spares_.size() < 4096) spares_.push_back(std::move(operation));
+  }
+
+ private:
+  std::vector<std::unique_ptr<Operation>> spares_;
+};
+
+thread_local Spares spares;
+
+}  // namespace
+
+void Operation::on_result(const tessera_result& result) {
+  window->session_.channel.observe(result, submitted_at);
+  for (Operation* each = this; each != nullptr; each = each->follower) window->finish(*each, result);
+}
+
+Window::Window(Session& session, Timer& wake, std::unique_ptr<Order> order)
+    : session_(session), wake_(wake), order_(std::move(order)) {}
+
+bool Window::has_room() const {
+  if (queue_.empty()) return true;
+  return queue_.size() < kMaxOperations && !session_.memory.is_short() &&
+         command_bytes_ + reply_bytes_ + fetching_ * expected_value_bytes_ < kWindowBytes;
+}
+
+bool Window::start(const Command& command, Args args) {
+  if (!has_room()) return false;
+  std::unique_ptr<Operation> operation = spares.take();
+  operation->window = this;
+  operation->args.assign(args);
+  operation->batch.reset(session_, Batch::Form::kLone);
+  const bool fits = operation->batch.add({&command, operation->args.view()});
+  TESSERA_CHECK(fits, "one key does not fit a batch");
+  operation->arrival = arrival_;
+  operation->follower = nullptr;
+  tessera_request request = operation->batch.request();
+  operation->fetches = request.op == TESSERA_GET || request.op == TESSERA_UPDATE;
+
+  const auto [may_start, leader] = order_->admit(*operation, request, queue_);
+  tessera_status status = TESSERA_OK;
+  if (may_start && leader == nullptr) status = session_.channel.submit(request, *operation);
+  if (status == TESSERA_BUSY) session_.channel.await_room(wake_);
+  if (!may_start || status == TESSERA_BUSY) {
+    spares.give_back(std::move(operation));
+    return false;
+  }
+  if (leader != nullptr) leader->follower = operation.get();
+  operation->reply_bytes = 0;
+  command_bytes_ += operation->args.bytes();
+  note_running(*operation);
+  if (status != TESSERA_OK) finish(*operation, session_.channel.refusal());
+  queue_.push_back(std::move(operation));
+  return true;
+}
+
+bool Window::read_again(Operation& operation) {
+  tessera_request request = Request::get(operation.args.view()[0]).if_changed(operation.version);
+  if (!session_.channel.submit_again(request, operation)) {
+    if (!wake_.armed()) wake_.after(Channel::kRetryAfter);
+    return false;
+  }
+  note_running(operation);
+  return true;
+}
+
+void Window::note_running(Operation& operation) {
+  operation.done = false;
+  operation.submitted_at = woken_at_;
+  ++running_;
+  fetching_ += operation.fetches ? 1 : 0;
+  order_->on_sent(operation);
+}
+
+void Window::finish(Operation& operation, const tessera_result& result) {
+  if (order_->on_result(operation, result)) operation.batch.finish(result);
+  operation.done = true;
+  --running_;
+  const size_t reply_bytes = operation.batch.replies().size();
+  if (operation.fetches) {
+    --fetching_;
+    expected_value_bytes_ =
+        std::max({kLeastExpectedBytes, expected_value_bytes_ / 2, result.value.size, reply_bytes});
+  }
+  reply_bytes_ += reply_bytes - std::exchange(operation.reply_bytes, reply_bytes);
+  wake_.soon();
+}
+
+void Window::retire(Output& out) {
+  woken_at_ = session_.channel.env().now();
+  for (; !queue_.empty(); queue_.pop_front()) {
+    if (out.size() >= kOutputBytes) return;
+    Operation& operation = *queue_.front();
+    if (!operation.done || !order_->settle(operation)) break;
+    operation.batch.retire(out);
+    command_bytes_ -= operation.args.bytes();
+    reply_bytes_ -= operation.reply_bytes;
+    retired_arrival_ = operation.arrival;
+    spares.give_back(std::move(queue_.front()));
+  }
+  if (running_ == 0) order_->on_idle(queue_, *this);
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,67 @@
+// The words of a command, as a view and as a copy.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tessera::gateway {
+
+// An offset and not a pointer, so that it survives the growth of the buffer that holds the word.
+struct Slice {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+class Args {
+ public:
+  Args() = default;
+  Args(const char* base, std::span<const Slice> slices) : base_(base), slices_(slices) {}
+
+  size_t size() const { return slices_.size(); }
+  bool empty() const { return slices_.empty(); }
+  Bytes operator[](size_t index) const { return {base_ + slices_[index].offset, slices_[index].size}; }
+  size_t total_bytes() const {
+    size_t bytes = 0;
+    for (const Slice& slice : slices_) bytes += slice.size;
+    return bytes;
+  }
+  Args from(size_t first, size_t count = std::dynamic_extent) const {
+    return {base_, slices_.subspan(first, count)};
+  }
+
+ private:
+  const char* base_ = nullptr;
+  std::span<const Slice> slices_;
+};
+
+class OwnedArgs {
+ public:
+  OwnedArgs() = default;
+  explicit OwnedArgs(Args args) { assign(args); }
+
+  void assign(Args args) {
+    bytes_.clear();
+    slices_.clear();
+    add(args);
+  }
+  void add(Args args) {
+    if (const size_t bytes = bytes_.size() + args.total_bytes(); bytes > bytes_.capacity())
+      bytes_.reserve(bytes);
+    for (size_t i = 0; i < args.size(); ++i) add(args[i]);
+  }
+  void add(Bytes word) {
+    slices_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(word.size())});
+    bytes_.append(word);
+  }
+  Args view() const { return {bytes_.data(), slices_}; }
+  size_t bytes() const { return bytes_.size() + slices_.size() * sizeof(Slice); }
+
+ private:
+  std::string bytes_;
+  std::vector<Slice> slices_;
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,169 @@
+#include "keeper/compaction/clean.h"
+
+#include <cmath>
+
+#include "base/check.h"
+#include "keeper/space/placement.h"
+#include "keeper/space/wipe.h"
+
+namespace tessera {
+namespace {
+
+// With no more garbage than this, a segment costs too much to clean. Moving its survivors also pads a stripe
+// or two, which must not undo the gain.
+uint64_t too_little(const Geometry& geometry, uint64_t live_bytes, bool idle) {
+  if (live_bytes == 0) return 0;
+  const uint64_t padding = 2 * geometry.stripe_bytes();
+  return idle ? std::max(padding, live_bytes / 50) : padding + (live_bytes * 3 / 100);
+}
+
+}  // namespace
+
+// `k` is that of the segments that its survivors would go to.
+bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const {
+  const Geometry& geometry = owner_.geometry();
+  const uint64_t dead = state.garbage_bytes(geometry);
+  const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
+  if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) return false;
+  if (state.live_bytes == 0) return true;
+  // Cleaning a segment wipes its unused end too, which for a large one is worth more than a few records.
+  if (state.open && dead < geometry.segment_bytes() / 64) return false;
+  if (state.segment.k <= k) return true;
+  // Narrower segments take more entries of the table. If they took the last, nothing could be cleaned again.
+  const uint64_t entries = divide_up(state.live_bytes, k * geometry.extent_bytes);
+  if (segments_.all().size() + entries + geometry.k > geometry.max_segments) return false;
+  // They also take more of each server, and room is kept for that only while one server is out.
+  return entries <= 1 || group_of(owner_.view()).missing <= 1;
+}
+
+bool Cleaner::due(Mood mood) {
+  for (; walk_.current(segments_) == nullptr && !takers_.empty(); takers_.pop_back()) {
+    SegmentState* taker = segments_.find(takers_.back());
+    if (taker != nullptr && taker->writer == nullptr) begin(*taker, true);
+  }
+  if (walk_.current(segments_) != nullptr) return true;
+  if (!segments_.estimated()) return false;
+  const Geometry& geometry = owner_.geometry();
+  const Time now = owner_.env().now();
+
+  const auto readable = [&](const Segment& segment) {
+    return segment.decodable([&](uint32_t member) { return owner_.if_up(member) != nullptr; });
+  };
+
+  uint64_t live = 0;
+  uint64_t garbage = 0;
+  const uint32_t k = widest_k(owner_.view(), extents_.free_extents());
+  SegmentState* narrow = nullptr;
+  SegmentState* condemned = nullptr;
+  SegmentState* victim = nullptr;
+  double best = 0;
+  for (auto& [id, state] : segments_.all()) {
+    const uint64_t dead = state.garbage_bytes(geometry);
+    live += state.live_bytes;
+    garbage += dead;
+    if (without_room_.contains(id) || state.writer != nullptr) continue;
+    if (state.segment.k < k && !state.damaged && readable(state.segment)) narrow = &state;
+    if (state.condemned && state.segment.k <= k && !state.damaged && readable(state.segment))
+      condemned = &state;
+    if (!is_worth_cleaning(state, mood, k)) continue;
+    // What has lasted long will last longer, so its free space is worth more than a young segment's.
+    const double age = std::chrono::duration<double>(now - state.born).count() + 1;
+    const double worth =
+        static_cast<double>(dead) / static_cast<double>(state.live_bytes + 1) * std::sqrt(age);
+    if (worth <= best || !readable(state.segment)) continue;
+    best = worth;
+    victim = &state;
+  }
+  // Narrow segments can fill the table within the quota, and folding then waits for an entry.
+  const bool table_full = segments_.all().size() >= geometry.max_segments;
+  const uint64_t allowed =
+      mood == Mood::kBusy && !table_full
+          ? std::max(live * owner_.tuning().garbage_percent / 100, geometry.segment_bytes())
+          : 0;
+  // One that was written while servers were missing spends more on parity than it now must.
+  if (victim == nullptr || garbage <= allowed) victim = narrow;
+  if (condemned != nullptr && (victim == nullptr || mood != Mood::kShortOfMemory)) victim = condemned;
+  if (victim == nullptr) {
+    if (without_room_.empty()) return false;
+    choose_donor();
+    return due(mood);
+  }
+  begin(*victim, false);
+  return true;
+}
+
+void Cleaner::begin(SegmentState& state, bool takes_back) {
+  taking_back_ = takes_back;
+  state.open = false;
+  state.doomed = true;
+  walk_.begin(state.segment.id);
+  wiped_up_to_ = 0;
+}
+
+// The newest segment is the likeliest to hold only what left the victims. Each of the others has its turn
+// too.
+void Cleaner::choose_donor() {
+  if (std::ranges::all_of(segments_.all(),
+                          [&](const auto& entry) { return donors_tried_.contains(entry.first); }))
+    donors_tried_.clear();
+  std::pair<Time, uint32_t> newest{Time::min(), 0};
+  for (const auto& [id, state] : segments_.all()) {
+    if (!donors_tried_.contains(id)) newest = std::max(newest, {state.born, id});
+  }
+  donor_ = newest.second;
+  donors_tried_.insert(donor_);
+  without_room_.erase(donor_);
+  takers_.assign(without_room_.begin(), without_room_.end());
+  without_room_.clear();
+}
+
+Task<StripeWriter::Result> Cleaner::clean_more() {
+  SegmentState& victim = *walk_.current(segments_);
+  if (taking_back_) {
+    co_await take_back_more(victim);
+    co_return StripeWriter::Result::kNoRoom;
+  }
+  std::vector<Candidate> records;
+  auto result = StripeWriter::Result::kInterrupted;
+  if (wiped_up_to_ > 0) {
+    result = StripeWriter::Result::kMoved;
+  } else if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead) {
+    result = co_await stripe_writer_.move_live(records);
+  }
+  if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;
+  // See purge.h. A segment that is full has no end to wipe.
+  if (result == StripeWriter::Result::kMoved && owner_.tuning().purge_after_s != 0) {
+    if (!co_await wipe_tail(owner_, victim.segment, wiped_up_to_, scratch_)) {
+      result = StripeWriter::Result::kInterrupted;
+    } else if (wiped_up_to_ < owner_.geometry().extent_bytes) {
+      co_return result;
+    }
+  }
+  if (result == StripeWriter::Result::kNoRoom) without_room_.insert(victim.segment.id);
+  walk_.end();
+  victim.doomed = false;
+  if (result != StripeWriter::Result::kMoved) co_return result;
+
+  TESSERA_PROBE("segment cleaned");
+  without_room_.clear();
+  donors_tried_.clear();
+  const Segment emptied = victim.segment;
+  if (!co_await segments_.erase(emptied.id)) {
+    extents_.ask_for_sweep();
+    co_return StripeWriter::Result::kInterrupted;
+  }
+  extents_.release(emptied);
+  co_return result;
+}
+
+Task<> Cleaner::take_back_more(SegmentState& victim) {
+  TESSERA_PROBE("records taken back");
+  std::vector<Candidate> records;
+  if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead &&
+      co_await stripe_writer_.take_back(records, donor_) && !walk_.finished(victim))
+    co_return;
+  walk_.end();
+  victim.doomed = false;
+}
+
+}  // namespace tessera

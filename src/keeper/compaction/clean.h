@@ -1,0 +1,58 @@
+// Frees segments that are largely dead, by moving what still lives in them.
+//
+// Under load it leaves garbage up to a share of the live bytes, because the longer it waits the less it
+// must copy. It leaves almost none when writes stop, or when memory is short.
+//
+// Interrupted cleanings can leave victims' records split between them and the last segment that there was
+// room for. None of them can then be emptied by copying. So once every victim has lacked room, they all take
+// back their records from one segment, the donor, which leaves that one all garbage.
+#pragma once
+
+#include <set>
+
+#include "keeper/compaction/segment_walk.h"
+
+namespace tessera {
+
+class Cleaner {
+ public:
+  Cleaner(ShardOwner& owner, SegmentTable& segments, Extents& extents, Scratch& scratch)
+      : owner_(owner),
+        segments_(segments),
+        extents_(extents),
+        scratch_(scratch),
+        stripe_writer_(owner, segments, extents, &Report::cleaned_bytes),
+        walk_(owner, kPartBytes) {}
+
+  enum class Mood : uint8_t { kBusy, kIdle, kShortOfMemory };
+
+  // Chooses a segment if it has none, and says whether it has one now.
+  bool due(Mood mood);
+  Task<StripeWriter::Result> clean_more();
+  // Whether every victim has lacked room since a segment was last freed.
+  bool lacks_room() const { return !donors_tried_.empty(); }
+
+ private:
+  // Each part costs about twenty messages, and pads a stripe.
+  static constexpr uint64_t kPartBytes = 16 * kMiB;
+
+  bool is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const;
+  void begin(SegmentState& state, bool takes_back);
+  void choose_donor();
+  Task<> take_back_more(SegmentState& victim);
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  Scratch& scratch_;
+  StripeWriter stripe_writer_;
+  SegmentWalk walk_;
+  std::set<uint32_t> without_room_;  // Victims whose survivors did not fit. Another may need no room.
+  std::set<uint32_t> donors_tried_;  // Since a segment was last freed.
+  uint32_t donor_ = 0;
+  std::vector<uint32_t> takers_;  // That have yet to take their records back from it.
+  uint64_t wiped_up_to_ = 0;      // In the extents of a victim whose records have all been moved.
+  bool taking_back_ = false;
+};
+
+}  // namespace tessera

@@ -1,0 +1,110 @@
+#include "keeper/compaction/expiry.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kMostWaiting = 16384;
+constexpr size_t kAtOnce = 512;
+// A segment is read at once if this share of it has expired. Others wait a second for each so many bytes of
+// the last: where keys keep expiring, every segment always has a few.
+constexpr uint64_t kWorthPercent = 5;
+constexpr uint64_t kLightBytesPerSecond = 16 * kMiB;
+constexpr int64_t kCheckAgainMs = 3000;
+
+}  // namespace
+
+bool ExpirySweeper::due() {
+  if (keys_.size() > kMostWaiting) return false;
+  if (walk_.current(segments_) != nullptr) return true;
+  const int64_t wall_ms = owner_.cluster_ms();
+  const bool any_will_do = owner_.env().now() >= next_light_walk_;
+  SegmentState* chosen = nullptr;
+  for (auto& [id, state] : segments_.all()) {
+    uint64_t expired = 0;
+    for (auto part = state.expiring.begin(); part != state.expiring.end() && part->first <= wall_ms; ++part)
+      expired += part->second;
+    if (expired == 0 || state.damaged) continue;
+    if (expired * 100 >= state.filled_bytes(owner_.geometry()) * kWorthPercent) {
+      chosen = &state;
+      break;
+    }
+    if (any_will_do && (chosen == nullptr || state.expiring.begin()->first < chosen->expiring.begin()->first))
+      chosen = &state;
+  }
+  if (chosen == nullptr) return false;
+  next_light_walk_ =
+      owner_.env().now() + (1s * divide_up(chosen->filled_bytes(owner_.geometry()), kLightBytesPerSecond));
+  chosen->expiring.clear();
+  chosen->being_swept = true;
+  walk_.begin(chosen->segment.id);
+  return true;
+}
+
+Task<bool> ExpirySweeper::reap_more() {
+  SegmentState& state = *walk_.current(segments_);
+  std::vector<Candidate> records;
+  std::vector<SlotAt> slots;
+  const bool read = co_await walk_.read_more(state, scratch_, records) == SegmentWalk::Result::kRead &&
+                    co_await read_live_slots(owner_, records, slots);
+  const int64_t wall_ms = owner_.cluster_ms();
+  state.being_swept = read && !walk_.finished(state);
+  if (!state.being_swept) walk_.end();
+  if (!read) {
+    state.note_expiry(wall_ms + kCheckAgainMs, 1, wall_ms);
+    co_return false;
+  }
+  bool any = false;
+  for (size_t i = 0; i < records.size(); ++i) {
+    if (!(slots[i].slot.expires() || slots[i].slot.pending()) ||
+        slots[i].slot.version() != RecordCodec::peek(records[i].bytes.data()).version)
+      continue;
+    const auto record = owner_.codec().decode(records[i].bytes, RecordCodec::Place::kStripe);
+    if (!record) continue;
+    if (record->pending || record->expired(wall_ms)) {
+      keys_.emplace_back(std::string(record->key), record->pending);
+      any = true;
+    } else if (record->expires_at_ms != 0) {
+      state.note_expiry(record->expires_at_ms, records[i].bytes.size(), wall_ms);
+    }
+  }
+  // In case a delete fails.
+  if (any) state.note_expiry(wall_ms + kCheckAgainMs, 1, wall_ms);
+  if (any && deleting_.empty()) deleting_.spawn(delete_keys());
+  co_return true;
+}
+
+Task<> ExpirySweeper::delete_keys() {
+  if (!client_) {
+    const auto servers = [this] {
+      std::vector<std::string> addresses;
+      for (const Member& member : owner_.view().members) addresses.push_back(member.address);
+      return addresses;
+    };
+    ClientSettings settings{.servers = servers(),
+                            .reread_servers = servers,
+                            .cluster_id = owner_.geometry().cluster_id,
+                            .secret = owner_.secret(),
+                            .remembered_keys = 2 * kAtOnce};
+    client_.emplace(owner_.env(), std::move(settings));
+  }
+  if ((co_await client_->open()).status != TESSERA_OK) keys_.clear();
+  std::vector<tessera_result> results(kAtOnce);
+  while (!keys_.empty() || client_->in_flight() > 0) {
+    for (; !keys_.empty() && client_->in_flight() < kAtOnce; keys_.pop_front()) {
+      // Any write clears an expired record away, and this one can change nothing else. A get of a pending
+      // record makes the client finish what a transaction has left there.
+      const auto& [key, pending] = keys_.front();
+      const tessera_status accepted =
+          client_->submit({.size = sizeof(tessera_request),
+                           .op = pending ? TESSERA_GET : TESSERA_DELETE,
+                           .key = {key.data(), key.size()},
+                           .condition = pending ? TESSERA_ALWAYS : TESSERA_IF_ABSENT});
+      if (accepted == TESSERA_BUSY) break;
+    }
+    co_await sleep_for(owner_.env(), 1ms);
+    const auto done = std::span(results).first(client_->take(results));
+    owner_.count(&Report::expired_keys, std::ranges::count(done, TESSERA_ABSENT, &tessera_result::status));
+  }
+}
+
+}  // namespace tessera

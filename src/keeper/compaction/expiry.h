@@ -1,0 +1,37 @@
+// Deletes expired keys that nobody reads. It does so by reading them, as any client would.
+#pragma once
+
+#include <deque>
+
+#include "client/store.h"
+#include "keeper/compaction/segment_walk.h"
+
+namespace tessera {
+
+class ExpirySweeper {
+ public:
+  ExpirySweeper(ShardOwner& owner, SegmentTable& segments, Scratch& scratch)
+      : owner_(owner), segments_(segments), scratch_(scratch), walk_(owner) {}
+
+  bool due();
+  Task<bool> reap_more();
+
+ private:
+  Task<> delete_keys();
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Scratch& scratch_;
+  SegmentWalk walk_;
+  Time next_light_walk_;
+  struct Key {
+    std::string name;
+    bool pending;
+  };
+  std::deque<Key> keys_;
+  std::optional<Store> client_;
+  // Beside the worker's own loop, because the deletes need it to go on folding.
+  Scope deleting_;
+};
+
+}  // namespace tessera

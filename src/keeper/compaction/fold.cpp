@@ -1,0 +1,366 @@
+#include "keeper/compaction/fold.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/invariant.h"
+#include "keeper/compaction/fold_notes.h"
+#include "keeper/repair/losses.h"
+
+namespace tessera {
+namespace {
+
+constexpr int kMostPatience = 8;  // With an open chunk, in multiples of the setting.
+constexpr Duration kMostExtraWait = 3s;
+constexpr Duration kPatienceWithFollowers = 2s;
+constexpr Duration kPutOff = 1s;
+// A failover must copy and replay all that waits in the log, so under heavy load records age for less than
+// the setting. By default no more than 16 MiB of them wait.
+constexpr uint64_t kAgingBytesPerMs = 8 * kKiB;
+constexpr uint64_t kUsualFold = 8 * kMiB;
+constexpr uint64_t kLargestFold = 32 * kMiB;
+// When an eighth of the log fills this fast, records could not age long enough to matter.
+constexpr Duration kFlood = 20ms;
+
+bool same_chunk(Word a, Word b) {
+  return a != Word{} && b != Word{} && ChunkEntry(a).nonce() == ChunkEntry(b).nonce();
+}
+bool is_closed(Word word) { return word != Word{} && !ChunkEntry(word).open(); }
+
+}  // namespace
+
+uint64_t LogFolder::chunk_bytes(uint32_t head) const {
+  return ChunkEntry(home().table[head]).units() * owner_.geometry().log_unit_bytes;
+}
+
+Task<bool> LogFolder::watch(const Copy& copy) {
+  Watch& watch = watches_[copy.salt];
+  watch.previous.swap(watch.table);
+  if (!co_await read_chunk_table(owner_, copy, watch.table)) co_return false;
+  watch.previous.resize(watch.table.size());
+  watch.since.resize(watch.table.size());
+
+  const Time now = owner_.env().now();
+  // A dead client is cut once. Cuts that keep coming may be of a live one, which would never get a write
+  // done.
+  const Duration usual = owner_.tuning().open_chunk_ms * 1ms;
+  if (now > cut_at_ + (2 * kMostPatience * usual)) cuts_in_a_row_ = 0;
+  const Duration patience =
+      std::min<Duration>(usual * std::clamp(cuts_in_a_row_ - 1, 1, kMostPatience), usual + kMostExtraWait);
+  // A few dead clients can leave no run for a large record. A live one closes its chunk after a third of the
+  // usual time.
+  const Reservation& awaited = signs_.reservation;
+  const bool starves = awaited.ticket != 0 && awaited.waited_ms * 1ms > usual / 2;
+  std::set<uint64_t> in_the_way;
+  std::vector<uint32_t> stale;
+  for (uint32_t unit = 0; unit < watch.table.size(); ++unit) {
+    const Word word = watch.table[unit];
+    if (word == Word{}) continue;
+    if (word != watch.previous[unit]) watch.since[unit] = now;
+    if (&copy == &owner_.home() && !same_chunk(word, watch.previous[unit]))
+      taken_bytes_ += owner_.geometry().log_unit_bytes;
+    if (!ChunkEntry(word).open()) continue;
+    stale.push_back(unit);
+    if (starves && unit - awaited.first < awaited.units && now - watch.since[unit] > usual / 2)
+      in_the_way.insert(ChunkEntry(word).connection());
+  }
+  std::erase_if(stale, [&](uint32_t unit) {
+    return now - watch.since[unit] <= patience &&
+           !in_the_way.contains(ChunkEntry(watch.table[unit]).connection());
+  });
+  if (!stale.empty()) TESSERA_PROBE("client cut for an open chunk");
+  if (!stale.empty() && watch.since[stale.front()] >= cut_at_) {
+    cuts_in_a_row_ = std::min(cuts_in_a_row_, kMostPatience) + 1;
+    cut_at_ = now;
+  }
+  co_return co_await close_chunks(owner_, copy, watch.table, std::move(stale));
+}
+
+Task<bool> LogFolder::poll() {
+  closed_.clear();
+  heads_.clear();
+  if (std::exchange(epoch_, owner_.view().epoch) != epoch_) watches_.clear();
+  // The home last. A chunk that is closed on a standby, and then missing on the home, has been folded. In
+  // the other order it might have been taken, filled and closed between the two READs.
+  bool read = true;
+  for (const Copy& standby : owner_.standbys() | std::views::reverse) read = read && co_await watch(standby);
+  if (!read || !co_await watch_home()) {
+    watches_.clear();
+    co_return false;
+  }
+  free_leftovers();
+
+  std::erase_if(put_off_until_, [&](const auto& chunk) { return chunk.second <= owner_.env().now(); });
+  const Watch& on_home = home();
+  uint64_t units = 0;
+  closed_bytes_ = 0;
+  for (uint32_t unit = 0; unit < on_home.table.size(); ++unit) {
+    const Word word = on_home.table[unit];
+    units += word != Word{} ? 1 : 0;
+    // Once it is closed on the home, nothing more can be published from it.
+    const bool closed = is_closed(word);
+    if (!closed || ChunkEntry(word).units() == 0 || put_off_until_.contains(ChunkEntry(word).nonce()))
+      continue;
+    closed_.push_back(unit);
+    closed_bytes_ += chunk_bytes(unit);
+  }
+  // A writer waits for the run that it has reserved, so what lies there goes first.
+  const auto elsewhere = [&](uint32_t head) {
+    return head >= signs_.reservation.first + signs_.reservation.units ||
+           head + ChunkEntry(on_home.table[head]).units() <= signs_.reservation.first;
+  };
+  std::ranges::sort(closed_, std::greater(),
+                    [&](uint32_t head) { return std::tuple(elsewhere(head), on_home.since[head], head); });
+  log_bytes_ = units * owner_.geometry().log_unit_bytes;
+  if (!co_await followers_.observe(on_home.table, closed_)) {
+    closed_.clear();
+    co_return false;
+  }
+  pace_writers();
+  spare_unread_chunks();
+  schedule_poll();
+  co_return true;
+}
+
+// A backup gets time to read a chunk, but never at the cost of a writer's wait for room.
+void LogFolder::spare_unread_chunks() {
+  if (signs_.reservation.ticket != 0 || free_bytes() < owner_.geometry().log_bytes / 8) return;
+  const Time too_old = owner_.env().now() - (owner_.tuning().fold_age_ms * 1ms) - kPatienceWithFollowers;
+  std::erase_if(closed_, [&](uint32_t head) {
+    const bool spared = followers_.may_not_have_read(head) && home().since[head] > too_old;
+    if (spared) closed_bytes_ -= chunk_bytes(head);
+    return spared;
+  });
+}
+
+// What clients have left in the directory comes in the same message as the table.
+Task<bool> LogFolder::watch_home() {
+  Link& link = owner_.link(owner_.home());
+  Round round;
+  round.read(link, owner_.directory().log_signs(owner_.shard()), mutable_bytes_of(signs_));
+  round.read(link, owner_.directory().call(owner_.shard()), mutable_bytes_of(call_));
+  bool watched = true;
+  TaskGroup watching(owner_.env());
+  watching.spawn(watch(owner_.home()), watched);
+  followers_.read_seats(round);
+  co_await watching.join();
+  co_return (co_await round) && watched;
+}
+
+// Most writers keep out of the last quarter.
+uint64_t LogFolder::free_bytes() const {
+  const uint64_t usual = owner_.geometry().log_bytes / 4 * 3;
+  return usual - std::min(usual, log_bytes_);
+}
+
+void LogFolder::pace_writers() {
+  const double backlog =
+      static_cast<double>(closed_bytes_) / static_cast<double>(closed_bytes_ + free_bytes() + 1);
+  pacer_.observe(owner_.env().now(), backlog, std::exchange(folded_, false));
+  if (std::exchange(signs_.pace_us, pacer_.pace_us()) == pacer_.pace_us()) return;
+  Link& link = owner_.link(owner_.home());
+  link.write(owner_.directory().log_signs(owner_.shard()) + offsetof(LogSigns, pace_us),
+             bytes_of(signs_.pace_us));
+  link.flush();
+}
+
+// Often enough that writers fill no more than an eighth of the log between two polls, or one usual fold.
+void LogFolder::schedule_poll() {
+  const Time now = owner_.env().now();
+  const Duration longest = std::clamp<Duration>(owner_.tuning().fold_age_ms * 1ms / 8, 1ms, 200ms);
+  Duration interval = std::min(2 * std::max<Duration>(now - polled_at_, 1ms), longest);
+  if (taken_bytes_ > 0) {
+    last_write_ = now;
+    const double eighths =
+        static_cast<double>(owner_.geometry().log_bytes) / 8 / static_cast<double>(taken_bytes_);
+    const auto fill = std::chrono::duration_cast<Duration>(std::min(now - polled_at_, longest) * eighths);
+    const auto eighth_kib =
+        static_cast<int64_t>(std::max(owner_.geometry().log_bytes / 8, kUsualFold) / kKiB);
+    interval = std::clamp<Duration>(fill * int64_t{kUsualFold / kKiB} / eighth_kib, 1ms, interval);
+    if (fill < std::min(kFlood, longest / 8)) flooded_until_ = now + longest;
+  }
+  // Writers that wait for room take nothing, which must not look like a lull.
+
+  if (now < flooded_until_ || pacer_.pace_us() > 0 || log_bytes_ > owner_.geometry().log_bytes / 8 * 5)
+    interval = std::min(interval, kFlood / 4);
+  if (urgent_) interval = std::min(interval, 2 * kFlood);
+  taken_bytes_ = 0;
+  polled_at_ = now;
+  next_poll_ = now + interval;
+}
+
+// Nothing waits for it. If it is lost, the next poll finds the chunk again.
+void LogFolder::free_entry(const Copy& copy, uint32_t unit) {
+  const Word freed = std::exchange(watches_[copy.salt].table[unit], {});
+  TESSERA_INVARIANT(6, is_closed(freed) || TESSERA_MUTANT(blind_free), owner_.shard(), unit, freed.low);
+  Link& link = owner_.link(copy);
+  link.write(owner_.layout().locate(copy, CopyLayout::chunk_entry(unit)), bytes_of(copy.mask()));
+  link.flush();
+}
+
+void LogFolder::free_leftovers() {
+  const Watch& on_home = home();
+  for (const Copy& standby : owner_.standbys()) {
+    const ChunkTable& table = watches_[standby.salt].table;
+    for (uint32_t unit = 0; unit < table.size(); ++unit) {
+      if (is_closed(table[unit]) && !same_chunk(table[unit], on_home.table[unit])) free_entry(standby, unit);
+    }
+  }
+  // Entries whose first is gone: a take that partly failed, or a keeper that died while freeing. A READ of
+  // the table may tear, so they must have been there the time before.
+  Word head;
+  for (uint32_t unit = 0; unit < on_home.table.size(); ++unit) {
+    const Word word = on_home.table[unit];
+    if (ChunkEntry(word).units() > 0) head = word;
+    if (is_closed(word) && !same_chunk(word, head) && word == on_home.previous[unit])
+      free_entry(owner_.home(), unit);
+  }
+}
+
+// Records are left to age, because those that are overwritten meanwhile are never coded.
+bool LogFolder::due() const {
+  if (closed_.empty() || epoch_ != owner_.view().epoch) return false;
+  const Time now = owner_.env().now();
+  const uint64_t log_bytes = owner_.geometry().log_bytes;
+  const Duration age = now - home().since[closed_.back()];
+  const uint64_t fold_age_ms = owner_.tuning().fold_age_ms;
+  // Even in a hurry a fold should be worth its messages, and the stripe that it pads.
+  const bool hurried = signs_.pace_us > 0 || urgent_;
+  return (hurried && (closed_bytes_ >= log_bytes / 8 || age >= kFlood)) || signs_.reservation.ticket != 0 ||
+         log_bytes_ > log_bytes * 7 / 16 || age >= fold_age_ms * 1ms ||
+         closed_bytes_ > fold_age_ms * kAgingBytesPerMs;
+}
+
+// A chunk that its owner has closed alike on two copies holds the same bytes on both. The home is the
+// busiest.
+const Copy& LogFolder::source_of(std::span<const uint32_t> heads) const {
+  for (const Copy& standby : owner_.standbys()) {
+    const ChunkTable& table = watches_.at(standby.salt).table;
+    const auto alike = [&](uint32_t head) {
+      const auto used = ChunkEntry(home().table[head]).used();
+      return used && (*used == 0 || table[head] == home().table[head]);
+    };
+    if (std::ranges::all_of(heads, alike)) return standby;
+  }
+  return owner_.home();
+}
+
+Task<> LogFolder::fetch() {
+  if (!heads_.empty()) co_return;
+  // A fold costs about twenty messages and seven round trips, however little it takes. But the room that it
+  // frees comes back all at once, and a steady pace needs that to be only a part of the log.
+  // Busy servers make those round trips slow, so a fold also grows with what is waiting.
+  const uint64_t most = std::min(owner_.geometry().log_bytes / (signs_.pace_us > 0 ? 3 : 6),
+                                 std::clamp(closed_bytes_ / 3, kUsualFold, kLargestFold));
+  for (uint64_t bytes = 0; !closed_.empty() && bytes < most; closed_.pop_back()) {
+    heads_.push_back(closed_.back());
+    bytes += chunk_bytes(closed_.back());
+  }
+  fetched_ = co_await read_chunks(owner_, source_of(heads_), home().table, heads_, false, scratch_, chunks_);
+}
+
+Task<StripeWriter::Result> LogFolder::fold() {
+  co_await fetch();
+  std::vector<uint32_t> heads = std::exchange(heads_, {});
+  if (!fetched_) co_return StripeWriter::Result::kInterrupted;
+  to_note_.clear();
+  notes_met_.clear();
+  auto result = co_await move_records(false);
+  // Where the owner was cut, a last frame that is wiped out looks like the end. Only another copy shows it.
+  std::vector<uint32_t> cut = heads;
+  std::erase_if(cut, [&](uint32_t head) { return ChunkEntry(home().table[head]).used().has_value(); });
+  if (result == StripeWriter::Result::kDamagedRecord) owner_.count(&Report::repairs);
+  for (const Copy& copy : owner_.view().copies) {
+    if (result == StripeWriter::Result::kDamagedRecord) {
+      result = co_await fold_from(copy, heads);
+    } else if (result == StripeWriter::Result::kMoved && !cut.empty() && &copy != &owner_.home()) {
+      const auto more = co_await fold_from(copy, cut);
+      if (more != StripeWriter::Result::kDamagedRecord) result = more;
+    }
+  }
+  const Time later = owner_.env().now() + kPutOff;
+  put_off_chunks_with(stripe_writer_.take_left_in_log(), heads, later);
+  if (keeps_notes_ &&
+      (result == StripeWriter::Result::kMoved || result == StripeWriter::Result::kDamagedRecord)) {
+    put_off_chunks_with(notes_met_, heads, Time::max());
+    // No note can say what a damaged chunk held.
+    if (result != StripeWriter::Result::kMoved || !co_await log_fold_notes(owner_, to_note_)) {
+      put_off(heads, later);
+      co_return StripeWriter::Result::kInterrupted;
+    }
+  }
+  co_await followers_.look_again(heads);
+  // A scrub that has read one of these chunks must not repair it once it is another writer's.
+  const auto guard = co_await segments_.slot_lock().lock();
+  if (result == StripeWriter::Result::kDamagedRecord) {
+    if (!co_await write_off_chunks(owner_, segments_, home().table, heads))
+      co_return StripeWriter::Result::kInterrupted;
+  } else if (result != StripeWriter::Result::kMoved) {
+    co_return result;
+  }
+
+  // Only entries that were seen closed. An open one's owner may still write there.
+  Round round;
+  followers_.evict_those_behind(round, heads);
+  uint64_t bytes = 0;
+  for (const uint32_t head : heads) {
+    bytes += chunk_bytes(head);
+    const Word chunk = home().table[head];
+    const uint32_t end = std::min(head + ChunkEntry(chunk).units(), owner_.geometry().log_units());
+    for (const Copy& copy : owner_.view().copies) {
+      const ChunkTable& table = watches_[copy.salt].table;
+      for (uint32_t unit = head; unit < end; ++unit) {
+        if ((same_chunk(table[unit], chunk) && is_closed(table[unit])) || TESSERA_MUTANT(blind_free))
+          free_entry(copy, unit);
+      }
+    }
+  }
+  closed_bytes_ -= bytes;
+  folded_ = true;
+  log_bytes_ -= std::min(log_bytes_, bytes);
+  co_return co_await round ? StripeWriter::Result::kMoved : StripeWriter::Result::kInterrupted;
+}
+
+void LogFolder::set_keeps_notes(bool keeps) {
+  if (std::exchange(keeps_notes_, keeps) != keeps) put_off_until_.clear();
+  stripe_writer_.list_saved_slots(keeps ? &to_note_ : nullptr);
+}
+
+void LogFolder::put_off(std::span<const uint32_t> heads, Time until) {
+  for (const uint32_t head : heads) put_off_until_[ChunkEntry(home().table[head]).nonce()] = until;
+}
+
+// They are tried again later, when servers may have returned or their records may have been replaced.
+void LogFolder::put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
+                                    Time until) {
+  std::erase_if(heads, [&](uint32_t head) {
+    const auto inside = [&](RecordAddress address) {
+      return address - (head * owner_.geometry().log_unit_bytes) < chunk_bytes(head);
+    };
+    if (std::ranges::none_of(addresses, inside)) return false;
+    put_off({&head, 1}, until);
+    return true;
+  });
+}
+
+Task<StripeWriter::Result> LogFolder::fold_from(const Copy& copy, std::span<const uint32_t> heads) {
+  if (!co_await read_chunks(owner_, copy, home().table, heads, false, scratch_, chunks_))
+    co_return StripeWriter::Result::kInterrupted;
+  co_return co_await move_records(true);
+}
+
+Task<StripeWriter::Result> LogFolder::move_records(bool repair) {
+  std::vector<Candidate> candidates;
+  bool whole = true;
+  for (const ChunkBytes& chunk : chunks_) {
+    whole &= chunk.for_each_record(owner_.codec(), repair, [&](Bytes bytes, RecordAddress address) {
+      is_fold_note(bytes) ? notes_met_.push_back(address) : candidates.push_back({bytes, address});
+    });
+  }
+  const StripeWriter::Result result = co_await stripe_writer_.move_live(candidates);
+  if (result == StripeWriter::Result::kMoved && whole)
+    owner_.count(&Report::logged_writes, candidates.size());
+  co_return result == StripeWriter::Result::kMoved && !whole ? StripeWriter::Result::kDamagedRecord : result;
+}
+
+}  // namespace tessera

@@ -1,0 +1,94 @@
+// Keeps a shard's log short: it folds closed chunks into stripes, and cuts clients that leave one open.
+#pragma once
+
+#include "keeper/compaction/followers.h"
+#include "keeper/compaction/pacer.h"
+#include "keeper/compaction/stripe_writer.h"
+#include "keeper/log_io.h"
+
+namespace tessera {
+
+class LogFolder {
+ public:
+  LogFolder(ShardOwner& owner, SegmentTable& segments, Extents& extents)
+      : owner_(owner),
+        segments_(segments),
+        stripe_writer_(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave) {}
+
+  // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
+  Task<bool> poll();
+  // The home's call word, as the last poll saw it.
+  Word call() const { return call_; }
+  Time next_poll() const { return next_poll_; }
+
+  // Whether chunks have waited long enough, or the log is filling.
+  bool due() const;
+  // Whether a writer waits for a run of the log that it has reserved.
+  bool awaited() const { return signs_.reservation.ticket != 0 && due(); }
+  Task<StripeWriter::Result> fold();
+  int64_t take_growth() { return stripe_writer_.take_growth(); }
+  // While this is set, records are not left to age, and the log is looked at often.
+  void set_urgent(bool urgent) { urgent_ = urgent; }
+  // Whether folds must log notes, and leave earlier ones in the log. No fold may be under way.
+  void set_keeps_notes(bool keeps);
+  // In chunks, open or closed, on one copy.
+  uint64_t log_bytes() const { return log_bytes_; }
+  Time last_write() const { return last_write_; }
+
+ private:
+  struct Watch {
+    ChunkTable table;
+    ChunkTable previous;
+    std::vector<Time> since;  // When each entry was first seen as it is.
+  };
+
+  Task<> fetch();
+  Task<bool> watch(const Copy& copy);
+  void free_leftovers();
+  void free_entry(const Copy& copy, uint32_t unit);
+  Task<StripeWriter::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads);
+  Task<StripeWriter::Result> move_records(bool repair);
+  const Copy& source_of(std::span<const uint32_t> heads) const;
+  void spare_unread_chunks();
+  void put_off(std::span<const uint32_t> heads, Time until);
+  void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
+                           Time until);
+  void schedule_poll();
+  Task<bool> watch_home();
+  uint64_t free_bytes() const;
+  void pace_writers();
+  uint64_t chunk_bytes(uint32_t head) const;
+  const Watch& home() const { return watches_.at(owner_.home().salt); }
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  StripeWriter stripe_writer_;
+  Epoch epoch_{};
+  std::map<uint64_t, Watch> watches_;       // By the copy's salt.
+  std::vector<uint32_t> closed_;            // The home's closed chunks, the oldest last.
+  std::map<uint64_t, Time> put_off_until_;  // By the nonce of a chunk that cannot be folded yet.
+  uint64_t log_bytes_ = 0;
+  uint64_t closed_bytes_ = 0;
+  bool urgent_ = false;
+  bool keeps_notes_ = false;
+  std::vector<SlotAt> to_note_;           // What the fold under way has saved in the checkpoints.
+  std::vector<RecordAddress> notes_met_;  // In its chunks.
+  uint64_t taken_bytes_ = 0;              // Since the poll before.
+  Time polled_at_;
+  Time cut_at_;
+  int cuts_in_a_row_ = 0;
+  Time next_poll_;
+  Time last_write_;
+  Time flooded_until_;
+  LogSigns signs_;
+  Word call_;
+  Pacer pacer_;
+  Followers followers_{owner_};
+  bool folded_ = false;          // Since the last poll.
+  std::vector<uint32_t> heads_;  // Of the chunks that the next fold takes.
+  std::vector<ChunkBytes> chunks_;
+  bool fetched_ = false;
+  Scratch scratch_;
+};
+
+}  // namespace tessera

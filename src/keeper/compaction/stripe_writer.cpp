@@ -1,0 +1,404 @@
+#include "keeper/compaction/stripe_writer.h"
+
+#include "format/guard.h"
+
+#include "base/invariant.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+
+Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> candidates) {
+  const Result result = co_await copy_and_publish(candidates);
+  for (const uint32_t id : std::exchange(written_, {})) segments_.find(id)->writer = nullptr;
+  co_return result;
+}
+
+// Fills `moves_` with the candidates that are live.
+StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candidates,
+                                                std::span<const SlotAt> slots) {
+  Result result = Result::kMoved;
+  std::vector<Move>& moves = moves_;
+  moves.clear();
+  std::vector<Move> already_moved;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const auto& [bytes, address] = candidates[i];
+    const auto [index, live] = slots[i];
+    const Record header = RecordCodec::peek(bytes.data());
+    if (!live.intact()) return Result::kDamagedSlot;
+    // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
+    if (live.version() != header.version) continue;
+    if (!live.full()) {
+      if (!TESSERA_MUTANT(drop_tombstones)) moves.push_back({index, live});
+      continue;
+    }
+    // An interrupted move leaves a record in two places. Copying both would keep both alive for ever.
+    if (live.address() != address && !in_log(owner_.geometry(), live.address())) {
+      TESSERA_PROBE("record moved already");
+      already_moved.push_back({index, live});
+      continue;
+    }
+    // A rehash drops claims, so it gives out again the number of a record that was logged and never
+    // published. A published record has only one place in the log.
+    const bool from_log = in_log(owner_.geometry(), address);
+    if (from_log && live.address() != address && !TESSERA_MUTANT(fold_by_number)) continue;
+    Move move{index, live, bytes, 0, from_log, address};
+    if (move.from_log || live.expires() || live.pending()) {
+      const auto record = owner_.codec().decode(
+          bytes, move.from_log ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe);
+      if (!record && live.address() == address) result = Result::kDamagedRecord;
+      if (!record) continue;
+      // The sweeper's get of a pending record finishes what its transaction has left. The wait for that
+      // must not begin again at each cleaning.
+      move.expires_at_ms = record->pending ? owner_.cluster_ms() + (move.from_log ? kAbandonedAfterMs : 0)
+                                           : record->expires_at_ms;
+    }
+    moves.push_back(move);
+  }
+
+  // These only bring the checkpoints into line. They go first, in case the other place is moved here too.
+  moves.insert(moves.begin(), already_moved.begin(), already_moved.end());
+  return result;
+}
+
+Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candidate> candidates) {
+  const uint64_t releases = segments_.slot_lock().releases();
+  std::vector<SlotAt> slots;
+  if (!co_await read_live_slots(owner_, candidates, slots)) co_return Result::kInterrupted;
+
+  const Result result = choose_moves(candidates, slots);
+  if (result == Result::kDamagedSlot) co_return result;
+  std::vector<Move>& moves = moves_;
+  if (!co_await drop_unpublished_copies(moves)) co_return Result::kInterrupted;
+  if (const Result written = co_await write_stripes(moves); written != Result::kMoved) co_return written;
+  std::erase_if(moves, [](const Move& move) { return move.left; });
+  TESSERA_PROBE("stripes written");
+  if (moves.empty()) co_return result;
+  const auto guard = co_await segments_.slot_lock().lock();
+  if (segments_.slot_lock().releases() != releases && !TESSERA_MUTANT(publish_stale_slots)) {
+    if (const Result read = co_await read_slots_again(moves); read != Result::kMoved) co_return read;
+  }
+  if (!TESSERA_MUTANT(free_before_ckpt) && !co_await write_checkpoints(moves)) co_return Result::kInterrupted;
+  TESSERA_PROBE("checkpoints written");
+  co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
+}
+
+// An interrupted fold leaves copies in stripes while the live slots still point into the log. Such a copy
+// matters only if a checkpoint points at it. Moving the others would take room, and where there is none, a
+// segment that holds nothing else could never be freed.
+Task<bool> StripeWriter::drop_unpublished_copies(std::vector<Move>& moves) {
+  const auto is_copy = [&](const Move& move) {
+    return !move.bytes.empty() && !move.from_log && in_log(owner_.geometry(), move.live.address());
+  };
+  if (std::ranges::none_of(moves, is_copy)) co_return true;
+  std::vector<bool> needed(moves.size());
+  for (const Copy& standby : owner_.standbys()) {
+    const Word mask = standby.mask();
+    std::vector<Word> stored(moves.size());
+    Round round;
+    for (size_t i = 0; i < moves.size(); ++i) {
+      if (is_copy(moves[i]))
+        read_slot(round, owner_, owner_.link(standby), standby, moves[i].index, stored[i]);
+    }
+    if (!co_await round) co_return false;
+    for (size_t i = 0; i < moves.size(); ++i) {
+      const Slot saved(stored[i] ^ mask);
+      // A damaged checkpoint may have pointed here.
+      needed[i] = needed[i] || !saved.intact() || (saved.full() && saved.address() == moves[i].old_address);
+    }
+  }
+  size_t left = 0;
+  for (size_t i = 0; i < moves.size(); ++i) {
+    if ((needed[i] && !TESSERA_MUTANT(drop_saved_copy)) || !is_copy(moves[i])) moves[left++] = moves[i];
+  }
+  if (left < moves.size()) TESSERA_PROBE("unpublished copy dropped");
+  moves.resize(left);
+  co_return true;
+}
+
+// Another job has changed slots since these were read. It may have saved a later version in the checkpoints,
+// or moved a record and freed its old place, and neither may be undone.
+Task<StripeWriter::Result> StripeWriter::read_slots_again(std::vector<Move>& moves) {
+  const Copy& home = owner_.home();
+  Link& link = owner_.link(home);
+  const Word mask = home.mask();
+  std::vector<Word> stored(moves.size());
+  Round round;
+  for (size_t i = 0; i < moves.size(); ++i) read_slot(round, owner_, link, home, moves[i].index, stored[i]);
+  if (!co_await round) co_return Result::kInterrupted;
+  size_t left = 0;
+  for (size_t i = 0; i < moves.size(); ++i) {
+    const Slot live(stored[i] ^ mask);
+    if (!live.intact()) co_return Result::kDamagedSlot;
+    if (live.version() != moves[i].live.version()) continue;
+    moves[left] = moves[i];
+    moves[left++].live = live;
+  }
+  moves.resize(left);
+  co_return Result::kMoved;
+}
+
+Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32_t from) {
+  const auto guard = co_await segments_.slot_lock().lock();
+  std::vector<SlotAt> slots;
+  if (!co_await read_live_slots(owner_, candidates, slots)) co_return false;
+  moves_.clear();
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const auto& [bytes, address] = candidates[i];
+    const auto [index, live] = slots[i];
+    const Record header = RecordCodec::peek(bytes.data());
+    if (!live.intact() || !live.full() || live.lost() || live.version() != header.version ||
+        in_log(owner_.geometry(), live.address()))
+      continue;
+    // Where the live slot never moved, a checkpoint may have.
+    if (live.address() == address || segment_place(owner_.geometry(), live.address()).id == from)
+      moves_.push_back({.index = index, .live = live, .bytes = bytes, .new_address = address});
+  }
+  co_return co_await write_checkpoints(moves_) && co_await move_live_slots(moves_);
+}
+
+bool StripeWriter::can_append(const SegmentState& state) const {
+  return !state.doomed && !state.damaged && !state.moving &&
+         (state.writer == nullptr || state.writer == this) &&
+         std::ranges::all_of(state.segment.columns, [&](const Column& column) {
+           return owner_.if_up(column.member) != nullptr && is_eligible(owner_.view(), column.member);
+         });
+}
+
+std::optional<Segment> StripeWriter::plan_segment(uint64_t record_bytes) const {
+  const View& view = owner_.view();
+  const Geometry& geometry = owner_.geometry();
+  auto free = extents_.free_extents();
+  // A record that is too large for so few servers stays in the log, where it is safe. Two columns on one
+  // server would not be.
+  const uint32_t k = widest_k(view, free);
+  if (record_bytes > k * geometry.extent_bytes) return std::nullopt;
+  auto segment = place_segment(view, k, free);
+  size_t entries = segments_.all().size() + 1;
+  for (uint32_t spare_k = 0; segment && reserve_ == Reserve::kLeave && spare_k < geometry.k; ++entries) {
+    const auto spare = place_segment(view, widest_k(view, free), free);
+    if (!spare) return std::nullopt;
+    spare_k += spare->k;
+  }
+  return entries <= geometry.max_segments ? segment : std::nullopt;
+}
+
+// Each fault leaves a segment unfinished, which must not use up the reserve. Whoever wrote past its last
+// stripe has been cut since.
+SegmentState* StripeWriter::reopen_segment(uint64_t record_bytes) {
+  const Geometry& geometry = owner_.geometry();
+  // Only cleaning takes the table's last entry. If it was interrupted, it needs that room to free another.
+  if (reserve_ == Reserve::kLeave && segments_.all().size() >= geometry.max_segments) return nullptr;
+  SegmentState* best = nullptr;
+  uint64_t most_room = record_bytes - 1;
+  for (auto& [id, state] : segments_.all()) {
+    const uint64_t room = state.segment.capacity(geometry) - state.filled_bytes(geometry);
+    if (room <= most_room || !can_append(state)) continue;
+    best = &state;
+    most_room = room;
+  }
+  if (best != nullptr) TESSERA_PROBE("segment reopened");
+  return best;
+}
+
+SegmentState& StripeWriter::begin_writing(SegmentState& state) {
+  open_ = state.segment.id;
+  if (std::exchange(state.writer, this) == nullptr) written_.push_back(state.segment.id);
+  return state;
+}
+
+Task<SegmentState*> StripeWriter::open_segment(uint64_t record_bytes) {
+  if (SegmentState* state = open_ ? segments_.find(*open_) : nullptr; state != nullptr && state->open) {
+    if (can_append(*state)) co_return &begin_writing(*state);
+    state->open = false;
+  }
+  if (!extents_.plentiful()) co_await extents_.refresh();
+  auto planned = plan_segment(record_bytes);
+  if (!planned) {
+    SegmentState* state = reopen_segment(record_bytes);
+    co_return state != nullptr ? &begin_writing(*state) : nullptr;
+  }
+  Segment& segment = *planned;
+  if (segment.k < owner_.geometry().k) TESSERA_PROBE("narrow segment");
+  bool good = true;
+  TaskGroup takes(owner_.env());
+  for (Column& column : segment.columns) takes.spawn(extents_.take_block(column), good);
+  co_await takes.join();
+  SegmentState* state = good ? segments_.add(segment) : nullptr;
+  if (state == nullptr) {
+    extents_.ask_for_sweep();
+    co_return nullptr;
+  }
+  begin_writing(*state);
+  co_return co_await segments_.save(state->segment.id) ? state : nullptr;
+}
+
+Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves) {
+  const Geometry& geometry = owner_.geometry();
+  for (;;) {
+    while (!moves.empty() && moves.front().bytes.empty()) moves = moves.subspan(1);
+    if (moves.empty()) co_return Result::kMoved;
+    SegmentState* state = co_await open_segment(moves.front().bytes.size());
+    if (state == nullptr && !segments_.in_sync()) co_return Result::kInterrupted;
+    if (state == nullptr) {
+      Move& move = moves.front();
+      const uint32_t k = k_for(geometry, group_of(owner_.view()).servers.size());
+      if (!move.from_log || move.bytes.size() <= k * geometry.extent_bytes) co_return Result::kNoRoom;
+      TESSERA_PROBE("record left in the log");
+      left_in_log_.push_back(move.old_address);
+      move.left = true;
+      moves = moves.subspan(1);
+      continue;
+    }
+
+    const uint64_t start = state->filled_bytes(geometry);
+    const uint64_t capacity = state->segment.capacity(geometry);
+    const uint64_t stripe_bytes = state->segment.stripe_bytes(geometry);
+    uint64_t size = 0;
+    size_t count = 0;
+    for (; count < moves.size() && start + size + moves[count].bytes.size() <= capacity; ++count) {
+      size += moves[count].bytes.size();
+    }
+    const uint64_t stripes = divide_up(size, stripe_bytes);
+    pack(*state, moves.first(count), stripes);
+    if (!co_await send_stripes(state->segment, stripes)) {
+      // Some columns may hold part of these stripes. Nothing points at them, and nothing ever will.
+      state->open = false;
+      co_return Result::kInterrupted;
+    }
+    owner_.count(moved_bytes_, size);
+    moves = moves.subspan(count);
+    state->segment.stripes += static_cast<uint32_t>(stripes);
+    state->segment.packed = !moves.empty();
+    state->open = moves.empty();
+    if (!co_await segments_.save(state->segment.id)) co_return Result::kInterrupted;
+  }
+}
+
+// A stripe's parity is computed as soon as it is full, while it is still cached.
+void StripeWriter::pack(SegmentState& state, std::span<Move> moves, uint64_t stripes) {
+  const Geometry& geometry = owner_.geometry();
+  const uint64_t start = state.filled_bytes(geometry);
+  const uint64_t stripe_bytes = state.segment.stripe_bytes(geometry);
+  const uint64_t parity_bytes = geometry.m * geometry.cell_bytes;
+  const int64_t wall_ms = owner_.cluster_ms();
+  data_ = data_room_.resize(stripes * stripe_bytes);
+  parity_ = parity_room_.resize(stripes * parity_bytes);
+  ErasureCode& code = owner_.reader().code(state.segment);
+  uint64_t encoded = 0;
+  const auto encode_up_to = [&](uint64_t end) {
+    for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
+      code.encode_stripe(geometry.cell_bytes, &data_[encoded * stripe_bytes],
+                         &parity_[encoded * parity_bytes]);
+  };
+
+  uint64_t offset = 0;
+  for (Move& move : moves) {
+    if (move.bytes.empty()) continue;
+    append(&data_[offset], move.bytes);
+    if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
+    if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
+    move.new_address = segment_address(geometry, {state.segment.id, start + offset});
+    offset += move.bytes.size();
+    encode_up_to(offset);
+  }
+  std::ranges::fill(data_.subspan(offset), 0);
+  if (offset < data_.size()) store(&data_[offset], owner_.codec().padding_mark(start + offset));
+  encode_up_to(data_.size());
+}
+
+Task<bool> StripeWriter::send_stripes(const Segment& segment, uint64_t stripes) {
+  const Geometry& geometry = owner_.geometry();
+  std::vector<Link*> links;
+  for (const Column& column : segment.columns) links.push_back(owner_.if_up(column.member));
+  if (std::ranges::count(links, nullptr) != 0) co_return false;
+
+  Round round;
+  for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+    for (uint32_t column = 0; column < links.size(); ++column) {
+      const char* cell = column < segment.k
+                             ? &data_[((stripe * segment.k) + column) * geometry.cell_bytes]
+                             : &parity_[((stripe * geometry.m) + column - segment.k) * geometry.cell_bytes];
+      const uint64_t offset = (segment.stripes + stripe) * geometry.cell_bytes;
+      round.write(*links[column], owner_.reader().address(segment.columns[column], offset),
+                  {cell, geometry.cell_bytes});
+    }
+  }
+  TESSERA_PROBE("stripes sent");
+  co_return co_await round;
+}
+
+// Whether these bytes lie in stripes that have been written in full.
+bool StripeWriter::is_written(RecordAddress address, uint64_t size) const {
+  const SegmentPlace place = segment_place(owner_.geometry(), address);
+  const SegmentState* state = segments_.find(place.id);
+  return state != nullptr && place.offset + size <= state->filled_bytes(owner_.geometry());
+}
+
+// This never lowers a version: a checkpoint holds only what the live index showed earlier.
+Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
+  const auto checkpoint = [](const Move& move) {
+    return (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0);
+  };
+  for (const Move& move : moves) {
+    TESSERA_INVARIANT(7, move.bytes.empty() || is_written(move.new_address, move.bytes.size()),
+                      owner_.shard(), move.index, move.new_address);
+  }
+  const Copy* counted = segments_.counted_copy();
+  const auto mask = counted != nullptr ? std::optional(counted->mask()) : std::nullopt;
+  segments_.unseal_census();
+  std::vector<Word> replaced(moves.size());
+  Round round;
+  for (const Copy& standby : owner_.standbys()) {
+    Link& link = owner_.link(standby);
+    for (size_t i = 0; i < moves.size(); ++i) {
+      if (&standby == counted) read_slot(round, owner_, link, standby, moves[i].index, replaced[i]);
+      if (TESSERA_MUTANT(ckpt_strictly_higher) && !moves[i].from_log && !moves[i].bytes.empty()) continue;
+      write_slot(round, owner_, link, standby, moves[i].index, checkpoint(moves[i]));
+    }
+  }
+  if (!co_await round) {
+    segments_.recount();
+    co_return false;
+  }
+  const auto length = [](Slot slot) { return static_cast<int64_t>(slot.full() ? slot.length() : 0); };
+  for (size_t i = 0; i < moves.size(); ++i) {
+    const auto before = mask ? std::optional(Slot(replaced[i] ^ *mask)) : std::nullopt;
+    segments_.replace(moves[i].index, before, checkpoint(moves[i]));
+    if (saved_slots_ != nullptr) saved_slots_->push_back({moves[i].index, checkpoint(moves[i])});
+    growth_ += length(moves[i].live) - length(before.value_or(moves[i].live));
+  }
+  segments_.save_census();
+  co_return true;
+}
+
+Task<bool> StripeWriter::move_live_slots(std::vector<Move>& moves) {
+  const Copy& home = owner_.home();
+  Link& link = owner_.link(home);
+  const Word mask = home.mask();
+  std::erase_if(moves, [](const Move& move) { return move.bytes.empty(); });
+  while (!moves.empty()) {
+    std::vector<Word> before(moves.size());
+    Round round;
+    for (size_t i = 0; i < moves.size(); ++i) {
+      const Move& move = moves[i];
+      round.cas(link, owner_.layout().locate(home, owner_.layout().slot(move.index)), move.live.word() ^ mask,
+                move.live.with_address(move.new_address).word() ^ mask, before[i]);
+    }
+    if (!co_await round) co_return false;
+    // A claim does not end a version, so such a slot must still be moved.
+    size_t left = 0;
+    for (size_t i = 0; i < moves.size(); ++i) {
+      // Only now can a rehash read the new address.
+      if (!TESSERA_MUTANT(rehash_misses_moves)) owner_.slot_watch().note(moves[i].index);
+      const Slot found(before[i] ^ mask);
+      if (found == moves[i].live || found.version() != moves[i].live.version() || !found.intact()) continue;
+      TESSERA_PROBE("slot claimed while it was moved");
+      moves[left] = moves[i];
+      moves[left++].live = found;
+    }
+    moves.resize(left);
+  }
+  co_return true;
+}
+
+}  // namespace tessera

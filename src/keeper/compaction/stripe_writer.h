@@ -1,0 +1,85 @@
+// Moves live records into new stripes, and points the checkpoints and the live index at them. Folding and
+// cleaning both end here. They copy side by side, and take turns under the slot lock to change slots.
+#pragma once
+
+#include "keeper/index/live_slots.h"
+#include "keeper/space/extents.h"
+
+namespace tessera {
+
+class StripeWriter {
+ public:
+  enum class Result : uint8_t {
+    kMoved,  // Nothing that matters points at these records' old places any more.
+    kInterrupted,
+    kNoRoom,
+    kDamagedRecord,  // The others were moved.
+    kDamagedSlot,
+  };
+
+  // Cleaning needs room for one segment to make any more, so folding must leave it that.
+  enum class Reserve : uint8_t { kUse, kLeave };
+
+  // Each stripe_writer fills segments of its own, which keeps records of different ages apart.
+  StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
+               Reserve reserve = Reserve::kUse)
+      : owner_(owner), segments_(segments), extents_(extents), moved_bytes_(moved_bytes), reserve_(reserve) {}
+
+  Task<Result> move_live(std::span<const Candidate> candidates);
+  // The addresses of live records that move_live() has left in the log since the last call. While servers are
+  // missing, a segment can be too narrow for a large record. Its chunk must not be freed.
+  std::vector<RecordAddress> take_left_in_log() { return std::exchange(left_in_log_, {}); }
+  // While there is a list, each slot that is saved in the checkpoints is added to it.
+  void list_saved_slots(std::vector<SlotAt>* list) { saved_slots_ = list; }
+  // By how many bytes the records in the checkpoints have grown through this writer, since the last call.
+  int64_t take_growth() { return std::exchange(growth_, 0); }
+  // Points the slots at these records of a segment again, if they have been moved to the segment `from`. It
+  // needs no room.
+  Task<bool> take_back(std::span<const Candidate> candidates, uint32_t from);
+
+ private:
+  struct Move {
+    SlotIndex index;
+    Slot live;
+    Bytes bytes;  // Empty for a tombstone.
+    int64_t expires_at_ms = 0;
+    bool from_log = false;
+    RecordAddress old_address{};
+    RecordAddress new_address{};
+    bool left = false;
+  };
+
+  Result choose_moves(std::span<const Candidate> candidates, std::span<const SlotAt> slots);
+  Task<Result> copy_and_publish(std::span<const Candidate> candidates);
+  Task<bool> drop_unpublished_copies(std::vector<Move>& moves);
+  Task<Result> read_slots_again(std::vector<Move>& moves);
+  SegmentState& begin_writing(SegmentState& state);
+  Task<SegmentState*> open_segment(uint64_t record_bytes);
+  bool can_append(const SegmentState& state) const;
+  std::optional<Segment> plan_segment(uint64_t record_bytes) const;
+  SegmentState* reopen_segment(uint64_t record_bytes);
+  Task<Result> write_stripes(std::span<Move> moves);
+  void pack(SegmentState& state, std::span<Move> moves, uint64_t stripes);
+  Task<bool> send_stripes(const Segment& segment, uint64_t stripes);
+  bool is_written(RecordAddress address, uint64_t size) const;
+  Task<bool> write_checkpoints(std::span<const Move> moves);
+  Task<bool> move_live_slots(std::vector<Move>& moves);
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  ShardOwner::Counter moved_bytes_;
+  Reserve reserve_;
+  std::optional<uint32_t> open_;
+  std::vector<uint32_t> written_;  // The segments that name this as their writer.
+  int64_t growth_ = 0;
+  std::vector<SlotAt>* saved_slots_ = nullptr;
+  std::vector<Move> moves_;
+  std::vector<RecordAddress> left_in_log_;
+  Scratch data_room_;
+  Scratch parity_room_;
+  MutableBytes data_;  // The stripes that were last packed.
+  MutableBytes parity_;
+};
+
+}  // namespace tessera

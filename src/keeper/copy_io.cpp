@@ -1,0 +1,104 @@
+#include "keeper/copy_io.h"
+
+#include "base/check.h"
+
+namespace tessera {
+
+void read_range(Round& round, ShardOwner& owner, const Copy& copy, CopyOffset offset, MutableBytes into) {
+  Link& link = owner.link(copy);
+  owner.layout().for_each_part(copy, offset, into.size(),
+                               [&](RegionOffset at, uint64_t done, uint64_t length) {
+                                 round.read(link, at, into.subspan(done, length));
+                               });
+}
+
+void write_range(Round& round, ShardOwner& owner, const Copy& copy, CopyOffset offset, Bytes bytes) {
+  Link& link = owner.link(copy);
+  owner.layout().for_each_part(copy, offset, bytes.size(),
+                               [&](RegionOffset at, uint64_t done, uint64_t length) {
+                                 round.write(link, at, bytes.substr(done, length));
+                               });
+}
+
+Task<bool> read_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, std::span<Word> into) {
+  Round round;
+  read_range(round, owner, copy, offset, mutable_bytes_in(into));
+  if (!co_await round) co_return false;
+  const Word mask = copy.mask();
+  for (Word& word : into) word = word ^ mask;
+  co_return true;
+}
+
+Task<bool> write_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, std::vector<Word> words) {
+  const Word mask = copy.mask();
+  for (Word& word : words) word = word ^ mask;
+  Round round;
+  write_range(round, owner, copy, offset, bytes_in(words));
+  co_return co_await round;
+}
+
+void read_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Word& stored) {
+  round.read(link, owner.layout().locate(copy, owner.layout().slot(index)), mutable_bytes_of(stored));
+}
+
+void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Slot slot) {
+  // The frame that told of this change may be folded before a rehash has read it.
+  if (!TESSERA_MUTANT(rehash_misses_folds)) owner.slot_watch().note(index);
+  round.write(link, owner.layout().locate(copy, owner.layout().slot(index)),
+              bytes_of(slot.word() ^ copy.mask()));
+}
+
+Task<bool> IndexWalk::read(const Copy& copy) {
+  std::vector<Word> words(std::min(owner_.layout().slots() - first_, step_));
+  if (!co_await read_words(owner_, copy, owner_.layout().slot(static_cast<SlotIndex>(first_)), words))
+    co_return false;
+  slots_.resize(words.size());
+  for (size_t i = 0; i < words.size(); ++i) slots_[i] = {static_cast<SlotIndex>(first_ + i), Slot(words[i])};
+  co_return true;
+}
+
+Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed) {
+  const uint64_t end = owner.layout().slots();
+  for (uint64_t first = 0; first < end; first += kSlotsPerStep) {
+    std::vector<Word> words(std::min(end - first, kSlotsPerStep));
+    for (size_t i = 0; i < words.size(); ++i)
+      words[i] = fresh_slot(seed, static_cast<SlotIndex>(first + i)).word();
+    if (!co_await write_words(owner, copy, owner.layout().slot(static_cast<SlotIndex>(first)),
+                              std::move(words)))
+      co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen) {
+  for (const Copy& other : owner.view().copies) {
+    if (other.salt == copy.salt || !other.complete || !owner.reaches(other)) continue;
+    Word word;
+    if (!co_await read_words(owner, other, owner.layout().slot(seen.index), {&word, 1})) continue;
+    if (!Slot(word).intact()) continue;
+    seen.slot = Slot(word).with_claims(0);
+    co_return true;
+  }
+  co_return false;
+}
+
+Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, uint64_t first,
+                      uint64_t count) {
+  IndexWalk walk(owner, first, count);
+  if (!co_await walk.read(from)) co_return false;
+  std::vector<Word> words;
+  words.reserve(walk.slots().size());
+  for (SlotAt& seen : walk.slots()) {
+    // With the log, a checkpoint's slot is as good as the damaged one.
+    if (!seen.slot.intact() && !co_await borrow_slot(owner, from, seen) && owner.disturbed()) co_return false;
+    words.push_back(
+        (seen.slot.claims() > 0 && seen.slot.intact() ? seen.slot.with_claims(0) : seen.slot).word());
+  }
+  for (const Copy& copy : to) {
+    if (!co_await write_words(owner, copy, owner.layout().slot(static_cast<SlotIndex>(first)), words))
+      co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace tessera

@@ -1,0 +1,52 @@
+// A keeper's reads and writes of a shard's copies: ranges and slots.
+#pragma once
+
+#include "keeper/shard_owner.h"
+
+namespace tessera {
+
+// How many slots a pass over an index takes at a time.
+constexpr uint64_t kSlotsPerStep = 32768;
+
+void read_range(Round& round, ShardOwner& owner, const Copy& copy, CopyOffset offset, MutableBytes into);
+void write_range(Round& round, ShardOwner& owner, const Copy& copy, CopyOffset offset, Bytes bytes);
+
+// Reads consecutive words, and takes the salt off.
+Task<bool> read_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, std::span<Word> into);
+Task<bool> write_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, std::vector<Word> words);
+
+// Reads scattered slots, with the salt still on.
+void read_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Word& stored);
+void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Slot slot);
+
+// A pass over an index, `step` slots at a time.
+class IndexWalk {
+ public:
+  explicit IndexWalk(ShardOwner& owner, uint64_t first = 0, uint64_t step = kSlotsPerStep)
+      : owner_(owner), first_(first), step_(step) {}
+
+  bool more() const { return first_ < owner_.layout().slots(); }
+  // Reads this step's slots on one copy.
+  Task<bool> read(const Copy& copy);
+  std::span<SlotAt> slots() { return slots_; }
+  // Returns where the next step starts.
+  uint64_t advance() { return first_ += slots_.size(); }
+
+ private:
+  ShardOwner& owner_;
+  uint64_t first_;
+  uint64_t step_;
+  std::vector<SlotAt> slots_;
+};
+
+// Fills the index with empty slots, whose versions follow from `seed`.
+Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed);
+
+// Replaces a slot that is damaged on `copy` with that of another complete copy, if one has it intact.
+Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen);
+
+// Copies up to `count` slots, from `first`, without their claims.
+Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, uint64_t first,
+                      uint64_t count = kSlotsPerStep);
+
+}  // namespace tessera

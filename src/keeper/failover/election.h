@@ -1,0 +1,36 @@
+// Chooses a shard's voters, and counts them. See format/voters.h for what they are for.
+#pragma once
+
+#include <functional>
+
+#include "format/view.h"
+#include "keeper/membership/cluster_health.h"
+
+namespace tessera {
+
+// Returns the voters that suit this view, which may be the ones that it has.
+//
+// They are the servers that are up in the group where the shard's home is. A server that is down soon loses
+// its vote, so a group can lose one server after another, and a group that the shard has yet to enter has no
+// say.
+std::vector<Voter> elect_voters(const View& view);
+
+// How many more servers or racks, whichever they are, can be lost with a quorum left. It is -1 if the voters
+// that are alive are no quorum now.
+int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive);
+
+// Whether that member has a vote, or is still needed to confirm that it has given its vote up.
+bool votes(const View& view, uint32_t member);
+
+enum class Presence : uint8_t {
+  kPresent,
+  kMissing,
+  kReplaced,  // Another server answers at its address.
+};
+
+// Whether the members that are present let a keeper act on this view. They must be a quorum of its voters and
+// of its former voters, unless all the others are known to be gone for good.
+bool is_quorum(const View& view, const ClusterHealth& health,
+               const std::function<Presence(const Member&)>& presence);
+
+}  // namespace tessera

@@ -1,0 +1,333 @@
+// The failover, in the order in which it happens. docs/protocol.md explains why it is right.
+//
+// A keeper may die after any step. Its successor finds an inactive view, and starts again with a new fence.
+#include "keeper/failover/failover.h"
+
+#include "base/check.h"
+#include "base/invariant.h"
+#include "keeper/failover/log_transfer.h"
+#include "keeper/failover/new_copies.h"
+#include "keeper/failover/replay.h"
+#include "keeper/repair/losses.h"
+#include "remote/expiry_horizon.h"
+
+namespace tessera {
+namespace {
+
+// Lets writes that are in flight see the fence and end by themselves, before their connections are cut.
+constexpr Duration kGrace = 3ms;
+constexpr size_t kEndingsKept = 8;
+// So many parts of a retired index are under way at once.
+constexpr int kLanes = 8;
+
+bool is_among(const std::vector<Copy>& copies, const Copy& copy) {
+  return std::ranges::count(copies, copy.salt, &Copy::salt) != 0;
+}
+
+class Failover {
+ public:
+  Failover(ShardTerm& owner, SegmentTable& segments, Extents& extents, Change change)
+      : owner_(owner), segments_(segments), extents_(extents), change_(std::move(change)) {}
+
+  // Each step yields false if a server or etcd interrupted it.
+  Task<bool> run(View surveyed) {
+    // A planned move that finds no room must disturb nobody. After a loss, the fence starts the lease's
+    // clock.
+    if (!change_.forced && !co_await allocate()) co_return false;
+    if (!change_.forced) surveyed = owner_.view();
+    if (!co_await fence(std::move(surveyed))) co_return false;
+    if (change_.forced && !co_await allocate()) co_return false;
+    if (!change_.home) co_return co_await start_empty();
+
+    if (!co_await seal_logs() || !co_await transfer_logs()) co_return false;
+    View next = view_with_new_copies();
+    if (change_.resizer != nullptr) co_await change_.resizer->finish(table_, next);
+    if (replays()) {
+      if (!co_await commit_heir(next) || !co_await replay_log()) co_return false;
+      if (old_home_may_serve() && !TESSERA_MUTANT(no_lease_wait))
+        co_await wait_out(owner_.geometry().lease_ms * 1ms);
+      next.copies.front().complete = true;
+      next.must_replay = false;
+      next.replayed_epoch = next.epoch;
+    }
+    co_return co_await activate(std::move(next));
+  }
+
+  bool lost_permit() const { return fence_result_ == CommitResult::kLostPermit; }
+  // How many milliseconds each step took, for the keeper's log.
+  const std::string& timings() const { return timings_; }
+  Time paused_at() const { return paused_at_; }
+  size_t records_replayed() const { return found_.slots.size(); }
+  // The view that the fence committed, which still has the old copies.
+  const View& fenced() const { return fenced_; }
+
+ private:
+  const Copy& home() const { return *change_.home; }
+  bool replays() const { return fenced_.must_replay || home().salt != fenced_.copies.front().salt; }
+  // A home that has not seen the fence answers gets for as long as a client's lease lasts.
+  bool old_home_may_serve() const {
+    return fenced_.must_replay || !fenced_.is_up(fenced_.copies.front().member);
+  }
+
+  void note_end_of(const char* step) {
+    const Time now = owner_.env().now();
+    timings_.append(timings_.empty() ? "" : ", ").append(step).append(" ");
+    timings_ += std::to_string((now - std::exchange(step_began_, now)) / 1ms);
+  }
+
+  // The copies that go on, and then the new ones. The home is first.
+  std::vector<Copy> copies(bool new_ones_too) const {
+    std::vector<Copy> all{home()};
+    all.insert(all.end(), change_.standbys.begin(), change_.standbys.end());
+    if (new_ones_too) all.insert(all.end(), fresh_.begin(), fresh_.end());
+    return all;
+  }
+
+  Task<bool> allocate() {
+    auto fresh = co_await allocate_copies(owner_, extents_, change_);
+    if (!fresh || (!change_.forced && fresh->size() < change_.wanted)) co_return false;
+    fresh_ = std::move(*fresh);
+    note_end_of("room");
+    if (change_.survives_a_crash(fresh_.size())) co_return true;
+    owner_.complain("it cannot serve until a second server with room for its index and log is up");
+    co_return false;
+  }
+
+  // ---- 1. Fence ----
+
+  // From here on no write of the old epoch is acknowledged unless its record is already in these logs.
+  Task<bool> fence(View next) {
+    paused_at_ = step_began_ = owner_.env().now();
+    timings_.clear();
+    if (next.active) next.fenced_epoch = next.epoch;
+    ++next.epoch;
+    next.active = next.stranded = false;
+    fence_result_ = co_await owner_.commit(std::move(next), change_.precondition);
+    if (fence_result_ != CommitResult::kDone) co_return false;
+    fenced_ = owner_.view();
+    fenced_at_ = owner_.env().now();
+    note_end_of("fence");
+    TESSERA_PROBE("fenced");
+    co_return true;
+  }
+
+  // ---- 2. Seal ----
+
+  // Cuts the owners of open chunks, so that the logs can no longer change. It leaves the home's chunk table
+  // in `table_`.
+  Task<bool> seal_logs() {
+    const std::vector<Copy> kept = copies(false);
+    if (!old_home_may_serve()) co_await sleep_for(owner_.env(), kGrace);
+    if (!co_await segments_.load(kept)) co_return false;
+    for (size_t i = 0; i < fenced_.copies.size(); ++i) {
+      const Copy& copy = fenced_.copies[i];
+      if (!is_among(kept, copy) && change_.forced) continue;
+      // A move seals the copies that it drops too. A late write that only they took could not tell its fate.
+      if (!is_among(kept, copy) && !co_await seal_log(owner_, copy, table_)) co_return false;
+      sealed_ |= kHomeCopy << i;
+    }
+    for (size_t i = kept.size(); i-- > 0;) {
+      if (i > 0 && TESSERA_MUTANT(give_without_cut)) continue;
+      if (!co_await seal_log(owner_, kept[i], table_)) co_return false;
+    }
+    note_end_of("seal");
+    co_return true;
+  }
+
+  // ---- 3. Transfer ----
+
+  // Gives the home's log and tables to the new copies. A replay publishes records that only the heir's log
+  // has, and a later replay must not contradict it, so before one the old standbys get that log too.
+  Task<bool> transfer_logs() {
+    std::vector<Copy> receivers = fresh_;
+    if ((replays() && !TESSERA_MUTANT(no_give)) || fenced_.unreadable_logs != 0)
+      receivers.insert(receivers.end(), change_.standbys.begin(), change_.standbys.end());
+    // These may still have a record that is damaged in the heir's log.
+    std::vector<Copy> spare_logs;
+    for (size_t i = 0; i < fenced_.copies.size() && replays(); ++i) {
+      if ((sealed_ >> i & 1) != 0 && fenced_.copies[i].salt != home().salt)
+        spare_logs.push_back(fenced_.copies[i]);
+    }
+    ReplaySet* found = replays() ? &found_ : nullptr;
+    if (!co_await transfer_log(owner_, home(), table_, receivers, found, spare_logs)) {
+      if (found_.unreadable) co_await owner_.commit(with_unreadable_logs(owner_));
+      co_return false;
+    }
+    const std::vector<Copy> all = copies(true);
+    if (!co_await segments_.write_to(all) || !co_await carry_horizon()) co_return false;
+    note_end_of("transfer");
+    co_return true;
+  }
+
+  // A key that a client has reported as expired must stay so when the new copies are all that is left.
+  Task<bool> carry_horizon() {
+    Word word;
+    Round round;
+    round.read(owner_.link(home()), kExpiryHorizonAt, mutable_bytes_of(word));
+    if (!co_await round) co_return false;
+    std::vector<Link*> links;
+    links.reserve(fresh_.size());
+    for (const Copy& copy : fresh_) links.push_back(&owner_.link(copy));
+    co_return co_await raise_horizon(links, horizon_ms(word, owner_.cluster_ms()), owner_.cluster_ms());
+  }
+
+  View view_with_new_copies() const {
+    View next = fenced_;
+    next.copies = copies(true);
+    if (next.unreadable_logs != 0 && next.accepts_losses()) next.blind_loss = next.spec.losses_accepted;
+    next.unreadable_logs = 0;
+
+    // A dropped server may only be paused, and a real crash may come before the new standby is complete.
+    for (const Copy& copy : fenced_.copies) {
+      if (!is_among(next.copies, copy) && copy.complete && next.member(copy.member) != nullptr)
+        next.retired.push_back(copy);
+    }
+    if (std::ranges::all_of(next.copies, &Copy::complete) || TESSERA_MUTANT(no_retired)) next.retired.clear();
+
+    // Writes in doubt go by this. Only the first hand-over after a fence starts from that epoch's copies.
+    if (next.endings.empty() || next.endings.back().epoch != next.fenced_epoch)
+      next.endings.push_back({next.fenced_epoch, sealed_});
+    if (next.endings.size() > kEndingsKept) next.endings.erase(next.endings.begin());
+    return next;
+  }
+
+  // ---- 4. Commit the heir ----
+
+  // The replay changes the heir's index in place, after which the old home can never be the home again.
+  Task<bool> commit_heir(View& next) {
+    next.must_replay = true;
+    if (!co_await owner_.commit(next)) co_return false;
+    note_end_of("commit");
+    TESSERA_PROBE("heir committed");
+    next = owner_.view();
+    co_return true;
+  }
+
+  // ---- 5. Replay ----
+
+  Task<bool> replay_log() {
+    TESSERA_INVARIANT(8, !owner_.view().active && owner_.home().salt == home().salt, owner_.shard(),
+                      owner_.view().epoch);
+    if (!home().complete && !co_await fill_from_retired()) co_return false;
+    if (!co_await replay(owner_, segments_, home(), found_.slots)) co_return false;
+    note_end_of("replay");
+    TESSERA_PROBE("replayed");
+    co_return true;
+  }
+
+  // The heir has a log but no checkpoint yet. All that the retired copy's index lacks is in that log, as a
+  // record or in a fold note.
+  Task<bool> fill_from_retired() {
+    TESSERA_PROBE("index taken from a retired copy");
+    const auto& retired = owner_.view().retired;
+    const auto donor = std::ranges::find_if(retired, [&](const Copy& copy) { return owner_.reaches(copy); });
+    if (donor == retired.end()) co_return false;
+    bool good = true;
+    uint64_t next_slot = 0;
+    TaskGroup lanes(owner_.env());
+    for (int lane = 0; lane < kLanes; ++lane) lanes.spawn(fill_parts(*donor, next_slot), good);
+    co_await lanes.join();
+    co_return good;
+  }
+
+  Task<bool> fill_parts(const Copy& donor, uint64_t& next_slot) {
+    while (next_slot < owner_.layout().slots()) {
+      const uint64_t first = std::exchange(next_slot, next_slot + kSlotsPerStep);
+      if (!co_await copy_slots(owner_, donor, std::vector(1, home()), first)) co_return false;
+    }
+    co_return true;
+  }
+
+  // ---- 6. Wait out the lease ----
+
+  // A lease that began before the fence has then ended, even on a clock that is 5% slow while this one is 5%
+  // fast.
+  Task<> wait_out(Duration lease) {
+    const Time end = fenced_at_ + (lease * 9 / 8);
+    while (owner_.env().now() < end) co_await sleep_for(owner_.env(), end - owner_.env().now());
+  }
+
+  // ---- 7. Activate ----
+
+  Task<bool> activate(View next) {
+    next.active = true;
+    return owner_.commit(std::move(next));
+  }
+
+  // ---- In place of steps 2 to 6, for a new shard or one whose copies were given up ----
+
+  Task<bool> start_empty() {
+    View next = fenced_;
+    co_await segments_.load({});
+    const uint64_t seed = owner_.env().random();
+    const ChunkTable no_chunks(owner_.geometry().log_units());
+    for (Copy& copy : fresh_) {
+      if (!co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), no_chunks)) co_return false;
+      if (!co_await clear_slots(owner_, copy, seed)) co_return false;
+      copy.complete = true;
+    }
+    if (!co_await segments_.write_to(fresh_)) co_return false;
+    // Copies that were given up have heard of no fence. Clients leave them once the voters show a newer view.
+    if (next.replayed_epoch != 0 && !TESSERA_MUTANT(no_give_up_wait)) {
+      if (!owner_.is_spread()) co_return false;
+      co_await wait_out(kViewLease);
+    }
+    next.copies = fresh_;
+    next.must_replay = false;
+    next.replayed_epoch = next.epoch;
+    co_return co_await activate(std::move(next));
+  }
+
+  ShardTerm& owner_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  const Change change_;
+  CommitResult fence_result_ = CommitResult::kInterrupted;
+  View fenced_;
+  Time paused_at_;
+  Time fenced_at_;
+  std::vector<Copy> fresh_;
+  CopySet sealed_ = 0;  // Of the copies in `fenced_`.
+  ChunkTable table_;
+  ReplaySet found_;
+  Time step_began_;
+  std::string timings_;
+};
+
+std::string describe_change(const ShardTerm& owner, bool forced, const Failover& failover) {
+  const View& before = failover.fenced();
+  const View& next = owner.view();
+  std::string story =
+      (forced ? "failover to epoch " : "planned change to epoch ") + std::to_string(next.epoch) + ": ";
+  if (next.rehashes != before.rehashes)
+    return story + "index resized from " + std::to_string(before.slots()) + " to " +
+           std::to_string(next.slots()) + " slots";
+  for (const Copy& copy : before.copies) {
+    if (before.is_up(copy.member)) continue;
+    story += (&copy == before.copies.data() ? "lost the home, on " : "lost a standby, on ") +
+             owner.address_of(copy) + "; ";
+  }
+  for (const Copy& copy : next.copies)
+    story += (&copy == next.copies.data() ? "home " : ", standby ") + owner.address_of(copy);
+  return story + "; " + std::to_string(failover.records_replayed()) + " records replayed";
+}
+
+}  // namespace
+
+Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,
+                               Change change) {
+  const bool forced = change.forced;
+  const bool starts_empty = !change.home;
+  Failover failover(owner, segments, extents, std::move(change));
+  if (!co_await failover.run(std::move(next)))
+    co_return failover.lost_permit() ? CommitResult::kLostPermit : CommitResult::kInterrupted;
+  if (starts_empty) co_return CommitResult::kDone;
+  owner.count(&Report::failovers, forced ? 1 : 0);
+  owner.log(forced ? Severity::kWarning : Severity::kInfo,
+            describe_change(owner, forced, failover) + "; paused for " +
+                std::to_string((owner.env().now() - failover.paused_at()) / 1ms) + " ms (" +
+                failover.timings() + ")");
+  co_return CommitResult::kDone;
+}
+
+}  // namespace tessera

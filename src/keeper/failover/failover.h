@@ -1,0 +1,40 @@
+// Changes which copies a shard has: after a loss, for a planned move, and to create it.
+#pragma once
+
+#include "base/check.h"
+#include "keeper/index/resizer.h"
+#include "keeper/shard_term.h"
+
+namespace tessera {
+
+struct Change {
+  std::optional<Copy> home;               // Empty starts the shard afresh.
+  std::vector<Copy> standbys;             // That are kept.
+  std::vector<uint32_t> replicas;         // Members that may take a new copy, the best first.
+  size_t wanted = 0;                      // New copies.
+  bool forced = false;                    // The shard cannot serve without it.
+  bool can_wait = false;                  // It only puts the copies in better places,
+  MovePermit::Precondition precondition;  // and begins only if this still holds.
+  Resizer* resizer = nullptr;             // It has a new index ready for the copies, which all stay.
+
+  // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
+  // beside the home, where it protects nothing.
+  bool survives_a_crash(size_t new_copies) const {
+    const auto elsewhere = [&](const Copy& standby) {
+      return standby.member != home->member || TESSERA_MUTANT(one_server);
+    };
+    return home ? new_copies > 0 || std::ranges::any_of(standbys, elsewhere) : new_copies > 1;
+  }
+};
+
+// No copy that is up could become the home.
+bool is_stranded(const View& view);
+
+// The next change that the view calls for, if any. With `new_home`, a standby is to replace the home.
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home);
+
+// `next` is the view with its members brought up to date.
+Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,
+                               Change change);
+
+}  // namespace tessera

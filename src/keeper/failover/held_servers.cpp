@@ -1,0 +1,419 @@
+#include "keeper/failover/held_servers.h"
+
+#include "base/check.h"
+#include "keeper/space/group.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+// A worker gives a server longer than the prober does, whose verdict usually ends the wait.
+constexpr uint32_t kPatienceInSilences = 4;
+// A server that answers the prober but not this worker is probably overloaded, and a failover would add to
+// that.
+constexpr Duration kLongestStall = 5s;
+constexpr Duration kBetweenTries = 10ms;
+// How often two addresses that lead to one server are looked up again.
+constexpr Duration kBetweenRechecks = 1s;
+
+}  // namespace
+
+HeldServers::HeldServers(Env& env, Secret secret, const HealthBoard& board, const View& view,
+                         const Geometry& geometry, Complain complain)
+    : env_(env),
+      board_(board),
+      view_(view),
+      geometry_(geometry),
+      directory_(geometry),
+      complain_(std::move(complain)),
+      peers_(env, std::move(secret), 2s) {
+  tasks_.spawn(keep_raising_progress());
+}
+
+void HeldServers::start_term(uint64_t inherited_revision) {
+  inherited_revision_ = inherited_revision;
+  deposed_ = was_full_ = false;
+  offered_.clear();
+  for (auto& [address, contact] : contacts_)
+    contact = {.incarnation = contact.incarnation, .progress = contact.progress};
+}
+
+const HeldServers::Contacts::value_type* HeldServers::find(const Member& member) const {
+  auto found = contacts_.find(member.address);
+  if (found == contacts_.end() || !found->second.holds(member))
+    found = std::ranges::find_if(contacts_, [&](const auto& entry) { return entry.second.holds(member); });
+  return found == contacts_.end() ? nullptr : &*found;
+}
+
+Link* HeldServers::link_to(const Member& member) const {
+  const auto* found = find(member);
+  return found == nullptr ? nullptr : found->second.link.get();
+}
+
+bool HeldServers::is_replaced(const Member& member) const {
+  const auto contact = contacts_.find(member.address);
+  return contact != contacts_.end() && contact->second.held() && !contact->second.holds(member);
+}
+
+Signal::Wait HeldServers::await_disturbance() {
+  // A broken connection wakes this thread. The keeper's verdict on a silent server does not.
+  const Duration silence = peers_.sender().silence / kPatienceInSilences;
+  const Time lately = env_.now() - (silence / 4);
+  bool awaits_verdict = false;
+  peers_.for_each([&](const Peer& peer) {
+    awaits_verdict = awaits_verdict || (peer.current() != nullptr && peer.current()->quiet_since(lately));
+  });
+  return peers_.sender().failed.wait_at_most(std::min<Duration>(silence / 4, awaits_verdict ? 5ms : 100ms));
+}
+
+bool HeldServers::disturbed() {
+  const auto health = board_.read();
+  peers_.sender().silence = kPatienceInSilences * health->patience;
+  peers_.for_each([&](Peer& peer) {
+    if (health->dead.contains(peer.address())) peer.hang_up();
+  });
+  if (!surveyed_ || health->dead != surveyed_->dead || health->spec.serial != surveyed_->spec.serial)
+    return true;
+  return std::ranges::any_of(contacts_,
+                             [](const auto& entry) { return !entry.second.down && !entry.second.held(); });
+}
+
+// A snapshot may have brought back extents that this shard freed when it left the server's group. Only the
+// shard can free them again, so it lists the server as a member until it has swept it.
+bool HeldServers::needs_sweep(const std::string& address) const {
+  const auto restored = surveyed_->restored.find(address);
+  return restored != surveyed_->restored.end() && !listed_lives_.contains(restored->second);
+}
+
+Task<> HeldServers::survey(View& next) {
+  surveyed_ = board_.read();
+  survey_began_ = env_.now();
+  const uint32_t stays_in = working_group(view_);
+  for (const Member& member : view_.members) listed_lives_.insert(member.life);
+  const auto matters = [&](const std::string& address) {
+    const ServerSpec* server = next.spec.find(address);
+    if (server == nullptr) return false;
+    const bool is_ours = server->group == next.spec.shard_groups[next.shard] || server->group == stays_in;
+    return next.member_at(address) != nullptr || ((is_ours || needs_sweep(address)) && !server->draining);
+  };
+  std::erase_if(next.members, [&](const Member& member) { return !matters(member.address); });
+  std::erase_if(contacts_, [&](const auto& entry) { return !matters(entry.first); });
+
+  TaskGroup visits(env_);
+  for (const ServerSpec& server : next.spec.servers) {
+    if (matters(server.address)) visits.spawn(dial(server.address));
+  }
+  co_await visits.join();
+  refuse_drained(next);
+  refuse_duplicates(next);
+  for (const auto& [address, contact] : contacts_) {
+    if (contact.dialed) visits.spawn(take_over(address));
+  }
+  co_await visits.join();
+  co_await vet();
+  update_members(next);
+}
+
+Task<> HeldServers::dial(std::string address) {
+  Contact& contact = contacts_[address];
+  Peer& peer = peers_.at(address);
+  if (surveyed_->dead.contains(address)) {
+    peer.hang_up();
+    contact.down = true;
+    co_return;
+  }
+  if (contact.connected() || env_.now() < contact.retry_at) co_return;
+  const std::shared_ptr<Link> link = peer.shared_link();
+  Round opening;
+  opening.ping(*link);
+  if (co_await opening) {
+    contact.dialed = link;
+    co_return;
+  }
+  if (link->fault() == Link::Fault::kWrongSecret || link->fault() == Link::Fault::kWrongVersion)
+    complain_(address + ": " + describe(link->fault()));
+  note_failure(address, *link);
+}
+
+void HeldServers::note_failure(const std::string& address, const Link& link) {
+  Contact& contact = contacts_[address];
+  const Time now = env_.now();
+  if (!contact.failing_since) contact.failing_since = survey_began_;
+  const Duration patience =
+      std::max<Duration>(peers_.sender().silence, link.fault() == Link::Fault::kSilent ? kLongestStall : 0s);
+  contact.down = contact.down || link.fault() == Link::Fault::kRefused ||
+                 board_.read()->dead.contains(address) || now - *contact.failing_since >= patience;
+  // A try that took long held up all other work, so the next waits longer still.
+  contact.retry_at =
+      now + kBetweenTries + (link.fault() == Link::Fault::kSilent ? now - survey_began_ : Duration::zero());
+}
+
+void HeldServers::refuse(const std::string& address, const std::string& why) {
+  complain_(address + " counts as down, because it leads to " + why);
+  Contact& contact = contacts_.at(address);
+  contact.dialed = nullptr;
+  contact.down = true;
+  contact.retry_at = env_.now() + kBetweenRechecks;
+  peers_.at(address).hang_up();
+}
+
+// The operator may stop a drained server at any time, so it must not join again under a borrowed address.
+void HeldServers::refuse_drained(const View& next) {
+  for (const auto& [address, contact] : contacts_) {
+    if (!contact.dialed) continue;
+    const wire::Welcome& welcome = contact.dialed->welcome();
+    const ServerSpec& entry = next.spec.entry_of(address, welcome.load.host);
+    const bool is_member = std::ranges::count(next.members, welcome.incarnation, &Member::incarnation) != 0;
+    if (entry.address != address && entry.draining && !is_member && !TESSERA_MUTANT(drained_by_address))
+      refuse(address, "the drained server " + entry.address);
+  }
+}
+
+// When two addresses lead to one process, the one on which it is held keeps it, or else the one that the view
+// names, or else its own. Counted twice, it would be given a shard's home and its standby.
+void HeldServers::refuse_duplicates(const View& next) {
+  std::map<uint64_t, std::string> addresses;  // By incarnation.
+  for (const auto& [address, contact] : contacts_) {
+    if (contact.connected()) addresses.emplace(contact.link->welcome().incarnation, address);
+  }
+  for (const Member& member : next.members) {
+    const std::shared_ptr<Link>& dialed = contacts_[member.address].dialed;
+    if (dialed && dialed->welcome().incarnation == member.incarnation)
+      addresses.emplace(member.incarnation, member.address);
+  }
+  for (const auto& [address, contact] : contacts_) {
+    if (contact.dialed && next.spec.find(address)->host == contact.dialed->welcome().load.host)
+      addresses.emplace(contact.dialed->welcome().incarnation, address);
+  }
+  for (const auto& [address, contact] : contacts_) {
+    if (!contact.dialed) continue;
+    const std::string& first =
+        addresses.emplace(contact.dialed->welcome().incarnation, address).first->second;
+    if (first == address || TESSERA_MUTANT(one_server_twice)) continue;
+    TESSERA_PROBE("two addresses lead to one server");
+    refuse(address, "the same server as " + first);
+    tasks_.spawn(recheck_address(first));
+  }
+}
+
+// An open connection outlives a change of what its address leads to, and clients go by the address.
+Task<> HeldServers::recheck_address(std::string address) {
+  const std::shared_ptr<Link> held = peers_.at(address).shared_link();
+  const std::shared_ptr<Peer> peer = peers_.hold(address, held->welcome().incarnation);
+  const std::shared_ptr<Link> fresh = peer->shared_link();
+  Round round;
+  round.ping(*fresh);
+  if (!co_await round && fresh->fault() == Link::Fault::kRestarted) held->close();
+  peer->hang_up();
+}
+
+Task<> HeldServers::take_over(std::string address) {
+  Contact& contact = contacts_[address];
+  const std::shared_ptr<Link> link = std::exchange(contact.dialed, nullptr);
+  if (!co_await claim_region(*link, address, contact) || !co_await swap_owner(*link, contact))
+    co_return note_failure(address, *link);
+  contact.link = link;
+  contact.vetted = false;
+  if (std::exchange(contact.incarnation, link->welcome().incarnation) != contact.incarnation)
+    contact.progress = {};
+}
+
+// A server belongs to the first cluster that puts its header there, until it restarts.
+Task<bool> HeldServers::claim_region(Link& link, const std::string& address, Contact& contact) {
+  const uint64_t region_bytes = link.welcome().region_bytes;
+  if (directory_.first_extent(geometry_.extent_bytes, region_bytes) >=
+      region_bytes / geometry_.extent_bytes) {
+    complain_(address + " has too little memory for this cluster");
+    co_return false;
+  }
+  Word header;
+  Round claiming;
+  claiming.cas(link, kRegionHeaderAt, {}, as_word(RegionHeader::of(geometry_)), header);
+  if (!co_await claiming) co_return false;
+  if (header != Word{} && !RegionHeader::of(geometry_).may_be(header)) {
+    complain_(address + " holds the data of another cluster, or of another format version");
+    // The address may soon lead to another server, which only a new connection can show.
+    link.close();
+    co_return false;
+  }
+  const Word now{static_cast<uint64_t>(env_.wall_ms()), 1};
+  Word joined;
+  Round joining;
+  joining.cas(link, kJoinedAt, {}, now, joined);
+  if (!co_await joining) co_return false;
+  contact.joined_at_ms = (joined == Word{} ? now : joined).low;
+  co_return true;
+}
+
+bool HeldServers::is_superseded(OwnerWord owner, EpochWord published, PromiseWord promise,
+                                const Link& link) const {
+  // An etcd that has gone back grants a term a second time.
+  const bool twin = owner.term == view_.term &&
+                    !offered_.contains({link.welcome().incarnation, uint64_t{owner.connection}}) &&
+                    !TESSERA_MUTANT(twin_terms);
+  const bool ahead = published.revision > inherited_revision_ || published.epoch > view_.epoch;
+  return owner.term > view_.term || twin || (owner.term < view_.term && ahead) ||
+         contradicts(promise, view_.generation);
+}
+
+Task<bool> HeldServers::swap_owner(Link& link, Contact& contact) {
+  const ShardId shard = view_.shard;
+  OwnerWord stored_owner;
+  EpochWord published;
+  PromiseWord promise;
+  const auto read_words = [&](Round& round) {
+    round.read(link, Directory::signs(shard), mutable_bytes_of(published));
+    round.read(link, directory_.promise(shard), mutable_bytes_of(promise));
+  };
+  const auto must_step_down = [&] {
+    if (is_superseded(corrected(stored_owner), corrected(published), promise, link)) {
+      TESSERA_PROBE("keeper deposed");
+      deposed_ = true;
+    }
+    return deposed_;
+  };
+  Round reading;
+  reading.read(link, directory_.owner(shard), mutable_bytes_of(stored_owner));
+  read_words(reading);
+  if (!co_await reading || must_step_down()) co_return false;
+
+  // Cut first. Nothing that the last owner has sent may land once this one starts to read.
+  const uint64_t previous = corrected(stored_owner).connection;
+  const OwnerWord mine = owner_word(link);
+  offered_.emplace(link.welcome().incarnation, link.welcome().connection);
+  Word found;
+  Round swapping;
+  if (previous != 0 && previous != mine.connection && !TESSERA_MUTANT(no_keeper_cut))
+    swapping.cut(link, previous);
+  swapping.cas(link, directory_.owner(shard), as_word(stored_owner), with_word_check(as_word(mine)), found);
+  // The last owner may have announced another view just before the cut.
+  read_words(swapping);
+  if (!co_await swapping || found != as_word(stored_owner) || must_step_down()) co_return false;
+  published = corrected(published);
+  contact.side = published.side % 2;
+  was_full_ = was_full_ || (published.epoch == view_.epoch && published.full != 0);
+  co_return true;
+}
+
+// Other members only wait to be swept or read, and the shard may hold no other server of their group.
+bool HeldServers::is_written(const std::string& address) const {
+  const ServerSpec* server = view_.spec.find(address);
+  const Member* member = view_.member_at(address);
+  return (server != nullptr &&
+          (server->group == view_.spec.shard_groups[view_.shard] || server->group == working_group(view_))) ||
+         (member != nullptr && std::ranges::count(view_.copies, member->id, &Copy::member) != 0);
+}
+
+ProgressCheck HeldServers::check_of_all(bool unvetted_too) const {
+  std::vector<ProgressCheck::Server> servers;
+  for (const auto& [address, contact] : contacts_) {
+    if (unvetted_too ? contact.connected() : contact.held())
+      servers.push_back({contact.link, contact.progress, is_written(address)});
+  }
+  return {directory_, std::move(servers)};
+}
+
+HeldServers::Contact* HeldServers::contact_on(const Link& link) {
+  const auto found =
+      std::ranges::find_if(contacts_, [&](const auto& entry) { return entry.second.link.get() == &link; });
+  return found == contacts_.end() ? nullptr : &found->second;
+}
+
+Task<> HeldServers::vet() {
+  const auto is_new = [](const auto& entry) { return entry.second.connected() && !entry.second.vetted; };
+  if (std::ranges::none_of(contacts_, is_new)) co_return;
+  ProgressCheck check = check_of_all(true);
+  co_await check.compare();
+  co_await check.start_new_lives(env_);
+  for (const ProgressCheck::Server& server : check.servers()) {
+    Contact& contact = *contact_on(*server.link);
+    if (server.finding != ProgressCheck::Finding::kCurrent) {
+      server.link->close();
+      continue;
+    }
+    takeovers_ += contact.vetted && contact.progress.life == server.progress.life ? 0 : 1;
+    contact.progress = server.progress;
+    contact.vetted = true;
+    contact.down = false;
+    contact.failing_since.reset();
+  }
+}
+
+// One raise serves all the shards of a group, so their workers take turns, by the cluster's clock.
+Duration HeldServers::until_turn_to_raise() {
+  if (view_.spec.shard_groups.empty()) return kProgressInterval;
+  const Duration cycle = kProgressInterval * shards_in_group(view_);
+  const Duration turn = kProgressInterval * place_in_group(view_, view_.shard);
+  const Duration wait = cycle - ((peers_.sender().cluster_ms(env_.now()) * 1ms - turn) % cycle);
+  // A clock that is a little slow must not make one turn count twice.
+  return wait < kProgressInterval / 2 ? wait + cycle : wait;
+}
+
+Task<> HeldServers::keep_raising_progress() {
+  for (;;) {
+    co_await sleep_for(env_, until_turn_to_raise());
+    ProgressCheck check = check_of_all(false);
+    const std::vector before(check.servers().begin(), check.servers().end());
+    co_await check.compare();
+    for (size_t i = 0; i < before.size(); ++i) {
+      const ProgressCheck::Server& server = check.servers()[i];
+      // The next survey takes it over again, and finds out what has become of it.
+      if (server.finding != ProgressCheck::Finding::kCurrent ||
+          server.progress.life != before[i].progress.life)
+        server.link->close();
+    }
+    // A member that is out of reach may be the only witness against another, which must not catch up
+    // meanwhile.
+    const bool holds_all = std::ranges::all_of(
+        view_.members, [&](const Member& member) { return !member.up || link_to(member) != nullptr; });
+    if (holds_all && !deposed_) co_await check.advance(members_to_witness(view_));
+    for (const ProgressCheck::Server& server : check.servers()) {
+      if (Contact* contact = contact_on(*server.link);
+          contact != nullptr && contact->held() && contact->progress.life == server.progress.life)
+        contact->progress = server.progress;
+    }
+  }
+}
+
+// A displaced member may be behind any address that does not answer now, so it is gone only once they all do.
+// The view has room for one for each address, and the oldest are the likeliest to have been rebuilt.
+void HeldServers::forget_displaced(View& next) const {
+  const bool all_answer =
+      std::ranges::all_of(contacts_, [](const auto& entry) { return entry.second.held(); });
+  const size_t kept = all_answer || TESSERA_MUTANT(forget_displaced) ? 0 : contacts_.size();
+  std::vector<uint32_t> gone;
+  for (const Member& member : next.members) {
+    if (is_replaced(member)) gone.push_back(member.id);
+  }
+  if (kept > 0 && !gone.empty()) TESSERA_PROBE("displaced member kept");
+  gone.resize(gone.size() - std::min(gone.size(), kept));
+  std::erase_if(next.members, [&](const Member& member) { return std::ranges::count(gone, member.id) != 0; });
+}
+
+// A member is an incarnation and a life. It keeps its id, and so its data, at whichever address it is found.
+void HeldServers::update_members(View& next) const {
+  for (Member& member : next.members) {
+    if (const auto* found = find(member); found != nullptr && found->first != member.address) {
+      TESSERA_PROBE("member found at another address");
+      member.address = found->first;
+    }
+    const Contact& contact = contacts_.at(member.address);
+    member.up = contact.held() ? contact.holds(member) : member.up && !contact.down;
+  }
+  for (const auto& [address, contact] : contacts_) {
+    if (!contact.held() || std::ranges::any_of(next.members, std::bind_front(&Contact::holds, &contact)))
+      continue;
+    // An earlier life of this incarnation can never return.
+    std::erase_if(next.members,
+                  [&](const Member& member) { return member.incarnation == contact.incarnation; });
+    const wire::Welcome& welcome = contact.link->welcome();
+    next.members.push_back(
+        {++next.last_member, address, contact.incarnation, contact.progress.life, contact.joined_at_ms, true,
+         welcome.region_bytes,
+         next.spec.entry_of(address, TESSERA_MUTANT(rack_of_first_address) ? 0 : welcome.load.host).rack});
+  }
+  forget_displaced(next);
+  std::erase_if(next.retired, [&](const Copy& copy) { return next.member(copy.member) == nullptr; });
+}
+
+}  // namespace tessera

@@ -1,0 +1,116 @@
+// The servers that one keeper has taken over for one shard.
+//
+// To take a server over is to cut the shard's previous keeper there, and to put one's own connection in the
+// shard's owner word. A server is held only once it has also been identified: a process counts once, however
+// many addresses lead to it, and one whose memory has gone back counts as a new, empty server.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "format/directory.h"
+#include "format/view.h"
+#include "keeper/membership/cluster_health.h"
+#include "remote/peers.h"
+#include "remote/progress.h"
+
+namespace tessera {
+
+class HeldServers {
+ public:
+  using Complain = std::function<void(const std::string&)>;
+
+  // `view` is the keeper's latest, and must outlive this.
+  HeldServers(Env& env, Secret secret, const HealthBoard& board, const View& view, const Geometry& geometry,
+              Complain complain);
+
+  // Lets go of all servers, for a new term that began from a view of that revision.
+  void start_term(uint64_t inherited_revision);
+  // Whether a server has shown that another keeper has had the shard since this term's view was stored.
+  bool deposed() const { return deposed_; }
+
+  // Takes over each server that `next` lists or could use, and brings its members up to date.
+  Task<> survey(View& next);
+  // Whether a survey might now find something new. It also ends waits on dead servers.
+  bool disturbed();
+  // Waits until that is worth asking again.
+  Signal::Wait await_disturbance();
+  // Counts the takeovers so far.
+  uint64_t takeovers() const { return takeovers_; }
+  // Whether the previous keeper was refusing puts in this epoch.
+  bool was_full() const { return was_full_; }
+
+  // The connection that the owner word names, or null unless this member is held.
+  Link* link_to(const Member& member) const;
+  // Whether the member's address now leads to another server.
+  bool is_replaced(const Member& member) const;
+  // For a member that is held, which of its two places for a view holds the last one that was sent there.
+  uint16_t& side(const Member& member) { return contacts_.at(find(member)->first).side; }
+  OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
+  Peers& peers() { return peers_; }
+
+ private:
+  struct Contact {
+    std::shared_ptr<Link> dialed;  // It has answered, and is about to be taken over.
+    std::shared_ptr<Link> link;    // Named in the owner word.
+    bool vetted = false;           // That link's server has been compared with the others.
+    uint64_t incarnation = 0;      // Of the server that `progress` belongs to.
+    ProgressWord progress;
+    uint64_t joined_at_ms = 0;
+    uint16_t side = 0;
+    bool down = false;
+    std::optional<Time> failing_since;
+    Time retry_at;
+
+    bool connected() const { return link && !link->failed(); }
+    bool held() const { return connected() && vetted; }
+    bool holds(const Member& member) const {
+      return held() && incarnation == member.incarnation && progress.life == member.life;
+    }
+  };
+
+  using Contacts = std::map<std::string, Contact>;
+
+  const Contacts::value_type* find(const Member& member) const;
+  bool needs_sweep(const std::string& address) const;
+  Task<> dial(std::string address);
+  void refuse(const std::string& address, const std::string& why);
+  void refuse_drained(const View& next);
+  void refuse_duplicates(const View& next);
+  Task<> recheck_address(std::string address);
+  Task<> take_over(std::string address);
+  Task<bool> claim_region(Link& link, const std::string& address, Contact& contact);
+  Task<bool> swap_owner(Link& link, Contact& contact);
+  bool is_superseded(OwnerWord owner, EpochWord published, PromiseWord promise, const Link& link) const;
+  void note_failure(const std::string& address, const Link& link);
+  bool is_written(const std::string& address) const;
+  ProgressCheck check_of_all(bool unvetted_too) const;
+  Contact* contact_on(const Link& link);
+  Task<> vet();
+  Duration until_turn_to_raise();
+  Task<> keep_raising_progress();
+  void forget_displaced(View& next) const;
+  void update_members(View& next) const;
+
+  Env& env_;
+  const HealthBoard& board_;
+  const View& view_;
+  const Geometry& geometry_;
+  Directory directory_;
+  Complain complain_;
+  Peers peers_;
+
+  uint64_t inherited_revision_ = 0;
+  bool deposed_ = false;
+  bool was_full_ = false;
+  uint64_t takeovers_ = 0;
+  std::shared_ptr<const ClusterHealth> surveyed_;
+  Time survey_began_;
+  Contacts contacts_;
+  std::set<uint64_t> listed_lives_;  // Of the members of every view so far.
+  // The incarnations and connections that this term has put in owner words, or tried to.
+  std::set<std::pair<uint64_t, uint64_t>> offered_;
+  Scope tasks_;
+};
+
+}  // namespace tessera

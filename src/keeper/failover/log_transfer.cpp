@@ -1,0 +1,227 @@
+#include "keeper/failover/log_transfer.h"
+
+#include "base/check.h"
+#include "keeper/compaction/fold_notes.h"
+
+namespace tessera {
+namespace {
+
+// Several batches are under way, so that the source sends while the others receive.
+constexpr uint64_t kBatchBytes = 512 * kKiB;
+constexpr int kLanes = 6;
+
+class LogTransfer {
+ public:
+  LogTransfer(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
+              ReplaySet* found, std::vector<Copy> witnesses)
+      : owner_(owner),
+        source_(source),
+        table_(std::move(table)),
+        others_(std::move(others)),
+        found_(found),
+        witnesses_(std::move(witnesses)) {}
+
+  Task<bool> run() {
+    for (const Copy& copy : others_) {
+      const bool in_view = std::ranges::count(owner_.view().copies, copy.salt, &Copy::salt) != 0;
+      if (in_view && !TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
+    }
+    TaskGroup lanes(owner_.env());
+    for (int lane = 0; lane < kLanes; ++lane) lanes.spawn(give_batches());
+    co_await lanes.join();
+    if (!good_) co_return false;
+    TESSERA_PROBE("log given");
+    for (const Copy& copy : others_) {
+      if (!co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), table_)) co_return false;
+    }
+    co_return true;
+  }
+
+ private:
+  Task<> give_batches() {
+    Scratch scratch;
+    while (good_ && next_unit_ < table_.size()) {
+      std::vector<uint32_t> heads;
+      if (!next_batch(heads) || !co_await give(heads, scratch)) good_ = false;
+    }
+  }
+
+  bool next_batch(std::vector<uint32_t>& heads) {
+    const Geometry& geometry = owner_.geometry();
+    const uint64_t most = std::min(kBatchBytes, geometry.log_bytes / 8);
+    for (uint64_t bytes = 0; next_unit_ < table_.size() && bytes < most; ++next_unit_) {
+      const uint32_t unit = next_unit_;
+      const ChunkEntry entry(table_[unit]);
+      if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without(unit)) return false;
+      if (entry.units() == 0) continue;
+      table_[unit] = entry_of_chunk(table_, unit).word();
+      heads.push_back(unit);
+      end_of_chunk_ = unit + entry.units();
+      bytes += entry.units() * geometry.log_unit_bytes;
+    }
+    return true;
+  }
+
+  // Should this keeper die part of the way, the copy's chunks are a mix of two logs that end differently.
+  Task<bool> mark_as_patched(const Copy& copy) {
+    ChunkTable theirs;
+    if (!co_await read_chunk_table(owner_, copy, theirs)) co_return false;
+    Round round;
+    for (uint32_t unit = 0; unit < theirs.size(); ++unit) {
+      const ChunkEntry entry(theirs[unit]);
+      if (entry.units() == 0 || entry.open() || (entry.used() && theirs[unit] == table_[unit])) continue;
+      write_range(round, owner_, copy, CopyLayout::chunk_entry(unit),
+                  bytes_of(entry.as_patched().word() ^ copy.mask()));
+    }
+    co_return co_await round;
+  }
+
+  // Whole chunks, so that they also erase records that only another copy has. Published records are the
+  // same bytes in both, so that copy stays good if this keeper dies part of the way.
+  Task<bool> give(std::span<const uint32_t> heads, Scratch& scratch) {
+    std::vector<ChunkBytes> chunks;
+    if (!co_await read_chunks(owner_, source_, table_, heads, true, scratch, chunks)) co_return false;
+    std::vector<std::vector<Frame>> frames(chunks.size());
+    for (size_t i = 0; i < chunks.size(); ++i) {
+      if (!co_await repair_frames(owner_, source_, chunks[i], frames[i])) co_return false;
+    }
+    for (const Copy& witness : witnesses_) {
+      if (!co_await consult(witness, chunks, frames)) co_return false;
+    }
+    for (size_t i = 0; i < chunks.size() && found_ != nullptr; ++i) {
+      if (!collect(chunks[i], heads[i], frames[i])) co_return false;
+    }
+    Round round;
+    for (size_t i = 0; i < chunks.size(); ++i) write_own_units(round, chunks[i], heads[i]);
+    co_return co_await round;
+  }
+
+  // A unit that another chunk holds may have been mended and given since this one was read.
+  void write_own_units(Round& round, const ChunkBytes& chunk, uint32_t head) {
+    const uint64_t unit_bytes = owner_.geometry().log_unit_bytes;
+    const auto is_own = [&](uint64_t at) {
+      return ChunkEntry(table_[head + (at / unit_bytes)]).nonce() == chunk.entry.nonce() ||
+             TESSERA_MUTANT(give_overlap);
+    };
+    for (uint64_t from = 0, to = 0; from < chunk.bytes.size(); from = to + unit_bytes) {
+      for (to = from; to < chunk.bytes.size() && is_own(to);) to += unit_bytes;
+      for (const Copy& copy : to > from ? std::span(others_) : std::span<Copy>()) {
+        write_range(round, owner_, copy, owner_.layout().log(chunk.address + from),
+                    bytes_in(chunk.bytes).substr(from, to - from));
+      }
+    }
+  }
+
+  // About the chunks that are damaged or whose owners were cut. There is one for each writer, so they share
+  // a round.
+  Task<bool> consult(const Copy& witness, std::span<const ChunkBytes> chunks,
+                     std::span<std::vector<Frame>> frames) {
+    std::map<size_t, std::string> theirs;
+    Round reading;
+    for (size_t i = 0; i < chunks.size(); ++i) {
+      if (chunks[i].entry.used() && std::ranges::all_of(frames[i], &Frame::good)) continue;
+      theirs[i].resize(chunks[i].bytes.size());
+      read_range(reading, owner_, witness, owner_.layout().log(chunks[i].address), theirs[i]);
+    }
+    if (!co_await reading) co_return false;
+    Round writing;
+    for (auto& [i, bytes] : theirs) mend(writing, chunks[i], frames[i], bytes);
+    co_return co_await writing;
+  }
+
+  // Puts back each record that a witness has whole. Any record that was logged is safe to keep.
+  void mend(Round& writing, const ChunkBytes& chunk, std::vector<Frame>& frames, MutableBytes theirs) {
+    const CopyOffset start = owner_.layout().log(chunk.address);
+    // It must leave no gap behind the frames that arrived, which would look like damage.
+    uint64_t arrived = 0;
+    for (const Frame& frame : frames) arrived = frame.state == Frame::State::kTorn ? arrived : frame.end();
+    bool changed = false;
+    for (const Frame& frame : examine_chunk(owner_.codec(), chunk.entry, theirs)) {
+      if (!frame.good() || (frame.offset > arrived && !chunk.entry.patched())) continue;
+      arrived = std::max(arrived, frame.end());
+      if (bytes_in(chunk.bytes).substr(frame.offset, frame.bytes.size()) == bytes_in(frame.bytes)) continue;
+      append(&chunk.bytes[frame.offset], bytes_in(frame.bytes));
+      write_range(writing, owner_, source_, start + frame.offset, bytes_in(frame.bytes));
+      changed = true;
+    }
+    if (changed) frames = examine_chunk(owner_.codec(), chunk.entry, chunk.bytes);
+  }
+
+  bool collect(const ChunkBytes& chunk, uint32_t head, std::span<const Frame> frames) {
+    for (const Frame& frame : frames) {
+      if (frame.state == Frame::State::kUnreadable) {
+        if (!may_do_without(head)) return false;
+      } else if (frame.state == Frame::State::kTorn) {
+        TESSERA_PROBE("torn record in a replay");
+      } else if (is_fold_note(frame.record())) {
+        if (!collect_note(head, frame)) return false;
+      } else if (const Record header = RecordCodec::peek_logged(frame.record().data());
+                 header.slot < owner_.layout().slots()) {
+        // An older frame names a slot of an earlier index. If it was published, every checkpoint has it.
+        if (!owner_.view().logged_in_index(header.epoch) && !TESSERA_MUTANT(replay_across_rehash)) continue;
+        found_->slots.push_back({header.slot, slot_of(frame, chunk.address_of(frame))});
+      }
+    }
+    return true;
+  }
+
+  // A complete checkpoint has all that the notes say.
+  bool collect_note(uint32_t head, const Frame& frame) {
+    if (source_.complete || !owner_.view().logged_in_index(RecordCodec::peek(frame.record().data()).epoch))
+      return true;
+    if (!frame.good()) return may_do_without(head);
+    TESSERA_PROBE("fold note in a replay");
+    read_fold_note(frame.record(), found_->slots);
+    return true;
+  }
+
+  Slot slot_of(const Frame& frame, RecordAddress address) const {
+    const KeyHash hash(RecordCodec::peek_key(frame.record()), owner_.geometry().hash_seed);
+    if (frame.good()) return RecordCodec::peek_slot(frame.record().data(), hash.fingerprint(), address);
+    TESSERA_PROBE("lost record in a replay");
+    const Record header = RecordCodec::peek_logged(frame.record().data());
+    const bool has_key = hash.tag() == header.key_tag;
+    return Slot::of_lost(header.version, has_key ? std::optional(hash.fingerprint()) : std::nullopt, address);
+  }
+
+  // Whether to go on although the chunk at `unit` has lost records of unknown keys.
+  bool may_do_without(uint32_t unit) {
+    if (found_ == nullptr) return true;  // The home stays, and its index knows them.
+    TESSERA_PROBE("unreadable log in a replay");
+    found_->unreadable = !owner_.view().accepts_losses();
+    if (found_->unreadable) return false;
+    owner_.log(Severity::kWarning, "gave up a damaged part of its log, so some keys may have older values");
+    table_[unit] = ChunkEntry(table_[unit]).unknown() ? Word{} : ChunkEntry(table_[unit]).as_patched().word();
+    return true;
+  }
+
+  ShardOwner& owner_;
+  const Copy& source_;
+  ChunkTable table_;
+  std::vector<Copy> others_;
+  ReplaySet* found_;
+  std::vector<Copy> witnesses_;
+  uint32_t next_unit_ = 0;
+  uint32_t end_of_chunk_ = 0;
+  bool good_ = true;
+};
+
+}  // namespace
+
+Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
+  if (!co_await read_chunk_table(owner, copy, table)) co_return false;
+  std::vector<uint32_t> open;
+  for (uint32_t unit = 0; unit < table.size(); ++unit) {
+    if (ChunkEntry(table[unit]).open()) open.push_back(unit);
+  }
+  co_return TESSERA_MUTANT(no_freeze) || co_await close_chunks(owner, copy, table, std::move(open));
+}
+
+Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
+                        ReplaySet* found, std::vector<Copy> witnesses) {
+  if (found == nullptr && others.empty()) co_return true;
+  LogTransfer giving(owner, source, std::move(table), std::move(others), found, std::move(witnesses));
+  co_return co_await giving.run();
+}
+
+}  // namespace tessera

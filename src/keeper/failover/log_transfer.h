@@ -1,0 +1,22 @@
+// Seals a copy's log, and gives it to other copies.
+#pragma once
+
+#include "keeper/log_io.h"
+
+namespace tessera {
+
+// Cuts the owners of a copy's open chunks. If the copy is fenced, no record can be added to it after that.
+Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table);
+
+// What a replay takes from a log.
+struct ReplaySet {
+  std::vector<SlotAt> slots;  // That its records would publish, and that its fold notes list.
+  bool unreadable = false;    // It has lost records, and nothing says of which keys.
+};
+
+// Repairs the source's log, and makes the logs of `others` the same. `witnesses` are sealed copies that may
+// have what the source has lost. Unless that loss was accepted, it stops as soon as `found` is unreadable.
+Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
+                        ReplaySet* found, std::vector<Copy> witnesses = {});
+
+}  // namespace tessera

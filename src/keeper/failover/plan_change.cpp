@@ -1,0 +1,107 @@
+#include "keeper/failover/failover.h"
+#include "keeper/repair/losses.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+bool has_copy_on(std::span<const Copy> copies, uint32_t member) {
+  return std::ranges::find(copies, member, &Copy::member) != copies.end();
+}
+
+template <class Places, class ToMember = std::identity>
+size_t count_domains(const View& view, const Places& places, ToMember to_member = {}) {
+  std::set<std::string_view> domains;
+  for (const auto& place : places)
+    domains.insert(view.member(std::invoke(to_member, place))->failure_domain());
+  return domains.size();
+}
+
+std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t>& ranked) {
+  std::vector<Copy> up;
+  std::ranges::copy_if(view.copies, std::back_inserter(up),
+                       [&](const Copy& copy) { return view.is_up(copy.member); });
+  const size_t wanted = view.geometry().m + 1;
+
+  Change change{.forced = !view.active || up.size() < view.copies.size()};
+  std::set<uint32_t> servers;
+  for (const Copy& copy : up) servers.insert(copy.member);
+  std::ranges::copy_if(ranked, std::back_inserter(change.replicas),
+                       [&](uint32_t member) { return !servers.contains(member); });
+  // The ranking knows nothing of the copies that are left, whose racks must come last.
+  std::set<std::string> domains;
+  for (const uint32_t member : servers) domains.insert(view.member(member)->failure_domain());
+  const size_t kept_domains = domains.size();
+  std::vector<uint32_t> apart;
+  std::vector<uint32_t> rest;
+  for (const uint32_t member : change.replicas) {
+    const bool alone =
+        is_eligible(view, member) && domains.insert(view.member(member)->failure_domain()).second;
+    (alone ? apart : rest).push_back(member);
+  }
+  change.wanted = std::min(wanted - std::min(wanted, servers.size()), change.replicas.size());
+  if (change.forced)
+    change.wanted = std::max(change.wanted, std::min(wanted - std::min(wanted, kept_domains), apart.size()));
+  change.replicas = std::move(apart);
+  change.replicas.insert(change.replicas.end(), rest.begin(), rest.end());
+  if (!change.forced && change.wanted == 0) return std::nullopt;
+  if (up.empty()) return change;
+
+  // The home is first, and stays if it can.
+  auto heir = std::ranges::find(up, true, &Copy::complete);
+  if (heir == up.end()) heir = up.begin();
+  change.home = *heir;
+  up.erase(heir);
+  change.standbys = std::move(up);
+  return change;
+}
+
+// Protection never drops: first the wanted standbys are added and completed, and then the rest go.
+std::optional<Change> plan_move(const View& view, std::vector<uint32_t> replicas, bool new_home) {
+  const Copy& home = view.copies.front();
+  const auto standbys = std::span(view.copies).subspan(1);
+  const bool home_stays = home.member == replicas.front() && !new_home;
+  const bool adds_a_rack = count_domains(view, replicas) > count_domains(view, view.copies, &Copy::member);
+  // A live index is never a checkpoint. If its server is to be a standby, it needs a new copy.
+  if (home_stays) replicas.erase(replicas.begin());
+
+  Change change{
+      .home = home, .standbys = {standbys.begin(), standbys.end()}, .can_wait = !new_home && !adds_a_rack};
+  std::ranges::copy_if(replicas, std::back_inserter(change.replicas),
+                       [&](uint32_t member) { return !has_copy_on(standbys, member); });
+  change.wanted = change.replicas.size();
+  if (change.wanted > 0) return change;
+  if (home_stays && standbys.size() == replicas.size()) return std::nullopt;
+
+  change.standbys.clear();
+  for (const uint32_t member : replicas)
+    change.standbys.push_back(*std::ranges::find(standbys, member, &Copy::member));
+  if (!home_stays) {
+    change.home = change.standbys.front();
+    change.standbys.erase(change.standbys.begin());
+  }
+  return change;
+}
+
+}  // namespace
+
+bool is_stranded(const View& view) {
+  if (awaits_a_readable_log(view)) return true;
+  return !view.copies.empty() &&
+         index_can_lose(view, [&](uint32_t member) { return view.is_up(member); }) < 0;
+}
+
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home) {
+  if (is_stranded(view)) return std::nullopt;
+  std::vector<uint32_t> ranked = rank_sites(view, view.shard, homes);
+  if (auto change = plan_recovery(view, ranked)) return change;
+
+  ranked.resize(std::min<size_t>(ranked.size(), view.geometry().m + 1));
+  const bool settled = std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty();
+  const bool placeable = ranked.size() >= 2 && std::ranges::all_of(ranked, [&](uint32_t member) {
+                           return is_eligible(view, member);
+                         });
+  return settled && placeable ? plan_move(view, std::move(ranked), new_home) : std::nullopt;
+}
+
+}  // namespace tessera

@@ -1,0 +1,31 @@
+#include "keeper/failover/view_rules.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace tessera {
+
+void check_succession(const View& before, const View& next) {
+  TESSERA_INVARIANT(8, next.epoch >= before.epoch, next.shard, before.epoch, next.epoch);
+  if (next.active) {
+    TESSERA_INVARIANT(8, next.copies.size() >= 2 || TESSERA_MUTANT(one_server), next.shard, next.epoch,
+                      next.copies.size());
+    TESSERA_INVARIANT(3, next.copies.front().complete && !next.must_replay, next.shard, next.epoch);
+  }
+  if (next.active && before.active) {
+    const bool same_copies = std::ranges::equal(before.copies, next.copies, {}, &Copy::salt, &Copy::salt);
+    TESSERA_INVARIANT(8, same_copies, next.shard, before.epoch, next.epoch);
+  }
+  TESSERA_INVARIANT(9, next.generation.number == before.generation.number + 1, next.shard,
+                    before.generation.number, next.generation.number);
+  TESSERA_INVARIANT(9, next.voters == before.voters || next.former_voters == before.voters, next.shard,
+                    next.generation.number, before.voters.size(), next.voters.size());
+  for (const Member& member : next.members) {
+    const auto times = std::ranges::count(next.members, member.incarnation, &Member::incarnation);
+    TESSERA_INVARIANT(11, times == 1 || TESSERA_MUTANT(one_server_twice), next.shard, member.id,
+                      member.incarnation);
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,63 @@
+// What the servers can tell of whether a view from etcd is a shard's latest. etcd cannot say so itself: it
+// may have been restored from an old copy.
+#pragma once
+
+#include <map>
+
+#include "format/directory.h"
+#include "format/view.h"
+#include "keeper/failover/election.h"
+#include "remote/peers.h"
+
+namespace tessera {
+
+// Orders views, and the epoch words that stand for them. A keeper that went by an old copy of etcd may have
+// raised the revision, so the epoch counts first.
+std::pair<uint32_t, uint64_t> age_of(const auto& view) { return {view.epoch, uint64_t{view.revision}}; }
+
+class Witnesses {
+ public:
+  // Both must outlive it.
+  Witnesses(const View& view, const ClusterHealth& health) : view_(view), health_(health) {}
+
+  Task<> ask(Env& env, Peers& peers);
+
+  // Whether some server has seen a later view or term than this one.
+  bool contradict(const View& view) const;
+  // Whether a later epoch would certainly have shown, or else nobody is left to wait for.
+  bool leave_no_doubt() const;
+  // For a shard that etcd does not know: whether a view of it would have shown.
+  bool rule_out_a_lost_view() const;
+  Presence presence_of(const Member& member) const;
+
+  uint64_t highest_term() const;
+  uint64_t highest_revision() const;
+  uint64_t highest_generation() const;
+  // The word of the latest view that a server holds, and that view.
+  EpochWord latest() const;
+  Task<std::optional<View>> read_latest(Peers& peers) const;
+  // Puts that term in the owner words, so that no earlier keeper publishes again. False if one has meanwhile.
+  Task<bool> depose(Peers& peers, uint64_t term) const;
+  // They neither answered nor refused.
+  const std::set<std::string>& silent() const { return silent_; }
+
+ private:
+  struct Testimony {
+    uint64_t incarnation = 0;
+    EpochWord published;
+    PromiseWord promise;
+    OwnerWord owner;
+    Word stored_owner;
+  };
+
+  Task<> hear(Peer& peer);
+  Task<std::optional<View>> read_view(Link& link) const;
+  bool is_new_shard() const;
+
+  const View& view_;
+  const ClusterHealth& health_;
+  std::map<std::string, Testimony> heard_;
+  std::set<std::string> silent_;
+};
+
+}  // namespace tessera

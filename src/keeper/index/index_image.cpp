@@ -1,0 +1,122 @@
+#include "keeper/index/index_image.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// More would leave a bucket no room for keys.
+constexpr uint32_t kMostLostInABucket = kBucketSlots / 2;
+
+}  // namespace
+
+IndexImage::IndexImage(IndexShape from, IndexShape to, uint64_t seed)
+    : from_(from), to_(to), seed_(seed), origins_(to.slots()), moved_to_(from.slots(), kNowhere) {
+  slots_.reserve(to.slots());
+  for (SlotIndex index{}; index < to.slots(); ++index) slots_.push_back(fresh_slot(seed, index));
+}
+
+void IndexImage::add_lost(SlotAt seen) {
+  const Slot slot = lost_[seen.index] = seen.slot.with_claims(0);
+  const uint64_t bucket = seen.index / kBucketSlots;
+  for (const auto& [from, to] : {std::pair(from_.main(), to_.main()), {from_.overflow(), to_.overflow()}}) {
+    if (!from.holds(bucket)) continue;
+    const uint64_t first = (bucket - from.first) * to.count / from.count;
+    const uint64_t end = divide_up((bucket - from.first + 1) * to.count, from.count);
+    for (uint64_t each = first; each < end; ++each) add_lost_to(to.first + each, slot);
+  }
+}
+
+void IndexImage::add_lost_to(uint64_t bucket, Slot slot) {
+  const auto room = std::span(slots_).subspan(bucket * kBucketSlots, kMostLostInABucket);
+  const auto place = std::ranges::find_if(room, [&](Slot other) { return !other.full() || other == slot; });
+  if (place != room.end()) {
+    *place = slot;
+  } else {
+    // With no fingerprint, one slot stands for any key of the bucket.
+    room.back() = Slot::of_lost(room.back().version(), std::nullopt, RecordAddress{0});
+  }
+}
+
+IndexImage::Update IndexImage::update(SlotAt seen) {
+  const Slot slot = seen.slot;
+  if (!slot.intact()) return Update::kImpossible;
+  if (const auto lost = lost_.find(seen.index); lost != lost_.end() || slot.lost())
+    return lost != lost_.end() && lost->second == slot.with_claims(0) ? Update::kDone : Update::kImpossible;
+
+  if (const SlotIndex index = moved_to_[seen.index]; index != kNowhere) {
+    const bool same_key = slot.version() - slots_[index].version() < kEmptySlotJump;
+    if (slot.full() && same_key) {
+      set(index, slot.with_claims(0));
+      return Update::kDone;
+    }
+    set(index, fresh_slot(seed_, index));
+    origins_[index] = {};
+    moved_to_[seen.index] = kNowhere;
+  }
+  return slot.full() ? Update::kNewKey : Update::kDone;
+}
+
+uint32_t IndexImage::free_slots(SlotIndex first) const {
+  const auto bucket = std::span(slots_).subspan(first, kBucketSlots);
+  return static_cast<uint32_t>(std::ranges::count(bucket, false, &Slot::full));
+}
+
+void IndexImage::prefetch(uint32_t key_tag) const {
+  const auto starts = to_.buckets(key_tag);
+  for (const uint32_t start : std::span(starts).first(kUsualBuckets)) {
+    for (const uint32_t slot : {0U, kBucketSlots / 2, kBucketSlots - 1})
+      __builtin_prefetch(&slots_[start + slot]);
+  }
+}
+
+bool IndexImage::add_key(SlotAt seen, uint32_t key_tag) {
+  TESSERA_CHECK(moved_to_[seen.index] == kNowhere, "one slot would move to two");
+  const auto starts = to_.buckets(key_tag);
+  const auto [first, second, overflow] = starts;
+  SlotIndex bucket = free_slots(second) > free_slots(first) ? second : first;
+  // Keys come in the order of their old buckets, which spreads them worse than a random order would. Left at
+  // that, clients would soon fill the overflow area.
+  if (free_slots(bucket) <= 1)
+    bucket = make_room(std::span(starts).first(kUsualBuckets), free_slots(bucket)).value_or(bucket);
+  if (free_slots(bucket) == 0) bucket = overflow;
+  if (free_slots(bucket) == 0) return false;
+  put(bucket, seen.slot.with_claims(0), {seen.index, key_tag});
+  return true;
+}
+
+void IndexImage::put(SlotIndex bucket, Slot slot, Origin origin) {
+  SlotIndex index = bucket;
+  while (slots_[index].full()) ++index;
+  set(index, slot);
+  origins_[index] = origin;
+  moved_to_[origin.index] = index;
+}
+
+// Moves one key of these buckets to its other bucket, if that has more than `most_free` free slots. Returns
+// the bucket that it has left.
+std::optional<SlotIndex> IndexImage::make_room(std::span<const SlotIndex> buckets, uint32_t most_free) {
+  std::optional<std::pair<SlotIndex, SlotIndex>> best;  // A slot, and where its key would go.
+  for (const SlotIndex bucket : buckets) {
+    for (SlotIndex index = bucket; index < bucket + kBucketSlots; ++index) {
+      if (origins_[index].index == kNowhere) continue;
+      const auto theirs = to_.buckets(origins_[index].key_tag);
+      const SlotIndex other = theirs[0] == bucket ? theirs[1] : theirs[0];
+      if (free_slots(other) <= most_free) continue;
+      most_free = free_slots(other);
+      best = {index, other};
+    }
+  }
+  if (!best) return std::nullopt;
+  const auto [index, other] = *best;
+  put(other, slots_[index], std::exchange(origins_[index], {}));
+  set(index, fresh_slot(seed_, index));
+  return index - (index % kBucketSlots);
+}
+
+void IndexImage::set(SlotIndex index, Slot slot) {
+  if (index < copied_ && slots_[index] != slot) changes_.push_back(index);
+  slots_[index] = slot;
+}
+
+}  // namespace tessera

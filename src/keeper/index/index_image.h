@@ -1,0 +1,65 @@
+// An index of another size, in the keeper's memory, that mirrors the keys of the index in use. It does no
+// I/O.
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "format/index_shape.h"
+
+namespace tessera {
+
+class IndexImage {
+ public:
+  // `seed` gives the versions of the empty slots.
+  IndexImage(IndexShape from, IndexShape to, uint64_t seed);
+
+  // Nothing says which key a lost slot held, so it goes to every bucket where that key would now be looked
+  // for. Those buckets must have room, so all the lost slots come before any key.
+  void add_lost(SlotAt seen);
+
+  enum class Update : uint8_t {
+    kDone,
+    kNewKey,      // The slot holds a key that the image lacks. Learn its tag, and call add_key.
+    kImpossible,  // The slot is damaged, or it is or was lost and has changed.
+  };
+  // Takes note of what a slot of the old index holds now.
+  Update update(SlotAt seen);
+  // False if the key's buckets are full.
+  bool add_key(SlotAt seen, uint32_t key_tag);
+  void prefetch(uint32_t key_tag) const;
+
+  std::span<const Slot> slots() const { return slots_; }
+  // Slots below `end` have been copied out. From now on take_changes() names those of them that change.
+  void copied_up_to(uint64_t end) { copied_ = end; }
+  uint64_t copied() const { return copied_; }
+  std::vector<SlotIndex> take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  static constexpr SlotIndex kNowhere{~uint32_t{0}};
+
+  // What the image knows of the key in one of its slots.
+  struct Origin {
+    SlotIndex index = kNowhere;  // In the old index. Lost slots have none.
+    uint32_t key_tag = 0;
+  };
+
+  void put(SlotIndex bucket, Slot slot, Origin origin);
+  std::optional<SlotIndex> make_room(std::span<const SlotIndex> buckets, uint32_t most_free);
+  void set(SlotIndex index, Slot slot);
+  void add_lost_to(uint64_t bucket, Slot slot);
+  uint32_t free_slots(SlotIndex first) const;
+
+  IndexShape from_;
+  IndexShape to_;
+  uint64_t seed_;
+  std::vector<Slot> slots_;
+  std::vector<Origin> origins_;
+  std::vector<SlotIndex> moved_to_;  // For each slot of the old index.
+  std::map<SlotIndex, Slot> lost_;   // By their places in the old index.
+  uint64_t copied_ = 0;
+  std::vector<SlotIndex> changes_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,104 @@
+#include "keeper/index/index_sizing.h"
+
+#include <cmath>
+
+#include "format/index_shape.h"
+
+namespace tessera {
+namespace {
+
+// So that even the smallest index is not due to grow as soon as it has shrunk.
+constexpr uint64_t kSpareKeys = 2;
+constexpr uint64_t kSmallIndexSlots = 1 << 20;
+constexpr Duration kSampleTime = 250ms;
+// Keys that were announced are no longer expected once none have come for this long.
+constexpr Duration kPatienceWithRestore = 10s;
+// A low estimate, for a keeper that is also folding.
+constexpr double kRehashedKeysPerSecond = 1e6;
+
+IndexLoads loads_of(const View& view) { return view.index_churns ? kChurnLoads : kSteadyLoads; }
+double real(uint64_t number) { return static_cast<double>(number); }
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+uint64_t whole_buckets(double slots) {
+  return round_up(static_cast<uint64_t>(std::min(slots, real(kMaxIndexSlots))), kBucketSlots);
+}
+
+}  // namespace
+
+uint64_t most_keys(const View& view) {
+  // Shards fill evenly, so without this they would all rehash at once.
+  const double earlier = 0.03 * real(view.shard) / view.geometry().shards;
+  return static_cast<uint64_t>(real(view.slots()) * (loads_of(view).most - earlier));
+}
+
+uint64_t slots_for(const View& view, uint64_t keys) {
+  return std::max(whole_buckets(real(keys + kSpareKeys) / loads_of(view).usual),
+                  view.geometry().first_index_slots);
+}
+
+void IndexSizing::observe(Time now, uint64_t keys) {
+  keys_ = keys;
+  if (!sample_ || std::abs(real(keys) - real(steady_.second)) > real(steady_.second) / 100)
+    steady_ = {now, keys};
+  if (!sample_) sample_ = {now, keys};
+  if (now - sample_->first < kSampleTime) return;
+  // Folding counts keys in bursts, so this averages over about two seconds.
+  const double elapsed = seconds(now - sample_->first);
+  const double rate = (real(keys) - real(sample_->second)) / elapsed;
+  keys_per_s_ += (rate - keys_per_s_) * std::min(elapsed / 2, 1.0);
+  if (const double steady_s = seconds(now - steady_.first); steady_s > 1)
+    keys_per_s_ = std::min(keys_per_s_, real(keys) / 100 / steady_s);
+  sample_ = {now, keys};
+  if (rate > 0 && keys < expected_keys_) expected_at_ = now;
+  if (keys > expected_keys_ || now - expected_at_ > kPatienceWithRestore) expected_keys_ = 0;
+}
+
+void IndexSizing::expect(Time now, uint64_t keys) {
+  expected_keys_ = keys;
+  expected_at_ = now;
+  prepares_ = true;
+}
+
+void IndexSizing::note_rehash(const Wish& wish, uint64_t slots) {
+  sample_.reset();
+  prepares_ = false;
+  grew_ahead_ = slots > wish.least_slots;
+  if (slots <= too_small_) too_small_ = 0;
+}
+
+std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now) const {
+  const double keys = real(keys_);
+  // It must end before the index is full. The count is a second or two old, and a rehash takes a while.
+  const double lead_time_s = 2 + (2 * keys / kRehashedKeysPerSecond);
+  const double arrivals = std::floor(std::max(keys_per_s_, 0.0) * lead_time_s);
+  const bool blocks_inserts = too_small_ >= view.slots();
+  const uint64_t fitting = slots_for(view, keys_);
+
+  const bool has_room = expected_keys_ <= most_keys(view);
+  if (!has_room && prepares_)
+    return Wish{std::max(fitting, view.slots() + kBucketSlots), slots_for(view, expected_keys_)};
+  if (expected_keys_ > 0 && has_room && !blocks_inserts) return std::nullopt;
+
+  if (blocks_inserts || keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
+    const uint64_t least =
+        std::max(fitting, whole_buckets(real(std::max(too_small_, view.slots())) * 1.06 + 1));
+    if (least <= view.slots()) return std::nullopt;
+    const uint64_t ahead = slots_for(view, keys_ + static_cast<uint64_t>(std::min(4 * arrivals, 2 * keys)));
+    // While inserts wait, the count says nothing of how many there are. A small index costs little, and its
+    // rehash is mostly round trips, so it takes a larger step.
+    const uint64_t step = std::max(2 * too_small_, std::min(16 * too_small_, kSmallIndexSlots));
+    return Wish{least, std::max({least, ahead, blocks_inserts ? whole_buckets(real(step)) : 0})};
+  }
+
+  // Room that was taken for keys which never came goes back in full. Otherwise a rehash must gain much.
+  const double least_load = grew_ahead_ ? loads_of(view).usual - 0.03 : loads_of(view).least;
+  const bool settled = seconds(now - steady_.first) > lead_time_s / 2 + 1;
+  // A size that was too small for more keys may do for far fewer.
+  const uint64_t smaller =
+      fitting > too_small_ || keys_ < too_small_ / 3 ? fitting : whole_buckets(real(too_small_) * 1.06 + 1);
+  if (!settled || keys >= real(view.slots()) * least_load || smaller >= view.slots()) return std::nullopt;
+  return Wish{smaller, smaller};
+}
+
+}  // namespace tessera

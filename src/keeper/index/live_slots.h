@@ -1,0 +1,19 @@
+// Finds the slots that records belong to.
+#pragma once
+
+#include "keeper/shard_owner.h"
+
+namespace tessera {
+
+struct Candidate {
+  Bytes
+      bytes;  // A record and its alignment. One from the log lies in its frame, and has not been checked yet.
+  RecordAddress address{};
+};
+
+// Reads a slot of the live index for each record, in order. The record is live if that slot has its version.
+// If a slot that may be the record's is damaged, it gives that one.
+Task<bool> read_live_slots(ShardOwner& owner, std::span<const Candidate> candidates,
+                           std::vector<SlotAt>& slots);
+
+}  // namespace tessera

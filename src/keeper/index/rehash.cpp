@@ -1,0 +1,214 @@
+#include "keeper/index/rehash.h"
+
+#include "base/check.h"
+#include "keeper/index/key_tags.h"
+
+namespace tessera {
+namespace {
+
+using Progress = Rehash::Progress;
+
+constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
+// Each lap of catching up takes in what changed during the last. The pause comes after a lap of so few slots,
+// or after so many laps if writers keep up with the keeper.
+constexpr size_t kShortLap = 4096;
+constexpr int kMostLaps = 6;
+
+}  // namespace
+
+Rehash::Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots,
+               bool expects_losses)
+    : owner_(owner),
+      segments_(segments),
+      extents_(extents),
+      expects_losses_(expects_losses),
+      epoch_(owner.view().epoch),
+      layout_(owner.geometry(), slots),
+      copies_(owner.view().copies) {
+  owner.slot_watch().start(owner.layout().slots());
+}
+
+Rehash::~Rehash() {
+  owner_.slot_watch().stop();
+  extents_.release_second_index();
+}
+
+Task<Progress> Rehash::step() {
+  if (stage_ == Stage::kTakeMemory) return take_memory();
+  if (stage_ == Stage::kWriteImage) return write_image();
+  return stage_ < Stage::kWriteImage ? walk_index() : catch_up();
+}
+
+Task<Progress> Rehash::take_memory() {
+  for (Copy& copy : copies_) copy.extents.resize(layout_.extents_before_index());
+  if (!co_await extents_.take_second_index(copies_, layout_.extents()))
+    co_return owner_.disturbed() ? Progress::kInterrupted : Progress::kNoMemory;
+  image_.emplace(owner_.layout().index(), layout_.index(), owner_.env().random());
+  stage_ = expects_losses_ ? Stage::kFindLost : Stage::kCopyKeys;
+  co_return Progress::kGoesOn;
+}
+
+Task<Progress> Rehash::walk_index() {
+  IndexWalk walk(owner_, next_slot_, std::min(kSlotsPerStep, owner_.geometry().extent_bytes / kWordBytes));
+  if (!co_await walk.read(owner_.home())) co_return Progress::kInterrupted;
+  Progress progress = Progress::kGoesOn;
+  if (stage_ == Stage::kCopyKeys) {
+    TESSERA_PROBE("rehash copies keys");
+    progress = co_await mirror(walk.slots());
+  } else {
+    for (const SlotAt seen : walk.slots()) {
+      if (seen.slot.lost() && seen.slot.intact()) image_->add_lost(seen);
+    }
+  }
+  next_slot_ = walk.advance();
+  if (!walk.more()) {
+    next_slot_ = 0;
+    stage_ = stage_ == Stage::kFindLost ? Stage::kCopyKeys : Stage::kWriteImage;
+  }
+  co_return progress;
+}
+
+Task<Progress> Rehash::mirror(std::span<const SlotAt> slots) {
+  std::vector<SlotAt> new_keys;
+  for (const SlotAt seen : slots) {
+    const IndexImage::Update update = image_->update(seen);
+    if (update == IndexImage::Update::kImpossible) co_return Progress::kUnreadable;
+    if (update == IndexImage::Update::kNewKey) new_keys.push_back(seen);
+  }
+  const KeyTags tags = co_await read_key_tags(owner_, segments_, new_keys);
+  if (owner_.disturbed()) co_return Progress::kInterrupted;
+
+  constexpr size_t kAhead = 8;
+  for (size_t i = 0; i < tags.size(); ++i) {
+    if (i + kAhead < tags.size()) image_->prefetch(tags[i + kAhead].value_or(0));
+    const SlotAt seen = new_keys[i];
+    if (const std::optional<uint32_t> tag = tags[i]) {
+      if (!image_->add_key(seen, *tag)) co_return Progress::kTooSmall;
+      continue;
+    }
+    // If the record was merely moved after the slot was read, the slot will differ next time.
+    const Slot slot = seen.slot.with_claims(0);
+    if (std::exchange(unidentified_[seen.index], slot) == slot) co_return Progress::kUnreadable;
+    owner_.slot_watch().note(seen.index);
+  }
+  co_return Progress::kGoesOn;
+}
+
+Task<Progress> Rehash::write_image() {
+  const uint64_t first = image_->copied();
+  std::vector<Word> words(std::min(2 * kSlotsPerStep, slots() - first));
+  std::ranges::transform(image_->slots().subspan(first, words.size()), words.begin(), &Slot::word);
+  image_->copied_up_to(first + words.size());
+  if (image_->copied() == slots()) stage_ = Stage::kCatchUp;
+  bool written = true;
+  TaskGroup writes(owner_.env());
+  for (const Copy& copy : copies_)
+    writes.spawn(write_words(owner_, copy, layout_.slot(static_cast<SlotIndex>(first)), words), written);
+  co_await writes.join();
+  co_return written ? Progress::kGoesOn : Progress::kInterrupted;
+}
+
+Task<Progress> Rehash::catch_up() {
+  if (!unread_chunks_.empty()) {
+    // Those that fail are read again in the pause, if they are still there.
+    co_await read_some_chunks();
+    left_in_lap_ = refreshed_in_lap_ = owner_.slot_watch().size();
+    co_return owner_.disturbed() ? Progress::kInterrupted : Progress::kGoesOn;
+  }
+  if (left_in_lap_ > 0) {
+    left_in_lap_ -= std::min<size_t>(left_in_lap_, kSlotsPerStep);
+    co_return co_await refresh_some_slots();
+  }
+  if (laps_ >= kMostLaps || (laps_ > 0 && refreshed_in_lap_ <= kShortLap)) {
+    TESSERA_PROBE("rehash ready");
+    stage_ = Stage::kReady;
+    co_return Progress::kGoesOn;
+  }
+  ++laps_;
+  ChunkTable table;
+  if (!co_await read_chunk_table(owner_, copies_.front(), table)) co_return Progress::kInterrupted;
+  list_chunks(table);
+  left_in_lap_ = refreshed_in_lap_ = owner_.slot_watch().size();
+  co_return Progress::kGoesOn;
+}
+
+void Rehash::list_chunks(const ChunkTable& table) {
+  table_ = table;
+  unread_chunks_.clear();
+  for (uint32_t unit = 0; unit < table.size(); ++unit) {
+    const ChunkEntry entry(table[unit]);
+    // The frames of an open chunk may yet be published, so reading them now would prove nothing.
+    const bool closed = !entry.open() || TESSERA_MUTANT(rehash_reads_open_chunks);
+    if (entry.units() > 0 && closed && !read_chunks_.contains({unit, entry.nonce()}))
+      unread_chunks_.push_back(unit);
+  }
+}
+
+Task<bool> Rehash::read_some_chunks() {
+  std::vector<uint32_t> heads;
+  for (uint64_t bytes = 0; !unread_chunks_.empty() && bytes < kLogBytesPerStep; unread_chunks_.pop_back()) {
+    heads.push_back(unread_chunks_.back());
+    bytes += ChunkEntry(table_[heads.back()]).units() * owner_.geometry().log_unit_bytes;
+  }
+  std::vector<ChunkBytes> chunks;
+  if (!co_await read_chunks(owner_, copies_.front(), table_, heads, false, scratch_, chunks)) co_return false;
+  const auto note = [&](Bytes record, uint64_t) {
+    const Record header = RecordCodec::peek_logged(record.data());
+    if (owner_.view().logged_in_index(header.epoch)) owner_.slot_watch().note(header.slot);
+  };
+  bool whole = true;
+  for (size_t i = 0; i < chunks.size(); ++i) {
+    const bool read = chunks[i].for_each_record(owner_.codec(), false, note) ||
+                      chunks[i].for_each_record(owner_.codec(), true, note);
+    if (read) read_chunks_.emplace(heads[i], chunks[i].entry.nonce());
+    whole = whole && read;
+  }
+  co_return whole;
+}
+
+Task<Progress> Rehash::refresh_some_slots() {
+  const std::vector<SlotIndex> changed = owner_.slot_watch().take(kSlotsPerStep);
+  const Copy home = owner_.home();
+  std::vector<Word> stored(changed.size());
+  Round reading;
+  for (size_t i = 0; i < changed.size(); ++i)
+    read_slot(reading, owner_, owner_.link(home), home, changed[i], stored[i]);
+  if (!co_await reading) co_return Progress::kInterrupted;
+  std::vector<SlotAt> slots;
+  slots.reserve(changed.size());
+  for (size_t i = 0; i < changed.size(); ++i) slots.push_back({changed[i], Slot(stored[i] ^ home.mask())});
+  if (const Progress progress = co_await mirror(slots); progress != Progress::kGoesOn) co_return progress;
+
+  const std::vector<SlotIndex> changes = image_->take_changes();
+  Round writing;
+  for (const Copy& copy : copies_) {
+    Link& link = owner_.link(copy);
+    const Word mask = copy.mask();
+    for (const SlotIndex index : changes)
+      writing.write(link, layout_.locate(copy, layout_.slot(index)),
+                    bytes_of(image_->slots()[index].word() ^ mask));
+  }
+  co_return co_await writing ? Progress::kGoesOn : Progress::kInterrupted;
+}
+
+Task<Progress> Rehash::finish(const ChunkTable& sealed, View& next) {
+  TESSERA_CHECK(ready() && next.epoch == epoch_ + 1, "the shard has changed since the rehash began");
+  if (std::ranges::any_of(sealed, [](Word word) { return ChunkEntry(word).unknown(); }))
+    co_return Progress::kUnreadable;
+  list_chunks(sealed);
+  while (!unread_chunks_.empty()) {
+    if (!co_await read_some_chunks()) co_return Progress::kUnreadable;
+  }
+  while (owner_.slot_watch().size() > 0) {
+    if (const Progress progress = co_await refresh_some_slots(); progress != Progress::kGoesOn)
+      co_return progress;
+  }
+  TESSERA_PROBE("index rehashed");
+  next.copies = copies_;
+  next.index_slots = slots();
+  ++next.rehashes;
+  next.index_epoch = next.epoch;
+  co_return Progress::kGoesOn;
+}
+
+}  // namespace tessera

@@ -1,0 +1,81 @@
+// Moves a shard's keys to an index of another size while clients go on using the old one.
+//
+// 1. It copies every key into an image in the keeper's memory, and writes that beside each copy's index.
+// 2. It catches up with the slots that have changed meanwhile. A client changes a slot only after logging a
+//    frame that names it, so the log lists those. The keeper notes the ones that it folds or moves itself.
+// 3. In a pause of the shard, with the log sealed, it catches up once more, and the view names the new index.
+//
+// So the pause depends on the chunks that were open, and not on the number of keys. Nothing refers to the new
+// index before that commit, and a rehash that fails at any step is simply dropped.
+#pragma once
+
+#include <set>
+
+#include "keeper/index/index_image.h"
+#include "keeper/log_io.h"
+#include "keeper/space/extents.h"
+
+namespace tessera {
+
+class Rehash {
+ public:
+  enum class Progress : uint8_t {
+    kGoesOn,
+    kInterrupted,
+    kNoMemory,    // The copies' servers have no room for a second index.
+    kTooSmall,    // A key found its buckets full.
+    kUnreadable,  // A slot, a record or the log is damaged, or out of reach.
+  };
+
+  // Lost slots take a pass of their own. Without `expects_losses`, meeting one ends in kUnreadable.
+  Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots, bool expects_losses);
+  Rehash(const Rehash&) = delete;
+  ~Rehash();
+
+  uint64_t slots() const { return layout_.slots(); }
+  // The copies have changed since it began.
+  bool outdated() const { return owner_.view().epoch != epoch_; }
+  // Steps 1 and 2, a few MiB at a time.
+  Task<Progress> step();
+  bool ready() const { return stage_ == Stage::kReady; }
+  // Step 3. `sealed` is the home's chunk table, with every chunk closed. If it yields kGoesOn, it has put the
+  // new index in `next`.
+  Task<Progress> finish(const ChunkTable& sealed, View& next);
+  const std::map<SlotIndex, Slot>& unidentified() const { return unidentified_; }
+
+ private:
+  enum class Stage : uint8_t { kTakeMemory, kFindLost, kCopyKeys, kWriteImage, kCatchUp, kReady };
+
+  Task<Progress> take_memory();
+  Task<Progress> walk_index();
+  Task<Progress> write_image();
+  Task<Progress> catch_up();
+  // Lists closed chunks that have not been read yet.
+  void list_chunks(const ChunkTable& table);
+  // Notes the slots that some of them name. False if one was damaged, or has been folded meanwhile.
+  Task<bool> read_some_chunks();
+  Task<Progress> refresh_some_slots();
+  Task<Progress> mirror(std::span<const SlotAt> slots);
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  bool expects_losses_;
+  Epoch epoch_;
+  CopyLayout layout_;
+  std::vector<Copy> copies_;  // Those of the view, with the new index in place of the old.
+  std::optional<IndexImage> image_;
+  Stage stage_ = Stage::kTakeMemory;
+  uint64_t next_slot_ = 0;
+
+  ChunkTable table_;
+  std::vector<uint32_t> unread_chunks_;
+  std::set<std::pair<uint32_t, uint64_t>> read_chunks_;  // Their first units and nonces.
+  Scratch scratch_;
+  int laps_ = 0;
+  size_t left_in_lap_ = 0;
+  size_t refreshed_in_lap_ = 0;
+  std::map<SlotIndex, Slot> unidentified_;  // Slots whose records could not be read the last time.
+};
+
+}  // namespace tessera

@@ -1,0 +1,124 @@
+#include "keeper/index/resizer.h"
+
+#include "base/check.h"
+#include "keeper/repair/losses.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+using Progress = Rehash::Progress;
+
+constexpr Duration kBetweenOverflowChecks = 1s;
+constexpr uint64_t kOverflowSample = 1024;
+// At this share of the overflow area, one in a million of the inserts that need it finds no room.
+constexpr double kCrowdedOverflow = 0.1;
+
+}  // namespace
+
+void Resizer::ask_for_growth() {
+  asked_in_epoch_ = owner_.view().epoch;
+  sizing_.note_crowded(owner_.layout().slots());
+}
+
+bool Resizer::may_begin() const {
+  const View& view = owner_.view();
+  return std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty() && owner_.certain() &&
+         segments_.estimated() && owner_.env().now() >= retry_at_;
+}
+
+bool Resizer::overflow_check_due() const {
+  const IndexShape index = owner_.layout().index();
+  return owner_.env().now() >= next_overflow_check_ && segments_.totals().keys > index.slots() / 2 &&
+         index.overflow().count * kBucketSlots >= kOverflowSample / 8;
+}
+
+bool Resizer::due() {
+  if (rehash_ && rehash_->outdated()) rehash_.reset();
+  if (segments_.estimated()) sizing_.observe(owner_.env().now(), segments_.totals().keys);
+  if (rehash_) return !rehash_->ready();
+  return may_begin() && (overflow_check_due() || sizing_.wish(owner_.view(), owner_.env().now()));
+}
+
+Task<bool> Resizer::step() {
+  if (!rehash_) {
+    const auto wish = sizing_.wish(owner_.view(), owner_.env().now());
+    if (!wish) co_return co_await check_overflow();
+    wish_ = *wish;
+    co_await extents_.refresh();
+    rehash_.emplace(owner_, segments_, extents_, affordable(wish_),
+                    segments_.totals().lost_keys > 0 || patience_ > 0s);
+  }
+  const Progress progress = co_await rehash_->step();
+  // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
+  if (progress == Progress::kUnreadable)
+    co_await write_off_records(owner_, segments_, rehash_->unidentified());
+  if (progress != Progress::kGoesOn) give_up(progress);
+  has_news_ = ready();
+  co_return progress != Progress::kInterrupted;
+}
+
+// Room for keys that are merely expected must not be missed by the records of those that have come.
+uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
+  auto free = extents_.free_extents();
+  uint64_t spare = ~uint64_t{0};
+  for (const Copy& copy : owner_.view().copies)
+    spare = std::min(spare, free[copy.member] / 4 / shards_in_group(owner_.view()));
+  const uint64_t spare_slots = spare * owner_.geometry().extent_bytes / kWordBytes;
+  const uint64_t in_same_extents = round_up(wish.least_slots, owner_.geometry().extent_bytes / kWordBytes);
+  return std::min(wish.slots, in_same_extents + spare_slots);
+}
+
+Task<std::optional<double>> Resizer::share_full(uint64_t first, uint64_t count) {
+  std::vector<Word> words(count);
+  const Copy home = owner_.home();
+  if (!co_await read_words(owner_, home, owner_.layout().slot(static_cast<SlotIndex>(first)), words))
+    co_return std::nullopt;
+  const auto full = std::ranges::count_if(words, [](Word word) { return Slot(word).full(); });
+  co_return static_cast<double>(full) / static_cast<double>(count);
+}
+
+// The number of keys does not show that deletes and inserts have left the buckets uneven.
+Task<bool> Resizer::check_overflow() {
+  next_overflow_check_ = owner_.env().now() + kBetweenOverflowChecks;
+  const IndexShape index = owner_.layout().index();
+  const uint64_t sample = std::min(index.overflow().count * kBucketSlots, kOverflowSample);
+  const std::optional<double> overflow = co_await share_full(index.slots() - sample, sample);
+  if (!overflow || *overflow < kCrowdedOverflow) co_return overflow.has_value();
+
+  sizing_.note_crowded(index.slots());
+  // The count of keys lags behind a fast load, so it cannot say whether the index is simply full.
+  const std::optional<double> load = co_await share_full(0, std::min(index.slots(), 8 * kOverflowSample));
+  if (!load || owner_.view().index_churns || *load > kSteadyLoads.most) co_return load.has_value();
+  View next = owner_.view();
+  next.index_churns = true;
+  co_return co_await owner_.commit(std::move(next));
+}
+
+void Resizer::give_up(Progress why) {
+  if (why == Progress::kTooSmall) sizing_.note_too_small(rehash_->slots());
+  rehash_.reset();
+  if (why != Progress::kNoMemory && why != Progress::kUnreadable) return;
+  owner_.complain(why == Progress::kNoMemory
+                      ? "its index cannot be resized: the servers that hold it are full"
+                      : "its index cannot be resized while a slot or a record is unreadable");
+  // If inserts still lack room after that, they will ask again.
+  inserts_wait_ =
+      std::exchange(asked_in_epoch_, Epoch{}) == owner_.view().epoch && why == Progress::kNoMemory;
+  // An attempt that meets damage may first have read most of the keys.
+  patience_ = why == Progress::kNoMemory ? 1s : std::clamp<Duration>(2 * patience_, 100ms, 60s);
+  retry_at_ = owner_.env().now() + patience_;
+}
+
+Task<> Resizer::finish(const ChunkTable& sealed, View& next) {
+  const uint64_t before = owner_.layout().slots();
+  const Progress progress = co_await rehash_->finish(sealed, next);
+  if (progress != Progress::kGoesOn) co_return give_up(progress);
+  if (rehash_->slots() < before) TESSERA_PROBE("index shrunk");
+  sizing_.note_rehash(wish_, rehash_->slots());
+  patience_ = {};
+  // The checkpoints now hold every key of the live index, and not only those that were folded.
+  segments_.recount();
+}
+
+}  // namespace tessera

@@ -1,0 +1,53 @@
+// Keeps a shard's index at the size that its keys call for.
+#pragma once
+
+#include "keeper/index/index_sizing.h"
+#include "keeper/index/rehash.h"
+
+namespace tessera {
+
+class Resizer {
+ public:
+  Resizer(ShardOwner& owner, SegmentTable& segments, Extents& extents)
+      : owner_(owner), segments_(segments), extents_(extents) {}
+
+  // An insert has found no free slot.
+  void ask_for_growth();
+  void expect(uint64_t keys) { sizing_.expect(owner_.env().now(), keys); }
+  // Inserts wait for a larger index, and the last attempt at one has failed.
+  bool stuck() const { return inserts_wait_ && owner_.env().now() < retry_at_; }
+
+  bool due();
+  // Runs beside folding and cleaning.
+  Task<bool> step();
+
+  // A new index waits for a pause of the shard, in which reconfigure() calls finish().
+  bool ready() const { return rehash_ && rehash_->ready() && !rehash_->outdated(); }
+  // Whether it has become ready since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+  // Puts the new index in `next`. If it cannot, it leaves `next` as it is, and the old index stays.
+  Task<> finish(const ChunkTable& sealed, View& next);
+
+ private:
+  bool may_begin() const;
+  bool overflow_check_due() const;
+  Task<bool> check_overflow();
+  Task<std::optional<double>> share_full(uint64_t first, uint64_t count);
+  uint64_t affordable(IndexSizing::Wish wish) const;
+  void give_up(Rehash::Progress why);
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  IndexSizing sizing_;
+  IndexSizing::Wish wish_{};
+  std::optional<Rehash> rehash_;
+  Epoch asked_in_epoch_{};
+  bool has_news_ = false;
+  bool inserts_wait_ = false;
+  Duration patience_{};  // Between failed attempts.
+  Time retry_at_;
+  Time next_overflow_check_;
+};
+
+}  // namespace tessera

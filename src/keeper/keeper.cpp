@@ -1,0 +1,234 @@
+#include "keeper/keeper.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "keeper/membership/division.h"
+#include "keeper/membership/etcd_watch.h"
+#include "keeper/membership/prober.h"
+#include "keeper/membership/pulses.h"
+#include "keeper/shard_worker.h"
+
+namespace tessera {
+namespace {
+
+// How long a keeper's trouble must last before it leaves its shards to the others. By then the others have
+// noticed too, if the trouble is the whole cluster's.
+constexpr Duration kToCatchUp = 1s;
+constexpr Duration kBetweenSignsOfLife = 1s;
+constexpr Duration kStuck = 3s;
+
+// Tells whether a condition has held for a while.
+class Lasting {
+ public:
+  bool operator()(bool holds, Duration now, Duration limit) {
+    if (!holds || !since_) since_ = holds ? std::optional(now) : std::nullopt;
+    return since_ && now - *since_ >= limit;
+  }
+
+ private:
+  std::optional<Duration> since_;
+};
+
+// Runs a shard's worker, and shows that the worker's thread still turns.
+class WatchedWorker final : public KeeperHost::Running {
+ public:
+  WatchedWorker(KeeperContext context, ShardId shard, std::atomic<bool>& alive)
+      : work_(start_worker(context, shard)) {
+    tasks_.spawn(show_life(context.env, alive));
+  }
+
+ private:
+  static Task<> show_life(Env& env, std::atomic<bool>& alive) {
+    for (;; co_await sleep_for(env, until_next(env, kBetweenSignsOfLife))) alive = true;
+  }
+
+  std::unique_ptr<Running> work_;
+  Scope tasks_;
+};
+
+}  // namespace
+
+class Keeper::Impl {
+ public:
+  Impl(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings)
+      : env_(env),
+        host_(host),
+        settings_(with_suffix(std::move(settings), env)),
+        clock_(env),
+        review_(env, [this] { review(); }),
+        prober_(env, settings_.secret, [this] { on_news_of_servers(); }),
+        etcd_(env, coordinator, host, settings_.name, {.release = settings_.release},
+              [this] { review_.soon(); }) {}
+
+  const HealthBoard& board() const { return board_; }
+
+  Health health() const {
+    Health health{.in_touch = !etcd_.problem() && etcd_.spec() && !etcd_.doubted(),
+                  .shards = static_cast<uint32_t>(workers_.size()),
+                  .clock_error = pulses_ ? pulses_->clock_error() : 0s,
+                  .problem = etcd_.problem()};
+    if (!etcd_.spec() && !health.problem) health.problem = "etcd holds no cluster";
+    if (etcd_.doubted()) health.problem = "etcd has lost data; run `tessera recover-etcd`";
+    if (unfit_because_) health.problem = unfit_because_;
+    return health;
+  }
+
+ private:
+  struct Worker {
+    std::atomic<bool> alive = true;  // Its thread sets this, and review() clears it.
+    Lasting silent;
+    bool stuck = false;
+    std::unique_ptr<KeeperHost::Running> running;
+  };
+
+  static KeeperSettings with_suffix(KeeperSettings settings, Env& env) {
+    settings.name += "#" + std::to_string(env.random() % 1000000);
+    return settings;
+  }
+
+  // A failover should go by the latest spec.
+  void on_news_of_servers() {
+    etcd_.read_soon();
+    review_.soon();
+  }
+
+  // Runs whenever etcd, the prober or the other keepers have news, and several times a second in any case.
+  void review() {
+    if (!etcd_.spec()) return;
+    const Spec& spec = *etcd_.spec();
+    clock_.tick(kToCatchUp / 2);
+    follow(spec);
+    const uint32_t blind_to = count_blind_spots(spec);
+    etcd_.announce({blind_to, pulses_->clock_error() / 1s, settings_.release});
+    std::set<std::string> suspects;
+    for (const auto& [address, suspicion] : prober_.suspects()) suspects.insert(address);
+    pulses_->tell(judge_fitness(spec, blind_to), suspects);
+    post_cluster_health(spec);
+    // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
+    if (!etcd_.problem()) share_shards(spec);
+  }
+
+  void follow(const Spec& spec) {
+    if (std::exchange(cluster_id_, spec.geometry.cluster_id) != cluster_id_) {
+      workers_.clear();
+      pulses_ = std::make_unique<Pulses>(env_, settings_.secret, spec.geometry, [this] { review_.soon(); });
+      watched_ = {};
+    }
+    if (watched_ == std::pair(spec.serial, prober_.patience())) return;
+    std::vector<std::string> addresses;
+    addresses.reserve(spec.servers.size());
+    for (const ServerSpec& server : spec.servers) addresses.push_back(server.address);
+    prober_.watch(addresses, spec.tuning.silence_ms * 1ms);
+    pulses_->use_servers(spec.servers, prober_.patience());
+    watched_ = {spec.serial, prober_.patience()};
+  }
+
+  // See Heartbeat::blind_to.
+  uint32_t count_blind_spots(const Spec& spec) const {
+    std::map<uint32_t, uint32_t> counts;
+    uint32_t most = 0;
+    for (const auto& [address, suspicion] : prober_.suspects()) {
+      const ServerSpec* server = spec.find(address);
+      if (server != nullptr && !suspicion.refused) most = std::max(most, ++counts[server->group]);
+    }
+    return most > spec.geometry.m ? most : 0;
+  }
+
+  Fitness judge_fitness(const Spec& spec, uint32_t blind_to) {
+    const auto sees_better = [&](const Heartbeat& other) {
+      return blind_to > other.blind_to + spec.geometry.m;
+    };
+    std::optional<std::string> reason;
+    is_blind_ = blind_(std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(), kToCatchUp);
+    if (is_blind_) reason = "it is cut off from servers that other keepers reach";
+    for (auto& [shard, worker] : workers_) {
+      worker.stuck = worker.silent(!worker.alive.exchange(false), clock_.now(), kStuck);
+      if (worker.stuck) reason = "the thread of shard " + std::to_string(shard) + " is stuck";
+    }
+    if (std::exchange(unfit_because_, reason) != reason && reason)
+      host_.log(Severity::kError, "this keeper leaves its shards to the others, because " + *reason);
+    // A keeper that was paused has lost its shards, and must not call them back before it knows that it has
+    // etcd.
+    if (env_.now() - std::exchange(judged_at_, env_.now()) > kToCatchUp + prober_.patience() &&
+        pulses_->seat()) {
+      woke_at_ = env_.now();
+      etcd_.read_soon();
+    }
+    const bool without_etcd =
+        without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
+    return reason ? Fitness::kUnfit : without_etcd ? Fitness::kWithoutEtcd : Fitness::kFit;
+  }
+
+  void post_cluster_health(const Spec& spec) {
+    ClusterHealth cluster_health{.restored = pulses_->restored_servers(),
+                                 .patience = prober_.patience(),
+                                 .in_touch = !etcd_.problem(),
+                                 .doubted = etcd_.doubted(),
+                                 .leads = workers_.contains(ShardId{0})};
+    for (const auto& [address, suspicion] : prober_.suspects()) {
+      // Silence needs a second opinion, since this keeper alone may be cut off. If that lasts, it has to go
+      // on.
+      if (suspicion.refused || suspicion.lasting || pulses_->is_alone() || pulses_->another_suspects(address))
+        cluster_health.dead.insert(address);
+      if (suspicion.refused) cluster_health.refusing.insert(address);
+    }
+    pulses_->hurry(cluster_health.dead.size() < prober_.suspects().size());
+    cluster_health.spec = spec;
+    board_.post(std::move(cluster_health));
+  }
+
+  void share_shards(const Spec& spec) {
+    const std::optional<uint32_t> seat = pulses_->seat();
+    if (!seat && !is_blind_) return;
+    std::pair seats(is_blind_ ? std::nullopt : seat, pulses_->fittest_seats());
+    if (std::exchange(shared_among_, seats) == seats && !workers_.empty()) return;
+    const std::vector<uint32_t> owners =
+        seats.first ? divide_shards(spec.geometry.shards, seats.second) : std::vector<uint32_t>();
+    // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
+    // again.
+    std::erase_if(workers_, [&](const auto& entry) {
+      return !entry.second.stuck && (owners.empty() || owners[entry.first] != seat);
+    });
+    for (ShardId shard{}; shard < owners.size(); ++shard) {
+      if (owners[shard] != seat) continue;
+      if (Worker& worker = workers_[shard]; !worker.running) {
+        worker.running = host_.spawn([this, shard, &worker](Env& env, Coordinator& coordinator) {
+          return std::make_unique<WatchedWorker>(KeeperContext{env, coordinator, host_, board_, settings_},
+                                                 shard, worker.alive);
+        });
+      }
+    }
+  }
+
+  Env& env_;
+  KeeperHost& host_;
+  const KeeperSettings settings_;
+  HealthBoard board_;
+  AwakeClock clock_;
+  Timer review_;
+  Prober prober_;
+  std::unique_ptr<Pulses> pulses_;  // Once the cluster is known.
+  EtcdWatch etcd_;
+
+  uint64_t cluster_id_ = 0;
+  std::pair<uint64_t, Duration>
+      watched_;  // The spec's serial and the patience, as the pulses were last given them.
+  Time judged_at_;
+  Time woke_at_;
+  Lasting blind_;
+  Lasting without_etcd_;
+  bool is_blind_ = false;
+  std::optional<std::string> unfit_because_;
+  std::pair<std::optional<uint32_t>, std::set<uint32_t>> shared_among_;  // This keeper's seat, and all seats.
+  std::map<ShardId, Worker> workers_;
+};
+
+Keeper::Keeper(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings)
+    : impl_(std::make_unique<Impl>(env, coordinator, host, std::move(settings))) {}
+Keeper::~Keeper() = default;
+
+const HealthBoard& Keeper::board() const { return impl_->board(); }
+Keeper::Health Keeper::health() const { return impl_->health(); }
+
+}  // namespace tessera

@@ -1,0 +1,64 @@
+// A keeper: it watches the servers, shares the shards with the other keepers, and runs a worker for each
+// of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "keeper/coordinator.h"
+#include "keeper/membership/cluster_health.h"
+#include "keeper/severity.h"
+#include "verbs/secret.h"
+
+namespace tessera {
+
+// What a keeper needs of its process.
+class KeeperHost {
+ public:
+  // Anything that runs until it is destroyed.
+  class Running {
+   public:
+    virtual ~Running() = default;
+  };
+  using Start = std::function<std::unique_ptr<Running>(Env&, Coordinator&)>;
+
+  virtual ~KeeperHost() = default;
+
+  // Calls `start` on a thread with an Env and a Coordinator of its own, and turns that Env. Destroying the
+  // result destroys what `start` returned, on that thread, and waits for it. A simulator may use one thread.
+  virtual std::unique_ptr<Running> spawn(Start start) = 0;
+
+  // Called from any of those threads.
+  virtual void log(Severity severity, const std::string& line) = 0;
+};
+
+struct KeeperSettings {
+  std::string name;  // Shown to operators. The keeper adds a random suffix.
+  Secret secret;
+  std::string release;
+};
+
+class Keeper {
+ public:
+  struct Health {
+    bool in_touch = false;               // etcd takes commits, and holds a cluster that needs no recovery.
+    uint32_t shards = 0;                 // That it works on.
+    Duration clock_error{0};             // How far this machine's clock is ahead of the cluster's time.
+    std::optional<std::string> problem;  // Why it could not carry out a failover now.
+  };
+
+  // Runs until it is destroyed. It waits for a cluster that does not exist yet.
+  Keeper(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings);
+  ~Keeper();
+
+  Health health() const;
+  // Any thread may read it.
+  const HealthBoard& board() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera

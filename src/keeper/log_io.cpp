@@ -1,0 +1,145 @@
+#include "keeper/log_io.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// What the other copies say of a unit. Entries name connections to their own servers, so an open one is of
+// no use here: its owner is cut there, which ends its writes to every copy.
+Task<bool> borrow_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, ChunkEntry& entry) {
+  entry = ChunkEntry::of_unknown();
+  for (const Copy& other : owner.view().copies) {
+    if (other.salt == copy.salt || !owner.view().is_up(other.member)) continue;
+    Word word;
+    if (!owner.reaches(other) ||
+        !co_await read_words(owner, other, CopyLayout::chunk_entry(unit), {&word, 1}))
+      co_return false;
+    const auto theirs = ChunkEntry(word).corrected();
+    if (!theirs) continue;
+    entry = theirs->free() ? *theirs : theirs->as_patched();
+    if (entry.free()) continue;
+    Round round;
+    if (theirs->open()) round.cut(owner.link(other), theirs->connection());
+    co_return co_await round;
+  }
+  co_return true;
+}
+
+Task<bool> repair_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, Word& word) {
+  const ChunkEntry damaged(word);
+  std::optional<ChunkEntry> entry = damaged.corrected();
+  Round round;
+  if (!entry) {
+    TESSERA_PROBE("chunk entry taken from another copy");
+    if (!co_await borrow_entry(owner, copy, unit, entry.emplace())) co_return false;
+    // A cut of anyone but the real owner only costs them a new connection.
+    for (const uint64_t connection : damaged.possible_owners()) {
+      if (connection != owner.link(copy).welcome().connection) round.cut(owner.link(copy), connection);
+    }
+  }
+  word = entry->word();
+  Word before;
+  // An unknown entry is left as it is, for a copy that comes back to repair.
+  if (!entry->unknown()) {
+    TESSERA_PROBE("chunk entry repaired");
+    round.cas(owner.link(copy), owner.layout().locate(copy, CopyLayout::chunk_entry(unit)),
+              damaged.word() ^ copy.mask(), word ^ copy.mask(), before);
+    owner.count(&Report::repairs);
+  }
+  co_return co_await round;
+}
+
+}  // namespace
+
+Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
+  table.resize(owner.geometry().log_units());
+  if (!co_await read_words(owner, copy, CopyLayout::chunk_entry(0), table)) co_return false;
+  Word checked;
+  for (uint32_t unit = 0; unit < table.size(); ++unit) {
+    if (table[unit] == checked || table[unit] == Word{} || TESSERA_MUTANT(no_entry_check)) continue;
+    if (!ChunkEntry(table[unit]).intact() && !co_await repair_entry(owner, copy, unit, table[unit]))
+      co_return false;
+    checked = table[unit];
+  }
+  co_return true;
+}
+
+bool holds_its_units(const ChunkTable& table, uint32_t head) {
+  const ChunkEntry entry(table[head]);
+  return head + entry.units() <= table.size() &&
+         std::ranges::all_of(std::span(table).subspan(head, entry.units()),
+                             [&](Word word) { return ChunkEntry(word).nonce() == entry.nonce(); });
+}
+
+ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head) {
+  const ChunkEntry entry(table[head]);
+  return entry.open() || holds_its_units(table, head) || TESSERA_MUTANT(reuse_as_damage) ? entry
+                                                                                         : entry.as_patched();
+}
+
+Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units) {
+  Link& link = owner.link(copy);
+  std::set<uint64_t> owners;
+  Round round;
+  std::vector<Word> before(units.size());
+  for (size_t i = 0; i < units.size(); ++i) {
+    const ChunkEntry entry(table[units[i]]);
+    if (owners.insert(entry.connection()).second && !TESSERA_MUTANT(no_cut))
+      round.cut(link, entry.connection());
+    // By CAS, because the owner may have given an empty chunk back since, and another client may have the
+    // unit.
+    round.cas(link, owner.layout().locate(copy, CopyLayout::chunk_entry(units[i])),
+              entry.word() ^ copy.mask(), entry.closed(std::nullopt).word() ^ copy.mask(), before[i]);
+  }
+  owner.count(&Report::clients_cut, owners.size());
+  if (!co_await round) co_return false;
+  for (size_t i = 0; i < units.size(); ++i) {
+    const ChunkEntry entry(table[units[i]]);
+    const ChunkEntry found(before[i] ^ copy.mask());
+    if (!found.intact()) co_return false;
+    // A chunk that was taken since is left for the next look. After a fence, nothing is ever written in one.
+    const bool same = !found.free() && found.nonce() == entry.nonce();
+    table[units[i]] = !same ? Word{} : found.open() ? entry.closed(std::nullopt).word() : found.word();
+  }
+  co_return true;
+}
+
+Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
+                       std::span<const uint32_t> heads, bool whole, Scratch& scratch,
+                       std::vector<ChunkBytes>& chunks) {
+  const Geometry& geometry = owner.geometry();
+  const auto size_of = [&](uint32_t head) {
+    const ChunkEntry entry = entry_of_chunk(table, head);
+    const uint64_t all = std::min(entry.units(), geometry.log_units() - head) * geometry.log_unit_bytes;
+    return whole ? all : std::min(all, entry.used().value_or(all));
+  };
+  uint64_t total = 0;
+  for (const uint32_t head : heads) total += size_of(head);
+  MutableBytes room = scratch.resize(total);
+
+  chunks.clear();
+  Round round;
+  for (const uint32_t head : heads) {
+    chunks.push_back({RecordAddress{head * geometry.log_unit_bytes}, entry_of_chunk(table, head),
+                      room.first(size_of(head))});
+    room = room.subspan(size_of(head));
+    read_range(round, owner, copy, owner.layout().log(chunks.back().address), chunks.back().bytes);
+  }
+  co_return co_await round;
+}
+
+Task<bool> repair_frames(ShardOwner& owner, const Copy& copy, const ChunkBytes& chunk,
+                         std::vector<Frame>& frames) {
+  frames = examine_chunk(owner.codec(), chunk.entry, chunk.bytes);
+  Round round;
+  for (const Frame& frame : frames) {
+    if (frame.state != Frame::State::kRepaired) continue;
+    TESSERA_PROBE("frame repaired by its trailer");
+    write_range(round, owner, copy, owner.layout().log(chunk.address + frame.offset), bytes_in(frame.bytes));
+    owner.count(&Report::repairs);
+  }
+  co_return co_await round;
+}
+
+}  // namespace tessera

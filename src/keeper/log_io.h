@@ -1,0 +1,57 @@
+// A keeper's reads and writes of a copy's log: its chunk table, and the frames in its chunks.
+#pragma once
+
+#include "format/frames.h"
+#include "keeper/copy_io.h"
+
+namespace tessera {
+
+using ChunkTable = std::vector<Word>;
+// Repairs damaged entries, by their checks or from the other copies. One that is beyond both reads as
+// unknown.
+Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& table);
+
+// A keeper that dies while it frees a chunk can leave its first entry, and let others reuse the rest.
+bool holds_its_units(const ChunkTable& table, uint32_t head);
+// Such a chunk's entry reads as patched, so that others' bytes in it do not pass for damage.
+ChunkEntry entry_of_chunk(const ChunkTable& table, uint32_t head);
+
+// Cuts the owners of these open entries, and closes them.
+Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, std::vector<uint32_t> units);
+
+// A chunk's bytes, and the records in them.
+struct ChunkBytes {
+  RecordAddress address{};
+  ChunkEntry entry;
+  MutableBytes bytes;
+
+  RecordAddress address_of(const Frame& frame) const { return address + frame.offset + kFrameHeadBytes; }
+
+  // Calls visit(record's bytes, its address) for each frame with a good header. False if it saw damage.
+  // Without `repair` it checks only headers, as long as they fill what the owner used.
+  bool for_each_record(const RecordCodec& codec, bool repair, auto visit) const {
+    uint64_t offset = 0;
+    if (!repair && entry.used()) {
+      for (; const auto size = RecordCodec::frame_size(bytes_in(bytes), entry.nonce(), offset);
+           offset += *size)
+        visit(record_of_frame(bytes_in(bytes).substr(offset, *size)), address + offset + kFrameHeadBytes);
+      return offset == entry.used();
+    }
+    const std::vector<Frame> frames = examine_chunk(codec, entry, bytes);
+    for (const Frame& frame : frames) {
+      if (frame.state != Frame::State::kUnreadable) visit(frame.record(), address_of(frame));
+    }
+    return std::ranges::none_of(frames, &Frame::lost);
+  }
+};
+
+// Reads the chunks that start at these units. With `whole`, also what their owners left unused.
+Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
+                       std::span<const uint32_t> heads, bool whole, Scratch& scratch,
+                       std::vector<ChunkBytes>& chunks);
+
+// Finds the frames of a chunk that was read from `copy`, and writes back those that their trailers repair.
+Task<bool> repair_frames(ShardOwner& owner, const Copy& copy, const ChunkBytes& chunk,
+                         std::vector<Frame>& frames);
+
+}  // namespace tessera

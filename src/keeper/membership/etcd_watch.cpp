@@ -1,0 +1,108 @@
+#include "keeper/membership/etcd_watch.h"
+
+#include "format/archive.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kBetweenReads = 600ms;
+constexpr Duration kWhileWaiting = 100ms;
+constexpr Duration kHeartbeatTtl = 4s;
+constexpr Duration kBetweenHeartbeats = 1500ms;
+// Each costs etcd a write to its disk.
+constexpr Duration kBetweenTrialCommits = 5s;
+
+}  // namespace
+
+EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name,
+                     Heartbeat heartbeat, std::function<void()> changed)
+    : env_(env),
+      coordinator_(coordinator),
+      host_(host),
+      name_(std::move(name)),
+      heartbeat_(std::move(heartbeat)),
+      changed_(std::move(changed)),
+      hurry_(env) {
+  tasks_.spawn(keep_reading());
+  tasks_.spawn(keep_announcing());
+  tasks_.spawn(keep_trying_commits());
+}
+
+void EtcdWatch::announce(const Heartbeat& heartbeat) {
+  if (std::exchange(heartbeat_, heartbeat) != heartbeat) hurry_.notify();
+}
+
+Task<> EtcdWatch::keep_reading() {
+  for (;;) {
+    const Time began = env_.now();
+    const auto entries = co_await coordinator_.list(kControlPrefix);
+    if (entries) {
+      learn(*entries);
+      read_at_ = began;
+    }
+    note(read_problem_, entries.has_value());
+    // For the keepers that never knew better.
+    if (entries && spec_lost() && mark_ != kDoubted) co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
+    // A keeper that is blind waits to hear whether the others are too.
+    const bool waits = !entries || !spec_ || heartbeat_.blind_to != 0;
+    co_await hurry_.wait_at_most(waits ? kWhileWaiting : kBetweenReads);
+  }
+}
+
+// A keeper that cannot read etcd could do nothing with a shard, and so does not count as running.
+Task<> EtcdWatch::keep_announcing() {
+  for (;;) {
+    const Heartbeat sent = heartbeat_;
+    bool stored = false;
+    if (!read_problem_)
+      stored = co_await coordinator_.announce(kKeeperPrefix + name_, archive::encode(sent), kHeartbeatTtl);
+    if (sent == heartbeat_) co_await hurry_.wait_at_most(stored ? kBetweenHeartbeats : kWhileWaiting);
+  }
+}
+
+// An etcd that is over its quota, or whose disk hangs, goes on answering reads and renewing leases.
+Task<> EtcdWatch::keep_trying_commits() {
+  for (;;) {
+    co_await sleep_for(env_, commit_problem_ ? kWhileWaiting : kBetweenTrialCommits);
+    note(commit_problem_, co_await coordinator_.could_commit());
+  }
+}
+
+void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
+  problem_of_call = worked ? std::nullopt : std::optional(coordinator_.last_error());
+  const std::optional<std::string> why = problem();
+  if (std::exchange(told_in_touch_, !why) != !why) {
+    host_.log(
+        why ? Severity::kError : Severity::kInfo,
+        why ? "out of touch with etcd, so no view can change: " + *why : "in touch with etcd as " + name_);
+  }
+  changed_();
+}
+
+void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
+  others_.clear();
+  const uint64_t serial_before = std::exchange(stored_serial_, 0);
+  const bool marked_before = std::exchange(mark_, "") == kDoubted;
+  for (const auto& [key, value, revision] : entries) {
+    if (key == kSpecKey) {
+      learn_spec(value);
+    } else if (key == kDoubtKey) {
+      mark_ = value;
+    } else if (auto heartbeat = archive::decode<Heartbeat>(value);
+               heartbeat && key != kKeeperPrefix + name_) {
+      others_.push_back(std::move(*heartbeat));
+    }
+  }
+  if ((spec_lost() && stored_serial_ != serial_before) || (mark_ == kDoubted && !marked_before))
+    host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
+}
+
+void EtcdWatch::learn_spec(const std::string& value) {
+  auto spec = archive::decode<Spec>(value);
+  if (!spec) return host_.log(Severity::kError, "the cluster in etcd has another format version");
+  stored_serial_ = spec->serial;
+  if (!spec_ || spec_->geometry.cluster_id != spec->geometry.cluster_id || spec->serial > spec_->serial)
+    spec_ = std::move(spec);
+}
+
+}  // namespace tessera

@@ -1,0 +1,24 @@
+#include "keeper/membership/follow_spec.h"
+
+#include "base/check.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+
+Spec spec_to_follow(const View& view, const Spec& wanted, const std::function<bool(uint32_t member)>& holds) {
+  // An etcd that was restored from an old copy has an earlier spec than the view.
+  if (wanted.serial < view.spec.serial) return view.spec;
+  Spec next = wanted;
+  for (const Member& member : view.members) {
+    if (next.find(member.address) != nullptr || TESSERA_MUTANT(follow_any_spec)) continue;
+    // If the next commit's outcome is unknown, folding goes on under the present view. So a server that the
+    // present view may give data to has to stay for one more commit, even while it is empty.
+    if (!holds(member.id) && !is_eligible(view, member.id)) continue;
+    TESSERA_PROBE("a removed server is kept until it is empty");
+    next.servers.push_back(*view.spec.find(member.address));
+    next.servers.back().draining = true;
+  }
+  return next;
+}
+
+}  // namespace tessera

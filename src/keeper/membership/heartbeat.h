@@ -1,0 +1,21 @@
+// What a keeper announces in etcd, under a lease. It is rewritten only when it changes, which is rare.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tessera {
+
+struct Heartbeat {
+  // The most servers of one group that do not answer the keeper, if that is more than the group can lose, or
+  // else 0. A keeper that is cut off so badly may share no server with the others, so this cannot go in its
+  // pulse.
+  uint32_t blind_to = 0;
+  int64_t clock_error_s = 0;  // How far its machine's clock is ahead of the cluster's time.
+  std::string release;
+
+  friend bool operator==(const Heartbeat&, const Heartbeat&) = default;
+  void fields(auto& io) { io(blind_to, clock_error_s, release); }
+};
+
+}  // namespace tessera

@@ -1,0 +1,123 @@
+#include "keeper/membership/prober.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// Even a keeper that has nobody to ask then fails over within 10 s.
+constexpr Duration kMostStretch = 2s;
+constexpr Duration kDelaysRemembered = 10s;
+// A name that does not resolve may be the resolver's fault, but may also have gone with its server.
+constexpr int kOwnFaultDiscount = 4;
+constexpr Duration kBetweenRechecks = 1s;
+
+}  // namespace
+
+Prober::Prober(Env& env, Secret secret, std::function<void()> changed)
+    : env_(env), sender_(env, std::move(secret), 1s), changed_(std::move(changed)), clock_(env) {}
+
+void Prober::watch(const std::vector<std::string>& addresses, Duration silence) {
+  silence_ = silence;
+  std::erase_if(watches_, [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
+  for (const std::string& address : addresses) watches_.try_emplace(address);
+  judge();
+  if (tasks_.empty()) tasks_.spawn(run());
+}
+
+Task<> Prober::run() {
+  for (;;) {
+    const Duration before = clock_.now();
+    clock_.tick(interval());
+    ticks_ = env_.now().time_since_epoch() / interval();
+    std::map<uint64_t, int> addresses;  // By incarnation.
+    for (const auto& [address, watch] : watches_) ++addresses[watch.incarnation];
+    for (auto& [address, watch] : watches_)
+      tick(address, watch, clock_.now() - before, addresses[watch.incarnation] > 1);
+    judge();
+    co_await sleep_for(env_, until_next(env_, interval()));
+  }
+}
+
+void Prober::tick(const std::string& address, Watch& watch, Duration elapsed, bool is_duplicate) {
+  std::erase_if(watch.links, [](const auto& link) { return link->failed(); });
+  // A server that answers is probed at every second tick, and the tick in between only looks for the answer.
+  if (!watch.awaits_answer && !watch.links.empty() && ticks_ % 2 == 0) return;
+  const bool late = std::exchange(watch.awaits_answer, true);
+  if (late) watch.silent_for += watch.fault_is_ours ? elapsed / kOwnFaultDiscount : elapsed;
+  // An open connection outlives a change of what its address leads to, and would then vouch for another
+  // server.
+  const bool rechecks = is_duplicate && clock_.now() - watch.dialed_at >= kBetweenRechecks;
+  if (!late && !watch.links.empty() && !rechecks) return tasks_.spawn(probe(address, watch.links.front()));
+  // A server that is only paused must not come back to a flood of connections.
+  const bool given_up = watch.silent_for >= 2 * patience_ && !watch.links.empty();
+  if (given_up && clock_.now() - watch.dialed_at < patience_) return;
+  if (watch.links.empty() || !TESSERA_MUTANT(one_probe)) dial(address, watch);
+}
+
+void Prober::dial(const std::string& address, Watch& watch) {
+  watch.dialed_at = clock_.now();
+  tasks_.spawn(probe(address, watch.links.emplace_back(std::make_shared<Link>(sender_, address, 0))));
+}
+
+Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
+  const bool was_open = link->open();
+  Round round;
+  round.ping(*link);
+  const bool answered = co_await round;
+  // A link must not be destroyed from inside its own event.
+  co_await sleep_for(env_, 0ns);
+  const auto found = watches_.find(address);
+  if (found == watches_.end() || std::ranges::count(found->second.links, link) == 0) co_return;
+  Watch& watch = found->second;
+  const bool was_suspect = suspects_.contains(address);
+  if (answered) {
+    note_answer(watch, link);
+    if (was_suspect) judge();
+    co_return;
+  }
+  watch.fault_is_ours = is_local(link->fault());
+  if (link->fault() == Link::Fault::kRefused && !std::exchange(watch.refused, true)) judge();
+  // Only a new connection can tell whether the process has gone.
+  if (was_open && link->fault() == Link::Fault::kBroken) dial(address, watch);
+}
+
+void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
+  const bool was_delay = watch.silent_for < patience_ && !watch.refused;
+  if (was_delay &&
+      (watch.silent_for >= watch.longest_delay || clock_.now() - watch.delayed_at > kDelaysRemembered)) {
+    watch.longest_delay = watch.silent_for;
+    watch.delayed_at = clock_.now();
+  }
+  for (const auto& other : std::exchange(watch.links, {link})) {
+    if (other != link) other->close();
+  }
+  watch.incarnation = link->welcome().incarnation;
+  watch.awaits_answer = watch.refused = watch.fault_is_ours = false;
+  watch.silent_for = 0s;
+}
+
+void Prober::judge() {
+  // One slow server says something about that server. Two say something about the network or the load.
+  std::array<Duration, 2> longest{};
+  for (const auto& [address, watch] : watches_) {
+    if (clock_.now() - watch.delayed_at > kDelaysRemembered) continue;
+    longest[1] = std::max(longest[1], std::min(longest[0], watch.longest_delay));
+    longest[0] = std::max(longest[0], watch.longest_delay);
+  }
+  const Duration patience = std::max(silence_, std::min(3 * longest[1], kMostStretch));
+  sender_.silence = 2 * patience;
+
+  std::map<std::string, Suspicion> suspects;
+  for (const auto& [address, watch] : watches_) {
+    if (watch.refused || watch.silent_for >= patience ||
+        (watch.silent_for > 0s && suspects_.contains(address)))
+      suspects[address] = {watch.refused, watch.silent_for >= 2 * patience};
+  }
+  if (suspects == suspects_ && patience == patience_) return;
+  suspects_ = std::move(suspects);
+  patience_ = patience;
+  changed_();
+}
+
+}  // namespace tessera

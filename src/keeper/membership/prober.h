@@ -1,0 +1,67 @@
+// Finds the servers that do not answer, with empty READs on connections that carry nothing else.
+//
+// Two things keep it from blaming a server for this keeper's own bad link, or for load. When a probe is late,
+// further probes leave on new connections, so a lost packet does not cost TCP's retransmission timeout. And
+// when several servers have lately been slow to answer, every server is given longer.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "keeper/membership/awake_clock.h"
+#include "verbs/link.h"
+
+namespace tessera {
+
+class Prober {
+ public:
+  struct Suspicion {
+    bool refused = false;  // Its host says that nothing listens. Otherwise it is only silent.
+    bool lasting = false;  // It has been silent for twice as long as makes a suspect.
+
+    friend bool operator==(const Suspicion&, const Suspicion&) = default;
+  };
+
+  // `changed` is called when suspects() or patience() has.
+  Prober(Env& env, Secret secret, std::function<void()> changed);
+
+  // `silence` is how long a server may leave a probe unanswered, while the other servers are quick.
+  void watch(const std::vector<std::string>& addresses, Duration silence);
+  const std::map<std::string, Suspicion>& suspects() const { return suspects_; }
+  // That time, as stretched for the present state of the network.
+  Duration patience() const { return patience_; }
+
+ private:
+  struct Watch {
+    std::vector<std::shared_ptr<Link>> links;  // The one that last answered, then those dialed since.
+    uint64_t incarnation = 0;                  // Of the server that last answered.
+    bool awaits_answer = false;
+    bool refused = false;
+    bool fault_is_ours = false;  // The last probe failed for lack of a name or of a descriptor.
+    Duration silent_for{0};
+    Duration dialed_at{0};
+    Duration longest_delay{0};  // Among recent answers.
+    Duration delayed_at{0};
+  };
+
+  Task<> run();
+  void tick(const std::string& address, Watch& watch, Duration elapsed, bool is_duplicate);
+  Task<> probe(std::string address, std::shared_ptr<Link> link);
+  void dial(const std::string& address, Watch& watch);
+  void note_answer(Watch& watch, const std::shared_ptr<Link>& link);
+  void judge();
+  Duration interval() const { return std::min<Duration>(silence_ / 5, 100ms); }
+
+  Env& env_;
+  SendScheduler sender_;
+  std::function<void()> changed_;
+  AwakeClock clock_;
+  int64_t ticks_ = 0;  // From the clock, so that the keepers of one machine wake a server together.
+  Duration silence_ = 1s;
+  Duration patience_ = 1s;
+  std::map<std::string, Watch> watches_;
+  std::map<std::string, Suspicion> suspects_;
+  Scope tasks_;
+};
+
+}  // namespace tessera

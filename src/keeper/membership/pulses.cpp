@@ -1,0 +1,179 @@
+#include "keeper/membership/pulses.h"
+
+#include "format/directory.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kInAHurry = 25ms;
+// Keepers that start together learn of their cluster about this far apart.
+constexpr Duration kStartingSpread = 100ms;
+
+}  // namespace
+
+Pulses::Pulses(Env& env, Secret secret, const Geometry& geometry, std::function<void()> changed)
+    : env_(env),
+      geometry_(geometry),
+      peers_(env, std::move(secret), 1s),
+      changed_(std::move(changed)),
+      clock_(env),
+      news_(env),
+      mine_{.keeper = env.random() | 1} {}
+
+void Pulses::use_servers(const std::vector<ServerSpec>& servers, Duration patience) {
+  patience_ = patience;
+  peers_.sender().silence = lifetime();
+  std::erase_if(boards_, [&](const auto& entry) {
+    const bool left = std::ranges::count(servers, entry.first, &ServerSpec::address) == 0;
+    if (left) peers_.at(entry.first).hang_up();
+    return left;
+  });
+  for (const ServerSpec& server : servers) boards_[server.address].may_claim = !server.draining;
+  if (tasks_.empty()) tasks_.spawn(run());
+}
+
+void Pulses::tell(Fitness fitness, const std::set<std::string>& suspects) {
+  decltype(Pulse::suspects) hashes{};
+  auto address = suspects.begin();
+  for (size_t i = 0; i < std::min(hashes.size(), suspects.size()); ++i)
+    hashes[i] = Pulse::hash_of(*address++);
+  if (fitness == mine_.fitness && hashes == mine_.suspects) return;
+  mine_.fitness = fitness;
+  mine_.suspects = hashes;
+  news_.notify();
+}
+
+void Pulses::hurry(bool hurries) {
+  if (!std::exchange(hurries_, hurries) && hurries) news_.notify();
+}
+
+Duration Pulses::interval() const {
+  const bool settling =
+      has_read_ ? !seat() && live().size() < pulse_seats(geometry_.shards) : clock_.now() < lifetime();
+  return hurries_ || settling ? std::min(kInAHurry, usual_interval()) : usual_interval();
+}
+
+Task<> Pulses::run() {
+  for (;;) {
+    clock_.tick(usual_interval());
+    if (has_read_) choose_seat();
+    changed_();
+    co_await sleep_for(env_, 0ns);  // The keeper may now have something else to tell.
+    mine_.sent_at_ms = std::max(mine_.sent_at_ms + 1, peers_.sender().cluster_ms(env_.now()));
+    mine_.check = mine_.true_check();
+    // A newcomer takes the lowest free seat, so a seated keeper need not read far beyond those in use.
+    uint32_t seats = seat_ ? *seat_ + 3 : ~0U;
+    for (const Other* other : live()) seats = std::max(seats, other->seat + 3);
+    if (env_.random() % 8 == 0) seats = ~0U;
+    for (auto& [address, board] : boards_) {
+      if (!std::exchange(board.busy, true))
+        tasks_.spawn(exchange(address, std::min(seats, pulse_seats(geometry_.shards))));
+    }
+    co_await news_.wait_at_most(until_next(env_, interval()));
+  }
+}
+
+Task<> Pulses::exchange(std::string address, size_t seats) {
+  const std::shared_ptr<Link> link = peers_.at(address).shared_link();
+  ProgressWord progress;
+  if (boards_[address].checked == link || co_await check_header(address, link)) {
+    const Directory directory(geometry_);
+    std::vector<Pulse> pulses(seats);
+    Round round;
+    // The READ comes first, so that it shows another keeper who writes to the same seat.
+    round.read(*link, directory.pulse(0), mutable_bytes_in(pulses));
+    round.read(*link, kProgressAt, mutable_bytes_of(progress));
+    if (seat_) link->write(directory.pulse(*seat_), bytes_of(mine_));
+    if (co_await round) {
+      has_read_ = true;
+      for (uint32_t seat = 0; seat < pulses.size(); ++seat) hear(seat, pulses[seat]);
+    }
+  }
+  if (const auto board = boards_.find(address); board != boards_.end()) {
+    board->second.busy = false;
+    board->second.life = corrected(progress).life;
+  }
+}
+
+// Nothing is written to a server of another cluster. An unused server is claimed, as a shard's worker would.
+Task<bool> Pulses::check_header(std::string address, std::shared_ptr<Link> link) {
+  Round opening;
+  opening.ping(*link);
+  if (!co_await opening || !boards_.contains(address)) co_return false;
+  const RegionHeader ours = RegionHeader::of(geometry_);
+  const uint64_t region_bytes = link->welcome().region_bytes;
+  if (Directory(geometry_).first_extent(geometry_.extent_bytes, region_bytes) >=
+      region_bytes / geometry_.extent_bytes)
+    co_return false;
+  const Word claim = boards_[address].may_claim ? as_word(ours) : Word{};
+  Word found;
+  Round claiming;
+  claiming.cas(*link, kRegionHeaderAt, {}, claim, found);
+  if (!co_await claiming || !ours.may_be(found == Word{} ? claim : found) || !boards_.contains(address))
+    co_return false;
+  boards_[address].checked = link;
+  co_return true;
+}
+
+void Pulses::hear(uint32_t seat, const Pulse& pulse) {
+  if (!pulse.intact() || pulse.keeper == mine_.keeper) return;
+  const auto [entry, is_new] = others_.try_emplace(pulse.keeper);
+  Other& other = entry->second;
+  if (pulse.sent_at_ms <= other.pulse.sent_at_ms) return;
+  const bool has_news = pulse.suspects != other.pulse.suspects || pulse.fitness != other.pulse.fitness;
+  // Clocks are compared only to tell that a pulse was left long ago. One that rises counts whatever it says.
+  const Duration age = std::max<int64_t>(peers_.sender().cluster_ms(env_.now()) - pulse.sent_at_ms, 0) * 1ms;
+  const bool beats = !is_new && clock_.now() > other.found_at;
+  other = {pulse, seat, beats ? clock_.now() : clock_.now() - age, is_new ? clock_.now() : other.found_at,
+           beats};
+  if (has_news) changed_();
+}
+
+// Of two keepers in one seat, the one with the higher id moves.
+void Pulses::choose_seat() {
+  std::set<uint32_t> taken;
+  for (const Other* other : live()) {
+    if (!seat_ && !other->seen_beating)
+      return;  // It may be this keeper's last run, whose seat will come free.
+    if (other->seat != seat_ || other->pulse.keeper < mine_.keeper) taken.insert(other->seat);
+  }
+  if (seat_ && !taken.contains(*seat_)) return;
+  seat_.reset();
+  for (uint32_t seat = pulse_seats(geometry_.shards); seat-- > 0;) {
+    if (!taken.contains(seat)) seat_ = seat;
+  }
+  seated_at_ = clock_.now();
+}
+
+std::vector<const Pulses::Other*> Pulses::live() const {
+  std::vector<const Other*> found;
+  for (const auto& [id, other] : others_) {
+    if (clock_.now() - other.heard_at < lifetime()) found.push_back(&other);
+  }
+  return found;
+}
+
+std::optional<uint32_t> Pulses::seat() const {
+  return clock_.now() - seated_at_ >= kStartingSpread + (2 * kInAHurry) ? seat_ : std::nullopt;
+}
+
+std::set<uint32_t> Pulses::fittest_seats() const {
+  std::map<Fitness, std::set<uint32_t>> seats{{Fitness::kUnfit, {}}};
+  if (seat_) seats[mine_.fitness].insert(*seat_);
+  for (const Other* other : live()) seats[other->pulse.fitness].insert(other->seat);
+  return seats.rbegin()->second;
+}
+
+std::map<std::string, uint64_t> Pulses::restored_servers() const {
+  std::map<std::string, uint64_t> lives;
+  for (const auto& [address, board] : boards_) {
+    if (board.life != 0) lives.emplace(address, board.life);
+  }
+  return lives;
+}
+
+bool Pulses::another_suspects(const std::string& address) const {
+  return std::ranges::any_of(live(), [&](const Other* other) { return other->pulse.is_suspect(address); });
+}
+
+}  // namespace tessera

@@ -1,0 +1,86 @@
+// Finds out which other keepers are alive, and which servers they suspect.
+//
+// Each keeper writes its pulse to its own seat on every server, and reads the other seats. etcd takes no
+// part, so a keeper's death is noticed during an election too, and a second opinion on a server costs no
+// commit. Only speed rests on this: two keepers that both take a shard for their own are kept apart by their
+// terms.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "format/pulse.h"
+#include "format/spec.h"
+#include "keeper/membership/awake_clock.h"
+#include "remote/peers.h"
+
+namespace tessera {
+
+class Pulses {
+ public:
+  // `changed` is called when the answers below may have changed.
+  Pulses(Env& env, Secret secret, const Geometry& geometry, std::function<void()> changed);
+
+  // `patience` is how long a server may be silent, and the pace of pulses follows from it.
+  void use_servers(const std::vector<ServerSpec>& servers, Duration patience);
+  // Sets what this keeper's pulse says. A change is sent at once.
+  void tell(Fitness fitness, const std::set<std::string>& suspects);
+  // Reads the other pulses often, for as long as a second opinion is awaited.
+  void hurry(bool hurries);
+
+  // This keeper's seat, once it has had it for long enough that the others know.
+  std::optional<uint32_t> seat() const;
+  // The seats of the live keepers that are as fit as any, which may include this one's.
+  std::set<uint32_t> fittest_seats() const;
+  bool is_alone() const { return live().empty(); }
+  bool another_suspects(const std::string& address) const;
+  // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
+  std::map<std::string, uint64_t> restored_servers() const;
+  // How far this machine's clock is ahead of the cluster's time.
+  Duration clock_error() { return peers_.sender().clock().own_error(); }
+
+ private:
+  struct Other {
+    Pulse pulse;
+    uint32_t seat = 0;
+    Duration heard_at{0};  // When its pulse was last seen to be new.
+    Duration found_at{
+        0};  // When it was first seen. Servers may hold different pulses of a keeper that is dead.
+    bool seen_beating = false;
+  };
+  struct Board {
+    bool may_claim = false;
+    bool busy = false;
+    uint64_t life = 0;              // See ProgressWord. It is 0 while the server does not answer.
+    std::shared_ptr<Link> checked;  // On this link, the server has shown this cluster's header.
+  };
+
+  Task<> run();
+  Task<> exchange(std::string address, size_t seats);
+  Task<bool> check_header(std::string address, std::shared_ptr<Link> link);
+  void hear(uint32_t seat, const Pulse& pulse);
+  void choose_seat();
+  std::vector<const Other*> live() const;
+  Duration interval() const;
+  Duration usual_interval() const { return patience_ * 3 / 5; }
+  Duration lifetime() const { return (2 * patience_) + 200ms; }
+
+  Env& env_;
+  const Geometry geometry_;
+  Peers peers_;
+  std::function<void()> changed_;
+  AwakeClock clock_;
+  Signal news_;
+  Duration patience_ = 1s;
+  bool hurries_ = false;
+  bool has_read_ = false;
+  Pulse mine_;
+  std::optional<uint32_t> seat_;
+  Duration seated_at_{0};
+  std::map<std::string, Board> boards_;
+  std::map<uint64_t, Other> others_;
+  Scope tasks_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,202 @@
+#include "keeper/repair/scrub.h"
+
+#include "base/check.h"
+#include "keeper/log_io.h"
+
+namespace tessera {
+namespace {
+
+// Between the steps of a pass that nobody waits for: about 40 MB a second.
+constexpr Duration kLeisure = 100ms;
+// Damage that cannot be repaired raises the alarm again and again.
+constexpr Duration kBetweenAlarms = 5s;
+constexpr Duration kLongestRest = 1h;
+constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
+
+}  // namespace
+
+// Each shard has its own time in the interval, so that the servers do not carry all their scrubs at once.
+bool Scrubber::routine_pass_due() {
+  const View& view = owner_.view();
+  const int64_t interval_ms = int64_t{owner_.tuning().scrub_interval_s} * 1000;
+  if (interval_ms == 0 || view.members.empty()) return false;
+  const auto joined_at_ms =
+      static_cast<int64_t>(std::ranges::min_element(view.members, {}, &Member::joined_at_ms)->joined_at_ms);
+  const int64_t offset_ms = (interval_ms * view.shard / view.geometry().shards) -
+                            static_cast<int64_t>(view.geometry().cluster_id % interval_ms);
+  const auto period = [&](int64_t time_ms) { return (time_ms + offset_ms) / interval_ms; };
+  return period(owner_.cluster_ms()) > period(view.scrubbed_at_ms != 0 ? view.scrubbed_at_ms : joined_at_ms);
+}
+
+void Scrubber::begin_pass(bool with_segments) {
+  const uint64_t requested = owner_.view().spec.scrubs_requested;
+  pass_ = {.answers = requested,
+           .requested = requested > owner_.view().scrubs_done,
+           .has_segments = with_segments,
+           .began_at_ms = owner_.cluster_ms()};
+  for (const auto& [id, state] : segments_.all()) {
+    if (with_segments) pass_->segments.push_back(id);
+  }
+  pass_->total_segments = pass_->segments.size();
+  walk_.end();
+}
+
+bool Scrubber::due() {
+  const Time now = owner_.env().now();
+  const bool requested =
+      owner_.view().spec.scrubs_requested > (pass_ ? pass_->answers : owner_.view().scrubs_done);
+  const bool alarmed = alarmed_ && now >= next_alarm_ && !(pass_ && pass_->alarm);
+  const bool whole = requested || (!pass_ && owner_.certain() && routine_pass_due());
+  if (!whole && !alarmed) return pass_ && (pass_->requested || pass_->alarm || now >= next_step_);
+
+  if (whole || !pass_) begin_pass(whole || now >= next_alarmed_segments_);
+  if (alarmed) {
+    alarmed_ = false;
+    pass_->alarm = now;
+    pass_->next_slot = pass_->next_log_unit = 0;
+    const SegmentState* suspect = suspect_ ? segments_.find(*std::exchange(suspect_, {})) : nullptr;
+    if (suspect != nullptr && !suspect->damaged) {
+      pass_->total_segments += 1 - std::erase(pass_->segments, suspect->segment.id);
+      pass_->segments.push_back(suspect->segment.id);
+    }
+  }
+  // Writing the table and the view again repairs them.
+  segments_.doubt_copies();
+  owner_.doubt_published();
+  return false;
+}
+
+Task<bool> Scrubber::scrub_more() {
+  const Time now = owner_.env().now();
+  next_step_ = now + kLeisure;
+  percent_ = 100 - (100 * (pass_->segments.size() + 1) / (pass_->total_segments + 1));
+  if (pass_->next_slot < owner_.layout().slots()) co_return co_await scrub_slots();
+  if (pass_->next_log_unit < owner_.geometry().log_units()) co_return co_await scrub_logs();
+  // Alarms may take a tenth of the time.
+  if (const auto began = std::exchange(pass_->alarm, std::nullopt))
+    next_alarm_ = *began + std::max(kBetweenAlarms, 10 * (now - *began));
+  for (; walk_.current(segments_) == nullptr && !pass_->segments.empty(); pass_->segments.pop_back())
+    walk_.begin(pass_->segments.back());
+  if (SegmentState* state = walk_.current(segments_)) co_return co_await scrub_segment(*state);
+  co_return co_await end_pass();
+}
+
+Task<bool> Scrubber::end_pass() {
+  if (pass_->has_segments) {
+    // Without etcd the time is not saved, and a later pass makes up for it.
+    if (pass_->requested || owner_.certain()) {
+      View next = owner_.view();
+      next.scrubs_done = std::max(next.scrubs_done, pass_->answers);
+      next.scrubbed_at_ms = pass_->began_at_ms;
+      if (!co_await owner_.commit(std::move(next))) co_return false;
+    }
+    // A pass that has repaired nothing will do no better the next time.
+    rest_ = pass_->repaired ? 0s : std::clamp(2 * rest_, kBetweenAlarms, kLongestRest);
+    next_alarmed_segments_ = owner_.env().now() + rest_;
+  }
+  percent_ = 100;
+  pass_.reset();
+  co_return true;
+}
+
+void Scrubber::count_repair() {
+  pass_->repaired = true;
+  owner_.count(&Report::repairs);
+}
+
+Task<bool> Scrubber::scrub_slots() {
+  IndexWalk live(owner_, pass_->next_slot);
+  IndexWalk checkpoint(owner_, pass_->next_slot);
+  if (!co_await live.read(owner_.home())) co_return false;
+  for (const Copy& standby : owner_.standbys()) {
+    if (!standby.complete) continue;
+    if (!co_await checkpoint.read(standby)) co_return false;
+    Round round;
+    for (size_t i = 0; i < live.slots().size(); ++i) {
+      const auto [index, now] = live.slots()[i];
+      const Slot then = checkpoint.slots()[i].slot;
+      if (!now.intact()) {
+        TESSERA_PROBE("live slot damaged");
+        needs_new_home_ = true;
+        if (!then.intact()) owner_.damaged_slots().insert(index);
+        if (then.intact()) count_repair();
+      } else if (!then.intact() || then.version() > now.version()) {
+        TESSERA_PROBE("checkpoint slot repaired");
+        write_slot(round, owner_, owner_.link(standby), standby, index, now.with_claims(0));
+        count_repair();
+        segments_.recount();
+      }
+    }
+    if (!co_await round) co_return false;
+  }
+  pass_->next_slot = live.advance();
+  co_return true;
+}
+
+// Open chunks too. A frame is repaired only once its trailer has arrived, and to the bytes that its owner
+// sent.
+Task<bool> Scrubber::scrub_logs() {
+  const Geometry& geometry = owner_.geometry();
+  const auto end = static_cast<uint32_t>(std::min<uint64_t>(
+      geometry.log_units(), pass_->next_log_unit + divide_up(kLogBytesPerStep, geometry.log_unit_bytes)));
+  ChunkTable table;
+  std::vector<ChunkBytes> chunks;
+  std::vector<Frame> frames;
+  for (const Copy& copy : owner_.view().copies) {
+    if (!co_await read_chunk_table(owner_, copy, table)) co_return false;
+    std::vector<uint32_t> heads;
+    for (uint32_t unit = pass_->next_log_unit; unit < end; ++unit) {
+      if (ChunkEntry(table[unit]).units() > 0 && holds_its_units(table, unit)) heads.push_back(unit);
+    }
+    if (!co_await read_chunks(owner_, copy, table, heads, false, scratch_, chunks)) co_return false;
+    for (const ChunkBytes& chunk : chunks) {
+      if (!co_await repair_frames(owner_, copy, chunk, frames)) co_return false;
+      pass_->repaired |= std::ranges::count(frames, Frame::State::kRepaired, &Frame::state) != 0;
+    }
+  }
+  pass_->next_log_unit = end;
+  co_return true;
+}
+
+// The walk repairs the records. Parity is then computed from them, and written where it differs.
+Task<bool> Scrubber::scrub_segment(SegmentState& state) {
+  const Geometry& geometry = owner_.geometry();
+  std::vector<Candidate> records;
+  const auto result = co_await walk_.read_more(state, scratch_, records);
+  pass_->repaired |= walk_.has_repaired();
+  if (result != SegmentWalk::Result::kRead || walk_.finished(state)) walk_.end();
+  if (result != SegmentWalk::Result::kRead) co_return true;
+
+  const MutableBytes data = walk_.checked_stripes(state.segment);
+  const uint64_t stripes = data.size() / state.segment.stripe_bytes(geometry);
+  const uint64_t first = walk_.checked_from() / state.segment.k;
+  std::string stored(stripes * geometry.cell_bytes, 0);
+  std::string parity(geometry.m * stored.size(), 0);
+  for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+    owner_.reader()
+        .code(state.segment)
+        .encode_stripe(geometry.cell_bytes, &data[stripe * state.segment.stripe_bytes(geometry)],
+                       &parity[stripe * geometry.m * geometry.cell_bytes]);
+  }
+  for (uint32_t row = 0; row < geometry.m; ++row) {
+    const Column& column = state.segment.columns[state.segment.k + row];
+    Link* link = owner_.if_up(column.member);
+    if (link == nullptr) continue;
+    Round reading;
+    reading.read(*link, owner_.reader().address(column, first), stored);
+    if (!co_await reading) co_return false;
+    Round writing;
+    for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+      const Bytes right =
+          Bytes(parity).substr(((stripe * geometry.m) + row) * geometry.cell_bytes, geometry.cell_bytes);
+      if (right == Bytes(stored).substr(stripe * geometry.cell_bytes, geometry.cell_bytes)) continue;
+      TESSERA_PROBE("parity repaired");
+      writing.write(*link, owner_.reader().address(column, first + (stripe * geometry.cell_bytes)), right);
+      count_repair();
+    }
+    if (!co_await writing) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace tessera

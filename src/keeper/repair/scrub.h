@@ -1,0 +1,67 @@
+// Looks for flipped bytes in a shard's indexes, logs, records and parity, and repairs what it can.
+//
+// A pass reads the copies' indexes and logs, and then the segments. One that an operator asked for runs at
+// full speed, and others at about 40 MB a second. When a client meets damage, the indexes and logs are read
+// again at once, because a key may be waiting for them. The segment that the client named is read next, so
+// that damage which fails gets is reported long before a whole pass would come to it.
+#pragma once
+
+#include "keeper/compaction/segment_walk.h"
+
+namespace tessera {
+
+class Scrubber {
+ public:
+  Scrubber(ShardOwner& owner, SegmentTable& segments, Scratch& scratch)
+      : owner_(owner), segments_(segments), scratch_(scratch), walk_(owner) {}
+
+  // A client or another job has met damage.
+  void hurry(std::optional<uint32_t> segment = std::nullopt) {
+    alarmed_ = true;
+    if (segment) suspect_ = segment;
+  }
+  bool due();
+  Task<bool> scrub_more();
+  void describe(Report& report) const { report.scrub_percent = percent_; }
+  // Whether a live slot is damaged. Only a replay can repair one, so a standby must become the home.
+  bool take_need_for_new_home() { return std::exchange(needs_new_home_, false); }
+
+ private:
+  struct Pass {
+    uint64_t answers = 0;  // The request that was the latest when it began.
+    bool requested = false;
+    std::optional<Time>
+        alarm;  // When the present reading of the indexes and logs began, if an alarm began it.
+    bool has_segments = false;  // Otherwise it only answers an alarm, and does not count as a scrub.
+    int64_t began_at_ms = 0;
+    bool repaired = false;
+    uint64_t next_slot = 0;
+    uint32_t next_log_unit = 0;
+    std::vector<uint32_t> segments;
+    size_t total_segments = 0;
+  };
+
+  bool routine_pass_due();
+  void begin_pass(bool with_segments);
+  Task<bool> end_pass();
+  void count_repair();
+  Task<bool> scrub_slots();
+  Task<bool> scrub_logs();
+  Task<bool> scrub_segment(SegmentState& state);
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Scratch& scratch_;
+  SegmentWalk walk_;
+  std::optional<Pass> pass_;
+  uint64_t percent_ = 0;
+  bool alarmed_ = false;
+  std::optional<uint32_t> suspect_;  // The segment that an alarm named.
+  bool needs_new_home_ = false;
+  Duration rest_{};  // Between passes over the segments that alarms begin.
+  Time next_alarmed_segments_;
+  Time next_alarm_;
+  Time next_step_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,255 @@
+#include "keeper/scheduler.h"
+
+#include "base/check.h"
+#include "keeper/repair/losses.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kLongestStep = 250ms;
+constexpr Duration kStockInterval = 1s;
+constexpr Duration kSettles = 10s;
+constexpr Duration kReportInterval = 150ms;
+constexpr Duration kAfterInterruption = 5ms;
+
+enum Lane : uint8_t {
+  kLog = 1,
+  kSegments = 2,  // Jobs that read a segment's records. Only they erase one, so none loses its own in a step.
+  kBlocks = 4,
+  kIndex = 8,  // Jobs that pass over the index. Only they commit a view, so no two commits overlap.
+};
+
+Time if_so(bool due) { return due ? Time::min() : Time::max(); }
+
+}  // namespace
+
+Scheduler::Scheduler(ShardTerm& owner)
+    : owner_(owner),
+      segments_(owner),
+      extents_(owner),
+      budget_(owner, segments_, extents_),
+      checkpointer_(owner, extents_),
+      resizer_(owner, segments_, extents_),
+      folder_(owner, segments_, extents_),
+      cleaner_(owner, segments_, extents_, scratch_),
+      rebuilder_(owner, segments_, extents_),
+      expiry_sweeper_(owner, segments_, scratch_),
+      scrubber_(owner, segments_, scratch_),
+      purger_(owner, segments_, extents_, scratch_),
+      lanes_(owner.env(), list_jobs()) {}
+
+std::vector<Lanes::Job> Scheduler::list_jobs() {
+  return {
+      {kLog, [this] { return folding_due() ? Time::min() : folder_.next_poll(); },
+       [this] { return poll_or_fold(); }},
+      {kIndex, [this] { return if_so(checkpointer_.copy_due()); }, [this] { return copy_index(); }},
+      {kIndex, [this] { return if_so(resizer_.due()); }, [this] { return resizer_.step(); }},
+      {kIndex, [this] { return segments_.count_due(); }, [this] { return segments_.count_more(); }},
+      {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},
+      {kSegments, [this] { return if_so(expiry_sweeper_.due()); },
+       [this] { return expiry_sweeper_.reap_more(); }},
+      {kSegments | kIndex, [this] { return if_so(scrubber_.due()); }, [this] { return scrub(); }},
+      {kSegments | kIndex, [this] { return may_move_records() ? purger_.due() : Time::max(); },
+       [this] { return purger_.purge_more(); }},
+      {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuilder_.move_more(); }},
+  };
+}
+
+Task<Time> Scheduler::step() {
+  if (!co_await prepare()) {
+    queue_report();
+    owner_.link(owner_.home()).flush();
+    co_return owner_.env().now() + kAfterInterruption;
+  }
+  const Time end = owner_.env().now() + kLongestStep;
+  const Time next = co_await lanes_.run([this, end] { return verdict(end); });
+  co_return extents_.sweep_due() || !segments_.in_sync() ? std::min(next, owner_.env().now() + 1ms) : next;
+}
+
+Lanes::Verdict Scheduler::verdict(Time end) {
+  if (!segments_.in_sync() || owner_.disturbed()) return Lanes::Verdict::kStop;
+  const bool has_news = should_refuse_puts() != owner_.full() || stock_revision_ != owner_.view().revision ||
+                        std::exchange(asks_for_new_home_, false) || resizer_.take_news();
+  return has_news || owner_.env().now() >= end ? Lanes::Verdict::kWindDown : Lanes::Verdict::kGoOn;
+}
+
+bool Scheduler::may_be_on(uint32_t member) {
+  const auto& copies = owner_.view().copies;
+  const auto has_column = [member](const auto& entry) {
+    return std::ranges::count(entry.second.segment.columns, member, &Column::member) != 0;
+  };
+  return std::ranges::count(copies, member, &Copy::member) != 0 || (!copies.empty() && !segments_.loaded()) ||
+         std::ranges::any_of(segments_.all(), has_column);
+}
+
+Task<bool> Scheduler::prepare() {
+  has_retired_copies_ = !owner_.view().retired.empty();
+  folder_.set_keeps_notes(has_retired_copies_);
+  const auto& copies = owner_.view().copies;
+  if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
+    co_return false;
+  if (!co_await segments_.resume_count()) co_return false;
+  // A server that was taken over can be swept only once a view has it as up.
+  const bool new_view = std::exchange(swept_revision_, owner_.view().revision) != owner_.view().revision;
+  if (owner_.take_newcomers() || new_view) extents_.ask_for_sweep();
+  if (extents_.sweep_due() && !co_await extents_.sweep(segments_)) co_return false;
+  // Trouble there must not stop the other work.
+  if (may_move_records() && segments_.counted_copy() != nullptr) co_await settle_losses();
+  if (owner_.env().now() >= next_stock_ || stock_revision_ != owner_.view().revision) co_await take_stock();
+  if (const bool full = should_refuse_puts(); budget_.knows_room()) owner_.set_full(full);
+  co_return segments_.in_sync() && co_await owner_.publish();
+}
+
+// Works out the shard's share of the memory, and which blocks must move.
+Task<> Scheduler::take_stock() {
+  const Time now = owner_.env().now();
+  owner_.renew_words();
+  co_await extents_.refresh();
+  next_stock_ = now + kStockInterval;
+  if (std::exchange(stock_revision_, owner_.view().revision) != owner_.view().revision) unsettled_at_ = now;
+  budget_.plan();
+  // Planning weighs every block against every server, and in a settled shard it finds nothing.
+  if (now < unsettled_at_ + kSettles || extents_.crowds_copies() || now >= planned_at_ + kSettles) {
+    rebuilder_.plan();
+    planned_at_ = now;
+    if (rebuilder_.bytes_to_move() > 0) unsettled_at_ = now;
+  }
+  look_for_unused_ = true;
+}
+
+Task<> Scheduler::settle_losses() {
+  if (segments_.counted() && !checkpointer_.copy_due() && std::exchange(look_for_unused_, false))
+    co_await forget_unused(owner_, segments_, extents_);
+  if ((owner_.view().accepts_losses() || owner_.view().settles_losses()) && owner_.certain() &&
+      segments_.in_sync() && !owner_.disturbed())
+    co_await give_up_records(owner_, segments_, extents_);
+}
+
+bool Scheduler::should_refuse_puts() {
+  budget_.weigh();
+  // Only folding shows what writes and deletes have done to the room. And a move pauses the shard for as long
+  // as its log takes to copy.
+  folder_.set_urgent(owner_.full() || move_waits_ || folder_.log_bytes() > budget_.spare_bytes());
+  // A new keeper takes back no refusal before it knows the room.
+  if (!budget_.knows_room()) return owner_.full();
+  return budget_.full(folder_.log_bytes(), cleaning_is_stuck()) || resizer_.stuck();
+}
+
+// Without an exact count the budget cannot tell when to refuse puts, and what looks live may be garbage.
+bool Scheduler::cleaning_is_stuck() const {
+  return cleaning_frees_nothing_ && segments_.counted() && may_move_records();
+}
+
+// Where garbage has taken the shard's room, writers wait for the log. That is better than being refused.
+bool Scheduler::folding_due() { return folder_.due() && (!budget_.overdrawn() || cleaning_is_stuck()); }
+
+Task<bool> Scheduler::poll_or_fold() {
+  if (owner_.env().now() >= folder_.next_poll()) {
+    // A report that is newer than a write must count it in the log, unless it has been folded.
+    const int64_t began_at_ms = owner_.cluster_ms();
+    if (!co_await folder_.poll()) co_return false;
+    polled_at_ms_ = began_at_ms;
+    queue_report();
+    answer_call(folder_.call());
+  }
+  if (!folding_due()) co_return true;
+  const uint64_t log_before = folder_.log_bytes();
+  if (!heed(co_await folder_.fold())) co_return false;
+  budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
+  co_return true;
+}
+
+bool Scheduler::cleaning_due() {
+  if (folder_.awaited() && !budget_.overdrawn()) return false;
+  const bool idle = owner_.env().now() - folder_.last_write() > 2 * owner_.tuning().fold_age_ms * 1ms &&
+                    folder_.log_bytes() == 0;
+  const auto mood = budget_.nearly_overdrawn() ? Cleaner::Mood::kShortOfMemory
+                    : idle                     ? Cleaner::Mood::kIdle
+                                               : Cleaner::Mood::kBusy;
+  const bool due = may_move_records() && cleaner_.due(mood);
+  if (!due) cleaning_frees_nothing_ = budget_.overdrawn();
+  return due;
+}
+
+Task<bool> Scheduler::clean() {
+  const StripeWriter::Result result = co_await cleaner_.clean_more();
+  cleaning_frees_nothing_ = budget_.overdrawn() && result == StripeWriter::Result::kNoRoom;
+  co_return heed(result);
+}
+
+// Blocks give way to a log that is filling, but never stop: the cluster is not whole until they are rebuilt.
+Time Scheduler::rebuilding_due() {
+  if (!may_move_records() && checkpointer_.has_slots_to_copy()) return Time::max();
+  return rebuilder_.due(folder_.log_bytes() > owner_.geometry().log_bytes / 2);
+}
+
+Task<bool> Scheduler::copy_index() {
+  if (!checkpointer_.has_slots_to_copy() || TESSERA_MUTANT(copy_beside_fold))
+    co_return co_await checkpointer_.copy_more();
+  const auto guard = co_await segments_.slot_lock().lock();
+  co_return co_await checkpointer_.copy_more();
+}
+
+// Under the lock, no chunk is freed and no slot is moved between a scrub's reading and its repair.
+Task<bool> Scheduler::scrub() {
+  const auto guard = co_await segments_.slot_lock().lock();
+  const bool finished = co_await scrubber_.scrub_more();
+  if (scrubber_.take_need_for_new_home()) ask_for_new_home();
+  co_return finished;
+}
+
+void Scheduler::ask_for_new_home() {
+  replace_home_ = owner_.home().salt;
+  asks_for_new_home_ = true;
+}
+
+void Scheduler::answer_call(Word call) {
+  if (call == Word{}) return;
+  owner_.link(owner_.home()).write(owner_.directory().call(owner_.shard()), bytes_of(Word{}));
+  if (call.high != owner_.view().epoch) return;
+  if (call.low == static_cast<uint64_t>(Call::kGrowIndex)) resizer_.ask_for_growth();
+  if (call.low == static_cast<uint64_t>(Call::kClearClaims)) ask_for_new_home();
+  if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
+  if (static_cast<Call>(call.low) == Call::kScrubSegment) scrubber_.hurry(call.low >> 8);
+  if (static_cast<Call>(call.low) == Call::kExpectKeys) resizer_.expect(call.low >> 8);
+}
+
+bool Scheduler::heed(StripeWriter::Result result) {
+  if (result == StripeWriter::Result::kDamagedSlot) scrubber_.hurry();
+  if (result == StripeWriter::Result::kNoRoom) owner_.complain("there is no room for another segment");
+  return result == StripeWriter::Result::kMoved;
+}
+
+// It leaves with the next message to the home. Until a poll has succeeded, the last keeper's report stands.
+void Scheduler::queue_report() {
+  if (owner_.env().now() < next_report_ || polled_at_ms_ == 0) return;
+  next_report_ = owner_.env().now() + kReportInterval;
+  write_report();
+}
+
+// The owner has the counters. Every other figure is asked of the job that knows it.
+void Scheduler::write_report() {
+  const View& view = owner_.view();
+  const Geometry& geometry = owner_.geometry();
+  Report report = owner_.counters();
+  segments_.describe(report);
+  budget_.describe(report);
+  scrubber_.describe(report);
+  const uint64_t copies = view.copies.size() + view.retired.size();
+  report.log_bytes = folder_.log_bytes();
+  report.used_bytes += copies * (owner_.layout().bytes() - geometry.log_bytes + report.log_bytes);
+  report.allocated_bytes += copies * owner_.layout().extents() * geometry.extent_bytes;
+  report.to_move_bytes = rebuilder_.bytes_to_move() + (move_waits_ ? owner_.layout().bytes() : 0);
+  report.index_slots = owner_.layout().slots();
+  report.scrubs_done = view.scrubs_done;
+  report.full = owner_.full() ? 1 : 0;
+  report.written_at_ms = polled_at_ms_;
+  owner_.link(owner_.home()).write(owner_.directory().report(owner_.shard()), bytes_of(report));
+}
+
+// At once, so that it arrives ahead of the view that calls for the move.
+void Scheduler::report_waiting_move(bool waiting) {
+  if (!std::exchange(move_waits_, waiting) && waiting && owner_.reaches(owner_.home())) write_report();
+}
+
+}  // namespace tessera

@@ -1,0 +1,98 @@
+// The work on a shard that is serving. Folding has a lane of its own. Cleaning, rebuilding, work on the
+// index, expiry and scrubbing run beside it in bounded steps, and none of them holds it up for longer than
+// one step holds the lock on the slots.
+#pragma once
+
+#include "keeper/compaction/clean.h"
+#include "keeper/compaction/expiry.h"
+#include "keeper/compaction/fold.h"
+#include "keeper/failover/checkpoint.h"
+#include "keeper/index/resizer.h"
+#include "keeper/lanes.h"
+#include "keeper/repair/scrub.h"
+#include "keeper/shard_term.h"
+#include "keeper/space/budget.h"
+#include "keeper/space/purge.h"
+#include "keeper/space/rebuild.h"
+
+namespace tessera {
+
+// All that it holds can be read again from the servers, and is at the start of each term.
+class Scheduler {
+ public:
+  explicit Scheduler(ShardTerm& owner);
+
+  // Runs the jobs that are due, for a fraction of a second at most. No job is under way when it ends, so the
+  // caller may then change the shard's copies. Yields when to call it again.
+  Task<Time> step();
+
+  // Whether a standby should replace the home, whose index needs a replay.
+  bool wants_new_home() const { return replace_home_ == owner_.home().salt; }
+  // Makes status count the shard's copies among what is yet to move, or no longer.
+  void report_waiting_move(bool waiting);
+  // Whether a member has a copy or a block of the shard, or that is not known yet.
+  bool may_be_on(uint32_t member);
+  SegmentTable& segments() { return segments_; }
+  Extents& extents() { return extents_; }
+  Resizer& resizer() { return resizer_; }
+
+ private:
+  std::vector<Lanes::Job> list_jobs();
+  Lanes::Verdict verdict(Time end);
+
+  // These run while no job does.
+  Task<bool> prepare();
+  Task<> take_stock();
+  Task<> settle_losses();
+
+  // Out of their segments, into which a retired copy's index points.
+  bool may_move_records() const { return !has_retired_copies_; }
+  bool cleaning_is_stuck() const;
+  bool folding_due();
+  Task<bool> poll_or_fold();
+  bool cleaning_due();
+  Task<bool> clean();
+  Time rebuilding_due();
+  Task<bool> copy_index();
+  Task<bool> scrub();
+  void ask_for_new_home();
+  void answer_call(Word call);
+  bool heed(StripeWriter::Result result);
+  bool should_refuse_puts();
+
+  void queue_report();
+  void write_report();
+
+  ShardTerm& owner_;
+  Scratch scratch_;  // Of the jobs that walk segments.
+  SegmentTable segments_;
+  Extents extents_;
+  Budget budget_;
+  Checkpointer checkpointer_;
+  Resizer resizer_;
+  LogFolder folder_;
+  Cleaner cleaner_;
+  Rebuilder rebuilder_;
+  ExpirySweeper expiry_sweeper_;
+  Scrubber scrubber_;
+  Purger purger_;
+  Lanes lanes_;
+
+  // As of the start of the step, when the voters had heard of the view. A commit within a step has yet to
+  // reach them.
+  bool has_retired_copies_ = false;
+  bool move_waits_ = false;
+  bool asks_for_new_home_ = false;
+  bool look_for_unused_ = false;
+  bool cleaning_frees_nothing_ = false;  // Although the shard is overdrawn.
+  uint64_t replace_home_ = 0;
+  uint64_t swept_revision_ = 0;
+  uint64_t stock_revision_ = 0;
+  int64_t polled_at_ms_ = 0;
+  Time next_stock_;
+  Time unsettled_at_;
+  Time planned_at_;
+  Time next_report_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,234 @@
+#include "keeper/shard_term.h"
+
+#include "base/check.h"
+#include "keeper/failover/election.h"
+#include "keeper/failover/view_rules.h"
+#include "keeper/failover/witnesses.h"
+#include "keeper/membership/follow_spec.h"
+
+namespace tessera {
+
+ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry)
+    : ShardOwner(context.env, shard, geometry),
+      context_(context),
+      servers_(context.env, context.settings.secret, context.board, view_, geometry_,
+               [this](const std::string& line) { complain(line); }) {}
+
+void ShardTerm::log(Severity severity, const std::string& line) const {
+  context_.host.log(severity, "shard " + std::to_string(shard_) + ": " + line);
+}
+
+Task<bool> ShardTerm::claim() {
+  const auto health = context_.board.read();
+  if (!health->in_touch) co_return false;
+  const auto entries = co_await context_.coordinator.list(view_key(shard_));
+  if (!entries) co_return false;
+
+  std::optional<View> view = entries->empty() ? View{.shard = shard_, .spec = health->spec}
+                                              : archive::decode<View>(entries->front().value);
+  if (!view || RegionHeader::of(view->geometry()) != RegionHeader::of(geometry_)) {
+    complain("its view in etcd has another format version, or belongs to another cluster");
+    co_return false;
+  }
+  if (!co_await servers_allow(*view)) co_return false;
+
+  const uint64_t inherited = view->revision;
+  ++view->term;
+  view->keeper = context_.settings.name;
+  // The new term also voids any earlier commit that is still on its way to etcd.
+  stored_ = value_of(*entries);
+  pause_.reset();
+  if (co_await store(std::move(*view)) != CommitResult::kDone) co_return false;
+  servers_.start_term(inherited);
+  announced_ = spread_ = false;
+  co_return true;
+}
+
+// Looks for signs that etcd has gone back. A takeover would meet them too, but could not tell them from the
+// work of a successor, and so could not call for a recovery.
+Task<bool> ShardTerm::servers_allow(const View& view) {
+  const auto health = context_.board.read();
+  Witnesses witnesses(view, *health);
+  co_await witnesses.ask(env(), servers_.peers());
+  if (!witnesses.contradict(view)) {
+    // A keeper that could not announce its view would only take the shard from one that can.
+    const auto presence = [&](const Member& member) { return witnesses.presence_of(member); };
+    if (view.voters.empty() ? witnesses.rule_out_a_lost_view() : is_quorum(view, *health, presence))
+      co_return true;
+    complain("too few of its servers answer to be sure of its latest view");
+    co_return false;
+  }
+  TESSERA_PROBE("servers are ahead of etcd");
+  const auto mark = co_await context_.coordinator.list(kDoubtKey);
+  // Unless the last keeper has committed meanwhile.
+  const auto entries = co_await context_.coordinator.list(view_key(shard_));
+  const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
+  if (entries && latest && witnesses.contradict(*latest)) {
+    // With the term, so that it is said again after a recovery that fell short.
+    complain("the servers hold a newer view than etcd (term " + std::to_string(latest->term) +
+             "), which must have lost data; run `tessera recover-etcd`");
+    if (mark && value_of(*mark) != kDoubted)
+      co_await context_.coordinator.commit(kDoubtKey, kDoubted, value_of(*mark));
+  }
+  co_return false;
+}
+
+Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
+  ++next.revision;
+  if (publishable(next).size() > geometry_.view_bytes) {
+    complain("its view no longer fits the servers' directories");
+    co_return CommitResult::kInterrupted;
+  }
+  certain_ = false;
+  std::string encoded = archive::encode(next);
+  Coordinator::Transaction commit{.expects = {{view_key(shard_), stored_}},
+                                  .puts = {{view_key(shard_), encoded}}};
+  if (!TESSERA_MUTANT(permit_unchecked))
+    commit.expects.insert(commit.expects.end(), precondition.begin(), precondition.end());
+  // A move that meets a fault goes on as a failover, which may have to wait for a server for good.
+  const bool move_goes_on = pause_ && pause_->has_permit && !view_.active && next.epoch == view_.epoch &&
+                            next.members == view_.members && !next.stranded;
+  Pause pause = record_pause(next, !precondition.empty() || move_goes_on, pause_, commit);
+  if (!co_await context_.coordinator.transact(std::move(commit))) {
+    TESSERA_PROBE("commit failed");
+    if (!precondition.empty()) certain_ = co_await lost_permit(std::move(precondition));
+    co_return certain_ ? CommitResult::kLostPermit : CommitResult::kInterrupted;
+  }
+  certain_ = true;
+  pause_ = std::move(pause);
+  stored_ = std::move(encoded);
+  superseded_.push_back(replace_view(std::move(next)));
+  published_ = false;
+  co_return CommitResult::kDone;
+}
+
+// Whether the commit that has failed can never apply, because another shard took the permit first. The view
+// is then still certain, and the shard needs no new term. The permit is read before the view, because
+// otherwise a delayed commit could apply between the two reads and be missed.
+Task<bool> ShardTerm::lost_permit(MovePermit::Precondition precondition) {
+  if (!co_await MovePermit::has_lapsed(context_.coordinator, std::move(precondition))) co_return false;
+  const auto entries = co_await context_.coordinator.list(view_key(shard_));
+  co_return (entries && value_of(*entries) == stored_);
+}
+
+bool ShardTerm::has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const {
+  return is_quorum(view, *context_.board.read(), [&](const Member& member) {
+    return counts(member)                 ? Presence::kPresent
+           : servers_.is_replaced(member) ? Presence::kReplaced
+                                          : Presence::kMissing;
+  });
+}
+
+bool ShardTerm::holds_quorum(const View& view) {
+  if (has_quorum(view, [this](const Member& member) { return servers_.link_to(member) != nullptr; }))
+    return true;
+  TESSERA_PROBE("no quorum of voters");
+  complain("too few of its servers answer, so its view cannot change; it waits for most of its group");
+  return false;
+}
+
+bool ShardTerm::voters_are_due() const {
+  return spread_ && (!view_.former_voters.empty() || elect_voters(view_) != view_.voters);
+}
+
+Task<bool> ShardTerm::commit(View next) {
+  co_return co_await commit(std::move(next), {}) == CommitResult::kDone;
+}
+
+Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precondition) {
+  if (!certain_ || deposed() || !context_.board.read()->in_touch || !co_await announce())
+    co_return CommitResult::kInterrupted;
+  next.generation = view_.generation.next(env().random());
+  next.voters = view_.voters;
+  next.former_voters = spread_ ? std::vector<Voter>() : view_.former_voters;
+  if (std::vector<Voter> elected = elect_voters(next); next.former_voters.empty() && elected != next.voters)
+    next.former_voters = std::exchange(next.voters, std::move(elected));
+  // A view that cannot be announced would only hold up the next.
+  if (next.voters.empty() || !holds_quorum(next)) co_return CommitResult::kInterrupted;
+  check_succession(view_, next);
+  const CommitResult stored = co_await store(std::move(next), std::move(precondition));
+  if (stored != CommitResult::kDone) co_return stored;
+  announced_ = spread_ = false;
+  co_return co_await publish() ? CommitResult::kDone : CommitResult::kInterrupted;
+}
+
+// Whoever takes over a quorum later finds this generation on one of them.
+Task<bool> ShardTerm::announce() {
+  if (announced_) co_return true;
+  if (deposed() || !holds_quorum(view_)) co_return false;
+  const Word promise = view_.generation.promise();
+  Round round;
+  for (const Member& member : view_.members) {
+    if (Link* link = servers_.link_to(member))
+      round.write(*link, directory_.promise(shard_), bytes_of(promise));
+  }
+  co_await round;
+  co_return announced_ = holds_quorum(view_);
+}
+
+void ShardTerm::set_full(bool full) {
+  full_is_judged_ = true;
+  if (std::exchange(full_, full) != full) published_ = false;
+}
+
+void ShardTerm::renew_words() {
+  if (!published_) return;
+  for (const Member& member : view_.members) {
+    Link* link = if_up(member.id);
+    if (link == nullptr) continue;
+    link->write(kRegionHeaderAt, bytes_of(RegionHeader::of(geometry_)));
+    link->write(Directory::signs(shard_), bytes_of(epoch_word(servers_.side(member))));
+    link->write(directory_.promise(shard_), bytes_of(view_.generation.promise()));
+    link->write(directory_.owner(shard_), bytes_of(with_word_check(as_word(servers_.owner_word(*link)))));
+  }
+}
+
+Task<bool> ShardTerm::publish() {
+  if (published_) co_return true;
+  if (!co_await announce()) co_return false;
+  const Word promise = view_.generation.promise();
+  const std::string blob = publishable(view_);
+  const std::array words{epoch_word(0), epoch_word(1)};
+  Round round;
+  for (const Member& member : view_.members) {
+    if (Link* link = if_up(member.id)) {
+      uint16_t& side = servers_.side(member);
+      side = side == 0 && !TESSERA_MUTANT(one_view) ? 1 : 0;
+      round.write(*link, directory_.promise(shard_), bytes_of(promise));
+      round.write(*link, directory_.view(shard_, side), blob);
+      round.write(*link, Directory::signs(shard_), bytes_of(words[side]));
+    }
+  }
+  co_await round;
+  spread_ =
+      spread_ || has_quorum(view_, [this](const Member& member) { return if_up(member.id) != nullptr; });
+  // Any other member is told when it is next taken over.
+  published_ = std::ranges::all_of(
+      view_.copies, [&](const Copy& copy) { return !view_.is_up(copy.member) || reaches(copy); });
+  co_return published_;
+}
+
+Link* ShardTerm::if_up(uint32_t member) {
+  const Member* found = view_.member(member);
+  return found != nullptr && found->up ? servers_.link_to(*found) : nullptr;
+}
+
+Link& ShardTerm::link(const Copy& copy) {
+  Link* link = if_up(copy.member);
+  return link != nullptr ? *link : no_link_;
+}
+
+Task<View> ShardTerm::survey(Holds holds) {
+  const auto health = context_.board.read();
+  superseded_.clear();
+  View next = view_;
+  next.follow(spec_to_follow(view_, health->spec, holds));
+  const uint64_t takeovers = servers_.takeovers();
+  co_await servers_.survey(next);
+  if (servers_.takeovers() != takeovers) published_ = false;
+  // Puts stay refused until this keeper has counted for itself, or each new one would let another log in.
+  if (!full_is_judged_ && servers_.was_full()) full_ = true;
+  co_return next;
+}
+
+}  // namespace tessera

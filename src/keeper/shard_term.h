@@ -1,0 +1,103 @@
+// One keeper's hold on one shard: its term in etcd, its owner word on each server, and the view.
+#pragma once
+
+#include "keeper/failover/held_servers.h"
+#include "keeper/failover/move_permit.h"
+#include "keeper/keeper.h"
+#include "keeper/membership/cluster_health.h"
+#include "keeper/shard_owner.h"
+
+namespace tessera {
+
+struct KeeperContext {
+  Env& env;
+  Coordinator& coordinator;
+  KeeperHost& host;
+  const HealthBoard& board;
+  const KeeperSettings& settings;
+};
+
+enum class CommitResult : uint8_t {
+  kDone,
+  kInterrupted,
+  kLostPermit,  // Another shard's planned move began first. Nothing has changed, and the view is still
+                // certain.
+};
+
+class ShardTerm final : public ShardOwner {
+ public:
+  ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry);
+
+  // Reads the view from etcd, and commits it under a new term.
+  Task<bool> claim();
+  bool certain() const override { return certain_; }
+  // Whether a newer term has shown on a server.
+  bool deposed() const { return servers_.deposed(); }
+
+  // Takes over each server that it can, and returns the view with its spec and members brought up to date.
+  using Holds = std::function<bool(uint32_t member)>;
+  Task<View> survey(Holds holds);
+  bool disturbed() override { return servers_.disturbed(); }
+  // Waits until that is worth asking again.
+  Signal::Wait await_disturbance() { return servers_.await_disturbance(); }
+  uint64_t takeovers() const { return servers_.takeovers(); }
+  // Whether a server was taken over since the last call.
+  bool take_newcomers() {
+    return std::exchange(told_takeovers_, servers_.takeovers()) != servers_.takeovers();
+  }
+
+  // No server gets a view before a quorum of the voters has heard of it.
+  Task<bool> commit(View next) override;
+  // A planned move begins with this commit, which applies only while the precondition holds.
+  Task<CommitResult> commit(View next, MovePermit::Precondition precondition);
+  Task<bool> publish() override;
+  void doubt_published() override { published_ = false; }
+  // Whether a quorum of the voters shows the view, so that clients stop trusting older ones.
+  bool is_spread() const { return spread_; }
+  // Whether a commit would change the voters.
+  bool voters_are_due() const;
+  bool full() const override { return full_; }
+  void set_full(bool full);
+  // Writes the header, epoch, promise and owner words again, with each server's next message, which repairs
+  // them.
+  void renew_words();
+
+  Link* if_up(uint32_t member) override;
+  Link& link(const Copy& copy) override;
+
+  int64_t cluster_ms() override { return servers_.peers().sender().cluster_ms(env().now()); }
+  const Secret& secret() const override { return context_.settings.secret; }
+  const KeeperContext& context() const { return context_; }
+  const Report& counters() const { return counters_; }
+  void log(Severity severity, const std::string& line) const override;
+
+ private:
+  Task<bool> servers_allow(const View& view);
+  // Of the voters, counting those for which `counts` holds.
+  bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
+  bool holds_quorum(const View& view);
+  Task<bool> announce();
+  Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
+  Task<bool> lost_permit(MovePermit::Precondition precondition);
+  Word epoch_word(uint16_t side) const {
+    return with_word_check(
+        as_word(EpochWord{view_.epoch, static_cast<uint16_t>(full_), side, view_.revision}));
+  }
+
+  KeeperContext context_;
+  // Jobs that run beside one that commits may still refer to the copies of these. None runs at a survey.
+  std::vector<View> superseded_;
+  std::string stored_;          // As etcd has it.
+  std::optional<Pause> pause_;  // Likewise, once this term has written it.
+  bool certain_ = false;
+  bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
+  bool spread_ = false;
+  bool published_ = false;
+  uint64_t told_takeovers_ = 0;
+  bool full_ = false;
+  bool full_is_judged_ = false;  // By this keeper.
+  HeldServers servers_;
+  Link no_link_{servers_.peers().sender()};
+};
+
+}  // namespace tessera

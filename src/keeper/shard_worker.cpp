@@ -1,0 +1,216 @@
+#include "keeper/shard_worker.h"
+
+#include "base/check.h"
+#include "keeper/failover/election.h"
+#include "keeper/failover/failover.h"
+#include "keeper/repair/losses.h"
+#include "keeper/scheduler.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kRetry = 10ms;
+constexpr Duration kLongestRetry = 1s;
+constexpr Duration kBetweenClaims = 200ms;
+// Longer than keepers take to agree again on who has which shard.
+constexpr Duration kAfterDeposal = 1s;
+constexpr Duration kBetweenMoves = 1s;
+
+class Worker final : public KeeperHost::Running {
+ public:
+  Worker(KeeperContext context, ShardId shard)
+      : env_(context.env),
+        owner_(context, shard, context.board.read()->spec.geometry),
+        disturbed_(context.env) {
+    tasks_.spawn(watch());
+    tasks_.spawn(run());
+  }
+
+ private:
+  Task<> watch() {
+    for (;;) {
+      co_await owner_.await_disturbance();
+      if (owner_.disturbed()) disturbed_.notify();
+    }
+  }
+
+  Task<> run() {
+    for (;;) {
+      const Time next = co_await step();
+      // Never zero, which would go on in this turn, before the connections have been heard.
+      co_await disturbed_.wait_at_most(std::max<Duration>(next - env_.now(), 1ns));
+    }
+  }
+
+  Task<Time> step() {
+    if (owner_.deposed() && scheduler_) {
+      scheduler_.reset();
+      permit_.reset();
+      next_claim_ = env_.now() + kAfterDeposal;
+    }
+    // After a commit that failed, folding goes on under the old view until etcd is back.
+    if ((!scheduler_ || !owner_.certain()) && env_.now() >= next_claim_) {
+      if (co_await owner_.claim()) scheduler_.emplace(owner_);
+      next_claim_ = env_.now() + kBetweenClaims;
+    }
+    if (!scheduler_) co_return next_claim_;
+
+    View next = co_await owner_.survey([this](uint32_t member) { return scheduler_->may_be_on(member); });
+    if (owner_.deposed()) co_return env_.now();
+    co_await follow(std::move(next));
+    while (owner_.voters_are_due() && co_await owner_.commit(owner_.view())) {
+    }
+    const View& view = owner_.view();
+    const bool serving = view.active && std::ranges::all_of(view.copies, [&](const Copy& copy) {
+                           return owner_.reaches(copy);
+                         });
+    if (!co_await owner_.publish() || !serving) co_return env_.now() + kRetry;
+    co_return co_await scheduler_->step();
+  }
+
+  // Brings the view into line with the servers and the spec.
+  Task<> follow(View next) {
+    if (!owner_.certain()) co_return;
+    release_strangers(next);
+    next.stranded = is_stranded(next);
+    // The lost servers must first have left the voters, which may need the operator's word once more.
+    const bool settled = next.members == owner_.view().members &&
+                         next.spec.serial == owner_.view().spec.serial && owner_.is_spread() &&
+                         !owner_.voters_are_due();
+    if (next.stranded && next.accepts_losses() && settled) {
+      if (!co_await owner_.commit(give_up_index(std::move(next)))) co_return;
+      owner_.log(Severity::kWarning, "gave up its index, and with it all its keys");
+      scheduler_.emplace(owner_);
+      co_return;
+    }
+    if (next.stranded) owner_.complain("no server with its index is up; it waits for one to return");
+
+    const View& view = owner_.view();
+    const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
+                         next.spec.servers.size() != view.spec.servers.size() ||
+                         next.stranded != view.stranded;
+    // While the view cannot change, every step finds the same news.
+    const bool members_are_news = std::exchange(told_members_, next.members) != next.members;
+    if (members_are_news) tell_of_members(next);
+    // Each try at a failover costs an epoch, so tries slow down until something has changed.
+    if (std::exchange(seen_takeovers_, owner_.takeovers()) != owner_.takeovers() || members_are_news) {
+      failover_retry_ = kRetry;
+      next_failover_ = std::min(next_failover_, env_.now() + kRetry);
+    }
+    auto change = plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home());
+    // Inserts may be waiting for it, so it goes before a move that can wait.
+    if (Resizer& resizer = scheduler_->resizer(); resizer.ready() && (!change || change->can_wait)) {
+      change = Change{.home = next.copies.front(),
+                      .standbys = {next.copies.begin() + 1, next.copies.end()},
+                      .resizer = &resizer};
+    }
+    const bool feasible = change && co_await is_feasible(*change);
+    const bool waits = awaits_permit(next, feasible && change->can_wait);
+    scheduler_->report_waiting_move(waits);
+    if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
+        env_.now() < next_try(*change)) {
+      if (changed) co_await owner_.commit(std::move(next));
+      co_return;
+    }
+    if (permit_) change->precondition = permit_->precondition();
+    const CommitResult result =
+        co_await reconfigure(owner_, scheduler_->segments(), scheduler_->extents(), std::move(next), *change);
+    if (result == CommitResult::kInterrupted) {
+      scheduler_->segments().doubt_copies();
+      next_try(*change) = env_.now() + (change->forced ? failover_retry_ : kBetweenMoves);
+      failover_retry_ = std::min(2 * failover_retry_, kLongestRetry);
+      co_return;
+    }
+    if (result == CommitResult::kLostPermit) {
+      TESSERA_PROBE("permit lost to another shard");
+      scheduler_->report_waiting_move(true);
+    }
+    failover_retry_ = kRetry;
+    permit_.reset();
+  }
+
+  // A failover that could find no room must not begin. Its fence would stop gets too, and at every try.
+  Task<bool> is_feasible(const Change& change) {
+    if (!change.survives_a_crash(change.wanted)) co_return false;
+    co_return change.survives_a_crash(0) ||
+        co_await scheduler_->extents().has_room_for_copies(change.replicas, change.home ? 1 : 2);
+  }
+
+  // A move that has failed must not hold up a change that is more urgent.
+  Time& next_try(const Change& change) {
+    return change.forced ? next_failover_ : change.can_wait ? next_move_ : next_repair_;
+  }
+
+  bool awaits_permit(const View& view, bool wants_to_move) {
+    if (!wants_to_move || TESSERA_MUTANT(no_permits)) {
+      permit_.reset();
+    } else if (!permit_ || !permit_->is_for(view)) {
+      permit_.emplace(env_, owner_.context().coordinator, view, disturbed_);
+    }
+    return permit_ && permit_->precondition().empty();
+  }
+
+  // Servers of other groups, and those that are draining, are listed only while they hold something of this
+  // shard. So one that status has called drained is never used again, even when no other is up.
+  void release_strangers(View& next) {
+    if (!next.active || !scheduler_->segments().in_sync() || scheduler_->extents().sweep_due()) return;
+    const View listed = next;
+    std::erase_if(next.members, [&](const Member& member) {
+      if (votes(next, member.id)) return false;
+      const ServerSpec& server = *next.spec.find(member.address);
+      const bool draining = server.draining && !TESSERA_MUTANT(use_drained);
+      if (server.group == next.spec.shard_groups[next.shard] && !draining) return false;
+      // If this commit's outcome is unknown, folding goes on under the present view, which must not use it.
+      if (is_eligible(owner_.view(), member.id)) return false;
+      // A survey lists whoever answers at a displaced member's address, so that member has to go first.
+      const bool shares_address = std::ranges::count(listed.members, member.address, &Member::address) > 1;
+      if (shares_address && member.up) return false;
+      // Its successor may only be silent, with extents that have yet to be swept.
+      if ((draining || listed.is_displaced(member)) && !member.up)
+        return !scheduler_->may_be_on(member.id) &&
+               std::ranges::count(next.retired, member.id, &Copy::member) == 0;
+      return owner_.if_up(member.id) != nullptr && scheduler_->extents().extents_of(member.id) > 0 &&
+             !scheduler_->extents().has_extents_on(member.id);
+    });
+  }
+
+  void tell_of_members(const View& next) {
+    for (const Member& member : owner_.view().members) {
+      const Member* now = next.member(member.id);
+      const Member* successor = next.member_at(member.address);
+      if (successor != nullptr && successor->id > owner_.view().last_member && !next.is_up(member.id)) {
+        if (!owner_.view().is_displaced(member))
+          owner_.log(Severity::kInfo, member.address + " has restarted, empty");
+        continue;
+      }
+      if (member.up && now != nullptr && !now->up)
+        owner_.log(Severity::kWarning, member.address + " is down");
+      if (!member.up && now != nullptr && now->up)
+        owner_.log(Severity::kInfo, member.address + " is back, with its data");
+    }
+  }
+
+  Env& env_;
+  ShardTerm owner_;
+  std::optional<Scheduler> scheduler_;
+  Signal disturbed_;
+  std::vector<Member> told_members_;
+  Time next_claim_;
+  Time next_move_;
+  Time next_repair_;
+  Time next_failover_;
+  Duration failover_retry_ = kRetry;
+  uint64_t seen_takeovers_ = 0;
+  std::optional<MovePermit> permit_;
+
+  Scope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeeperHost::Running> start_worker(KeeperContext context, ShardId shard) {
+  return std::make_unique<Worker>(context, shard);
+}
+
+}  // namespace tessera

@@ -1,0 +1,84 @@
+#include "keeper/space/budget.h"
+
+#include "keeper/space/placement.h"
+
+namespace tessera {
+
+const Room& Budget::room_for(uint64_t keys) {
+  tenants_.copy_extents = copy_extents_for(owner_.view(), keys);
+  return rooms_.try_emplace(tenants_.copy_extents, owner_.geometry(), group_, tenants_).first->second;
+}
+
+uint64_t Budget::quota_for(uint64_t keys) {
+  const uint32_t k = k_for(owner_.geometry(), group_.servers.size());
+  uint64_t further_columns = 0;
+  if (group_.missing > 1) {
+    for (const auto& [id, state] : segments_.all()) further_columns += std::max(state.segment.k, k) - k;
+  }
+  return room_for(keys).quota(further_columns);
+}
+
+void Budget::plan() {
+  const View& view = owner_.view();
+  // A shard that the spec has sent elsewhere goes on taking room here until it has really left.
+  Tenants tenants = tenants_of(view, extents_.shards_present());
+  if (std::exchange(revision_, view.revision) != view.revision || tenants.ordinals != tenants_.ordinals) {
+    group_ = group_of(view);
+    tenants_ = std::move(tenants);
+    rooms_.clear();
+  }
+  planned_ = true;
+  weigh();
+}
+
+void Budget::weigh() {
+  const Geometry& geometry = owner_.geometry();
+  contents_ = {.keys = segments_.totals().keys, .live_bytes = segments_.totals().live_bytes};
+  uint64_t reclaimable = 0;
+  for (const auto& [id, state] : segments_.all()) {
+    const uint64_t garbage = state.damaged ? 0 : state.garbage_bytes(geometry);
+    contents_.stored_bytes +=
+        (state.open ? state.filled_bytes(geometry) : state.segment.capacity(geometry)) - garbage;
+    reclaimable += segments_.estimated() ? garbage : 0;
+  }
+  contents_.stored_bytes -= std::min(contents_.stored_bytes, segments_.doubtful_bytes());
+  if (!planned_) return;
+  const Room& room = room_for(contents_.keys);
+  quota_ = quota_for(contents_.keys);
+  storable_ = storable_bytes(geometry, quota_);
+  const bool can_be_ready = contents_.stored_bytes < storable_bytes(geometry, room.quota_if_ready()) / 10 * 9;
+  soft_quota_ = can_be_ready ? std::min(quota_, room.quota_if_ready()) : quota_;
+  allowed_ = soft_quota_ + std::min(room.lendable(), reclaimable / 4 * 3 / geometry.segment_bytes());
+  extents_.keep_free(room.kept(segments_.weight()));
+}
+
+void Budget::note_fold(uint64_t log_bytes, int64_t grown_bytes) {
+  if (log_bytes == 0) return;
+  const auto grown = static_cast<double>(grown_bytes);
+  const auto log = static_cast<double>(log_bytes);
+  const double weight = std::min(4 * log / static_cast<double>(owner_.geometry().log_bytes), 1.0);
+  // It rises gradually and falls at once, since a wrong guess must not refuse overwrites, or puts after
+  // deletes.
+  const double latest = std::clamp(grown / log, 0.0, 1.0);
+  growth_ = std::min(latest, growth_ + (weight * (latest - growth_)));
+}
+
+bool Budget::full(uint64_t log_bytes, bool cleaning_is_stuck) const {
+  // What the log will add is only an estimate. So it starts a refusal only when it is well over the room, and
+  // a refusal stands until there is some to spare.
+  const uint64_t quarter_log = owner_.geometry().log_bytes / 4;
+  const auto coming = static_cast<uint64_t>(growth_ * static_cast<double>(log_bytes));
+  const uint64_t needed = owner_.full() ? coming + std::min(storable_ / 64, quarter_log)
+                                        : coming - std::min({coming, storable_ / 10, quarter_log});
+  return needed >= spare_bytes() ||
+         (cleaning_is_stuck && segments_.weight() > std::max(allowed_, quota_) + 2);
+}
+
+void Budget::describe(Report& report) {
+  if (!planned_) return;
+  report.stored_bytes = contents_.stored_bytes;
+  report.usable_bytes = usable_bytes(
+      contents_, [this](uint64_t keys) { return storable_bytes(owner_.geometry(), quota_for(keys)); });
+}
+
+}  // namespace tessera

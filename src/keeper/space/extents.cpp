@@ -1,0 +1,315 @@
+#include "keeper/space/extents.h"
+
+#include "base/check.h"
+#include "keeper/log_io.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+using Use = ExtentEntry::Use;
+
+constexpr Duration kSparesKept = 4s;
+constexpr Duration kBetweenLooksForRoom = 100ms;
+
+bool is_block(const ExtentEntry& entry) { return !entry.free() && entry.use() == Use::kBlock; }
+
+}  // namespace
+
+void Extents::Table::set(uint32_t extent, ExtentEntry entry) {
+  const ExtentEntry before = std::exchange(entries[extent], entry);
+  free = free + (entry.free() ? 1 : 0) - (before.free() ? 1 : 0);
+  blocks = blocks + (is_block(entry) ? 1 : 0) - (is_block(before) ? 1 : 0);
+}
+
+// Other jobs go on using the old table until the new one has arrived.
+Task<bool> Extents::read_table(uint32_t member) {
+  Link* link = owner_.if_up(member);
+  if (link == nullptr) co_return false;
+  const uint64_t region_bytes = link->welcome().region_bytes;
+  const uint64_t extent_bytes = owner_.geometry().extent_bytes;
+  Table table{.first = owner_.directory().first_extent(extent_bytes, region_bytes),
+              .entries = std::vector<ExtentEntry>(region_bytes / extent_bytes)};
+  Round round;
+  round.read(*link, owner_.directory().extent_entry(0), mutable_bytes_in(table.entries));
+  if (!co_await round) co_return false;
+  repair(*link, table);
+  table.free = std::ranges::count_if(table.handed_out(), &ExtentEntry::free);
+  table.blocks = std::ranges::count_if(table.handed_out(), is_block);
+  tables_[member] = std::move(table);
+  co_return true;
+}
+
+Task<> Extents::refresh() {
+  bool all = true;
+  TaskGroup reads(owner_.env());
+  for (const Member& member : owner_.view().members) reads.spawn(read_table(member.id), all);
+  co_await reads.join();
+  std::erase_if(tables_, [&](const auto& table) { return owner_.if_up(table.first) == nullptr; });
+}
+
+void Extents::repair(Link& link, Table& table) {
+  const auto is_intact = [](Word word) { return std::bit_cast<ExtentEntry>(word).intact(); };
+  for (uint64_t extent = table.first; extent < table.entries.size(); ++extent) {
+    ExtentEntry& entry = table.entries[extent];
+    const auto right = entry.intact() ? std::nullopt : nearest_intact(entry.word(), is_intact);
+    if (!right) continue;
+    link.cas(owner_.directory().extent_entry(extent), entry.word(), *right);
+    entry = std::bit_cast<ExtentEntry>(*right);
+    owner_.count(&Report::repairs);
+  }
+}
+
+int64_t Extents::over_its_share(uint32_t member, const Table& table) const {
+  const auto kept = kept_.find(member);
+  const uint64_t for_copies = std::min(kept == kept_.end() ? 0 : kept->second, table.handed_out().size());
+  return static_cast<int64_t>(table.blocks - spares_.count(member) + for_copies - table.handed_out().size());
+}
+
+std::map<uint32_t, uint64_t> Extents::free_extents() const {
+  std::map<uint32_t, uint64_t> free;
+  for (const auto& [member, table] : tables_) {
+    if (owner_.if_up(member) == nullptr) continue;
+    free[member] = std::min<uint64_t>(table.free + spares_.count(member),
+                                      std::max<int64_t>(-over_its_share(member, table), 0));
+  }
+  return free;
+}
+
+uint64_t Extents::excess_blocks(uint32_t member) const {
+  const auto table = tables_.find(member);
+  return table == tables_.end() ? 0 : std::max<int64_t>(over_its_share(member, table->second), 0);
+}
+
+bool Extents::crowds_copies() const {
+  return std::ranges::any_of(tables_, [&](const auto& table) { return excess_blocks(table.first) > 0; });
+}
+
+std::set<ShardId> Extents::shards_present() const {
+  std::vector<bool> present(owner_.geometry().shards);
+  for (const auto& [member, table] : tables_) {
+    if (!is_eligible(owner_.view(), member)) continue;
+    for (const ExtentEntry& entry : table.handed_out()) {
+      if (!entry.free() && entry.shard() < present.size()) present[entry.shard()] = true;
+    }
+  }
+  std::set<ShardId> shards;
+  for (ShardId shard{}; shard < present.size(); ++shard) {
+    if (present[shard]) shards.insert(shard);
+  }
+  return shards;
+}
+
+uint64_t Extents::extents_of(uint32_t member) const {
+  const auto table = tables_.find(member);
+  return table == tables_.end() ? 0 : table->second.entries.size() - table->second.first;
+}
+
+bool Extents::has_extents_on(uint32_t member) const {
+  const auto table = tables_.find(member);
+  return table != tables_.end() &&
+         std::ranges::any_of(table->second.handed_out(),
+                             [&](const ExtentEntry& entry) { return entry.belongs_to(owner_.shard()); });
+}
+
+// The lowest free extents, so that a server touches no more pages than its peak use needs.
+Task<bool> Extents::take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken) {
+  while (count > 0) {
+    Link* link = owner_.if_up(member);
+    const auto found = tables_.find(member);
+    if (link == nullptr || found == tables_.end() || found->second.free < count) co_return false;
+    Table& table = found->second;
+
+    // Shards that fail over together want copies on one server, and would race for it one after another.
+    const uint64_t rank = entry.use() == Use::kBlock ? 0 : place_in_group(owner_.view(), owner_.shard());
+    const uint64_t left_to_others = std::min(rank * owner_.layout().extents(), table.free - count);
+    uint64_t passed = 0;
+    std::vector<uint32_t> tried;
+    std::vector<Word> before(count);
+    Round round;
+    for (auto extent = static_cast<uint32_t>(table.first); tried.size() < count; ++extent) {
+      if (!table.entries[extent].free() || ++passed <= left_to_others) continue;
+      table.set(extent, entry);
+      round.cas(*link, owner_.directory().extent_entry(extent), {}, entry.word(), before[tried.size()]);
+      tried.push_back(extent);
+    }
+    if (!co_await round) co_return false;
+    for (size_t i = 0; i < tried.size(); ++i) {
+      if (before[i] != Word{}) continue;
+      taken.push_back(tried[i]);
+      --count;
+    }
+    if (count == 0) break;
+    // Another shard has taken some. After a failover that can be a whole copy, too many to find one at a
+    // time.
+    if (!co_await read_table(member)) co_return false;
+  }
+  co_return true;
+}
+
+Task<std::optional<Copy>> Extents::new_copy(uint32_t member, uint64_t extents) {
+  if (!tables_.contains(member) || tables_.at(member).free < extents) co_return std::nullopt;
+  Copy copy{.member = member, .salt = TESSERA_MUTANT(no_salt) ? 1 + member : owner_.env().random() | 1};
+  sweep_due_ = true;
+  if (!co_await take(member, {owner_.shard(), Use::kFirstOfCopy, copy.salt}, 1, copy.extents))
+    co_return std::nullopt;
+  if (!co_await extend(copy, extents)) co_return std::nullopt;
+  co_return copy;
+}
+
+Task<bool> Extents::extend(Copy& copy, uint64_t extents) {
+  sweep_due_ = true;
+  return take(copy.member, {owner_.shard(), Use::kCopy, copy.salt}, extents - copy.extents.size(),
+              copy.extents);
+}
+
+Task<bool> Extents::take_second_index(std::vector<Copy>& copies, uint64_t extents) {
+  for (Copy& copy : copies) {
+    if (!co_await extend(copy, extents)) co_return false;
+  }
+  second_index_ = copies;
+  co_return true;
+}
+
+void Extents::release_second_index() {
+  second_index_.clear();
+  ask_for_sweep();
+}
+
+bool Extents::plentiful() const {
+  const uint64_t enough = uint64_t{4} * shards_in_group(owner_.view());
+  return !tables_.empty() &&
+         std::ranges::all_of(free_extents(), [&](const auto& member) { return member.second >= enough; });
+}
+
+void Extents::release(const Segment& segment) {
+  if (spares_.empty()) spares_until_ = owner_.env().now() + kSparesKept;
+  for (const Column& column : segment.columns) spares_.emplace(column.member, column.extent);
+  if (spares_.size() > 3 * segment.columns.size() || !plentiful()) ask_for_sweep();
+}
+
+Task<bool> Extents::take_block(Column& column) {
+  if (const auto spare = spares_.find(column.member); spare != spares_.end()) {
+    TESSERA_PROBE("extent reused");
+    column.extent = spares_.extract(spare).mapped();
+    co_return true;
+  }
+  std::vector<uint32_t> taken;
+  if (!co_await take(column.member, {owner_.shard(), Use::kBlock, 0}, 1, taken)) co_return false;
+  column.extent = taken.front();
+  co_return true;
+}
+
+std::vector<Column> Extents::list_free() const {
+  std::vector<Column> free;
+  for (const auto& [member, table] : tables_) {
+    for (auto extent = static_cast<uint32_t>(table.first); extent < table.entries.size(); ++extent) {
+      if (table.entries[extent].free()) free.push_back({member, extent});
+    }
+  }
+  return free;
+}
+
+Task<bool> Extents::take_and_hold(Column column) {
+  Link* link = owner_.if_up(column.member);
+  if (link == nullptr) co_return false;
+  const ExtentEntry mine(owner_.shard(), Use::kBlock, 0);
+  Word before;
+  Round round;
+  round.cas(*link, owner_.directory().extent_entry(column.extent), {}, mine.word(), before);
+  if (!co_await round || before != Word{}) co_return false;
+  if (const auto table = tables_.find(column.member); table != tables_.end())
+    table->second.set(column.extent, mine);
+  hold(column);
+  co_return true;
+}
+
+Extents::Places Extents::places_of_copies() const {
+  Places places;
+  for (const auto* copies : {&owner_.view().copies, &owner_.view().retired, &second_index_}) {
+    for (const Copy& copy : *copies) {
+      for (const uint32_t extent : copy.extents) places.emplace(copy.member, extent);
+    }
+  }
+  return places;
+}
+
+Task<> Extents::sweep_copies() {
+  const Places named = places_of_copies();
+  co_await refresh();
+  for (const auto& [member, table] : tables_) co_await sweep_member(member, named, false);
+}
+
+Task<bool> Extents::sweep(SegmentTable& segments) {
+  TESSERA_CHECK(segments.in_sync(), "a copy's table may still name what would be freed");
+  spares_.clear();
+  Places named = places_of_copies();
+  named.insert(held_.begin(), held_.end());
+  for (const auto& [id, state] : segments.all()) {
+    for (const Column& column : state.segment.columns) named.emplace(column.member, column.extent);
+  }
+  co_await refresh();
+  // A member that is missed here is swept when it is next taken over.
+  sweep_due_ = false;
+  for (const auto& [member, table] : tables_) {
+    if (!co_await sweep_member(member, named, true)) sweep_due_ = true;
+  }
+  co_return true;
+}
+
+Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool blocks_too) {
+  Link* link = owner_.if_up(member);
+  if (link == nullptr) co_return false;
+  Table& table = tables_[member];
+  std::vector<uint32_t> orphans;
+  for (auto extent = static_cast<uint32_t>(table.first); extent < table.entries.size(); ++extent) {
+    const ExtentEntry& entry = table.entries[extent];
+    // A commit whose outcome is unknown may name a copy's extents.
+    if (entry.belongs_to(owner_.shard()) && !named.contains({member, extent}) &&
+        (entry.use() == Use::kBlock ? blocks_too : owner_.certain())) {
+      orphans.push_back(extent);
+    }
+  }
+  // Clients may still own chunks in a dropped copy. The newer epoch here keeps them from using new ones.
+  const auto first_of_copy = [&](uint32_t extent) {
+    return table.entries[extent].use() == Use::kFirstOfCopy;
+  };
+  std::vector<Word> ignored(orphans.size());
+  for (const uint32_t extent : orphans) {
+    if (!first_of_copy(extent)) continue;
+    const Copy dropped{.member = member, .salt = table.entries[extent].salt(), .extents = {extent}};
+    ChunkTable chunks(owner_.geometry().log_units());
+    if (!co_await read_words(owner_, dropped, CopyLayout::chunk_entry(0), chunks)) co_return false;
+    Round cuts;
+    for (const Word word : chunks) {
+      // A copy that was never laid out has no good entry at all.
+      const ChunkEntry entry = ChunkEntry(word).corrected().value_or(ChunkEntry());
+      if (entry.open() && !TESSERA_MUTANT(free_without_cut)) cuts.cut(*link, entry.connection());
+    }
+    if (!co_await cuts) co_return false;
+  }
+  Round round;
+  for (size_t i = 0; i < orphans.size(); ++i) {
+    round.cas(*link, owner_.directory().extent_entry(orphans[i]), table.entries[orphans[i]].word(), {},
+              ignored[i]);
+    table.set(orphans[i], {});
+  }
+  co_return co_await round;
+}
+
+Task<bool> Extents::has_room_for_copies(std::vector<uint32_t> members, size_t count) {
+  const auto enough = [&] {
+    const auto has_room = [&](uint32_t member) {
+      return !tables_.contains(member) || tables_.at(member).free >= owner_.layout().extents();
+    };
+    return std::cmp_greater_equal(std::ranges::count_if(members, has_room), count);
+  };
+  if (enough() || owner_.env().now() < next_look_for_room_) co_return enough();
+  next_look_for_room_ = owner_.env().now() + kBetweenLooksForRoom;
+  // The servers' view may be all that outlasts etcd, so it must not name what is freed.
+  if (co_await owner_.publish()) co_await sweep_copies();
+  if (!enough()) owner_.complain("no server has room for another copy of its index and log");
+  co_return enough();
+}
+
+}  // namespace tessera

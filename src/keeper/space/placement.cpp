@@ -1,0 +1,145 @@
+#include "keeper/space/placement.h"
+
+#include <set>
+
+#include "base/check.h"
+#include "format/layout.h"
+
+namespace tessera {
+
+uint32_t shards_in_group(const View& view) {
+  return std::max<uint32_t>(std::ranges::count(view.spec.shard_groups, working_group(view)), 1);
+}
+
+uint32_t place_in_group(const View& view, ShardId shard) {
+  const auto& groups = view.spec.shard_groups;
+  return static_cast<uint32_t>(std::count(groups.begin(), groups.begin() + shard, groups[shard]));
+}
+
+uint32_t homes_for(const View& view) {
+  return count_homes(group_of(view), view.geometry().m, view.spec.tuning.homes,
+                     shards_in_group(view) * CopyLayout(view).extents());
+}
+
+std::vector<uint32_t> rank_sites(const View& view, ShardId shard, uint32_t homes) {
+  std::vector<uint32_t> ranked =
+      rank_servers(group_of(view), view.geometry().m, homes, place_in_group(view, shard));
+  for (const Member& member : view.members) {
+    if (member.up && !is_eligible(view, member.id)) ranked.push_back(member.id);
+  }
+  return ranked;
+}
+
+Roles::Roles(const View& view)
+    : data_(rank_servers(group_of(view), view.geometry().m, view.spec.tuning.homes,
+                         place_in_group(view, view.shard))) {
+  if (data_.size() > view.geometry().columns()) parity_.push_back(data_.back());
+  for (size_t i = 1; i < view.copies.size(); ++i) parity_.push_back(view.copies[i].member);
+  std::erase_if(data_, [&](uint32_t member) { return claim_to_parity(member) > 0; });
+}
+
+ptrdiff_t Roles::claim_to_parity(uint32_t member) const {
+  return parity_.rend() - std::find(parity_.rbegin(), parity_.rend(), member);
+}
+
+uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member) {
+  const std::string& domain = view.member(member)->failure_domain();
+  uint32_t cost = 0;
+  for (const Column& column : others) {
+    // A server that is down may only be paused, and its block is still lost with its rack.
+    if (view.member(column.member) == nullptr ||
+        (!view.is_up(column.member) && TESSERA_MUTANT(beside_paused)))
+      continue;
+    if (column.member == member) cost += kSharesAServer;
+    if (view.member(column.member)->failure_domain() == domain) ++cost;
+  }
+  return cost;
+}
+
+std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
+                                    const std::map<uint32_t, uint64_t>& free_extents,
+                                    std::span<const uint32_t> suited) {
+  uint64_t most_free = 0;
+  for (const auto& [member, free] : free_extents) {
+    if (is_eligible(view, member)) most_free = std::max(most_free, free);
+  }
+  std::optional<uint32_t> best;
+  std::tuple<uint32_t, bool, int64_t> least;
+  for (const auto& [member, free] : free_extents) {
+    if (free == 0 || !is_eligible(view, member)) continue;
+    // Servers must fill together in the end, or the last ones could not make a segment between them.
+    const bool favoured = free * 2 >= most_free && std::ranges::count(suited, member) > 0;
+    const std::tuple cost(crowding(view, others, member), !favoured, -static_cast<int64_t>(free));
+    if (best && cost >= least) continue;
+    best = member;
+    least = cost;
+  }
+  // The view may lag, as it does without etcd. A rack is not shared while it says that there is no need.
+  const auto better_but_out_of_reach = [&](const Member& member) {
+    return !free_extents.contains(member.id) && is_eligible(view, member.id) &&
+           crowding(view, others, member.id) < std::get<0>(least);
+  };
+  return best && std::ranges::any_of(view.members, better_but_out_of_reach) ? std::nullopt : best;
+}
+
+uint32_t k_for(const Geometry& geometry, size_t servers) {
+  return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
+}
+
+uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents) {
+  const auto has_room = [&](const auto& entry) { return entry.second > 0 && is_eligible(view, entry.first); };
+  return k_for(view.geometry(), std::ranges::count_if(free_extents, has_room));
+}
+
+std::optional<Segment> place_segment(const View& view, uint32_t k,
+                                     std::map<uint32_t, uint64_t>& free_extents) {
+  std::set<uint32_t> used;
+  Segment segment{.k = TESSERA_MUTANT(no_narrowing) ? view.geometry().k : k};
+  const Roles roles(view);
+  while (segment.columns.size() < segment.k + view.geometry().m) {
+    const auto member = pick_member(view, {segment.columns.data(), segment.columns.size()}, free_extents,
+                                    roles.suited_to(segment, segment.columns.size()));
+    if (!member) return std::nullopt;
+    --free_extents[*member];
+    segment.columns.push_back({*member});
+    used.insert(*member);
+  }
+  const size_t servers =
+      std::ranges::count_if(view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
+  if (used.size() < std::clamp<size_t>(servers, 2, segment.columns.size())) return std::nullopt;
+  std::ranges::sort(segment.columns, {}, [&](const Column& column) {
+    return std::pair(roles.claim_to_parity(column.member), column.member);
+  });
+  return segment;
+}
+
+int index_can_lose(const View& view, const IsAlive& alive) {
+  std::set<std::string> domains;
+  bool has_log = false;
+  for (const Copy& copy : view.copies) {
+    if (!alive(copy.member)) continue;
+    has_log = true;
+    if (copy.complete) domains.insert(view.member(copy.member)->failure_domain());
+  }
+  if (!domains.empty()) return static_cast<int>(domains.size()) - 1;
+  return has_log && std::ranges::any_of(view.retired, alive, &Copy::member) ? 0 : -1;
+}
+
+int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive) {
+  std::map<std::string_view, int> by_domain;
+  int spare = -static_cast<int>(segment.k);
+  for (const Column& column : segment.columns) {
+    if (!alive(column.member)) continue;
+    ++by_domain[view.member(column.member)->failure_domain()];
+    ++spare;
+  }
+  std::vector<int> sizes;
+  sizes.reserve(by_domain.size());
+  for (const auto& [domain, size] : by_domain) sizes.push_back(size);
+  std::ranges::sort(sizes, std::greater());
+  int losses = -1;
+  for (size_t next = 0; spare >= 0; spare -= sizes[next++]) ++losses;
+  return losses;
+}
+
+}  // namespace tessera

@@ -1,0 +1,64 @@
+// Which servers should hold a shard's copies and blocks, and how safe a placement is. It does no I/O.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "format/segment.h"
+#include "keeper/space/group.h"
+
+namespace tessera {
+
+uint32_t shards_in_group(const View& view);
+// How many shards of its group come before it.
+uint32_t place_in_group(const View& view, ShardId shard);
+
+// How many servers share the homes of the view's group. See count_homes().
+uint32_t homes_for(const View& view);
+// The ranking of rank_servers(), and then the members that are up but not eligible.
+std::vector<uint32_t> rank_sites(const View& view, ShardId shard, uint32_t homes);
+
+// Which servers should hold a shard's data columns, and which its parity. A batch of gets sends a message to
+// each server that has data, so those should be few, and include the home, which it visits anyway. Parity
+// goes to the standbys, whose message comes a round too late to fetch records, and to one spare server.
+class Roles {
+ public:
+  explicit Roles(const View& view);
+
+  std::span<const uint32_t> suited_to(const Segment& segment, size_t column) const {
+    return column < segment.k ? data_ : parity_;
+  }
+  // 0 for a server of data, and highest for a standby.
+  ptrdiff_t claim_to_parity(uint32_t member) const;
+
+ private:
+  std::vector<uint32_t> data_;
+  std::vector<uint32_t> parity_;
+};
+
+// How badly a column on this member would share its fate with the others. It is 1 for each that is in
+// the same rack, and this much more for each on the same server.
+constexpr uint32_t kSharesAServer = kMaxColumns;
+uint32_t crowding(const View& view, std::span<const Column> others, uint32_t member);
+
+// The eligible member with a free extent that crowds the others least. Of those, one of `suited` unless it
+// is much fuller than the rest, and then the one with the most free.
+std::optional<uint32_t> pick_member(const View& view, std::span<const Column> others,
+                                    const std::map<uint32_t, uint64_t>& free_extents,
+                                    std::span<const uint32_t> suited);
+
+// The largest k that gives each column of a new segment a server of its own.
+uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents);
+uint32_t k_for(const Geometry& geometry, size_t servers);
+
+// Chooses the members of a new segment, and counts its extents off. Columns share a server only if there
+// are too few servers, never because the others are full.
+std::optional<Segment> place_segment(const View& view, uint32_t k,
+                                     std::map<uint32_t, uint64_t>& free_extents);
+
+// How many more failure domains may be lost, whichever they are. -1 if too many are lost already.
+using IsAlive = std::function<bool(uint32_t member)>;
+int index_can_lose(const View& view, const IsAlive& alive);
+int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive);
+
+}  // namespace tessera

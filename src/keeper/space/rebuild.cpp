@@ -1,0 +1,203 @@
+#include "keeper/space/rebuild.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// Small enough that a client's READ does not wait long behind one, and that its sources stay cached.
+constexpr uint64_t kPartBytes = 128 * kKiB;
+constexpr uint64_t kPartsAtOnce = 3;  // Of a block.
+constexpr uint64_t kStepBytes = 4 * kMiB;
+// A step that took longer was held up, and did not keep folding from the servers all that time.
+constexpr Duration kLongestStep = 250ms;
+
+}  // namespace
+
+std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t column, const Free& free,
+                                                const Roles& roles, uint64_t leaving) const {
+  const View& view = owner_.view();
+  auto others = segment.columns;
+  others.erase(others.begin() + column);
+  const std::span<const Column> rest(others.data(), others.size());
+  const uint32_t source = segment.columns[column].member;
+  const auto suited = roles.suited_to(segment, column);
+  const auto target = pick_member(view, rest, free, suited);
+  if (!target) return std::nullopt;
+  const uint32_t there = crowding(view, rest, *target);
+  // A server that is down may only be paused. Its block is then worth more than a second one elsewhere.
+  if (!view.is_up(source))
+    return there < kSharesAServer || TESSERA_MUTANT(rebuild_beside) ? target : std::nullopt;
+  if (*target == source || !free.contains(source)) return std::nullopt;
+  const uint32_t here = crowding(view, rest, source);
+  // A planned move puts two blocks on one server only if two share one already.
+  if (!is_eligible(view, source)) return there < kSharesAServer || there <= here ? target : std::nullopt;
+  if (there <= here && extents_.excess_blocks(source) > leaving) return target;
+  // Between equals, a margin keeps blocks from going back and forth.
+  const bool suits_better = std::ranges::count(suited, *target) > std::ranges::count(suited, source);
+  const uint64_t margin =
+      suits_better ? 0 : std::max<uint64_t>(extents_.extents_of(*target) / 16, 2 * shards_in_group(view)) + 2;
+  return there < here || (there == here && free.at(*target) > free.at(source) + margin) ? target
+                                                                                        : std::nullopt;
+}
+
+void Rebuilder::plan() {
+  const Geometry& geometry = owner_.geometry();
+  Free free = extents_.free_extents();
+  const Roles roles(owner_.view());
+  queue_.clear();
+  Free leaving;
+  planned_at_ = owner_.env().now();
+  for (const auto& [id, state] : segments_.all()) {
+    Segment planned = state.segment;
+    for (const auto& transfer : transfers_) {
+      if (transfer && transfer->block.segment == id && state.moving)
+        planned.columns[transfer->block.column] = transfer->target;
+    }
+    const auto up = [&](const Column& column) { return owner_.view().is_up(column.member); };
+    const bool decodable = owner_.view().can_decode(planned);
+    for (const bool lost : {true, false}) {
+      for (uint32_t column = 0; decodable && column < planned.columns.size(); ++column) {
+        Column& place = planned.columns[column];
+        const auto target = up(place) != lost && place == state.segment.columns[column]
+                                ? better_place(planned, column, free, roles, leaving[place.member])
+                                : std::nullopt;
+        if (!target) continue;
+        // The group's other shards will be doing the same.
+        const uint64_t shards =
+            lost || !is_eligible(owner_.view(), place.member) ? 1 : shards_in_group(owner_.view());
+        free[*target] -= std::min(free[*target], shards);
+        if (!lost && extents_.excess_blocks(place.member) <= leaving[place.member]++)
+          free[place.member] += shards;
+        place.member = *target;
+        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes});
+      }
+    }
+  }
+  std::ranges::sort(queue_, {},
+                    [](const Block& block) { return std::tuple(block.lost, block.segment, block.column); });
+}
+
+uint64_t Rebuilder::bytes_to_move() const {
+  uint64_t bytes = 0;
+  for (const Block& block : queue_) bytes += block.bytes;
+  for (const auto& transfer : transfers_)
+    bytes += transfer ? std::max<uint64_t>(transfer->block.bytes - transfer->next, 1) : 0;
+  return bytes;
+}
+
+// By the limit as it is now, so that a change of it acts on a wait that has begun.
+Time Rebuilder::due(bool gives_way) const {
+  const auto under_way = [](const auto& transfer) { return transfer.has_value(); };
+  if (queue_.empty() && std::ranges::none_of(transfers_, under_way)) return Time::max();
+  Time due = step_ended_ + (step_bytes_ == 0 ? 1ms : 0ms);
+  if (gives_way) due += 2 * std::min(step_ended_ - step_began_, kLongestStep);
+  if (const uint64_t rate = owner_.tuning().rebuild_mib_per_s * kMiB; rate > 0) {
+    const std::chrono::duration<double> share(
+        static_cast<double>(step_bytes_ * shards_in_group(owner_.view())) / static_cast<double>(rate));
+    due = std::max(due, step_began_ + std::chrono::duration_cast<Duration>(share));
+  }
+  return due;
+}
+
+Task<bool> Rebuilder::move_more() {
+  const uint64_t rate = owner_.tuning().rebuild_mib_per_s * kMiB;
+  step_limit_ = std::min({kStepBytes, 4 * owner_.geometry().extent_bytes, rate > 0 ? rate / 32 : kStepBytes});
+  step_bytes_ = 0;
+  step_began_ = owner_.env().now();
+  const uint64_t room_bytes = kPartsAtOnce * std::min(kPartBytes, owner_.geometry().extent_bytes / 8);
+  const MutableBytes room = scratch_.resize(transfers_.size() * room_bytes);
+  bool good = true;
+  TaskGroup workers(owner_.env());
+  for (size_t i = 0; i < transfers_.size(); ++i)
+    workers.spawn(work(transfers_[i], room.subspan(i * room_bytes, room_bytes), good));
+  co_await workers.join();
+  step_ended_ = owner_.env().now();
+  co_return good;
+}
+
+Task<> Rebuilder::work(std::optional<Transfer>& transfer, MutableBytes room, bool& good) {
+  while (good && step_bytes_ < step_limit_) {
+    if (!transfer && !co_await begin(transfer)) co_return;
+    if (!transfer) continue;
+    const uint64_t part_bytes = room.size() / kPartsAtOnce;
+    TaskGroup parts(owner_.env());
+    for (uint64_t part = 0; part < kPartsAtOnce; ++part)
+      parts.spawn(copy_parts(*transfer, room.subspan(part * part_bytes, part_bytes)));
+    co_await parts.join();
+    if (transfer->good && transfer->next < transfer->block.bytes) co_return;
+    if (!co_await end(transfer)) good = false;
+  }
+}
+
+// Takes the next block off the queue, and begins its transfer if it still has a better place. Yields false if
+// no block can be taken now.
+Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
+  if (queue_.empty()) co_return false;
+  Block block = queue_.back();
+  SegmentState* state = segments_.find_as_of(planned_at_, block.segment);
+  // Where a block belongs depends on where the rest of its segment is.
+  if (state != nullptr && state->moving) co_return false;
+  queue_.pop_back();
+  const auto member = state != nullptr ? better_place(state->segment, block.column, extents_.free_extents(),
+                                                      Roles(owner_.view()))
+                                       : std::nullopt;
+  if (!member) co_return true;
+
+  state->moving = true;
+  transfer = Transfer{.block = block, .began = planned_at_, .target = {*member}};
+  transfer->good = co_await extents_.take_block(transfer->target);
+  if (transfer->good) extents_.hold(transfer->target);
+  // Stripes that are on their way are part of the block.
+  while ((state = segments_.find_as_of(planned_at_, block.segment)) != nullptr && state->writer != nullptr)
+    co_await sleep_for(owner_.env(), 1ms);
+  if (state != nullptr) transfer->source = state->segment;
+  transfer->block.bytes = transfer->source.stripes * owner_.geometry().cell_bytes;
+  co_return true;
+}
+
+// Each takes the next part when its last is written, so some read while others decode and write.
+Task<> Rebuilder::copy_parts(Transfer& transfer, MutableBytes room) {
+  const Block& block = transfer.block;
+  while (transfer.good && transfer.next < block.bytes && step_bytes_ < step_limit_) {
+    // A segment that has been cleaned meanwhile needs its block no longer.
+    if (segments_.find_as_of(transfer.began, block.segment) == nullptr) {
+      transfer.next = block.bytes;
+      co_return;
+    }
+    const MutableBytes part = room.first(std::min(room.size(), block.bytes - transfer.next));
+    const uint64_t offset = std::exchange(transfer.next, transfer.next + part.size());
+    step_bytes_ += part.size();
+    // If the block's server is lost, this decodes the part from k other columns.
+    const bool read = co_await owner_.reader().read_column(transfer.source, block.column, offset, part);
+    Link* link = read ? owner_.if_up(transfer.target.member) : nullptr;
+    Round round;
+    if (link != nullptr) round.write(*link, owner_.reader().address(transfer.target, offset), bytes_in(part));
+    if (link == nullptr || !co_await round) transfer.good = false;
+  }
+}
+
+Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
+  const Transfer ended = std::move(*transfer);
+  transfer.reset();
+  extents_.let_go(ended.target);
+  SegmentState* state = segments_.find_as_of(ended.began, ended.block.segment);
+  if (state != nullptr) state->moving = false;
+  // The view may have changed between two steps.
+  const bool arrived = ended.good && is_eligible(owner_.view(), ended.target.member);
+  if (state == nullptr || !arrived) {
+    extents_.ask_for_sweep();
+    // The block is not at fault, and need not wait for the next plan.
+    if (state != nullptr && owner_.disturbed()) queue_.push_back(ended.block);
+    co_return ended.good;
+  }
+
+  TESSERA_PROBE("block moved");
+  Column& column = state->segment.columns[ended.block.column];
+  if (owner_.view().is_up(column.member)) extents_.ask_for_sweep();
+  column = ended.target;
+  owner_.count(&Report::moved_bytes, ended.block.bytes);
+  co_return co_await segments_.save_home_last(ended.block.segment);
+}
+
+}  // namespace tessera

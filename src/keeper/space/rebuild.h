@@ -1,0 +1,65 @@
+// Puts each block where it belongs. It rebuilds those of lost servers, takes them off draining ones and
+// out of the room that is kept for copies, keeps a segment's apart, and evens out the servers. No address
+// changes, so the index is not touched.
+#pragma once
+
+#include "keeper/space/extents.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+
+class Rebuilder {
+ public:
+  Rebuilder(ShardOwner& owner, SegmentTable& segments, Extents& extents)
+      : owner_(owner), segments_(segments), extents_(extents) {}
+
+  // Lists the misplaced blocks afresh, by the extent tables as they were last read.
+  void plan();
+  uint64_t bytes_to_move() const;
+  // When the next step may begin, or Time::max(). With `gives_way`, it rests for longer than it works.
+  Time due(bool gives_way) const;
+  // Copies a few MiB. A block may take many steps.
+  Task<bool> move_more();
+
+ private:
+  struct Block {
+    uint32_t segment;
+    uint32_t column;
+    bool lost;
+    uint64_t bytes;
+  };
+  // A block on its way to a new extent.
+  // NOLINTNEXTLINE(bugprone-exception-escape): moving a Segment never allocates.
+  struct Transfer {
+    Block block;
+    Segment source;
+    Time began;
+    Column target;
+    uint64_t next = 0;  // The parts before this are written, once a step has ended.
+    bool good = true;
+  };
+  using Free = std::map<uint32_t, uint64_t>;
+
+  // `leaving` is how many blocks are already planned to leave the column's server.
+  std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
+                                       const Roles& roles, uint64_t leaving = 0) const;
+  Task<> work(std::optional<Transfer>& transfer, MutableBytes room, bool& good);
+  Task<bool> begin(std::optional<Transfer>& transfer);
+  Task<> copy_parts(Transfer& transfer, MutableBytes room);
+  Task<bool> end(std::optional<Transfer>& transfer);
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  Extents& extents_;
+  Scratch scratch_;
+  std::vector<Block> queue_;  // The most urgent last.
+  // One is copied while the other takes its extent or is entered in the tables.
+  std::array<std::optional<Transfer>, 2> transfers_;
+  Time planned_at_;
+  uint64_t step_limit_ = 0;  // In bytes.
+  uint64_t step_bytes_ = 0;  // Of the step that is under way, or of the last.
+  Time step_began_;
+  Time step_ended_;
+};
+
+}  // namespace tessera

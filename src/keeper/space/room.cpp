@@ -1,0 +1,203 @@
+#include "keeper/space/room.h"
+
+#include "format/layout.h"
+#include "keeper/index/index_sizing.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+// A segment each for fresh records, for the survivors of cleaning and for a rebuilt block.
+constexpr uint64_t kWorkingSegments = 3;
+constexpr uint64_t kLeastQuota = 3;
+
+uint64_t less(uint64_t amount, uint64_t taken) { return amount - std::min(amount, taken); }
+
+using Placement = std::vector<std::vector<uint32_t>>;  // For each shard, the members that hold its copies.
+
+Placement place_copies(const Geometry& geometry, const Group& group, const Tenants& tenants) {
+  Placement placement;
+  for (const uint32_t ordinal : tenants.ordinals) {
+    auto& members = placement.emplace_back(rank_servers(group, geometry.m, tenants.homes, ordinal));
+    members.resize(std::min<size_t>(members.size(), geometry.m + 1));
+  }
+  return placement;
+}
+
+Room::Kept extents_of(const Placement& placement, const Tenants& tenants) {
+  Room::Kept kept;
+  for (const auto& members : placement) {
+    for (const uint32_t member : members) kept[member] += tenants.copy_extents;
+  }
+  return kept;
+}
+
+// A shard holds on to its old copies until its new ones are complete.
+Placement both(Placement placement, const Placement& other) {
+  for (size_t shard = 0; shard < placement.size(); ++shard) {
+    for (const uint32_t member : other[shard]) {
+      if (std::ranges::count(placement[shard], member) == 0) placement[shard].push_back(member);
+    }
+  }
+  return placement;
+}
+
+Group without(Group group, auto is_lost) {
+  group.missing += std::erase_if(group.servers, is_lost);
+  return group;
+}
+
+// The data columns of the segments that fit if each is as wide as these servers allow. A server takes one
+// column of a segment at most, and a rack as few as it can.
+uint64_t data_columns_that_fit(const Geometry& geometry, std::span<const Group::Server> servers,
+                               uint64_t most_segments) {
+  if (servers.empty()) return 0;
+  const uint32_t k = k_for(geometry, servers.size());
+  const uint64_t columns = k + geometry.m;
+  const uint64_t of_a_server = divide_up(columns, servers.size());
+  const auto blocks = [&](uint64_t segments, uint64_t of_a_rack, auto room_of) {
+    std::map<uint32_t, uint64_t> racks;
+    for (const Group::Server& server : servers)
+      racks[server.domain] += std::min(room_of(server), segments * of_a_server);
+    uint64_t sum = 0;
+    for (const auto& [domain, count] : racks) sum += std::min(count, segments * of_a_rack);
+    return sum;
+  };
+  uint64_t of_a_rack = 1;
+  while (blocks(1, of_a_rack, [&](const Group::Server&) { return columns; }) < columns) ++of_a_rack;
+
+  for (uint64_t segments = most_segments;;) {
+    const uint64_t fit = blocks(segments, of_a_rack, std::mem_fn(&Group::Server::extents)) / columns;
+    if (fit >= segments) return segments * k;
+    segments = fit;
+  }
+}
+
+// Segments become narrower once a small server is full, so a group never holds less than it would without
+// its smallest servers.
+uint64_t share_that_fits(const Geometry& geometry, const Group& group, const Tenants& tenants,
+                         const Room::Kept& kept) {
+  std::vector<Group::Server> servers = group.servers;
+  std::ranges::sort(servers, std::greater(), &Group::Server::extents);
+  std::vector<size_t> counts{servers.size()};
+  for (size_t count = geometry.m + 1; count < servers.size(); ++count) {
+    if (servers[count].extents < servers[count - 1].extents) counts.push_back(count);
+  }
+  for (Group::Server& server : servers) {
+    if (const auto found = kept.find(server.member); found != kept.end())
+      server.extents = less(server.extents, found->second);
+  }
+  const uint64_t shards = std::max<uint64_t>(tenants.ordinals.size(), 1);
+  uint64_t most = 0;
+  for (const size_t count : counts) {
+    most = std::max(most, data_columns_that_fit(geometry, std::span(servers).first(count),
+                                                shards * geometry.max_segments));
+  }
+  return most / geometry.k / shards;
+}
+
+}  // namespace
+
+Tenants tenants_of(const View& view, const std::set<ShardId>& also_present) {
+  Tenants tenants;
+  const uint32_t group = working_group(view);
+  for (ShardId shard{}; shard < view.geometry().shards; ++shard) {
+    if (view.spec.shard_groups[shard] == group) tenants.ordinals.push_back(place_in_group(view, shard));
+  }
+  for (ShardId shard{}; shard < view.geometry().shards; ++shard) {
+    if (view.spec.shard_groups[shard] != group && (shard == view.shard || also_present.contains(shard)))
+      tenants.ordinals.push_back(tenants.ordinals.size());
+  }
+  tenants.homes = count_homes(group_of(view), view.geometry().m, view.spec.tuning.homes,
+                              tenants.ordinals.size() * CopyLayout(view).extents());
+  return tenants;
+}
+
+Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
+    : log_segments_(divide_up(geometry.log_bytes, geometry.segment_bytes())),
+      k_(geometry.k),
+      missing_(group.missing) {
+  const Placement now = place_copies(geometry, group, tenants);
+  bare_.kept = extents_of(now, tenants);
+  fits_after_loss_ = bare_.fits = share_that_fits(geometry, group, tenants, bare_.kept);
+
+  // A home that is to become a standby needs a second copy beside its live one, for a while.
+  ready_.kept = bare_.kept;
+  for (auto& [member, extents] : ready_.kept) extents += tenants.copy_extents;
+  const auto allow_for = [&](const Placement& next) {
+    for (const auto& [member, extents] : extents_of(both(now, next), tenants))
+      ready_.kept[member] = std::max(ready_.kept[member], extents);
+  };
+  for (const Group::Server& lost : group.servers) {
+    const auto in_its_rack = [&](const Group::Server& server) { return server.domain == lost.domain; };
+    allow_for(place_copies(geometry, without(group, in_its_rack), tenants));
+    const Group rest =
+        without(group, [&](const Group::Server& server) { return server.member == lost.member; });
+    const Placement next = place_copies(geometry, rest, tenants);
+    allow_for(next);
+    fits_after_loss_ =
+        std::min(fits_after_loss_, share_that_fits(geometry, rest, tenants, extents_of(next, tenants)));
+  }
+  ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept);
+}
+
+// On the smallest servers a full log is most of a shard's share. Puts are refused before the log has
+// overfilled the shard, so the reserve for it gives way there.
+uint64_t Room::reserve(uint64_t fits) const {
+  return std::min(log_segments_ + kWorkingSegments, std::max(less(fits, kLeastQuota), kWorkingSegments + 1));
+}
+
+// A loss spends the room that was kept for it.
+uint64_t Room::share() const { return missing_ == 0 ? std::min(ready_.fits, fits_after_loss_) : bare_.fits; }
+
+uint64_t Room::quota(uint64_t further_columns) const {
+  if (missing_ <= 1) return less(share(), reserve(share()));
+  // No room was kept for further losses, so the shard goes on with whatever there is. The reserve gives way
+  // too: a log that cannot be folded only waits.
+  return less(bare_.fits + (further_columns / k_),
+              std::clamp<uint64_t>(bare_.fits / 2, 2, log_segments_ + kWorkingSegments));
+}
+
+uint64_t Room::quota_if_ready() const { return less(ready_.fits, reserve(ready_.fits)); }
+
+uint64_t Room::lendable() const {
+  return missing_ <= 1 && quota() > 0 ? reserve(share()) - kWorkingSegments : 0;
+}
+
+// The last twentieth is left to garbage: cleaning cannot get below that at a useful speed.
+uint64_t storable_bytes(const Geometry& geometry, uint64_t quota) {
+  return quota * geometry.segment_bytes() / 20 * 19;
+}
+
+uint64_t copy_extents_for(const View& view, uint64_t keys) {
+  const CopyLayout now(view);
+  const uint64_t soon = keys + (keys / 16);
+  if (soon <= most_keys(view)) return now.extents();
+  // A rehash needs the new index beside the old one, which is at least a sixteenth smaller.
+  const CopyLayout larger(view.geometry(), slots_for(view, soon));
+  const CopyLayout smaller(view.geometry(), std::max(view.slots(), larger.slots() / 16 * 15));
+  return larger.extents() + smaller.extents() - smaller.extents_before_index();
+}
+
+uint64_t usable_bytes(const DataSize& contents, const std::function<uint64_t(uint64_t)>& storable) {
+  const auto real = [](uint64_t number) { return static_cast<double>(number); };
+  const uint64_t now = storable(contents.keys);
+  if (contents.stored_bytes >= now) {
+    return now == 0
+               ? 0
+               : static_cast<uint64_t>(real(contents.live_bytes) * real(now) / real(contents.stored_bytes));
+  }
+  // The first few keys say little about the rest, so they are averaged with bytes that have no overhead.
+  const double sample = real(contents.live_bytes) + (real(now) / 256);
+  const double stored_for_a_byte = (real(contents.stored_bytes) + (real(now) / 256)) / sample;
+  const double keys_for_a_byte = real(contents.keys) / sample;
+  const auto fits = [&](uint64_t more) {
+    return real(contents.stored_bytes) + (real(more) * stored_for_a_byte) <=
+           real(storable(contents.keys + static_cast<uint64_t>(real(more) * keys_for_a_byte)));
+  };
+  uint64_t more = 0;
+  for (uint64_t step = std::bit_floor(now); step > 0; step /= 2) more += fits(more + step) ? step : 0;
+  return contents.live_bytes + more;
+}
+
+}  // namespace tessera

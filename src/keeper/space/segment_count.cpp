@@ -1,0 +1,183 @@
+// The part of SegmentTable that knows how much of each segment is live.
+#include "base/check.h"
+#include "keeper/space/segment_table.h"
+
+namespace tessera {
+namespace {
+
+// Between the steps of a count that only corrects an estimate. That is about 200 MB a second.
+constexpr Duration kBetweenSteps = 2ms;
+// The census rides with the next message, which the end of a fold or of a cleaning soon brings.
+constexpr Duration kCensusMayWait = 50ms;
+
+}  // namespace
+
+const Copy* SegmentTable::counted_copy() {
+  const auto standbys = owner_.standbys();
+  auto copy = std::ranges::find(standbys, counted_salt_, &Copy::salt);
+  if (copy != standbys.end()) return &*copy;
+  copy = std::ranges::find(standbys, true, &Copy::complete);
+  if (std::exchange(counted_salt_, copy == standbys.end() ? 0 : copy->salt) != 0 || counted_salt_ != 0)
+    recount();
+  return copy == standbys.end() ? nullptr : &*copy;
+}
+
+Task<bool> SegmentTable::resume_count() {
+  const Copy* counted = counted_copy();
+  if (resumed_) {
+    // A seal holds for one epoch, within which the same standby is counted.
+    if (this->counted() && sealed_in_epoch_ != owner_.view().epoch) save_census();
+    co_return true;
+  }
+  // A home that was a standby until lately has a census too.
+  std::optional<LoadedCensus> loaded;
+  for (const Copy* copy : {counted, &owner_.home()}) {
+    if (copy == nullptr || loaded) continue;
+    std::string bytes(owner_.layout().census_bytes(), 0);
+    Round round;
+    read_range(round, owner_, *copy, owner_.layout().census(), bytes);
+    if (!co_await round) co_return false;
+    loaded = decode_census(bytes, copy->salt);
+    if (loaded)
+      loaded->sealed = loaded->sealed && copy == counted && loaded->census.epoch == owner_.view().epoch;
+  }
+  resumed_ = true;
+  if (!loaded) co_return true;
+
+  // Where stripes have been added since, any record may be live and may expire.
+  for (auto& [id, state] : segments_) {
+    state.live_bytes = loaded->sealed ? 0 : state.filled_bytes(owner_.geometry());
+    state.expiring = {{0, 1}};
+  }
+  for (const Census::OfSegment& saved : loaded->census.segments) {
+    SegmentState* state = find(saved.id);
+    if (state == nullptr) continue;
+    state->live_bytes = saved.live_bytes;
+    if (state->segment.stripes != saved.stripes) continue;
+    state->expiring.clear();
+    if (saved.first_expiry_ms != INT64_MAX) state->expiring[saved.first_expiry_ms] = 1;
+  }
+  totals_ = loaded->census.totals;
+  estimated_ = true;
+  if (loaded->sealed) {
+    TESSERA_PROBE("census taken up");
+    counted_slots_ = kAllSlots;
+    sealed_in_epoch_ = loaded->census.epoch;
+  }
+  co_return true;
+}
+
+void SegmentTable::write_census(const Copy& copy, uint64_t offset, Bytes bytes) {
+  Link* link = owner_.if_up(copy.member);
+  if (link == nullptr) return;
+  owner_.layout().for_each_part(
+      copy, owner_.layout().census() + offset, bytes.size(),
+      [&](RegionOffset at, uint64_t done, uint64_t length) { link->write(at, bytes.substr(done, length)); });
+  link->flush_within(kCensusMayWait);
+}
+
+void SegmentTable::unseal_census() {
+  sealed_in_epoch_ = Epoch{};
+  for (const Copy& standby : owner_.standbys()) write_census(standby, 0, bytes_of(Word{}));
+}
+
+void SegmentTable::save_census() {
+  const Copy* copy = counted_copy();
+  if (copy == nullptr || !estimated_) return;
+  Census census{.epoch = owner_.view().epoch, .totals = totals_};
+  census.segments.reserve(segments_.size());
+  for (const auto& [id, state] : segments_) {
+    const int64_t first = state.expiring.empty() ? INT64_MAX : state.expiring.begin()->first;
+    census.segments.push_back({id, state.segment.stripes, state.live_bytes, state.being_swept ? 0 : first});
+  }
+  const StoredCensus stored = encode_census(census, copy->salt);
+  TESSERA_CHECK(kWordBytes + stored.rest.size() <= owner_.layout().census_bytes(),
+                "the census outgrows its room");
+  write_census(*copy, kWordBytes, stored.rest);
+  if (!counted()) return;
+  write_census(*copy, 0, bytes_of(stored.seal));
+  sealed_in_epoch_ = census.epoch;
+}
+
+void SegmentTable::recount() {
+  if (sealed_in_epoch_ != 0) unseal_census();
+  counted_slots_ = 0;
+  recounted_ = {};
+  for (auto& [id, state] : segments_) state.recounted_bytes = 0;
+}
+
+Time SegmentTable::count_due() { return counted_copy() == nullptr || counted() ? Time::max() : next_count_; }
+
+Task<bool> SegmentTable::count_more() {
+  const auto guard = co_await slot_lock_.lock();
+  const Copy* copy = counted_copy();
+  if (copy == nullptr || counted()) co_return true;
+  IndexWalk walk(owner_, counted_slots_);
+  if (!co_await walk.read(*copy)) co_return false;
+  for (const auto [index, slot] : walk.slots()) {
+    count(slot, true, recounted_, &SegmentState::recounted_bytes);
+    // When it expires is only in the record, so have the segment read.
+    if (!slot.full() || !(slot.expires() || slot.pending()) || in_log(owner_.geometry(), slot.address()))
+      continue;
+    SegmentState* state = find(segment_place(owner_.geometry(), slot.address()).id);
+    if (state != nullptr && state->expiring.empty() && !state->being_swept) state->expiring[0] = 1;
+  }
+  counted_slots_ = walk.advance();
+  next_count_ = owner_.env().now() + (estimated_ ? kBetweenSteps : 0ms);
+  if (walk.more()) co_return true;
+
+  counted_slots_ = kAllSlots;
+  estimated_ = true;
+  doubtful_bytes_ = 0;
+  totals_ = recounted_;
+  for (auto& [id, state] : segments_) state.live_bytes = state.recounted_bytes;
+  save_census();
+  co_return true;
+}
+
+void SegmentTable::replace(SlotIndex index, std::optional<Slot> before, Slot after) {
+  if (!before) {
+    Census::Totals unknown;
+    count(after, true, unknown, &SegmentState::live_bytes);
+    doubtful_bytes_ += after.full() ? after.length() : 0;
+    return;
+  }
+  count(*before, false, totals_, &SegmentState::live_bytes);
+  count(after, true, totals_, &SegmentState::live_bytes);
+  if (counted() || index >= counted_slots_) return;
+  count(*before, false, recounted_, &SegmentState::recounted_bytes);
+  count(after, true, recounted_, &SegmentState::recounted_bytes);
+}
+
+void SegmentTable::count(Slot slot, bool add, Census::Totals& totals, uint64_t SegmentState::* live_bytes) {
+  if (!slot.full() || !slot.intact()) return;
+  const auto change = [add](uint64_t& total, uint64_t amount) {
+    total = add ? total + amount : total - std::min(total, amount);
+  };
+  const uint64_t length = slot.length();
+  change(totals.keys, 1);
+  change(totals.lost_keys, slot.lost() ? 1 : 0);
+  change(totals.live_bytes,
+         length - std::min(length, kRecordHeaderBytes + (slot.expires() ? sizeof(int64_t) : 0)));
+  if (in_log(owner_.geometry(), slot.address())) return;
+  if (SegmentState* state = find(segment_place(owner_.geometry(), slot.address()).id))
+    change(state->*live_bytes, round_up(length, kRecordAlignment));
+}
+
+void SegmentTable::describe(Report& report) const {
+  const Geometry& geometry = owner_.geometry();
+  report.counted = counted() ? 1 : 0;
+  if (estimated_) {
+    report.keys = totals_.keys;
+    report.lost_keys = totals_.lost_keys;
+    report.live_bytes = totals_.live_bytes;
+  }
+  for (const auto& [id, state] : segments_) {
+    report.used_bytes += state.segment.stripes * state.segment.columns.size() * geometry.cell_bytes;
+    report.allocated_bytes += state.segment.columns.size() * geometry.extent_bytes;
+    report.garbage_bytes += estimated_ ? state.garbage_bytes(geometry) : 0;
+    report.damaged_segments += state.damaged ? 1 : 0;
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,118 @@
+// A shard's segments, as its keeper knows them, and how much of each is still live.
+#pragma once
+
+#include <map>
+
+#include "format/census.h"
+#include "keeper/async_mutex.h"
+#include "keeper/copy_io.h"
+
+namespace tessera {
+
+struct SegmentState {
+  Segment segment;
+  Time born;
+  bool open = false;          // Stripes are still being added.
+  bool doomed = false;        // Its records are being moved out, so none may be added.
+  bool searched_for = false;  // It was unreadable, and the indexes have been searched for it.
+  bool damaged = false;       // A record in it is beyond repair, so it cannot be cleaned.
+  bool condemned = false;     // It is to be cleaned however little garbage it has, to purge that.
+  bool moving = false;        // Its blocks are being copied or wiped, so no stripe may be added.
+  // The StripeWriter that has added records to it and has yet to point their slots at them. They look dead.
+  const void* writer = nullptr;
+  // By the checkpoint. It guides cleaning, and nothing is ever freed on its word.
+  uint64_t live_bytes = 0;
+  std::map<int64_t, uint64_t> expiring;  // Bytes, by a time at which they will have expired.
+  bool being_swept = false;              // Until that sweep ends, `expiring` is incomplete.
+  uint64_t recounted_bytes = 0;          // The live bytes that a count under way has found so far.
+
+  uint64_t filled_bytes(const Geometry& geometry) const {
+    return segment.stripes * segment.stripe_bytes(geometry);
+  }
+  // What cleaning it would gain.
+  uint64_t garbage_bytes(const Geometry& geometry) const {
+    const uint64_t taken = open || segment.packed ? filled_bytes(geometry) : segment.capacity(geometry);
+    return taken - std::min(taken, live_bytes);
+  }
+  void note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms);
+};
+
+// The segment table of one copy. An entry with a damaged header is left out.
+Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& view, const Copy& copy);
+
+class SegmentTable {
+ public:
+  explicit SegmentTable(ShardOwner& owner) : owner_(owner), slot_lock_(owner.env()) {}
+
+  // Reads the table, the first time. The first copy is believed where they differ.
+  Task<bool> load(std::vector<Copy> copies);
+  // Writes all of it. Until that has succeeded, the copies may differ from each other and from this table.
+  Task<bool> write_to(std::vector<Copy> copies);
+  bool loaded() const { return !entries_.empty(); }
+  bool in_sync() const { return in_sync_; }
+  void doubt_copies() { in_sync_ = false; }
+
+  // Null if the table is full. The copies learn of it, as of any change, from save().
+  SegmentState* add(const Segment& columns);
+  Task<bool> save(uint32_t id);
+  Task<bool> save_home_last(uint32_t id);
+  Task<bool> erase(uint32_t id);
+  SegmentState* find(uint32_t id);
+  // For an id that was noted at that time. It may have gone to another segment since.
+  SegmentState* find_as_of(Time time, uint32_t id);
+  std::map<uint32_t, SegmentState>& all() { return segments_; }
+  // How many full-width segments would have as much room as they all.
+  uint64_t weight() const;
+
+  // A job holds this from when it reads slots until it has written what follows from them.
+  AsyncMutex& slot_lock() { return slot_lock_; }
+
+  // The rest is in segment_count.cpp. Live bytes and keys are counted on one standby's checkpoint, and kept
+  // up to date from the slots that are replaced there. Where that may have missed some, they are counted
+  // afresh, a part at each step, and meanwhile the old figures serve as an estimate.
+  const Copy* counted_copy();
+  bool estimated() const { return estimated_; }
+  bool counted() const { return counted_slots_ == kAllSlots; }
+  // Takes up the census that the last keeper has saved, the first time. The table must be loaded.
+  Task<bool> resume_count();
+  Time count_due();
+  Task<bool> count_more();
+  void recount();
+  // Call these three in order around each change of the checkpoints. `before` is empty while no standby is
+  // complete, and so there is no counted copy.
+  void unseal_census();
+  void replace(SlotIndex index, std::optional<Slot> before, Slot after);
+  void save_census();
+
+  const Census::Totals& totals() const { return totals_; }
+  // The estimate may be too high by this much: these records replaced others that could not be counted off.
+  uint64_t doubtful_bytes() const { return doubtful_bytes_; }
+  // Fills in the figures about segments and keys.
+  void describe(Report& report) const;
+
+ private:
+  static constexpr uint64_t kAllSlots = ~uint64_t{0};
+  std::string encode_entry(uint32_t id) const;
+  void write_entry(Round& round, const Copy& copy, uint32_t id, const std::string& entry);
+  void count(Slot slot, bool add, Census::Totals& totals, uint64_t SegmentState::* live_bytes);
+  void write_census(const Copy& copy, uint64_t offset, Bytes bytes);
+
+  ShardOwner& owner_;
+  AsyncMutex slot_lock_;
+  std::map<uint32_t, SegmentState> segments_;
+  std::vector<std::optional<uint32_t>> entries_;  // The id that has each, until its erasure has ended.
+  uint32_t next_id_ = 0;
+  bool in_sync_ = false;
+
+  Census::Totals totals_;
+  Census::Totals recounted_;
+  uint64_t counted_salt_ = 0;
+  uint64_t counted_slots_ = 0;
+  uint64_t doubtful_bytes_ = 0;
+  Epoch sealed_in_epoch_{};  // 0 while the saved census is not sealed.
+  bool resumed_ = false;
+  bool estimated_ = false;
+  Time next_count_;
+};
+
+}  // namespace tessera

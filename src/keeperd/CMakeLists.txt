@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+find_package(spdlog REQUIRED)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+tessera_folder(keeperd tessera_admin tessera_etcd tessera_metrics CLI11::CLI11 spdlog::spdlog PkgConfig::systemd)
+target_compile_definitions(tessera_keeperd PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")

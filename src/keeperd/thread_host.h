@@ -1,0 +1,25 @@
+// The KeeperHost that ships: a thread for each worker, and log lines on standard error, for which nobody
+// waits.
+#pragma once
+
+#include <spdlog/fwd.h>
+
+#include "etcd/session.h"
+#include "keeper/keeper.h"
+
+namespace tessera::keeper {
+
+class ThreadHost final : public KeeperHost {
+ public:
+  explicit ThreadHost(std::shared_ptr<etcd::Session> session);
+  ~ThreadHost() override;
+
+  std::unique_ptr<Running> spawn(Start start) override;
+  void log(Severity severity, const std::string& line) override;
+
+ private:
+  std::shared_ptr<etcd::Session> session_;
+  std::shared_ptr<spdlog::logger> logger_;
+};
+
+}  // namespace tessera::keeper

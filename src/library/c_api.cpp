@@ -1,0 +1,143 @@
+// The C interface. It converts its caller's structures, and lets no exception out.
+#include <pthread.h>
+
+#include <cstdio>
+
+#include "config/config.h"
+#include "library/abi.h"
+#include "library/polled_client.h"
+#include "library/threaded_client.h"
+
+namespace tessera::library {
+namespace {
+
+// Rises in each forked child, which has only one thread at that moment. Unlike getpid() it costs no system
+// call.
+uint64_t forks = 0;
+[[maybe_unused]] const int kForksAreCounted = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+
+// A forked child shares the sockets. Whatever it sent or read there would pair the parent's verbs with the
+// wrong replies.
+bool inherited(const tessera_client* client) { return client->forks_at_open != forks; }
+
+tessera_client::Limit limit_of(int64_t microseconds) {
+  // Beyond a century a deadline would overflow.
+  if (microseconds < 0) return std::nullopt;
+  return std::min<int64_t>(microseconds, int64_t{3} << 50) * 1us;
+}
+
+void apply(const tessera_options& given, ClientSettings& settings) {
+  // Release 0.1 promised to refuse a get only at max_in_flight. Its options ended before this field.
+  settings.refuses_when_throttled = given.size > offsetof(tessera_options, open_in_background);
+  if (given.timeout_ms != 0) settings.timeout = given.timeout_ms * 1ms;
+  if (given.value_cache_bytes != 0)
+    settings.value_cache_bytes = std::max<int64_t>(given.value_cache_bytes, 0);
+  if (given.max_in_flight != 0) settings.max_in_flight = given.max_in_flight;
+  if (given.max_in_flight_mib != 0) settings.max_in_flight_bytes = given.max_in_flight_mib * kMiB;
+  if (given.poll_budget_us != 0) settings.poll_budget = given.poll_budget_us * 1us;
+}
+
+Verdict open(const tessera_options& given, tessera_client*& client) {
+  std::string problem;
+  auto config = load_config(given.config_path != nullptr ? given.config_path : "", problem);
+  if (!config) return {TESSERA_INVALID, problem};
+  apply(given, config->client);
+  auto driver = std::make_unique<Driver>(config->client);
+  if (given.open_in_background == 0) {
+    while (driver->open_state().status == Driver::kConnecting.status) driver->turn(std::nullopt);
+    const Cause state = driver->open_state();
+    if (state.status != TESSERA_OK) return {state.status, state.message};
+  }
+  if (given.io_thread != 0) {
+    client = new ThreadedClient(std::move(driver), config->client, given.spin != 0);
+  } else {
+    client = new PolledClient(std::move(driver), config->client, given.spin != 0);
+  }
+  client->forks_at_open = forks;
+  return {};
+}
+
+}  // namespace
+}  // namespace tessera::library
+
+namespace library = tessera::library;
+using library::inherited;
+
+extern "C" {
+
+tessera_status tessera_open(const tessera_options* options, tessera_client** client, char* error,
+                            size_t error_size) {
+  const auto end = [&](tessera_status status, const char* message) {
+    if (error != nullptr && error_size > 0) std::snprintf(error, error_size, "%s", message);
+    return status;
+  };
+  if (client == nullptr) return end(TESSERA_INVALID, "there is nowhere to put the client");
+  *client = nullptr;
+  if (options != nullptr && options->size < offsetof(tessera_options, index_copy_bytes))
+    return end(TESSERA_INVALID, "the options' size field is not set");
+  try {
+    const auto given = library::widen<tessera_options>(options, options != nullptr ? options->size : 0);
+    const tessera::Verdict verdict = library::open(given, *client);
+    return end(verdict.status, verdict.message.c_str());
+  } catch (const std::exception& exception) {
+    return end(TESSERA_UNAVAILABLE, exception.what());
+  }
+}
+
+tessera_status tessera_open_status(tessera_client* client) {
+  return inherited(client) ? TESSERA_INVALID : client->open_status();
+}
+
+void tessera_close(tessera_client* client) {
+  if (client != nullptr && !inherited(client)) delete client;
+}
+
+tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
+  if (inherited(client)) return TESSERA_INVALID;
+  try {
+    library::CurrentRequest current;
+    return client->submit(current.of(*request));
+  } catch (const std::bad_alloc&) {
+    return client->error.set(library::kNoMemory);
+  }
+}
+
+const char* tessera_last_error(const tessera_client* client) {
+  return inherited(client) ? "a client cannot be used after fork: open another" : client->error.text();
+}
+
+size_t tessera_poll_with(tessera_client* client, tessera_result* results, size_t capacity,
+                         const tessera_poll_options* options) {
+  if (inherited(client)) return 0;
+  const auto given = library::widen<tessera_poll_options>(options, options->size);
+  return library::fill_results(results, capacity, given, [&](std::span<tessera_result> into) {
+    return client->poll(into, library::limit_of(given.wait_us));
+  });
+}
+
+size_t tessera_flush(tessera_client* client, int64_t timeout_us) {
+  return inherited(client) ? 0 : client->flush(library::limit_of(timeout_us));
+}
+
+int tessera_fd(const tessera_client* client) { return client->fd(); }
+
+int64_t tessera_poll_due_us(const tessera_client* client) {
+  const auto due = inherited(client) ? std::nullopt : client->poll_due();
+  return due ? std::chrono::ceil<std::chrono::microseconds>(*due).count() : -1;
+}
+
+int64_t tessera_time_ms(tessera_client* client) { return inherited(client) ? 0 : client->time_ms(); }
+
+void tessera_get_stats(const tessera_client* client, tessera_stats* stats) {
+  tessera_stats all = inherited(client) ? tessera_stats{} : client->stats();
+  all.size = std::min<uint32_t>(stats->size, sizeof all);
+  std::memcpy(stats, &all, all.size);
+}
+
+const char* tessera_status_name(tessera_status status) {
+  constexpr std::array kNames{"ok",   "absent",      "conflict", "invalid", "full",
+                              "busy", "unavailable", "lost",     "unknown", "denied"};
+  return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "not a status";
+}
+
+}  // extern "C"

@@ -1,0 +1,185 @@
+#include "library/driver.h"
+
+#include <array>
+
+namespace tessera::library {
+namespace {
+
+constexpr Duration kReopenPause = 100ms;
+constexpr Duration kLongestClose = 50ms;
+constexpr Duration kFeedInterval = 5ms;
+
+constexpr Cause kNeverStarted{TESSERA_UNAVAILABLE,
+                              "the deadline passed before the client could start the request"};
+
+}  // namespace
+
+Driver::Driver(ClientSettings settings) : settings_(std::move(settings)) { reopen_timer_.soon(); }
+
+Driver::~Driver() {
+  reopen_timer_.cancel();
+  opening_.reset();
+  if (!usable() || open_state_.status != TESSERA_OK) return;
+  guarded([&] {
+    // A request in flight might call a function whose context has gone.
+    const Time deadline = loop_.now() + kLongestClose;
+    while (running_.empty() && store_->wind_down() && loop_.now() < deadline)
+      loop_.turn(deadline - loop_.now());
+    store_->leave();
+    loop_.run_timers();
+  });
+}
+
+template <class Work>
+void Driver::guarded(Work work) noexcept {
+  try {
+    work();
+  } catch (const std::exception&) {
+    broken_ = true;
+    open_state_ = {TESSERA_UNAVAILABLE, kNoMemory.message};
+  }
+}
+
+void Driver::discard_store() noexcept {
+  opening_.reset();
+  store_.reset();
+  broken_ = false;
+  for (Ticket& ticket : running_) ticket.lose(kNoMemory);
+  ended_.move_here(running_);
+  reopen_timer_.after(kReopenPause);
+}
+
+void Driver::start_opening() {
+  if (!store_) store_.emplace(loop_, settings_);
+  opening_.emplace().spawn(open());
+}
+
+Task<> Driver::open() {
+  Verdict verdict = co_await store_->open();
+  verdict_ = std::move(verdict);
+  open_state_ = {verdict_.status, verdict_.message.c_str()};
+  if (verdict_.status != TESSERA_OK) reopen_timer_.after(kReopenPause);
+  feed_timer_.after(0ns);
+}
+
+Cause Driver::submit(const tessera_request& request, std::unique_ptr<Ticket>& ticket) noexcept {
+  Cause cause = kNoMemory;
+  guarded([&] {
+    const tessera_status status = store_->submit(request, ticket->store_tag());
+    cause = {status, status == TESSERA_OK ? "" : store_->last_error()};
+  });
+  if (cause.status == TESSERA_OK) running_.push_back(*ticket.release());
+  return cause;
+}
+
+void Driver::adopt(Tickets& tickets) noexcept {
+  if (!tickets.empty()) feed_timer_.soon();
+  while (!tickets.empty())
+    (tickets.front().writes() ? waiting_writes_ : waiting_reads_).move_here(tickets.front());
+}
+
+void Driver::feed(Tickets& waiting) {
+  const Time now = loop_.now();
+  bool blocked = open_state_.status != TESSERA_OK;
+  for (auto next = waiting.begin(); next != waiting.end();) {
+    Ticket& ticket = *next++;
+    Cause refusal = open_state_;
+    if (ticket.deadline() <= now) {
+      refusal = kNeverStarted;
+    } else if (!blocked) {
+      const tessera_status status = store_->submit(ticket.request(now), ticket.store_tag());
+      refusal = {status, store_->last_error()};
+      blocked = status == TESSERA_BUSY;
+    } else if (refusal.status != TESSERA_DENIED && refusal.status != TESSERA_INVALID) {
+      continue;
+    }
+    if (refusal.status == TESSERA_OK) {
+      ticket.drop_request();
+      running_.move_here(ticket);
+    } else if (refusal.status != TESSERA_BUSY) {
+      ++(ticket.writes() ? unstarted_writes_ : unstarted_reads_);
+      ticket.keep_result({.status = refusal.status, .message = refusal.message});
+      ended_.move_here(ticket);
+    }
+  }
+}
+
+void Driver::run_timers() noexcept {
+  if (broken_) discard_store();
+  guarded([&] {
+    if (holds_requests()) {
+      feed(waiting_reads_);
+      feed(waiting_writes_);
+      holds_requests() ? feed_timer_.after(kFeedInterval) : feed_timer_.cancel();
+    }
+    loop_.run_timers();
+  });
+  if (broken_) discard_store();
+}
+
+bool Driver::turn(Limit limit) noexcept {
+  if (broken_) discard_store();
+  bool heard = false;
+  guarded([&] { heard = loop_.turn(ended_.empty() ? limit : 0ns); });
+  if (broken_ || holds_requests()) run_timers();
+  return heard;
+}
+
+Driver::Limit Driver::until_due() {
+  if (broken_) return 0ns;
+  const std::optional<Time> next = loop_.next_timer();
+  return next ? Limit(std::max(*next - loop_.now(), 0ns)) : std::nullopt;
+}
+
+size_t Driver::take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept {
+  if (!ended_.empty() || !usable()) {
+    const size_t count = ended_.lend(results, lent);
+    for (const Ticket& ticket : lent) intake.remove(ticket);
+    return count;
+  }
+  const size_t count = store_->take(results);
+  for (const tessera_result& result : results.first(count)) __builtin_prefetch(&Ticket::of(result), 1);
+  for (tessera_result& result : results.first(count)) {
+    const std::unique_ptr<Ticket> ticket(&Ticket::of(result));
+    result.tag = ticket->tag();
+    intake.remove(*ticket);
+  }
+  return count;
+}
+
+void Driver::release_results() noexcept {
+  if (usable()) store_->release_results();
+}
+
+Tickets& Driver::keep_results() noexcept {
+  std::array<tessera_result, 64> results;
+  while (usable() && store_->has_results()) {
+    for (const tessera_result& result : std::span(results).first(store_->take(results))) {
+      Ticket::of(result).keep_result(result);
+      ended_.move_here(Ticket::of(result));
+    }
+  }
+  release_results();
+  return ended_;
+}
+
+bool Driver::idle() const {
+  return running_.empty() && !holds_requests() && !(usable() && store_->tidying_up());
+}
+
+tessera_stats Driver::stats() const {
+  tessera_stats stats = usable() && open_state_.status == TESSERA_OK ? store_->stats() : tessera_stats{};
+  stats.reads += unstarted_reads_;
+  stats.writes += unstarted_writes_;
+  stats.failed += unstarted_reads_ + unstarted_writes_;
+  stats.timeout_ms = settings_.timeout / 1ms;
+  return stats;
+}
+
+int64_t Driver::time_ms() {
+  int64_t time = loop_.wall_ms();
+  if (usable() && open_state_.status == TESSERA_OK) guarded([&] { time = store_->time_ms(); });
+  return time;
+}
+
+}  // namespace tessera::library

@@ -1,0 +1,90 @@
+// Runs a Store on a real event loop, for one thread.
+//
+// The store's code is not written to survive an exception, such as a failed allocation. So after one the
+// driver discards the whole store, ends the requests that it held, and opens a new one in the background.
+#pragma once
+
+#include "client/store.h"
+#include "library/intake.h"
+#include "net/loop.h"
+
+namespace tessera::library {
+
+class Driver {
+ public:
+  using Limit = std::optional<Duration>;
+
+  static constexpr Cause kConnecting{TESSERA_BUSY, "the client is still connecting"};
+
+  // Starts to open the store. It keeps trying until that succeeds. Throws if there is no event loop to be
+  // had.
+  explicit Driver(ClientSettings settings);
+  Driver(const Driver&) = delete;
+  Driver& operator=(const Driver&) = delete;
+  ~Driver();
+
+  // kConnecting until the first attempt has ended, and then how the latest one did.
+  Cause open_state() const { return open_state_; }
+  // Whether submit() may be called. Otherwise a request must wait behind those that were adopted.
+  bool takes_requests() const { return open_state_.status == TESSERA_OK && !holds_requests(); }
+  // Whether the store has refused an adopted write as busy, which now waits for it.
+  bool holds_back_writes() const { return !waiting_writes_.empty(); }
+
+  // Passes the request straight to the store, and takes the ticket if that accepts it.
+  Cause submit(const tessera_request& request, std::unique_ptr<Ticket>& ticket) noexcept;
+  // Takes tickets that hold their requests. Each is given to the store as soon as it can be.
+  void adopt(Tickets& tickets) noexcept;
+
+  // Starts what was submitted, without looking at the sockets.
+  void run_timers() noexcept;
+  // Waits for an event, a timer or the limit, and does all the work that there is.
+  // Returns whether a socket was ready.
+  bool turn(Limit limit) noexcept;
+  Limit until_due();
+  Time now() { return loop_.now(); }
+  int fd() const { return loop_.fd(); }
+
+  bool has_results() const { return !ended_.empty() || (usable() && store_->has_results()); }
+  // Returns results, which last until release_results(), and takes their requests off `intake`. Tickets that
+  // hold their results move to `lent`, which must be empty.
+  size_t take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept;
+  void release_results() noexcept;
+  // Copies every result into its ticket. Later calls of take() return them, unless they are moved from here.
+  Tickets& keep_results() noexcept;
+  // How many requests have not ended, as of the last keep_results().
+  size_t unfinished() const { return running_.size() + waiting_reads_.size() + waiting_writes_.size(); }
+  // Whether nothing is left to do, not even the tidying that follows a transaction's answer.
+  bool idle() const;
+
+  tessera_stats stats() const;
+  int64_t time_ms();
+
+ private:
+  bool usable() const { return store_.has_value() && !broken_; }
+  bool holds_requests() const { return !waiting_reads_.empty() || !waiting_writes_.empty(); }
+  template <class Work>
+  void guarded(Work work) noexcept;
+  void discard_store() noexcept;
+  void start_opening();
+  Task<> open();
+  void feed(Tickets& waiting);
+
+  ClientSettings settings_;
+  net::Loop loop_;
+  std::optional<Store> store_;
+  bool broken_ = false;  // The store met an exception, and is kept only for the results that it has lent.
+  Verdict verdict_;
+  Cause open_state_ = kConnecting;
+  Tickets waiting_reads_;
+  Tickets waiting_writes_;  // They reach the store in this order.
+  Tickets running_;
+  Tickets ended_;
+  // Requests that failed before they reached the store, which counts the others.
+  uint64_t unstarted_reads_ = 0;
+  uint64_t unstarted_writes_ = 0;
+  Timer reopen_timer_{loop_, [this] { start_opening(); }};
+  Timer feed_timer_{loop_, [] {}};  // It only causes a turn.
+  std::optional<Scope> opening_;
+};
+
+}  // namespace tessera::library

@@ -1,0 +1,77 @@
+#include "library/polled_client.h"
+
+namespace tessera::library {
+
+tessera_status PolledClient::submit(const tessera_request& request) {
+  if (!driver_->takes_requests()) {
+    Tickets accepted;
+    const tessera_status status = intake_.accept(request, driver_->now(), accepted, error);
+    driver_->adopt(accepted);
+    return status;
+  }
+  std::unique_ptr<Ticket> ticket;
+  try {
+    ticket = std::make_unique<Ticket>(request);
+  } catch (const std::bad_alloc&) {
+    return error.set(kNoMemory);
+  }
+  const Ticket& made = *ticket;
+  const Cause cause = driver_->submit(request, ticket);
+  if (cause.status != TESSERA_OK) return error.set(cause);
+  intake_.add(made);
+  return TESSERA_OK;
+}
+
+void PolledClient::release_results() {
+  lent_.delete_all();
+  driver_->release_results();
+}
+
+// After a gap the sockets come first. A write sent on a connection that was cut meanwhile is left in doubt.
+void PolledClient::start_submitted() {
+  const Time now = driver_->now();
+  if (now - std::exchange(polled_at_, now) > 1ms) {
+    driver_->turn(0ns);
+  } else {
+    driver_->run_timers();
+  }
+}
+
+size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {
+  release_results();
+  // What has been submitted since the last poll leaves before anything is waited for.
+  start_submitted();
+  const Time deadline = wait ? polled_at_ + *wait : Time::max();
+  for (Time now = polled_at_; !driver_->has_results();) {
+    Limit left = wait ? Limit(std::max(deadline - now, 0ns)) : std::nullopt;
+    if (!left && intake_.in_flight() == 0) left = 0ns;
+    const bool heard = driver_->turn(spins_ ? 0ns : left);
+    now = driver_->now();
+    // A long reply arrives a socket buffer at a time, and a caller that polls once a tick would need a tick
+    // for each part. So even a poll that may not wait goes on while bytes keep coming, within its budget.
+    if (left == 0ns && (!heard || now - polled_at_ >= budget_)) break;
+  }
+  return driver_->take(results, lent_, intake_);
+}
+
+size_t PolledClient::flush(Limit limit) {
+  const Time deadline = limit ? driver_->now() + *limit : Time::max();
+  release_results();
+  start_submitted();
+  // The results are set aside, or the driver would not wait while they are there.
+  Tickets ended;
+  for (ended.move_here(driver_->keep_results()); !driver_->idle() && driver_->now() < deadline;
+       ended.move_here(driver_->keep_results())) {
+    driver_->turn(limit ? Limit(deadline - driver_->now()) : std::nullopt);
+  }
+  driver_->keep_results().move_here(ended);
+  return driver_->unfinished();
+}
+
+tessera_stats PolledClient::stats() const {
+  tessera_stats stats = driver_->stats();
+  stats.in_flight = intake_.in_flight();
+  return stats;
+}
+
+}  // namespace tessera::library

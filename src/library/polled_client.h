@@ -1,0 +1,36 @@
+// A client that works only inside its caller's polls.
+#pragma once
+
+#include "library/client.h"
+#include "library/driver.h"
+#include "library/intake.h"
+
+namespace tessera::library {
+
+class PolledClient final : public tessera_client {
+ public:
+  PolledClient(std::unique_ptr<Driver> driver, const ClientSettings& settings, bool spins)
+      : driver_(std::move(driver)), intake_(settings), budget_(settings.poll_budget), spins_(spins) {}
+
+  tessera_status submit(const tessera_request& request) override;
+  size_t poll(std::span<tessera_result> results, Limit wait) override;
+  size_t flush(Limit limit) override;
+  int fd() const override { return driver_->fd(); }
+  Limit poll_due() const override { return driver_->has_results() ? 0ns : driver_->until_due(); }
+  tessera_status open_status() override { return error.set(driver_->open_state()); }
+  tessera_stats stats() const override;
+  int64_t time_ms() override { return driver_->time_ms(); }
+
+ private:
+  void release_results();
+  void start_submitted();
+
+  std::unique_ptr<Driver> driver_;
+  Intake intake_;
+  Tickets lent_;
+  Duration budget_;
+  bool spins_;
+  Time polled_at_;
+};
+
+}  // namespace tessera::library

@@ -1,0 +1,136 @@
+#include "library/threaded_client.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+
+#include "net/guest.h"
+
+namespace tessera::library {
+namespace {
+
+constexpr Cause kWritesWait{TESSERA_BUSY, "earlier writes wait for the log; poll for their results first"};
+
+// Waits until one of the descriptors is readable, at most `limit`. A negative one is ignored.
+void await_readable(int one, int other, std::optional<Duration> limit) {
+  std::array wanted{pollfd{.fd = one, .events = POLLIN}, pollfd{.fd = other, .events = POLLIN}};
+  const Duration time = std::max(limit.value_or(0ns), 0ns);
+  const timespec timeout{.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()};
+  ppoll(wanted.data(), wanted.size(), limit ? &timeout : nullptr, nullptr);
+}
+
+}  // namespace
+
+ThreadedClient::Flag::Flag() : event_(net::or_throw(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
+
+void ThreadedClient::Flag::set(bool value) {
+  if (std::exchange(value_, value) == value) return;
+  eventfd_t ignored = 0;
+  value ? eventfd_write(event_.get(), 1) : eventfd_read(event_.get(), &ignored);
+}
+
+ThreadedClient::ThreadedClient(std::unique_ptr<Driver> driver, const ClientSettings& settings, bool spins)
+    : driver_(std::move(driver)), intake_(settings), spins_(spins) {
+  publish(driver_->keep_results());
+  thread_ = net::start_guest_thread("tessera-io", [this] { serve(); });
+}
+
+ThreadedClient::~ThreadedClient() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+    has_work_.set(true);
+  }
+  thread_.join();
+}
+
+void ThreadedClient::serve() {
+  for (;;) {
+    Tickets submitted;
+    {
+      const std::scoped_lock lock(mutex_);
+      if (stopping_) return;
+      submitted.move_here(submitted_);
+      has_work_.set(false);
+    }
+    driver_->adopt(submitted);
+    driver_->turn(0ns);
+    publish(driver_->keep_results());
+    await_readable(driver_->fd(), has_work_.fd(), driver_->until_due());
+  }
+}
+
+void ThreadedClient::publish(Tickets& ended) {
+  const tessera_stats stats = driver_->stats();
+  const Duration ahead = (driver_->time_ms() * 1ms) - driver_->now().time_since_epoch();
+  const std::scoped_lock lock(mutex_);
+  ended_.move_here(ended);
+  has_results_.set(!ended_.empty());
+  idle_.set(flushing_ && submitted_.empty() && driver_->idle());
+  holds_back_writes_ = driver_->open_state().status == TESSERA_OK && driver_->holds_back_writes();
+  open_status_ = open_error_.set(driver_->open_state());
+  stats_ = stats;
+  cluster_time_ahead_ = ahead;
+}
+
+tessera_status ThreadedClient::submit(const tessera_request& request) {
+  if (is_write(request.op) && holds_back_writes_) return error.set(kWritesWait);
+  Tickets accepted;
+  const tessera_status status = intake_.accept(request, driver_->now(), accepted, error);
+  if (status != TESSERA_OK) return status;
+  const std::scoped_lock lock(mutex_);
+  submitted_.move_here(accepted);
+  has_work_.set(true);
+  return TESSERA_OK;
+}
+
+size_t ThreadedClient::poll(std::span<tessera_result> results, Limit wait) {
+  const Time deadline = wait > 0ns ? driver_->now() + *wait : Time{};
+  lent_.delete_all();
+  for (;;) {
+    Limit left = wait > 0ns ? std::max(deadline - driver_->now(), 0ns) : wait;
+    if (!left && intake_.in_flight() == 0) left = 0ns;
+    if (const std::scoped_lock lock(mutex_); !ended_.empty() || left == 0ns) {
+      const size_t count = ended_.lend(results, lent_);
+      has_results_.set(!ended_.empty());
+      for (const Ticket& ticket : lent_) intake_.remove(ticket);
+      return count;
+    }
+    await_readable(has_results_.fd(), -1, spins_ ? 0ns : left);
+  }
+}
+
+size_t ThreadedClient::flush(Limit limit) {
+  const Time deadline = limit ? driver_->now() + *limit : Time::max();
+  std::unique_lock lock(mutex_);
+  flushing_ = true;
+  has_work_.set(true);
+  while (!idle_.get() && driver_->now() < deadline) {
+    lock.unlock();
+    await_readable(idle_.fd(), -1, limit ? Limit(deadline - driver_->now()) : std::nullopt);
+    lock.lock();
+  }
+  flushing_ = false;
+  idle_.set(false);
+  return intake_.in_flight() - ended_.size();
+}
+
+tessera_status ThreadedClient::open_status() {
+  const std::scoped_lock lock(mutex_);
+  return error.set({open_status_, open_error_.text()});
+}
+
+tessera_stats ThreadedClient::stats() const {
+  const std::scoped_lock lock(mutex_);
+  tessera_stats stats = stats_;
+  stats.in_flight = intake_.in_flight();
+  return stats;
+}
+
+int64_t ThreadedClient::time_ms() {
+  const std::scoped_lock lock(mutex_);
+  return (driver_->now().time_since_epoch() + cluster_time_ahead_) / 1ms;
+}
+
+}  // namespace tessera::library

@@ -1,0 +1,74 @@
+// A client whose store runs on a thread of its own. The two threads only pass lists of tickets to each other,
+// so no call waits for the other thread's work, not even for a slow update function.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "library/client.h"
+#include "library/driver.h"
+#include "library/intake.h"
+#include "net/descriptor.h"
+
+namespace tessera::library {
+
+class ThreadedClient final : public tessera_client {
+ public:
+  // Throws if there is no thread or descriptor to be had.
+  ThreadedClient(std::unique_ptr<Driver> driver, const ClientSettings& settings, bool spins);
+  ~ThreadedClient() override;
+
+  tessera_status submit(const tessera_request& request) override;
+  size_t poll(std::span<tessera_result> results, Limit wait) override;
+  size_t flush(Limit limit) override;
+  int fd() const override { return has_results_.fd(); }
+  Limit poll_due() const override { return std::nullopt; }
+  tessera_status open_status() override;
+  tessera_stats stats() const override;
+  int64_t time_ms() override;
+
+ private:
+  // A descriptor that is readable while the flag is set. It is changed under the mutex.
+  class Flag {
+   public:
+    Flag();
+    void set(bool value);
+    bool get() const { return value_; }
+    int fd() const { return event_.get(); }
+
+   private:
+    net::Descriptor event_;
+    bool value_ = false;
+  };
+
+  void serve();
+  void publish(Tickets& ended);
+
+  // The I/O thread's.
+  std::unique_ptr<Driver> driver_;
+
+  // The caller's.
+  Intake intake_;
+  Tickets lent_;
+  bool spins_;
+
+  // Shared.
+  mutable std::mutex mutex_;
+  Tickets submitted_;
+  Tickets ended_;
+  Flag has_work_;
+  Flag has_results_;
+  Flag idle_;
+  bool stopping_ = false;
+  bool flushing_ = false;
+  std::atomic<bool> holds_back_writes_ = false;
+  tessera_status open_status_ = TESSERA_BUSY;
+  LastError open_error_;
+  tessera_stats stats_{};
+  Duration cluster_time_ahead_{};  // Of the driver's clock, which any thread may read.
+
+  std::thread thread_;
+};
+
+}  // namespace tessera::library

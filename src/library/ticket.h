@@ -1,0 +1,78 @@
+// The library's own note of each request in flight. It outlives a store that had to be discarded, so every
+// accepted request still gets its one result.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/job.h"
+
+namespace tessera::library {
+
+constexpr Cause kNoMemory{TESSERA_BUSY, "this process could not allocate memory or another resource"};
+
+// A request or a result, with copies of all that it points at.
+struct Parcel {
+  tessera_request request{};
+  Time deadline;
+  tessera_result result{};
+  std::vector<tessera_request> steps;
+  std::vector<tessera_entry> entries;
+  Buffer bytes;
+};
+
+class Ticket : public ListHook, public Pooled {
+ public:
+  explicit Ticket(const tessera_request& request) : tag_(request.tag), writes_(is_write(request.op)) {}
+
+  // The store knows a request by its ticket's address.
+  uint64_t store_tag() { return reinterpret_cast<uint64_t>(this); }
+  static Ticket& of(const tessera_result& result) {
+    return *reinterpret_cast<Ticket*>(result.tag);  // NOLINT(performance-no-int-to-ptr)
+  }
+
+  uint64_t tag() const { return tag_; }
+  bool writes() const { return writes_; }
+  uint64_t request_bytes() const { return request_bytes_; }
+
+  // For a request that the store cannot take yet. It must have been checked.
+  void keep_request(const tessera_request& request, Time deadline);
+  Time deadline() const { return parcel_->deadline; }
+  // The kept request, with the time that it has left.
+  const tessera_request& request(Time now);
+  void drop_request() { parcel_.reset(); }
+
+  // For a result that must outlive the store's next poll.
+  void keep_result(const tessera_result& result) noexcept;
+  void fail(Cause cause) noexcept;
+  // Ends a request that the store may have begun to carry out.
+  void lose(Cause cause) noexcept { fail({writes_ ? TESSERA_UNKNOWN : TESSERA_UNAVAILABLE, cause.message}); }
+  tessera_result result() const;
+
+ private:
+  uint64_t tag_;
+  bool writes_;
+  uint32_t request_bytes_ = 0;
+  Cause cause_;  // The result, unless there is a parcel.
+  std::unique_ptr<Parcel> parcel_;
+};
+
+// A list that owns its tickets.
+class Tickets : public List<Ticket> {
+ public:
+  Tickets() = default;
+  Tickets(const Tickets&) = delete;
+  Tickets& operator=(const Tickets&) = delete;
+  ~Tickets() { delete_all(); }
+
+  void delete_all() { clear_and_dispose(std::default_delete<Ticket>()); }
+  void move_here(Ticket& ticket) {
+    ticket.unlink();
+    push_back(ticket);
+  }
+  void move_here(Tickets& others) { splice(end(), others); }
+  // Moves the first tickets to `lent`, and returns how many. Their results last as long as they do.
+  size_t lend(std::span<tessera_result> results, Tickets& lent);
+};
+
+}  // namespace tessera::library

@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
+tessera_folder(memd tessera_memserver tessera_net)
+add_executable(tessera-memd main.cpp)
+target_compile_definitions(tessera-memd PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tessera-memd PRIVATE tessera_memd CLI11::CLI11 PkgConfig::systemd)

@@ -1,0 +1,37 @@
+// The memory of the process: mapping it, taking it ahead of time, and how much of it may be had.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace tessera::memd {
+
+// Zeros, whose pages are taken as they are first written.
+class Mapping {
+ public:
+  // Throws std::system_error.
+  explicit Mapping(uint64_t size);
+  Mapping(const Mapping&) = delete;
+  ~Mapping();
+
+  // They start at the boundary of a huge page.
+  MutableBytes bytes() const { return bytes_; }
+
+ private:
+  MutableBytes mapped_;
+  MutableBytes bytes_;
+};
+
+// Readies a mapping to be a server's region. With `prefault_threads` above zero, it takes every page now.
+void prepare_region(MutableBytes region, uint32_t prefault_threads);
+
+// The lowest limit on memory of this process's cgroup and of those above it, under cgroups 1 or 2.
+// `root` stands for "/".
+std::optional<uint64_t> cgroup_memory_limit(const std::filesystem::path& root = "/");
+
+// What a server needs beside its region: its program, page tables, buffers and sockets.
+constexpr uint64_t overhead_of(uint64_t region_bytes) { return (32 * kMiB) + (region_bytes / 256); }
+
+}  // namespace tessera::memd

@@ -1,0 +1,155 @@
+#include "memd/socket_host.h"
+
+#include <sys/epoll.h>
+
+#include "memd/memory.h"
+#include "memserver/session.h"
+#include "net/socket.h"
+
+namespace tessera::memd {
+
+using memserver::Session;
+
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// With one turn for each pass of the queue, a long transfer would slow down with every other connection that
+// is busy, and a keeper could not fold just when there is most to fold. So a connection that had work left at
+// its last turn may go on for a part of the time that it has waited since. With a short queue that is
+// nothing.
+constexpr int kWaitForEachShare = 4;
+constexpr Duration kLongestShare = 4ms;
+
+}  // namespace
+
+struct SocketHost::Connection {
+  enum class Outcome : uint8_t { kWait, kRequeue, kClose };
+
+  Connection(memserver::Server& server, net::Descriptor descriptor, Crew& first_crew)
+      : socket(std::move(descriptor)), crew(&first_crew), session(server, socket, [this] { requeue(); }) {}
+
+  void requeue() const { crew.load()->requeue(socket.fd()); }
+
+  bool move_to(Crew& other) {
+    if (crew == &other) return true;
+    crew.exchange(&other)->remove(socket.fd());
+    return other.add(socket.fd());
+  }
+
+  Outcome take_turns(memserver::Workspace& workspace, uint32_t events) {
+    Outcome outcome = turn(workspace, events);
+    const std::optional<Time> waited_since = std::exchange(unfinished_at, std::nullopt);
+    if (outcome != Outcome::kRequeue && next != Session::Next::kRoom) return outcome;
+    Time now = Clock::now();
+    const Time end = now + std::min((now - waited_since.value_or(now)) / kWaitForEachShare, kLongestShare);
+    for (; outcome == Outcome::kRequeue && now < end; now = Clock::now()) outcome = turn(workspace, events);
+    if (outcome == Outcome::kRequeue || next == Session::Next::kRoom) unfinished_at = now;
+    return outcome;
+  }
+
+  Outcome turn(memserver::Workspace& workspace, uint32_t events) {
+    if (socket.tls() != nullptr) socket.tls()->flush();
+    if (next != Session::Next::kClose) next = session.turn(workspace);
+    const bool more_input = socket.may_have_more() || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if (next == Session::Next::kClose) {
+      // The notice of a cut may still be inside the encryption.
+      const bool unsent = socket.tls() != nullptr && socket.tls()->has_unsent();
+      return unsent ? Outcome::kWait : Outcome::kClose;
+    }
+    return next == Session::Next::kNothing || (next == Session::Next::kInput && more_input)
+               ? Outcome::kRequeue
+               : Outcome::kWait;
+  }
+
+  net::Socket socket;
+  std::atomic<Crew*> crew;
+  Session session;
+  Session::Next next = Session::Next::kNothing;
+  std::optional<Time> unfinished_at;
+};
+
+// An event names a descriptor and not an object, because it may reach a thread after its connection has
+// closed. At worst, it then gives a later connection a turn with nothing to do.
+struct alignas(64) SocketHost::Slot {
+  // Only the thread that has claimed the slot touches its connection. One that fails leaves its event behind.
+  bool claim() { return claims++ == 0; }
+
+  void release() {
+    for (uint32_t seen = 1; !claims.compare_exchange_strong(seen, 0);) {
+      if (connection != nullptr) connection->requeue();
+    }
+  }
+
+  Connection* connection;
+  std::atomic<uint32_t> claims;
+};
+
+// One slot for each descriptor number, in memory that is zero and costs nothing until it is used.
+class SocketHost::Slots {
+ public:
+  static constexpr int kCount = 1 << 20;
+
+  Slots() = default;
+  Slots(const Slots&) = delete;
+  ~Slots() {
+    for (int fd = 0; fd <= highest; ++fd) delete (*this)[fd].connection;
+  }
+
+  Slot& operator[](int fd) { return reinterpret_cast<Slot*>(memory_.bytes().data())[fd]; }
+
+  int highest = -1;
+
+ private:
+  Mapping memory_{kCount * sizeof(Slot)};
+};
+
+SocketHost::SocketHost(memserver::Server& server, const Settings& settings)
+    : server_(server),
+      slots_(std::make_unique<Slots>()),
+      workers_(start_crew("memd-worker", settings.threads, settings)),
+      probes_(start_crew("memd-probes", 1, {.turn_bytes = settings.turn_bytes})) {}
+
+// A thread of either crew may hand a connection to the other.
+SocketHost::~SocketHost() {
+  workers_->stop();
+  probes_->stop();
+}
+
+std::unique_ptr<Crew> SocketHost::start_crew(const char* name, uint32_t threads, const Settings& settings) {
+  std::vector<Crew::Serve> functions;
+  functions.reserve(threads);
+  for (uint32_t i = 0; i < threads; ++i) {
+    functions.emplace_back([this, &workspace = server_.add_workspace(settings.turn_bytes)](
+                               int fd, uint32_t events) { on_event(workspace, fd, events); });
+  }
+  return std::make_unique<Crew>(name, std::move(functions), settings.spin);
+}
+
+void SocketHost::accept(net::Descriptor socket) {
+  const int fd = socket.get();
+  if (fd >= Slots::kCount) return;
+  slots_->highest = std::max(slots_->highest, fd);
+  Slot& slot = (*slots_)[fd];
+  // The thread that closed the last socket of this number may not have let go yet.
+  while (!slot.claim()) std::this_thread::yield();
+  if (workers_->add(fd)) slot.connection = new Connection(server_, std::move(socket), *workers_);
+  slot.release();
+}
+
+void SocketHost::on_event(memserver::Workspace& workspace, int fd, uint32_t events) {
+  Slot& slot = (*slots_)[fd];
+  if (!slot.claim()) return;
+  if (Connection* connection = slot.connection) {
+    const Connection::Outcome outcome = connection->take_turns(workspace, events);
+    if (outcome == Connection::Outcome::kClose ||
+        !connection->move_to(connection->session.only_pings() ? *probes_ : *workers_)) {
+      delete std::exchange(slot.connection, nullptr);
+    } else if (outcome == Connection::Outcome::kRequeue) {
+      connection->requeue();
+    }
+  }
+  slot.release();
+}
+
+}  // namespace tessera::memd

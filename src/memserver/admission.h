@@ -1,0 +1,18 @@
+// The server's half of the handshake: it judges a peer's proof.
+#pragma once
+
+#include "verbs/wire.h"
+
+namespace tessera::memserver {
+
+struct Verdict {
+  wire::Welcome welcome;
+  Secret::Values proved;  // The values of the secret that the peer has shown that it knows.
+  wire::Mac traffic_key{};
+};
+
+// `facts` is what the peer is told if it is admitted, and `path` is the connection as the server sees it.
+Verdict judge(const wire::Proof& proof, const wire::Nonce& server_nonce, const Secret& secret,
+              const Path& path, const wire::Welcome& facts);
+
+}  // namespace tessera::memserver

@@ -1,0 +1,1 @@
+tessera_folder(remote tessera_verbs tessera_format)

@@ -1,1 +1,0 @@
-tessera_folder(store tessera_verbs tessera_format)

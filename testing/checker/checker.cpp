@@ -1,0 +1,92 @@
+#include "checker/checker.h"
+
+#include <algorithm>
+#include <set>
+
+#include "checker/problem.h"
+
+namespace tessera::checker {
+namespace {
+
+constexpr uint64_t kStepsPerOperation = 16;
+
+// With a rival's version, a writer that has been replaced could write again.
+std::optional<Contradiction> find_borrowed_version(std::span<const Operation> operations) {
+  std::map<Version, uint32_t> repeats;
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const Operation& operation = operations[index];
+    if (operation.repeated && operation.request_id != 0 && !operation.result.version.none())
+      repeats[operation.result.version] = index;
+  }
+  for (uint32_t index = 0; index < operations.size() && !repeats.empty(); ++index) {
+    const Operation& write = operations[index];
+    const auto repeat = repeats.find(write.result.version);
+    if (repeat != repeats.end() && write.op != TESSERA_GET && write.op != TESSERA_SCAN &&
+        write.status == TESSERA_OK && write.request_id != operations[repeat->second].request_id) {
+      return Contradiction{"a repeat returned the version of another write", {index, repeat->second}};
+    }
+  }
+  return {};
+}
+
+std::optional<Contradiction> find_contradiction(std::span<const Operation> operations, const Limits& limits) {
+  try {
+    if (auto contradiction = find_borrowed_version(operations)) return contradiction;
+    const Problem problem = reduce(operations);
+    if (auto contradiction = find_stale_read(problem)) return contradiction;
+    const uint64_t budget = limits.steps + kStepsPerOperation * operations.size();
+    if (!search(problem, Orders::kByVersionNumber, budget)) return {};
+    return search(problem, Orders::kAll, budget);
+  } catch (const Contradiction& contradiction) {
+    return contradiction;
+  }
+}
+
+// A key is user data, so it is never printed raw.
+std::string quoted(std::string_view key) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text = "\"";
+  for (const unsigned char byte : key) {
+    if (byte >= ' ' && byte <= '~' && byte != '"' && byte != '\\') {
+      text += static_cast<char>(byte);
+    } else {
+      text += {'\\', 'x', kDigits[byte / 16], kDigits[byte % 16]};
+    }
+  }
+  return text + '"';
+}
+
+}  // namespace
+
+std::optional<Violation> check_key(std::string_view key, std::span<const Operation> operations,
+                                   const Limits& limits) {
+  const std::optional<Contradiction> contradiction = find_contradiction(operations, limits);
+  if (!contradiction) return {};
+  std::set<std::pair<Time, uint32_t>> by_start;
+  for (const uint32_t index : contradiction->operations) {
+    if (index != kNoIndex) by_start.emplace(operations[index].start, index);
+  }
+  Violation violation{std::string(key), contradiction->rule + ":\n", contradiction->undecided};
+  for (const auto& [start, index] : by_start)
+    violation.explanation += "  " + describe(operations[index]) + "\n";
+  return violation;
+}
+
+std::vector<Violation> check(const History& history, const Limits& limits) {
+  std::vector<Violation> violations;
+  for (const auto& [key, operations] : history) {
+    if (auto violation = check_key(key, operations, limits)) violations.push_back(std::move(*violation));
+    if (!violations.empty() && violations.size() >= limits.violations) break;
+  }
+  return violations;
+}
+
+std::string describe(const std::vector<Violation>& violations) {
+  std::string text;
+  for (const Violation& violation : violations) {
+    text += "key " + quoted(violation.key) + ": " + violation.explanation;
+  }
+  return text;
+}
+
+}  // namespace tessera::checker

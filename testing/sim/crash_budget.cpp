@@ -1,0 +1,64 @@
+#include "sim/crash_budget.h"
+
+#include <set>
+
+namespace tessera::sim {
+
+std::vector<ShardId> CrashBudget::shards_hurt_by(const std::vector<ServerProcess*>& victims) const {
+  std::vector<ShardId> hurt;
+  for (const auto& [shard, view] : cluster_.views()) {
+    // The shard may be about to move to a server that its view has yet to hear of.
+    const auto matters = [&](const ServerProcess* server) {
+      return view.spec.shard_groups[shard] == server->role.group ||
+             view.spec.find(server->role.address) == nullptr ||
+             view.member_at(server->role.address) != nullptr;
+    };
+    if (std::ranges::any_of(victims, matters)) hurt.push_back(shard);
+  }
+  return hurt;
+}
+
+std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
+  if (!server.running()) return {};
+  const auto spent = [&](ShardId shard) { return debts_[shard].crashes >= cluster_.layout.spec.geometry.m; };
+  const auto by_rack = [&](ShardId shard) { return !spent(shard) && !debts_[shard].crowded; };
+  std::vector<ServerProcess*> victims;
+  for (ServerProcess& other : cluster_.servers) {
+    if (other.running() && other.domain() == server.domain()) victims.push_back(&other);
+  }
+  if (!std::ranges::all_of(shards_hurt_by(victims), by_rack)) victims = {&server};
+  const std::vector<ShardId> hurt = shards_hurt_by(victims);
+  if (std::ranges::any_of(hurt, spent)) return {};
+  for (const ShardId shard : hurt) ++debts_[shard].crashes;
+  ++changes_;
+  return victims;
+}
+
+void CrashBudget::note(const View& view) {
+  uint32_t servers = 0;
+  std::set<std::string> domains;
+  for (const Member& member : view.members) {
+    const ServerSpec* server = view.spec.find(member.address);
+    if (!member.up || server->draining || server->group != view.spec.shard_groups[view.shard]) continue;
+    ++servers;
+    domains.insert(member.failure_domain());
+  }
+  const Geometry& geometry = view.geometry();
+  if (domains.size() >= geometry.columns()) return;
+  ++changes_;
+  Debt& debt = debts_[view.shard];
+  debt.crowded = true;
+  // It writes nothing with fewer than two.
+  debt.crashes = std::max(debt.crashes, geometry.m + 1 - std::clamp(servers, 2U, geometry.m + 1));
+}
+
+Task<> CrashBudget::renew_if_whole() {
+  if (debts_.empty()) co_return;
+  const uint64_t changes = changes_;
+  if (!(co_await cluster_.inspect()).whole || changes != changes_) co_return;
+  cluster_.world.trace(Detail::kEvents, "the cluster is whole again");
+  debts_.clear();
+  for (const auto& [shard, view] : cluster_.views()) note(view);
+}
+
+}  // namespace tessera::sim

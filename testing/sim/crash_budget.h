@@ -1,0 +1,36 @@
+// How many more crashes a cluster has promised to survive.
+//
+// That is m in each group from the moment it is whole, however many servers are paused or cut off meanwhile.
+// There are three limits. A shard that had only n servers up wrote to no more than n, and so survives n - 1.
+// A rack counts as one crash only if k + m racks were always up. A shard that is moving between two groups
+// counts the crashes of both.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace tessera::sim {
+
+class CrashBudget {
+ public:
+  // The cluster must be whole.
+  explicit CrashBudget(Cluster& cluster) : cluster_(cluster) {}
+
+  // The servers that may now crash together: this one, maybe with others of its rack. Or none.
+  std::vector<ServerProcess*> spend(ServerProcess& server);
+  void note(const View& view);
+  Task<> renew_if_whole();
+
+ private:
+  struct Debt {
+    uint32_t crashes = 0;
+    bool crowded = false;
+  };
+
+  std::vector<ShardId> shards_hurt_by(const std::vector<ServerProcess*>& victims) const;
+
+  Cluster& cluster_;
+  std::map<ShardId, Debt> debts_;  // By shard.
+  uint64_t changes_ = 0;
+};
+
+}  // namespace tessera::sim

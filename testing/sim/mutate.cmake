@@ -1,0 +1,20 @@
+# Writes OUTPUT: a copy of src/FILE with the wrong algorithms put in. Its lines keep their numbers.
+set(source ${SOURCE_DIR}/${FILE})
+file(READ ${source} text)
+
+function(mutate file anchor code)
+  if(NOT file STREQUAL FILE)
+    return()
+  endif()
+  string(FIND "${text}" "${anchor}" first)
+  string(FIND "${text}" "${anchor}" last REVERSE)
+  if(first EQUAL -1 OR NOT first EQUAL last)
+    message(FATAL_ERROR "testing/sim/wrong_algorithms.cmake needs this exactly once in src/${FILE}: ${anchor}")
+  endif()
+  string(REPLACE "\n" " " code "${code}")
+  string(REPLACE "${anchor}" "${code} ${anchor}" text "${text}")
+  set(text "${text}" PARENT_SCOPE)
+endfunction()
+
+include(${CMAKE_CURRENT_LIST_DIR}/wrong_algorithms.cmake)
+file(WRITE ${OUTPUT} "#line 1 \"${source}\"\n${text}")

@@ -1,0 +1,288 @@
+#include "sim/nemesis.h"
+
+#include "remote/progress.h"
+
+namespace tessera::sim {
+namespace {
+
+// Of each clock, either way, while leases are in use.
+constexpr double kMostDrift = 0.05;
+
+}  // namespace
+
+Nemesis::Nemesis(Cluster& cluster, FaultPlan plan)
+    : cluster_(cluster),
+      world_(cluster.world),
+      dice_(world_.dice),
+      plan_(std::move(plan)),
+      probe_salt_(dice_.next()),
+      stopped_(plan_.none()),
+      budget_(cluster) {
+  if (stopped_) return;
+  cluster.etcd.trouble = plan_.etcd;
+  cluster.ledger.most_wall_error_ms = plan_.weights[kWallJump] > 0 ? plan_.wall_error_ms : 0;
+  cluster.ledger.clocks_drift = plan_.weights[kDrift] > 0;
+  cluster.on_view = [this](const View& view) {
+    budget_.note(view);
+    maybe_strike(plan_.commit_odds, nullptr);
+  };
+  cluster.network.on_send = [this](const Machine& from, const Machine&, Bytes bytes) {
+    // Probes are short. Stripes, checkpoints and logs are longer.
+    if (bytes.size() > 128 && from.name.starts_with('k')) {
+      maybe_strike(plan_.keeper_send_odds, &cluster_.network.machines()[from.index]);
+    }
+  };
+  strike_now_and_then();
+  if (plan_.weights[kCrashServer] + plan_.weights[kRestoreServer] > 0) cluster.spawn(watch_for_whole());
+}
+
+Nemesis::~Nemesis() {
+  cluster_.on_view = nullptr;
+  cluster_.network.on_send = nullptr;
+}
+
+void Nemesis::stop() {
+  world_.trace(Detail::kEvents, "the faults stop");
+  stopped_ = true;
+  while (!active_.empty()) undo(active_.begin()->first);
+  cluster_.etcd.trouble = {};
+  cluster_.network.weather.lag_odds = 0;
+  for (Machine& machine : cluster_.network.machines()) {
+    machine.set_clock_rate(1);
+    machine.set_wall_error(0);
+  }
+}
+
+void Nemesis::saw_probe(std::string_view name) {
+  // Each run picks a few probes, or the common ones would draw all the faults.
+  uint64_t hash = probe_salt_;
+  for (const char letter : name) hash = mix(hash + letter);
+  if (hash % 4 == 0 && Thread::current() != nullptr)
+    maybe_strike(plan_.probe_odds, &Thread::current()->machine());
+}
+
+void Nemesis::strike_now_and_then() {
+  world_.after(dice_.between(0s, 2 * plan_.gap), [this] {
+    if (stopped_) return;
+    strike(nullptr);
+    strike_now_and_then();
+  });
+}
+
+void Nemesis::maybe_strike(uint32_t odds, Machine* actor) {
+  if (stopped_ || !dice_.one_in(odds)) return;
+  const Duration delay = dice_.one_in(4) ? 0s : dice_.any_scale(5us, 30 * cluster_.network.weather.latency);
+  world_.after(delay, [this, actor] { strike(actor); });
+}
+
+void Nemesis::strike(Machine* actor) {
+  if (stopped_ || active_.size() >= plan_.most_at_once) return;
+  const uint64_t number = ++strikes_;
+  if (Undo action = inflict(static_cast<Fault>(dice_.weighted(plan_.weights)), actor)) {
+    active_.emplace(number, std::move(action));
+    const Duration span = dice_.any_scale(dice_.one_in(2) ? 200us : plan_.longest / 16, plan_.longest);
+    world_.after(span, [this, number] { undo(number); });
+  }
+  // Faults that come together find what no single one can.
+  maybe_strike(3, actor);
+}
+
+void Nemesis::undo(uint64_t strike) {
+  if (const auto node = active_.extract(strike)) node.mapped()();
+}
+
+template <class Processes>
+auto& Nemesis::choose(Processes& processes, const Machine* actor) {
+  for (auto& process : processes) {
+    if (&process.machine == actor && !dice_.one_in(4)) return process;
+  }
+  return dice_.among(processes);
+}
+
+Machine& Nemesis::choose_caller(Machine* actor) {
+  if (actor != nullptr && actor != &cluster_.operator_thread.machine() && !dice_.one_in(4)) return *actor;
+  return dice_.one_in(3) ? dice_.among(cluster_.keepers).machine : dice_.among(cluster_.clients).machine;
+}
+
+ServerProcess& Nemesis::choose_server() {
+  // Homes and standbys are few, and most of the protocol is about them.
+  if (dice_.percent(70)) {
+    const std::vector<std::string> copies =
+        cluster_.copy_servers(static_cast<ShardId>(dice_.below(cluster_.layout.spec.geometry.shards)));
+    if (!copies.empty()) return cluster_.server(dice_.among(copies));
+  }
+  return dice_.among(cluster_.servers);
+}
+
+Nemesis::Undo Nemesis::inflict(Fault fault, Machine* actor) {
+  switch (fault) {
+    case kCrashServer:
+      return crash_servers();
+    case kCrashKeeper:
+      return crash(choose(cluster_.keepers, actor));
+    case kCrashClient: {
+      ClientProcess& client = choose(cluster_.clients, actor);
+      if (!client.running() || !dice_.one_in(4)) return crash(client);
+      client.leave();
+      return [&client] { client.start(); };
+    }
+    case kPauseServer:
+      return pause(choose_server().machine);
+    case kPauseKeeper:
+      return pause_keeper(choose(cluster_.keepers, actor));
+    case kPauseClient:
+      return pause(choose(cluster_.clients, actor).machine);
+    case kPauseEtcd:
+      return [this, resume = pause(cluster_.etcd.machine())] {
+        resume();
+        cluster_.etcd.restart_leases();
+      };
+    case kBlockLink: {
+      Machine& caller = choose_caller(actor);
+      const bool to_etcd = caller.name.starts_with('k') && dice_.one_in(4);
+      return block({&caller}, {to_etcd ? &cluster_.etcd.machine() : &choose_server().machine});
+    }
+    case kHideServer:
+      return hide_server();
+    case kPartition:
+      return partition();
+    case kBreak:
+      cluster_.network.break_connection(choose_caller(actor), dice_.any_scale(10us, 2 * plan_.longest));
+      return nullptr;
+    case kRestoreServer:
+      return take_snapshot(choose_server());
+    case kDrift:
+      drift(choose_caller(actor));
+      return nullptr;
+    default:
+      // Half the runs have one server with a wrong clock, and the others any number of clients and keepers.
+      jump_wall_clock(probe_salt_ % 2 == 0 ? cluster_.servers.front().machine : choose_caller(actor));
+      return nullptr;
+  }
+}
+
+Nemesis::Undo Nemesis::crash(Process& process) {
+  if (!process.running()) return nullptr;
+  process.crash();
+  return [&process] { process.start(); };
+}
+
+Nemesis::Undo Nemesis::crash_servers() {
+  const std::vector<ServerProcess*> victims = budget_.spend(choose_server());
+  if (victims.empty()) return nullptr;
+  for (ServerProcess* server : victims) server->crash();
+  // A dead server's address may go to another of its group, as a pod's does.
+  const ServerSpec& dead = victims.front()->role;
+  ServerProcess& other = choose_server();
+  if (dice_.one_in(4) && other.running() && other.role.group == dead.group) {
+    world_.trace(Detail::kEvents, "{} leads to {}", dead.address, other.machine.name);
+    cluster_.network.redirect(dead.address, &other.machine);
+  }
+  return [this, victims] {
+    cluster_.network.redirect(victims.front()->role.address, nullptr);
+    for (ServerProcess* server : victims) server->start();
+  };
+}
+
+// The restore counts as a crash. It is left out if it would fall in the window that the protocol allows,
+// which ends once the rest of the group has heard of a later count.
+Nemesis::Undo Nemesis::take_snapshot(ServerProcess& server) {
+  if (!server.running()) return nullptr;
+  return [this, &server, incarnation = server.incarnation(), snapshot = server.snapshot()] {
+    const auto then = load<ProgressWord>(&snapshot[kProgressAt]);
+    const auto knows_better = [&](ServerProcess& other) {
+      if (&other == &server || !other.running() || other.role.group != server.role.group) return true;
+      const auto witnesses =
+          load<WitnessTable>(&other.region()[Directory(cluster_.layout.spec.geometry).witness(0)]);
+      // A raise that is still on its way may add one.
+      return witnesses.count_of(incarnation + then.life) > then.count + 1U;
+    };
+    const bool same_life = load<ProgressWord>(&server.region()[kProgressAt]).life == then.life;
+    if (server.incarnation() == incarnation && same_life &&
+        std::ranges::all_of(cluster_.servers, knows_better) && !budget_.spend(server).empty())
+      server.go_back(snapshot);
+  };
+}
+
+Task<> Nemesis::watch_for_whole() {
+  while (!stopped_) {
+    co_await sleep_for(cluster_.operator_thread, 300ms);
+    co_await budget_.renew_if_whole();
+  }
+}
+
+Nemesis::Undo Nemesis::pause(Machine& machine) {
+  world_.trace(Detail::kEvents, "pause {}", machine.name);
+  machine.pause();
+  return [this, &machine] {
+    world_.trace(Detail::kEvents, "resume {}", machine.name);
+    machine.resume();
+  };
+}
+
+Nemesis::Undo Nemesis::pause_keeper(KeeperProcess& keeper) {
+  if (!keeper.running() || !dice_.one_in(3)) return pause(keeper.machine);
+  const Duration span = dice_.any_scale(1ms, plan_.longest);
+  world_.trace(Detail::kEvents, "stall a thread of {} for {:.4f} s", keeper.machine.name, seconds(span));
+  dice_.among(keeper.threads())->stall(span);
+  return nullptr;
+}
+
+Nemesis::Undo Nemesis::block(const std::vector<Machine*>& from, const std::vector<Machine*>& to) {
+  const bool forwards = !dice_.one_in(5);
+  const bool backwards = !forwards || dice_.one_in(2);
+  std::vector<std::pair<Machine*, Machine*>> links;
+  for (Machine* a : from) {
+    for (Machine* b : to) {
+      if (forwards) links.emplace_back(a, b);
+      if (backwards) links.emplace_back(b, a);
+    }
+  }
+  std::string text;
+  for (const auto& [a, b] : links) {
+    cluster_.network.block(*a, *b);
+    if (world_.shows(Detail::kEvents)) text += fmt::format(" {}>{}", a->name, b->name);
+  }
+  world_.trace(Detail::kEvents, "block{}", text);
+  return [this, links, text] {
+    world_.trace(Detail::kEvents, "unblock{}", text);
+    for (const auto& [a, b] : links) cluster_.network.unblock(*a, *b);
+  };
+}
+
+Nemesis::Undo Nemesis::hide_server() {
+  std::vector<Machine*> callers;
+  callers.reserve(cluster_.keepers.size() + cluster_.clients.size());
+  for (const KeeperProcess& keeper : cluster_.keepers) callers.push_back(&keeper.machine);
+  for (const ClientProcess& client : cluster_.clients) {
+    if (dice_.one_in(3)) callers.push_back(&client.machine);
+  }
+  return block(callers, {&choose_server().machine});
+}
+
+Nemesis::Undo Nemesis::partition() {
+  std::vector<Machine*> island{&choose_server().machine};
+  std::vector<Machine*> mainland;
+  for (Machine& machine : cluster_.network.machines()) {
+    if (&machine == &cluster_.operator_thread.machine() || &machine == island.front()) continue;
+    (dice_.one_in(machine.name.starts_with('c') ? 2 : 6) ? island : mainland).push_back(&machine);
+  }
+  return block(island, mainland);
+}
+
+void Nemesis::drift(Machine& machine) {
+  const bool trusted = cluster_.layout.spec.geometry.lease_ms > 0;
+  const double rate = trusted ? dice_.pick({1 - kMostDrift, 1.0, 1 + kMostDrift})
+                              : dice_.pick({0.001, 0.1, 0.5, 1.0, 1.0, 2.0, 10.0});
+  world_.trace(Detail::kEvents, "the clock of {} runs at {}", machine.name, rate);
+  machine.set_clock_rate(rate);
+}
+
+void Nemesis::jump_wall_clock(Machine& machine) {
+  const auto error_ms =
+      static_cast<int64_t>(dice_.below((2 * plan_.wall_error_ms) + 1)) - plan_.wall_error_ms;
+  world_.trace(Detail::kEvents, "the wall clock of {} is out by {} ms", machine.name, error_ms);
+  machine.set_wall_error(error_ms);
+}
+
+}  // namespace tessera::sim

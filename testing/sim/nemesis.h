@@ -1,0 +1,59 @@
+// Strikes a cluster with random faults, several at once, and keeps within what the store promises to survive.
+#pragma once
+
+#include "sim/crash_budget.h"
+#include "sim/plan.h"
+
+namespace tessera::sim {
+
+class Nemesis {
+ public:
+  Nemesis(Cluster& cluster, FaultPlan plan);
+  ~Nemesis();
+
+  // Events that open narrow windows. The next fault may follow at once, and is likely to hit `actor`.
+  void saw_request(Machine& actor) { maybe_strike(plan_.request_odds, &actor); }
+  void saw_probe(std::string_view name);
+
+  // Ends every fault, and starts no more.
+  void stop();
+  uint64_t strikes() const { return strikes_; }
+
+ private:
+  using Undo = std::function<void()>;
+
+  void strike_now_and_then();
+  void maybe_strike(uint32_t odds, Machine* actor);
+  void strike(Machine* actor);
+  Undo inflict(Fault fault, Machine* actor);
+  void undo(uint64_t strike);
+
+  Undo crash_servers();
+  Undo take_snapshot(ServerProcess& server);
+  Undo crash(Process& process);
+  Undo pause(Machine& machine);
+  Undo pause_keeper(KeeperProcess& keeper);
+  Undo block(const std::vector<Machine*>& from, const std::vector<Machine*>& to);
+  Undo hide_server();
+  Undo partition();
+  void drift(Machine& machine);
+  void jump_wall_clock(Machine& machine);
+
+  ServerProcess& choose_server();
+  Machine& choose_caller(Machine* actor);
+  template <class Processes>
+  auto& choose(Processes& processes, const Machine* actor);
+  Task<> watch_for_whole();
+
+  Cluster& cluster_;
+  World& world_;
+  Dice& dice_;
+  FaultPlan plan_;
+  uint64_t probe_salt_;
+  bool stopped_ = false;
+  uint64_t strikes_ = 0;
+  std::map<uint64_t, Undo> active_;
+  CrashBudget budget_;
+};
+
+}  // namespace tessera::sim

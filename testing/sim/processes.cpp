@@ -1,0 +1,112 @@
+#include "sim/processes.h"
+
+#include "format/directory.h"
+
+namespace tessera::sim {
+
+void Process::start() {
+  if (running()) return;
+  machine.world.trace(Detail::kEvents, "start {}", machine.name);
+  machine.network.power_on(machine);
+  thread_ = &machine.new_thread();
+  build();
+}
+
+void Process::kill() {
+  if (!running()) return;
+  machine.world.trace(Detail::kEvents, "kill {}", machine.name);
+  destroy();
+  std::exchange(thread_, nullptr)->stop();
+}
+
+void Process::lose_power() {
+  machine.world.trace(Detail::kEvents, "power off {}", machine.name);
+  machine.network.power_off(machine);
+  kill();
+}
+
+void Process::crash() {
+  if (machine.world.dice.one_in(2)) return kill();
+  lose_power();
+}
+
+void ServerProcess::build() {
+  server_.emplace(thread(), region(), kSecret, [this] { return wire::Load{.host = host()}; });
+  start_host();
+}
+
+void ServerProcess::start_host() {
+  host_.emplace(thread(), *server_, turn_bytes_);
+  if (interleave_odds_ != 0) {
+    host_->interleave([this](wire::Verb verb) -> std::optional<Duration> {
+      Dice& dice = machine.world.dice;
+      // A cut waits for the thread of the other connection, which may have lost its core.
+      if (verb == wire::Verb::kCut) return dice.any_scale(2us, 2ms);
+      if (!dice.one_in(interleave_odds_)) return std::nullopt;
+      return dice.one_in(30) ? dice.any_scale(50us, 2ms) : dice.any_scale(1us, 50us);
+    });
+  }
+  machine.network.listen(thread(), [this](const Network::OpenStream& open) { host_->accept(open); });
+}
+
+void ServerProcess::go_back(const std::string& snapshot) {
+  machine.world.trace(Detail::kEvents, "{} goes back to a snapshot", machine.name);
+  undone_lives_.insert(load<ProgressWord>(&region()[kProgressAt]).life);
+  machine.network.reset_connections(machine);
+  start_host();  // What is on its way over those connections must not be applied either.
+  snapshot.copy(region().data(), snapshot.size());
+}
+
+void ServerProcess::destroy() {
+  undone_lives_.clear();
+  machine.network.stop_listening(machine);
+  host_.reset();
+  server_.reset();
+  region_ = new_region();
+}
+
+class KeeperProcess::Worker final : public Running {
+ public:
+  Worker(KeeperProcess& process, const Start& start)
+      : process_(process),
+        thread_(process.machine.new_thread()),
+        coordinator_(process.etcd_.connect(thread_)),
+        work_(start(thread_, *coordinator_)) {
+    process.threads_.push_back(&thread_);
+  }
+
+  ~Worker() override {
+    work_.reset();
+    thread_.stop();
+    std::erase(process_.threads_, &thread_);
+  }
+
+ private:
+  KeeperProcess& process_;
+  Thread& thread_;
+  std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<Running> work_;
+};
+
+void KeeperProcess::build() {
+  threads_ = {&thread()};
+  coordinator_ = etcd_.connect(thread());
+  keeper_.emplace(thread(), *coordinator_, static_cast<KeeperHost&>(*this),
+                  KeeperSettings{machine.name, kSecret});
+}
+
+void KeeperProcess::destroy() {
+  keeper_.reset();
+  threads_.clear();
+}
+
+std::unique_ptr<KeeperHost::Running> KeeperProcess::spawn(Start start) {
+  return std::make_unique<Worker>(*this, start);
+}
+
+void KeeperProcess::log(Severity /*severity*/, const std::string& line) {
+  machine.world.trace(Detail::kEvents, "{}: {}", machine.name, line);
+  advises_recovery = advises_recovery || line.find("recover-etcd") != std::string::npos;
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,167 @@
+#include "sim/run.h"
+
+#include "sim/audit.h"
+#include "sim/changes.h"
+#include "sim/nemesis.h"
+#include "sim/probes.h"
+#include "sim/transaction_workload.h"
+#include "sim/workload.h"
+
+namespace tessera::sim {
+namespace {
+
+// Faults can starve a workload, which then sends the rest of its requests without them.
+constexpr Duration kLongestStorm = 30s;
+constexpr uint32_t kRequestsAfterHealing = 60;
+
+class Run {
+ public:
+  Run(uint64_t seed, Plan plan, Detail detail, const std::function<void()>& each_second)
+      : plan_(std::move(plan)), cluster_(seed, plan_.layout, detail) {
+    repeat(each_second);
+  }
+
+  Totals play() {
+    cluster_.world.trace(Detail::kEvents, "{}", describe(plan_));
+    cluster_.create();
+    Workload workload(cluster_, plan_.workload);
+    Nemesis nemesis(cluster_, plan_.faults);
+    Changes changes(cluster_, plan_.faults.changes);
+    const ProbeWatch probes([&](std::string_view name) {
+      const Thread* thread = Thread::current();
+      cluster_.world.trace(Detail::kEvents, "  {} probe: {}", thread != nullptr ? thread->machine().name : "",
+                           name);
+      nemesis.saw_probe(name);
+    });
+    try {
+      storm(workload, nemesis);
+      heal(workload, changes);
+      crash_what_it_can_lose();
+    } catch (const Violation&) {
+      check_history();  // A wrong answer says more than whatever followed from it.
+      throw;
+    }
+    check_history();
+    return count(nemesis);
+  }
+
+ private:
+  void repeat(const std::function<void()>& each_second) {
+    if (each_second) each_second();
+    cluster_.world.after(1s, [this, &each_second] { repeat(each_second); });
+  }
+
+  void check_history() {
+    cluster_.check_history();
+    transactions_.check_history();
+  }
+
+  void expect_answers(Workload& workload) {
+    workload.expect_answers();
+    transactions_.expect_answers();
+  }
+
+  void storm(Workload& workload, Nemesis& nemesis) {
+    workload.on_request = [&](ClientProcess& client) {
+      transactions_.act(client);
+      nemesis.saw_request(client.machine);
+    };
+    if (plan_.faults.none()) expect_answers(workload);
+    workload.allow(plan_.workload.operations);
+    const Duration end = cluster_.world.now() + kLongestStorm;
+    while (!workload.all_sent() && cluster_.world.now() < end) {
+      cluster_.world.run_until([&] { return workload.all_sent(); },
+                               cluster_.world.dice.any_scale(2ms, 400ms));
+      audit_copies(cluster_);
+    }
+    nemesis.stop();
+  }
+
+  void heal(Workload& workload, Changes& changes) {
+    const auto all_answered = [&] { return workload.all_sent() && workload.idle(); };
+    cluster_.await("the operator's changes are made", [&] { return changes.finished(); }, 120s);
+    cluster_.await_whole();
+    cluster_.await("every request has ended", all_answered, 300s);
+    expect_answers(workload);
+    workload.allow(kRequestsAfterHealing);
+    cluster_.await("every request after healing has ended", all_answered);
+    audit_copies(cluster_);
+    cluster_.world.trace(Detail::kEvents, "the requests stop");
+    for (ClientProcess& client : cluster_.clients) {
+      if (cluster_.world.dice.one_in(2)) client.leave();
+    }
+    // Memory is counted while no shard is at work. With many shards and frequent purges, that is never.
+    const Spec& spec = plan_.layout.spec;
+    if (spec.geometry.shards > 3 && spec.tuning.purge_after_s != 0 && spec.tuning.purge_after_s < 60)
+      changes.stop_purging();
+    await_rest(cluster_);
+  }
+
+  void crash_what_it_can_lose() {
+    Dice& dice = cluster_.world.dice;
+    std::vector<ServerProcess*> candidates;
+    for (const std::string& address : cluster_.copy_servers(ShardId{0})) {
+      if (dice.one_in(2)) candidates.push_back(&cluster_.server(address));
+    }
+    while (candidates.size() < 2 * cluster_.servers.size())
+      candidates.push_back(&dice.among(cluster_.servers));
+    CrashBudget budget(cluster_);
+    for (ServerProcess* candidate : candidates) {
+      for (ServerProcess* victim : budget.spend(*candidate)) victim->crash();
+    }
+    read_every_key();
+  }
+
+  // Within the ten seconds that a request waits by default.
+  void read_every_key() {
+    ClientProcess& reader = cluster_.add_client({.remembered_keys = 16});
+    reader.start();
+    cluster_.await("a new client has opened", [&] { return reader.is_open(); }, 10s);
+    const auto expect_answer = [&](const Request& request, const Answer& answer) {
+      if (answer.status <= TESSERA_ABSENT || (answer.status == TESSERA_FULL && plan_.workload.may_fill))
+        return;
+      cluster_.world.fail(fmt::format("after the last crash, {} gives status {}: {}", request.key,
+                                      static_cast<int>(answer.status), answer.message));
+    };
+    for (const std::string& key : cluster_.ledger.keys()) reader.submit({.key = key}, expect_answer);
+    transactions_.read_every_key(reader);
+    reader.submit({.op = TESSERA_PUT, .key = "last", .value = "word"}, expect_answer);
+    cluster_.await("every key is read", [&] { return reader.in_flight() == 0; });
+  }
+
+  Totals count(const Nemesis& nemesis) const {
+    const auto& answers = cluster_.ledger.answers;
+    return {.runs = 1,
+            .operations = plan_.workload.operations + kRequestsAfterHealing + cluster_.ledger.history.size(),
+            .unknown = answers[TESSERA_UNKNOWN],
+            .failed = answers[TESSERA_UNAVAILABLE] + answers[TESSERA_LOST],
+            .faults = nemesis.strikes(),
+            .failovers = cluster_.failovers(),
+            .simulated_ms = static_cast<uint64_t>(cluster_.world.now() / 1ms),
+            .fingerprint = cluster_.world.fingerprint()};
+  }
+
+  Plan plan_;
+  Cluster cluster_;
+  TransactionWorkload transactions_{cluster_, plan_.workload};
+};
+
+}  // namespace
+
+void Totals::add(const Totals& more) {
+  runs += more.runs;
+  operations += more.operations;
+  unknown += more.unknown;
+  failed += more.failed;
+  faults += more.faults;
+  failovers += more.failovers;
+  simulated_ms += more.simulated_ms;
+  fingerprint += more.fingerprint;
+}
+
+Totals run_seed(uint64_t seed, const Profile* profile, Detail detail,
+                const std::function<void()>& each_second) {
+  return Run(seed, make_plan(seed, profile), detail, each_second).play();
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,104 @@
+# Mutants that add a wrong step to the protocol, and do not merely skip a check. They would hide the right steps
+# from a reader, so they stand here. The simulator's build compiles a copy of each file with them put in.
+#
+#   mutate(FILE ANCHOR CODE) puts CODE in front of ANCHOR, which must occur exactly once in src/FILE.
+
+# ---- Claims ----
+
+# A release is sent twice, or also from the word that a later claim has made.
+mutate(client/write/commit.cpp [[link_->flush();]] [[
+  if (TESSERA_MUTANT(release_resent)) {
+    link_->flush();
+    link_->cas(route_.slot_address(seen_.index), route_.stored(claimed_), route_.stored(seen_.slot));
+  }
+  if (TESSERA_MUTANT(release_any) && claimed_.claims() < kMaxClaims) {
+    link_->cas(route_.slot_address(seen_.index), route_.stored(claimed_.with_claims(claimed_.claims() + 1)),
+               route_.stored(claimed_));
+  }]])
+
+# A claim is released although a record has been sent under its number.
+mutate(client/write/write.cpp [[// A record has been sent under the number]] [[
+  if (claimed && publication.end > End::kBeaten &&
+      (shard_->view_is_behind() ? TESSERA_MUTANT(release_on_epoch) : TESSERA_MUTANT(release_after_log)))
+    claim_->release();]])
+
+# A stale claim is cleared, where a tombstone should be written over it.
+mutate(client/write/write.cpp [[claim_.emplace(*route_, seen_, seen_.slot.fingerprint())]] [[
+  if (TESSERA_MUTANT(clear_stale)) {
+    home().cas(route_->slot_address(seen_.index), route_->stored(seen_.slot),
+               route_->stored(seen_.slot.with_claims(0)));
+    return back_off();
+  }]])
+
+# An insert that finds no free slot takes one that is claimed for another key.
+mutate(client/write/find_slot.cpp [[if (target) {]] [[
+  if (!target && TESSERA_MUTANT(change_fp)) target = foreign_claim;]])
+
+# ---- Writes in doubt ----
+
+# A write forgets its record after one look at the slot, or reports a conflict while that record may still win.
+mutate(client/write/write.cpp [[if (logged_) return take_turn();]] [[
+  if (logged_ && TESSERA_MUTANT(doubt_once)) forget_record();]])
+mutate(client/write/write.cpp [[if (!claimed && slot.claims() == kMaxClaims)]] [[
+  if (logged_ && TESSERA_MUTANT(give_up_logged) && requests_.front().condition == TESSERA_IF_VERSION) {
+    forget_record();
+    return end({TESSERA_CONFLICT, ""});
+  }]])
+
+# A delete takes any empty slot at its number for its own.
+mutate(client/write/in_doubt.cpp [[// Only the writer of a version holds the number after it]] [[
+  if (TESSERA_MUTANT(delete_by_number) && !slot.full() && plan_.kind == Plan::Kind::kTombstone)
+    return applied(version_of(shard_->geometry(), seen_));]])
+
+# A put counts as overwritten by one that it knows only from its cache, or while its own record may still win.
+mutate(client/write/find_slot.cpp [[// In a batch, a shortcut]] [[
+  if (TESSERA_MUTANT(ow_from_cache) && !first_) first_ = {seen_, route_};]])
+mutate(client/write/in_doubt.cpp [[const bool own_record_settled]] [[
+  if (TESSERA_MUTANT(ow_after_log))
+    return logged_ && seen_.slot.version() > first_->seen.slot.version() && seen_.slot.blind();]])
+
+# ---- Transactions ----
+
+# A write or an intent drops the decisions that its key holds for other transactions.
+mutate(client/write/plan.cpp [[remember_id(request, true);]] [[
+  if (TESSERA_MUTANT(write_drops)) guard_.decisions.clear();]])
+mutate(client/transaction/plan_roles.cpp [[if (next) intent_owner_ = next->owner;]] [[
+  if (TESSERA_MUTANT(intent_drops)) guard_.decisions.clear();]])
+
+# ---- Folding and cleaning ----
+
+# A chunk is folded once it is closed on a standby, although the home may still publish from it.
+mutate(keeper/compaction/fold.cpp [[is_closed(word);]] [[
+  (TESSERA_MUTANT(closed_anywhere) && is_closed(watches_[owner_.standbys()[0].salt].table[unit])) ||]])
+
+# A record counts as dead if the live slot points elsewhere, although a checkpoint may point at it.
+mutate(keeper/compaction/stripe_writer.cpp [[if (!live.full()) {]] [[
+  if (TESSERA_MUTANT(live_by_address) && live.full() && live.address() != address) continue;]])
+
+# ---- Failover ----
+
+# The log is read for the replay before the fence.
+mutate(keeper/failover/failover.cpp [[fence_result_ = co_await]] [[
+  if (TESSERA_MUTANT(read_log_first) && change_.home && owner_.reaches(home())) {
+    if (!co_await read_chunk_table(owner_, home(), table_)) co_return false;
+    if (!co_await transfer_log(owner_, home(), table_, {}, &found_)) co_return false;
+  }]])
+mutate(keeper/failover/failover.cpp [[if (!co_await transfer_log(owner_, home(), table_, receivers]] [[
+  if (TESSERA_MUTANT(read_log_first)) found = nullptr;]])
+
+# New copies start with an empty log.
+mutate(keeper/failover/failover.cpp [[const std::vector<Copy> all = copies(true);]] [[
+  for (const Copy& copy : TESSERA_MUTANT(no_fold_old) ? fresh_ : std::vector<Copy>())
+    co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), ChunkTable(table_.size()));]])
+
+# A damaged frame is taken for one that never arrived, and a damaged slot is replaced by what the log has.
+mutate(keeper/log_io.cpp [[Round round;
+  for (const Frame& frame : frames) {]] [[
+  if (TESSERA_MUTANT(damage_as_tear))
+    std::erase_if(frames, [](const Frame& frame) { return frame.state != Frame::State::kWhole; });]])
+mutate(keeper/failover/replay.cpp [[// The log may be behind the checkpoint]] [[
+  if (!newest.slot.intact() && TESSERA_MUTANT(replay_over_damage)) newest = batch[i];]])
+
+# A server that turns up at another address takes the rack of that address.
+mutate(keeper/failover/held_servers.cpp [[member.address = found->first;]] [[
+  if (TESSERA_MUTANT(rack_by_address)) member.rack = next.spec.find(found->first)->rack;]])

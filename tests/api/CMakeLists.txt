@@ -1,1 +1,0 @@
-tessera_tests(api tessera tessera_support)

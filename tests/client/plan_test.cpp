@@ -1,0 +1,30 @@
+#include "client/write/plan.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera {
+namespace {
+
+// The status and version that one request gets in a full cluster, where the key's slot holds `current`.
+std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current) {
+  Submission request(op, 0, {.key = "key"}, KeyHash("key", 0));
+  List<Submission> requests;
+  requests.push_back(request);
+  const Plan plan = make_plan(requests, {.current = current, .version = {1, 7}, .memory_full = true});
+  EXPECT_EQ(plan.kind, Plan::Kind::kNothing);
+  return {request.result.status, request.result.version.number};
+}
+
+TEST(Plan, AFullClusterStoresNoNewMarkAndSharesAnOldOne) {
+  const Fetched mark{.record = {.ghost = true}};
+  EXPECT_EQ(when_full(TESSERA_MARK, nullptr), std::pair(uint32_t{TESSERA_FULL}, uint64_t{0}));
+  EXPECT_EQ(when_full(TESSERA_MARK, &mark), std::pair(uint32_t{TESSERA_OK}, uint64_t{7}));
+}
+
+TEST(Plan, ARefusedPutGivesNoVersionOfARecordThatItHasNotRead) {
+  const Fetched unread;
+  EXPECT_EQ(when_full(TESSERA_PUT, &unread), std::pair(uint32_t{TESSERA_FULL}, uint64_t{0}));
+}
+
+}  // namespace
+}  // namespace tessera

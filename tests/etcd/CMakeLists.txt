@@ -1,0 +1,1 @@
+tessera_tests(etcd tessera_etcd tessera_local tessera_metrics tessera_support PkgConfig::httplib)

@@ -1,0 +1,101 @@
+#include "keeper/index/index_sizing.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera {
+namespace {
+
+// A shard whose rehashes take a second for each two million keys.
+class Sizing : public testing::Test {
+ protected:
+  Sizing() { view_.spec.geometry = {.shards = 1, .first_index_slots = 400'000}; }
+
+  void run(Duration time, int64_t keys_per_s) {
+    for (const Time end = now_ + time; now_ < end; now_ += 100ms) {
+      keys_ += keys_per_s / 10;
+      sizing_.observe(now_, keys_);
+      highest_load_ = std::max(highest_load_, load());
+      if (!wish_) {
+        wish_ = sizing_.wish(view_, now_);
+        done_at_ = now_ + (keys_ * 500ns);
+      }
+      if (!wish_ || now_ < done_at_) continue;
+      view_.index_slots = wish_->slots;
+      sizing_.note_rehash(*wish_, wish_->slots);
+      wish_.reset();
+      ++rehashes_;
+    }
+  }
+  double load() const { return static_cast<double>(keys_) / static_cast<double>(view_.slots()); }
+
+  View view_;
+  IndexSizing sizing_;
+  Time now_;
+  uint64_t keys_ = 0;
+  std::optional<IndexSizing::Wish> wish_;
+  Time done_at_;
+  int rehashes_ = 0;
+  double highest_load_ = 0;
+};
+
+TEST_F(Sizing, GrowsOnceForARestoreAndShrinksIfItsKeysNeverCome) {
+  run(60s, 0);
+  sizing_.expect(now_, 10'200'000);
+  run(3s, 0);
+  run(20s, 500'000);
+  run(60s, 0);
+  EXPECT_EQ(rehashes_, 1);
+  sizing_.expect(now_, 100'000'000);
+  run(120s, 0);
+  EXPECT_EQ(rehashes_, 3);
+  EXPECT_GE(load(), 0.72);
+}
+
+TEST_F(Sizing, KeepsAheadOfALoadAndThenGivesBackWhatItDidNotNeed) {
+  run(30s, 250'000);
+  EXPECT_LT(highest_load_, 0.85);
+  EXPECT_LE(rehashes_, 5);
+  run(60s, 0);
+  EXPECT_GE(load(), 0.72);
+  const int at_rest = rehashes_;
+  run(600s, 0);
+  EXPECT_EQ(rehashes_, at_rest);
+}
+
+TEST_F(Sizing, StaysDenseWhileKeysTrickleIn) {
+  run(10s, 100'000);
+  run(60s, 0);
+  rehashes_ = 0;
+  for (int part = 0; part < 100; ++part) {
+    run(100s, 100);
+    ASSERT_GE(load(), 0.72);
+  }
+  EXPECT_LE(rehashes_, 8) << "for twice the keys";
+}
+
+TEST_F(Sizing, ShrinksAfterMassDeletesButNotBelowItsFirstSize) {
+  run(20s, 200'000);
+  run(60s, 0);
+  const uint64_t slots = view_.slots();
+  run(10s, -100'000);
+  run(60s, 0);
+  EXPECT_EQ(view_.slots(), slots) << "a quarter fewer keys is not worth a rehash";
+  run(20s, -100'000);
+  run(60s, 0);
+  EXPECT_GE(load(), 0.72);
+  run(10s, -100'000);
+  run(60s, 0);
+  EXPECT_EQ(view_.slots(), 400'000);
+}
+
+TEST_F(Sizing, NeverReturnsToASizeAtWhichInsertsWaited) {
+  run(10s, 100'000);
+  run(60s, 0);
+  const uint64_t crowded = view_.slots();
+  sizing_.note_crowded(crowded);
+  run(600s, 0);
+  EXPECT_GT(view_.slots(), crowded);
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,201 @@
+#include "keeper/space/room.h"
+
+#include <gtest/gtest.h>
+
+#include "admin/room_check.h"
+#include "format/layout.h"
+#include "keeper/space/failover_room.h"
+#include "keeper/space/placement.h"
+
+namespace tessera {
+namespace {
+
+// One group whose servers have these sizes in MiB, and a letter each for their racks.
+View view_of(uint32_t k, uint32_t m, const std::vector<uint64_t>& mib, std::string_view racks = "") {
+  View view;
+  view.spec.geometry = plan_geometry(k, m, mib.size(), 1, std::ranges::max(mib) * kMiB);
+  for (size_t i = 0; i < mib.size(); ++i) {
+    const std::string address = "s" + std::to_string(i);
+    view.spec.servers.push_back({.address = address,
+                                 .rack = std::string(racks.substr(std::min(i, racks.size()), 1)),
+                                 .memory_bytes = mib[i] * kMiB});
+    view.members.push_back({.id = ++view.last_member,
+                            .address = address,
+                            .joined_at_ms = i,
+                            .up = true,
+                            .region_bytes = mib[i] * kMiB,
+                            .rack = view.spec.servers.back().rack});
+  }
+  assign_shards(view.spec);
+  return view;
+}
+
+Room room_of(const View& view) {
+  Tenants tenants = tenants_of(view, {});
+  tenants.copy_extents = copy_extents_for(view, 0);
+  return {view.geometry(), group_of(view), tenants};
+}
+
+View without(View view, uint32_t member) {
+  view.members.at(member - 1).up = false;
+  return view;
+}
+
+// Gives every shard its copies and fills it to its quota, with the functions that keepers use.
+struct Filled {
+  explicit Filled(const View& view) : views(view.geometry().shards, view) {
+    const Geometry& geometry = view.geometry();
+    const Room room = room_of(view);
+    std::map<uint32_t, uint64_t> for_blocks;
+    for (const Member& member : view.members) {
+      free[member.address] = extents_in(geometry, member.region_bytes);
+      const auto kept = room.kept(room.quota()).find(member.id);
+      const uint64_t for_copies = kept == room.kept(room.quota()).end() ? 0 : kept->second;
+      for_blocks[member.id] = free[member.address] - std::min(free[member.address], for_copies);
+    }
+    for (ShardId shard{}; shard < geometry.shards; ++shard) {
+      views[shard].shard = shard;
+      const std::vector<uint32_t> ranked = rank_sites(view, shard, homes_for(view));
+      for (uint32_t copy = 0; copy <= geometry.m; ++copy) {
+        views[shard].copies.push_back({.member = ranked.at(copy)});
+        take(view, ranked[copy], CopyLayout(geometry, 1).extents());
+      }
+    }
+    for (uint64_t columns = 0, turn = 0; columns < room.quota() * geometry.k * geometry.shards; ++turn) {
+      const View& of_shard = views[turn % views.size()];
+      const auto segment = place_segment(of_shard, widest_k(of_shard, for_blocks), for_blocks);
+      if (!segment) throw std::runtime_error("a segment within the quota has no place");
+      for (const Column& column : segment->columns) take(view, column.member, 1);
+      columns += segment->k;
+    }
+  }
+
+  void take(const View& view, uint32_t member, uint64_t extents) {
+    uint64_t& left = free.at(view.member(member)->address);
+    if (left < extents) throw std::runtime_error("a server is overdrawn");
+    left -= extents;
+  }
+
+  std::vector<View> views;
+  std::map<std::string, uint64_t> free;
+};
+
+struct Shape {
+  const char* name;
+  uint32_t k;
+  uint32_t m;
+  std::vector<uint64_t> mib;
+  const char* racks = "";
+  uint32_t homes = 1;
+};
+
+class EveryShape : public testing::TestWithParam<Shape> {
+ protected:
+  EveryShape() { view_.spec.tuning.homes = GetParam().homes; }
+  View view_ = view_of(GetParam().k, GetParam().m, GetParam().mib, GetParam().racks);
+};
+
+TEST_P(EveryShape, HoldsItsQuotaAndCanThenFailAnyServerOver) {
+  ASSERT_GT(room_of(view_).quota(), 0U);
+  const Filled filled(view_);
+  const FailoverRoom room(view_.spec, filled.views, filled.free);
+  for (const Member& member : view_.members)
+    EXPECT_TRUE(room.suffices_without(member.address)) << member.address;
+  for (const View& view : filled.views) EXPECT_EQ(room.can_lose(view.shard), GetParam().m);
+}
+
+TEST_P(EveryShape, KeepsItsQuotaThroughAnyLoss) {
+  for (const Member& member : view_.members)
+    EXPECT_GE(room_of(without(view_, member.id)).quota(), room_of(view_).quota()) << member.address;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Room, EveryShape,
+    testing::Values(Shape{"Smallest", 2, 1, {1024, 1024, 1024}},
+                    Shape{"NoSpareServer", 4, 1, std::vector<uint64_t>(5, 512)},
+                    Shape{"Default", 4, 1, std::vector<uint64_t>(6, 256)},
+                    Shape{"ManySmallServers", 4, 1, std::vector<uint64_t>(16, 256)},
+                    Shape{"TwoParityColumns", 8, 2, std::vector<uint64_t>(12, 4096)},
+                    Shape{"ThreeHomes", 8, 1, std::vector<uint64_t>(10, 8192), "", 3},
+                    Shape{"Large", 8, 1, std::vector<uint64_t>(10, 229 * 1024)},
+                    Shape{"OldestIsTiny", 4, 1, {1024, 32768, 32768, 32768, 32768, 32768}},
+                    Shape{"TwoSizes", 4, 1, {1024, 1024, 1024, 1024, 4096, 4096, 4096}},
+                    Shape{"OneIsHuge", 4, 1, {2048, 2048, 2048, 2048, 2048, 8192}},
+                    Shape{"Racks", 4, 1, std::vector<uint64_t>(12, 1024), "aabbccddeeff"},
+                    Shape{"UnevenRacks", 2, 1, std::vector<uint64_t>(7, 1024), "aaaabcd"}),
+    [](const auto& info) { return info.param.name; });
+
+TEST(Room, ASmallServerTakesNoRoomAway) {
+  const uint64_t alone = room_of(view_of(4, 1, std::vector<uint64_t>(5, 32768))).quota();
+  // The first index is sized by the number of servers, which must not differ here.
+  View view = view_of(4, 1, {1024, 32768, 32768, 32768, 32768, 32768});
+  view.spec.geometry = view_of(4, 1, std::vector<uint64_t>(5, 32768)).geometry();
+  EXPECT_GE(room_of(view).quota(), alone);
+}
+
+TEST(Room, FreeExtentsThatAreSpreadThinHoldNoCopy) {
+  const View view = view_of(4, 1, std::vector<uint64_t>(16, 256));
+  Filled filled(view);
+  for (auto& [address, extents] : filled.free) extents = CopyLayout(view.geometry(), 1).extents() - 1;
+  const FailoverRoom room(view.spec, filled.views, filled.free);
+  EXPECT_EQ(room.can_lose(ShardId{0}), 0);
+  EXPECT_FALSE(room.suffices_without(view.member(filled.views[0].copies[1].member)->address));
+  EXPECT_TRUE(room.suffices_without("s15"));
+}
+
+TEST(Room, UsableBytesAreThoseAtWhichTheShardIsFull) {
+  const auto storable = [](uint64_t keys) { return kGiB - std::min(kGiB, keys * 16); };
+  EXPECT_EQ(usable_bytes({}, storable), kGiB);
+  // Each key has 16 live bytes, takes 48 in a segment and costs 16 of the room.
+  for (const uint64_t keys : {kGiB / 64 / 4, kGiB / 64 / 2, kGiB / 64 - 1}) {
+    const auto usable = static_cast<double>(usable_bytes({keys, keys * 16, keys * 48}, storable));
+    EXPECT_NEAR(usable / kGiB, 0.25, 0.01) << keys;
+  }
+  EXPECT_LT(usable_bytes({1, kGiB, 2 * kGiB}, storable), kGiB);
+}
+
+// The status of a cluster whose shards are that full, in percent.
+ClusterStatus status_of(const View& view, uint64_t percent) {
+  ClusterStatus status{.geometry = view.geometry(), .spec = view.spec};
+  for (const Member& member : view.members)
+    status.servers.push_back(
+        {.address = member.address, .reachable = true, .region_bytes = member.region_bytes});
+  const uint64_t stored_bytes = storable_bytes(view.geometry(), room_of(view).quota()) * percent / 100;
+  for (ShardId shard{}; shard < view.geometry().shards; ++shard)
+    status.shards.push_back({.shard = shard, .stored_bytes = stored_bytes});
+  return status;
+}
+
+TEST(RoomCheck, ADrainNeedsRoomAndServers) {
+  const View view = view_of(4, 1, std::vector<uint64_t>(8, 512));
+  Spec drained = view.spec;
+  drained.servers[6].draining = drained.servers[7].draining = true;
+  EXPECT_FALSE(find_lack_of_room(status_of(view, 40), drained));
+  EXPECT_TRUE(find_lack_of_room(status_of(view, 89), drained));
+  EXPECT_FALSE(find_lack_of_room(status_of(view, 110), view.spec));
+
+  ClusterStatus two_dead = status_of(view, 1);
+  two_dead.servers[0].reachable = two_dead.servers[1].reachable = false;
+  EXPECT_TRUE(find_lack_of_room(two_dead, drained));
+}
+
+TEST(RoomCheck, GroupsGetShardsByTheirMemory) {
+  const View view = view_of(4, 1, std::vector<uint64_t>(6, 3072));
+  Spec grown = view.spec;
+  for (int i = 0; i < 6; ++i)
+    grown.servers.push_back({.address = "new" + std::to_string(i), .group = 1, .memory_bytes = kGiB});
+  EXPECT_FALSE(find_lack_of_room(status_of(view, 80), grown));
+  assign_shards(grown);
+  EXPECT_EQ(std::ranges::count(grown.shard_groups, 1U), view.geometry().shards / 4);
+}
+
+TEST(RoomCheck, ANewClusterAndARestoreNeedRoom) {
+  const View view = view_of(4, 1, std::vector<uint64_t>(6, 256));
+  EXPECT_FALSE(find_lack_of_room(view.spec));
+  EXPECT_TRUE(find_lack_of_room(view_of(4, 1, std::vector<uint64_t>(6, 64)).spec));
+  EXPECT_FALSE(find_lack_of_room(status_of(view, 0), DataSize{.keys = 1000, .stored_bytes = 100 * kMiB}));
+  EXPECT_TRUE(find_lack_of_room(status_of(view, 0), DataSize{.keys = 1000, .stored_bytes = kGiB}));
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,165 @@
+// The library inside a game server: what it takes from its host, and how long it holds the host up.
+#include <elf.h>
+#include <link.h>
+
+#include <csignal>
+#include <fstream>
+#include <latch>
+#include <ranges>
+#include <thread>
+
+#include "library/fixture.h"
+
+namespace tessera {
+namespace {
+
+using Guest = ApiTest;
+
+TEST_F(Guest, AProgramOfVersion01StillRuns) {
+  EXPECT_EQ(std::system((std::string(VERSION_0_1_PROGRAM " ") + cluster.config()).c_str()), 0);
+}
+
+TEST_F(Guest, TheIoThreadTakesNoSignal) {
+  Client threaded = open({.io_thread = true});
+  sigset_t blocked;
+  const auto read_mask = [&](Item& /*item*/) {
+    pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+    return TESSERA_WRITE;
+  };
+  ASSERT_THAT(threaded.update("k", read_mask), is_ok());
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGCHLD})
+    EXPECT_EQ(sigismember(&blocked, signal), 1);
+}
+
+TEST_F(Guest, NoCallWaitsForAnUpdateFunctionOnTheIoThread) {
+  struct Gate {
+    std::latch entered{1};
+    std::latch released{1};
+    bool passed = false;
+  } gate;
+  const tessera_update_fn wait_at_gate = [](void* context, tessera_item* /*item*/) {
+    auto& mine = *static_cast<Gate*>(context);
+    if (!std::exchange(mine.passed, true)) mine.entered.count_down();
+    mine.released.wait();
+    return TESSERA_WRITE;
+  };
+  Client threaded = open({.io_thread = true});
+  ASSERT_EQ(threaded.submit(Request::update("k", wait_at_gate, &gate).tag(1)), TESSERA_OK);
+  gate.entered.wait();
+  EXPECT_EQ(threaded.submit(Request::put("other", "v").tag(2)), TESSERA_OK);
+  EXPECT_TRUE(threaded.poll().empty());
+  EXPECT_EQ(threaded.stats().in_flight, 2);
+  EXPECT_EQ(threaded.flush(1ms), 2);
+  gate.released.count_down();
+  EXPECT_EQ(drain(threaded).size(), 2);
+}
+
+TEST(GuestLibrary, TakesLittleStaticThreadStorage) {
+  size_t bytes = SIZE_MAX;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t /*size*/, void* found) {
+        for (const auto& header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (header.p_type == PT_TLS &&
+              std::string_view(object->dlpi_name).find("libtessera") != std::string::npos)
+            *static_cast<size_t*>(found) = header.p_memsz;
+        }
+        return 0;
+      },
+      &bytes);
+  EXPECT_LE(bytes, 64);
+}
+
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)  // They hold on to freed memory.
+TEST_F(Guest, AClientInThreadStorageGivesItsMemoryBack) {
+  const auto resident_mib = [] {
+    int64_t pages = 0;
+    std::ifstream("/proc/self/statm") >> pages >> pages;
+    return pages / 256;
+  };
+  int64_t before = 0;
+  for (int thread = -20; thread < 200; ++thread) {
+    if (thread == 0) before = resident_mib();
+    std::thread([&] {
+      thread_local std::unique_ptr<Client> mine;
+      mine = std::make_unique<Client>(open());
+      EXPECT_THAT(mine->put("k", "v"), is_ok());
+    }).join();
+  }
+  EXPECT_LT(resident_mib() - before, 20);
+}
+#endif
+
+TEST_F(Guest, MultiGetTakesKeysThatAreMadeOneAtATime) {
+  const auto keys =
+      std::views::iota(0, 50) | std::views::transform([](int id) { return "player:" + std::to_string(id); });
+  for (const std::string& key : keys) ASSERT_THAT(client.put(key, key), is_ok());
+  const std::vector<Answer> answers = client.multi_get(keys);
+  for (int id = 0; id < 50; ++id) EXPECT_EQ(answers[id].value, keys[id]);
+}
+
+TEST(Updater, OnlyTheLastRunMayThrow) {
+  auto buy = [](Item& item) {
+    if (item.value == "10") throw std::runtime_error("too little gold");
+    return TESSERA_WRITE;
+  };
+  internal::Updater<decltype(buy)> updater{buy, {}, {}};
+  const auto run_on = [&](std::string_view gold) {
+    tessera_item item{.present = 1, .value = c_bytes(gold)};
+    return updater.call(&updater, &item);
+  };
+  const auto conclude = [&](tessera_status status) {
+    return updater.last_run.conclude(Answer({.status = status, .message = ""})).status;
+  };
+  EXPECT_EQ(run_on("10"), TESSERA_KEEP);
+  EXPECT_THROW(conclude(TESSERA_CONFLICT), std::runtime_error);
+  EXPECT_EQ(conclude(TESSERA_UNKNOWN), TESSERA_UNKNOWN);
+  EXPECT_EQ(run_on("100"), TESSERA_WRITE);
+  EXPECT_EQ(conclude(TESSERA_OK), TESSERA_OK);
+  EXPECT_EQ(conclude(TESSERA_CONFLICT), TESSERA_CONFLICT);
+}
+
+class GameLoop : public ApiTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IoThread, GameLoop, testing::Bool());
+
+TEST_P(GameLoop, AnOpenInTheBackgroundHoldsRequestsUntilTheClusterAnswers) {
+  on_each_server(&support::LocalCluster::stop);
+  Client early = open({.io_thread = GetParam(), .open_in_background = true});
+  ASSERT_TRUE(early.is_open());
+  EXPECT_EQ(early.open_status(), TESSERA_BUSY);
+  for (int i = 0; i < 10; ++i)
+    ASSERT_EQ(early.submit(Request::put("k", std::to_string(i)).tag(i)), TESSERA_OK);
+  EXPECT_EQ(early.submit(Request::get(std::string(1025, 'k'))), TESSERA_INVALID);
+  EXPECT_THAT(early.call(Request::put("never", "v").timeout(50ms)), ended(TESSERA_UNAVAILABLE));
+  on_each_server(&support::LocalCluster::cont);
+  for (const auto& [tag, answer] : drain(early)) EXPECT_THAT(answer, is_ok());
+  EXPECT_EQ(early.open_status(), TESSERA_OK);
+  EXPECT_EQ(early.get("k").value, "9");
+  EXPECT_TRUE(early.get("never").absent());
+}
+
+TEST_P(GameLoop, AnOpenInTheBackgroundReportsAWrongSecret) {
+  const support::TempDir dir;
+  std::filesystem::copy(cluster.config(), dir.path());
+  support::write_file(dir.path() / "secret", std::string(64, 'x'));
+  Client denied(
+      {.config_path = dir.path() / "cluster.toml", .io_thread = GetParam(), .open_in_background = true});
+  EXPECT_THAT(denied.get("k"), ended(TESSERA_DENIED));
+  EXPECT_EQ(denied.open_status(), TESSERA_DENIED);
+}
+
+TEST_P(GameLoop, AFlushEndsAtItsDeadlineAndKeepsTheResults) {
+  client = open({.io_thread = GetParam()});
+  for (int i = 0; i < 100; ++i)
+    ASSERT_EQ(submit_patiently(client, Request::put(std::to_string(i), "v").tag(i)), TESSERA_OK);
+  EXPECT_EQ(client.flush(30s), 0);
+  on_each_server(&support::LocalCluster::stop);
+  ASSERT_EQ(client.submit(Request::get("0").tag(100)), TESSERA_OK);
+  EXPECT_EQ(client.flush(20ms), 1);
+  EXPECT_EQ(client.poll().size(), 100);
+  on_each_server(&support::LocalCluster::cont);
+  EXPECT_EQ(client.flush(30s), 0);
+  EXPECT_EQ(view_of(client.poll()[0].value), "v");
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,199 @@
+/* The C interface of the Tessera client. tessera.hpp wraps it for C++.
+ *
+ * One thread at a time may use a client. Requests that are in flight together are concurrent: the store
+ * may apply them in any order, except that one client's writes to one key keep their order. */
+#ifndef TESSERA_TESSERA_H
+#define TESSERA_TESSERA_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define TESSERA_API __attribute__((visibility("default")))
+
+#define TESSERA_MAX_KEY_BYTES 1024
+#define TESSERA_MAX_VALUE_BYTES 4194304
+#define TESSERA_MAX_REQUEST_ID_BYTES 256
+
+/* How a request ended. For a write, TESSERA_OK means applied and TESSERA_UNKNOWN means that it may have
+ * been applied, or may still be. Every other status means that it was not applied and never will be. */
+typedef enum tessera_status {
+  TESSERA_OK = 0,
+  TESSERA_ABSENT = 1,      /* The key has no value. */
+  TESSERA_CONFLICT = 2,    /* The condition was false, or the update function changed nothing. */
+  TESSERA_INVALID = 3,     /* Bad input, input past a limit, or a bad configuration. */
+  TESSERA_FULL = 4,        /* The cluster has no room. Gets and deletes still work. */
+  TESSERA_BUSY = 5,        /* Too much is in flight, or waits for the log. Poll, then submit again. */
+  TESSERA_UNAVAILABLE = 6, /* The deadline passed, or no server answers. Safe to repeat. */
+  TESSERA_LOST = 7,        /* The key's data is on more failed servers than the code covers, or damaged. */
+  TESSERA_UNKNOWN = 8,     /* Repeat it only with a request id, or under TESSERA_IF_VERSION. */
+  TESSERA_DENIED = 9       /* Wrong secret or format version. */
+} tessera_status;
+
+typedef enum tessera_op {
+  TESSERA_GET = 0,
+  TESSERA_PUT = 1,
+  TESSERA_DELETE = 2,    /* TESSERA_ABSENT if there was nothing to delete. */
+  TESSERA_INCREMENT = 3, /* Adds `delta` to a decimal 64-bit integer. An absent key counts as 0. */
+  TESSERA_EXPIRE = 4,    /* Changes only the expiry. */
+  TESSERA_UPDATE = 5,    /* Reads, calls `update`, and writes, atomically. */
+  TESSERA_SCAN = 6,      /* One page of keys that start with `key`, from `cursor`. */
+  /* Returns the key's version, and gives an absent key one, which any write to the key ends. For that it
+   * stores a mark, which lasts until the request's expiry, unless an earlier mark is still there. */
+  TESSERA_MARK = 7
+} tessera_op;
+
+typedef enum tessera_condition {
+  TESSERA_ALWAYS = 0,
+  TESSERA_IF_ABSENT = 1,
+  TESSERA_IF_PRESENT = 2,
+  TESSERA_IF_VERSION = 3
+} tessera_condition;
+
+typedef enum tessera_expiry {
+  TESSERA_EXPIRY_DEFAULT = 0, /* A put removes the expiry. Other writes keep it. */
+  TESSERA_EXPIRY_KEEP = 1,
+  TESSERA_EXPIRY_NEVER = 2,
+  TESSERA_EXPIRY_AFTER = 3, /* `expiry_ms` from now. */
+  TESSERA_EXPIRY_AT = 4     /* At Unix time `expiry_ms`. */
+} tessera_expiry;
+
+typedef struct tessera_bytes {
+  const char* data;
+  size_t size;
+} tessera_bytes;
+
+/* Names one value of one key, and never repeats for that key. All zeros matches nothing: a write gets it
+ * when a concurrent write has replaced its value already. */
+typedef struct tessera_version {
+  uint64_t slot;
+  uint64_t number;
+} tessera_version;
+
+typedef enum tessera_action { TESSERA_KEEP = 0, TESSERA_WRITE = 1, TESSERA_REMOVE = 2 } tessera_action;
+
+/* What an update function is shown, and where it leaves the new value and expiry. */
+typedef struct tessera_item {
+  int present;
+  tessera_bytes
+      value; /* A new value must stay valid until the function is next called or the request ends. */
+  int64_t expires_at_ms; /* Unix time, or 0 for never. */
+  /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
+   * with it. */
+  tessera_version version;
+} tessera_item;
+
+/* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs
+ * again after each conflict. Only its last run counts. */
+typedef tessera_action (*tessera_update_fn)(void* context, tessera_item* item);
+
+/* Zero it, set `size` to its sizeof, and fill in what the operation needs. Submitting copies the bytes. */
+typedef struct tessera_request {
+  uint32_t size;
+  uint32_t op;  /* A tessera_op. */
+  uint64_t tag; /* Returned with the result. */
+  tessera_bytes key;
+  tessera_bytes value;
+  uint32_t condition; /* A tessera_condition, for any write. */
+  uint32_t expiry;    /* A tessera_expiry. */
+  tessera_version version;
+  int64_t expiry_ms;
+  int64_t delta;
+  /* A write whose id this key has applied in the last ten minutes changes nothing more, and ends as
+   * TESSERA_OK with `repeated` set. The library's own retry after a fault can set it too. An increment then
+   * returns the counter as it is now. An id of no bytes is no id. */
+  tessera_bytes request_id;
+  tessera_update_fn update;
+  void* update_context;
+  uint64_t cursor;      /* 0 starts a scan. */
+  uint32_t count;       /* About how many keys a scan examines. 0 is 256. */
+  uint32_t with_values; /* Whether a scan returns values too. */
+  uint32_t timeout_ms;  /* 0 takes the client's. */
+  /* For a get. If the key is still at `version`, the result may have `repeated` set and no value. An absent
+   * key may get a version too: it matches no condition, and if two gets return the same one, no get could
+   * have found the key between them. */
+  uint32_t if_changed;
+} tessera_request;
+
+typedef struct tessera_entry {
+  tessera_bytes key;
+  tessera_bytes value;
+  int64_t expires_at_ms;
+} tessera_entry;
+
+/* Its pointers are valid until the next tessera_poll or tessera_close on the client. */
+typedef struct tessera_result {
+  uint64_t tag;
+  uint32_t status; /* A tessera_status. */
+  uint32_t repeated;
+  tessera_bytes value;     /* Of a get. */
+  tessera_version version; /* Of the value that was read or written. */
+  int64_t expires_at_ms;   /* Of that value: Unix time, or 0 for never. */
+  int64_t counter;         /* After an increment. */
+  uint64_t cursor;         /* Where a scan goes on, or 0 at its end. A page may be empty before that. */
+  const tessera_entry* entries;
+  size_t entry_count;
+  const char* message; /* The cause of a failure. Never null. */
+} tessera_result;
+
+/* Zero it and set `size`. A zero field takes its value from the configuration file. */
+typedef struct tessera_options {
+  uint32_t size;
+  uint32_t timeout_ms;
+  const char* config_path;   /* Null reads the TESSERA_CONFIG environment variable. */
+  int64_t value_cache_bytes; /* Negative turns the cache off. */
+  uint32_t max_in_flight;
+  uint32_t io_thread;       /* Makes progress between polls, on a thread of its own. */
+  uint32_t spin;            /* Waits in tessera_poll without sleeping. */
+  int64_t index_copy_bytes; /* Negative keeps no copy of the index. */
+} tessera_options;
+
+#define TESSERA_LATENCY_BUCKETS 32
+
+/* Totals since the client opened. Set `size` first. */
+typedef struct tessera_stats {
+  uint32_t size;
+  uint32_t connections; /* Open now. */
+  uint64_t in_flight;   /* Submitted, and not yet returned by a poll. */
+  uint64_t reads, writes, failed, unknown;
+  uint64_t messages, bytes_sent, bytes_received;
+  uint64_t round_trips; /* Summed over requests. */
+  uint64_t cache_hits, degraded_reads, write_conflicts, view_changes;
+  /* Bucket i counts requests that took less than 2^i microseconds, and no less than half that. */
+  uint64_t read_latency[TESSERA_LATENCY_BUCKETS], write_latency[TESSERA_LATENCY_BUCKETS];
+} tessera_stats;
+
+typedef struct tessera_client tessera_client;
+
+/* Reads the configuration and connects, which blocks. On failure, writes the cause to `error`. */
+TESSERA_API tessera_status tessera_open(const tessera_options* options, tessera_client** client, char* error,
+                                        size_t error_size);
+
+/* Writes that are still in flight end as unknown, unreported. */
+TESSERA_API void tessera_close(tessera_client* client);
+
+/* Queues a request, which the next poll sends. Never blocks. TESSERA_OK promises exactly one result. Any
+ * other status (TESSERA_INVALID, TESSERA_BUSY) means none, and tessera_last_error gives the cause. */
+TESSERA_API tessera_status tessera_submit(tessera_client* client, const tessera_request* request);
+TESSERA_API const char* tessera_last_error(const tessera_client* client);
+
+/* Sends, receives, and returns up to `capacity` results. Waits up to `timeout_us` for the first: 0 never
+ * blocks, and a negative one waits for as long as anything is in flight. */
+TESSERA_API size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
+                                int64_t timeout_us);
+
+/* For a caller's own event loop: poll when this descriptor is readable, after submitting, and when
+ * tessera_poll_due_us has passed (-1 is never). */
+TESSERA_API int tessera_fd(const tessera_client* client);
+TESSERA_API int64_t tessera_poll_due_us(const tessera_client* client);
+
+TESSERA_API void tessera_get_stats(const tessera_client* client, tessera_stats* stats);
+TESSERA_API const char* tessera_status_name(tessera_status status);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,120 @@
+// The server's threads on real sockets, inside this process, where the thread sanitizer can watch them.
+#include "memd/socket_host.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "base/random.h"
+#include "memd/memory.h"
+#include "memd/running_server.h"
+
+namespace tessera::memd {
+namespace {
+
+using memserver::Caller;
+using memserver::RunningServer;
+
+class Host : public testing::TestWithParam<Encryption> {
+ protected:
+  Host() { secret.encryption = GetParam(); }
+  ~Host() override {
+    loop.post([this] { stopping = true; });
+    acceptor.join();
+  }
+
+  // Runs each of `count` callers on a thread of its own.
+  void side_by_side(uint64_t count, const std::function<void(uint64_t, net::Loop&)>& work) {
+    std::vector<std::jthread> threads;
+    threads.reserve(count);
+    for (uint64_t i = 0; i < count; ++i) {
+      threads.emplace_back([&work, i] {
+        net::Loop own;
+        work(i, own);
+      });
+    }
+  }
+
+  Secret secret{RunningServer::kSecret};
+  net::Loop loop;
+  Mapping region{64 * kMiB};
+  // Handshakes call this, on a thread that serves.
+  std::atomic<const std::function<void()>*> in_handshake = nullptr;
+  memserver::Server server{loop, region.bytes(), secret, [this] {
+                             if (const auto* function = in_handshake.load()) (*function)();
+                             return wire::Load{};
+                           }};
+  SocketHost host{server, {.threads = 4}};
+  std::unique_ptr<net::Listener> listener = loop.listen_for_sockets(
+      "127.0.0.1:0", [this](net::Descriptor socket) { host.accept(std::move(socket)); });
+  std::string address = "127.0.0.1:" + std::to_string(listener->port());
+  bool stopping = false;
+  std::thread acceptor{[this] {
+    while (!stopping) loop.turn();
+  }};
+};
+
+TEST_P(Host, GivesEachOfManyCallersItsOwnBytesBack) {
+  side_by_side(8, [&](uint64_t me, net::Loop& own) {
+    Random random(me);
+    Caller caller(own, address, secret);
+    for (int i = 0; i < 60; ++i) {
+      std::vector<uint64_t> numbers(1 + random.below(uint64_t{1} << random.below(19)));
+      for (uint64_t& number : numbers) number = random.next();
+      const Bytes data = bytes_in(numbers).substr(random.below(8));
+      const uint64_t offset = (me * 8 * kMiB) + random.below(kMiB);
+      ASSERT_TRUE(caller.write(offset, data));
+      // Enough pings move a connection to the thread for probes, and the READ moves it back.
+      for (uint64_t pings = random.below(6); pings > 0; --pings) ASSERT_TRUE(caller.ping());
+      ASSERT_TRUE(caller.read(offset, data.size()) == data);
+    }
+  });
+}
+
+TEST_P(Host, CutsConnectionsThatComeAndGoUnderLoad) {
+  side_by_side(4, [&](uint64_t me, net::Loop& own) {
+    const std::string data(200 * kKiB, 'x');
+    Caller keeper(own, address, secret);
+    for (uint64_t n = 1; n <= 100; ++n) {
+      Caller victim(own, address, secret);
+      ASSERT_TRUE(victim.ping());
+      const uint64_t place = victim.link().verbs_queued();
+      victim.link().write(RegionOffset{kMiB}, data);
+      victim.link().write(RegionOffset{me * kWordBytes}, bytes_of(n));
+      victim.link().flush();
+      uint64_t at_cut = 0;
+      ASSERT_TRUE(keeper.round([&](Round& round, Link& link) {
+        round.cut(link, victim.link().welcome().connection);
+        round.read(link, RegionOffset{me * kWordBytes}, mutable_bytes_of(at_cut));
+      }));
+      while (!victim.link().failed()) own.turn();
+      ASSERT_EQ(keeper.read(me * kWordBytes, sizeof n), bytes_of(at_cut));
+      if (victim.link().cut_before(place + 1)) ASSERT_NE(at_cut, n);
+      if (!victim.link().failed_before(place + 1)) ASSERT_EQ(at_cut, n);
+    }
+  });
+}
+
+TEST_P(Host, AnswersAProbeWhileNoOtherConnectionGetsATurn) {
+  net::Loop own;
+  Caller probe(own, address, secret);
+  for (int i = 0; i < 4; ++i) ASSERT_TRUE(probe.ping());
+  std::promise<void> release;
+  std::atomic<bool> stuck = false;
+  const std::function<void()> hold = [&stuck, released = release.get_future().share()] {
+    stuck = true;
+    released.wait();
+  };
+  in_handshake = &hold;
+  Caller newcomer(own, address, secret);
+  while (!stuck) own.turn(1ms);
+  EXPECT_TRUE(probe.ping());
+  release.set_value();
+  EXPECT_TRUE(newcomer.ping());
+}
+
+INSTANTIATE_TEST_SUITE_P(, Host, testing::Values(Encryption::kAuto, Encryption::kAlways),
+                         [](const auto& test) { return test.index == 0 ? "Plain" : "Encrypted"; });
+
+}  // namespace
+}  // namespace tessera::memd

@@ -1,0 +1,1 @@
+tessera_tests(remote tessera_remote)

@@ -1,0 +1,403 @@
+#include <numeric>
+
+#include "sim/probes.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+using Clients = std::vector<ClientProcess*>;
+
+Clients open_clients(Stage& stage, size_t count) {
+  Clients all;
+  while (all.size() < count) all.push_back(&stage.client());
+  return all;
+}
+
+// Clients that each keep some puts in flight, on keys of their own, until it is stopped.
+class Flood {
+ public:
+  Flood(Stage& stage, size_t clients, size_t depth, size_t value_bytes, size_t key_bytes = 0)
+      : Flood(stage, open_clients(stage, clients), depth, value_bytes, key_bytes) {}
+  Flood(Stage& stage, const Clients& clients, size_t depth, size_t value_bytes, size_t key_bytes = 0)
+      : stage_(stage), applied_(clients.size()) {
+    for (size_t i = 0; i < clients.size() * depth; ++i) {
+      ++in_flight_;
+      const std::string key = fmt::format("flood{}.{}", value_bytes, i);
+      put(*clients[i % clients.size()], i % clients.size(), fmt::format("{:.<{}}", key, key_bytes),
+          value_bytes);
+    }
+  }
+
+  void stop() {
+    stopping_ = true;
+    stage_.await("the flood has ended", [&] { return in_flight_ == 0; });
+    expect(failure_.empty(), "a put failed: " + failure_);
+  }
+  const std::vector<uint64_t>& applied() const { return applied_; }
+  uint64_t total() const { return std::reduce(applied_.begin(), applied_.end()); }
+  Duration longest_wait() const { return longest_wait_; }
+
+ private:
+  void put(ClientProcess& client, size_t index, const std::string& key, size_t value_bytes) {
+    std::string value = std::to_string(++puts_);
+    value.resize(value_bytes, '.');
+    const Duration start = stage_.world.now();
+    client.submit(putting(key, value), [=, this, &client](const Request&, const Answer& answer) {
+      if (answer.status != TESSERA_OK) failure_ = answer.message;
+      ++applied_[index];
+      longest_wait_ = std::max(longest_wait_, stage_.world.now() - start);
+      stopping_ ? void(--in_flight_) : put(client, index, key, value_bytes);
+    });
+  }
+
+  Stage& stage_;
+  std::vector<uint64_t> applied_;
+  uint64_t puts_ = 0;
+  Duration longest_wait_{0};
+  size_t in_flight_ = 0;
+  bool stopping_ = false;
+  std::string failure_;
+};
+
+void slow_down_folding(Stage& stage) { stage.keeper().threads().back()->turn_cost = 10ms; }
+
+void writes_are_told_to_wait_and_gets_are_not(Stage& stage) {
+  ClientProcess& client = stage.open_client({.max_in_flight = 64});
+  stage.put(client, "score", "7");
+  stage.keeper().machine.pause();
+  stage.world.run_for(1s);
+
+  std::vector<Stage::Pending> puts;
+  const auto put_more = [&](int count) {
+    while (count-- > 0)
+      puts.push_back(stage.start(client, putting(fmt::format("k{}", puts.size()), std::string(400, 'v'))));
+  };
+  put_more(40);
+  stage.world.run_for(2s);
+  expect(client.told_to_wait() == 0 && client.in_flight() > 0, "the log did not fill");
+  put_more(1);
+  expect(client.told_to_wait() == 1, "a put joined a line that had stood still for a second");
+  stage.keeper().machine.resume();
+  stage.await("the puts have ended", [&] { return client.in_flight() == 0; });
+
+  put_more(64);
+  expect(client.told_to_wait() > 0, "puts took all the room for requests");
+  expect(stage.get(client, "score").value == "7", "a get was wrong");
+  for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
+}
+
+// Clients submit all their writes at once, and those that are refused again after each result.
+void expect_a_burst_to_outlast_no_deadline(Stage& stage, const Clients& clients, int each, Request write) {
+  std::vector<Stage::Pending> writes;
+  const Duration start = stage.world.now();
+  for (ClientProcess* client : clients) {
+    for (int i = 0; i < each; ++i) {
+      write.key = fmt::format("{}.{}", client->machine.name, i);
+      writes.push_back(stage.start(*client, write));
+    }
+  }
+  for (const auto& pending : writes) {
+    const Answer answer = stage.finish(pending);
+    expect(answer.status == TESSERA_OK, "an accepted write failed: " + answer.message);
+  }
+  expect(stage.world.now() - start > write.timeout, "the story's burst was more than one deadline's work");
+}
+
+// A sixteenth of the log, where a real client has a thirty-second.
+constexpr uint64_t kBurstBytes = kKiB;
+
+Clients open_bursting_clients(Stage& stage) {
+  Clients all;
+  while (all.size() < 6) all.push_back(&stage.open_client({.burst_bytes = kBurstBytes}));
+  return all;
+}
+
+void a_burst_is_more_than_can_be_folded_in_time(Stage& stage) {
+  slow_down_folding(stage);
+  const Clients clients = open_bursting_clients(stage);
+  Request write = putting("", std::string(300, 'v'));
+  write.timeout = 2s;
+  expect_a_burst_to_outlast_no_deadline(stage, clients, 100, write);
+  stage.until_folded();
+  write.op = TESSERA_UPDATE;  // Whose size the client cannot know.
+  expect_a_burst_to_outlast_no_deadline(stage, clients, 100, write);
+}
+
+void a_burst_of_inserts_waits_for_the_index_to_grow(Stage& stage) {
+  stage.must_reach("index rehashed");
+  stage.keeper().threads().back()->turn_cost = 100ms;
+  Request write = putting("", std::string(100, 'v'));
+  write.timeout = 10s;
+  expect_a_burst_to_outlast_no_deadline(stage, open_bursting_clients(stage), 60, write);
+}
+
+void a_large_write_is_accepted_and_shuts_out_no_other(Stage& stage) {
+  ClientProcess& client = stage.open_client({.burst_bytes = kBurstBytes});
+  std::vector puts{stage.start(client, putting(std::string(kMaxKeyBytes, 'k'), std::string(600, 'v')))};
+  while (client.told_to_wait() == 0 && puts.size() < 50)
+    puts.push_back(stage.start(client, putting(fmt::format("k{}", puts.size()), std::string(100, 'v'))));
+  expect(puts.size() > 6 && puts.size() < 12, fmt::format("put {} was the first to be refused", puts.size()));
+  for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
+}
+
+void flooding_clients_share_the_log(Stage& stage) {
+  slow_down_folding(stage);
+  Flood flood(stage, 8, 6, 100);
+  stage.world.run_for(8s);
+  flood.stop();
+  const auto [least, most] = std::ranges::minmax(flood.applied());
+  expect(least * 2 > most, fmt::format("one client made {} puts, and another {}", least, most));
+}
+
+// Its folds take as long however little is in them, so small ones would starve the writers.
+void writers_outrun_a_keeper_that_is_bound_by_round_trips(Stage& stage) {
+  stage.keeper().threads().back()->turn_cost = 30ms;
+  const Geometry geometry = stage.view().geometry();
+  Flood flood(stage, 5, 4, 400);  // Each put fills a unit of the log.
+  stage.world.run_for(2s);
+  const uint64_t before = flood.total();
+  uint64_t folds = 0;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "checkpoints written") ++folds;
+    if (name == "segment cleaned") --folds;
+  });
+  stage.world.run_for(10s);
+  const uint64_t bytes_per_fold =
+      (flood.total() - before) * geometry.log_unit_bytes / std::max<uint64_t>(folds, 1);
+  expect(bytes_per_fold > geometry.log_bytes / 5,
+         fmt::format("a fold made room for {} bytes", bytes_per_fold));
+  flood.stop();
+}
+
+void put_large_values(Stage& stage, ClientProcess& client) {
+  for (char fill = 'a'; fill < 'f'; ++fill) {
+    Request put = putting(std::string(kMaxKeyBytes, 'k'), std::string(600, fill));
+    put.timeout = 2s;
+    const Answer answer = stage.finish(stage.start(client, put));
+    expect(answer.status == TESSERA_OK, "a large put starved: " + answer.message);
+  }
+}
+
+void a_large_value_gets_through_a_flood_of_small_ones(Stage& stage) {
+  slow_down_folding(stage);
+  ClientProcess& client = stage.client();
+  // The second keeps the last quarter of the log in pieces too.
+  Flood small(stage, 4, 4, 10);
+  Flood middling(stage, 12, 2, 300);
+  stage.world.run_for(1s);
+  put_large_values(stage, client);
+  small.stop();
+  middling.stop();
+}
+
+void a_slow_writer_gets_through_a_flood_of_fast_ones(Stage& stage) {
+  // Any run that it sees free has been taken by the time it asks.
+  ClientProcess& client = stage.open_client({}, 40ms);
+  Flood small(stage, 2, 2, 10);
+  Flood middling(stage, 8, 2, 100);
+  stage.world.run_for(100ms);
+  put_large_values(stage, client);
+  small.stop();
+  middling.stop();
+}
+
+void large_and_small_writers_get_equal_bytes(Stage& stage) {
+  slow_down_folding(stage);
+  Flood small(stage, 4, 6, 100);
+  Flood large(stage, 4, 1, 600, 400);
+  stage.world.run_for(10s);
+  for (Flood* flood : {&small, &large}) flood->stop();
+  // Their frames take three units and seventeen.
+  expect(large.total() * 17 < 2 * small.total() * 3,
+         fmt::format("{} large puts were made, and {} small ones", large.total(), small.total()));
+}
+
+// The log holds nine of the larger records. What a slow client has seen of it is long out of date when it
+// acts.
+void large_writes_take_turns(Stage& stage) {
+  slow_down_folding(stage);
+  Clients slow;
+  while (slow.size() < 12) slow.push_back(&stage.open_client({}, 100ms * (1 + slow.size()) / 12));
+  Flood small(stage, 3, 1, 10);
+  Flood smaller(stage, 1, 1, 599, 400);
+  Flood larger(stage, slow, 1, 600, kMaxKeyBytes);
+  stage.world.run_for(20s);
+  for (Flood* flood : {&small, &smaller, &larger}) flood->stop();
+  expect(larger.longest_wait() < 3s, fmt::format("a large put waited {} ms", larger.longest_wait() / 1ms));
+}
+
+void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
+  const auto large = [](char name) {
+    return putting(std::string(kMaxKeyBytes, name), std::string(600, 'v'));
+  };
+  const auto has_a_run = [&] {
+    const Copy& home = stage.view().copies.front();
+    const Word free = home.mask();
+    const std::array run{free, free, free, free};
+    return stage.image()
+               .read(home, CopyOffset{0}, stage.view().geometry().log_units() * kWordBytes)
+               .find(bytes_in(run)) != std::string::npos;
+  };
+  for (char name = 'a'; has_a_run(); ++name) {
+    ClientProcess& victim = stage.client();
+    stage.start(victim, large(name));
+    stage.until_probe("logged");
+    victim.kill();
+  }
+  const Duration start = stage.world.now();
+  expect(stage.finish(stage.start(stage.client(), large('z'))).status == TESSERA_OK,
+         "a large put is applied");
+  expect(stage.world.now() - start > 1s, "the story left no run");
+  expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
+}
+
+// Replies begin to take 20 ms longer than they did, which is how a home with a long queue looks to its
+// clients.
+void an_overloaded_home_is_given_a_rest(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  const auto count_ticks_refused = [&](int ticks) {
+    int refused = 0;
+    std::vector<Stage::Pending> gets;
+    for (int tick = 0; tick < ticks; ++tick) {
+      for (int i = 0; i < 12; ++i) {
+        gets.push_back(stage.start(client, {.key = fmt::format("k{}", i)}));
+        if (i == 0) stage.world.run_for(1ms);
+      }
+      refused += client.told_to_wait() > 0 ? 1 : 0;
+      stage.world.run_for(50ms);
+    }
+    for (const Stage::Pending& get : gets)
+      expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
+    return refused;
+  };
+  stage.home().machine.pause();
+  stage.world.after(200ms, [&] { stage.home().machine.resume(); });
+  expect(count_ticks_refused(20) == 0, "one stall causes no refusal");
+  const Duration usual = std::exchange(stage.network.weather.latency, 7ms);
+  expect(count_ticks_refused(60) > 10, "ticks are refused while the home stays late");
+  stage.network.weather.latency = usual;
+  count_ticks_refused(120);
+  expect(count_ticks_refused(20) == 0, "nothing is refused once the home has recovered");
+}
+
+// One part of a message in thirty is late by as much as a retransmission takes, and the rest are prompt.
+void lost_packets_are_not_taken_for_overload(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  stage.network.weather.lag_odds = 30;
+  stage.network.weather.lag = 200ms;
+  int refused = 0;
+  std::vector<Stage::Pending> gets;
+  for (int tick = 0; tick < 2000; ++tick) {
+    for (int i = 0; i < 12; ++i) gets.push_back(stage.start(client, {.key = fmt::format("k{}", i)}));
+    refused += client.told_to_wait() > 0 ? 1 : 0;
+    stage.world.run_for(50ms);
+  }
+  for (const Stage::Pending& get : gets)
+    expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
+  expect(refused <= 30, fmt::format("hardly any tick is refused, and {} were", refused));
+}
+
+std::vector<Stage::Pending> start_gets(Stage& stage, ClientProcess& client, int count) {
+  std::vector<Stage::Pending> gets;
+  while (count-- > 0) gets.push_back(stage.start(client, {.key = fmt::format("k{}", count)}));
+  return gets;
+}
+
+void expect_absent(Stage& stage, const std::vector<Stage::Pending>& gets) {
+  for (const Stage::Pending& get : gets)
+    expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
+}
+
+void a_tick_that_comes_in_a_gap_is_refused_and_not_held(Stage& stage) {
+  stage.must_reach("batch held back");
+  ClientProcess& client = stage.client("score");
+  stage.network.weather.latency = 7ms;
+  size_t most_refused = 0;
+  for (int tick = 0; tick < 100; ++tick) {
+    const auto gets = start_gets(stage, client, 12);
+    most_refused = std::max(most_refused, client.told_to_wait());
+    expect_absent(stage, gets);
+  }
+  expect(most_refused == 11, "all but the first request of a tick are refused");
+}
+
+// Whenever it runs again, the replies are there already, so the home never seems late.
+void a_client_that_lacks_a_processor_accepts_less(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  const auto count_refused = [&](Duration stall) {
+    const uint64_t messages = client.stats().messages;
+    const auto gets = start_gets(stage, client, 400);
+    const size_t refused = client.told_to_wait();
+    while (client.stats().messages == messages) stage.world.run_for(5us);
+    client.machine.pause();
+    stage.world.run_for(stall);
+    client.machine.resume();
+    expect_absent(stage, gets);
+    return refused;
+  };
+  for (int batch = 0; batch < 3; ++batch) expect(count_refused(100ms) == 0, "short stalls cause no refusal");
+  std::vector<size_t> refused;
+  while (refused.size() < 3) refused.push_back(count_refused(800ms));
+  expect(std::ranges::max(refused) > 0, "a client whose gets are slow is refused");
+  for (int batch = 0; batch < 3; ++batch) count_refused(1ms);
+  expect(count_refused(1ms) == 0, "it is refused no more once it has recovered");
+}
+
+void the_index_is_due_to_grow_while_etcd_is_down(Stage& stage) {
+  stage.must_reach("index rehashed");
+  ClientProcess& client = stage.client();
+  stage.network.block(stage.keeper().machine, stage.etcd.machine());
+  stage.world.run_for(3s);
+  stage.put_some(40);
+  stage.until_folded();
+  // Several times the log, which only folding can make room for.
+  for (int i = 0; i < 150; ++i) stage.put(client, "item0", std::to_string(i) + std::string(400, '.'));
+  expect(stage.view().rehashes == 0, "the story kept the index from growing");
+  stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  stage.await("the index grows", [&] { return stage.view().rehashes > 0; });
+}
+
+}  // namespace
+
+std::vector<Story> overload_stories() {
+  const Stage::Cast cast{.slots = 256, .log_unit_bytes = 64};
+  return {
+      {"WritesAreToldToWaitAndGetsAreNot", writes_are_told_to_wait_and_gets_are_not, {.slots = 256}, {}},
+      {"TheIndexIsDueToGrowWhileEtcdIsDown",
+       the_index_is_due_to_grow_while_etcd_is_down,
+       {.fold_age_ms = 200},
+       {}},
+      {"ABurstIsMoreThanCanBeFoldedInTime",
+       a_burst_is_more_than_can_be_folded_in_time,
+       {.slots = 2048, .log_unit_bytes = 64},
+       {}},
+      {"ABurstOfInsertsWaitsForTheIndexToGrow",
+       a_burst_of_inserts_waits_for_the_index_to_grow,
+       {.fold_age_ms = 10, .slots = 16, .log_unit_bytes = 64},
+       {}},
+      {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
+      {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
+      {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
+      {"ATickThatComesInAGapIsRefusedAndNotHeld", a_tick_that_comes_in_a_gap_is_refused_and_not_held, {}, {}},
+      {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
+      {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
+      {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
+       writers_outrun_a_keeper_that_is_bound_by_round_trips,
+       {},
+       {}},
+      {"ALargeValueGetsThroughAFloodOfSmallOnes", a_large_value_gets_through_a_flood_of_small_ones, cast, {}},
+      {"LargeAndSmallWritersGetEqualBytes", large_and_small_writers_get_equal_bytes, cast, {}},
+      {"LargeWritesTakeTurns", large_writes_take_turns, cast, {}},
+      {"DeadClientsLeaveNoRunForALargeValue",
+       dead_clients_leave_no_run_for_a_large_value,
+       {.log_bytes = 8 * kKiB},
+       {}},
+      {"ASlowWriterGetsThroughAFloodOfFastOnes",
+       a_slow_writer_gets_through_a_flood_of_fast_ones,
+       {.slots = 256, .log_bytes = 8 * kKiB, .log_unit_bytes = 64},
+       {}},
+  };
+}
+
+}  // namespace tessera::sim

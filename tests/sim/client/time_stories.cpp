@@ -1,0 +1,128 @@
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr int64_t kTwoHoursMs = 7'200'000;
+
+Request expiring(std::string key, Duration life) {
+  Request request = putting(std::move(key), "owner");
+  request.expiry = TESSERA_EXPIRY_AFTER;
+  request.expiry_ms = life / 1ms;
+  return request;
+}
+
+Answer call(Stage& stage, ClientProcess& client, Request request) {
+  return stage.finish(stage.start(client, std::move(request)));
+}
+
+void expect_time_to_stand(Stage& stage, const std::function<Machine&(ClientProcess&)>& choose,
+                          int64_t error_ms) {
+  const Request purchase{.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order"};
+  ClientProcess& ann = stage.client();
+  call(stage, ann, purchase);
+  call(stage, ann, expiring("lock", 10min));
+
+  ClientProcess& bo = stage.client();
+  stage.ledger.most_wall_error_ms = std::abs(error_ms);
+  choose(bo).set_wall_error(error_ms);
+  for (Process* process : std::initializer_list<Process*>{&bo, &stage.keeper()}) {
+    process->kill();
+    process->start();
+  }
+  stage.await("the client has opened again", [&] { return bo.is_open(); });
+  stage.until_folded();
+  expect(call(stage, bo, purchase).repeated, "the request id is remembered");
+  expect(stage.get(bo, "lock").status == TESSERA_OK, "the lock has not expired");
+  call(stage, bo, expiring("login", 10min));
+  stage.world.run_for(5s);
+  expect(stage.get(ann, "login").status == TESSERA_OK && stage.get(ann, "lock").status == TESSERA_OK,
+         "keys live as long as was asked");
+}
+
+void one_clock_is_wrong(Stage& stage) {
+  const int64_t error_ms = stage.world.dice.pick({kTwoHoursMs, -kTwoHoursMs});
+  const uint64_t whose = stage.world.dice.below(3);
+  const auto choose = [&](ClientProcess& client) -> Machine& {
+    return whose == 0 ? client.machine : whose == 1 ? stage.keeper().machine : stage.home().machine;
+  };
+  expect_time_to_stand(stage, choose, error_ms);
+}
+
+// Returns a client whose estimate of the time is about half a second ahead of the others'.
+ClientProcess& client_ahead(Stage& stage) {
+  stage.ledger.clocks_drift = true;
+  ClientProcess& client = stage.client("first");
+  client.machine.set_clock_rate(1.05);
+  stage.world.run_for(10s);
+  return client;
+}
+
+void an_expired_key_stays_absent(Stage& stage) {
+  stage.must_reach("expiry made final");
+  ClientProcess& early = client_ahead(stage);
+  ClientProcess& late = stage.client();
+  call(stage, late, expiring("lock", 300ms));
+  expect(stage.get(early, "lock").status == TESSERA_ABSENT,
+         "the key has expired for the client that is ahead");
+  expect(stage.get(late, "lock").status == TESSERA_ABSENT, "and so for the other");
+  const Request renewal{.op = TESSERA_EXPIRE, .key = "lock", .expiry = TESSERA_EXPIRY_NEVER};
+  expect(call(stage, late, renewal).status == TESSERA_ABSENT, "an expired key cannot be renewed");
+}
+
+void a_renewal_races_the_expiry(Stage& stage) {
+  ClientProcess& owner = stage.client("first", 10s);
+  ClientProcess& reader = stage.client();
+  call(stage, owner, expiring("lock", 300ms));
+  const auto renewal =
+      stage.start(owner, {.op = TESSERA_EXPIRE, .key = "lock", .expiry = TESSERA_EXPIRY_NEVER});
+  stage.until_probe("logged");
+  stage.hold(owner, stage.home());
+  stage.world.run_for(400ms);
+  const tessera_status first = stage.get(reader, "lock").status;
+  stage.release(owner, stage.home());
+  stage.finish(renewal);
+  expect(stage.get(reader, "lock").status == first, "a key that was seen expired does not come back");
+}
+
+void keys_expire_with_no_room_in_the_log(Stage& stage) {
+  stage.must_reach("expiry made final");
+  ClientProcess& ann = stage.client();
+  call(stage, ann, expiring("login", 2s));
+  stage.keeper().kill();
+  Request filler = putting("filler", "");
+  filler.timeout = 500ms;
+  while (call(stage, ann, filler).status == TESSERA_OK)
+    filler.value = std::to_string(stage.world.dice.next());
+  stage.world.run_for(2s);
+  ClientProcess& bo = stage.client();
+  expect(stage.get(bo, "login").status == TESSERA_ABSENT, "a get needs no log");
+  expect(call(stage, bo, {.op = TESSERA_SCAN}).status == TESSERA_OK, "a scan needs no log");
+  stage.keeper().start();
+}
+
+void a_replaced_writer_repeats_its_request(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  Request save = putting("match", "ann");
+  save.id = "tick";
+  const tessera_version own = call(stage, ann, save).version;
+  expect(call(stage, ann, save).version.number == own.number,
+         "a repeat names its own value while that stands");
+  stage.put(stage.client(), "match", "bo");
+  const Answer repeat = call(stage, ann, save);
+  expect(repeat.repeated && repeat.version.number == 0, "a repeat does not name a rival's value");
+}
+
+}  // namespace
+
+std::vector<Story> time_stories() {
+  return {
+      {"OneClockIsWrong", one_clock_is_wrong, {}},
+      {"AnExpiredKeyStaysAbsent", an_expired_key_stays_absent, {}, {"no_horizon"}},
+      {"ARenewalRacesTheExpiry", a_renewal_races_the_expiry, {}, {"expire_under_claim"}},
+      {"KeysExpireWithNoRoomInTheLog", keys_expire_with_no_room_in_the_log, {}},
+      {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
+  };
+}
+
+}  // namespace tessera::sim

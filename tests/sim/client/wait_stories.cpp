@@ -1,0 +1,402 @@
+#include <set>
+
+#include "format/archive.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+void tolerate_silence(Stage& stage, uint32_t silence_ms) {
+  stage.edit([=](Spec& spec) { spec.tuning.silence_ms = silence_ms; });
+  stage.await("the keeper knows", [&] { return stage.view().spec.tuning.silence_ms == silence_ms; });
+}
+
+// With `crash`, the home dies half-way.
+void race_on_a_slow_link(Stage& stage, bool crash, Duration longest_wait) {
+  constexpr int kWriters = 6;
+  constexpr int kKeys = 3;
+  tolerate_silence(stage, 1000);
+  struct Lane {
+    ClientProcess* client;
+    std::string key;
+    Stage::Pending pending;
+    Duration since;
+  };
+  std::vector<Lane> lanes;
+  for (int writer = 0; writer < kWriters; ++writer) {
+    ClientProcess& client = stage.client();
+    for (int lane = 0; lane < 2 * kKeys; ++lane) lanes.push_back({&client, fmt::format("count{}", lane / 2)});
+  }
+  stage.network.weather.latency = 20ms;
+
+  for (const Duration end = stage.world.now() + 20s; stage.world.now() < end; stage.world.run_for(10ms)) {
+    if (stage.world.now() > end - 10s && std::exchange(crash, false)) stage.home().kill();
+    for (Lane& lane : lanes) {
+      if (lane.pending && !lane.pending->has_value()) {
+        expect(stage.world.now() - lane.since < longest_wait, "a writer gets its turn");
+        continue;
+      }
+      lane.pending =
+          stage.start(*lane.client, {.op = TESSERA_INCREMENT, .key = lane.key, .delta = 1, .timeout = 10s});
+      lane.since = stage.world.now();
+    }
+  }
+  stage.network.weather = {};
+  for (const Lane& lane : lanes) stage.finish(lane.pending);
+}
+
+// A turn is about five round trips of 60 ms, so a round of all writers is under 2 s.
+void writers_take_turns_on_a_slow_link(Stage& stage) { race_on_a_slow_link(stage, false, 4s); }
+
+// Half of the promise.
+void the_home_dies_on_a_slow_link(Stage& stage) {
+  stage.must_reach("replayed");
+  race_on_a_slow_link(stage, true, 5s);
+}
+
+// Clients that took a congested network for failing servers would send more, and so keep it congested.
+void a_slow_network_causes_no_more_messages(Stage& stage) {
+  constexpr int kKeys = 24;
+  tolerate_silence(stage, 3000);
+  stage.put_some(kKeys, 40);
+  stage.until_folded();
+  ClientProcess& reader = stage.client();
+  const auto messages_of_all_gets = [&] {
+    const uint64_t before = reader.stats().messages;
+    for (int key = 0; key < kKeys; ++key) {
+      const Stage::Pending get = stage.start(reader, {.op = TESSERA_GET, .key = fmt::format("item{}", key)});
+      stage.world.run_for(700ms);
+      expect(stage.finish(get).status == TESSERA_OK, "the get finds its value");
+    }
+    return reader.stats().messages - before;
+  };
+  messages_of_all_gets();
+  const uint64_t usual = messages_of_all_gets();
+  stage.network.weather.latency = 80ms;
+  const uint64_t slow = messages_of_all_gets();
+  stage.network.weather = {};
+  expect(slow < usual * 3 / 2, fmt::format("{} messages are not many more than the usual {}", slow, usual));
+}
+
+void claims_pile_up_while_a_standby_is_silent(Stage& stage) {
+  stage.must_reach("claim of an ended epoch");
+  tolerate_silence(stage, 3000);
+  std::vector<ClientProcess*> writers(6);
+  for (ClientProcess*& writer : writers) writer = &stage.client("hot", 8s);
+  // The first put leaves each with its connections, and these with a chunk that has room.
+  for (ClientProcess* writer : writers) stage.put(*writer, "hot", "1");
+  stage.standby().machine.pause();
+  std::vector<Stage::Pending> puts;
+  puts.reserve(writers.size());
+  for (ClientProcess* writer : writers)
+    puts.push_back(stage.start(*writer, {.op = TESSERA_INCREMENT, .key = "hot", .delta = 1, .timeout = 10s}));
+  stage.until_failover();
+  const Duration resumed = stage.world.now();
+  for (const Stage::Pending& put : puts)
+    expect(stage.finish(put).status == TESSERA_OK, "the write is applied");
+  expect(stage.world.now() - resumed < 200ms, "nobody waits long for the claims of the last epoch");
+}
+
+Request incrementing(std::string key) {
+  return {.op = TESSERA_INCREMENT, .key = std::move(key), .delta = 1, .timeout = 10s};
+}
+
+// Patience with a claim is at least 10 ms, and the write itself takes under one.
+void a_writer_meets_its_own_claim_after_a_failover(Stage& stage) {
+  ClientProcess& writer = stage.client("other");
+  stage.put(stage.client(), "hot", "1");
+  stage.standby().machine.pause();
+  const Stage::Pending pending = stage.start(writer, incrementing("hot"));
+  stage.world.run_for(50ms);
+  writer.machine.pause();
+  stage.until_failover();
+  writer.machine.resume();
+  stage.until_probe("claim of an ended epoch");
+  const Duration seen = stage.world.now();
+  expect(stage.finish(pending).status == TESSERA_OK, "the write is applied");
+  expect(stage.world.now() - seen < 10ms, "it does not wait for its own claim");
+}
+
+void a_writer_with_priority_sleeps_through_a_failover(Stage& stage) {
+  tolerate_silence(stage, 400);
+  ClientProcess& first = stage.client("first");
+  ClientProcess& second = stage.client("second");
+  ClientProcess& third = stage.client("third");
+  stage.put(stage.client(), "hot", "1");
+  stage.standby().machine.pause();
+  std::vector<Stage::Pending> held_up;
+  for (ClientProcess* writer : {&first, &second, &third})
+    held_up.push_back(stage.start(*writer, incrementing("hot")));
+  stage.until_probe("priority asked for");
+  stage.world.run_for(1ms);
+  for (ClientProcess* writer : {&first, &second, &third}) writer->machine.pause();
+  stage.until_failover();
+
+  ClientProcess& latecomer = stage.client("late");
+  const Duration start = stage.world.now();
+  expect(stage.finish(stage.start(latecomer, incrementing("hot"))).status == TESSERA_OK, "it is applied");
+  expect(stage.world.now() - start < 200ms, "nobody stands back for a writer of the last epoch");
+  for (ClientProcess* writer : {&first, &second, &third}) writer->machine.resume();
+  for (const Stage::Pending& pending : held_up) stage.finish(pending);
+}
+
+using Tick = std::vector<Stage::Pending>;
+
+bool has_ended(const Stage::Pending& pending) { return pending->has_value(); }
+
+// The home goes silent, and the client asks for 70 other keys every 100 ms. Only the first few exist.
+std::vector<Tick> pile_up_gets(Stage& stage, ClientProcess& client) {
+  tolerate_silence(stage, 400);
+  stage.home().machine.pause();
+  std::vector<Tick> ticks(4);
+  int number = 0;
+  std::set<uint32_t> fingerprints;
+  for (Tick& tick : ticks) {
+    while (tick.size() < 70) {
+      const std::string key = fmt::format("item{}", number++);
+      // An absent key with the fingerprint of a present one would need that one's record.
+      if (fingerprints.insert(KeyHash(key, stage.view().geometry().hash_seed).fingerprint()).second)
+        tick.push_back(stage.start(client, {.key = key}));
+    }
+    stage.world.run_for(100ms);
+  }
+  return ticks;
+}
+
+void a_backlog_ends_with_the_failover(Stage& stage) {
+  stage.must_reach("replayed");
+  stage.put_some();
+  const std::vector<Tick> ticks = pile_up_gets(stage, stage.client("other"));
+  stage.until_failover();
+  const Duration resumed = stage.world.now();
+  for (const Tick& tick : ticks) {
+    for (const Stage::Pending& get : tick) stage.finish(get);
+  }
+  expect(stage.world.now() - resumed < 50ms, "all the gets that waited end as soon as the shard serves");
+}
+
+void a_backlog_passes_gets_that_are_stuck(Stage& stage) {
+  constexpr int kKeys = 20;
+  ClientProcess& client = stage.client("", 5s);
+  for (int key = 0; key < kKeys; ++key) stage.put(client, fmt::format("item{}", key), "v");
+  stage.until_folded();
+  for (int key = 0; key < kKeys; ++key) stage.get(client, fmt::format("item{}", key));
+  const Epoch epoch = stage.view().epoch;
+  const std::vector<Tick> ticks = pile_up_gets(stage, client);
+  stage.await("the shard serves again", [&] { return stage.view().epoch > epoch && stage.view().active; });
+  for (ServerProcess* server : stage.bystanders()) stage.hold(*server, client);
+  stage.world.run_for(200ms);
+  expect(!std::ranges::all_of(ticks.front(), has_ended), "the story held up some of the oldest");
+  expect(std::ranges::all_of(ticks.back(), has_ended), "the youngest do not wait for those");
+  for (ServerProcess& server : stage.servers) stage.release(server, client);
+  for (const Stage::Pending& get : ticks.front()) stage.finish(get);
+}
+
+// From the end of the failover.
+Duration time_until_rebuild(Stage& stage, bool silent) {
+  tolerate_silence(stage, 400);
+  stage.put_some();
+  stage.until_folded();
+  silent ? stage.home().machine.pause() : stage.home().kill();
+  stage.await("the shard is fenced", [&] { return !stage.view().active; });
+  stage.await("it serves again", [&] { return stage.view().active; });
+  const Duration resumed = stage.world.now();
+  stage.until_probe("block moved");
+  return stage.world.now() - resumed;
+}
+
+void a_rebuild_follows_a_crash_at_once(Stage& stage) {
+  expect(time_until_rebuild(stage, false) < 100ms, "the rebuild does not wait");
+}
+
+// A record lies on at most two servers, so no more than two can hold up its get.
+void a_silent_server_holds_up_only_its_own_gets(Stage& stage) {
+  constexpr size_t kKeys = 60;
+  const auto key = [](size_t number) { return "k" + std::to_string(number); };
+  ClientProcess& writer = stage.client();
+  for (size_t k = 0; k < kKeys; ++k) stage.put(writer, key(k), "v");
+  writer.leave();
+  stage.until_folded();
+  for (const uint64_t cache_bytes : {0, 1}) {
+    ClientProcess& reader = stage.add_client({.value_cache_bytes = cache_bytes});
+    reader.start();
+    stage.await("the reader opens", [&] { return reader.is_open(); });
+    std::array<int, kKeys> held_up_by{};
+    for (ServerProcess* server : stage.bystanders()) {
+      for (size_t k = 0; k < kKeys; ++k) stage.get(reader, key(k));
+      stage.hold(*server, reader);
+      std::vector<Stage::Pending> gets;
+      gets.reserve(kKeys);
+      for (size_t k = 0; k < kKeys; ++k)
+        gets.push_back(stage.start(reader, {.op = TESSERA_GET, .key = key(k)}));
+      stage.world.run_for(100ms);
+      for (size_t k = 0; k < kKeys; ++k) held_up_by[k] += gets[k]->has_value() ? 0 : 1;
+      stage.release(*server, reader);
+      for (const Stage::Pending& get : gets) stage.finish(get);
+    }
+    expect(std::ranges::max(held_up_by) > 0, "the story silenced a server with records");
+    expect(std::ranges::max(held_up_by) <= 2, "a silent server holds up no get of another's record");
+    reader.leave();
+  }
+}
+
+void expect_service_without(Stage& stage, const std::vector<ServerProcess*>& lost, Duration limit) {
+  const auto serves = [&](const auto& entry) {
+    const auto has_copy = [&](const ServerProcess* server) {
+      return std::ranges::count(stage.copy_servers(entry.first), server->role.address) != 0;
+    };
+    return entry.second.active && std::ranges::none_of(lost, has_copy);
+  };
+  const Duration start = stage.world.now();
+  stage.await("every shard has failed over", [&] { return std::ranges::all_of(stage.views(), serves); });
+  const Duration took = stage.world.now() - start;
+  expect(took < limit, fmt::format("the shards are served in time, and not after {} ms", took / 1ms));
+}
+
+// There are two shards, so one would fall to the dead keeper whichever of them is listed first.
+void a_keeper_restarts_while_etcd_is_down(Stage& stage) {
+  stage.put_some();
+  ServerProcess& home = stage.home();
+  stage.etcd.machine().pause();
+  stage.keeper().kill();
+  home.kill();
+  stage.world.run_for(2s);
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  stage.keeper().start();
+  expect_service_without(stage, {&home}, 500ms);
+}
+
+void two_keepers_have_one_name(Stage& stage) {
+  stage.put_some();
+  const std::string name = stage.keeper().machine.name;
+  stage.keepers.emplace_back(stage.network.add_machine(name), stage.etcd).start();
+  stage.world.run_for(3s);
+  const std::map<ShardId, View> settled = stage.views();
+  expect(settled.at(ShardId{0}).keeper != settled.at(ShardId{1}).keeper, "each has a shard");
+  // Both now announce a suspect, and later take it back.
+  Machine& bystander = stage.bystanders().front()->machine;
+  bystander.pause();
+  stage.world.run_for(3s);
+  bystander.resume();
+  stage.world.run_for(3s);
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == settled.at(shard).term, "no shard changes hands again");
+}
+
+// The lease lapses within 2.5 s, and a keeper looks every 0.6 s.
+void a_keeper_is_replaced_while_two_servers_are_silent(Stage& stage) {
+  tolerate_silence(stage, 400);
+  stage.put_some();
+  const std::vector lost{&stage.home(),
+                         stage.world.dice.one_in(2) ? &stage.standby() : stage.bystanders()[0]};
+  for (ServerProcess* server : lost) server->machine.pause();
+  stage.replace_keeper();
+  expect_service_without(stage, lost, 3500ms);
+  for (ServerProcess* server : lost) server->machine.resume();
+}
+
+// The lease would last for 1.4 s at least, and a keeper looks every 0.6 s.
+void a_keeper_dies_with_the_home(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& doomed = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  ServerProcess& home = stage.home();
+  doomed.kill();
+  home.kill();
+  expect_service_without(stage, {&home}, 1400ms);
+}
+
+std::map<ShardId, View> share_with_a_second_keeper(Stage& stage) {
+  stage.put_some();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  std::map<ShardId, View> settled = stage.views();
+  expect(settled.at(ShardId{0}).keeper != settled.at(ShardId{1}).keeper, "each has a shard");
+  return settled;
+}
+
+void one_keeper_alone_suspects_a_server(Stage& stage) {
+  const std::map<ShardId, View> settled = share_with_a_second_keeper(stage);
+  stage.hold(*stage.bystanders().front(), stage.keeper());
+  stage.world.run_for(4s);
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == settled.at(shard).term, "a keeper that disagrees is not taken for dead");
+}
+
+void keepers_note_a_server_through_a_slow_etcd(Stage& stage) {
+  const std::map<ShardId, View> settled = share_with_a_second_keeper(stage);
+  stage.etcd.trouble.slowness = 550ms;
+  const ServerProcess& server = *stage.bystanders().front();
+  for (int round = 0; round < 8; ++round) {
+    stage.hold(server, stage.keeper());
+    stage.world.run_for(stage.world.dice.any_scale(5s, 7s));
+    stage.release(server, stage.keeper());
+    stage.world.run_for(5s);
+  }
+  stage.etcd.trouble = {};
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == settled.at(shard).term, "a keeper is not taken for dead because etcd is slow");
+}
+
+void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& deaf = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  stage.network.block(stage.etcd.machine(), deaf.machine);
+  ServerProcess& home = stage.home();
+  home.kill();
+  // Its last renewal comes within a heartbeat.
+  expect_service_without(stage, {&home}, 4s);
+}
+
+}  // namespace
+
+std::vector<Story> wait_stories() {
+  return {
+      {"ASilentServerHoldsUpOnlyItsOwnGets",
+       a_silent_server_holds_up_only_its_own_gets,
+       {.k = 4, .servers = 6, .fold_age_ms = 100, .slots = 256},
+       {}},
+
+      {"WritersTakeTurnsOnASlowLink", writers_take_turns_on_a_slow_link, {.fold_age_ms = 10}, {}},
+      {"ASlowNetworkCausesNoMoreMessages",
+       a_slow_network_causes_no_more_messages,
+       {.k = 4, .servers = 6, .fold_age_ms = 100},
+       {}},
+      {"TheHomeDiesOnASlowLink", the_home_dies_on_a_slow_link, {.fold_age_ms = 10}, {}},
+      {"ClaimsPileUpWhileAStandbyIsSilent",
+       claims_pile_up_while_a_standby_is_silent,
+       {.open_chunk_ms = 30000},
+       {}},
+      {"AWriterMeetsItsOwnClaimAfterAFailover", a_writer_meets_its_own_claim_after_a_failover, {}, {}},
+      {"AWriterWithPrioritySleepsThroughAFailover", a_writer_with_priority_sleeps_through_a_failover, {}, {}},
+      {"ABacklogEndsWithTheFailover", a_backlog_ends_with_the_failover, {}, {}},
+      {"ABacklogPassesGetsThatAreStuck",
+       a_backlog_passes_gets_that_are_stuck,
+       {.k = 4, .servers = 6, .fold_age_ms = 100},
+       {}},
+      {"ARebuildFollowsACrashAtOnce",
+       a_rebuild_follows_a_crash_at_once,
+       {.k = 4, .servers = 6, .fold_age_ms = 100},
+       {}},
+
+      {"AKeeperDiesWithTheHome", a_keeper_dies_with_the_home, {.shards = 2}, {}},
+      {"OneKeeperAloneSuspectsAServer", one_keeper_alone_suspects_a_server, {.shards = 2}, {}},
+      {"KeepersNoteAServerThroughASlowEtcd", keepers_note_a_server_through_a_slow_etcd, {.shards = 2}, {}},
+      {"AKeeperRestartsWhileEtcdIsDown", a_keeper_restarts_while_etcd_is_down, {.shards = 2}, {}},
+      {"TwoKeepersHaveOneName", two_keepers_have_one_name, {.shards = 2}, {}},
+      {"AKeeperIsHeardByEtcdButGetsNoReplies",
+       a_keeper_is_heard_by_etcd_but_gets_no_replies,
+       {.shards = 2},
+       {}},
+      {"AKeeperIsReplacedWhileTwoServersAreSilent",
+       a_keeper_is_replaced_while_two_servers_are_silent,
+       {.m = 2, .servers = 6, .shards = 2},
+       {}},
+  };
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,910 @@
+// Servers, views and addresses that come back from the past.
+#include "format/chunk.h"
+#include "sim/audit.h"
+#include "sim/probes.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+using Servers = std::vector<ServerProcess*>;
+
+Answer try_get(Stage& stage, ClientProcess& client, const std::string& key) {
+  return stage.finish(stage.start(client, {.key = key, .timeout = 1s}));
+}
+
+void put_all(Stage& stage, ClientProcess& client, const std::string& value) {
+  for (int key = 0; key < 12; ++key) stage.put(client, fmt::format("item{}", key), value);
+}
+
+void a_home_goes_back_to_a_snapshot(Stage& stage) {
+  stage.must_reach("server went back");
+  ClientProcess& client = stage.client();
+  put_all(stage, client, "old");
+  ServerProcess& home = stage.home();
+  const uint32_t member = stage.view().copies.front().member;
+  const std::string snapshot = home.snapshot();
+  put_all(stage, client, "new");
+  stage.world.run_for(600ms);
+  home.go_back(snapshot);
+  expect(stage.get(client, "item3").value == "new", "a client that was connected reads the new value");
+  stage.await_whole();
+  expect(stage.view().member(member) == nullptr && stage.view().member_at(home.role.address) != nullptr,
+         "the server has joined again as a new member");
+}
+
+void a_home_goes_back_while_no_keeper_runs(Stage& stage) {
+  stage.must_reach("server went back");
+  stage.put_some();
+  stage.keeper().kill();
+  ClientProcess& idle = stage.client();
+  stage.get(idle, "item0");
+  const std::string snapshot = stage.home().snapshot();
+  // A command that writes once and exits.
+  ClientProcess& writer = stage.client();
+  stage.put(writer, "item0", "new");
+  writer.leave();
+  stage.world.run_for(1s);
+  stage.home().go_back(snapshot);
+  for (ClientProcess* reader : {&idle, &stage.client()})
+    expect(try_get(stage, *reader, "item0").status == TESSERA_UNAVAILABLE, "the home answers nobody");
+  expect(!stage.run(stage.inspect()).serving, "status does not say that it serves");
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+// With no keeper, a client writes before and after the snapshots, too soon for a regular raise, and exits.
+std::vector<std::string> snapshots_before_a_last_write(Stage& stage) {
+  stage.put_some();
+  stage.keeper().kill();
+  ClientProcess& writer = stage.client("item0");
+  stage.world.run_for(20ms);
+  std::vector snapshots{stage.home().snapshot(), stage.standby().snapshot()};
+  stage.put(writer, "item0", "new");
+  stage.await("the writer has wound down", [&] { return !writer.wind_down(); }, 10ms);
+  writer.leave();
+  stage.world.run_for(3s);
+  return snapshots;
+}
+
+void a_home_goes_back_after_its_last_writer_has_left(Stage& stage) {
+  const std::vector<std::string> snapshots = snapshots_before_a_last_write(stage);
+  stage.home().go_back(snapshots[0]);
+  expect(try_get(stage, stage.client(), "item0").status == TESSERA_UNAVAILABLE, "the home answers nobody");
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+// The rest of the story could read nothing, so the operator starts afresh.
+void give_up_and_forget(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.await_whole();
+  stage.ledger.history.clear();
+}
+
+void every_copy_goes_back_while_no_keeper_runs(Stage& stage) {
+  const std::vector<std::string> snapshots = snapshots_before_a_last_write(stage);
+  stage.home().go_back(snapshots[0]);
+  stage.standby().go_back(snapshots[1]);
+  expect(try_get(stage, stage.client(), "item0").status == TESSERA_UNAVAILABLE, "the copies answer nobody");
+  stage.add_keeper();
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  give_up_and_forget(stage);
+}
+
+void a_home_goes_back_while_its_standby_is_out_of_reach(Stage& stage) {
+  const std::vector<std::string> snapshots = snapshots_before_a_last_write(stage);
+  ServerProcess& standby = stage.standby();
+  stage.home().go_back(snapshots[0]);
+  standby.machine.pause();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  expect(stage.view().stranded, "the shard waits for the standby");
+  standby.machine.resume();
+  stage.await_whole();
+}
+
+void an_idle_connection_outlives_a_restore(Stage& stage) {
+  stage.must_reach("server went back");
+  stage.put_some();
+  stage.keeper().kill();
+  ClientProcess& idle = stage.client();
+  stage.get(idle, "item0");
+  const std::string snapshot = stage.home().snapshot();
+  stage.put(stage.client(), "item0", "new");
+  stage.world.run_for(kViewLease);
+  snapshot.copy(stage.home().region().data(), snapshot.size());
+  expect(try_get(stage, idle, "item0").status == TESSERA_UNAVAILABLE, "the home answers nobody");
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+void a_holder_of_blocks_goes_back_under_a_new_keeper(Stage& stage) {
+  stage.must_reach("server went back");
+  ServerProcess& holder = *stage.bystanders().front();
+  const std::string snapshot = holder.snapshot();
+  stage.put_some();
+  stage.until_folded();
+  stage.world.run_for(600ms);
+  const uint32_t member = stage.view().member_at(holder.role.address)->id;
+  stage.replace_keeper();
+  holder.go_back(snapshot);
+  stage.await("it counts as lost", [&] { return stage.view().member(member) == nullptr; });
+  stage.await_whole();
+  stage.home().kill();
+}
+
+void a_paused_server_has_not_gone_back(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const std::vector<Member> before = stage.view().members;
+  for (ServerProcess& server : stage.servers) {
+    put_all(stage, client, server.role.address);
+    server.machine.pause();
+    stage.network.reset_connections(server.machine);
+    put_all(stage, client, "meanwhile");
+    stage.world.run_for(1s);
+    server.machine.resume();
+    stage.await_whole();
+  }
+  stage.await("every member is back with its id", [&] { return stage.view().members == before; });
+}
+
+// ---- Copies that were given up ----
+
+Servers copy_holders(Stage& stage) { return {&stage.home(), &stage.standby()}; }
+
+void accept_loss(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+}
+
+void given_up_servers_return(Stage& stage) {
+  stage.must_reach("fenced");
+  ClientProcess& idle = stage.client("sword");
+  const Servers gone = copy_holders(stage);
+  for (ServerProcess* server : gone) stage.hold(stage.keeper(), *server);
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  accept_loss(stage);
+  stage.until_failover();
+  stage.ledger.history.clear();
+  stage.put(stage.client(), "sword", "new");
+  expect(stage.get(idle, "sword").value == "new", "a client that was idle reads the new value");
+  // Each new client asks one server first, and some will pick one that was given up.
+  for (int clients = 0; clients < 8; ++clients)
+    expect(stage.get(stage.client(), "sword").value == "new", "a new client reads the new value");
+}
+
+// It reaches the voters until just before the loss is accepted, and the old copies throughout.
+void a_client_is_cut_off_with_servers_that_are_given_up(Stage& stage) {
+  stage.must_reach("fenced");
+  const Servers gone = copy_holders(stage);
+  const Servers others = stage.bystanders();
+  ClientProcess& confined = stage.client("sword");
+  for (ServerProcess* server : others) stage.hold(confined, *server);
+  for (ServerProcess* server : gone) stage.hold(stage.keeper(), *server);
+  accept_loss(stage);
+  stage.until_failover();
+  stage.ledger.history.clear();
+  stage.put(stage.client(), "sword", "new");
+  expect(try_get(stage, confined, "sword").status != TESSERA_OK, "the old copies serve nobody");
+}
+
+// The reader gets until the fence, so that its lease is as new as it can be, and then reaches only the old
+// home.
+void read_from_the_old_home(Stage& stage) {
+  const ServerProcess& home = stage.home();
+  Servers others = stage.bystanders();
+  for (size_t i = 1; i < stage.view().copies.size(); ++i) others.push_back(&stage.standby(i - 1));
+  stage.client("sword");
+  ClientProcess& reader = stage.client();  // It has no chunk, so the keeper does not cut it.
+  Stage::Pending pending;
+  stage.await("the shard is fenced", [&] {
+    if (stage.view().active && (!pending || pending->has_value()))
+      pending = stage.start(reader, {.op = TESSERA_GET, .key = "sword"});
+    return !stage.view().active;
+  });
+  for (ServerProcess* server : others) stage.hold(reader, *server);
+  stage.await("another home serves", [&] { return stage.view().active; });
+  expect(&stage.home() != &home, "the home has changed");
+  stage.put(stage.client(), "sword", "new");
+  const Answer answer = try_get(stage, reader, "sword");
+  expect(answer.status != TESSERA_ABSENT && (answer.status != TESSERA_OK || answer.value == "new"),
+         "the old home serves no old value");
+  for (ServerProcess* server : others) stage.release(reader, *server);
+}
+
+void a_reader_stays_with_a_home_that_the_keeper_has_lost(Stage& stage) {
+  const ServerProcess& home = stage.home();
+  stage.hold(stage.keeper(), home);
+  read_from_the_old_home(stage);
+  stage.release(stage.keeper(), home);
+}
+
+void a_reader_stays_with_a_home_that_has_moved(Stage& stage) {
+  stage.begin_to_drain_the_home();
+  read_from_the_old_home(stage);
+}
+
+void most_of_a_group_is_given_up(Stage& stage) {
+  stage.must_reach("no quorum of voters");
+  stage.put_some();
+  const uint64_t salt = stage.view().copies.front().salt;
+  for (ServerProcess* server : copy_holders(stage)) server->lose_power();
+  accept_loss(stage);
+  stage.world.run_for(5s);
+  expect(stage.view().copies.at(0).salt == salt, "silent servers that could serve clients are not given up");
+  const std::array added{&stage.add_server({}), &stage.add_server({})};
+  stage.edit([&](Spec& spec) {
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+    spec.losses_switched_off = spec.losses_accepted;
+  });
+  stage.until_failover();
+  stage.ledger.history.clear();
+  expect(stage.get(stage.client(), "item0").status == TESSERA_ABSENT, "the operator's word lets it go on");
+}
+
+// ---- Voters ----
+
+void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
+  stage.must_reach("no quorum of voters");
+  ClientProcess& east = stage.client("sword");
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers others = stage.bystanders();
+  const Servers few{&stage.standby(), others[0]};
+  const Servers most{&stage.home(), others[1], others[2]};
+  for (ServerProcess* server : most) {
+    stage.hold(stage.keeper(), *server);
+    stage.hold(east, *server);
+  }
+  stage.world.run_for(2s);
+  const Answer put =
+      stage.finish(stage.start(east, {.op = TESSERA_PUT, .key = "sword", .value = "east", .timeout = 2s}));
+  expect(put.status != TESSERA_OK, "the smaller side takes no write");
+  east.kill();
+
+  stage.replace_keeper();
+  stage.etcd.restore(backup);
+  for (ServerProcess* server : few) server->machine.pause();
+  stage.world.run_for(6s);
+  stage.get(stage.client(), "sword");
+}
+
+void two_keepers_hold_one_term_and_one_view(Stage& stage) {
+  stage.must_reach("keeper deposed");
+  KeeperProcess& first = stage.grant_one_term_twice();
+  stage.world.run_for(5s);
+  const char* word = &stage.home().region()[Directory(stage.view().geometry()).owner(ShardId{0})];
+  const auto owner = load<Word>(word);
+  stage.network.block(first.machine, stage.etcd.machine());
+  first.machine.resume();
+  expect(!stage.world.run_until([&] { return load<Word>(word) != owner; }, 3s),
+         "the first keeper does not take the servers back");
+}
+
+void servers_fall_silent_one_after_another(Stage& stage) {
+  stage.must_reach("replayed");
+  stage.put_some();
+  for (size_t left = stage.servers.size(); left > 2; --left) {
+    stage.await_whole();
+    stage.home().lose_power();
+    stage.replace_keeper();
+    stage.until_failover();
+  }
+}
+
+// ---- Addresses ----
+
+void a_dead_servers_address_leads_to_the_home(Stage& stage) {
+  stage.must_reach("two addresses lead to one server");
+  stage.put_some();
+  ServerProcess& dead = stage.standby();
+  dead.kill();
+  stage.network.redirect(dead.role.address, &stage.home().machine);
+  stage.on_view = [&stage, home = stage.home().incarnation(), alias = dead.role.address](const View& view) {
+    const Member* member = view.member_at(alias);
+    if (member != nullptr && member->incarnation == home)
+      stage.world.fail("broken promise: the home counts under a second address", Harm::kBrokenRule);
+  };
+  const uint32_t home = stage.view().copies.front().member;
+  stage.world.run_for(3s);
+  expect(stage.view().active && stage.view().copies.front().member == home && stage.view().epoch == 2,
+         "the standby is replaced, and the home stays");
+  stage.network.redirect(dead.role.address, nullptr);
+  dead.start();
+  stage.await("the server that starts there joins", [&] {
+    const Member* member = stage.view().member_at(dead.role.address);
+    return member != nullptr && member->incarnation == dead.incarnation();
+  });
+  stage.await_whole();
+}
+
+void a_server_dies_at_an_address_that_once_led_to_another(Stage& stage) {
+  stage.must_reach("two addresses lead to one server");
+  ServerProcess& server = *stage.bystanders().front();
+  const auto is_up = [&] {
+    const Member* member = stage.view().member_at(server.role.address);
+    return member != nullptr && member->up && member->incarnation == server.incarnation();
+  };
+  server.kill();
+  stage.network.redirect(server.role.address, &stage.home().machine);
+  stage.world.run_for(1s);
+  stage.network.redirect(server.role.address, nullptr);
+  server.start();
+  stage.await("the server that starts there joins", is_up);
+  server.lose_power();
+  stage.await("its death is noticed", [&] { return !stage.view().member_at(server.role.address)->up; }, 3s);
+}
+
+// Kills `dead`. Then `alive` comes to count under that server's address, while its own leads nowhere.
+// Returns its member id.
+uint32_t move_to_the_address_of(ServerProcess& dead, ServerProcess& alive, Stage& stage) {
+  const uint32_t member = stage.view().member_at(alive.role.address)->id;
+  dead.kill();
+  stage.network.redirect(dead.role.address, &alive.machine);
+  stage.network.redirect(alive.role.address, &dead.machine);
+  stage.network.reset_connections(alive.machine);
+  stage.await("it has moved", [&] { return stage.view().member(member)->address == dead.role.address; });
+  return member;
+}
+
+void a_server_loses_its_second_address_while_its_own_is_out_of_reach(Stage& stage) {
+  const Servers others = stage.bystanders();
+  ServerProcess& dead = *others[0];
+  ServerProcess& alive = *others[1];
+  const uint32_t member = move_to_the_address_of(dead, alive, stage);
+  stage.network.redirect(alive.role.address, nullptr);
+  stage.until_probe("two addresses lead to one server");
+
+  alive.machine.pause();
+  stage.network.redirect(dead.role.address, nullptr);
+  dead.start();
+  stage.world.run_for(3s);
+  alive.machine.resume();
+  stage.world.run_for(3s);
+  expect(stage.view().is_up(member) && stage.view().member(member)->address == alive.role.address,
+         "it is the same member, at its own address again");
+}
+
+void a_server_loses_a_borrowed_address_before_its_own_has_answered(Stage& stage) {
+  stage.must_reach("displaced member kept");
+  const Servers others = stage.bystanders();
+  ServerProcess& dead = *others[0];
+  ServerProcess& alive = *others[1];
+  const uint32_t member = move_to_the_address_of(dead, alive, stage);
+
+  // The next keeper has never met it at its own address.
+  alive.machine.pause();
+  stage.network.redirect(alive.role.address, nullptr);
+  stage.network.redirect(dead.role.address, nullptr);
+  dead.start();
+  stage.replace_keeper();
+  stage.await("the server that starts there joins", [&] {
+    const Member* joined = stage.view().member_at(dead.role.address);
+    return joined != nullptr && joined->incarnation == dead.incarnation();
+  });
+  alive.machine.resume();
+  stage.world.run_for(3s);
+  expect(stage.view().is_up(member) && stage.view().member(member)->address == alive.role.address,
+         "it is the same member, at its own address again");
+}
+
+// Restarts `server`, so that it first joins under the address of `dead`. Returns its member id.
+uint32_t join_under_the_address_of(ServerProcess& dead, ServerProcess& server, Stage& stage) {
+  dead.kill();
+  stage.await_whole();
+  stage.network.redirect(dead.role.address, &server.machine);
+  stage.network.redirect(server.role.address, &dead.machine);
+  server.kill();
+  server.start();
+  stage.await("it has joined",
+              [&] { return stage.view().member_at(dead.role.address)->incarnation == server.incarnation(); });
+  return stage.view().member_at(dead.role.address)->id;
+}
+
+// It is paused meanwhile and another server crashes, so nothing can be rebuilt without it.
+void a_server_loses_the_address_under_which_it_joined(Stage& stage) {
+  const Servers others = stage.bystanders();
+  ServerProcess& dead = *others[0];
+  ServerProcess& server = *others[1];
+  const uint32_t member = join_under_the_address_of(dead, server, stage);
+  stage.put_some();
+  stage.until_folded();
+  stage.await_whole();
+
+  server.machine.pause();
+  others[2]->kill();
+  stage.network.redirect(server.role.address, nullptr);
+  stage.network.redirect(dead.role.address, nullptr);
+  dead.start();
+  stage.replace_keeper();
+  stage.await("the server that starts there joins",
+              [&] { return stage.view().member_at(dead.role.address)->incarnation == dead.incarnation(); });
+  server.machine.resume();
+  stage.world.run_for(3s);
+  expect(stage.view().is_up(member) && stage.view().member(member)->address == server.role.address,
+         "it is the same member, at its own address");
+}
+
+// The first rack has two servers, and every other rack one.
+void lose_the_first_rack(Stage& stage) {
+  stage.await_whole();
+  stage.put_some(40);
+  stage.until_folded();
+  stage.await_whole();
+  const ShardImage image = stage.image();
+  for (const Segment& segment : image.segments(stage.view().copies.front())) {
+    std::set<std::string> racks;
+    for (const Column& column : segment.columns) racks.insert(image.server(column.member)->domain());
+    expect(racks.size() == segment.columns.size(), "the blocks of a segment are in different racks");
+  }
+  stage.servers[0].lose_power();
+  stage.servers[1].lose_power();
+}
+
+void a_server_moves_to_an_address_of_another_rack(Stage& stage) {
+  move_to_the_address_of(stage.servers.back(), stage.servers[1], stage);
+  lose_the_first_rack(stage);
+}
+
+void a_server_joins_under_an_address_of_another_rack(Stage& stage) {
+  join_under_the_address_of(stage.servers.back(), stage.servers[1], stage);
+  lose_the_first_rack(stage);
+}
+
+// The standby's address leads to a server that the operator has been told is empty, and then stops.
+void a_drained_server_answers_at_a_dead_servers_address(Stage& stage) {
+  stage.put_some();
+  ServerProcess& drained = *stage.bystanders().back();
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == drained.role.address;
+  });
+  stage.await("the shard has let go of it",
+              [&] { return stage.view().member_at(drained.role.address) == nullptr; });
+  ServerProcess& dead = stage.standby();
+  dead.kill();
+  stage.network.redirect(dead.role.address, &drained.machine);
+  stage.until_failover();
+  stage.world.run_for(3s);
+  stage.await_whole();
+  expect(std::ranges::count(stage.view().members, drained.incarnation(), &Member::incarnation) == 0,
+         "a drained server joins under no address");
+  drained.kill();
+  stage.home().kill();
+}
+
+void a_snapshot_has_extents_of_a_shard_that_has_left(Stage& stage) {
+  stage.must_reach("server went back");
+  stage.put_some();
+  stage.until_folded();
+  ServerProcess& home = stage.home();
+  const std::string snapshot = home.snapshot();
+  const ServerSpec first = stage.add_server({.group = 1}).role;
+  const std::array added{first, stage.add_server(first).role, stage.add_server(first).role};
+  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
+  const auto has_left = [&](const auto& shard) {
+    return shard.second.member_at(home.role.address) == nullptr;
+  };
+  stage.await("a shard has left the group", [&] { return std::ranges::any_of(stage.views(), has_left); });
+  stage.world.run_for(3s);
+  home.go_back(snapshot);
+  await_rest(stage);
+  stage.await("the shard has left again", [&] { return std::ranges::any_of(stage.views(), has_left); });
+}
+
+// While no keeper can reach the server, the others take new places in the spec, and a shard spans two groups.
+void the_group_changes_while_a_restored_server_is_out_of_reach(Stage& stage) {
+  stage.must_reach("server went back");
+  ServerProcess& restored = stage.servers[1];
+  const std::string snapshot = restored.snapshot();
+  stage.put_some();
+  stage.until_folded();
+  stage.world.run_for(600ms);
+  const uint32_t member = stage.view().member_at(restored.role.address)->id;
+  restored.machine.pause();
+  stage.await("it is down", [&] { return !stage.view().is_up(member) && stage.view().active; });
+  restored.go_back(snapshot);
+  const ServerSpec first = stage.add_server({.group = 1}).role;
+  const std::array added{first, stage.add_server(first).role, stage.add_server(first).role};
+  stage.edit([&](Spec& spec) {
+    std::swap(spec.servers[1], spec.servers[2]);
+    spec.servers.insert(spec.servers.end(), added.begin(), added.end());
+  });
+  stage.world.run_for(3s);
+  stage.replace_keeper();
+  restored.machine.resume();
+  stage.await("it has joined", [&] {
+    const Member* now = stage.view().member_at(restored.role.address);
+    return now != nullptr && now->up;
+  });
+  expect(!stage.view().is_up(member), "a server that went back is not taken for what it was");
+}
+
+// The server is silent, with an extent that nothing names, while its predecessor is still listed as
+// displaced.
+void a_shard_leaves_two_members_at_one_address(Stage& stage) {
+  stage.must_reach("displaced member kept");
+  ServerProcess& silent = stage.servers[3];
+  ServerProcess& restarted = stage.servers[4];
+  silent.machine.pause();
+  stage.world.run_for(1s);
+  restarted.kill();
+  restarted.start();
+  stage.world.run_for(1s);
+  restarted.machine.pause();
+  stage.world.run_for(3s);
+  const Geometry geometry = stage.view().geometry();
+  const uint64_t extents = restarted.region().size() / geometry.extent_bytes;
+  for (ShardId shard{}; shard < geometry.shards; ++shard) {
+    store(&restarted.region()[Directory(geometry).extent_entry(extents - 1 - shard)],
+          ExtentEntry(shard, ExtentEntry::Use::kBlock, 0));
+  }
+  const ServerSpec first = stage.add_server({.group = 1}).role;
+  const std::array added{first, stage.add_server(first).role, stage.add_server(first).role};
+  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
+  stage.world.run_for(5s);
+  for (ServerProcess* server : {&silent, &restarted}) server->machine.resume();
+  await_rest(stage);
+}
+
+// The shard has swept a server of another group, and cannot tell whether it has let go of it.
+void a_purge_runs_while_a_strangers_release_is_in_doubt(Stage& stage) {
+  stage.must_reach("free extent wiped");
+  stage.edit([](Spec& spec) { spec.tuning.purge_after_s = 8; });
+  ServerProcess& stranger = stage.servers.back();
+  const std::string snapshot = stranger.snapshot();
+  stage.world.run_for(1s);
+  stage.await_whole();
+  const uint32_t last_member = stage.view().last_member;
+  bool in_doubt = false;
+  stage.on_view = [&](const View& view) {
+    if (view.shard == 0 && view.last_member > last_member &&
+        view.member_at(stranger.role.address) == nullptr && !std::exchange(in_doubt, true))
+      stage.network.block(stage.etcd.machine(), stage.keeper().machine);
+  };
+  stranger.go_back(snapshot);
+  stage.await("etcd has the release", [&] { return in_doubt; });
+  stage.on_view = nullptr;
+  const Geometry geometry = stage.view().geometry();
+  for (int step = 0; step < 1000; ++step) {
+    for (uint32_t extent = 0; extent < stranger.region().size() / geometry.extent_bytes; ++extent) {
+      expect(!load<ExtentEntry>(&stranger.region()[Directory(geometry).extent_entry(extent)])
+                  .belongs_to(ShardId{0}),
+             "the shard takes nothing on a server that it may have let go of");
+    }
+    // Its free extents always have something to wipe.
+    std::ranges::fill(stranger.region().last(stranger.region().size() / 4), 'x');
+    stage.world.run_for(10ms);
+  }
+  stage.network.unblock(stage.etcd.machine(), stage.keeper().machine);
+  await_rest(stage);
+}
+
+// The connection has been idle since the snapshot, and so it outlives the restore.
+void an_append_arrives_after_a_restore(Stage& stage) {
+  ClientProcess& ann = stage.client("sword", 30s);
+  ServerProcess& standby = stage.standby();
+  const Copy dropped = stage.view().copies[1];
+  stage.hold(ann, standby);
+  stage.start(ann, putting("sword", "ann"));
+  stage.world.run_for(1ms);
+  ann.machine.pause();
+  const std::string snapshot = standby.snapshot();
+  stage.world.run_for(600ms);
+  snapshot.copy(standby.region().data(), snapshot.size());
+  stage.until_failover();
+  stage.world.run_for(8s);
+  const auto log = [&] {
+    const CopyLayout layout(stage.view());
+    std::string bytes;
+    layout.for_each_part(dropped, layout.log(RecordAddress{0}), stage.view().geometry().log_bytes,
+                         [&](RegionOffset at, uint64_t, uint64_t length) {
+                           bytes += bytes_in(standby.region()).substr(at, length);
+                         });
+    return bytes;
+  };
+  const std::string before = log();
+  stage.release(ann, standby);
+  stage.world.run_for(25ms);
+  expect(log() == before, "an append that arrives late changes nothing");
+}
+
+void a_server_keeps_restarting_while_a_shard_is_stranded(Stage& stage) {
+  stage.put_some();
+  const Servers paused = copy_holders(stage);
+  ServerProcess& restless = *stage.bystanders().front();
+  for (ServerProcess* server : paused) server->machine.pause();
+  stage.replace_keeper();
+  for (int restarts = 0; restarts < 60; ++restarts) {
+    restless.kill();
+    restless.start();
+    stage.await("it has joined", [&] {
+      return stage.view().member_at(restless.role.address)->incarnation == restless.incarnation();
+    });
+  }
+  for (ServerProcess* server : paused) server->machine.resume();
+  stage.await("only the servers that run are listed",
+              [&] { return stage.view().members.size() == stage.servers.size(); });
+}
+
+void two_servers_swap_addresses_and_back(Stage& stage) {
+  stage.must_reach("member found at another address");
+  stage.put_some();
+  stage.until_folded();
+  const std::vector<Member> before = stage.view().members;
+  const Servers pair = stage.bystanders();
+  for (const bool swapped : {true, false}) {
+    stage.network.redirect(pair[0]->role.address, swapped ? &pair[1]->machine : nullptr);
+    stage.network.redirect(pair[1]->role.address, swapped ? &pair[0]->machine : nullptr);
+    // The connections to the other one stay open.
+    stage.network.reset_connections(pair[0]->machine);
+    stage.await("each is a member at its new address", [&] {
+      const Member* member = stage.view().member_at(pair[0]->role.address);
+      return member != nullptr && member->up && member->incarnation == pair[swapped ? 1 : 0]->incarnation();
+    });
+    stage.world.run_for(2s);
+    stage.get(stage.client(), "item0");
+  }
+  expect(stage.view().members == before, "both have kept their ids, and so their blocks");
+}
+
+void a_listed_server_has_joined_another_cluster(Stage& stage) {
+  stage.put_some();
+  ServerProcess& moved = stage.add_server({});
+  View foreign = stage.view();
+  ++foreign.spec.geometry.cluster_id;
+  foreign.spec.servers = {moved.role};
+  foreign.members.clear();
+  foreign.copies.clear();
+  foreign.active = false;
+  const std::string blob = publishable(foreign);
+  blob.copy(&moved.region()[Directory(foreign.geometry()).view(ShardId{0}, 0)], blob.size());
+  store(&moved.region()[kRegionHeaderAt], RegionHeader::of(foreign.geometry()));
+  store(&moved.region()[Directory::signs(ShardId{0})],
+        with_word_check(as_word(EpochWord{.epoch = Epoch{1}, .revision = 1})));
+  // The stranger answers first.
+  for (int clients = 0; clients < 6; ++clients) {
+    ClientProcess& client = stage.add_client({});
+    const auto set_slow = [&](bool slow) {
+      for (ServerProcess& server : stage.servers) {
+        if (&server != &moved) slow ? stage.hold(client, server) : stage.release(client, server);
+      }
+    };
+    set_slow(true);
+    client.start();
+    stage.world.run_for(500ms);
+    set_slow(false);
+    stage.await("a client has opened", [&] { return client.is_open(); });
+    expect(try_get(stage, client, "item0").status == TESSERA_OK, "a client uses its own cluster");
+  }
+}
+
+// ---- Connections ----
+
+void a_client_closes_the_chunk_of_a_broken_connection(Stage& stage) {
+  ClientProcess& client = stage.client("sword");
+  const auto open_chunks = [&] {
+    const Copy& home = stage.view().copies.front();
+    const std::string table =
+        stage.image().read(home, CopyOffset{0}, stage.view().geometry().log_units() * kWordBytes);
+    int count = 0;
+    for (size_t at = 0; at < table.size(); at += kWordBytes) {
+      const ChunkEntry entry(load<Word>(&table[at]) ^ home.mask());
+      count += entry.open() && entry.units() > 0 ? 1 : 0;
+    }
+    return count;
+  };
+  stage.put(client, "sword", "sharp");
+  expect(open_chunks() > 0, "the story has an open chunk");
+  stage.keeper().kill();
+  stage.network.reset_connections(stage.home().machine);
+  stage.world.run_for(20ms);
+  stage.put(client, "sword", "blunt");
+  client.leave();
+  stage.world.run_for(20ms);
+  expect(open_chunks() == 0, "no chunk waits for a keeper to cut its owner");
+  stage.add_keeper();
+  stage.until_folded();
+}
+
+// ---- Servers that lag for one client ----
+
+void a_client_is_cut_off_from_a_holder_of_blocks(Stage& stage) {
+  stage.must_reach("decoded from parity");
+  stage.put_some();
+  stage.until_folded();
+  ClientProcess& client = stage.client();
+  const auto slowest_get = [&] {
+    Duration slowest{0};
+    for (const std::string& key : stage.ledger.keys()) {
+      const Duration start = stage.world.now();
+      stage.get(client, key);
+      slowest = std::max(slowest, stage.world.now() - start);
+    }
+    return slowest;
+  };
+  slowest_get();
+  const auto is_cut = [&](const Column& column) {
+    return std::ranges::count(stage.view().copies, column.member, &Copy::member) == 0;
+  };
+  const Segment segment = stage.image().segments(stage.view().copies.front()).front();
+  ServerProcess& holder = *stage.image().server(std::ranges::find_if(segment.columns, is_cut)->member);
+  stage.hold(client, holder);
+  const Duration first = slowest_get();
+  expect(first > 50ms && first < 300ms,
+         "one get waits for the server, but not until its connection times out");
+  for (int pass = 0; pass < 20; ++pass) {
+    expect(slowest_get() < 20ms, "later gets do not wait for it");
+    stage.world.run_for(300ms);
+  }
+  stage.release(client, holder);
+  stage.world.run_for(10s);
+  int decoded = 0;
+  const ProbeWatch watch([&](std::string_view name) { decoded += name == "decoded from parity" ? 1 : 0; });
+  slowest_get();
+  expect(decoded == 0, "the client goes back to the server");
+}
+
+// The client's only news of a later view comes from a server that then dies.
+void a_voter_dies_after_showing_a_newer_view(Stage& stage) {
+  // The first voter must have no copy of the key's shard, or its death would set off a look by itself.
+  stage.edit([](Spec& spec) { spec.tuning.homes = 3; });
+  stage.await("the homes have spread", [&] { return stage.count_homes() == 3; });
+  stage.world.run_for(5s);
+  ServerProcess& first = stage.server(stage.view().members.front().address);
+  std::string key = "item";
+  const Geometry geometry = stage.view().geometry();
+  while (std::ranges::count(stage.copy_servers(KeyHash(key, geometry.hash_seed).shard(geometry.shards)),
+                            first.role.address) != 0)
+    key += '+';
+  ClientProcess& client = stage.client(key);
+  stage.edit([](Spec& spec) { spec.tuning.garbage_percent = 50; });
+  stage.world.run_for(kViewLease + 1s);
+  const Stage::Pending pending = stage.start(client, {.key = key, .timeout = 3s});
+  // Its roll call is the first message there, and its request for the view the second.
+  stage.until_sends(client, first);
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &first) stage.hold(server, client);
+  }
+  stage.until_sends(client, first);
+  first.kill();
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &first) stage.release(server, client);
+  }
+  expect(stage.finish(pending).status == TESSERA_OK, "the client asks another server for the view");
+}
+
+void an_idle_client_outlives_every_server(Stage& stage) {
+  stage.put_some();
+  const auto file = std::make_shared<std::vector<std::string>>(stage.with_addresses().servers);
+  ClientProcess& idle = stage.open_client({.reread_servers = [file] { return *file; }});
+  stage.get(idle, "item0");
+  const size_t old_servers = stage.servers.size();
+  const std::array added{&stage.add_server({}), &stage.add_server({}), &stage.add_server({})};
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = true;
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+  });
+  stage.await("the shard has moved", [&] {
+    return stage.view().members.size() == added.size() &&
+           stage.view().member_at(added[0]->role.address) != nullptr;
+  });
+  for (size_t index = 0; index < old_servers; ++index) stage.servers[index].lose_power();
+  *file = {added[1]->role.address};
+  const Answer answer = stage.finish(stage.start(idle, {.key = "item0", .timeout = 5s}));
+  expect(answer.status == TESSERA_OK, "the client finds the new servers in its configuration");
+}
+
+}  // namespace
+
+std::vector<Story> identity_stories() {
+  constexpr Stage::Cast kTwoInARack{.fold_age_ms = 10, .racks = "aabcd"};
+  constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
+  return {
+      {"AHomeGoesBackToASnapshot", a_home_goes_back_to_a_snapshot, {}, {"no_progress_check"}},
+      {"AHomeGoesBackWhileNoKeeperRuns", a_home_goes_back_while_no_keeper_runs, {}, {}},
+      {"AHomeGoesBackAfterItsLastWriterHasLeft",
+       a_home_goes_back_after_its_last_writer_has_left,
+       {},
+       {"no_last_raise"}},
+      {"AHomeGoesBackWhileItsStandbyIsOutOfReach",
+       a_home_goes_back_while_its_standby_is_out_of_reach,
+       {},
+       {}},
+      {"EveryCopyGoesBackWhileNoKeeperRuns",
+       every_copy_goes_back_while_no_keeper_runs,
+       {},
+       {"only_copies_witness"}},
+      {"AnIdleConnectionOutlivesARestore", an_idle_connection_outlives_a_restore, {}, {}},
+      {"AHolderOfBlocksGoesBackUnderANewKeeper",
+       a_holder_of_blocks_goes_back_under_a_new_keeper,
+       kNoSpare,
+       {}},
+      {"ASnapshotHasExtentsOfAShardThatHasLeft",
+       a_snapshot_has_extents_of_a_shard_that_has_left,
+       {.fold_age_ms = 10, .shards = 2},
+       {}},
+      {"ADrainedServerAnswersAtADeadServersAddress",
+       a_drained_server_answers_at_a_dead_servers_address,
+       {},
+       {"drained_by_address"}},
+      {"TheGroupChangesWhileARestoredServerIsOutOfReach",
+       the_group_changes_while_a_restored_server_is_out_of_reach,
+       {.fold_age_ms = 10, .shards = 2},
+       {}},
+      {"AnAppendArrivesAfterARestore", an_append_arrives_after_a_restore, {.fold_age_ms = 10}, {}},
+      {"APurgeRunsWhileAStrangersReleaseIsInDoubt",
+       a_purge_runs_while_a_strangers_release_is_in_doubt,
+       {.servers = 8, .groups = 2, .shards = 2},
+       {}},
+      {"AShardLeavesTwoMembersAtOneAddress", a_shard_leaves_two_members_at_one_address, {.shards = 2}, {}},
+      {"APausedServerHasNotGoneBack", a_paused_server_has_not_gone_back, {}, {}},
+      {"GivenUpServersReturn", given_up_servers_return, {}, {"no_roll_call"}},
+      {"AClientIsCutOffWithServersThatAreGivenUp",
+       a_client_is_cut_off_with_servers_that_are_given_up,
+       {},
+       {"no_give_up_wait"}},
+      {"AReaderStaysWithAHomeThatTheKeeperHasLost",
+       a_reader_stays_with_a_home_that_the_keeper_has_lost,
+       {},
+       {"no_lease_wait", "no_get_standby_epoch"}},
+      {"AReaderStaysWithAHomeThatHasMoved",
+       a_reader_stays_with_a_home_that_has_moved,
+       {},
+       {"no_get_home_epoch"}},
+      {"MostOfAGroupIsGivenUp", most_of_a_group_is_given_up, kNoSpare, {}},
+      {"AnOldCopyOfEtcdMeetsTheOtherSideOfAPartition",
+       an_old_copy_of_etcd_meets_the_other_side_of_a_partition,
+       {},
+       {"no_quorum", "no_former_voters"}},
+      {"TwoKeepersHoldOneTermAndOneView", two_keepers_hold_one_term_and_one_view, {}, {"twin_terms"}},
+      {"ServersFallSilentOneAfterAnother", servers_fall_silent_one_after_another, {.k = 1, .servers = 7}, {}},
+      {"AServerDiesAtAnAddressThatOnceLedToAnother",
+       a_server_dies_at_an_address_that_once_led_to_another,
+       {},
+       {}},
+      {"AServerLosesABorrowedAddressBeforeItsOwnHasAnswered",
+       a_server_loses_a_borrowed_address_before_its_own_has_answered,
+       {},
+       {}},
+      {"AServerLosesTheAddressUnderWhichItJoined",
+       a_server_loses_the_address_under_which_it_joined,
+       {.k = 3, .servers = 6, .fold_age_ms = 10},
+       {"forget_displaced"}},
+      {"AServerMovesToAnAddressOfAnotherRack",
+       a_server_moves_to_an_address_of_another_rack,
+       kTwoInARack,
+       {"rack_by_address"}},
+      {"AServerJoinsUnderAnAddressOfAnotherRack",
+       a_server_joins_under_an_address_of_another_rack,
+       kTwoInARack,
+       {"rack_of_first_address"}},
+      {"AServerKeepsRestartingWhileAShardIsStranded",
+       a_server_keeps_restarting_while_a_shard_is_stranded,
+       {.servers = 7},
+       {}},
+      {"ADeadServersAddressLeadsToTheHome",
+       a_dead_servers_address_leads_to_the_home,
+       {},
+       {"one_server_twice"}},
+      {"AServerLosesItsSecondAddressWhileItsOwnIsOutOfReach",
+       a_server_loses_its_second_address_while_its_own_is_out_of_reach,
+       {},
+       {}},
+      {"TwoServersSwapAddressesAndBack",
+       two_servers_swap_addresses_and_back,
+       {.k = 3, .fold_age_ms = 10},
+       {}},
+      {"AClientIsCutOffFromAHolderOfBlocks",
+       a_client_is_cut_off_from_a_holder_of_blocks,
+       {.k = 3, .fold_age_ms = 10},
+       {}},
+      {"AVoterDiesAfterShowingANewerView", a_voter_dies_after_showing_a_newer_view, {.shards = 3}, {}},
+      {"AnIdleClientOutlivesEveryServer", an_idle_client_outlives_every_server, {}, {}},
+      {"AClientClosesTheChunkOfABrokenConnection", a_client_closes_the_chunk_of_a_broken_connection, {}, {}},
+      {"AListedServerHasJoinedAnotherCluster",
+       a_listed_server_has_joined_another_cluster,
+       {},
+       {"first_cluster"}},
+  };
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,384 @@
+#include "sim/audit.h"
+#include "sim/flips.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr Stage::Cast kFolding{.fold_age_ms = 10};
+constexpr Stage::Cast kNotFolding{.fold_age_ms = 60'000};
+
+std::string key(int number) { return "k" + std::to_string(number); }
+
+// Does what a client does when its insert finds no free slot.
+void ask_for_growth(Stage& stage) {
+  const Word call{static_cast<uint64_t>(Call::kGrowIndex), stage.view().epoch};
+  store(&stage.home().region()[Directory(stage.view().geometry()).call(ShardId{0})], call);
+}
+
+void until_rehashed(Stage& stage, uint32_t count = 1) {
+  stage.await("the index is rehashed", [&] { return stage.view().rehashes >= count && stage.view().active; });
+  stage.world.run_for(1ms);
+}
+
+void rehash(Stage& stage) {
+  ask_for_growth(stage);
+  until_rehashed(stage, stage.view().rehashes + 1);
+}
+
+// Runs `meanwhile` when the new index is complete, and the keeper has yet to pause the shard.
+void rehash_around(Stage& stage, const std::function<void()>& meanwhile) {
+  ask_for_growth(stage);
+  stage.until_probe("rehash ready");
+  stage.keeper().machine.pause();
+  meanwhile();
+  stage.keeper().machine.resume();
+  until_rehashed(stage);
+}
+
+void put_keys(Stage& stage, int first, int end) {
+  ClientProcess& writer = stage.client();
+  for (int k = first; k < end; ++k) stage.put(writer, key(k), "old");
+  writer.leave();
+}
+
+void versions_outlast_growth_and_shrinking(Stage& stage) {
+  stage.must_reach("index rehashed");
+  ClientProcess& owner = stage.client();
+  const tessera_version version = stage.put(owner, "sword", "blunt").version;
+  put_keys(stage, 0, 400);
+  expect(stage.view().slots() > 400, "the index has grown");
+  ClientProcess& remover = stage.client();
+  for (int k = 0; k < 400; ++k) stage.remove(remover, key(k));
+  stage.await("the index is back at its first size", [&] { return stage.view().slots() == 64; });
+  await_rest(stage);
+
+  Request sharpen = putting("sword", "sharp");
+  sharpen.condition = TESSERA_IF_VERSION;
+  sharpen.version = version;
+  expect(stage.finish(stage.start(owner, sharpen)).status == TESSERA_OK, "a version lasts until a write");
+  expect(stage.finish(stage.start(owner, sharpen)).status == TESSERA_CONFLICT, "and no longer");
+}
+
+// Their chunk was open when the keeper last looked at the log.
+void keys_change_just_before_the_pause(Stage& stage) {
+  put_keys(stage, 0, 20);
+  ClientProcess& client = stage.client("shield");
+  stage.world.run_for(1ms);
+  rehash_around(stage, [&] {
+    stage.put(client, key(0), "new");
+    stage.remove(client, key(1));
+    stage.put(client, "sword", "new");
+  });
+  stage.expect_value(key(0), "new");
+  stage.expect_value(key(1), "");
+  stage.expect_value("sword", "new");
+}
+
+// The keeper may pause the shard at any moment of its own work, so the story only keeps both busy.
+void keys_are_folded_and_cleaned_during_rehashes(Stage& stage) {
+  stage.must_reach("index rehashed");
+  put_keys(stage, 0, 30);
+  ClientProcess& client = stage.client();
+  std::map<std::string, std::string> latest;
+  for (uint32_t count = 1; count <= 5; ++count) {
+    ask_for_growth(stage);
+    for (int step = 0; stage.view().rehashes < count; ++step) {
+      const std::string name = key(static_cast<int>(stage.world.dice.below(40)));
+      const bool deletes = stage.world.dice.one_in(3);
+      latest[name] = deletes ? "" : std::to_string(step) + std::string(300, '.');
+      const Answer answer = stage.finish(stage.start(
+          client, deletes ? Request{.op = TESSERA_DELETE, .key = name} : putting(name, latest[name])));
+      if (answer.status > TESSERA_ABSENT) latest.erase(name);
+      if (step % 100 == 99) ask_for_growth(stage);
+    }
+    audit_copies(stage);
+  }
+  ClientProcess& reader = stage.client();
+  for (const auto& [name, value] : latest)
+    expect(stage.get(reader, name).value == value, name + " has its last value");
+}
+
+// The index takes many steps to copy, and each chunk is closed and folded at once.
+void keys_are_deleted_and_folded_during_a_rehash(Stage& stage) {
+  put_keys(stage, 0, 40);
+  stage.until_folded();
+  ask_for_growth(stage);
+  stage.until_probe("rehash copies keys");
+  for (int k = 0; k < 40 && stage.view().rehashes == 0; ++k) {
+    ClientProcess& client = stage.client();
+    stage.remove(client, key(k));
+    client.leave();
+  }
+  until_rehashed(stage);
+  stage.expect_value(key(0), "");
+}
+
+// The log's frames name slots of the old index, and so do the folded records' headers.
+void records_of_an_earlier_index_are_replayed_folded_and_cleaned(Stage& stage) {
+  put_keys(stage, 0, 30);
+  rehash(stage);
+  stage.home().kill();
+  stage.until_failover();
+  audit_copies(stage);
+  stage.edit([](Spec& spec) { spec.tuning.fold_age_ms = 10; });
+  stage.until_folded();
+  audit_copies(stage);
+  ClientProcess& client = stage.client();
+  for (int round = 0; round < 100; ++round)
+    stage.put(client, key(round % 3), std::to_string(round) + std::string(500, '.'));
+  stage.until_probe("segment cleaned");
+  await_rest(stage);
+}
+
+// The writer's connection ends before it hears of its publish, and its slot has moved by the time it looks.
+void a_write_is_in_doubt_across_a_rehash(Stage& stage) {
+  put_keys(stage, 0, 20);
+  ClientProcess& ann = stage.client("shield");
+  stage.finish(stage.start(ann, {.op = TESSERA_INCREMENT, .key = "gold", .delta = 1}));
+  const auto slow = stage.start(ann, {.op = TESSERA_INCREMENT, .key = "gold", .delta = 1});
+  stage.until_probe("logged");
+  stage.hold(stage.home(), ann);
+  stage.world.run_for(10ms);
+  rehash(stage);
+  stage.world.run_for(1500ms);
+  stage.release(stage.home(), ann);
+  expect(stage.finish(slow).status == TESSERA_OK, "the write learns that it was applied");
+  expect(stage.get(ann, "gold").value == "2", "it is applied once");
+}
+
+// Ann's put is logged and never published. After the rehash Bo's gets the same number, and both are then
+// folded.
+void an_unpublished_number_is_given_out_again_after_a_rehash(Stage& stage) {
+  stage.put(stage.client(), "sword", "blunt");
+  ClientProcess& ann = stage.client("shield");
+  stage.start(ann, putting("sword", "ann's"));
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  ann.machine.pause();
+  expect(stage.image().logged(stage.view().copies[1]).size() == 3, "the story has logged her put");
+  // Her append to the home leaves with her publish, so the story delivers the one without the other.
+  const ShardImage image = stage.image();
+  overwrite(stage, {0, image.layout.log(RecordAddress{0}), image.geometry.log_bytes},
+            image.read(stage.view().copies[1], image.layout.log(RecordAddress{0}), image.geometry.log_bytes));
+  rehash(stage);
+  ann.kill();
+  ClientProcess& bo = stage.client();
+  stage.put(bo, "sword", "bo's.");
+  stage.edit([](Spec& spec) { spec.tuning.fold_age_ms = 10; });
+  stage.until_probe("checkpoints written");
+  stage.world.run_for(100ms);
+  expect(stage.get(stage.client(), "sword").value == "bo's.", "a get finds the put that was acknowledged");
+}
+
+void a_scan_spans_rehashes(Stage& stage) {
+  stage.must_reach("index rehashed");
+  put_keys(stage, 0, 40);
+  ClientProcess& client = stage.client();
+  const auto scan = stage.start(client, {.op = TESSERA_SCAN, .page_keys = 1});
+  for (int pages = 0; pages < 15; ++pages) stage.until_sends(client, stage.home());
+  client.machine.pause();
+  rehash(stage);
+  client.machine.resume();
+  expect(stage.finish(scan).status == TESSERA_OK,
+         "the scan ends, and the history's check sees what it listed");
+}
+
+void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
+  stage.must_reach("index rehashed");
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  smith.leave();
+  stage.until_folded();
+  const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
+  const uint64_t index = std::ranges::find_if(slots, &Slot::full) - slots.begin();
+  for (const size_t copy : {1, 0})
+    wipe(stage, {copy, stage.image().layout.slot(static_cast<SlotIndex>(index)), kWordBytes});
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await_status("the key is lost",
+                     [](const ClusterStatus& status) { return status.whole && status.total.lost_keys == 1; });
+  rehash(stage);
+  expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status == TESSERA_LOST,
+         "it is not called absent");
+  stage.check_history();
+  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
+  stage.ledger.history.clear();
+}
+
+// The sword's record is wiped in every block of its segment, so nothing says which key its slot holds.
+void a_record_is_beyond_repair_when_the_index_must_grow(Stage& stage) {
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  smith.leave();
+  stage.until_folded();
+  const Segment segment = stage.image().segments(stage.view().copies.front()).front();
+  for (uint32_t column = 0; column < segment.columns.size(); ++column)
+    std::ranges::fill(stage.image().column(segment, column).first(kRecordHeaderBytes + 5), 'a' + column);
+  ask_for_growth(stage);
+  until_rehashed(stage);
+  const auto expect_lost = [&] {
+    expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status == TESSERA_LOST,
+           "it is not called absent");
+  };
+  expect_lost();
+  stage.await_whole();
+  stage.home().kill();
+  stage.until_failover();
+  expect_lost();
+  stage.check_history();
+  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
+  stage.ledger.history.clear();
+}
+
+// A record that is only out of reach must keep its slot.
+void a_segment_is_out_of_reach_when_the_index_must_grow(Stage& stage) {
+  put_keys(stage, 0, 20);
+  stage.until_folded();
+  const Segment segment = stage.image().segments(stage.view().copies.front()).front();
+  std::vector<ServerProcess*> paused;
+  for (const Column& column : segment.columns) {
+    ServerProcess* server = stage.image().server(column.member);
+    if (server != &stage.home() && server != &stage.standby()) paused.emplace_back(server)->machine.pause();
+  }
+  expect(paused.size() > 1, "the story has made a segment unreadable");
+  stage.world.run_for(1s);
+  ask_for_growth(stage);
+  stage.world.run_for(2s);
+  expect(stage.view().rehashes == 0, "the resize waits for the servers");
+  for (ServerProcess* server : paused) server->machine.resume();
+  stage.await_whole();
+  rehash(stage);
+}
+
+void set_slot(Stage& stage, SlotIndex index, Slot slot) {
+  for (size_t copy = 0; copy < stage.view().copies.size(); ++copy) {
+    overwrite(stage, {copy, stage.image().layout.slot(index), kWordBytes},
+              bytes_of(slot.word() ^ stage.view().copies[copy].mask()));
+  }
+}
+
+// As after some 10^11 inserts and deletes in each slot.
+void every_empty_slot_has_run_out_of_versions(Stage& stage) {
+  for (SlotIndex index{}; index < stage.view().slots(); ++index)
+    set_slot(stage, index, Slot::unused(SlotVersion{kMaxVersion - index}));
+  expect(stage.put(stage.client(), "sword", "sharp").status == TESSERA_OK, "an insert gets a new slot");
+}
+
+// As after some 2^46 writes of the key.
+void a_key_runs_out_of_versions(Stage& stage) {
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "blunt");
+  smith.leave();
+  stage.until_folded();
+  const ShardImage image = stage.image();
+  const std::vector<Slot> slots = image.slots(stage.view().copies.front());
+  const auto found = std::ranges::find_if(slots, &Slot::full);
+  const std::string bytes = image.target(stage.view().copies.front(), *found).value();
+  Record record = image.decode(bytes, found->address()).value();
+  record.version = kLastValueVersion - 10U;
+  record.replaced = record.version - 1U;
+  record.key_tag = KeyHash("sword", image.geometry.hash_seed).tag();
+  const Buffer frame = RecordCodec(image.geometry.hash_seed, ShardId{0}).encode_frame(record);
+  RecordCodec::move_to_stripe(frame.data() + kFrameHeadBytes);
+  // With one data column, the parity is a copy of it.
+  const Segment segment = image.segments(stage.view().copies.front()).front();
+  for (const uint32_t column : {0, 1})
+    std::ranges::copy(record_of_frame(frame.bytes()), image.column(segment, column).begin());
+  set_slot(stage, static_cast<SlotIndex>(found - slots.begin()),
+           record.to_slot(found->fingerprint(), found->address()));
+
+  ClientProcess& client = stage.client();
+  Answer answer{.status = TESSERA_OK};
+  for (int puts = 0; puts <= 10 && answer.status == TESSERA_OK; ++puts)
+    answer = stage.finish(stage.start(client, putting("sword", std::to_string(puts))));
+  expect(answer.status == TESSERA_FULL, "a put is refused");
+  stage.remove(client, "sword");
+  stage.put(client, "sword", "new");
+}
+
+template <bool kInThePause>
+void the_keeper_dies_during_a_rehash(Stage& stage) {
+  put_keys(stage, 0, 30);
+  ask_for_growth(stage);
+  stage.until_probe(kInThePause ? "index rehashed" : "rehash ready");
+  stage.replace_keeper();
+  put_keys(stage, 30, 120);
+  await_rest(stage);
+}
+
+void the_home_dies_during_a_rehash(Stage& stage) {
+  put_keys(stage, 0, 30);
+  ask_for_growth(stage);
+  stage.until_probe("rehash ready");
+  stage.home().kill();
+  put_keys(stage, 30, 120);
+  await_rest(stage);
+}
+
+// With no keeper the index cannot grow, so the last keys that fit go to the overflow area.
+void the_index_fills_to_its_last_slots(Stage& stage) {
+  ClientProcess& writer = stage.client();
+  stage.keeper().kill();
+  std::vector<std::string> stored;
+  for (uint64_t number = 0; number < stage.view().slots() + 8; ++number) {
+    Request put = putting(fmt::format("k{}", number), "v");
+    put.timeout = 20ms;
+    if (stage.finish(stage.start(writer, put)).status == TESSERA_OK) stored.push_back(put.key);
+  }
+  expect(stored.size() > stage.view().slots() * 9 / 10, "nearly every slot takes a key");
+  ClientProcess& reader = stage.client();
+  for (const std::string& key : stored)
+    expect(stage.get(reader, key).value == "v", "a new client finds " + key);
+}
+
+}  // namespace
+
+std::vector<Story> index_stories() {
+  return {
+      {"TheIndexFillsToItsLastSlots",
+       the_index_fills_to_its_last_slots,
+       {.slots = 256, .log_bytes = 64 * kKiB},
+       {"no_overflow_read"}},
+      {"VersionsOutlastGrowthAndShrinking", versions_outlast_growth_and_shrinking, kFolding, {}},
+      {"KeysChangeJustBeforeThePause",
+       keys_change_just_before_the_pause,
+       kNotFolding,
+       {"rehash_reads_open_chunks"}},
+      {"KeysAreFoldedAndCleanedDuringRehashes", keys_are_folded_and_cleaned_during_rehashes, kFolding, {}},
+      {"KeysAreDeletedAndFoldedDuringARehash",
+       keys_are_deleted_and_folded_during_a_rehash,
+       {.fold_age_ms = 1, .slots = 6144},
+       {"rehash_misses_folds"}},
+      {"RecordsOfAnEarlierIndexAreReplayedFoldedAndCleaned",
+       records_of_an_earlier_index_are_replayed_folded_and_cleaned,
+       kNotFolding,
+       {"replay_across_rehash", "slots_never_move"}},
+      {"AWriteIsInDoubtAcrossARehash",
+       a_write_is_in_doubt_across_a_rehash,
+       kFolding,
+       {"doubt_ignores_rehash"}},
+      {"AnUnpublishedNumberIsGivenOutAgainAfterARehash",
+       an_unpublished_number_is_given_out_again_after_a_rehash,
+       kNotFolding,
+       {"fold_by_number"}},
+      {"AScanSpansRehashes", a_scan_spans_rehashes, kFolding, {"scan_ignores_rehash"}},
+      {"ALostKeyStaysLostThroughARehash", a_lost_key_stays_lost_through_a_rehash, kFolding, {}},
+      {"ARecordIsBeyondRepairWhenTheIndexMustGrow",
+       a_record_is_beyond_repair_when_the_index_must_grow,
+       kFolding,
+       {}},
+      {"ASegmentIsOutOfReachWhenTheIndexMustGrow",
+       a_segment_is_out_of_reach_when_the_index_must_grow,
+       {.k = 3, .servers = 7, .fold_age_ms = 10},
+       {}},
+      {"EveryEmptySlotHasRunOutOfVersions", every_empty_slot_has_run_out_of_versions, kFolding, {}},
+      {"AKeyRunsOutOfVersions", a_key_runs_out_of_versions, {.k = 1, .fold_age_ms = 10}, {}},
+      {"TheKeeperDiesBeforeThePauseOfARehash", the_keeper_dies_during_a_rehash<false>, kFolding, {}},
+      {"TheKeeperDiesInThePauseOfARehash", the_keeper_dies_during_a_rehash<true>, kFolding, {}},
+      {"TheHomeDiesDuringARehash", the_home_dies_during_a_rehash, kFolding, {}},
+  };
+}
+
+}  // namespace tessera::sim

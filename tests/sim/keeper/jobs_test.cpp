@@ -1,0 +1,188 @@
+// Each of a keeper's main jobs, run alone.
+#include <gmock/gmock.h>
+
+#include "keeper/compaction/clean.h"
+#include "keeper/compaction/fold.h"
+#include "keeper/failover/checkpoint.h"
+#include "keeper/failover/log_transfer.h"
+#include "keeper/failover/replay.h"
+#include "keeper/repair/scrub.h"
+#include "keeper/space/rebuild.h"
+#include "sim/keeper/lone_owner.h"
+
+namespace tessera::sim {
+namespace {
+
+class Jobs : public JobTest {
+ protected:
+  const Copy& standby() const { return owner.standbys().front(); }
+  Slot live_slot(SlotIndex index) { return slots_of(owner.home()).at(index); }
+
+  void fold_all() {
+    for (bool more = true; more;) {
+      ASSERT_TRUE(cluster.run(folder.poll()));
+      more = folder.log_bytes() > 0;
+      if (more) ASSERT_EQ(cluster.run(folder.fold()), StripeWriter::Result::kMoved);
+    }
+  }
+
+  LogFolder folder{owner, segments, extents};
+  Scratch scratch;
+};
+
+TEST_F(Jobs, AFoldMovesOnlyLiveRecordsIntoStripesAndTellsTheCheckpoint) {
+  put("sword", std::string(300, 'x'));
+  const SlotAt sword = put("sword", "sharp");
+  const SlotAt shield = put("shield", "round");
+  fold_all();
+
+  EXPECT_EQ(folded_value(live_slot(sword.index)), "sharp");
+  EXPECT_EQ(folded_value(live_slot(shield.index)), "round");
+  EXPECT_EQ(live_slot(sword.index).version(), sword.slot.version());
+  EXPECT_EQ(slots_of(standby()), slots_of(owner.home()));
+  EXPECT_EQ(segments.totals().keys, 2);
+  ASSERT_EQ(segments.all().size(), 1);
+  EXPECT_LT(segments.all().begin()->second.filled_bytes(owner.geometry()), 300);
+}
+
+TEST_F(Jobs, AFoldThatCannotReachTheCheckpointLeavesTheRecordInTheLog) {
+  const SlotAt sword = put("sword", "sharp");
+  ASSERT_TRUE(cluster.run(folder.poll()));
+  cluster.servers.at(standby().member - 1).kill();
+
+  EXPECT_EQ(cluster.run(folder.fold()), StripeWriter::Result::kInterrupted);
+  EXPECT_EQ(live_slot(sword.index), sword.slot);
+  ChunkTable table;
+  ASSERT_TRUE(cluster.run(read_chunk_table(owner, owner.home(), table)));
+  EXPECT_FALSE(ChunkEntry(table.front()).free());
+}
+
+TEST_F(Jobs, ARebuildRestoresTheBlockOfALostServer) {
+  const SlotAt sword = put("sword", std::string(300, 's'));
+  fold_all();
+  const Segment& segment = segments.all().begin()->second.segment;
+  const auto lose = [&](uint32_t member) {
+    cluster.servers.at(member - 1).kill();
+    owner.mark_down(member);
+  };
+  const Slot slot = live_slot(sword.index);
+  const uint32_t lost = segment.columns[0].member;
+  ASSERT_GT(lost, 2) << "the test needs both copies";
+  lose(lost);
+
+  Rebuilder rebuilder(owner, segments, extents);
+  cluster.run([](Extents& each) -> Task<bool> {
+    co_await each.refresh();
+    co_return true;
+  }(extents));
+  rebuilder.plan();
+  ASSERT_GT(rebuilder.bytes_to_move(), 0);
+  while (rebuilder.bytes_to_move() > 0) ASSERT_TRUE(cluster.run(rebuilder.move_more()));
+  EXPECT_NE(segment.columns[0].member, lost);
+
+  // With a second loss, the record can be read only if the new block is right.
+  lose(segment.columns[1].member);
+  EXPECT_EQ(folded_value(slot), std::string(300, 's'));
+}
+
+TEST_F(Jobs, CleaningFreesASegmentOfGarbageAndKeepsItsLiveRecord) {
+  const SlotAt sword = put("sword", "sharp");
+  // A segment holds 8 KiB, so these fill the first and go on into the next.
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    put("shield", std::string(400, letter));
+    fold_all();
+  }
+  const uint32_t first = segment_place(owner.geometry(), live_slot(sword.index).address()).id;
+
+  Cleaner cleaner(owner, segments, extents, scratch);
+  while (segments.find(first) != nullptr) {
+    ASSERT_TRUE(cleaner.due(Cleaner::Mood::kShortOfMemory));
+    ASSERT_EQ(cluster.run(cleaner.clean_more()), StripeWriter::Result::kMoved);
+  }
+  EXPECT_EQ(folded_value(live_slot(sword.index)), "sharp");
+  EXPECT_EQ(slots_of(standby()), slots_of(owner.home()));
+}
+
+TEST_F(Jobs, AReplayOfTheLogBringsACheckpointUpToTheLiveIndex) {
+  put("sword", "blunt");
+  fold_all();
+  put("sword", "sharp");
+  put("sword", "sharper");
+  put("shield", "round");
+  ASSERT_NE(slots_of(standby()), slots_of(owner.home()));
+
+  ChunkTable table;
+  ReplaySet found;
+  ASSERT_TRUE(cluster.run(seal_log(owner, standby(), table)));
+  ASSERT_TRUE(cluster.run(transfer_log(owner, standby(), table, {}, &found)));
+  ASSERT_TRUE(cluster.run(replay(owner, segments, standby(), found.slots)));
+  EXPECT_EQ(slots_of(standby()), slots_of(owner.home()));
+}
+
+TEST_F(Jobs, AReplayNeverLowersAVersion) {
+  const SlotAt older = put("sword", "blunt");
+  put("sword", "sharp");
+  fold_all();
+  const std::vector<Slot> before = slots_of(standby());
+
+  ASSERT_TRUE(cluster.run(replay(owner, segments, standby(), {older})));
+  EXPECT_EQ(slots_of(standby()), before);
+}
+
+TEST_F(Jobs, ANewStandbyIsCompleteOnlyOnceItHasEverySlotWithoutItsClaims) {
+  const SlotAt sword = put("sword", "sharp");
+  const std::vector<Slot> unclaimed = slots_of(owner.home());
+  set_slot(owner.home(), sword.index, sword.slot.with_claims(2));
+  View next = owner.view();
+  next.copies.push_back(cluster.run(extents.new_copy(3, owner.layout().extents())).value());
+  ASSERT_TRUE(cluster.run(owner.commit(next)));
+
+  Checkpointer checkpointer(owner, extents);
+  while (checkpointer.has_slots_to_copy()) {
+    EXPECT_FALSE(owner.view().copies.back().complete);
+    ASSERT_TRUE(cluster.run(checkpointer.copy_more()));
+  }
+  EXPECT_EQ(slots_of(owner.view().copies.back()), unclaimed);
+  ASSERT_TRUE(cluster.run(checkpointer.copy_more()));
+  EXPECT_TRUE(owner.view().copies.back().complete);
+  EXPECT_FALSE(checkpointer.copy_due());
+}
+
+TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForALiveSlot) {
+  const SlotAt sword = put("sword", "sharp");
+  fold_all();
+  const Slot good = live_slot(sword.index);
+  const Slot damaged(good.word() ^ Word{0, 0xFF00});
+  const auto scrub_slots = [&] {
+    Scrubber scrubber(owner, segments, scratch);
+    scrubber.hurry();
+    scrubber.due();
+    EXPECT_TRUE(cluster.run(scrubber.scrub_more()));
+    return scrubber.take_need_for_new_home();
+  };
+
+  set_slot(standby(), sword.index, damaged);
+  EXPECT_FALSE(scrub_slots());
+  EXPECT_EQ(slots_of(standby()).at(sword.index), good);
+
+  set_slot(owner.home(), sword.index, damaged);
+  EXPECT_TRUE(scrub_slots());
+}
+
+TEST_F(Jobs, ASweepFreesOnlyItsOwnShardsExtentsThatNothingNames) {
+  LoneOwner neighbour(cluster, ShardId{1});
+  SegmentTable its_segments(neighbour);
+  Extents its_extents(neighbour);
+  ASSERT_TRUE(cluster.run(neighbour.lay_out(its_extents, its_segments)));
+  ASSERT_TRUE(cluster.run(extents.sweep(segments)));
+  const auto before = extents.free_extents();
+  ASSERT_TRUE(cluster.run(extents.new_copy(1, owner.layout().extents())));
+  ASSERT_LT(extents.free_extents().at(1), before.at(1));
+
+  ASSERT_TRUE(cluster.run(extents.sweep(segments)));
+  EXPECT_EQ(extents.free_extents(), before);
+  EXPECT_THAT(extents.shards_present(), testing::ElementsAre(ShardId{0}, ShardId{1}));
+}
+
+}  // namespace
+}  // namespace tessera::sim

@@ -1,0 +1,173 @@
+#include "admin/control_status.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+std::map<std::string, size_t> count_shards(const Stage& stage) {
+  std::map<std::string, size_t> counts;
+  for (const auto& [shard, view] : stage.views()) ++counts[view.keeper];
+  return counts;
+}
+
+void a_keepers_death_moves_only_its_own_shards(Stage& stage) {
+  stage.put_some();
+  stage.add_keeper();
+  stage.add_keeper();
+  stage.world.run_for(4s);
+  const std::map<ShardId, View> before = stage.views();
+  expect(count_shards(stage).size() == 3, "each keeper has a shard");
+  KeeperProcess& doomed = stage.keepers[stage.world.dice.between(0U, 2U)];
+  doomed.kill();
+  stage.world.run_for(1s);
+  for (const auto& [shard, view] : stage.views()) {
+    const bool orphan = before.at(shard).keeper.starts_with(doomed.machine.name);
+    expect((view.term != before.at(shard).term) == orphan,
+           "within a second its shards have moved, and no others");
+  }
+}
+
+// etcd has no quorum for 1.5 s, as during an election.
+void the_home_a_keeper_and_etcds_leader_go_together(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& doomed = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  const uint64_t failovers = stage.failovers();
+  stage.home().machine.pause();
+  Machine& home = stage.home().machine;
+  doomed.machine.pause();
+  stage.etcd.machine().pause();
+  stage.world.run_for(1500ms);
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  const auto all_serve = [&] {
+    return stage.failovers() > failovers &&
+           std::ranges::all_of(stage.views(), [](const auto& each) { return each.second.active; });
+  };
+  stage.await("every shard serves again within 3 s of the fault", all_serve, 1500ms);
+  home.resume();
+  doomed.machine.resume();
+}
+
+// One send in thirty is late, with all that follows it on its connection, as after a lost packet.
+void connections_stall_one_at_a_time(Stage& stage) {
+  stage.put_some();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  const Epoch epoch = stage.view().epoch;
+  const Weather calm = std::exchange(stage.network.weather, Weather{.lag_odds = 30, .lag = 350ms});
+  stage.world.run_for(20s);
+  stage.network.weather = calm;
+  expect(stage.view().epoch == epoch, "no server is taken for dead");
+}
+
+void a_workers_thread_is_stuck(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& stuck = stage.keeper();
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(2s);
+  stuck.last_worker().stall(20s);
+  stage.await(
+      "the other keeper has the shard", [&] { return stage.view().keeper.starts_with(spare.machine.name); },
+      5s);
+  stuck.kill();
+}
+
+void etcd_is_full(Stage& stage) {
+  stage.must_reach("replayed");
+  stage.etcd.trouble.full = true;
+  expect(stage.run(inspect_control(*stage.coordinator, stage.view().geometry().cluster_id))
+             .obstacle()
+             .has_value(),
+         "status says that no failover could commit");
+  stage.await("the keeper says so too", [&] { return stage.keeper().health().problem.has_value(); }, 8s);
+  stage.home().kill();
+  stage.world.run_for(1s);
+  stage.etcd.trouble = {};
+  stage.until_failover();
+  expect(!stage.keeper().health().problem, "the keeper is well again");
+}
+
+// The prober's connections stay open, so the server stays up. The worker's new ones lead nowhere.
+void a_failover_cannot_reach_a_server_that_is_up(Stage& stage) {
+  stage.put_some();
+  const Epoch epoch = stage.view().epoch;
+  ServerProcess& standby = stage.standby();
+  ServerProcess& nowhere = stage.add_server({});
+  nowhere.lose_power();
+  stage.network.redirect(standby.role.address, &nowhere.machine);
+  stage.home().kill();
+  stage.until_probe("fenced");
+  stage.network.reset_connections(standby.machine, &stage.keeper().last_worker());
+  stage.world.run_for(4s);
+  expect(stage.view().epoch < epoch + 12, "it does not spend an epoch on every try");
+  stage.network.redirect(standby.role.address, nullptr);
+  stage.await("the shard serves", [&] { return stage.view().active; }, 5s);
+}
+
+// As when the first two packets of a connection are lost.
+void status_waits_for_servers_that_keepers_count_on(Stage& stage) {
+  Machine& here = stage.operator_thread.machine();
+  const std::array late{&stage.home().machine, &stage.standby().machine};
+  for (Machine* server : late) stage.network.block(here, *server);
+  stage.world.after(3200ms, [&stage, &here, late] {
+    for (Machine* server : late) stage.network.unblock(here, *server);
+  });
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(status.whole && std::ranges::all_of(status.servers, &ServerStatus::reachable),
+         "every server counts");
+}
+
+void status_is_cut_off_from_servers_that_keepers_hear(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  Machine& here = stage.operator_thread.machine();
+  const std::array silent{&stage.home().machine, &stage.standby().machine};
+  for (Machine* server : silent) stage.network.block(here, *server);
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(status.serving && status.can_lose == 0 && !status.shards[0].index_lost, "it reports no loss");
+  expect(!status.whole && std::ranges::count(status.servers, true, &ServerStatus::silent) == 2,
+         "it vouches for nothing that it cannot see");
+  for (Machine* server : silent) server->pause();
+  expect(stage.run(stage.inspect()).can_lose < 0, "it does once the keeper has lost them too");
+  for (Machine* server : silent) server->resume();
+}
+
+void a_client_opens_before_a_keeper_has_laid_the_cluster_out(Stage& stage) {
+  stage.keeper().kill();
+  Etcd::Disk created = stage.etcd.disk();
+  created.items.erase(view_key(ShardId{0}));
+  stage.etcd.restore(created);
+  for (ServerProcess& server : stage.servers) {
+    server.kill();
+    server.start();
+  }
+  stage.world.after(1200ms, [&stage] { stage.add_keeper(); });
+  expect(stage.run(stage.inspect()).verdict.status == TESSERA_OK, "it keeps asking until there is a cluster");
+  stage.await_whole();
+}
+
+}  // namespace
+
+std::vector<Story> membership_stories() {
+  return {
+      {"AKeepersDeathMovesOnlyItsOwnShards", a_keepers_death_moves_only_its_own_shards, {.shards = 4}, {}},
+      {"TheHomeAKeeperAndEtcdsLeaderGoTogether",
+       the_home_a_keeper_and_etcds_leader_go_together,
+       {.shards = 2},
+       {}},
+      {"ConnectionsStallOneAtATime", connections_stall_one_at_a_time, {}, {"one_probe"}},
+      {"AWorkersThreadIsStuck", a_workers_thread_is_stuck, {}, {}},
+      {"AFailoverCannotReachAServerThatIsUp", a_failover_cannot_reach_a_server_that_is_up, {}, {}},
+      {"StatusWaitsForServersThatKeepersCountOn", status_waits_for_servers_that_keepers_count_on, {}, {}},
+      {"StatusIsCutOffFromServersThatKeepersHear", status_is_cut_off_from_servers_that_keepers_hear, {}, {}},
+      {"AClientOpensBeforeAKeeperHasLaidTheClusterOut",
+       a_client_opens_before_a_keeper_has_laid_the_cluster_out,
+       {},
+       {}},
+      {"EtcdIsFull", etcd_is_full, {}, {}},
+  };
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,150 @@
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+const std::string kValue(550, 'v');
+
+std::string item(uint64_t number) { return fmt::format("item{}", number); }
+
+// Returns how many keys were stored before a put was refused.
+uint64_t fill_until_refused(Stage& stage, ClientProcess& client) {
+  for (uint64_t keys = 0;; ++keys) {
+    const Answer answer = stage.finish(stage.start(client, putting(item(keys), kValue)));
+    if (answer.status == TESSERA_FULL) return keys;
+    expect(answer.status == TESSERA_OK, "a put is stored or refused as full");
+  }
+}
+
+// A copy is a quarter of a server here, and an even share of the room for a lost server is much less.
+template <size_t kCopy>
+void a_full_cluster_loses_a_copy(Stage& stage) {
+  stage.must_reach("fenced");
+  ClientProcess& client = stage.client();
+  const uint64_t keys = fill_until_refused(stage, client);
+  stage.world.run_for(10s);
+  const ClusterStatus status = stage.await_whole();
+  expect(status.total.live_bytes * 100 >= status.total.usable_bytes * 97,
+         fmt::format("status shows that it is full, with {} of {} bytes", status.total.live_bytes,
+                     status.total.usable_bytes));
+  stage.server(stage.copy_servers(ShardId{0}).at(kCopy)).kill();
+  stage.until_failover();
+  expect(stage.get(client, item(keys - 1)).value == kValue, "it serves again");
+  stage.await_status("every block is rebuilt",
+                     [](const ClusterStatus& now) { return now.serving && !now.moving; });
+}
+
+void deletes_make_room_at_once(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const uint64_t keys = fill_until_refused(stage, client);
+  stage.world.run_for(10s);
+  for (uint64_t key = 0; key < keys / 5; ++key) stage.remove(client, item(key));
+  stage.world.run_for(300ms);
+  expect(stage.finish(stage.start(client, putting("new", "x"))).status == TESSERA_OK, "a put is taken again");
+}
+
+// Without etcd the new standby never becomes complete, so the keeper cannot tell new keys from overwrites.
+template <size_t kCopy>
+void a_shard_fills_while_it_cannot_be_counted(Stage& stage) {
+  ClientProcess& client = stage.client("sword");
+  stage.until_folded();
+  ServerProcess& lost = stage.server(stage.copy_servers(ShardId{0}).at(kCopy));
+  lost.kill();
+  lost.start();
+  stage.await("a standby is added",
+              [&] { return stage.view().active && !stage.view().copies.back().complete; });
+  stage.until_sends(stage.keeper(), stage.home());
+  stage.etcd.machine().pause();
+  uint64_t keys = 0;
+  while (stage.finish(stage.start(client, putting(item(keys), kValue))).status == TESSERA_OK) ++keys;
+  expect(!stage.view().copies.back().complete, "the story has kept the standby incomplete");
+  stage.etcd.machine().resume();
+  stage.await_whole();
+  for (uint64_t key = 0; key < keys; ++key) stage.remove(client, item(key));
+  stage.until_folded();
+}
+
+void a_new_group_is_dead_before_it_holds_anything(Stage& stage) {
+  ClientProcess& client = stage.client("sword");
+  std::vector<ServerSpec> added;
+  added.reserve(4);
+  for (int i = 0; i < 4; ++i) added.push_back(stage.add_server({.group = 1}).role);
+  for (const ServerSpec& server : added) stage.server(server.address).machine.pause();
+  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
+  stage.world.run_for(2s);
+  // Several times what the logs hold.
+  for (int round = 0; round < 300; ++round) stage.put(client, item(round % 50), kValue);
+
+  for (const ServerSpec& server : added) stage.server(server.address).machine.resume();
+  stage.await("a shard has moved to the new group", [&] {
+    return std::ranges::any_of(stage.views(), [&](const auto& shard) {
+      return stage.server(stage.copy_servers(shard.first).front()).role.group == 1;
+    });
+  });
+  stage.await_whole();
+}
+
+// Two servers make segments of one extent, and this record is larger than that.
+void a_value_is_too_large_for_a_narrow_segment(Stage& stage) {
+  ClientProcess& client = stage.client();
+  ServerProcess& lost = *stage.bystanders().front();
+  lost.machine.pause();
+  stage.world.run_for(2s);
+  const std::string large(600, 'k');
+  stage.put(client, large, kValue);
+  stage.until_probe("record left in the log");
+  for (int round = 0; round < 1000; ++round) stage.put(client, item(round % 10), std::to_string(round));
+  expect(stage.get(client, large).value == kValue, "the large value is kept meanwhile");
+  lost.machine.resume();
+  stage.until_folded();
+}
+
+void values_that_cannot_be_folded_keep_coming(Stage& stage) {
+  ClientProcess& client = stage.client();
+  ServerProcess& lost = *stage.bystanders().front();
+  lost.machine.pause();
+  stage.world.run_for(2s);
+  const auto large = [](int number) { return fmt::format("{:.<900}", number); };
+  int stored = 0;
+  while (stage.finish(stage.start(client, putting(large(stored), kValue))).status == TESSERA_OK) ++stored;
+  const auto waiting = stage.start(stage.client(), putting(large(stored), kValue));
+  for (int round = 0; round < 100; ++round) stage.put(client, item(round % 10), kValue);
+  stage.remove(client, large(0));
+  expect(stage.finish(waiting).status == TESSERA_OK, "a delete makes room for another large value");
+  lost.machine.resume();
+  stage.until_folded();
+}
+
+}  // namespace
+
+std::vector<Story> room_stories() {
+  const Stage::Cast large_copies{.servers = 12, .slots = 2048, .log_bytes = 64 * kKiB, .max_segments = 1024};
+  const Stage::Cast small_table{.fold_age_ms = 200, .slots = 512, .max_segments = 12};
+  return {
+      {"AShardFillsUncountedAfterItsHomeIsLost",
+       a_shard_fills_while_it_cannot_be_counted<0>,
+       small_table,
+       {}},
+      {"AShardFillsUncountedAfterItsStandbyIsLost",
+       a_shard_fills_while_it_cannot_be_counted<1>,
+       small_table,
+       {}},
+      {"AFullClusterLosesItsHome", a_full_cluster_loses_a_copy<0>, large_copies, {}},
+      {"AFullClusterLosesItsStandby", a_full_cluster_loses_a_copy<1>, large_copies, {}},
+      {"DeletesMakeRoomAtOnce", deletes_make_room_at_once, {}, {}},
+      {"ANewGroupIsDeadBeforeItHoldsAnything",
+       a_new_group_is_dead_before_it_holds_anything,
+       {.shards = 2},
+       {}},
+      {"ValuesThatCannotBeFoldedKeepComing",
+       values_that_cannot_be_folded_keep_coming,
+       {.servers = 3, .fold_age_ms = 200, .extent_bytes = kKiB},
+       {}},
+      {"AValueIsTooLargeForANarrowSegment",
+       a_value_is_too_large_for_a_narrow_segment,
+       {.servers = 3, .fold_age_ms = 200, .extent_bytes = kKiB},
+       {}},
+  };
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,138 @@
+#include "sim/audit.h"
+#include "sim/probes.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+std::string item(uint64_t number) { return fmt::format("item{}", number); }
+
+// Each key is written once, so that no later write covers up a slot that the copy has got wrong.
+void folds_run_between_the_steps_of_an_index_copy(Stage& stage) {
+  ClientProcess& client = stage.client();
+  int folds_during_a_copy = 0;
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "checkpoints written" && !stage.view().copies.back().complete) ++folds_during_a_copy;
+  });
+  uint64_t keys = 0;
+  for (int round = 0; round < 6; ++round) {
+    // These wait to be folded when the keeper notices the loss.
+    stage.keeper().machine.pause();
+    for (int burst = 0; burst < 20; ++burst) stage.put(client, item(keys++), std::string(400, 'v'));
+    ServerProcess& standby = stage.standby();
+    standby.kill();
+    standby.start();
+    stage.keeper().machine.resume();
+    stage.await("a standby is added", [&] { return !stage.view().copies.back().complete; });
+    stage.await("it is complete", [&] { return stage.view().copies.back().complete; });
+    const Geometry& geometry = stage.view().geometry();
+    const std::vector<Slot> live = stage.image().slots(stage.view().copies.front());
+    const std::vector<Slot> saved = stage.image().slots(stage.view().copies.back());
+    for (size_t index = 0; index < live.size(); ++index) {
+      if (saved[index].full() && in_log(geometry, saved[index].address()) &&
+          !in_log(geometry, live[index].address()))
+        throw Violation("broken invariant: a checkpoint points into a chunk that has been folded",
+                        Harm::kBrokenRule);
+    }
+    stage.await_whole();
+    stage.until_folded();
+  }
+  expect(folds_during_a_copy > 0, "folding goes on while the index is copied");
+}
+
+// Loses the home, and keeps the new standby incomplete while several logs' worth of writes are folded.
+void write_beside_a_retired_copy(Stage& stage, const std::function<void()>& lose_the_home) {
+  ClientProcess& client = stage.client();
+  for (int key = 0; key < 10; ++key) stage.put(client, item(key), std::string(400, 'v'));
+  lose_the_home();
+  stage.await("the heir serves", [&] { return stage.view().active && !stage.view().retired.empty(); });
+  stage.until_sends(stage.keeper(), stage.home());
+  stage.network.block(stage.keeper().machine, stage.etcd.machine());
+  for (int step = 0; step < 100; ++step) {
+    const std::string key = item(5 + stage.world.dice.below(40));
+    step % 5 == 4 ? stage.remove(client, key) : stage.put(client, key, fmt::format("{:.<400}", step));
+  }
+  expect(!stage.view().retired.empty(), "the old home's index is kept");
+}
+
+template <bool kCrashes>
+void a_home_is_lost_behind_a_filling_log(Stage& stage) {
+  ServerProcess& home = stage.home();
+  write_beside_a_retired_copy(stage, [&] { kCrashes ? home.kill() : home.machine.pause(); });
+  stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  if (!kCrashes) home.machine.resume();
+  stage.await_whole();
+  await_rest(stage);
+}
+
+// All that is left is the paused home's index, and the log of a standby that has none.
+template <bool kNewKeeper>
+void the_heir_folds_and_crashes_and_the_paused_home_wakes(Stage& stage) {
+  ServerProcess& paused = stage.home();
+  write_beside_a_retired_copy(stage, [&] { paused.machine.pause(); });
+  stage.home().kill();
+  paused.machine.resume();
+  kNewKeeper ? stage.replace_keeper() : stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  stage.until_probe("index taken from a retired copy");
+  stage.await_whole();
+}
+
+void a_new_keeper_takes_up_the_census(Stage& stage) {
+  ClientProcess& client = stage.client();
+  for (int key = 0; key < 40; ++key) stage.put(client, item(key % 30), std::string(300, 'v'));
+  stage.world.run_for(30s);
+  const Report before = stage.await_whole().total;
+  stage.replace_keeper();
+  stage.until_probe("census taken up");
+  stage.world.run_for(1s);
+  const Report after = stage.await_whole().total;
+  expect(after.written_at_ms > before.written_at_ms && after.counted != 0 && after.keys == 30 &&
+             after.live_bytes == before.live_bytes,
+         "the new keeper knows what the old one did");
+}
+
+void folding_goes_on_beside_a_slow_rebuild(Stage& stage) {
+  ClientProcess& client = stage.client();
+  for (int key = 0; key < 600; ++key) stage.put(client, item(key), std::string(550, 'v'));
+  stage.until_folded();
+  stage.edit([](Spec& spec) { spec.tuning.rebuild_mib_per_s = 1; });
+  stage.world.run_for(1s);
+  stage.bystanders().front()->kill();
+  stage.until_probe("block moved");
+  bool folded = false;
+  const ProbeWatch watch([&](std::string_view name) { folded |= name == "stripes written"; });
+  for (int key = 0; key < 20; ++key) stage.put(client, item(key), std::string(550, 'w'));
+  stage.world.run_for(10ms);
+  expect(folded && !stage.run(stage.inspect()).whole, "folding goes on beside a slow rebuild");
+  stage.edit([](Spec& spec) { spec.tuning.rebuild_mib_per_s = 0; });
+  stage.await_whole();
+}
+
+}  // namespace
+
+std::vector<Story> scheduler_stories() {
+  constexpr Stage::Cast kRoomy{.slots = 256, .log_unit_bytes = 128};
+  return {
+      {"FoldsRunBetweenTheStepsOfAnIndexCopy",
+       folds_run_between_the_steps_of_an_index_copy,
+       {.fold_age_ms = 1, .slots = 512, .log_bytes = 32 * kKiB},
+       {"copy_beside_fold"}},
+      {"AHomeCrashesBehindAFillingLog", a_home_is_lost_behind_a_filling_log<true>, kRoomy, {}},
+      {"AHomeIsPausedBehindAFillingLog", a_home_is_lost_behind_a_filling_log<false>, kRoomy, {}},
+      {"TheHeirFoldsAndCrashesAndThePausedHomeWakes",
+       the_heir_folds_and_crashes_and_the_paused_home_wakes<false>,
+       kRoomy,
+       {"no_fold_notes"}},
+      {"TheHeirFoldsAndCrashesWithTheKeeper",
+       the_heir_folds_and_crashes_and_the_paused_home_wakes<true>,
+       kRoomy,
+       {}},
+      {"ANewKeeperTakesUpTheCensus", a_new_keeper_takes_up_the_census, {}, {}},
+      {"FoldingGoesOnBesideASlowRebuild",
+       folding_goes_on_beside_a_slow_rebuild,
+       {.fold_age_ms = 1, .slots = 2048, .max_segments = 256},
+       {}},
+  };
+}
+
+}  // namespace tessera::sim

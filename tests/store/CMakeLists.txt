@@ -1,1 +1,0 @@
-tessera_tests(store tessera_store)
