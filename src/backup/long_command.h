@@ -1,4 +1,4 @@
-// What the commands that back up, restore and migrate have in common.
+// What the commands that back up and restore have in common.
 #pragma once
 
 #include <functional>

@@ -5,7 +5,6 @@
 #include "command/program.h"
 #include "gateway/commands.h"
 #include "keeperd/commands.h"
-#include "migrate/commands.h"
 #include "net/descriptor.h"
 
 namespace tessera::cli {
@@ -38,7 +37,6 @@ int main(int argc, char** argv) {
     tessera::cli::add_key_commands(app);
     tessera::cli::add_status_commands(app);
     tessera::cli::add_backup_commands(app);
-    tessera::migrate::add_commands(app);
     tessera::gateway::add_commands(app);
     tessera::keeper::add_commands(app);
     tessera::cli::add_admin_commands(app);

@@ -1,1 +1,0 @@
-tessera_tests(migrate tessera_migrate tessera_local tessera_support PROCESSORS 2)
