@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""A game loop that polls once a tick can write a key that nobody else writes, also when a busy key shares
+its fingerprint and a bucket.
+
+Promises C51 (a slow poller against a fast writer waits under 1 s), L21 (a write takes up to four round
+trips) and B5. Trigger: no fault. Another key with the same 15-bit fingerprint lies in one of the key's
+buckets, and is incremented every 10 ms. The script finds such a pair through the public interface: a
+get `if_changed` of an absent key gives no version when it meets such a neighbour. Cause:
+src/store/write_lookup.cpp:61 takes the first slot with the fingerprint for the key's own, and
+src/store/write.cpp:162 learns whose it is only once a claim on it has been granted. The claim is always
+a tick too late. The priority word that should end this names the waiting key
+(src/store/contention.cpp:51), so the neighbour's writer never stands back, and the write loses until
+its deadline.
+"""
+
+import os
+
+from lib.harness import CONTROL, Cluster, verdict
+
+GAME = r"""
+#include <atomic>
+#include <cstdio>
+#include <tessera/tessera.hpp>
+#include <thread>
+using namespace std::chrono;
+using tessera::Request;
+using Keys = std::vector<std::string>;
+
+Keys names(std::string prefix, int count) {
+  Keys keys;
+  for (int n = 0; n < count; ++n) keys.push_back(prefix + std::to_string(n));
+  return keys;
+}
+
+// Those of these absent keys that meet another key with their fingerprint.
+Keys with_neighbour(tessera::Client& client, const Keys& keys) {
+  std::vector<Request> gets;
+  for (const std::string& key : keys) gets.push_back(Request::get(key).if_changed({}));
+  const auto answers = client.call_all(gets);
+  Keys found;
+  for (size_t n = 0; n < keys.size(); ++n) {
+    if (answers[n].absent() && answers[n].version.number == 0) found.push_back(keys[n]);
+  }
+  return found;
+}
+
+int main(int, char** argv) {
+  const bool control = argv[1][0] == '1';
+  tessera::Client client;
+  const Keys counters = names("score:", 150'000);
+  std::vector<Request> puts;
+  for (const std::string& key : counters) puts.push_back(Request::put(key, "0"));
+  (void)client.call_all(puts);
+
+  std::string busy, quiet;
+  Keys suspects = with_neighbour(client, with_neighbour(client, names("player:", 400'000)));
+  for (size_t n = 0; n < counters.size() && busy.empty(); ++n) {
+    (void)client.erase(counters[n]);
+    const Keys left = with_neighbour(client, suspects);
+    for (const std::string& key : suspects) {
+      if (!busy.empty() || std::count(left.begin(), left.end(), key) != 0) continue;
+      (void)client.put(counters[n], "0");
+      if (!with_neighbour(client, {key}).empty()) busy = counters[n], quiet = key;
+    }
+    suspects = left;
+  }
+  if (busy.empty()) return 2;
+  if (control) quiet = busy;  // Even the busy key itself gives the slow poller its turn.
+
+  std::atomic<bool> done = false;
+  std::thread scorer([&] {
+    for (; !done; std::this_thread::sleep_for(10ms)) (void)client.increment(busy);
+  });
+  int failed = 0;
+  milliseconds longest{0};
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    tessera::Client game;
+    for (const std::string& key : names("warm:", 20)) (void)game.put(key, "x");
+    const auto start = steady_clock::now();
+    if (game.submit(Request::put(quiet, "100"))) return 2;
+    std::optional<tessera::Answer> answer;
+    for (; !answer; std::this_thread::sleep_for(50ms)) {
+      for (const tessera_result& result : game.poll()) answer.emplace(result);
+    }
+    const auto took = duration_cast<milliseconds>(steady_clock::now() - start);
+    std::fprintf(stderr, "put %s while %s is busy: %s after %ld ms %s\n", quiet.c_str(), busy.c_str(),
+                 tessera_status_name(answer->status), long(took.count()), answer->message.c_str());
+    failed += answer->status != TESSERA_OK;
+    longest = std::max(longest, took);
+    if (!control) (void)game.erase(quiet);
+  }
+  done = true;
+  scorer.join();
+  std::printf("[%d, %ld]\n", failed, long(longest.count()));
+}
+"""
+
+# On a core that they share, a server can answer within the very poll that asked it, which no network does.
+*server_cores, game_core = sorted(os.sched_getaffinity(0))
+os.sched_setaffinity(0, server_cores)
+with Cluster(memory="256MiB") as cluster:
+    game = cluster.build(GAME)
+    os.sched_setaffinity(0, [game_core])
+    failed, longest = cluster.output(game, int(CONTROL))
+verdict(not failed and longest < 2000, f"{failed} of 3 puts failed, and the slowest took {longest} ms")
