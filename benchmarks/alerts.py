@@ -196,7 +196,6 @@ def a_server_runs_out_of_cpu(drill: Drill) -> None:
     bench = drill.run(TESSERA, "bench", *load.split())
     drill.began = time.monotonic()
     drill.expect("TesseraServerBusy")
-    tessera("top")
     bench.terminate()
     os.sched_setaffinity(0, cores)
 

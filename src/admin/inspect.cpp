@@ -1,8 +1,9 @@
 #include "admin/inspect.h"
 
-#include "admin/log_reader.h"
 #include "base/check.h"
 #include "client/routing/cluster.h"
+#include "format/chunk.h"
+#include "format/layout.h"
 #include "keeper/failover/election.h"
 #include "keeper/space/failover_room.h"
 #include "keeper/space/placement.h"
@@ -220,10 +221,18 @@ class Inspection {
 
   // Without a keeper the report stands still, while the log goes on filling.
   Task<> measure_log(Link& home, const View& view) {
-    const std::vector<ChunkEntry> entries = co_await read_chunk_entries(home, view);
+    const Copy& copy = view.copies.front();
+    std::vector<Word> table(status_.geometry.log_units());
+    Round round;
+    const MutableBytes into = mutable_bytes_in(table);
+    CopyLayout(view).for_each_part(copy, CopyLayout::chunk_entry(0), into.size(),
+                                   [&](RegionOffset address, uint64_t at, uint64_t count) {
+                                     round.read(home, address, into.subspan(at, count));
+                                   });
+    if (!co_await round) co_return;
+    const auto is_taken = [&](Word word) { return !ChunkEntry(word ^ copy.mask()).free(); };
     status_.shards[view.shard].report.log_bytes =
-        (entries.size() - std::ranges::count_if(entries, &ChunkEntry::free)) *
-        status_.geometry.log_unit_bytes;
+        std::ranges::count_if(table, is_taken) * status_.geometry.log_unit_bytes;
   }
 
   Task<> read_shard(const View& view) {

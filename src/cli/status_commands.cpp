@@ -82,8 +82,6 @@ void add_status_commands(CLI::App& app) {
   show.add_flag("--shards", options->shards, "List the shards too");
   show.callback([options] { status(*options); });
 
-  add_top_command(app);
-
   CLI::App& settle =
       add_cluster_command(app, kGroup, "wait", "Wait until the cluster is whole and nothing moves");
   options->waiting.add_timeout_option(settle);
