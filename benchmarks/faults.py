@@ -14,7 +14,7 @@ line of JSON for the load and one for each event. The events are:
   keeper   A keeper is killed.
   drain    The home is drained.
   clients  A twentieth of the clients are frozen until the run ends. The figures are those of the others.
-  growth   Another client adds half as many keys again. With --expected-keys, that makes the index grow.
+  growth   Another client adds half as many keys again. That can make the index grow.
 """
 
 import argparse

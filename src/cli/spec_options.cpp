@@ -44,12 +44,10 @@ static_assert(kTuningFields.size() * sizeof(uint32_t) == sizeof(Tuning), "list e
 void TuningOptions::add_to(CLI::App& command) {
   for (size_t index = 0; index < kTuningFields.size(); ++index) {
     const TuningField& field = kTuningFields[index];
-    const std::string usual =
-        field.member == &Tuning::homes ? "by memory and network" : std::to_string(Tuning{}.*field.member);
     command
         .add_option_function<uint32_t>(
             field.flag(), [this, index](uint32_t value) { given_[index] = value; },
-            fmt::format("{} (default: {})", field.help, usual))
+            fmt::format("{} (default: {})", field.help, Tuning{}.*field.member))
         ->check(CLI::Range(field.least, field.most).description(""))
         ->group("Tuning");
   }
@@ -101,19 +99,10 @@ void SpecOptions::add_to(CLI::App& command) {
   add_size_option(command, "--log-size", log_bytes_,
                   "Each shard's log, a power of two (default: by the memory)");
   command
-      .add_option("--expected-keys", expected_keys_,
-                  "Size the index for so many keys, so that it need not grow (default: by the memory)")
-      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 42).description(""));
-  command
       .add_option_function<uint32_t>(
           "--lease-ms", [this](uint32_t value) { lease_ms_ = value; },
           "The read lease; 0 trusts no clock (default: 100)")
       ->check(CLI::Range(0, 2000).description(""));
-  command
-      .add_option("--network-gbit", network_gbit_,
-                  "Each server's link, from which the default of --homes follows")
-      ->check(CLI::Range(1, 10'000).description(""))
-      ->capture_default_str();
   tuning_.add_to(command);
 }
 
@@ -125,18 +114,7 @@ Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) c
   for (const ServerSpec& server : servers) groups.insert(server.group);
   Spec spec;
   spec.geometry = plan_geometry(k_, m_, servers.size(), groups.size(), region_bytes, shards_, log_bytes_);
-  if (expected_keys_ != 0) {
-    spec.geometry.first_index_slots = index_slots_for(expected_keys_, spec.geometry.shards);
-    const uint64_t index_bytes =
-        spec.geometry.first_index_slots * kWordBytes * spec.geometry.shards * (m_ + 1);
-    if (index_bytes > region_bytes * servers.size() / 2)
-      fail(kBadInput, "an index for --expected-keys would take more than half of the servers' memory");
-  }
   if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
-  const size_t group_servers = servers.size() / std::max<size_t>(groups.size(), 1);
-  spec.tuning.homes =
-      std::min<uint64_t>({plan_homes(region_bytes * group_servers, network_gbit_), kMaxGroupServers,
-                          divide_up(spec.geometry.shards, std::max<size_t>(groups.size(), 1))});
   tuning_.apply(spec.tuning);
   spec.servers = std::move(servers);
   assign_shards(spec);

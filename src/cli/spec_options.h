@@ -34,12 +34,10 @@ class SpecOptions {
   uint32_t k_ = 4;
   uint32_t m_ = 1;
   uint32_t shards_ = 0;
-  uint32_t network_gbit_ = 25;
   uint64_t log_bytes_ = 0;
   // An index of the right size spares a growing cluster its rehashes, each of which pauses a shard for 13 to
   // 127 ms. It is off because only the operator knows the number, and the index never shrinks below it. Set
   // it for a large cluster of small values. See journal/index.md.
-  uint64_t expected_keys_ = 0;
   std::optional<uint32_t> lease_ms_;
   TuningOptions tuning_;
 };

@@ -110,18 +110,6 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
   return g;
 }
 
-uint32_t plan_homes(uint64_t group_bytes, uint32_t network_gbit) {
-  // A game's fleet makes about four operations a second for each MB of its servers' memory, and a home sends
-  // about 700 bytes for each.
-  const uint64_t bits_per_second = group_bytes / 250'000 * 700 * 8;
-  return static_cast<uint32_t>(
-      std::max<uint64_t>(divide_up(bits_per_second, network_gbit * uint64_t{1'000'000'000}), 1));
-}
-
-uint64_t index_slots_for(uint64_t keys, uint32_t shards) {
-  return round_up(std::max<uint64_t>(divide_up(keys, shards) * 3 / 2, 4096), kBucketSlots);
-}
-
 void assign_shards(Spec& spec) {
   std::map<uint32_t, uint64_t> sizes;
   for (const ServerSpec& server : spec.servers) {

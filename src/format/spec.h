@@ -109,14 +109,6 @@ struct Spec {
 Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups, uint64_t region_bytes,
                        uint32_t shards = 0, uint64_t log_bytes = 0);
 
-// The slots that each shard's index needs for so many keys in the cluster, even if they keep coming and
-// going.
-uint64_t index_slots_for(uint64_t keys, uint32_t shards);
-
-// How many servers of a group with that much memory should share its homes, so that the load which such a
-// group is meant for fits their network links.
-uint32_t plan_homes(uint64_t group_bytes, uint32_t network_gbit);
-
 // Spreads the shards over the groups that are not wholly draining, in proportion to their memory,
 // moving as few as it can.
 void assign_shards(Spec& spec);

@@ -28,13 +28,10 @@ TEST(Geometry, WhatIsPlannedIsValidAndAddressesAllTheMemory) {
   }
 }
 
-TEST(Geometry, ALargeGroupGetsFewShardsAndHomesAndLogsForSecondsOfItsWrites) {
+TEST(Geometry, ALargeGroupGetsFewShardsAndLogsForSecondsOfItsWrites) {
   const Geometry fleet = plan_geometry(8, 1, 40, 4, 229 * kGiB);
   EXPECT_EQ(fleet.shards, 32U);
   EXPECT_EQ(fleet.log_bytes, kGiB);
-  EXPECT_EQ(plan_homes(2290 * kGiB, 25), 3U);
-  EXPECT_EQ(plan_homes(2290 * kGiB, 100), 1U);
-  EXPECT_EQ(plan_homes(6 * kGiB, 1), 1U);
 }
 
 TEST(CopyLayout, BucketsStayInTheirAreaAndInOneExtentUpToTheLargestIndex) {
