@@ -33,14 +33,9 @@ constexpr auto kKeys =
                                                              {"etcd", kAtTop},
                                                              {"cluster_id", kAtTop},
                                                              {"etcd_prefix", kAtTop},
-                                                             {"etcd_user", kAtTop},
                                                              {"server", kAtTop},
                                                              {"client", kAtTop},
                                                              {"encryption", kAtTop},
-                                                             {"etcd_ca_file", kAtTop},
-                                                             {"etcd_cert_file", kAtTop},
-                                                             {"etcd_key_file", kAtTop},
-                                                             {"etcd_password_file", kAtTop},
                                                              {"address", kInServer},
                                                              {"rack", kInServer},
                                                              {"group", kInServer},
@@ -180,8 +175,6 @@ std::vector<std::string> read_etcd(const Field& field) {
     const std::string text = member.text(4095);
     if (text.starts_with(std::string(kUnixScheme) + "/")) {
       endpoints.push_back(text);
-    } else if (text.starts_with("https://")) {
-      endpoints.push_back("https://" + member.address("https://"));
     } else {
       endpoints.push_back(member.address("http://"));
     }
@@ -206,12 +199,6 @@ uint64_t read_cluster_id(const Field& field) {
   return id;
 }
 
-// The keys that name a file, and where each goes.
-constexpr std::array kEtcdFiles = {std::pair{"etcd_ca_file", &EtcdAccess::ca_file},
-                                   std::pair{"etcd_cert_file", &EtcdAccess::cert_file},
-                                   std::pair{"etcd_key_file", &EtcdAccess::key_file},
-                                   std::pair{"etcd_password_file", &EtcdAccess::password_file}};
-
 Config read_config(const toml::table& file) {
   Config config;
   for (const auto& [key, node] : file) {
@@ -227,12 +214,6 @@ Config read_config(const toml::table& file) {
     } else if (key == "etcd_prefix") {
       config.etcd_prefix = field.text();
       if (!config.etcd_prefix.ends_with('/')) field.must_be("a name that ends in '/'");
-    } else if (key == "etcd_user") {
-      config.etcd_access.user = field.text();
-    } else if (const auto* named =
-                   std::ranges::find(kEtcdFiles, key.str(), [](auto each) { return each.first; });
-               named != kEtcdFiles.end()) {
-      config.etcd_access.*named->second = field.text(4095);
     } else if (key == "server") {
       read_servers(field, config);
     } else if (key == "client") {
@@ -242,8 +223,6 @@ Config read_config(const toml::table& file) {
     }
   }
   if (config.secret_file.empty()) throw std::runtime_error("secret_file is missing");
-  if (config.etcd_access.user.empty() != config.etcd_access.password_file.empty())
-    throw std::runtime_error("etcd_user and etcd_password_file go together");
   if (config.servers.empty()) throw std::runtime_error("there is no [[server]]");
   return config;
 }
@@ -313,10 +292,6 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
       config->client.reread_servers = [file = std::filesystem::absolute(name).string()] {
         return servers_in(file);
       };
-      for (const auto& [key, member] : kEtcdFiles) {
-        std::string& file = config->etcd_access.*member;
-        if (!file.empty()) file = std::filesystem::absolute(name).parent_path() / file;
-      }
     }
     return config;
   } catch (const std::exception& problem) {

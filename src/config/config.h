@@ -14,25 +14,12 @@ namespace tessera {
 // Starts the address of an etcd that listens on a Unix socket. An absolute path follows.
 constexpr std::string_view kUnixScheme = "unix://";
 
-// What etcd asks of its clients. load_config() makes the paths absolute. TLS and a login keep strangers from
-// stopping failovers. They are off because they need the operator's own files, so set them for any etcd that
-// others can reach. See journal/etcd-client.md.
-struct EtcdAccess {
-  std::string ca_file;  // The authority that signed etcd's certificates. Empty: the system's authorities.
-  std::string cert_file;
-  std::string key_file;
-  std::string user;
-  std::string password_file;  // Only those who call etcd read it, so clients need not have it.
-};
-
 struct Config {
   ClientSettings client;
   std::vector<ServerSpec> servers;  // The [[server]] tables, whose addresses are also in `client`.
-  std::vector<std::string>
-      etcd;  // Each "host:port", "https://host:port" or a Unix socket. Clients need none.
+  std::vector<std::string> etcd;    // Each "host:port" or a Unix socket. Clients need none.
   std::string etcd_prefix = "tessera/";
-  std::string secret_file;  // As the file spells it.
-  EtcdAccess etcd_access;
+  std::string secret_file;                // As the file spells it.
   std::vector<std::string> ignored_keys;  // That this release does not know, each with its line.
 };
 

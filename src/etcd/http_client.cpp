@@ -44,9 +44,6 @@ class HttpClient::Exchange {
   }
 
   void set(CURLoption option, auto value) { curl_easy_setopt(easy, option, value); }
-  void set_if_given(CURLoption option, const std::string& text) {
-    if (!text.empty()) set(option, text.c_str());
-  }
   void add_header(const std::string& line) {
     headers_ = curl_slist_append(headers_, line.c_str());
     set(CURLOPT_HTTPHEADER, headers_);
@@ -76,9 +73,9 @@ class HttpClient::Exchange {
   std::array<char, CURL_ERROR_SIZE> error_{};
 };
 
-HttpClient::HttpClient(const Config& config) : access_(config.etcd_access), multi_(new_multi()) {
+HttpClient::HttpClient(const Config& config) : multi_(new_multi()) {
   for (const std::string& member : config.etcd) {
-    Target& target = targets_.emplace_back(member.starts_with("https://") ? member : "http://" + member);
+    Target& target = targets_.emplace_back("http://" + member);
     if (!member.starts_with(kUnixScheme)) continue;
     target.url = "http://localhost";
     target.socket.emplace(member.substr(kUnixScheme.size()));
@@ -98,18 +95,11 @@ HttpClient::~HttpClient() {
   curl_multi_cleanup(multi_);
 }
 
-HttpClient::Request HttpClient::post(size_t member, const std::string& path, std::string json,
-                                     const std::string& token, Done done) {
+HttpClient::Request HttpClient::post(size_t member, const std::string& path, std::string json, Done done) {
   const Target& target = targets_.at(member);
   auto exchange = std::make_shared<Exchange>(std::move(json), std::move(done));
-  exchange->set_if_given(CURLOPT_URL, target.url + path);
-  if (target.socket) exchange->set_if_given(CURLOPT_UNIX_SOCKET_PATH, target.socket->text());
-  exchange->set_if_given(CURLOPT_CAINFO, access_.ca_file);
-  exchange->set_if_given(CURLOPT_SSLCERT, access_.cert_file);
-  exchange->set_if_given(CURLOPT_SSLKEY, access_.key_file);
-  // A named authority replaces the system's.
-  if (!access_.ca_file.empty()) exchange->set(CURLOPT_CAPATH, nullptr);
-  if (!token.empty()) exchange->add_header("Authorization: " + token);
+  exchange->set(CURLOPT_URL, (target.url + path).c_str());
+  if (target.socket) exchange->set(CURLOPT_UNIX_SOCKET_PATH, target.socket->text().c_str());
   {
     const std::scoped_lock lock(mutex_);
     queued_.push_back(exchange);

@@ -1,5 +1,5 @@
 // HTTP POSTs to etcd's members. One thread runs libcurl for the whole process, so all the shards of a keeper
-// share its connections, and no event loop waits for a name lookup or a TLS handshake.
+// share its connections, and no event loop waits for a name lookup.
 #pragma once
 
 #include <curl/curl.h>
@@ -31,7 +31,7 @@ class HttpClient {
 
   // Posts JSON to the member with that place in Config::etcd. Any thread may call it. `done` is called on the
   // client's thread.
-  Request post(size_t member, const std::string& path, std::string json, const std::string& token, Done done);
+  Request post(size_t member, const std::string& path, std::string json, Done done);
 
  private:
   struct Target {
@@ -42,7 +42,6 @@ class HttpClient {
   void serve();
   void finish(CURL* easy, CURLcode code);
 
-  const EtcdAccess access_;
   std::vector<Target> targets_;
   CURLM* multi_;
   std::map<CURL*, std::shared_ptr<Exchange>> running_;  // Only the client's thread uses it.

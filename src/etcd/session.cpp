@@ -3,9 +3,6 @@
 #include <sodium.h>
 
 #include <deque>
-#include <numeric>
-
-#include "net/service.h"
 
 namespace tessera::etcd {
 namespace {
@@ -40,12 +37,6 @@ std::string cluster_id_of(const json& body) {
   return header.contains("cluster_id") ? header.at("cluster_id").dump() : "none";
 }
 
-bool asks_for_a_login(const std::string& error) {
-  return std::ranges::any_of(
-      std::array{"invalid auth token", "user name is empty", "revision of auth store is old"},
-      [&](const char* words) { return error.find(words) != std::string::npos; });
-}
-
 }  // namespace
 
 std::string to_base64(Bytes bytes) {
@@ -75,12 +66,8 @@ class Session::Race {
     Answer answer;
   };
 
-  Race(Session& session, net::Loop& loop, std::string path, std::string request, std::string token)
-      : session_(session),
-        loop_(loop),
-        path_(std::move(path)),
-        request_(std::move(request)),
-        token_(std::move(token)) {}
+  Race(Session& session, net::Loop& loop, std::string path, std::string request)
+      : session_(session), loop_(loop), path_(std::move(path)), request_(std::move(request)) {}
 
   void send_to(size_t member) {
     problems_.try_emplace(member, "no answer");
@@ -93,7 +80,7 @@ class Session::Race {
         }
       });
     };
-    requests_.push_back(session_.http_.post(member, path_, request_, token_, deliver));
+    requests_.push_back(session_.http_.post(member, path_, request_, deliver));
   }
 
   // Returns nothing if no reply comes by then.
@@ -127,7 +114,6 @@ class Session::Race {
   net::Loop& loop_;
   const std::string path_;
   const std::string request_;
-  const std::string token_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(Signal(loop_));
   std::map<size_t, std::string> problems_;
   size_t unanswered_ = 0;
@@ -138,56 +124,20 @@ Session::Session(const Config& config) : config_(config), http_(config), cluster
 
 Task<Answer> Session::call(net::Loop& loop, std::string path, json request) {
   if (config_.etcd.empty()) co_return Answer{.error = "the configuration file names no etcd"};
-  const std::string text = request.dump();
-  Answer answer = co_await send(loop, path, text);
-  if (!config_.etcd_access.user.empty() && asks_for_a_login(answer.error)) {
-    answer.error = co_await log_in(loop);
-    if (answer.error.empty()) answer = co_await send(loop, path, text);
-  }
-  co_return answer;
-}
-
-Task<std::string> Session::log_in(net::Loop& loop) {
-  json login = {{"name", config_.etcd_access.user}};
-  try {
-    login["password"] = net::read_secret(config_.etcd_access.password_file);
-  } catch (const std::runtime_error& problem) {
-    co_return problem.what();
-  }
-  // It needs no census, which may itself need a login. etcd would refuse it if it came with an expired token.
-  Race race(*this, loop, "/v3/auth/authenticate", login.dump(-1, ' ', false, json::error_handler_t::replace),
-            "");
-  std::vector<size_t> members(config_.etcd.size());
-  std::iota(members.begin(), members.end(), 0);
-  const Answer answer = co_await first_answer(loop, race, members, [](size_t /*member*/, const json& body) {
-    return body.contains("token") && body.at("token").is_string();
-  });
-  const std::scoped_lock lock(mutex_);
-  if (answer.error.empty()) token_ = answer.body.at("token");
-  co_return answer.error;
-}
-
-std::string Session::token() {
-  const std::scoped_lock lock(mutex_);
-  return token_;
-}
-
-Task<Answer> Session::send(net::Loop& loop, std::string path, std::string request) {
   if (members_to_try().empty()) {
     if (std::string problem = co_await take_census(loop); !problem.empty())
       co_return Answer{.error = problem};
   }
   const std::vector<size_t> members = members_to_try();
-  Race race(*this, loop, std::move(path), std::move(request), token());
-  const Answer answer = co_await first_answer(loop, race, members, std::bind_front(&Session::accept, this));
+  Race race(*this, loop, std::move(path), request.dump());
+  const Answer answer = co_await first_answer(loop, race, members);
   // A member that was left out may have been joined to the others since.
   const std::scoped_lock lock(mutex_);
   if (!answer.error.empty() && members.size() < config_.etcd.size()) cluster_id_.clear();
   co_return answer;
 }
 
-Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members,
-                                   Accepts accepts) {
+Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members) {
   std::deque<size_t> circle(members.begin(), members.end());  // Without those that have failed.
   const Time deadline = loop.now() + kCallLimit;
   for (Time next_send; loop.now() < deadline && (!circle.empty() || race.unanswered() > 0);) {
@@ -199,7 +149,7 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
     auto arrival = co_await race.next(circle.empty() ? deadline : std::min(deadline, next_send));
     if (!arrival) continue;
     if (arrival->answer.error.empty()) {
-      if (accepts(arrival->member, arrival->answer.body)) co_return std::move(arrival->answer);
+      if (accept(arrival->member, arrival->answer.body)) co_return std::move(arrival->answer);
       race.blame(arrival->member, "it answers for another etcd");
     }
     std::erase(circle, arrival->member);
@@ -233,7 +183,7 @@ bool Session::accept(size_t member, const json& body) {
 Task<std::string> Session::take_census(net::Loop& loop) {
   // A member answers this by itself, even without a leader.
   const json request = {{"key", to_base64(config_.etcd_prefix)}, {"serializable", true}};
-  Race race(*this, loop, "/v3/kv/range", request.dump(), token());
+  Race race(*this, loop, "/v3/kv/range", request.dump());
   for (size_t member = 0; member < config_.etcd.size(); ++member) race.send_to(member);
   std::vector<std::string> ids(config_.etcd.size());
   std::map<std::string, size_t> votes;

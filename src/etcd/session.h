@@ -36,12 +36,8 @@ class Session {
  private:
   class Race;
 
-  Task<Answer> send(net::Loop& loop, std::string path, std::string request);
-  // Yields the first answer of these members that `accepts` takes.
-  using Accepts = std::function<bool(size_t member, const nlohmann::json& body)>;
-  static Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members, Accepts accepts);
-  std::string token();
-  Task<std::string> log_in(net::Loop& loop);
+  // Yields the first answer of these members that comes from the etcd in use.
+  Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members);
   Task<std::string> take_census(net::Loop& loop);
   std::vector<size_t> members_to_try();
   bool accept(size_t member, const nlohmann::json& body);
@@ -51,7 +47,6 @@ class Session {
 
   std::mutex mutex_;  // Guards what follows.
   size_t preferred_ = 0;
-  std::string token_;
   std::string cluster_id_;                // Of the etcd in use. Empty while a census is due.
   std::vector<std::string> cluster_ids_;  // As each member last gave it.
 };

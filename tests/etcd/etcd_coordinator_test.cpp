@@ -160,7 +160,7 @@ TEST_F(Etcd, ACommitThatIsSentTwiceSucceeds) {
 }
 
 TEST_F(Etcd, ATrialCommitChangesNothingAndFailsOnceEtcdIsFull) {
-  launch(1, "http://", {"--quota-backend-bytes=4000000"});
+  launch(1, {"--quota-backend-bytes=4000000"});
   connect();
   ASSERT_TRUE(loop.run(etcd->could_commit()));
   ASSERT_TRUE(loop.run(etcd->commit("k", "v", "")));

@@ -14,7 +14,7 @@ namespace tessera::keeper {
 class Etcd : public ::testing::Test {
  protected:
   // Starts one etcd of `count` members, and puts their addresses in `config`.
-  void launch(size_t count, const std::string& scheme = "http://", const support::Arguments& flags = {}) {
+  void launch(size_t count, const support::Arguments& flags = {}) {
     std::vector<std::string> peers;
     std::string cluster;
     for (size_t i = 0; i < count; ++i) {
@@ -23,8 +23,8 @@ class Etcd : public ::testing::Test {
     }
     for (size_t i = 0; i < count; ++i) {
       const std::string address = ports.pick();
-      const std::string url = scheme + address;
-      config.etcd.push_back(scheme == "http://" ? address : url);
+      const std::string url = "http://" + address;
+      config.etcd.push_back(address);
       support::Arguments command{"etcd",
                                  "--name=m" + std::to_string(i),
                                  "--data-dir=" + (dir.path() / std::to_string(members.size())).string(),
