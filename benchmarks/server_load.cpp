@@ -14,7 +14,6 @@
 
 #include "base/random.h"
 #include "net/loop.h"
-#include "net/secret_file.h"
 #include "net/service.h"
 #include "verbs/link.h"
 
@@ -152,7 +151,7 @@ int main(int argc, char** argv) try {
   if (argc != 6)
     throw std::runtime_error("usage: ADDRESS SECRET_FILE plain|encrypted storm|ticks|bulk COUNT");
   net::allow_many_connections();
-  Target target{argv[1], net::follow_secret_file(argv[2])};
+  Target target{argv[1], net::read_secret(argv[2])};
   target.secret.encryption = Bytes(argv[3]) == "plain" ? Encryption::kTrustedNetwork : Encryption::kAlways;
   tessera::run(target, argv[4], std::stoi(argv[5]));
   return 0;

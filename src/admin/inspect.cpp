@@ -389,7 +389,6 @@ class Inspection {
     const SendScheduler& sender = cluster_.peers().sender();
     const ClusterClock& clock = sender.clock();
     status_.own_clock_error = clock.own_error();
-    const size_t last_secret = sender.secret.values().size() - 1;
     for (ServerStatus& server : status_.servers) {
       if (!server.reachable) {
         server.silent = !has_refused(server.address);
@@ -398,7 +397,6 @@ class Inspection {
       server.round_trip = servers_.at(server.address).round_trip;
       const wire::Welcome& welcome = servers_.at(server.address).link->welcome();
       server.load = welcome.load;
-      server.knows_secret = (welcome.known_secrets >> last_secret & 1) != 0;
       if (const auto reading = clock.readings().find(welcome.incarnation); reading != clock.readings().end())
         server.clock_error = clock.error_of(reading->second);
     }

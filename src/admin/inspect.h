@@ -31,8 +31,7 @@ struct ServerStatus {
   uint32_t standbys = 0;
   uint64_t region_bytes = 0;
   uint64_t allocated_bytes = 0;
-  Duration clock_error{0};   // How far its machine's clock is ahead of the cluster's time.
-  bool knows_secret = true;  // While the secret is being changed, whether it has the next one.
+  Duration clock_error{0};  // How far its machine's clock is ahead of the cluster's time.
   wire::Load load;
   Duration round_trip{0};  // Of one small READ.
 

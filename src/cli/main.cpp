@@ -40,7 +40,6 @@ int main(int argc, char** argv) {
     tessera::gateway::add_commands(app);
     tessera::keeper::add_commands(app);
     tessera::cli::add_admin_commands(app);
-    tessera::cli::add_secret_command(app);
     tessera::cli::add_server_commands(app);
     tessera::cli::add_lab_commands(app, argv);
   });

@@ -109,15 +109,6 @@ std::string clocks_text(const ClusterStatus& status, const StatusExtras& extras)
   return fmt::format("{}", fmt::join(notes, "; "));
 }
 
-// Follows a change of the secret, which this machine takes part in.
-std::string secret_text(const ClusterStatus& status) {
-  std::vector<std::string> lacking;
-  for (const ServerStatus& server : status.servers) {
-    if (!server.knows_secret) lacking.push_back(server.address);
-  }
-  return lacking.empty() ? "" : fmt::format("the next secret IS MISSING on {}", fmt::join(lacking, ", "));
-}
-
 std::string state_text(const ServerStatus& server) {
   if (!server.reachable)
     return server.draining && !server.holds_data ? "drained, down" : server.silent ? "SILENT" : "DOWN";
@@ -224,9 +215,8 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
     rows.push_back(
         {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});
   }
-  for (const Row& warning :
-       {Row{"Clocks", clocks_text(status, extras)}, Row{"Secret", secret_text(status)}}) {
-    if (!warning.back().empty()) rows.push_back(warning);
+  if (const std::string clocks = clocks_text(status, extras); !clocks.empty()) {
+    rows.push_back({"Clocks", clocks});
   }
   const std::string losses = losses_text(status);
   if (losses.empty()) return table(rows);

@@ -13,7 +13,7 @@
 #include "config/misspelling.h"
 #include "config/toml.h"
 #include "net/address.h"
-#include "net/secret_file.h"
+#include "net/service.h"
 
 namespace tessera {
 namespace {
@@ -285,10 +285,8 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
   try {
     std::optional<Config> config = parse_config(read_file(name), name, error);
     if (config) {
-      Secret secret =
-          net::follow_secret_file(std::filesystem::path(name).parent_path() / config->secret_file);
-      secret.encryption = config->client.secret.encryption;
-      config->client.secret = std::move(secret);
+      config->client.secret.value =
+          net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
       config->client.reread_servers = [file = std::filesystem::absolute(name).string()] {
         return servers_in(file);
       };

@@ -20,8 +20,7 @@ EtcdCoordinator::EtcdCoordinator(net::Loop& loop, std::shared_ptr<etcd::Session>
     : loop_(loop),
       session_(std::move(session)),
       prefix_(session_->config().etcd_prefix),
-      secret_(session_->config().client.secret),
-      resealed_with_(secret_.values()) {}
+      secret_(session_->config().client.secret) {}
 
 Task<bool> EtcdCoordinator::call(std::string path, json request, std::function<void(const json&)> read) {
   etcd::Answer answer = co_await session_->call(loop_, "/v3/" + path, std::move(request));
@@ -62,10 +61,9 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
   if (announced_.place.key.starts_with(prefix) && std::ranges::none_of(*found, stands))
     announced_.sealed.clear();
 
-  const Secret::Values secrets = secret_.values();
   std::vector<Entry> entries;
   for (const auto& [place, sealed, revision] : *found) {
-    if (auto value = etcd::unseal(secrets, place, sealed)) {
+    if (auto value = etcd::unseal(secret_, place, sealed)) {
       entries.push_back({place.key, std::move(*value), revision});
     } else if (place.key == prefix || place.key == kSpecKey) {
       // Leaving this one out would say that the cluster or the view does not exist.
@@ -93,14 +91,11 @@ Task<bool> EtcdCoordinator::transact(Transaction transaction) {
     if (expected.empty()) {
       compare("MOD", "EQUAL", "mod_revision", "0");
     } else {
-      const auto [lower, upper] = etcd::sealed_bounds(expected);
-      compare("VALUE", "GREATER", "value", to_base64(lower));
-      compare("VALUE", "LESS", "value", to_base64(upper));
+      compare("VALUE", "EQUAL", "value", to_base64(etcd::seal(secret_, {key}, expected)));
     }
   }
-  const Secret::Values secrets = secret_.values();
   for (const auto& [key, value] : transaction.puts) {
-    const std::string sealed = to_base64(etcd::seal(secrets, {key}, value));
+    const std::string sealed = to_base64(etcd::seal(secret_, {key}, value));
     request["success"].push_back({{"request_put", {{"key", name_of(key)}, {"value", sealed}}}});
     request["failure"].push_back({{"request_range", {{"key", name_of(key)}}}});
   }
@@ -113,7 +108,7 @@ Task<bool> EtcdCoordinator::transact(Transaction transaction) {
     std::vector<Pair> held;
     for (const json& response : reply.value("responses", json::array())) {
       for (const Stored& stored : parse_range(response.at("response_range"))) {
-        if (auto value = etcd::unseal(secrets, stored.place, stored.sealed))
+        if (auto value = etcd::unseal(secret_, stored.place, stored.sealed))
           held.push_back({stored.place.key, *value});
       }
     }
@@ -148,7 +143,7 @@ Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duratio
   const std::string seconds = std::to_string(std::chrono::ceil<std::chrono::seconds>(ttl).count());
   if (!alive && !co_await call("lease/grant", {{"TTL", seconds}}, read_id)) co_return false;
 
-  const std::string sealed = etcd::seal(secret_.values(), announced_.place, value);
+  const std::string sealed = etcd::seal(secret_, announced_.place, value);
   if (std::exchange(announced_.sealed, "") != sealed) {
     const json put = {{"key", name_of(key)}, {"value", to_base64(sealed)}, {"lease", announced_.place.lease}};
     if (!co_await call("kv/put", put)) co_return false;
@@ -160,28 +155,6 @@ Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duratio
 Task<bool> EtcdCoordinator::withdraw() {
   const std::string lease = std::exchange(announced_, {}).place.lease;
   co_return lease.empty() || co_await call("lease/revoke", {{"ID", lease}});
-}
-
-Task<bool> EtcdCoordinator::reseal() {
-  const Secret::Values secrets = secret_.values();
-  if (secrets.size() == 1 && secrets == resealed_with_) co_return true;
-  const auto found = co_await list_sealed("");
-  if (!found) co_return false;
-  // The old secret may have been replaced before this keeper ever saw the two together.
-  Secret::Values known = resealed_with_;
-  known.insert(known.end(), secrets.begin(), secrets.end());
-  for (const auto& [place, sealed, revision] : *found) {
-    const auto value = etcd::unseal(known, place, sealed);
-    if (!value || !place.lease.empty() || etcd::unseal({secrets.back()}, place, sealed)) continue;
-    const json compare = {
-        {"key", name_of(place.key)}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", to_base64(sealed)}};
-    const json put = {{"key", name_of(place.key)}, {"value", to_base64(etcd::seal(secrets, place, *value))}};
-    const json request = {{"compare", json::array({compare})},
-                          {"success", json::array({{{"request_put", put}}})}};
-    if (!co_await call("kv/txn", request)) co_return false;
-  }
-  resealed_with_ = secrets;
-  co_return true;
 }
 
 }  // namespace tessera::keeper

@@ -22,8 +22,6 @@ class EtcdCoordinator final : public Coordinator {
 
   // Ends the announcement now, so that others need not wait for it to lapse.
   Task<bool> withdraw();
-  // While the secret is being changed, seals every value with the new one too. Keepers call it regularly.
-  Task<bool> reseal();
   // How many calls etcd has not answered.
   uint64_t unanswered() const { return unanswered_; }
   const std::shared_ptr<etcd::Session>& session() const { return session_; }
@@ -50,7 +48,6 @@ class EtcdCoordinator final : public Coordinator {
   const std::shared_ptr<etcd::Session> session_;
   const std::string prefix_;
   const Secret secret_;
-  Secret::Values resealed_with_;
   Announcement announced_;
   std::string last_error_;
   uint64_t unanswered_ = 0;

@@ -25,32 +25,16 @@ std::string mac(const std::string& secret, const Place& place, Bytes value) {
 
 }  // namespace
 
-std::string seal(const Secret::Values& secrets, const Place& place, Bytes value) {
-  std::string sealed = with_length(value);
-  for (const std::string& secret : secrets) sealed += mac(secret, place, value);
-  return sealed;
+std::string seal(const Secret& secret, const Place& place, Bytes value) {
+  return std::string(value) + mac(secret.value, place, value);
 }
 
-std::optional<std::string> unseal(const Secret::Values& secrets, const Place& place, Bytes sealed) {
-  if (sealed.size() < sizeof(uint32_t)) return std::nullopt;
-  const auto length = load<uint32_t>(sealed.data());
-  sealed.remove_prefix(sizeof length);
-  if (length > sealed.size()) return std::nullopt;
-  const Bytes value = sealed.substr(0, length);
-  const Bytes macs = sealed.substr(length);
-  if (macs.size() % kMacBytes != 0 || macs.size() > Secret::kMostValues * kMacBytes) return std::nullopt;
-  for (const std::string& secret : secrets) {
-    const std::string expected = mac(secret, place, value);
-    for (size_t at = 0; at < macs.size(); at += kMacBytes) {
-      if (sodium_memcmp(expected.data(), &macs[at], kMacBytes) == 0) return std::string(value);
-    }
-  }
-  return std::nullopt;
-}
-
-std::pair<std::string, std::string> sealed_bounds(Bytes value) {
-  const std::string start = with_length(value);
-  return {start, start + std::string((Secret::kMostValues * kMacBytes) + 1, '\xff')};
+std::optional<std::string> unseal(const Secret& secret, const Place& place, Bytes sealed) {
+  if (sealed.size() < kMacBytes) return std::nullopt;
+  const Bytes value = sealed.substr(0, sealed.size() - kMacBytes);
+  if (sodium_memcmp(mac(secret.value, place, value).data(), &sealed[value.size()], kMacBytes) != 0)
+    return std::nullopt;
+  return std::string(value);
 }
 
 }  // namespace tessera::etcd

@@ -1,7 +1,6 @@
 // Every value in etcd is sealed with the cluster's secret, so that nothing is obeyed which was written
-// without it. A sealed value is its length (4 bytes), its bytes, and one MAC (32 bytes) for each secret that
-// its writer knew. The MAC also covers the key and the lease, so a value cannot be moved to another key or
-// made to last.
+// without it. A sealed value is its bytes and a MAC of 32 bytes. The MAC also covers the key and the lease,
+// so a value cannot be moved to another key or made to last.
 #pragma once
 
 #include <optional>
@@ -17,13 +16,9 @@ struct Place {
   std::string lease;  // Its id, in decimal. Empty if there is none.
 };
 
-std::string seal(const Secret::Values& secrets, const Place& place, Bytes value);
+std::string seal(const Secret& secret, const Place& place, Bytes value);
 
-// Returns the value if any of the secrets has sealed it for that place.
-std::optional<std::string> unseal(const Secret::Values& secrets, const Place& place, Bytes sealed);
-
-// Every sealed form of `value`, and no form of another value, sorts after the first of these and before the
-// second. That lets etcd compare a stored value without anyone knowing which secrets sealed it.
-std::pair<std::string, std::string> sealed_bounds(Bytes value);
+// Returns the value if the secret has sealed it for that place.
+std::optional<std::string> unseal(const Secret& secret, const Place& place, Bytes sealed);
 
 }  // namespace tessera::etcd

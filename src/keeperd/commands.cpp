@@ -92,10 +92,6 @@ Task<> watch_for_a_mixed_file(Env& env, Coordinator& coordinator, ClientSettings
   }
 }
 
-Task<> follow_changes_of_the_secret(Env& env, EtcdCoordinator& coordinator) {
-  for (;; co_await sleep_for(env, 500ms)) co_await coordinator.reseal();
-}
-
 void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int signals, const Config& config,
                            const Options& options) {
   ThreadHost host(coordinator.session());
@@ -120,7 +116,6 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
   bool mixed = false;
   Scope checks;
   checks.spawn(watch_for_a_mixed_file(loop, coordinator, config.client, mixed));
-  checks.spawn(follow_changes_of_the_secret(loop, coordinator));
   while (!signalled && !mixed) loop.turn();
   sd_notify(0, "STOPPING=1");
   host.log(Severity::kInfo, "stopping");

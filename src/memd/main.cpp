@@ -11,7 +11,6 @@
 #include "memd/socket_host.h"
 #include "net/address.h"
 #include "net/loop.h"
-#include "net/secret_file.h"
 #include "net/service.h"
 
 namespace tessera::memd {
@@ -86,7 +85,7 @@ wire::Load describe_process(uint64_t host, uint32_t threads, Duration uptime) {
   prepare_region(region.bytes(), flags.prefault ? flags.threads : 0);
 
   const uint64_t host_id = identify_host(flags.listen);
-  memserver::Server server(loop, region.bytes(), net::follow_secret_file(flags.secret_file),
+  memserver::Server server(loop, region.bytes(), net::read_secret(flags.secret_file),
                            [&] { return describe_process(host_id, flags.threads, loop.now() - started); });
   SocketHost host(server, {.threads = flags.threads, .spin = flags.spin_us * 1us});
   const auto listener =

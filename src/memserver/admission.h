@@ -7,7 +7,6 @@ namespace tessera::memserver {
 
 struct Verdict {
   wire::Welcome welcome;
-  Secret::Values proved;  // The values of the secret that the peer has shown that it knows.
   wire::Mac traffic_key{};
 };
 

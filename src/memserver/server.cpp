@@ -42,15 +42,12 @@ void Server::sweep() {
     const std::scoped_lock lock(mutex_);
     for (const auto& [connection, gate] : gates_) gates.push_back(gate);
   }
-  const Secret::Values values = secret_.values();
   const Time now = env_.now();
   for (const auto& gate : gates) {
     std::unique_lock held(gate->mutex);
     const std::optional<Time> deadline = gate->deadline;
-    const bool still_known = std::ranges::find_first_of(gate->proved, values) != gate->proved.end();
     held.unlock();
     if (deadline && now >= *deadline) gate->shut(Gate::State::kDropped);
-    if (!deadline && !still_known) gate->shut(Gate::State::kCut);
   }
 }
 

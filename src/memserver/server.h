@@ -26,8 +26,7 @@ class Server {
   // One for each thread. It lasts as long as the server.
   Workspace& add_workspace(size_t turn_bytes);
 
-  // Drops the peers that are past their deadline, and cuts those that proved only a secret that the server no
-  // longer has. Call it every second or so.
+  // Drops the peers that are past their deadline. Call it every second or so.
   void sweep();
 
   uint64_t incarnation() const { return incarnation_; }

@@ -25,9 +25,7 @@ std::optional<LinkFault> Handshake::answer_greeting(Stream& stream) {
   for (uint64_t& part : proof_.nonce) part = env_.random();
   if (const Path path = stream.path(Side::kCaller); may_go_plain(secret_.encryption, path))
     proof_.path = wire::digest_of(path);
-  offered_ = secret_.values();
-  for (size_t i = 0; i < offered_.size(); ++i)
-    proof_.macs.at(i) = wire::Derivation(offered_[i], greeting_.nonce, proof_).proof_mac();
+  proof_.mac = wire::Derivation(secret_.value, greeting_.nonce, proof_).proof_mac();
   const Bytes piece = bytes_of(proof_);
   // A new connection's buffer has room for these few bytes.
   if (stream.send({&piece, 1}).bytes != piece.size()) return LinkFault::kBroken;
@@ -38,10 +36,8 @@ std::optional<LinkFault> Handshake::answer_greeting(Stream& stream) {
 
 LinkFault Handshake::accept_welcome(Stream& stream) {
   if (welcome_.admission == wire::Admission::kWrongVersion) return LinkFault::kWrongVersion;
-  const size_t chosen = std::bit_width(welcome_.known_secrets);
-  if (welcome_.admission != wire::Admission::kAdmitted || chosen == 0 || chosen > offered_.size())
-    return LinkFault::kWrongSecret;
-  const wire::Derivation derived(offered_[chosen - 1], greeting_.nonce, proof_);
+  if (welcome_.admission != wire::Admission::kAdmitted) return LinkFault::kWrongSecret;
+  const wire::Derivation derived(secret_.value, greeting_.nonce, proof_);
   if (!wire::same(welcome_.mac, derived.welcome_mac(welcome_))) return LinkFault::kWrongSecret;
   if (incarnation_ != 0 && incarnation_ != welcome_.incarnation) return LinkFault::kRestarted;
   if (welcome_.encrypted != 0) stream.encrypt(Side::kCaller, bytes_of(derived.traffic_key()));

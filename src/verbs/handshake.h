@@ -37,7 +37,6 @@ class Handshake {
   Time asked_at_;
   size_t received_ = 0;  // Of the message that is awaited.
   wire::Greeting greeting_;
-  Secret::Values offered_;  // The values of the secret that the proof was made from.
   wire::Proof proof_;
   wire::Welcome welcome_;
 };

@@ -1,10 +1,8 @@
 // The cluster's secret, as a process holds it, and the process's rule for when to encrypt with it.
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <cstdint>
 #include <string>
-#include <vector>
 
 namespace tessera {
 
@@ -19,29 +17,13 @@ enum class Encryption : uint8_t {
   kTrustedNetwork,
 };
 
-// Copies share their source, and any thread may use one.
-class Secret {
- public:
-  // The secret in force and, while it is being changed, the one that will replace it.
-  static constexpr size_t kMostValues = 2;
-  using Values = std::vector<std::string>;
+struct Secret {
+  Secret() = default;
+  Secret(std::string text) : value(std::move(text)) {}  // NOLINT(google-explicit-constructor)
+  Secret(const char* text) : value(text) {}             // NOLINT(google-explicit-constructor)
 
-  Secret() : Secret(std::string()) {}
-  // One that never changes.
-  Secret(std::string value)  // NOLINT(google-explicit-constructor)
-      : Secret([values = Values{std::move(value)}] { return values; }) {}
-  Secret(const char* value) : Secret(std::string(value)) {}  // NOLINT(google-explicit-constructor)
-  explicit Secret(std::function<Values()> source)
-      : source_(std::make_shared<std::function<Values()>>(std::move(source))) {}
-
-  // One value or two, with the one in force first. They may differ from one call to the next. Whoever proves
-  // something does so under each, and whoever checks a proof accepts any.
-  Values values() const { return (*source_)(); }
-
+  std::string value;
   Encryption encryption = Encryption::kAuto;
-
- private:
-  std::shared_ptr<const std::function<Values()>> source_;
 };
 
 }  // namespace tessera

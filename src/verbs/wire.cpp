@@ -21,7 +21,7 @@ Mac Derivation::derive(Bytes label, Bytes more) const {
   crypto_auth_hmacsha256_state state;
   crypto_auth_hmacsha256_init(&state, raw(secret_), secret_.size());
   for (const Bytes part :
-       {label, bytes_of(server_nonce_), bytes_of(proof_).substr(0, offsetof(Proof, macs)), more})
+       {label, bytes_of(server_nonce_), bytes_of(proof_).substr(0, offsetof(Proof, mac)), more})
     crypto_auth_hmacsha256_update(&state, raw(part), part.size());
   Mac mac;
   crypto_auth_hmacsha256_final(&state, mac.data());

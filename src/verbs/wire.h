@@ -56,8 +56,7 @@ struct Proof {
   Nonce nonce{};
   // The digest of the connection's path, if the peer would do without encryption, and otherwise zeros.
   Mac path{};
-  // One for each value of the peer's secret, and then zeros.
-  std::array<Mac, Secret::kMostValues> macs{};
+  Mac mac{};
 };
 
 enum class Admission : uint64_t { kAdmitted = 0, kWrongSecret = 1, kWrongVersion = 2 };
@@ -83,19 +82,16 @@ struct Welcome {
   uint64_t incarnation = 0;  // Random at each start, and never zero.
   uint64_t connection = 0;   // Counts up from 1.
   uint64_t region_bytes = 0;
-  int64_t wall_ms = 0;  // The server's Unix time when it sent this.
-  // Bit i says that the server knows the secret of the proof's MAC i. The highest of them keys the
-  // connection.
-  uint32_t known_secrets = 0;
-  uint32_t encrypted = 0;  // 1 if TLS follows.
+  int64_t wall_ms = 0;     // The server's Unix time when it sent this.
+  uint64_t encrypted = 0;  // 1 if TLS follows.
   Load load;
   Mac mac{};
 };
 
-// What each side derives from one value of the secret, for one connection.
+// What each side derives from the secret, for one connection.
 class Derivation {
  public:
-  // Both must outlast this. It does not read the proof's MACs.
+  // Both must outlast this. It does not read the proof's MAC.
   Derivation(Bytes secret, const Nonce& server_nonce, const Proof& proof)
       : secret_(secret), server_nonce_(server_nonce), proof_(proof) {}
 

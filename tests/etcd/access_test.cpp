@@ -39,25 +39,5 @@ TEST_F(EtcdAccessTest, ValuesFromAnotherSecretOrAnotherKeyAreNeverReturned) {
   EXPECT_FALSE(loop.run(etcd->list(view_key(ShardId{0}))));
 }
 
-TEST_F(EtcdAccessTest, ValuesSurviveAChangeOfTheSecret) {
-  Secret::Values secrets = {"old"};
-  config.client.secret = Secret([&] { return secrets; });
-  start(1);
-  ASSERT_TRUE(loop.run(etcd->commit(kSpecKey, "1", "")));
-  secrets = {"old", "new"};
-  ASSERT_TRUE(loop.run(etcd->reseal()));
-  for (const char* alone : {"old", "new"}) {
-    config.client.secret = alone;
-    EXPECT_EQ(value_of(loop.run(EtcdCoordinator(loop, config).list(kSpecKey)).value()), "1");
-  }
-  ASSERT_TRUE(loop.run(EtcdCoordinator(loop, config).commit(kSpecKey, "2", "1")));
-
-  // Here the secret is replaced at once.
-  secrets = {"newer"};
-  ASSERT_TRUE(loop.run(etcd->reseal()));
-  EXPECT_EQ(value_of(list(kSpecKey)), "2");
-  EXPECT_FALSE(loop.run(EtcdCoordinator(loop, config).list(kSpecKey)));
-}
-
 }  // namespace
 }  // namespace tessera::keeper

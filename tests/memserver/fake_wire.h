@@ -35,7 +35,7 @@ inline Path fake_path() { return {.name = "by hand", .loopback = true}; }
 
 inline wire::Proof proof_for(Bytes greeting, Bytes secret, const Path& path = fake_path()) {
   wire::Proof proof{.nonce = {1, 2, 3, 4}, .path = wire::digest_of(path)};
-  proof.macs[0] = wire::Derivation(secret, load<wire::Greeting>(greeting.data()).nonce, proof).proof_mac();
+  proof.mac = wire::Derivation(secret, load<wire::Greeting>(greeting.data()).nonce, proof).proof_mac();
   return proof;
 }
 
@@ -62,7 +62,7 @@ class FakeWire final : public Env {
  public:
   FakeWire(size_t region_bytes, size_t turn_bytes)
       : region_(region_bytes, '\0'),
-        server_(*this, region_, Secret([this] { return secrets; })),
+        server_(*this, region_, std::string(kSecret)),
         host_(*this, server_, turn_bytes) {}
 
   const std::string& region() const { return region_; }
@@ -119,8 +119,6 @@ class FakeWire final : public Env {
   std::unique_ptr<Stream> connect(const std::string& /*address*/, StreamEvents& /*events*/) override {
     return nullptr;
   }
-
-  Secret::Values secrets{std::string(kSecret)};
 
  private:
   class PeerStream final : public Stream {

@@ -105,21 +105,6 @@ TEST_F(MemoryServer, DropsOnlyUnprovenPeersAtTheDeadline) {
   EXPECT_FALSE(ann.closed());
 }
 
-TEST_F(MemoryServer, AdmitsEitherSecretWhileItChangesAndThenCutsWhoeverKnewOnlyTheOld) {
-  constexpr Bytes kNext = "the secret that comes next";
-  net.secrets.emplace_back(kNext);
-  Peer& early = net.admit(kNext);
-  Peer& late = net.admit(kSecret);
-  net.pass(1s);
-  EXPECT_EQ(net.exchange(late, read_verb(0, 0)), ok());
-
-  net.secrets = {std::string(kNext)};
-  net.pass(1s);
-  EXPECT_EQ(net.exchange(late, write_verb(0, "x")), answer(Reply::kCut));
-  EXPECT_EQ(net.exchange(early, read_verb(0, 1)), ok(Bytes("\0", 1)));
-  EXPECT_EQ(net.admit(kSecret).welcome.admission, Admission::kWrongSecret);
-}
-
 TEST_F(MemoryServer, TellsEachNewPeerItsLoad) {
   const wire::Load before = net.admit().welcome.load;
   net.exchange(ann, read_verb(0, 100) + write_verb(0, "abc"));
