@@ -44,7 +44,7 @@ class Drill:
         tessera("up", "--dir", folder, "--memory", "256MiB")
         stack.callback(tessera, "down", "--dir", folder)
         self.client = stack.enter_context(Client(timeout=2))
-        self.client.multi_put(KEYS, timeout=60)
+        self.client.multi_put(KEYS)
         until(lambda: status()["keys"] == len(KEYS), "the keys are folded")
         tessera("backup", folder / "monday.backup")
         with socket.create_server(("127.0.0.1", 0)) as free:
@@ -117,8 +117,8 @@ class Drill:
     def expect_recovery(self) -> None:
         tessera("wait", "--timeout-s", 60)
         until(lambda: not self.pages(), "the alerts clear")
-        assert self.client.multi_get(KEYS, timeout=60) == list(KEYS.values())
-        assert self.client.put("after", "1", timeout=10)
+        assert self.client.multi_get(KEYS) == list(KEYS.values())
+        assert self.client.put("after", "1")
         print(f"{self.name}: the runbook's steps worked", flush=True)
 
 

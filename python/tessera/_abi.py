@@ -2,15 +2,29 @@
 
 import ctypes
 import functools
-from ctypes import POINTER, c_char_p, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 _LIBRARY = "libtessera.so.0"
 
-GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN, MARK, TRANSACTION, LEASE, ERASE_GROUP = range(11)
+GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN = range(7)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
-LATENCY_BUCKETS = 32
+KEEP, WRITE, REMOVE = range(3)
+
+
+class Item(ctypes.Structure):
+    _fields_ = [
+        ("present", c_int),
+        ("value", c_void_p),
+        ("value_size", c_size_t),
+        ("expires_at_ms", c_int64),
+        ("slot", c_uint64),
+        ("number", c_uint64),
+    ]
+
+
+UpdateFunction = ctypes.CFUNCTYPE(c_int, c_void_p, POINTER(Item))
 
 
 class Request(ctypes.Structure):
@@ -30,20 +44,13 @@ class Request(ctypes.Structure):
         ("delta", c_int64),
         ("request_id", c_char_p),
         ("request_id_size", c_size_t),
-        ("update", c_void_p),
+        ("update", UpdateFunction),
         ("update_context", c_void_p),
         ("cursor", c_uint64),
         ("count", c_uint32),
         ("with_values", c_uint32),
         ("timeout_ms", c_uint32),
         ("if_changed", c_uint32),
-        ("type", c_uint32),
-        ("one_try", c_uint32),
-        ("steps", c_void_p),
-        ("step_count", c_size_t),
-        ("transaction", c_void_p),
-        ("group", c_char_p),
-        ("group_size", c_size_t),
     ]
 
 
@@ -54,11 +61,6 @@ class Entry(ctypes.Structure):
         ("value", c_void_p),
         ("value_size", c_size_t),
         ("expires_at_ms", c_int64),
-        ("type", c_uint32),
-        ("status", c_uint32),
-        ("slot", c_uint64),
-        ("number", c_uint64),
-        ("counter", c_int64),
     ]
 
 
@@ -77,8 +79,6 @@ class Result(ctypes.Structure):
         ("entries", POINTER(Entry)),
         ("entry_count", c_size_t),
         ("message", c_char_p),
-        ("type", c_uint32),
-        ("reserved", c_uint32),
     ]
 
 
@@ -92,43 +92,6 @@ class Options(ctypes.Structure):
         ("io_thread", c_uint32),
         ("spin", c_uint32),
         ("index_copy_bytes", c_int64),
-        ("open_in_background", c_uint32),
-        ("max_in_flight_mib", c_uint32),
-        ("poll_budget_us", c_uint32),
-        ("reserved", c_uint32),
-    ]
-
-
-class PollOptions(ctypes.Structure):
-    _fields_ = [
-        ("size", c_uint32),
-        ("result_size", c_uint32),
-        ("entry_size", c_uint32),
-        ("reserved", c_uint32),
-        ("wait_us", c_int64),
-    ]
-
-
-class Stats(ctypes.Structure):
-    _fields_ = [
-        ("size", c_uint32),
-        ("connections", c_uint32),
-        ("in_flight", c_uint64),
-        ("reads", c_uint64),
-        ("writes", c_uint64),
-        ("failed", c_uint64),
-        ("unknown", c_uint64),
-        ("messages", c_uint64),
-        ("bytes_sent", c_uint64),
-        ("bytes_received", c_uint64),
-        ("round_trips", c_uint64),
-        ("cache_hits", c_uint64),
-        ("degraded_reads", c_uint64),
-        ("write_conflicts", c_uint64),
-        ("view_changes", c_uint64),
-        ("read_latency", c_uint64 * LATENCY_BUCKETS),
-        ("write_latency", c_uint64 * LATENCY_BUCKETS),
-        ("timeout_ms", c_uint64),
     ]
 
 
@@ -146,14 +109,6 @@ def library() -> ctypes.CDLL:
     loaded.tessera_submit.argtypes = [c_void_p, POINTER(Request)]
     loaded.tessera_last_error.argtypes = [c_void_p]
     loaded.tessera_last_error.restype = c_char_p
-    loaded.tessera_poll_with.argtypes = [c_void_p, POINTER(Result), c_size_t, POINTER(PollOptions)]
-    loaded.tessera_poll_with.restype = c_size_t
-    loaded.tessera_open_status.argtypes = [c_void_p]
-    loaded.tessera_time_ms.argtypes = [c_void_p]
-    loaded.tessera_time_ms.restype = c_int64
-    loaded.tessera_fd.argtypes = [c_void_p]
-    loaded.tessera_poll_due_us.argtypes = [c_void_p]
-    loaded.tessera_poll_due_us.restype = c_int64
-    loaded.tessera_get_stats.argtypes = [c_void_p, POINTER(Stats)]
-    loaded.tessera_get_stats.restype = None
+    loaded.tessera_poll.argtypes = [c_void_p, POINTER(Result), c_size_t, c_int64]
+    loaded.tessera_poll.restype = c_size_t
     return loaded

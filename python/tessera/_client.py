@@ -1,155 +1,151 @@
-"""The client whose calls block, or are submitted and polled."""
+"""The operations of the store."""
 
-import functools
+import ctypes
+import itertools
+import math
+import os
 import time
-from collections import deque
-from collections.abc import Callable, Iterator
-from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, Self
 
-from . import _operations
-from ._operations import Operation
-from ._options import ClientOptions, Config, open_session, stats_of
-from ._requests import Data
-from ._results import Entry, Error, OutcomeUnknown, Status
-from ._session import Call, Session
+from . import _abi
+from ._results import Action, Entry, Error, Item, Status, Version, Write
+from ._session import Session
 
-T = TypeVar("T")
-P = ParamSpec("P")
+Data = bytes | bytearray | memoryview | str
 
 
-class Pending(Generic[T]):
-    """An operation that was submitted. Client.poll returns it once it has ended."""
-
-    def __init__(self, operation: Operation[T]) -> None:
-        self.tag: Any = None
-        """The caller's to set."""
-        self._operation = operation
-        self._call: Call | None = None
-        self._outcome: tuple[T] | BaseException | None = None
-
-    def done(self) -> bool:
-        return self._outcome is not None
-
-    def result(self) -> T:
-        """Returns or raises what the blocking call would have."""
-        if self._outcome is None:
-            raise Error(Status.INVALID, "the operation has not ended; poll the client")
-        if isinstance(self._outcome, BaseException):
-            raise self._outcome
-        return self._outcome[0]
+def _encode(data: Data) -> bytes:
+    if isinstance(data, bytes):
+        return data
+    return data.encode() if isinstance(data, str) else memoryview(data).tobytes()
 
 
-def _submitted(
-    operation: Callable[Concatenate[Session, P], Operation[T]],
-) -> Callable[Concatenate["Submitter", P], Pending[T]]:
-    @functools.wraps(operation)
-    def method(self: "Submitter", /, *arguments: P.args, **keywords: P.kwargs) -> Pending[T]:
-        pending = Pending(operation(self._session, *arguments, **keywords))
-        self._start(pending, next(pending._operation))
-        return pending
-
-    return method
+def _in_range(name: str, number: int, low: int, high: int) -> int:
+    """ctypes would silently wrap a number that does not fit."""
+    if not low <= number < high:
+        raise Error(Status.INVALID, f"{name} is out of range")
+    return number
 
 
-class Submitter:
-    """The operations of a Client, in a form that never blocks. Each returns a Pending."""
+def _milliseconds(name: str, seconds: float, limit: int) -> int:
+    return _in_range(name, math.ceil(seconds * 1000) if math.isfinite(seconds) else 0, 1, limit)
 
-    def __init__(self, session: Session) -> None:
-        self._session = session
-        self._ready: deque[Pending[Any]] = deque()  # Their calls have ended.
-        self._ended: list[Pending[Any]] = []
 
-    get = _submitted(_operations.get)
-    get_item = _submitted(_operations.get_item)
-    get_if_changed = _submitted(_operations.get_if_changed)
-    multi_get = _submitted(_operations.multi_get)
-    put = _submitted(_operations.put)
-    multi_put = _submitted(_operations.multi_put)
-    create = _submitted(_operations.create)
-    delete = _submitted(_operations.delete)
-    increment = _submitted(_operations.increment)
-    expire = _submitted(_operations.expire)
-    persist = _submitted(_operations.persist)
-    ttl = _submitted(_operations.ttl)
-    mark = _submitted(_operations.mark)
-    update = _submitted(_operations.update)
-    commit = _submitted(_operations.commit)
-    snapshot = _submitted(_operations.snapshot)
-    transact = _submitted(_operations.transact)
-    scan_page = _submitted(_operations.scan_page)
-    erase_group = _submitted(_operations.erase_group)
-    delete_prefix = _submitted(_operations.delete_prefix)
-    acquire_lease = _submitted(_operations.acquire_lease)
-    renew_lease = _submitted(_operations.renew_lease)
-    release_lease = _submitted(_operations.release_lease)
+def _request(op: int, key: Data, request_id: Data | None = None, ttl: float | None = None) -> _abi.Request:
+    key = _encode(key)
+    request = _abi.Request(_abi.REQUEST_BYTES, op, 0, key, len(key))
+    if request_id is not None:
+        request.request_id = request_id = _encode(request_id)
+        request.request_id_size = len(request_id)
+        if not request_id:
+            raise ValueError("the request id is empty; pass None for no id")
+    if ttl is not None:
+        request.expiry, request.expiry_ms = _abi.EXPIRY_AFTER, _milliseconds("ttl", ttl, 2**63)
+    return request
 
-    def _start(self, pending: Pending[Any], call: Call) -> None:
-        pending._call = call
-        call.on_end = functools.partial(self._ready.append, pending)
-        self._session.start(call)
 
-    def _advance(self, pending: Pending[Any]) -> None:
-        call = pending._call
-        if pending.done() or call is None or not call.ended():
-            return
-        # This stands if a signal's exception ends the step half-way.
-        pending._outcome = OutcomeUnknown(Status.UNKNOWN, "a signal interrupted the operation")
-        self._ended.append(pending)
+def _put(key: Data, value: Data, request_id: Data | None, ttl: float | None) -> _abi.Request:
+    request = _request(_abi.PUT, key, request_id, ttl)
+    request.value = value = _encode(value)
+    request.value_size = len(value)
+    return request
+
+
+def _if_version(request: _abi.Request, version: Version | None) -> _abi.Request:
+    if version is not None:
+        request.condition = _abi.IF_VERSION
+        request.slot, request.number = version
+    return request
+
+
+def _expiry(expires_at_ms: int) -> float | None:
+    return expires_at_ms / 1000 if expires_at_ms else None
+
+
+def _as_value(result: _abi.Result) -> bytes | None:
+    return None if result.status else ctypes.string_at(result.value, result.value_size)
+
+
+def _item_in(raw: _abi.Result | _abi.Item) -> Item:
+    value = ctypes.string_at(raw.value, raw.value_size)
+    return Item(value, Version(raw.slot, raw.number), _expiry(raw.expires_at_ms))
+
+
+def _as_write(result: _abi.Result) -> Write:
+    return Write(not result.status, Version(result.slot, result.number), bool(result.repeated))
+
+
+def _as_page(result: _abi.Result) -> tuple[list[Entry], int]:
+    return [
+        Entry(
+            ctypes.string_at(entry.key, entry.key_size),
+            ctypes.string_at(entry.value, entry.value_size),
+            _expiry(entry.expires_at_ms),
+        )
+        for entry in result.entries[: result.entry_count]
+    ], result.cursor
+
+
+class _Update:
+    """One call of Client.update. The library knows it by number, and so may outlive it."""
+
+    running: dict[int, "_Update"] = {}
+    numbers = itertools.count(1)
+
+    def __init__(self, function: Callable[[Item | None], Data | Action]) -> None:
+        self.function = function
+        self.value = b""
+        self.raised: BaseException | None = None
+
+    def run(self, item: _abi.Item) -> int:
         try:
-            following = _operations.advance(pending._operation, call)
-        except StopIteration as end:
-            pending._outcome = (end.value,)
-        except Exception as failure:
-            pending._outcome = failure
-        else:
-            self._start(pending, following)
-            pending._outcome = None
-            self._ended.pop()
-
-    def _poll(self, wait: float | None) -> list[Pending[Any]]:
-        deadline = time.monotonic() + (wait or 0)
-        while True:
-            left_us = int((deadline - time.monotonic()) * 1e6) if wait is not None else 10**9
-            waits = left_us > 0 and not self._ready and not self._ended and not self._session.idle()
-            self._session.pump(left_us if waits else 0)
-            while self._ready:
-                self._advance(self._ready[0])
-                self._ready.popleft()
-            if self._ended or left_us <= 0 or self._session.idle():
-                ended, self._ended = self._ended, []
-                return ended
+            change = self.function(_item_in(item) if item.present else None)
+            if isinstance(change, Action):
+                return int(change.value)
+            self.value = _encode(change)
+        except BaseException as raised:  # It cannot pass through the library. Client.update raises it.
+            self.raised = raised
+            return _abi.KEEP
+        item.value = ctypes.cast(ctypes.c_char_p(self.value), ctypes.c_void_p)
+        item.value_size = len(self.value)
+        return _abi.WRITE
 
 
-def _blocking(
-    operation: Callable[Concatenate[Session, P], Operation[T]],
-) -> Callable[Concatenate["Client", P], T]:
-    @functools.wraps(operation)
-    def method(self: "Client", /, *arguments: P.args, **keywords: P.kwargs) -> T:
-        steps = operation(self._session, *arguments, **keywords)
-        call = next(steps)
-        while True:
-            self._session.run(call)
-            try:
-                call = _operations.advance(steps, call)
-            except StopIteration as end:
-                result: T = end.value
-                return result
+def _run_update(number: int, item: Any) -> int:
+    update = _Update.running.get(number)
+    return update.run(item.contents) if update else _abi.KEEP
 
-    return method
+
+_RUN_UPDATE = _abi.UpdateFunction(_run_update)
 
 
 class Client:
-    """A connection to a cluster. Threads may share its blocking calls.
+    """A connection to a cluster. Threads may share it, and then take turns.
 
     Keys and values are bytes; a str is sent as UTF-8. Times are in seconds. An absent key and a false
     condition are ordinary results. Anything else raises Error, or OutcomeUnknown.
     """
 
-    def __init__(self, config: Config = None, **options: Unpack[ClientOptions]) -> None:
-        """Connects. `config` defaults to $TESSERA_CONFIG."""
-        self._session = open_session(config, **options)
-        self.submit = Submitter(self._session)
-        """client.submit.get(key) starts what client.get(key) does. One thread submits and polls."""
+    def __init__(
+        self,
+        config: str | os.PathLike[str] | None = None,
+        *,
+        timeout: float | None = None,
+        value_cache_bytes: int | None = None,
+        index_copy_bytes: int | None = None,
+    ) -> None:
+        """Connects. `config` defaults to $TESSERA_CONFIG, and the other settings to that file's."""
+        options = _abi.Options(size=ctypes.sizeof(_abi.Options))
+        if config is not None:
+            options.config_path = os.fsencode(config)
+        if timeout is not None:
+            options.timeout_ms = _milliseconds("timeout", timeout, 2**32)
+        if value_cache_bytes is not None:
+            options.value_cache_bytes = _in_range("value_cache_bytes", value_cache_bytes, 0, 2**63) or -1
+        if index_copy_bytes is not None:
+            options.index_copy_bytes = _in_range("index_copy_bytes", index_copy_bytes, 0, 2**63) or -1
+        self._session = Session(options)
 
     def close(self) -> None:
         self._session.close()
@@ -160,81 +156,100 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    get = _blocking(_operations.get)
-    get_item = _blocking(_operations.get_item)
-    get_if_changed = _blocking(_operations.get_if_changed)
-    multi_get = _blocking(_operations.multi_get)
-    put = _blocking(_operations.put)
-    multi_put = _blocking(_operations.multi_put)
-    create = _blocking(_operations.create)
-    delete = _blocking(_operations.delete)
-    increment = _blocking(_operations.increment)
-    expire = _blocking(_operations.expire)
-    persist = _blocking(_operations.persist)
-    ttl = _blocking(_operations.ttl)
-    mark = _blocking(_operations.mark)
-    update = _blocking(_operations.update)
-    commit = _blocking(_operations.commit)
-    snapshot = _blocking(_operations.snapshot)
-    transact = _blocking(_operations.transact)
-    scan_page = _blocking(_operations.scan_page)
-    erase_group = _blocking(_operations.erase_group)
-    delete_prefix = _blocking(_operations.delete_prefix)
-    acquire_lease = _blocking(_operations.acquire_lease)
-    renew_lease = _blocking(_operations.renew_lease)
-    release_lease = _blocking(_operations.release_lease)
+    def get(self, key: Data) -> bytes | None:
+        return self._session.call([_request(_abi.GET, key)], _as_value)[0]
 
-    def scan(self, prefix: Data = b"", *, values: bool = False, group: Data | None = None) -> Iterator[Entry]:
+    def get_item(self, key: Data) -> Item | None:
+        """The value with its version and expiry."""
+        return self._session.call(
+            [_request(_abi.GET, key)], lambda raw: None if raw.status else _item_in(raw)
+        )[0]
+
+    def multi_get(self, keys: Iterable[Data]) -> list[bytes | None]:
+        """Reads the keys side by side, each at a moment of its own."""
+        return self._session.call([_request(_abi.GET, key) for key in keys], _as_value)
+
+    def put(
+        self,
+        key: Data,
+        value: Data,
+        *,
+        ttl: float | None = None,
+        if_version: Version | None = None,
+        request_id: Data | None = None,
+    ) -> Write:
+        """Without `ttl`, this removes the key's expiry."""
+        return self._write(_if_version(_put(key, value, request_id, ttl), if_version))
+
+    def multi_put(
+        self, pairs: Mapping[Any, Data] | Iterable[tuple[Data, Data]], *, ttl: float | None = None
+    ) -> None:
+        """Writes the keys side by side. It is no transaction: if it raises, others may have been applied."""
+        items = pairs.items() if isinstance(pairs, Mapping) else pairs
+        self._session.call([_put(key, value, None, ttl) for key, value in items], lambda _: None)
+
+    def create(
+        self, key: Data, value: Data, *, ttl: float | None = None, request_id: Data | None = None
+    ) -> Write:
+        """Puts only if the key is absent."""
+        request = _put(key, value, request_id, ttl)
+        request.condition = _abi.IF_ABSENT
+        return self._write(request)
+
+    def delete(
+        self, key: Data, *, if_version: Version | None = None, request_id: Data | None = None
+    ) -> Write:
+        return self._write(_if_version(_request(_abi.DELETE, key, request_id), if_version))
+
+    def increment(self, key: Data, delta: int = 1, *, request_id: Data | None = None) -> int:
+        """Adds to a decimal 64-bit integer, and returns the sum. An absent key counts as 0."""
+        request = _request(_abi.INCREMENT, key, request_id)
+        request.delta = _in_range("delta", delta, -(2**63), 2**63)
+        return self._session.call([request], lambda result: int(result.counter))[0]
+
+    def expire(self, key: Data, ttl: float) -> Write:
+        return self._write(_request(_abi.EXPIRE, key, ttl=ttl))
+
+    def persist(self, key: Data) -> Write:
+        request = _request(_abi.EXPIRE, key)
+        request.expiry = _abi.EXPIRY_NEVER
+        return self._write(request)
+
+    def ttl(self, key: Data) -> float | None:
+        """The time left by this machine's clock: math.inf without an expiry, None for an absent key."""
+        item = self.get_item(key)
+        if item is None:
+            return None
+        return math.inf if item.expires_at is None else max(item.expires_at - time.time(), 0.0)
+
+    def update(
+        self, key: Data, function: Callable[[Item | None], Data | Action], *, request_id: Data | None = None
+    ) -> Write:
+        """Reads, calls `function` for the new value, and writes, atomically. The expiry is kept.
+
+        The function runs again after each conflict, and must not use the client.
+        """
+        number, update = next(_Update.numbers), _Update(function)
+        request = _request(_abi.UPDATE, key, request_id)
+        request.update, request.update_context = _RUN_UPDATE, number
+        try:
+            _Update.running[number] = update
+            write = self._write(request)
+        finally:
+            del _Update.running[number]
+        if update.raised is not None:
+            raise update.raised
+        return write
+
+    def scan(self, prefix: Data = b"", *, values: bool = False) -> Iterator[Entry]:
         """The keys that start with `prefix`, in no order. One that is always there comes at least once."""
-        cursor = 0
+        request = _request(_abi.SCAN, prefix)
+        request.with_values = values
         while True:
-            entries, cursor = self.scan_page(prefix, cursor, values=values, group=group)
+            entries, request.cursor = self._session.call([request], _as_page)[0]
             yield from entries
-            if cursor == 0:
+            if request.cursor == 0:
                 return
 
-    def poll(self, wait: float | None = 0) -> list[Pending[Any]]:
-        """Sends, receives, and returns submitted operations that have ended. Their functions run here.
-
-        It waits up to `wait` for the first, and with None for as long as any is in flight.
-        """
-        return self.submit._poll(wait)
-
-    def flush(self, timeout: float) -> int:
-        """Waits at most `timeout` for every submitted operation to end, and returns how many have not.
-
-        The next poll returns those that have.
-        """
-        deadline = time.monotonic() + timeout
-        ended: list[Pending[Any]] = []
-        try:
-            while (self.submit._ready or not self._session.idle()) and (
-                left := deadline - time.monotonic()
-            ) > 0:
-                ended += self.poll(left)
-        finally:
-            self.submit._ended[:0] = ended
-        return self._session.unfinished() + len(self.submit._ready)
-
-    def open_status(self) -> Status:
-        """After an open in the background, this is BUSY at first, and then tells of the latest attempt."""
-        return self._session.open_status()
-
-    def open_error(self) -> Error | None:
-        """Says why the client has not connected, or is None once it has."""
-        return self._session.open_error()
-
-    def time(self) -> float:
-        """The cluster's Unix time, by which keys expire."""
-        return self._session.time()
-
-    def fileno(self) -> int:
-        """For an event loop: poll when this is readable, after submitting, and when poll_due has passed."""
-        return self._session.fd()
-
-    def poll_due(self) -> float | None:
-        return 0.0 if self.submit._ready or self.submit._ended else self._session.poll_due()
-
-    def stats(self) -> dict[str, int | list[int]]:
-        """The fields of tessera_stats."""
-        return stats_of(self._session)
+    def _write(self, request: _abi.Request) -> Write:
+        return self._session.call([request], _as_write)[0]

@@ -1,8 +1,7 @@
 """What calls return and raise."""
 
-from collections.abc import Sequence
 from enum import Enum, IntEnum
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 
 class Status(IntEnum):
@@ -23,12 +22,10 @@ class Status(IntEnum):
 class Error(Exception):
     """A request failed. Unless this is an OutcomeUnknown, it was not applied and never will be."""
 
-    def __init__(self, status: Status, message: str, results: Sequence[Any] = ()) -> None:
+    def __init__(self, status: Status, message: str) -> None:
         super().__init__(status, message)
         self.status = status
         self.message = message
-        self.results = results
-        """After a multi_get or a multi_put: each key's result, or its own Error."""
 
     def __str__(self) -> str:
         return f"{self.status.name.lower()}: {self.message}"
@@ -45,46 +42,18 @@ class Version(NamedTuple):
     number: int
 
 
-class Type(IntEnum):
-    """What kind of value a key holds. The gateway makes the hashes and sets."""
-
-    STRING = 0
-    HASH = 1
-    SET = 2
-
-
-class _Item(NamedTuple):
+class Item(NamedTuple):
     value: bytes
     version: Version
     expires_at: float | None
     """Unix time in seconds."""
 
 
-class Item(_Item):
-    """A key's value. The type is not part of the tuple, which always unpacks into three."""
-
-    type: int = Type.STRING
-
-
-class _Entry(NamedTuple):
+class Entry(NamedTuple):
     key: bytes
     value: bytes
     """Empty unless the scan asked for values."""
     expires_at: float | None
-
-
-class Entry(_Entry):
-    """One key of a scan. Like an Item, it unpacks into three."""
-
-    type: int = Type.STRING
-
-
-class Change(NamedTuple):
-    """What get_if_changed returns for a key that is no longer at the given version."""
-
-    item: Item | None
-    version: Version
-    """Pass this to the next call. An absent key may have one too."""
 
 
 class Write(NamedTuple):
@@ -99,38 +68,8 @@ class Write(NamedTuple):
         return self.applied
 
 
-class StepResult(NamedTuple):
-    """How one step of a transaction ended."""
-
-    status: Status
-    """OK, ABSENT if the step found no value, or CONFLICT if its condition stopped the transaction."""
-    item: Item | None
-    """What a read step found. The value is empty for any other step."""
-    counter: int
-
-
-class Commit(NamedTuple):
-    """How a transaction ended. It is true if it was applied, and false if it was refused."""
-
-    applied: bool
-    repeated: bool
-    steps: list[StepResult]
-    """Empty if it was repeated, or if its function refused."""
-
-    def __bool__(self) -> bool:
-        return self.applied
-
-
-class Lease(NamedTuple):
-    """A lease that is held."""
-
-    token: int
-    """It is higher than that of every earlier holder."""
-    expires_at: float
-
-
 class Action(Enum):
-    """What the function of an update or a transaction may return in place of a new value."""
+    """What an update function may return in place of a new value."""
 
     KEEP = 0
     REMOVE = 2

@@ -26,8 +26,6 @@ struct Options {
   bool if_present = false;
   std::optional<tessera_version> if_version;
   std::string request_id;
-  std::string group;
-  std::string prefix;
 
   std::optional<milliseconds> ttl;
   std::optional<int64_t> expire_at_ms;
@@ -98,7 +96,7 @@ Answer call(Request request, const Options& options) {
   if (options.expire_at_ms) request.expire_at(*options.expire_at_ms);
   if (options.keep_ttl) request.keep_expiry();
   if (options.never) request.never_expire();
-  request.request_id(options.request_id).group(options.group);
+  request.request_id(options.request_id);
 
   Answer answer = require_ok(open_client(options).call(request));
   if (answer.repeated) std::cerr << "tessera: this request id was applied before, and is not applied again\n";
@@ -114,15 +112,6 @@ void put(Options& options) {
 }
 
 void del(Options& options) { std::ignore = call(Request::erase(options.key), options); }
-
-void erase(Options& options) {
-  if (options.group.empty() == options.prefix.empty())
-    fail(kBadInput, "give either --group or --prefix, with a name that is not empty");
-  Client client = open_client(options);
-  const Answer erased =
-      options.group.empty() ? client.erase_prefix(options.prefix) : client.erase_group(options.group);
-  print(fmt::format("{}\n", require_ok(erased).counter));
-}
 
 void incr(Options& options) {
   print(fmt::format("{}\n", call(Request::increment(options.key, options.delta), options).counter));
@@ -147,7 +136,7 @@ void scan(Options& options) {
   uint64_t cursor = 0;
   do {
     const Answer page = require_ok(
-        client.call(Request::scan(options.key, cursor).group(options.group).with_values(options.values)));
+        client.call(Request::scan(options.key, cursor).with_values(options.values)));
     for (const ScanEntry& entry : page.entries) {
       if (options.raw) {
         print(entry.key + '\0');
@@ -213,19 +202,6 @@ class KeyCommand {
     return *this;
   }
 
-  KeyCommand& group(const std::string& help) {
-    command_.add_option("--group", options_->group, help)->check([](const std::string& name) {
-      return name.empty() ? "the group's name is empty" : "";
-    });
-    return *this;
-  }
-
-  KeyCommand& prefix() {
-    command_.add_option("--prefix", options_->prefix,
-                        "Every key that starts with this. It reads the whole store");
-    return *this;
-  }
-
   KeyCommand& listing() {
     command_.add_option("PREFIX", options_->key, "Only keys that start with this");
     one_of(
@@ -263,23 +239,17 @@ void add_key_commands(CLI::App& app) {
       .value()
       .conditions()
       .expiry("--ttl")
-      .shows_version()
-      .group("Add the key to this group");
+      .shows_version();
   KeyCommand(app, "del", "Delete a key", del).key().conditions();
   KeyCommand(app, "incr", "Add to a counter, and print it", incr)
       .key()
       .delta()
       .conditions()
-      .expiry("--ttl")
-      .group("Add the key to this group");
+      .expiry("--ttl");
   KeyCommand(app, "expire", "Change a key's expiry", expire).key().conditions().expiry("TIME");
   KeyCommand(app, "ttl", "Print the seconds until a key expires, or 'never'", ttl).key();
   KeyCommand(app, "scan", "List keys, in no order and perhaps more than once", scan)
-      .listing()
-      .group("Only the keys of this group");
-  KeyCommand(app, "erase", "Delete many keys, and print how many", erase)
-      .group("Every key of this group")
-      .prefix();
+      .listing();
 }
 
 }  // namespace tessera::cli

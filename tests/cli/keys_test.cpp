@@ -72,18 +72,6 @@ TEST(Keys, ScanKeepsEachKeyOnOneLine) {
   EXPECT_EQ(std::ranges::count(cluster.tessera({"scan"}).out, '\n'), 2);
 }
 
-TEST(Keys, AGroupOrAPrefixIsErased) {
-  const LocalCluster cluster;
-  EXPECT_THAT(cluster.tessera({"put", "bag:ann", "sword", "--group", "ann"}), prints(""));
-  for (const char* key : {"bag:bo", "bag:cy", "shop"})
-    EXPECT_THAT(cluster.tessera({"put", key, "x"}), prints(""));
-  EXPECT_THAT(cluster.tessera({"scan", "--group", "ann", "--values"}), prints("bag:ann\tsword\n"));
-  EXPECT_THAT(cluster.tessera({"erase", "--group", "ann"}), prints("1\n"));
-  EXPECT_EQ(cluster.tessera({"erase", "--prefix", ""}).code, 2);
-  EXPECT_THAT(cluster.tessera({"erase", "--prefix", "bag:"}), prints("2\n"));
-  EXPECT_THAT(cluster.tessera({"scan"}), prints("shop\n"));
-}
-
 TEST(Keys, BadUsageIsRefusedBeforeAnythingIsSent) {
   EXPECT_THAT(tessera({}), ends_with(2, "Usage"));
   EXPECT_THAT(tessera({"frobnicate"}), ends_with(2, "frobnicate"));
