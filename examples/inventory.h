@@ -3,15 +3,28 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <sstream>
 #include <string>
 
 using Inventory = std::map<std::string, std::int64_t>;
 
-inline Inventory parse_inventory(const std::string& value) {
+// Only such a name can be read back from an inventory.
+inline bool is_word(const std::string& name) {
+  return !name.empty() && name.find_first_of(" \t\n\v\f\r") == std::string::npos;
+}
+
+// A name with a colon is kept for the trade's escrows.
+inline bool is_item(const std::string& name) { return is_word(name) && name.find(':') == std::string::npos; }
+
+// Empty if the value is no inventory. Writing back only the part that could be read would destroy the rest.
+inline std::optional<Inventory> parse_inventory(const std::string& value) {
   Inventory inventory;
   std::istringstream words(value);
-  for (std::string name; words >> name;) words >> inventory[name];
+  for (std::string name; words >> name;) {
+    std::int64_t count = 0;
+    if (!(words >> count) || !inventory.emplace(name, count).second) return std::nullopt;
+  }
   return inventory;
 }
 

@@ -13,17 +13,19 @@
 
 int main(int argc, char** argv) {
   const std::int64_t price = argc == 5 ? std::atoll(argv[3]) : 0;
-  if (price <= 0) {
-    std::cerr << "usage: example_purchase PLAYER ITEM PRICE ORDER_ID\n";
+  if (price <= 0 || std::to_string(price) != argv[3] || !is_item(argv[2]) || *argv[4] == 0) {
+    std::cerr << "usage: example_purchase PLAYER ITEM PRICE ORDER_ID\nAn item has no space and no colon.\n";
     return 2;
   }
   const std::string key = std::string("player:") + argv[1];
+  const char* refusal = "";
   const auto buy = [&](tessera::Item& player) {
-    Inventory inventory = parse_inventory(player.value);
-    if (inventory["gold"] < price) return TESSERA_KEEP;
-    inventory["gold"] -= price;
-    inventory[argv[2]] += 1;
-    player.value = format_inventory(inventory);
+    std::optional<Inventory> inventory = parse_inventory(player.value);
+    refusal = inventory ? "not enough gold\n" : "the player's value is no inventory\n";
+    if (!inventory || (*inventory)["gold"] < price) return TESSERA_KEEP;
+    (*inventory)["gold"] -= price;
+    (*inventory)[argv[2]] += 1;
+    player.value = format_inventory(*inventory);
     return TESSERA_WRITE;
   };
 
@@ -36,7 +38,7 @@ int main(int argc, char** argv) {
       return 0;
     }
     if (answer.status == TESSERA_CONFLICT) {
-      std::cout << "not enough gold\n";
+      std::cout << refusal;
       return 1;
     }
   }

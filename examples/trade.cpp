@@ -57,7 +57,7 @@ class Trade {
 
   Step prepare(const std::vector<tessera::Answer>& players, tessera_version open) {
     for (std::size_t i = 0; i < sides_.size(); ++i) {
-      Inventory inventory = parse_inventory(players[i].value);
+      Inventory inventory = parse_inventory(players[i].value).value_or(Inventory{});
       if (inventory[escrow_] > 0) continue;
       if (inventory[sides_[i].gives] < 1)
         return wrote(client_.put_if_version(key_, "cancelled" + terms_, open));
@@ -69,16 +69,19 @@ class Trade {
   }
 
   // Reads the players afresh: the reads of step() may be older than the escrows.
-  Step settle(const std::string& decision, std::string Side::* item) {
+  Step settle(std::string decision, std::string Side::* item) {
     for (const Side& side : sides_) {
+      bool readable = true;
       const tessera::Answer answer = client_.update(side.key, [&](tessera::Item& player) {
-        Inventory inventory = parse_inventory(player.value);
-        if (inventory.erase(escrow_) == 0) return TESSERA_KEEP;
-        inventory[side.*item] += 1;
-        player.value = format_inventory(inventory);
+        std::optional<Inventory> inventory = parse_inventory(player.value);
+        readable = inventory.has_value();
+        if (!inventory || inventory->erase(escrow_) == 0) return TESSERA_KEEP;
+        (*inventory)[side.*item] += 1;
+        player.value = format_inventory(*inventory);
         return TESSERA_WRITE;
       });
       if (answer.status != TESSERA_CONFLICT) return wrote(answer);
+      if (!readable) decision = side.key + " is no inventory: mend it, and run this again";
     }
     return decision;
   }
@@ -93,8 +96,10 @@ class Trade {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc < 6 || argc > 7 || std::string(argv[2]) == argv[4]) {
-    std::cerr << "usage: example_trade ID PLAYER ITEM OTHER_PLAYER OTHER_ITEM [MOST_STEPS]\n";
+  if (argc < 6 || argc > 7 || std::string(argv[2]) == argv[4] || !is_word(argv[1]) || !is_item(argv[3]) ||
+      !is_item(argv[5])) {
+    std::cerr << "usage: example_trade ID PLAYER ITEM OTHER_PLAYER OTHER_ITEM [MOST_STEPS]\n"
+                 "An id has no space, and an item has no space and no colon.\n";
     return 2;
   }
   tessera::Client client;

@@ -88,6 +88,18 @@ TEST_F(Examples, EachOrderIsBoughtOnceThoughBuyersAndAServerDie) {
   EXPECT_EQ(has("ann"), "gold 5 potion 20");
 }
 
+TEST_F(Examples, WhatAnInventoryCannotHoldIsRefusedAndDestroysNothing) {
+  give("ann", "gold 100 sword 3");
+  give("bo", "gold 50 iron helm 1 shield 1");
+  EXPECT_EQ(support::run(example("purchase", {"ann", "iron helm", "10", "order-1"})).code, 2);
+  EXPECT_EQ(support::run(example("purchase", {"ann", "bow", "10", ""})).code, 2);
+  EXPECT_EQ(support::run(example("trade", {"trade 1", "ann", "sword", "bo", "shield"})).code, 2);
+  EXPECT_EQ(support::run(example("purchase", {"bo", "bow", "10", "order-2"})).code, 1);
+  EXPECT_EQ(support::run(example("trade", {"trade-2", "ann", "sword", "bo", "gold"})).code, 1);
+  EXPECT_EQ(has("ann"), "gold 100 sword 3");
+  EXPECT_EQ(has("bo"), "gold 50 iron helm 1 shield 1");
+}
+
 TEST_F(Examples, ATradeSurvivesACrashAfterAnyStep) {
   for (const bool possible : {true, false}) {
     for (int steps = 0; steps <= (possible ? 6 : 4); ++steps) {
