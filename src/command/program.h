@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 #include <functional>
+#include <span>
 
 #include "command/options.h"
 #include "net/service.h"
@@ -13,6 +14,29 @@ namespace tessera::cli {
 // Returns the path of another of Tessera's programs. They are all installed in one folder.
 inline std::filesystem::path sibling_program(const std::string& name) {
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+// CLI11 gives an option that lacks its value the next word, whatever that is. An empty variable in a script
+// would then drop a condition or a key, so `--name=` and `--name --other` are refused.
+inline void refuse_missing_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->nonpositional()) continue;
+    option->check([&command](const std::string& value) {
+      const std::string name = value.substr(0, value.find('='));
+      const bool is_option =
+          name == "--" || (name.starts_with('-') && command.get_option_no_throw(name) != nullptr);
+      return is_option ? "it has no value before " + name : "";
+    });
+  }
+  for (CLI::App* inner : command.get_subcommands({})) refuse_missing_values(*inner);
+}
+
+inline void refuse_empty_values(std::span<char*> words) {
+  for (const std::string_view word : words) {
+    if (word == "--") return;
+    if (word.starts_with("--") && word.find('=') == word.size() - 1)
+      throw CLI::ValidationError(std::string(word) + " has no value");
+  }
 }
 
 // Parses the command line, runs the chosen subcommand, and returns the exit code.
@@ -27,7 +51,9 @@ inline int run_program(int argc, char** argv, const std::string& description,
   app.require_subcommand(0, 1);
   add_config_option(app);
   add_commands(app);
+  refuse_missing_values(app);
   try {
+    refuse_empty_values({argv, argv + argc});
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& ended) {
     return ended.get_exit_code();

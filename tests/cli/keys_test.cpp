@@ -72,6 +72,13 @@ TEST(Keys, ScanKeepsEachKeyOnOneLine) {
   EXPECT_EQ(std::ranges::count(cluster.tessera({"scan"}).out, '\n'), 2);
 }
 
+TEST(Keys, AnOptionWithoutItsValueTakesNoOtherWord) {
+  EXPECT_THAT(tessera({"incr", "--request-id=", "gold:7", "100"}),
+              ends_with(2, "--request-id= has no value"));
+  EXPECT_THAT(tessera({"put", "name", "8", "--request-id", "--if-absent"}),
+              ends_with(2, "no value before --if-absent"));
+}
+
 TEST(Keys, BadUsageIsRefusedBeforeAnythingIsSent) {
   EXPECT_THAT(tessera({}), ends_with(2, "Usage"));
   EXPECT_THAT(tessera({"frobnicate"}), ends_with(2, "frobnicate"));
