@@ -14,6 +14,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.parse
 import urllib.request
@@ -166,20 +167,24 @@ def logs_fill(drill: Drill) -> None:
 def memory_fills(drill: Drill) -> None:
     drill.put_until_one_fails(100_000)
     drill.expect("TesseraFull")
-    tessera("erase", "--prefix", "extra:")
+    for entry in drill.client.scan("extra:"):
+        drill.client.delete(entry.key)
 
 
 def a_secret_is_wrong(drill: Drill) -> None:
     (drill.folder / "game").mkdir()
     (drill.folder / "game/secret").write_text("the secret of last year")
-    with Client(
-        shutil.copy(drill.folder / "cluster.toml", drill.folder / "game"), open_in_background=True
-    ) as game:
-        with contextlib.suppress(Error):
-            game.get("key:0")
-        drill.expect("TesseraWrongSecret")
-        shutil.copy(drill.folder / "secret", drill.folder / "game")
-        until(lambda: game.poll(0.1) == [] and game.open_error() is None, "the client connects")
+    config = shutil.copy(drill.folder / "cluster.toml", drill.folder / "game")
+    mended = threading.Event()
+
+    def keep_opening() -> None:
+        while not mended.wait(0.1):
+            with contextlib.suppress(Error):
+                Client(config).close()
+
+    threading.Thread(target=keep_opening, daemon=True).start()
+    drill.expect("TesseraWrongSecret")
+    mended.set()
 
 
 def a_server_runs_out_of_cpu(drill: Drill) -> None:

@@ -2,7 +2,7 @@
 
 import ctypes
 import functools
-from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_char_p, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 _LIBRARY = "libtessera.so.0"
@@ -10,21 +10,7 @@ _LIBRARY = "libtessera.so.0"
 GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN = range(7)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
-KEEP, WRITE, REMOVE = range(3)
-
-
-class Item(ctypes.Structure):
-    _fields_ = [
-        ("present", c_int),
-        ("value", c_void_p),
-        ("value_size", c_size_t),
-        ("expires_at_ms", c_int64),
-        ("slot", c_uint64),
-        ("number", c_uint64),
-    ]
-
-
-UpdateFunction = ctypes.CFUNCTYPE(c_int, c_void_p, POINTER(Item))
+LATENCY_BUCKETS = 32
 
 
 class Request(ctypes.Structure):
@@ -44,7 +30,7 @@ class Request(ctypes.Structure):
         ("delta", c_int64),
         ("request_id", c_char_p),
         ("request_id_size", c_size_t),
-        ("update", UpdateFunction),
+        ("update", c_void_p),
         ("update_context", c_void_p),
         ("cursor", c_uint64),
         ("count", c_uint32),
@@ -95,6 +81,29 @@ class Options(ctypes.Structure):
     ]
 
 
+class Stats(ctypes.Structure):
+    _fields_ = [
+        ("size", c_uint32),
+        ("connections", c_uint32),
+        ("in_flight", c_uint64),
+        ("reads", c_uint64),
+        ("writes", c_uint64),
+        ("failed", c_uint64),
+        ("unknown", c_uint64),
+        ("messages", c_uint64),
+        ("bytes_sent", c_uint64),
+        ("bytes_received", c_uint64),
+        ("round_trips", c_uint64),
+        ("cache_hits", c_uint64),
+        ("degraded_reads", c_uint64),
+        ("write_conflicts", c_uint64),
+        ("view_changes", c_uint64),
+        ("read_latency", c_uint64 * LATENCY_BUCKETS),
+        ("write_latency", c_uint64 * LATENCY_BUCKETS),
+        ("timeout_ms", c_uint64),
+    ]
+
+
 REQUEST_BYTES = ctypes.sizeof(Request)
 
 
@@ -102,7 +111,10 @@ REQUEST_BYTES = ctypes.sizeof(Request)
 def library() -> ctypes.CDLL:
     # An installed package is in PREFIX/lib/python3/dist-packages, and the loader may not search PREFIX/lib.
     beside = Path(__file__).resolve().parent.parent.parent.parent / _LIBRARY
-    loaded = ctypes.CDLL(str(beside) if beside.parent.name == "lib" and beside.exists() else _LIBRARY)
+    path = str(beside) if beside.parent.name == "lib" and beside.exists() else _LIBRARY
+    loaded = ctypes.CDLL(path)
+    # A submit never blocks. If it gave up the interpreter's lock, busy threads could delay each by many ms.
+    setattr(loaded, "tessera_submit", ctypes.PyDLL(path).tessera_submit)
     loaded.tessera_open.argtypes = [POINTER(Options), POINTER(c_void_p), c_char_p, c_size_t]
     loaded.tessera_close.argtypes = [c_void_p]
     loaded.tessera_close.restype = None
@@ -111,4 +123,8 @@ def library() -> ctypes.CDLL:
     loaded.tessera_last_error.restype = c_char_p
     loaded.tessera_poll.argtypes = [c_void_p, POINTER(Result), c_size_t, c_int64]
     loaded.tessera_poll.restype = c_size_t
+    loaded.tessera_time_ms.argtypes = [c_void_p]
+    loaded.tessera_time_ms.restype = c_int64
+    loaded.tessera_get_stats.argtypes = [c_void_p, POINTER(Stats)]
+    loaded.tessera_get_stats.restype = None
     return loaded

@@ -1,11 +1,11 @@
 """The operations of the store."""
 
 import ctypes
-import itertools
 import math
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, Self
 
 from . import _abi
@@ -13,6 +13,8 @@ from ._results import Action, Entry, Error, Item, Status, Version, Write
 from ._session import Session
 
 Data = bytes | bytearray | memoryview | str
+
+_NO_VERSION = Version(0, 0)
 
 
 def _encode(data: Data) -> bytes:
@@ -67,7 +69,7 @@ def _as_value(result: _abi.Result) -> bytes | None:
     return None if result.status else ctypes.string_at(result.value, result.value_size)
 
 
-def _item_in(raw: _abi.Result | _abi.Item) -> Item:
+def _item_in(raw: _abi.Result) -> Item:
     value = ctypes.string_at(raw.value, raw.value_size)
     return Item(value, Version(raw.slot, raw.number), _expiry(raw.expires_at_ms))
 
@@ -87,37 +89,15 @@ def _as_page(result: _abi.Result) -> tuple[list[Entry], int]:
     ], result.cursor
 
 
-class _Update:
-    """One call of Client.update. The library knows it by number, and so may outlive it."""
-
-    running: dict[int, "_Update"] = {}
-    numbers = itertools.count(1)
-
-    def __init__(self, function: Callable[[Item | None], Data | Action]) -> None:
-        self.function = function
-        self.value = b""
-        self.raised: BaseException | None = None
-
-    def run(self, item: _abi.Item) -> int:
-        try:
-            change = self.function(_item_in(item) if item.present else None)
-            if isinstance(change, Action):
-                return int(change.value)
-            self.value = _encode(change)
-        except BaseException as raised:  # It cannot pass through the library. Client.update raises it.
-            self.raised = raised
-            return _abi.KEEP
-        item.value = ctypes.cast(ctypes.c_char_p(self.value), ctypes.c_void_p)
-        item.value_size = len(self.value)
-        return _abi.WRITE
-
-
-def _run_update(number: int, item: Any) -> int:
-    update = _Update.running.get(number)
-    return update.run(item.contents) if update else _abi.KEEP
-
-
-_RUN_UPDATE = _abi.UpdateFunction(_run_update)
+def _change(key: bytes, item: Item | None, new: Data | Action, request_id: Data | None) -> _abi.Request:
+    """The write that makes an update's change, on condition that the key is still as it was read."""
+    if isinstance(new, Action):
+        request = _request(_abi.DELETE, key, request_id)
+    else:
+        request = _put(key, new, request_id, None)
+        request.expiry = _abi.EXPIRY_KEEP
+    request.condition = _abi.IF_ABSENT
+    return _if_version(request, item.version if item else None)
 
 
 class Client:
@@ -137,8 +117,9 @@ class Client:
     ) -> None:
         """Connects. `config` defaults to $TESSERA_CONFIG, and the other settings to that file's."""
         options = _abi.Options(size=ctypes.sizeof(_abi.Options))
-        if config is not None:
-            options.config_path = os.fsencode(config)
+        # A signal handler may need another connection later, when the folder or the variable has changed.
+        if path := config or os.environ.get("TESSERA_CONFIG"):
+            options.config_path = os.fsencode(Path(path).absolute())
         if timeout is not None:
             options.timeout_ms = _milliseconds("timeout", timeout, 2**32)
         if value_cache_bytes is not None:
@@ -216,30 +197,36 @@ class Client:
         return self._write(request)
 
     def ttl(self, key: Data) -> float | None:
-        """The time left by this machine's clock: math.inf without an expiry, None for an absent key."""
+        """The time left: math.inf without an expiry, None for an absent key."""
         item = self.get_item(key)
         if item is None:
             return None
-        return math.inf if item.expires_at is None else max(item.expires_at - time.time(), 0.0)
+        return math.inf if item.expires_at is None else max(item.expires_at - self._session.time(), 0.0)
 
     def update(
         self, key: Data, function: Callable[[Item | None], Data | Action], *, request_id: Data | None = None
     ) -> Write:
         """Reads, calls `function` for the new value, and writes, atomically. The expiry is kept.
 
-        The function runs again after each conflict, and must not use the client.
+        The function runs again after each conflict. If it raises, nothing is written.
         """
-        number, update = next(_Update.numbers), _Update(function)
-        request = _request(_abi.UPDATE, key, request_id)
-        request.update, request.update_context = _RUN_UPDATE, number
-        try:
-            _Update.running[number] = update
-            write = self._write(request)
-        finally:
-            del _Update.running[number]
-        if update.raised is not None:
-            raise update.raised
-        return write
+        # The library does not call the function, because ctypes drops what a signal raises in a callback.
+        deadline, key = time.monotonic() + self._session.timeout, _encode(key)
+        while True:
+            item = self.get_item(key)
+            try:
+                new = function(item)
+            except Exception:
+                if repeat := self._repeat_of(key, request_id):
+                    return repeat
+                raise
+            if new is Action.KEEP or (new is Action.REMOVE and item is None):
+                refusal = Write(False, item.version if item else _NO_VERSION, False)
+                return self._repeat_of(key, request_id) or refusal
+            if write := self._write(_change(key, item, new, request_id)):
+                return write
+            if time.monotonic() >= deadline:
+                raise Error(Status.UNAVAILABLE, "other writers kept changing the key until the deadline")
 
     def scan(self, prefix: Data = b"", *, values: bool = False) -> Iterator[Entry]:
         """The keys that start with `prefix`, in no order. One that is always there comes at least once."""
@@ -253,3 +240,8 @@ class Client:
 
     def _write(self, request: _abi.Request) -> Write:
         return self._session.call([request], _as_write)[0]
+
+    def _repeat_of(self, key: bytes, request_id: Data | None) -> Write | None:
+        """True if the id is spent, so that a function may have refused the result of its own order."""
+        # No key has this version, so nothing is deleted.
+        return None if request_id is None else self.delete(key, if_version=_NO_VERSION, request_id=request_id)

@@ -1,97 +1,80 @@
-"""Owns a tessera_client, and turns its submit and poll into blocking calls."""
+"""Lets threads and signal handlers share a client.
 
-import ctypes
+Python runs a signal handler between any two steps of a call, even while that is reading a poll's results. So
+a call from inside another has a connection of its own.
+"""
+
 import os
 import threading
-import weakref
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from . import _abi
+from ._connection import Connection
 from ._results import Error, OutcomeUnknown, Status
 
 T = TypeVar("T")
 
-_BATCH_RESULTS = 256
-# Python handles signals only between calls, so a wait is cut into slices that Ctrl-C can end.
-_SLICE_US = 100_000
-
-
-def _error(status: int, message: bytes) -> Error:
-    kind = OutcomeUnknown if status == Status.UNKNOWN else Error
-    return kind(Status(status), message.decode(errors="replace"))
-
-
-def _close(handle: ctypes.c_void_p, pid: int) -> None:
-    if os.getpid() == pid:  # A forked child shares its parent's connections, and must leave them alone.
-        _abi.library().tessera_close(handle)
-
 
 class Session:
     def __init__(self, options: _abi.Options) -> None:
-        self._library = _abi.library()
-        self._handle = ctypes.c_void_p()
-        cause = ctypes.create_string_buffer(1024)
-        status = self._library.tessera_open(options, self._handle, cause, len(cause))
-        if status != Status.OK:
-            raise _error(status, cause.value)
+        self._options = options
+        self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
+        self.timeout = self._connections[0].timeout
         self._pid = os.getpid()
-        self._finalizer = weakref.finalize(self, _close, self._handle, self._pid)
-        self._finalizer.atexit = False  # A daemon thread may still be inside a call.
-        self._results = (_abi.Result * _BATCH_RESULTS)()
-        self._next_tag = 0
         self._lock = threading.RLock()
-        self._calling = False
+        self._depth = 0
+        self._closed = False
 
     def close(self) -> None:
+        """From a signal handler, this lets the interrupted call end first."""
+        if os.getpid() != self._pid:  # The lock may be held by a thread that the child does not have.
+            return
         with self._lock:
-            self._refuse_inside_update()
-            self._finalizer()
+            self._closed = True
+            self._close_if_due()
+
+    def time(self) -> float:
+        """The cluster's Unix time."""
+        return self._use(Connection.time)
 
     def call(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
+        begun = False
+
+        def run(connection: Connection) -> tuple[dict[int, T], list[Error]]:
+            nonlocal begun
+            begun = True
+            return connection.run(requests, decode)
+
+        try:
+            answers, failures = self._use(run)
+            if not failures:
+                return [answers[index] for index in range(len(requests))]
+        except Error as raised:
+            # It is a signal handler's, and would tell this call's caller that nothing was written.
+            if begun and any(request.op not in (_abi.GET, _abi.SCAN) for request in requests):
+                raise OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {raised}") from raised
+            raise
+        raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
+
+    def _use(self, action: Callable[[Connection], T]) -> T:
         if os.getpid() != self._pid:
             raise Error(Status.INVALID, "a client cannot be used after fork: open another")
         with self._lock:
-            self._refuse_inside_update()
-            if not self._finalizer.alive:
-                raise Error(Status.INVALID, "the client is closed")
+            depth = self._depth
             try:
-                self._calling = True
-                return self._run(requests, decode)
+                self._depth = depth + 1
+                if self._closed:
+                    raise Error(Status.INVALID, "the client is closed")
+                if depth not in self._connections:
+                    self._connections[depth] = Connection(self._options)
+                return action(self._connections[depth])
             finally:
-                self._calling = False
+                self._depth = depth
+                self._close_if_due()
 
-    def _refuse_inside_update(self) -> None:
-        if self._calling:
-            raise Error(Status.INVALID, "an update function must not use the client")
-
-    def _run(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
-        # Tags never repeat, so the late results of a call that Ctrl-C ended can be told apart.
-        first_tag, count = self._next_tag, len(requests)
-        self._next_tag += count
-        answers: dict[int, T] = {}
-        failures: list[Error] = []
-        submitted = 0
-        while len(answers) + len(failures) < count:
-            while submitted < count:
-                requests[submitted].tag = first_tag + submitted
-                status = self._library.tessera_submit(self._handle, requests[submitted])
-                if status == Status.BUSY and submitted > len(answers) + len(failures):
-                    break
-                submitted += 1
-                if status:
-                    failures.append(_error(status, self._library.tessera_last_error(self._handle)))
-            wait_us = _SLICE_US if submitted > len(answers) + len(failures) else 0
-            for i in range(self._library.tessera_poll(self._handle, self._results, _BATCH_RESULTS, wait_us)):
-                result = self._results[i]
-                index = result.tag - first_tag
-                if index < 0:
-                    continue
-                if result.status <= Status.CONFLICT:
-                    answers[index] = decode(result)
-                else:
-                    failures.append(_error(result.status, result.message))
-        if failures:
-            raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
-        return [answers[index] for index in range(count)]
+    def _close_if_due(self) -> None:
+        if self._closed and self._depth == 0:
+            for connection in self._connections.values():
+                connection.close()

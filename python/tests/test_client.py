@@ -1,3 +1,4 @@
+import contextlib
 import ctypes
 import math
 import os
@@ -5,7 +6,7 @@ import random
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -25,9 +26,40 @@ def server_pids(cluster: Path) -> list[int]:
     return [int(file.read_text()) for file in sorted(cluster.glob("pids/memd-*.pid"))]
 
 
+def freeze(pid: int) -> None:
+    """Stops a process. Its other threads go on until the one that gets the signal has run, so this waits."""
+    os.kill(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + 60
+    stats = list(Path(f"/proc/{pid}/task").glob("*/stat"))
+    while any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in stats):
+        assert time.monotonic() < deadline, f"process {pid} has not stopped"
+        time.sleep(0.001)
+
+
+@contextlib.contextmanager
+def frozen(cluster: Path) -> Iterator[None]:
+    for pid in server_pids(cluster):
+        freeze(pid)
+    try:
+        yield
+    finally:
+        thaw(cluster)
+
+
+def thaw(cluster: Path) -> None:
+    for pid in server_pids(cluster):
+        os.kill(pid, signal.SIGCONT)
+
+
+def soon(handler: Callable[[], object]) -> None:
+    """Runs it as a signal handler, in a call that waits for frozen servers."""
+    signal.signal(signal.SIGALRM, lambda *_: handler())
+    signal.setitimer(signal.ITIMER_REAL, 0.2)
+
+
 def test_structs_and_statuses_match_the_c_header() -> None:
     checks = [f"TESSERA_{status.name} == {status.value}" for status in Status]
-    for struct in (_abi.Item, _abi.Request, _abi.Entry, _abi.Result, _abi.Options):
+    for struct in (_abi.Request, _abi.Entry, _abi.Result, _abi.Options, _abi.Stats):
         name = f"tessera_{struct.__name__.lower()}"
         checks.append(f"sizeof({name}) == {ctypes.sizeof(struct)}")
         for field, *_ in struct._fields_:
@@ -100,10 +132,54 @@ def test_updates_from_many_threads_and_clients_all_count(client: Client, config:
 def test_an_update_function_that_fails_writes_nothing(client: Client) -> None:
     with pytest.raises(ZeroDivisionError):
         client.update("untouched", lambda _: str(1 // 0))
-    assert (
-        status_of(lambda: client.update("untouched", lambda _: client.get("other") or b"")) == Status.INVALID
-    )
     assert client.get("untouched") is None
+
+
+def test_only_the_last_run_of_an_update_counts(client: Client) -> None:
+    def buy(item: Item | None) -> bytes:
+        assert item
+        if item.value == b"100":
+            client.put("purse", "10")
+        if int(item.value) < 60:
+            raise ValueError("too little gold")
+        return b"%d" % (int(item.value) - 60)
+
+    client.put("purse", "100")
+    with pytest.raises(ValueError):
+        client.update("purse", buy, request_id="order")
+    assert client.get("purse") == b"10"
+    client.put("purse", "70", ttl=1000)
+    assert client.update("purse", buy, request_id="order").repeated is False
+    assert client.update("purse", buy, request_id="order").repeated
+    assert client.update("purse", lambda _: Action.KEEP, request_id="order").repeated
+    assert client.get("purse") == b"10" and 0 < (client.ttl("purse") or 0) <= 1001
+
+
+def test_a_signal_ends_an_update(client: Client) -> None:
+    class TimeIsUp(Exception):
+        pass
+
+    armed = raised = False
+
+    def on_alarm(*_: object) -> None:
+        nonlocal raised
+        if armed:
+            raised = True
+            raise TimeIsUp
+
+    signal.signal(signal.SIGALRM, on_alarm)
+    dice = random.Random(1)
+    for n in range(500):
+        armed = raised = False
+        try:
+            armed = True
+            signal.setitimer(signal.ITIMER_REAL, dice.uniform(1e-5, 6e-4))
+            write = client.update(f"signalled:{n}", lambda _: "written")
+            armed = False
+            assert not raised and write and client.get(f"signalled:{n}") == b"written"
+        except TimeIsUp:
+            armed = False
+        signal.setitimer(signal.ITIMER_REAL, 0)
 
 
 def test_bad_input_is_refused(client: Client) -> None:
@@ -156,18 +232,44 @@ def test_a_count_is_exact_through_the_death_of_a_server(own_cluster: Path) -> No
 def test_an_interrupted_call_leaves_the_client_usable(own_cluster: Path) -> None:
     with Client(own_cluster / "cluster.toml") as client:
         client.multi_put({"a": "1", "b": "2"})
-        for pid in server_pids(own_cluster):
-            os.kill(pid, signal.SIGSTOP)
         signal.signal(signal.SIGALRM, signal.default_int_handler)
-        with pytest.raises(KeyboardInterrupt):
+        with frozen(own_cluster), pytest.raises(KeyboardInterrupt):
             signal.setitimer(signal.ITIMER_REAL, 0.05)
             client.get("a")
-        for pid in server_pids(own_cluster):
-            os.kill(pid, signal.SIGCONT)
         assert client.get("b") == b"2"
 
 
-def test_the_copy_of_the_index_can_be_sized_or_turned_off(config: Path) -> None:
+def test_a_signal_handler_may_use_and_close_the_client_that_it_interrupted(own_cluster: Path) -> None:
+    def save_and_close() -> None:
+        thaw(own_cluster)
+        assert client.put("saved", "yes")
+        client.close()
+
+    client = Client(own_cluster / "cluster.toml")
+    with frozen(own_cluster):
+        soon(save_and_close)
+        assert client.increment("gold", request_id="once") == 1
+    assert status_of(lambda: client.get("gold")) == Status.INVALID
+    with Client(own_cluster / "cluster.toml") as other:
+        assert other.multi_get(["saved", "gold"]) == [b"yes", b"1"]
+
+
+def test_a_signal_handlers_error_leaves_the_interrupted_write_unknown(own_cluster: Path) -> None:
+    with Client(own_cluster / "cluster.toml") as client, Client(own_cluster / "cluster.toml") as other:
+        with frozen(own_cluster), pytest.raises(OutcomeUnknown):
+            soon(lambda: other.get("k" * 1025))
+            client.increment("gold")
+
+
+def test_a_batch_that_is_held_back_ends_near_its_timeout(own_cluster: Path) -> None:
+    with Client(own_cluster / "cluster.toml", timeout=0.5) as client, frozen(own_cluster):
+        began = time.monotonic()
+        with pytest.raises(Error):
+            client.multi_put([("one key", bytes(1 << 20))] * 200)
+        assert time.monotonic() - began < 10
+
+
+def test_index_copy_bytes_is_still_accepted(config: Path) -> None:
     for size in (0, 1 << 30):
         with Client(config, index_copy_bytes=size) as client:
             client.put("sized", str(size))

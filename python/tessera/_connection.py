@@ -1,0 +1,101 @@
+"""Owns one tessera_client, and turns its submit and poll into a blocking call."""
+
+import ctypes
+import math
+import os
+import time
+import weakref
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from . import _abi
+from ._results import Error, OutcomeUnknown, Status
+
+T = TypeVar("T")
+
+_BATCH_RESULTS = 256
+# A write's deadline runs from its submit, and only a poll sends it.
+_SUBMITS_BETWEEN_POLLS = 1024
+# Python handles signals only between calls, so a wait is cut into slices that Ctrl-C can end.
+_SLICE_US = 100_000
+_RETRY_US = 5_000
+_NEVER_STARTED = b"the deadline passed before the client could start the request"
+
+
+def _error(status: int, message: bytes) -> Error:
+    kind = OutcomeUnknown if status == Status.UNKNOWN else Error
+    return kind(Status(status), message.decode(errors="replace"))
+
+
+def _close(handle: ctypes.c_void_p, pid: int) -> None:
+    if os.getpid() == pid:  # A forked child shares its parent's connections, and must leave them alone.
+        _abi.library().tessera_close(handle)
+
+
+class Connection:
+    def __init__(self, options: _abi.Options) -> None:
+        self._library = _abi.library()
+        self._handle = ctypes.c_void_p()
+        cause = ctypes.create_string_buffer(1024)
+        status = self._library.tessera_open(options, self._handle, cause, len(cause))
+        if status != Status.OK:
+            raise _error(status, cause.value)
+        self.close = weakref.finalize(self, _close, self._handle, os.getpid())
+        self.close.atexit = False  # A daemon thread may still be inside a call.
+        self._results = (_abi.Result * _BATCH_RESULTS)()
+        self._next_tag = 0
+        stats = _abi.Stats(ctypes.sizeof(_abi.Stats))
+        self._library.tessera_get_stats(self._handle, stats)
+        self.timeout: float = stats.timeout_ms / 1000
+
+    def time(self) -> float:
+        return float(self._library.tessera_time_ms(self._handle) / 1000)
+
+    def run(
+        self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]
+    ) -> tuple[dict[int, T], list[Error]]:
+        """Returns the answers, by the index of their requests, and the failures.
+
+        Once the library has refused a request as busy, the timeouts of that one and the rest count from the
+        call's latest answer, or from its start.
+        """
+        # Tags never repeat, so the late results of a call that Ctrl-C ended can be told apart.
+        first_tag, count = self._next_tag, len(requests)
+        self._next_tag += count
+        answers: dict[int, T] = {}
+        failures: list[Error] = []
+        submitted, progress_at, held_back = 0, time.monotonic(), False
+        while len(answers) + len(failures) < count:
+            wait_us, pause_at = 0, min(submitted + _SUBMITS_BETWEEN_POLLS, count)
+            while submitted < pause_at:
+                requests[submitted].tag = first_tag + submitted
+                left = progress_at + self.timeout - time.monotonic() if held_back else self.timeout
+                refusal = self._submit(requests[submitted], left)
+                if refusal and refusal.status == Status.BUSY:
+                    held_back, wait_us = True, _RETRY_US
+                    break
+                submitted += 1
+                if refusal:
+                    failures.append(refusal)
+            if submitted == count > len(answers) + len(failures):
+                wait_us = _SLICE_US
+            answered = len(answers)
+            for i in range(self._library.tessera_poll(self._handle, self._results, _BATCH_RESULTS, wait_us)):
+                result = self._results[i]
+                index = result.tag - first_tag
+                if index < 0:
+                    continue
+                if result.status <= Status.CONFLICT:
+                    answers[index] = decode(result)
+                else:
+                    failures.append(_error(result.status, result.message))
+            if len(answers) > answered:
+                progress_at = time.monotonic()
+        return answers, failures
+
+    def _submit(self, request: _abi.Request, seconds_left: float) -> Error | None:
+        if seconds_left <= 0:
+            return _error(Status.UNAVAILABLE, _NEVER_STARTED)
+        request.timeout_ms = min(math.ceil(seconds_left * 1000), 2**32 - 1)
+        status = self._library.tessera_submit(self._handle, request)
+        return _error(status, self._library.tessera_last_error(self._handle)) if status else None
