@@ -79,7 +79,7 @@ typedef enum tessera_expiry {
   TESSERA_EXPIRY_KEEP = 1,
   TESSERA_EXPIRY_NEVER = 2,
   TESSERA_EXPIRY_AFTER = 3, /* `expiry_ms` from now. */
-  TESSERA_EXPIRY_AT = 4     /* At Unix time `expiry_ms`. */
+  TESSERA_EXPIRY_AT = 4     /* At Unix time `expiry_ms`. 0 is never, as in a result. */
 } tessera_expiry;
 
 typedef struct tessera_bytes {
@@ -290,6 +290,12 @@ static inline size_t tessera_poll(tessera_client* client, tessera_result* result
                                         timeout_us};
   return tessera_poll_with(client, results, capacity, &options);
 }
+
+/* Keeps what the last poll's results point at valid through later polls, until they are unpinned. A blocking
+ * call needs this, because it polls while its caller may be using them. One poll's results can be pinned at a
+ * time. It returns TESSERA_BUSY, and changes nothing, if there is no memory. */
+TESSERA_API tessera_status tessera_pin_results(tessera_client* client);
+TESSERA_API void tessera_unpin_results(tessera_client* client);
 
 /* For a caller's own event loop: poll when this descriptor is readable, after submitting, and when
  * tessera_poll_due_us has passed (-1 is never). */

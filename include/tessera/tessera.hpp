@@ -43,6 +43,26 @@ constexpr Outcome outcome_of(std::uint32_t status) {
 constexpr std::string_view view_of(tessera_bytes bytes) { return {bytes.data, bytes.size}; }
 constexpr tessera_bytes c_bytes(std::string_view bytes) { return {bytes.data(), bytes.size()}; }
 
+// A length of time that is made from any other. One that does not fit, such as seconds::max(), becomes the
+// longest or the shortest, where the standard conversion would wrap round.
+template <class Unit>
+struct Saturated : Unit {
+  constexpr Saturated() : Unit(0) {}
+  template <class Rep, class Period>
+  constexpr Saturated(std::chrono::duration<Rep, Period> time)  // NOLINT(google-explicit-constructor)
+      : Unit(fit(time)) {}
+
+ private:
+  template <class Given>
+  static constexpr Unit fit(Given time) {
+    const std::chrono::duration<long double, typename Unit::period> wide = time;
+    if (wide <= Unit::min()) return Unit::min();
+    return wide < Unit::max() ? std::chrono::ceil<Unit>(wide) : Unit::max();
+  }
+};
+using Milliseconds = Saturated<std::chrono::milliseconds>;
+using Microseconds = Saturated<std::chrono::microseconds>;
+
 // Greater tags are refused: the blocking calls use them.
 constexpr std::uint64_t kMaxTag = 0xffff'fffe'ffff'ffff;
 
@@ -66,17 +86,17 @@ class Request {
         .set(&tessera_request::update, function)
         .set(&tessera_request::update_context, context);
   }
-  static Request mark(std::string_view key, std::chrono::milliseconds life) {
+  static Request mark(std::string_view key, Milliseconds life) {
     return Request(TESSERA_MARK, key).expire_after(life);
   }
   static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
     return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
   }
   // The result's `counter` is the lease's token. `owner` must differ from that of every other process.
-  static Request acquire_lease(std::string_view key, std::string_view owner, std::chrono::milliseconds life) {
+  static Request acquire_lease(std::string_view key, std::string_view owner, Milliseconds life) {
     return Request(TESSERA_LEASE, key).set(&tessera_request::value, c_bytes(owner)).expire_after(life);
   }
-  static Request renew_lease(std::string_view key, std::int64_t token, std::chrono::milliseconds life) {
+  static Request renew_lease(std::string_view key, std::int64_t token, Milliseconds life) {
     return Request(TESSERA_LEASE, key).set(&tessera_request::delta, token).expire_after(life);
   }
   static Request release_lease(std::string_view key, std::int64_t token) {
@@ -100,7 +120,7 @@ class Request {
 
   Request& tag(std::uint64_t tag) { return set(&tessera_request::tag, tag); }
   Request& request_id(std::string_view id) { return set(&tessera_request::request_id, c_bytes(id)); }
-  Request& timeout(std::chrono::milliseconds limit) {
+  Request& timeout(Milliseconds limit) {
     return set(&tessera_request::timeout_ms, std::clamp<std::int64_t>(limit.count(), 1, UINT32_MAX));
   }
 
@@ -120,9 +140,10 @@ class Request {
 
   Request& keep_expiry() { return set(&tessera_request::expiry, TESSERA_EXPIRY_KEEP); }
   Request& never_expire() { return set(&tessera_request::expiry, TESSERA_EXPIRY_NEVER); }
-  Request& expire_after(std::chrono::milliseconds life) {
+  Request& expire_after(Milliseconds life) {
     return set(&tessera_request::expiry, TESSERA_EXPIRY_AFTER).set(&tessera_request::expiry_ms, life.count());
   }
+  // 0 is never, as in an answer.
   Request& expire_at(std::int64_t unix_ms) {
     return set(&tessera_request::expiry, TESSERA_EXPIRY_AT).set(&tessera_request::expiry_ms, unix_ms);
   }
@@ -148,8 +169,7 @@ class Request {
   tessera_request raw_{};
 };
 
-// The results of one poll. They, and the bytes that they point at, last until the client's next poll or
-// blocking call.
+// The results of one poll. They, and the bytes that they point at, last until the client's next poll.
 class Results {
  public:
   Results(const tessera_result* first, std::size_t count) : first_(first), count_(count) {}
@@ -249,7 +269,7 @@ struct Item {
 // tessera_options in tessera.h says what each switch gains, why it is off, and when to turn it on.
 struct ClientOptions {
   std::string config_path;  // Empty reads the TESSERA_CONFIG environment variable.
-  std::chrono::milliseconds timeout{0};
+  Milliseconds timeout{};
   std::int64_t value_cache_bytes = 0;  // Negative turns the cache off.
   std::uint32_t max_in_flight = 0;
   bool io_thread = false;             // Makes progress between polls, on a thread of its own.
@@ -423,7 +443,7 @@ class Client {
 
   // Reads the configuration and connects, which blocks. If that fails, so does every request, with
   // open_status() and the cause in last_error().
-  explicit Client(const ClientOptions& options = {}) : batch_(kBatchResults) {
+  explicit Client(const ClientOptions& options = {}) : batch_(kBatchResults), own_batch_(kBatchResults) {
     tessera_options raw{};
     raw.size = sizeof raw;
     raw.timeout_ms =
@@ -442,6 +462,7 @@ class Client {
     open_status_ = tessera_open(&raw, &opened, error.data(), error.size());
     if (open_status_ == TESSERA_OK) {
       handle_.reset(opened);
+      timeout_ms_ = stats().timeout_ms;
     } else {
       own_error_ = error.data();
     }
@@ -469,13 +490,15 @@ class Client {
 
   // Sends, receives, and returns a batch of results. Waits up to `wait` for the first. More may be ready:
   // poll until a batch is empty.
-  Results poll(std::chrono::microseconds wait = std::chrono::microseconds{0}) {
+  Results poll(Microseconds wait = {}) {
+    if (!handle_) return {batch_.data(), 0};
+    batch_.resize(std::max(batch_.size(), held_.size() + kBatchResults));
+    if (std::exchange(pinned_, false)) tessera_unpin_results(handle_.get());
     lent_.clear();
-    if (held_.empty()) return poll_library(wait);
     lent_.swap(held_);
-    batch_.resize(std::max(batch_.size(), lent_.size() + kBatchResults));
     for (std::size_t i = 0; i < lent_.size(); ++i) batch_[i] = lent_[i].raw();
-    const std::size_t fresh = tessera_poll(handle_.get(), &batch_[lent_.size()], kBatchResults, 0);
+    const std::size_t fresh =
+        tessera_poll(handle_.get(), &batch_[lent_.size()], kBatchResults, lent_.empty() ? wait.count() : 0);
     return {batch_.data(), lent_.size() + fresh};
   }
 
@@ -548,7 +571,7 @@ class Client {
     return call(Request::increment(key, delta).request_id(request_id));
   }
 
-  Answer expire(std::string_view key, std::chrono::milliseconds life) {
+  Answer expire(std::string_view key, Milliseconds life) {
     return call(Request::change_expiry(key).expire_after(life));
   }
   Answer persist(std::string_view key) { return call(Request::change_expiry(key).never_expire()); }
@@ -560,10 +583,10 @@ class Client {
   }
 
   // The token is in `counter`. If another holds the lease, the status is TESSERA_CONFLICT.
-  Answer acquire_lease(std::string_view key, std::string_view owner, std::chrono::milliseconds life) {
+  Answer acquire_lease(std::string_view key, std::string_view owner, Milliseconds life) {
     return call(Request::acquire_lease(key, owner, life));
   }
-  Answer renew_lease(std::string_view key, std::int64_t token, std::chrono::milliseconds life) {
+  Answer renew_lease(std::string_view key, std::int64_t token, Milliseconds life) {
     return call(Request::renew_lease(key, token, life));
   }
   Answer release_lease(std::string_view key, std::int64_t token) {
@@ -658,6 +681,7 @@ class Client {
   }
 
   static constexpr std::size_t kBatchResults = 256;
+  static constexpr std::chrono::milliseconds kBusyPause{5};
 
   struct Close {
     void operator()(tessera_client* client) const { tessera_close(client); }
@@ -669,49 +693,80 @@ class Client {
     return tessera_submit(handle_.get(), &request);
   }
 
-  Results poll_library(std::chrono::microseconds wait) {
-    return {batch_.data(),
-            handle_ ? tessera_poll(handle_.get(), batch_.data(), kBatchResults, wait.count()) : 0};
+  // The caller may be reading the last poll's results, and its requests may point into them.
+  tessera_status pin_results() {
+    if (pinned_ || !handle_) return TESSERA_OK;
+    own_error_.clear();
+    const tessera_status status = tessera_pin_results(handle_.get());
+    pinned_ = status == TESSERA_OK;
+    return status;
   }
 
   // It returns or throws only once all of its requests have ended, because they may point at the caller's
   // stack. A result that cannot be copied for lack of memory becomes a std::bad_alloc.
+  //
+  // Once the library has refused a request as busy, the timeouts of that one and the rest count from the
+  // call's latest answer, or from its start.
   template <class RequestAt>
   void call_each(Answer* answers, std::size_t count, RequestAt request_at) {
+    using Clock = std::chrono::steady_clock;
+    Clock::time_point progress_at = Clock::now();
     std::size_t waiting = 0;
     internal::Caught caught;
-    const auto collect = [&] {
-      const Results results = poll_library(kWhileInFlight);
-      for (const tessera_result& result : results) {
+    const auto collect = [&](std::chrono::microseconds wait) {
+      const std::size_t fresh = tessera_poll(handle_.get(), own_batch_.data(), kBatchResults, wait.count());
+      bool answered = false;
+      for (const tessera_result& result : Results(own_batch_.data(), fresh)) {
         if (result.tag <= kMaxTag) {
           caught.run([&] { held_.emplace_back(result); });
         } else {
           caught.run([&] { answers[result.tag - kMaxTag - 1] = Answer(result); });
+          answered = answered || result.status <= TESSERA_CONFLICT;
           --waiting;
         }
       }
-      return !results.empty();
+      if (answered) progress_at = Clock::now();
     };
+    const auto submit_in_time = [&](tessera_request request) {
+      const std::chrono::milliseconds timeout(request.timeout_ms != 0 ? request.timeout_ms : timeout_ms_);
+      for (;;) {
+        const Milliseconds left = progress_at + timeout - Clock::now();
+        if (left.count() <= 0) return TESSERA_UNAVAILABLE;
+        request.timeout_ms = static_cast<std::uint32_t>(left.count());
+        if (const tessera_status status = submit_any_tag(request); status != TESSERA_BUSY) return status;
+        collect(std::min<std::chrono::milliseconds>(left, kBusyPause));
+      }
+    };
+    const tessera_status pinned = pin_results();
+    bool held_back = false;
     for (std::size_t i = 0; i < count; ++i) {
       tessera_request request = request_at(i);
       request.tag = kMaxTag + 1 + i;
-      tessera_status status = submit_any_tag(request);
-      while (status == TESSERA_BUSY && collect()) status = submit_any_tag(request);
+      tessera_status status = pinned == TESSERA_OK && !held_back ? submit_any_tag(request) : pinned;
+      held_back = held_back || (pinned == TESSERA_OK && status == TESSERA_BUSY);
+      if (held_back) status = submit_in_time(request);
       if (status == TESSERA_OK) {
         ++waiting;
-      } else {
-        answers[i].status = status;
-        caught.run([&] { answers[i].message = last_error(); });
+        continue;
       }
+      answers[i].status = status;
+      const bool late = held_back && status == TESSERA_UNAVAILABLE;
+      caught.run([&] {
+        answers[i].message =
+            late ? "the deadline passed before the client could start the request" : last_error();
+      });
     }
-    while (waiting > 0) collect();  // NOLINT(bugprone-infinite-loop): collect lowers it.
+    while (waiting > 0) collect(kWhileInFlight);  // NOLINT(bugprone-infinite-loop): collect lowers it.
     caught.rethrow();
   }
 
   std::unique_ptr<tessera_client, Close> handle_;
   tessera_status open_status_ = TESSERA_OK;
   std::string own_error_;
+  std::uint64_t timeout_ms_ = 0;
+  bool pinned_ = false;
   std::vector<tessera_result> batch_;
+  std::vector<tessera_result> own_batch_;   // For the polls of blocking calls.
   std::vector<internal::HeldResult> held_;  // Arrived during a blocking call.
   std::vector<internal::HeldResult> lent_;  // Behind the results of the last poll.
 };

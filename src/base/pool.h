@@ -19,8 +19,9 @@ namespace detail {
 constexpr size_t kLineBytes = 64;
 constexpr size_t kSmallBytes = 4096;  // Up to here sizes go by lines, and then by powers of two.
 constexpr size_t kClasses = (kSmallBytes / kLineBytes) + 16;
-// A thread that frees what another allocates passes the blocks on in lots of this size.
-constexpr size_t kLotBytes = size_t{4} << 20;
+// A thread that frees what another allocates passes the blocks on in lots of this size. It may keep one lot
+// of each class, so this bounds what a thread holds idle.
+constexpr size_t kLotBytes = size_t{128} << 10;
 constexpr size_t kFetchedAheadBytes = 1536;
 #if __has_feature(address_sanitizer)
 constexpr size_t kLargestBytes = 0;  // Recycling would hide a use after free.

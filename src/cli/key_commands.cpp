@@ -135,8 +135,8 @@ void scan(Options& options) {
   Client client = open_client(options);
   uint64_t cursor = 0;
   do {
-    const Answer page = require_ok(
-        client.call(Request::scan(options.key, cursor).with_values(options.values)));
+    const Answer page =
+        require_ok(client.call(Request::scan(options.key, cursor).with_values(options.values)));
     for (const ScanEntry& entry : page.entries) {
       if (options.raw) {
         print(entry.key + '\0');
@@ -195,7 +195,8 @@ class KeyCommand {
 
   KeyCommand& expiry(const std::string& ttl_name) {
     one_of({parsed(ttl_name, options_->ttl, parse_duration, "Expire after 500ms, 30s, 10m, 2h or 7d"),
-            parsed("--expire-at-ms", options_->expire_at_ms, parse_integer, "Expire at this Unix time"),
+            parsed("--expire-at-ms", options_->expire_at_ms, parse_integer,
+                   "Expire at this Unix time; 0 is never"),
             command_.get_name() == "put"
                 ? command_.add_flag("--keep-ttl", options_->keep_ttl, "Keep the key's expiry")
                 : command_.add_flag("--never", options_->never, "Remove the key's expiry")});
@@ -234,22 +235,12 @@ class KeyCommand {
 
 void add_key_commands(CLI::App& app) {
   KeyCommand(app, "get", "Print a key's value, byte for byte", get).key().shows_version();
-  KeyCommand(app, "put", "Set a key's value", put)
-      .key()
-      .value()
-      .conditions()
-      .expiry("--ttl")
-      .shows_version();
+  KeyCommand(app, "put", "Set a key's value", put).key().value().conditions().expiry("--ttl").shows_version();
   KeyCommand(app, "del", "Delete a key", del).key().conditions();
-  KeyCommand(app, "incr", "Add to a counter, and print it", incr)
-      .key()
-      .delta()
-      .conditions()
-      .expiry("--ttl");
+  KeyCommand(app, "incr", "Add to a counter, and print it", incr).key().delta().conditions().expiry("--ttl");
   KeyCommand(app, "expire", "Change a key's expiry", expire).key().conditions().expiry("TIME");
   KeyCommand(app, "ttl", "Print the seconds until a key expires, or 'never'", ttl).key();
-  KeyCommand(app, "scan", "List keys, in no order and perhaps more than once", scan)
-      .listing();
+  KeyCommand(app, "scan", "List keys, in no order and perhaps more than once", scan).listing();
 }
 
 }  // namespace tessera::cli

@@ -11,6 +11,10 @@ tessera_bytes value_of(const tessera_request& given) {
   return carries_value(given.op) ? given.value : tessera_bytes{};
 }
 
+bool expires(const tessera_request& given) {
+  return given.expiry == TESSERA_EXPIRY_AFTER || (given.expiry == TESSERA_EXPIRY_AT && given.expiry_ms != 0);
+}
+
 [[gnu::cold, gnu::noinline]] bool misfit(tessera_bytes given, const char* name, uint64_t limit,
                                          std::string& error) {
   error =
@@ -59,8 +63,8 @@ const char* find_misuse(const tessera_request& given, bool is_step) {
   if (given.expiry > TESSERA_EXPIRY_AT) return "unknown kind of expiry";
   if (given.op == TESSERA_UPDATE && given.update == nullptr) return "an update needs a function";
   if (given.op == TESSERA_EXPIRE && given.expiry < TESSERA_EXPIRY_NEVER) return "an expire needs an expiry";
-  if (given.op == TESSERA_MARK && (given.expiry < TESSERA_EXPIRY_AFTER || given.condition != TESSERA_ALWAYS ||
-                                   given.request_id.size != 0)) {
+  if (given.op == TESSERA_MARK &&
+      (!expires(given) || given.condition != TESSERA_ALWAYS || given.request_id.size != 0)) {
     return "a mark needs a time to expire, and takes no condition and no request id";
   }
   if (given.if_changed != 0 && given.op != TESSERA_GET) return "only a get takes if_changed";
@@ -132,7 +136,7 @@ bool check_request(const tessera_request& given, uint64_t max_value_bytes, std::
 std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash hash, int64_t now_ms,
                                          std::string& error) {
   const Record likely{.type = static_cast<uint8_t>(given.type),
-                      .expires_at_ms = given.expiry >= TESSERA_EXPIRY_AFTER ? 1 : 0,
+                      .expires_at_ms = expires(given) ? 1 : 0,
                       .key = bytes(given.key),
                       .value = bytes(value_of(given))};
   auto request = std::make_unique<Submission>(static_cast<tessera_op>(given.op), given.tag, likely, hash);
@@ -164,8 +168,7 @@ std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash h
       error = "the expiry is too far in the future";
       return nullptr;
     }
-    request->expires_at_ms =
-        request->expiry_is_relative ? given.expiry_ms : std::max<int64_t>(given.expiry_ms, 1);
+    request->expires_at_ms = !request->expiry_is_relative && given.expiry_ms < 0 ? 1 : given.expiry_ms;
   }
   if (given.request_id.size > 0) {
     // The seed is the same in every cluster, so that an id still counts after a restore into another.

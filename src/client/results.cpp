@@ -27,6 +27,12 @@ size_t Results::take(std::span<tessera_result> results, Time now) {
   return count;
 }
 
+std::shared_ptr<void> Results::detach_taken() {
+  const std::span taken = std::span(entries_).subspan(released_, taken_ - released_);
+  return std::make_shared<PooledVector<Entry>>(std::move_iterator(taken.begin()),
+                                               std::move_iterator(taken.end()));
+}
+
 void Results::release_taken() {
   for (size_t i = released_; answer_bytes_ > 0 && i < taken_; ++i)
     answer_bytes_ -= large_bytes(entries_[i].result);

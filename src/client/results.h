@@ -33,6 +33,7 @@ class Results {
   bool empty() const { return taken_ == entries_.size(); }
   size_t take(std::span<tessera_result> results, Time now);
   void release_taken();
+  std::shared_ptr<void> detach_taken();
 
  private:
   struct Entry {

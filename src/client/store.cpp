@@ -112,6 +112,7 @@ const char* Store::last_error() const { return impl_->error_.c_str(); }
 size_t Store::take(std::span<tessera_result> results) { return impl_->take(results); }
 void Store::release_results() { impl_->release_results(); }
 bool Store::is_throttled() const { return impl_->engine_.is_throttled(); }
+std::shared_ptr<void> Store::detach_results() { return impl_->results_.detach_taken(); }
 bool Store::has_results() const { return !impl_->results_.empty(); }
 size_t Store::in_flight() const { return impl_->results_.in_flight(); }
 bool Store::tidying_up() const { return !impl_->engine_.transactions().idle(); }

@@ -36,6 +36,8 @@ class Store {
   size_t take(std::span<tessera_result> results);
   // Frees those now, so that their memory can be used again while it is cached.
   void release_results();
+  // Hands over the memory that they point at, which then lasts as long as the returned owner.
+  std::shared_ptr<void> detach_results();
   bool has_results() const;
   // Whether the homes are so overloaded that even gets are refused.
   bool is_throttled() const;

@@ -119,6 +119,20 @@ size_t tessera_flush(tessera_client* client, int64_t timeout_us) {
   return inherited(client) ? 0 : client->flush(library::limit_of(timeout_us));
 }
 
+tessera_status tessera_pin_results(tessera_client* client) {
+  if (inherited(client)) return TESSERA_INVALID;
+  try {
+    client->pin_results();
+    return TESSERA_OK;
+  } catch (const std::bad_alloc&) {
+    return client->error.set(library::kNoMemory);
+  }
+}
+
+void tessera_unpin_results(tessera_client* client) {
+  if (!inherited(client)) client->unpin_results();
+}
+
 int tessera_fd(const tessera_client* client) { return client->fd(); }
 
 int64_t tessera_poll_due_us(const tessera_client* client) {

@@ -49,6 +49,8 @@ class Driver {
   // hold their results move to `lent`, which must be empty.
   size_t take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept;
   void release_results() noexcept;
+  // Hands over what the results that the store has lent point at. Throws std::bad_alloc.
+  std::shared_ptr<void> detach_results() { return store_ ? store_->detach_results() : nullptr; }
   // Copies every result into its ticket. Later calls of take() return them, unless they are moved from here.
   Tickets& keep_results() noexcept;
   // How many requests have not ended, as of the last keep_results().

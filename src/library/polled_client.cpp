@@ -27,6 +27,17 @@ void PolledClient::release_results() {
   driver_->release_results();
 }
 
+void PolledClient::pin_results() {
+  pinned_in_store_ = driver_->detach_results();
+  pinned_.delete_all();
+  pinned_.move_here(lent_);
+}
+
+void PolledClient::unpin_results() {
+  pinned_in_store_.reset();
+  pinned_.delete_all();
+}
+
 // After a gap the sockets come first. A write sent on a connection that was cut meanwhile is left in doubt.
 void PolledClient::start_submitted() {
   const Time now = driver_->now();

@@ -101,6 +101,13 @@ size_t ThreadedClient::poll(std::span<tessera_result> results, Limit wait) {
   }
 }
 
+void ThreadedClient::pin_results() {
+  pinned_.delete_all();
+  pinned_.move_here(lent_);
+}
+
+void ThreadedClient::unpin_results() { pinned_.delete_all(); }
+
 size_t ThreadedClient::flush(Limit limit) {
   const Time deadline = limit ? driver_->now() + *limit : Time::max();
   std::unique_lock lock(mutex_);

@@ -22,6 +22,8 @@ class ThreadedClient final : public tessera_client {
   tessera_status submit(const tessera_request& request) override;
   size_t poll(std::span<tessera_result> results, Limit wait) override;
   size_t flush(Limit limit) override;
+  void pin_results() override;
+  void unpin_results() override;
   int fd() const override { return has_results_.fd(); }
   Limit poll_due() const override { return std::nullopt; }
   tessera_status open_status() override;
@@ -51,6 +53,7 @@ class ThreadedClient final : public tessera_client {
   // The caller's.
   Intake intake_;
   Tickets lent_;
+  Tickets pinned_;
   bool spins_;
 
   // Shared.

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <numeric>
+#include <set>
 #include <thread>
 
 #include "library/fixture.h"
@@ -119,6 +120,37 @@ TEST_P(Driving, BlockingCallsKeepTheResultsOfSubmittedRequests) {
   for (uint64_t tag = 0; tag < 600; ++tag) EXPECT_TRUE(answers[tag].value == values[tag % 2]);
   EXPECT_THAT(answers[600].message, HasSubstr("integer"));
   EXPECT_THAT(answers[601], is_ok());
+}
+
+TEST_P(Driving, BlockingCallsLeaveTheLastPollsResultsAsTheyWere) {
+  constexpr int kKeys = 100;
+  const auto value_of = [](uint64_t key) { return random_bytes(60'000, key); };
+  for (int key = 0; key < kKeys; ++key) ASSERT_THAT(client.put(std::to_string(key), value_of(key)), is_ok());
+  for (int key = 0; key < kKeys; ++key)
+    ASSERT_EQ(client.submit(Request::get(std::to_string(key)).tag(key)), TESSERA_OK);
+  std::set<uint64_t> seen;
+  while (client.stats().in_flight > 0) {
+    for (const tessera_result& result : client.poll(Client::kWhileInFlight)) {
+      const uint64_t key = result.tag;
+      const Request copy = Request::put("copy", view_of(result.value));
+      // More than the client takes at once, so that the call polls before it has submitted them all.
+      for (const Answer& answer : client.call_all(std::vector(key % 20 == 0 ? 100 : 1, copy)))
+        ASSERT_THAT(answer, is_ok());
+      ASSERT_TRUE(client.get("copy").value == value_of(key)) << key;
+      ASSERT_TRUE(result.tag == key && view_of(result.value) == value_of(key)) << key;
+      seen.insert(key);
+    }
+  }
+  EXPECT_EQ(seen.size(), kKeys);
+}
+
+TEST_P(Driving, ABlockingCallThatIsHeldBackEndsByItsOwnTimeout) {
+  client = open({.timeout = 1h, .max_in_flight = 8, .io_thread = GetParam()});
+  on_each_server(&support::LocalCluster::stop);
+  while (client.submit(Request::put("early", "v")) == TESSERA_OK) continue;
+  EXPECT_THAT(client.call(Request::put("late", "v").timeout(50ms)), ended(TESSERA_UNAVAILABLE));
+  on_each_server(&support::LocalCluster::cont);
+  EXPECT_TRUE(client.get("late").absent());
 }
 
 TEST_P(Driving, ACallersEventLoopIsWokenWhenItShouldBe) {

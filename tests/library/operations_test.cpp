@@ -158,6 +158,19 @@ TEST_F(Operations, EachWriteKeepsOrChangesTheExpiry) {
   EXPECT_EQ(client.get("k").expires_at_ms, 0);
 }
 
+TEST_F(Operations, NoExpiryAndTheLongestOneDeleteNothing) {
+  ASSERT_THAT(client.put("k", "1"), is_ok());
+  EXPECT_THAT(client.call(Request::put("k", "2").expire_at(client.get("k").expires_at_ms)), is_ok());
+  EXPECT_THAT(client.expire("k", std::chrono::seconds::max()), ended(TESSERA_INVALID));
+  EXPECT_THAT(client.call(Request::put("k", "3").expire_after(std::chrono::hours::max())),
+              ended(TESSERA_INVALID));
+  EXPECT_THAT(client.call(Request::mark("other", 1s).expire_at(0)), ended(TESSERA_INVALID));
+  const Answer kept = client.get("k");
+  EXPECT_EQ(kept.value, "2");
+  EXPECT_EQ(kept.expires_at_ms, 0);
+  EXPECT_EQ(tessera_request(Request::get("k").timeout(std::chrono::hours::max())).timeout_ms, UINT32_MAX);
+}
+
 TEST_F(Operations, AnExpiredKeyIsAbsentToEveryOperation) {
   for (const char* key : {"get", "create", "increment", "erase", "persist", "scan"}) {
     ASSERT_THAT(client.call(Request::put(key, "7").expire_after(1ms)), is_ok());

@@ -6,6 +6,7 @@ nor change the cluster through the etcd of `tessera up`.
 import http.client
 import json
 import os
+import socket
 import sys
 
 from lib.harness import CONTROL, Cluster, Resp, isolate, until, verdict
@@ -31,7 +32,11 @@ def as_nobody(attempt):
 
 
 def empty_etcd():
-    link = http.client.HTTPConnection(etcd, timeout=5)
+    path = etcd.removeprefix("unix:")
+    link = http.client.HTTPConnection(etcd if path == etcd else "localhost", timeout=5)
+    if path != etcd:
+        link.sock = socket.socket(socket.AF_UNIX)
+        link.sock.connect(path)
     link.request("POST", "/v3/kv/deleterange", '{"key": "AA==", "range_end": "AA=="}')
     reply = link.getresponse()
     return reply.status == 200 and int(json.load(reply).get("deleted", 0)) > 0
