@@ -1,17 +1,16 @@
 #!/usr/bin/env bash
 # Times pipelined SET and GET through one gateway, through one that is --unordered, and on one unreplicated
-# Valkey, by turns. Then it times `valkey-cli --pipe` of PIPE_KEYS new keys on each.
+# Valkey, by turns.
 #
 #   benchmarks/gateway.sh [GATEWAY FLAGS]
 #
-# It needs valkey-server, valkey-cli and valkey-benchmark 9 on the PATH (or VALKEY_BIN, their folder). LOADS lists the
+# It needs valkey-server and valkey-benchmark 9 on the PATH (or VALKEY_BIN, their folder). LOADS lists the
 # loads as VALUE_BYTES:KEYS:CONNECTIONS:PIPELINE, and UP_FLAGS shapes the cluster.
 set -euo pipefail
 tessera=${TESSERA:-$(dirname "$0")/../build/release/bin/tessera}
 PATH=${VALKEY_BIN:+$VALKEY_BIN:}$PATH
-loads=${LOADS:-8:500000:50:1 8:500000:50:64 100:500000:50:64 100:1000:50:64 1200:100000:50:64 16384:5000:50:16 131072:1000:16:8 1048576:200:16:1}
+loads=${LOADS:-100:1000000:50:64 1200:1000000:50:64 1200:1000000:50:16 1200:1000000:50:1 100000:5000:16:4}
 seconds=${SECONDS_EACH:-5}
-pipe_keys=${PIPE_KEYS:-1000000}
 rounds=${ROUNDS:-3}
 valkey_port=${VALKEY_PORT:-16379}
 read -ra up_flags <<<"${UP_FLAGS:---servers 8 --code 6+1 --memory 1GiB --prefault}"
@@ -62,7 +61,7 @@ rate() {
 
 median() { xargs -n 1 <<<"$1" | sort -n | sed -n "$(((rounds + 1) / 2))p"; }
 
-echo 'command value_bytes    keys connections pipeline   valkey/s  gateway/s ratio unordered/s ratio'
+echo 'command value_bytes connections pipeline   valkey/s  gateway/s ratio unordered/s ratio'
 for load in $loads; do
   IFS=: read -r bytes keys connections pipeline <<<"$load"
   start "$@"
@@ -72,19 +71,9 @@ for load in $loads; do
     for ((round = 0; round < rounds; round++)); do
       for i in 0 1 2; do rates[i]+=" $(rate "${ports[i]}" "$command" -P "$pipeline" --duration "$seconds")"; done
     done
-    echo "$command $bytes $keys $connections $pipeline $(for each in "${rates[@]}"; do median "$each"; done | xargs)" |
-      awk '{ printf "%-7s %11d %7d %11d %8d %10d %10d %5.2f %11d %5.2f\n",
-             toupper($1), $2, $3, $4, $5, $8, $6, $6 / $8, $7, $7 / $8 }'
+    echo "$command $bytes $connections $pipeline $(for each in "${rates[@]}"; do median "$each"; done | xargs)" |
+      awk '{ printf "%-7s %11d %11d %8d %10d %10d %5.2f %11d %5.2f\n",
+             toupper($1), $2, $3, $4, $7, $5, $5 / $7, $6, $6 / $7 }'
   done
   stop
-done
-
-start "$@"
-names=(gateway unordered valkey)
-for i in 0 1 2; do
-  awk -v count="$pipe_keys" -v name="${names[i]}" 'BEGIN {
-    for (n = 0; n < count; n++) printf "*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$100\r\n%0100d\r\n", length(name n), name n, n
-  }' >"$dir/commands"
-  TIMEFORMAT="--pipe to ${names[i]}: %1R s"
-  time valkey-cli -h 127.0.0.1 -p "${ports[i]}" --pipe <"$dir/commands" | tail -n 1
 done

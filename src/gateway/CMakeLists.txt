@@ -1,11 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
-find_package(OpenSSL REQUIRED)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
-find_package(nlohmann_json REQUIRED)
-# The C++ build of Lua, whose errors run destructors.
-pkg_check_modules(lua REQUIRED IMPORTED_TARGET lua5.4-c++)
 
-tessera_folder(gateway tessera tessera_collection tessera_net tessera_metrics CLI11::CLI11 fmt::fmt PkgConfig::sodium PkgConfig::systemd
-               PkgConfig::lua OpenSSL::SSL nlohmann_json::nlohmann_json)
+tessera_folder(gateway tessera tessera_net tessera_metrics CLI11::CLI11 fmt::fmt PkgConfig::sodium PkgConfig::systemd)
 target_compile_definitions(tessera_gateway PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")

@@ -22,12 +22,10 @@ struct Flags {
   std::string bind = "127.0.0.1";
   uint16_t port = 6379;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
-  // A password and a certificate keep strangers out, and `metrics` lets Prometheus in. They are off because
-  // they need the operator's own files and address. Set all of them for a gateway that other machines reach.
-  // See journal/switches.md.
+  // A password keeps strangers out, and `metrics` lets Prometheus in. They are off because they need the
+  // operator's own file and address. Set both for a gateway that other machines reach. See
+  // journal/switches.md.
   std::string password_file;
-  std::string certificate_file;
-  std::string key_file;
   std::string metrics;
 };
 
@@ -45,7 +43,6 @@ Settings settings_from(const Flags& flags) {
   Settings settings = flags.settings;
   settings.address = net::Address{flags.bind, flags.port}.text();
   if (!flags.password_file.empty()) settings.password = net::read_own_secret(flags.password_file);
-  if (!flags.certificate_file.empty()) settings.certificate.emplace(flags.certificate_file, flags.key_file);
   if (!is_loopback(flags.bind) && settings.password.empty()) {
     throw std::runtime_error("listening on " + flags.bind +
                              " needs --password-file, because it is not loopback");
@@ -99,10 +96,6 @@ void add_commands(CLI::App& app) {
   command.add_option("--port", flags->port, "0 picks a free one");
   command.add_option("--bind", flags->bind, "The address to listen on. Any but loopback needs a password");
   command.add_option("--password-file", flags->password_file, "A file that holds the password for AUTH");
-  CLI::Option* certificate = command.add_option("--tls-cert-file", flags->certificate_file,
-                                                "A certificate in PEM. The gateway then speaks only TLS");
-  certificate->needs(
-      command.add_option("--tls-key-file", flags->key_file, "Its private key")->needs(certificate));
   command.add_option("--metrics", flags->metrics, "HOST:PORT on which to serve /metrics and /health");
   command.add_option("--threads", flags->threads, "At most one for each 64 MiB of --buffer-memory")
       ->check(CLI::Range(1, 64));

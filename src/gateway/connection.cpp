@@ -34,19 +34,18 @@ bool is_http(Bytes first_word) { return is(first_word, "post") || is(first_word,
 
 }  // namespace
 
-Connection::Connection(net::Loop& loop, net::Descriptor socket, const Tools& tools, Shared& shared,
-                       uint64_t id, std::function<void()> on_end)
-    : session_(tools, shared, id),
+Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
+                       std::function<void()> on_end)
+    : session_(backend, shared, id),
       on_end_(std::move(on_end)),
       wake_(loop, [this] { pump(); }),
       recheck_(loop, [this] { wake_.soon(); }),
       look_(loop, [this] { look_at_client(); }),
       linger_(loop, [this] { on_writable(); }),
-      pipeline_(session_, wake_),
+      window_(session_, wake_),
       resends_(shared.abandoned),
       read_bytes_(kLeastReadBytes),
-      stream_(loop.adopt(std::move(socket), *this,
-                         shared.settings.certificate ? &*shared.settings.certificate : nullptr)) {}
+      stream_(loop.adopt(std::move(socket), *this)) {}
 
 void Connection::on_readable() {
   const bool owed = owes_client();
@@ -56,7 +55,7 @@ void Connection::on_readable() {
   if (input_full_) return wake_.soon();
   const Transfer received = stream_->receive(room);
   in_.commit(received.bytes);
-  pipeline_.note_arrival();
+  window_.note_arrival();
   if (received.bytes > 0) {
     last_arrival_ = now();
     client_waits_ = false;
@@ -88,11 +87,10 @@ void Connection::on_writable() {
 }
 
 void Connection::pump() {
-  pipeline_.retire(out_);
+  window_.retire(out_);
   start_commands();
-  if (!output_full()) pipeline_.advance();
   control_shedding();
-  if (out_.size() >= kSendBytes || !pipeline_.in_mid_batch()) {
+  if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
     const bool was_full = output_full();
     send();
     if (was_full && !output_full()) wake_.soon();
@@ -101,7 +99,7 @@ void Connection::pump() {
   }
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
-  held_.set(out_.held_bytes() + pipeline_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
+  held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
             resends_.held_bytes());
 
   const bool no_more = session_.quitting || (starved_ && (end_of_input_ || (stopping_ && socket_drained_)));
@@ -112,8 +110,9 @@ void Connection::start_commands() {
   uint64_t started = 0;
   starved_ = false;
   while (!session_.quitting) {
-    const bool refusing = shedding();
-    if (!refusing && (!jobs_.empty() || output_full() || refused_ > 0)) break;
+    const bool begun = window_.in_mid_command();
+    const bool refusing = !begun && shedding();
+    if (!begun && !refusing && (!jobs_.empty() || output_full() || refused_ > 0)) break;
     const Parser::Step step = parser_.parse(in_.bytes(), session_.authenticated ? kLimits : kAnonymousLimits);
     if (step.kind == Parser::Kind::kIncomplete) {
       if (std::exchange(input_full_, false) &&
@@ -177,25 +176,26 @@ bool Connection::dispatch(Args words) {
     }
   }
   const Command& command = *resolved_;
+  if (window_.in_mid_command()) return window_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", words);
-  if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_cells())) {
+  if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_keys())) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one", words);
   }
   const bool queued = session_.multi.open && !command.has(Command::kSteersMulti);
   Fingerprint fingerprint = command.name == "exec" ? session_.multi.fingerprint : Fingerprint();
   if (!queued) fingerprint.add({&command, words.from(1)});
-  // The command is copied when it starts.
-  const size_t bytes = words.total_bytes();
+  // The command is copied when it starts, or else each of its keys is in turn.
+  const size_t bytes = queued || command.join == Join::kNone ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), words);
   const bool repeat = resends_.is_repeat(fingerprint, last_arrival_);
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
-  if (taken) resends_.note(fingerprint);
+  if (taken || window_.in_mid_command()) resends_.note(fingerprint);
   return taken;
 }
 
 bool Connection::start(const Command& command, Args words, bool queued) {
-  if (!queued && command.on_cells()) return pipeline_.start(command, words.from(1));
+  if (!queued && command.on_keys()) return window_.start(command, words.from(1));
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
@@ -303,7 +303,6 @@ void Connection::tend() {
   if (quiet_seconds_ == 1 || session_.memory.is_short()) {
     in_.trim();
     parser_.trim();
-    pipeline_.trim();
     read_bytes_ = kLeastReadBytes;
     wake_.soon();
   }

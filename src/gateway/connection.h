@@ -1,16 +1,17 @@
 // One client's socket: it reads commands, starts them when they may start, and sends the replies.
 #pragma once
 
-#include "gateway/execute/pipeline.h"
+#include "gateway/execute/window.h"
 #include "gateway/resp/buffer.h"
 #include "gateway/resp/parser.h"
+#include "gateway/session.h"
 
 namespace tessera::gateway {
 
 class Connection final : StreamEvents {
  public:
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
-  Connection(net::Loop& loop, net::Descriptor socket, const Tools& tools, Shared& shared, uint64_t id,
+  Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
              std::function<void()> on_end);
 
   // To be called about once a second.
@@ -40,7 +41,7 @@ class Connection final : StreamEvents {
   // Whether every command that has been taken has its reply.
   bool answered() const { return idle() && refused_ == 0; }
   bool owes_client() const { return !answered() || !in_.empty() || !out_.empty(); }
-  bool idle() const { return pipeline_.empty() && jobs_.empty(); }
+  bool idle() const { return window_.empty() && !window_.in_mid_command() && jobs_.empty(); }
   bool output_full() const;
   void send();
   void abandon();
@@ -53,7 +54,7 @@ class Connection final : StreamEvents {
   Timer recheck_;  // For rules that depend on time alone.
   Timer look_;
   Timer linger_;
-  Pipeline pipeline_;
+  Window window_;
   Resends resends_;
   uint64_t refused_ = 0;  // Commands that were shed and have no reply yet. Counting them needs no memory.
   Parser parser_;

@@ -2,31 +2,16 @@
 #pragma once
 
 #include "gateway/command/multi.h"
-#include "gateway/execute/put_writer.h"
+#include "gateway/execute/channel.h"
 #include "gateway/memory.h"
 #include "gateway/resp/output.h"
-#include "gateway/script/interpreter.h"
 
 namespace tessera::gateway {
 
-// What the connections of one thread use together.
-struct Tools {
-  Backend& backend;
-  Interpreter& interpreter;
-  PutWriter& put_writer;
-};
-
 struct Session {
-  Session(const Tools& tools, Shared& all, uint64_t number)
-      : shared(all),
-        interpreter(tools.interpreter),
-        put_writer(tools.put_writer),
-        channel(tools.backend, all),
-        id(number) {}
+  Session(Backend& backend, Shared& all, uint64_t number) : shared(all), channel(backend, all), id(number) {}
 
   Shared& shared;
-  Interpreter& interpreter;
-  PutWriter& put_writer;
   Channel channel;
   Account memory{shared.memory};
   const uint64_t id;

@@ -4,26 +4,22 @@
 #include <atomic>
 #include <string>
 
-#include "gateway/execute/put_queue.h"
 #include "gateway/memory.h"
 #include "gateway/resends.h"
-#include "gateway/script/cache.h"
-#include "net/certificate.h"
 #include "verbs/env.h"
 
 namespace tessera::gateway {
 
 struct Settings {
   std::string address;
-  std::string password;                         // Empty for none.
-  std::optional<net::Certificate> certificate;  // With one, every connection speaks TLS.
+  std::string password;  // Empty for none.
   uint64_t max_connections = 10'000;
   uint64_t buffer_bytes = kGiB;
   uint32_t timeout_ms = 2000;
-  // Lets a connection's commands on different keys overtake each other. Pipelined SETs of small values then
-  // need no transaction, and run two to three times as fast. It is off because a program that relies on
-  // Redis's order would fail rarely and silently. Turn it on for bulk loads, and for programs that were
-  // written for Redis Cluster. See journal/gateway-order.md.
+  // Lets a connection's commands on different keys overtake each other, which makes pipelined SETs of small
+  // values five to ten times as fast. It is off because a program that relies on Redis's order would fail
+  // rarely and silently. Turn it on for bulk loads, and for programs that were written for Redis Cluster. See
+  // journal/gateway-order.md.
   bool unordered = false;
 
   // The parts of `buffer_bytes`. The rest is for the program itself, for the clients' connections to the
@@ -36,12 +32,9 @@ struct Settings {
 struct Shared {
   const Settings settings;
   uint16_t port = 0;
-  ScriptCache scripts;
   AbandonedTrails abandoned;
-  PutQueue puts;
 
   std::atomic<uint64_t> connections = 0;
-  std::atomic<uint64_t> runs = 0;  // Under way, and so at most one for each connection.
   Budget memory{settings.budget_bytes()};
 
   std::atomic<uint64_t> accepted = 0;

@@ -22,7 +22,7 @@ void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
   loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
-    connections_.try_emplace(id, loop_, std::move(*held), *tools_, shared_, id, [this, id] {
+    connections_.try_emplace(id, loop_, std::move(*held), *backend_, shared_, id, [this, id] {
       --load_;
       --shared_.connections;
       connections_.erase(id);
@@ -49,24 +49,21 @@ std::optional<std::string> Worker::problem() const {
 
 void Worker::run(Client client) {
   Scope chores;
-  std::optional<PutWriter> put_writer;
   {
     // Closed before the connections and chores go, because requests in flight point into them.
     Backend backend(loop_, std::move(client));
-    const Tools tools{backend, interpreter_, put_writer.emplace(loop_, backend, shared_)};
-    tools_ = &tools;
+    backend_ = &backend;
     chores.spawn(tend(backend));
     chores.spawn(probe(backend));
-    const auto busy = [&] { return !connections_.empty() || !put_writer->idle(); };
     Time next_trim;
-    while (!stop_by_ || (busy() && loop_.now() < *stop_by_)) {
+    while (!stop_by_ || (!connections_.empty() && loop_.now() < *stop_by_)) {
       loop_.turn();
       if (const Time now = loop_.now(); now >= next_trim) {
         trim_heap(shared_.settings.buffer_bytes / 8 * 5);
         next_trim = now + kTrimInterval;
       }
     }
-    tools_ = nullptr;
+    backend_ = nullptr;
   }
   connections_.clear();
 }

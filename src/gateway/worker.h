@@ -32,8 +32,7 @@ class Worker {
 
   Shared& shared_;
   net::Loop loop_;
-  Interpreter interpreter_{shared_.memory};
-  const Tools* tools_ = nullptr;
+  Backend* backend_ = nullptr;
   std::map<uint64_t, Connection> connections_;
   std::optional<Time> stop_by_;
   std::atomic<size_t> load_ = 0;

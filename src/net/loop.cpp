@@ -110,8 +110,8 @@ std::unique_ptr<Listener> Loop::listen_for_sockets(const std::string& address,
   return tcp_listen(*this, state_->poller, address, std::move(accept));
 }
 
-std::unique_ptr<Stream> Loop::adopt(Descriptor socket, StreamEvents& events, const Certificate* certificate) {
-  return tcp_adopt(*this, state_->poller, std::move(socket), events, certificate);
+std::unique_ptr<Stream> Loop::adopt(Descriptor socket, StreamEvents& events) {
+  return tcp_adopt(*this, state_->poller, std::move(socket), events);
 }
 
 std::unique_ptr<Watch> Loop::watch(int fd, std::function<void()> on_readable) {

@@ -11,8 +11,6 @@
 
 namespace tessera::net {
 
-class Certificate;
-
 // Accepts connections until it is destroyed.
 class Listener {
  public:
@@ -44,9 +42,7 @@ class Loop final : public Env {
   // The two halves of listen(), for a socket that another thread's loop will serve.
   std::unique_ptr<Listener> listen_for_sockets(const std::string& address,
                                                std::function<void(Descriptor)> accept);
-  // With a certificate, the stream speaks TLS.
-  std::unique_ptr<Stream> adopt(Descriptor socket, StreamEvents& events,
-                                const Certificate* certificate = nullptr);
+  std::unique_ptr<Stream> adopt(Descriptor socket, StreamEvents& events);
   std::unique_ptr<Watch> watch(int fd, std::function<void()> on_readable);
 
   // Waits for an event, the next timer or `limit`, whichever is first. Then delivers the events and runs

@@ -75,10 +75,6 @@ void Socket::encrypt(Side side, Bytes key) {
   tls_->flush();
 }
 
-void Socket::accept_tls(const Certificate& certificate) {
-  tls_ = std::make_unique<Tls>(static_cast<Transport&>(*this), certificate);
-}
-
 Transfer Socket::send(std::span<const Bytes> pieces) {
   if (tls_) return tls_->send(pieces);
   if (pieces.size() == 1) return write(pieces[0]);

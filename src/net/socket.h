@@ -19,7 +19,6 @@ class Socket final : public Channel, Transport {
   Path path(Side side) const override;
   void encrypt(Side side, Bytes key) override;
   bool shaking_hands() const override { return tls_ && tls_->shaking_hands(); }
-  void accept_tls(const Certificate& certificate);
 
   int fd() const { return descriptor_.get(); }
   // Null while the socket is plain. Encryption keeps bytes that the kernel does not know of, so the owner

@@ -56,9 +56,8 @@ class TcpStream final : public Stream, Poller::Handler {
     leave(socket_->fd());
   }
 
-  void adopt(Descriptor socket, const Certificate* certificate = nullptr) {
+  void adopt(Descriptor socket) {
     socket_.emplace(std::move(socket));
-    if (certificate != nullptr) socket_->accept_tls(*certificate);
     update_interest();
   }
 
@@ -267,10 +266,9 @@ std::unique_ptr<Stream> tcp_connect(Env& env, Poller& poller, Resolver& resolver
   return stream;
 }
 
-std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, StreamEvents& events,
-                                  const Certificate* certificate) {
+std::unique_ptr<Stream> tcp_adopt(Env& env, Poller& poller, Descriptor socket, StreamEvents& events) {
   auto stream = std::make_unique<TcpStream>(env, poller, events);
-  stream->adopt(std::move(socket), certificate);
+  stream->adopt(std::move(socket));
   return stream;
 }
 

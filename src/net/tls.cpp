@@ -103,10 +103,9 @@ struct Tls::Callbacks {
 
 void Tls::Free::operator()(ssl_st* ssl) const { SSL_free(ssl); }
 
-// A null context stands for that of pre-shared keys.
-bool Tls::open(ssl_ctx_st* context) {
+bool Tls::open() {
   static const Callbacks::Shared kShared = Callbacks::make_shared();
-  ssl_.reset(SSL_new(context != nullptr ? context : kShared.context));
+  ssl_.reset(SSL_new(kShared.context));
   BIO* bio = ssl_ ? BIO_new(kShared.method) : nullptr;
   if (bio == nullptr) {
     fail();
@@ -118,14 +117,9 @@ bool Tls::open(ssl_ctx_st* context) {
   return true;
 }
 
-Tls::Tls(Transport& transport, const Certificate& certificate)
-    : transport_(transport), records_per_key_(kRecordsPerKey) {
-  if (open(certificate.context())) SSL_set_accept_state(ssl_.get());
-}
-
 Tls::Tls(Transport& transport, Side side, Bytes key, uint64_t records_per_key)
     : transport_(transport), key_(key), records_per_key_(records_per_key) {
-  if (!open(nullptr)) return;
+  if (!open()) return;
   if (side == Side::kCallee) {
     SSL_set_accept_state(ssl_.get());
     return;

@@ -1,10 +1,9 @@
-// TLS by OpenSSL, under a pre-shared key or a certificate, on top of any non-blocking transport.
+// TLS by OpenSSL, under a pre-shared key, on top of any non-blocking transport.
 #pragma once
 
 #include <memory>
 #include <string>
 
-#include "net/certificate.h"
 #include "verbs/env.h"
 
 struct ssl_st;
@@ -28,8 +27,6 @@ class Tls {
 
   // The caller's first message leaves with the first flush(), send() or receive().
   Tls(Transport& transport, Side side, Bytes key, uint64_t records_per_key = kRecordsPerKey);
-  // The side that accepts a connection from an ordinary client.
-  Tls(Transport& transport, const Certificate& certificate);
   Tls(const Tls&) = delete;
   ~Tls();
 
@@ -52,7 +49,7 @@ class Tls {
     void operator()(ssl_st* ssl) const;
   };
 
-  bool open(ssl_ctx_st* context);
+  bool open();
   size_t encrypt_some(std::span<const Bytes>& pieces, size_t& taken_of_first);
   size_t decrypt(MutableBytes into);
   void transmit(Bytes bytes);

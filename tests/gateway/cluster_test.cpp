@@ -183,28 +183,6 @@ TEST_F(GatewayOnCluster, ClientsGetRightAnswersWhileAHomeIsKilled) {
   EXPECT_GT(expected, 0);
 }
 
-// TESSERA_TEST_PYTHON names an interpreter with other versions of the libraries than Debian's.
-TEST_F(GatewayOnCluster, LibrariesWorkUnmodifiedWhileAHomeIsKilled) {
-  const std::filesystem::path scripts = install_clients();
-  const std::filesystem::path stop_file = cluster.dir() / "stop";
-  const Arguments arguments = {port(), kPassword, stop_file};
-  const char* chosen = std::getenv("TESSERA_TEST_PYTHON");
-  Process python(Arguments{chosen != nullptr ? chosen : "/usr/bin/python3", scripts / "libraries.py"} +
-                 arguments);
-  Process node(Arguments{"node", scripts / "libraries.js"} + arguments);
-  Process php(Arguments{"php", scripts / "sessions.php"} + arguments);
-  EXPECT_NO_THROW({
-    for (const Process* client : {&python, &node, &php}) wait_until_it_says(*client, "running");
-    cluster.kill(home());
-    cluster.wait_until_whole();
-  });
-  support::write_file(stop_file, "");
-  for (Process* client : {&python, &node, &php}) {
-    const Ran ran = client->wait();
-    EXPECT_EQ(ran.code, 0) << ran;
-  }
-}
-
 size_t peak_mib_of(const Process& process) {
   const std::string status = support::read_file("/proc/" + std::to_string(process.pid()) + "/status");
   const size_t peak_mib = std::stoul(status.substr(status.find("VmHWM:") + 6)) / kKiB;
@@ -258,8 +236,7 @@ TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenSmallCommandsAskForMuch) {
   loader.send(keys);
   for (int i = 0; i < 10'000; ++i) ASSERT_EQ(loader.reply(), "+OK\r\n");
 
-  const std::string script = "local t = {}; for i = 1, 20 do t[i] = string.rep('x', 1e6) .. i end; return t";
-  for (const std::string& command : {encode({"KEYS", "*"}), encode(mget), encode({"EVAL", script, "0"})}) {
+  for (const std::string& command : {encode({"KEYS", "*"}), encode(mget)}) {
     const Process bounded(gateway_command() +
                           Arguments{"--buffer-memory", std::to_string(kLimitMib) + "MiB"});
     wait_until_it_says(bounded, "listening on");
@@ -274,29 +251,6 @@ TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenSmallCommandsAskForMuch) {
     EXPECT_LT(peak_mib_of(bounded), kLimitMib) << command;
     EXPECT_TRUE(
         support::eventually([&] { return readers[0].send(command), readers[0].reply().starts_with('*'); }));
-  }
-}
-
-TEST_F(GatewayOnCluster, WithACertificateItSpeaksOnlyTls) {
-  const std::string certificate = cluster.dir() / "certificate.pem";
-  const std::string key = cluster.dir() / "key.pem";
-  const Ran made = support::run({"openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj",
-                                 "/CN=localhost", "-keyout", key, "-out", certificate});
-  ASSERT_EQ(made.code, 0) << made;
-  const Process secure(gateway_command() + Arguments{"--tls-cert-file", certificate, "--tls-key-file", key});
-  wait_until_it_says(secure, "listening on");
-  const Arguments plain = {"redis-cli", "-p", port_of(secure, "listening"), "-a", kPassword};
-  const Arguments encrypted = plain + Arguments{"--tls", "--cacert", certificate};
-
-  const std::string value(4 * kMiB, 'v');
-  EXPECT_EQ(support::run(encrypted + Arguments{"-x", "set", "k"}, value).out, "OK\n");
-  EXPECT_TRUE(support::run(encrypted + Arguments{"get", "k"}).out == value + "\n");
-  EXPECT_NE(support::run(plain + Arguments{"del", "k"}).code, 0);
-  EXPECT_EQ(cli({"exists", "k"}).out, "1\n");
-
-  for (const Arguments& flags : {Arguments{"--tls-cert-file", certificate}, Arguments{"--tls-key-file", key},
-                                 Arguments{"--tls-cert-file", certificate, "--tls-key-file", certificate}}) {
-    EXPECT_EQ(support::run(gateway_command() + flags).code, 2);
   }
 }
 

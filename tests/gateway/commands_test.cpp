@@ -83,7 +83,7 @@ TEST_F(Commands, ARefusedEditChangesNothing) {
   redis("SET k 9223372036854775807");
   for (const std::string edit :
        {"INCR k", "DECRBY k -9223372036854775808", "INCRBYFLOAT k inf", "SETRANGE k 4194304 x",
-        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "LPUSH k x"}) {
+        "SETRANGE k -1 x", "SETEX k 0 x", "GETEX k EX -1", "MSETNX k 1 j", "MSETNX a 1 b 2", "LPUSH k x"}) {
     EXPECT_THAT(redis(edit), is_error("ERR")) << edit;
   }
   EXPECT_EQ(redis("GETRANGE k -3 99"), bulk("807"));
@@ -176,53 +176,14 @@ TEST_F(Commands, WatchOfAnAbsentKeyEndsOnceTheConnectionHasMetTheKey) {
     EXPECT_EQ(exec_after(line, false), "*1\r\n:0\r\n") << line;
 }
 
-TEST_F(Commands, ATransactionTakesSeveralKeysAndAnyWatchedOneStopsIt) {
-  const auto trade_after = [&](const std::string& interference) {
-    for (const std::string line : {"WATCH a none", "WATCH c"}) EXPECT_EQ(redis(line), kOk);
-    gateway.connect()(interference);
-    for (const std::string line : {"MULTI", "DECR a", "INCR b"}) redis(line);
-    return redis("EXEC");
-  };
-  EXPECT_EQ(redis("MSETNX a 5 c 0"), integer(1));
-  EXPECT_EQ(redis("MSETNX b 5 c 0"), integer(0));
-  for (const std::string line : {"SET a 5", "DEL c", "SET none 1"})
-    EXPECT_EQ(trade_after(line), "*-1\r\n") << line;
-  EXPECT_EQ(trade_after("SET b 10"), "*2\r\n:4\r\n:11\r\n");
-}
-
-TEST_F(Commands, AsManyKeysAsATransactionTakesAreOneStepAndMoreAreRefused) {
-  std::vector<std::string> keys;
-  std::vector<std::string> pairs;
-  std::vector<std::string> values;
-  for (int i = 0; i < TESSERA_MAX_TRANSACTION_KEYS; ++i) {
-    pairs.push_back(keys.emplace_back("k" + std::to_string(i)));
-    pairs.push_back(values.emplace_back(std::to_string(-i)));
-  }
-  const auto call = [&](const std::string& name, std::vector<std::string> words,
-                        const std::vector<std::string>& more = {}) {
-    words.insert(words.begin(), name);
-    words.insert(words.end(), more.begin(), more.end());
-    return redis.call(words);
-  };
-  for (const std::string name : {"MSET", "MSETNX"})
-    EXPECT_THAT(call(name, pairs, {"extra", "1"}), is_error("ERR one atomic step"));
-  redis("MULTI");
-  call("MSET", pairs, {"extra", "1"});
-  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
-  EXPECT_THAT(call("MSET", {pairs.begin() + 2, pairs.end()}, {"full:a", "1"}), is_error("OOM"));
-  EXPECT_EQ(call("EXISTS", keys), integer(0));
-  EXPECT_EQ(call("MSET", pairs), kOk);
-  for (const std::string name : {"MGET", "DEL", "EXISTS"})
-    EXPECT_THAT(call(name, keys, {"extra"}), is_error("ERR one atomic step"));
-  EXPECT_EQ(call("MGET", keys), encode(values));
-  EXPECT_EQ(call("DEL", keys), integer(TESSERA_MAX_TRANSACTION_KEYS));
-}
-
 TEST_F(Commands, ATransactionThatCannotKeepItsMeaningDoesNotRun) {
   using Script = std::vector<std::string>;
   for (const Script& script :
        {Script{"WATCH " + std::string(1025, 'k'), "MULTI", "SET k 1"}, Script{"MULTI", "SET k 1", "MULTI"},
-        Script{"MULTI", "SET k 1", "FLUSHALL"}, Script{"MULTI", "SET k 1", "NONSENSE"}}) {
+        Script{"MULTI", "SET k 1", "SET j 1"}, Script{"WATCH ''", "MULTI", "SET k 1"},
+        Script{"WATCH k", "WATCH j", "MULTI", "SET k 1"}, Script{"WATCH k j", "MULTI", "SET k 1"},
+        Script{"MULTI", "SET k 1", "DEL k j"}, Script{"MULTI", "SET k 1", "FLUSHALL"},
+        Script{"MULTI", "SET k 1", "NONSENSE"}}) {
     for (const std::string& line : script) EXPECT_THAT(redis(line), AnyOf(kOk, kQueued, is_error("ERR")));
     EXPECT_THAT(redis("EXEC"), is_error("EXECABORT")) << testing::PrintToString(script);
     EXPECT_EQ(redis("EXISTS k j"), integer(0));

@@ -28,23 +28,16 @@ struct Stored {
   std::string value;
   int64_t expires_at_ms = 0;
   uint64_t version = 0;
-  uint32_t type = TESSERA_STRING;
 };
 
 struct Pending {
   tessera_request request;
   std::string key;
   std::string value;
-  std::vector<std::string> keys;  // Those of a transaction, or else `key`.
-  std::vector<std::pair<std::string, int64_t>>
-      puts;  // The values and expiries of a transaction with no function.
-  bool stale_first = false;
   std::list<std::string> scanned;
   std::vector<tessera_entry> entries;
 
-  bool touches(const char* prefix) const {
-    return std::ranges::any_of(keys, [&](const std::string& each) { return each.starts_with(prefix); });
-  }
+  bool touches(const char* prefix) const { return key.starts_with(prefix); }
 };
 
 bool writes(const Pending& pending) {
@@ -57,9 +50,9 @@ struct Data {
   std::map<std::string, uint64_t> marks;  // The versions of absent keys. They never expire here.
   uint64_t versions = 0;
 
-  void write(const std::string& key, std::string value, int64_t expires_at_ms, uint32_t type) {
+  void write(const std::string& key, std::string value, int64_t expires_at_ms) {
     marks.erase(key);
-    keys[key] = {std::move(value), expires_at_ms, ++versions, type};
+    keys[key] = {std::move(value), expires_at_ms, ++versions};
   }
 
   tessera_version mark(const std::string& key) {
@@ -70,51 +63,23 @@ struct Data {
   void scan(Pending& pending) {
     for (const auto& [key, stored] : keys) {
       if (key.starts_with(pending.key))
-        pending.entries.push_back({.key = c_bytes(pending.scanned.emplace_back(key)), .type = stored.type});
+        pending.entries.push_back({.key = c_bytes(pending.scanned.emplace_back(key))});
     }
-  }
-
-  static bool decide(const Pending& pending, std::vector<tessera_item>& items) {
-    const tessera_request& request = pending.request;
-    for (size_t i = 0; i < pending.puts.size(); ++i) {
-      items[i] = {.value = c_bytes(pending.puts[i].first),
-                  .expires_at_ms = pending.puts[i].second,
-                  .action = TESSERA_WRITE};
-    }
-    if (!pending.puts.empty()) return true;
-    if (request.op == TESSERA_UPDATE) {
-      const tessera_action action = request.update(request.update_context, items.data());
-      items[0].action = action;
-      return action != TESSERA_KEEP;
-    }
-    std::vector<tessera_item*> pointers;
-    pointers.reserve(items.size());
-    for (tessera_item& item : items) pointers.push_back(&item);
-    return request.transaction(request.update_context, pointers.data(), pointers.size()) == TESSERA_WRITE;
   }
 
   uint32_t update(const Pending& pending) {
-    const tessera_item stale{
-        .present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
-    std::vector<tessera_item> items(pending.keys.size(), stale);
-    if (pending.stale_first) decide(pending, items);
-    if (pending.stale_first && pending.request.one_try != 0) return TESSERA_CONFLICT;
-    for (size_t i = 0; i < items.size(); ++i) {
-      const std::string& key = pending.keys[i];
-      items[i] = {.version = marks.contains(key) ? mark(key) : tessera_version{}};
-      if (const auto found = keys.find(key); found != keys.end()) {
-        const Stored& stored = found->second;
-        items[i] = {1, c_bytes(stored.value), stored.expires_at_ms, {1, stored.version}, stored.type};
-      }
-    }
-    if (!decide(pending, items)) return TESSERA_CONFLICT;
+    const tessera_request& request = pending.request;
+    const std::string& key = pending.key;
+    tessera_item item{.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
+    request.update(request.update_context, &item);
+    item = {.version = marks.contains(key) ? mark(key) : tessera_version{}};
+    if (const auto found = keys.find(key); found != keys.end())
+      item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
+    const tessera_action action = request.update(request.update_context, &item);
+    if (action == TESSERA_KEEP) return TESSERA_CONFLICT;
     if (pending.touches("full:")) return TESSERA_FULL;
-    for (size_t i = 0; i < items.size(); ++i) {
-      const tessera_item& item = items[i];
-      if (item.action == TESSERA_REMOVE) keys.erase(pending.keys[i]);
-      if (item.action == TESSERA_WRITE)
-        write(pending.keys[i], std::string(view_of(item.value)), item.expires_at_ms, item.type);
-    }
+    if (action == TESSERA_REMOVE) keys.erase(key);
+    if (action == TESSERA_WRITE) write(key, std::string(view_of(item.value)), item.expires_at_ms);
     return TESSERA_OK;
   }
 
@@ -127,12 +92,12 @@ struct Data {
     const bool if_changed = pending.request.if_changed != 0;
     if (pending.touches("down:")) {
       result.status = TESSERA_UNAVAILABLE;
-    } else if (pending.request.op == TESSERA_UPDATE || pending.request.op == TESSERA_TRANSACTION) {
+    } else if (pending.request.op == TESSERA_UPDATE) {
       result.status = update(pending);
     } else if (pending.touches("full:") && writes(pending)) {
       result.status = TESSERA_FULL;
     } else if (pending.request.op == TESSERA_PUT) {
-      write(pending.key, pending.value, pending.request.expiry_ms, pending.request.type);
+      write(pending.key, pending.value, pending.request.expiry_ms);
     } else if (pending.request.op == TESSERA_MARK) {
       result.version = mark(pending.key);
     } else if (pending.request.op == TESSERA_SCAN) {
@@ -152,7 +117,6 @@ struct Data {
       result.value = c_bytes(pending.value = found->second.value);
       result.expires_at_ms = found->second.expires_at_ms;
       result.version = {1, found->second.version};
-      result.type = found->second.type;
     }
     if (pending.touches("doubt:") && writes(pending) && result.status == TESSERA_OK)
       result.status = TESSERA_UNKNOWN;
@@ -189,21 +153,11 @@ void tessera_close(tessera_client* client) { delete client; }
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
   Pending pending{*request, std::string(view_of(request->key)), std::string(view_of(request->value))};
-  if (request->op != TESSERA_TRANSACTION) pending.keys.push_back(pending.key);
-  for (const tessera_request& step : std::span(request->steps, request->step_count)) {
-    pending.keys.emplace_back(view_of(step.key));
-    if (step.op != (request->transaction != nullptr ? TESSERA_GET : TESSERA_PUT)) return TESSERA_INVALID;
-    if (step.op == TESSERA_PUT) pending.puts.emplace_back(view_of(step.value), step.expiry_ms);
-  }
-  if (pending.keys.size() > TESSERA_MAX_TRANSACTION_KEYS) return TESSERA_INVALID;
-  pending.stale_first = request->op == TESSERA_UPDATE || client->random.below(4) == 0;
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
   if (pending.touches("down:")) due += request->timeout_ms * 1ms;
   if (pending.touches("slow:")) due += 100ms;
   for (const auto& [when, earlier] : client->pending) {
-    if (request->op != TESSERA_TRANSACTION && earlier.key == pending.key && writes(earlier) &&
-        writes(pending))
-      due = std::max(due, when);
+    if (earlier.key == pending.key && writes(earlier) && writes(pending)) due = std::max(due, when);
   }
   client->pending.emplace(due, std::move(pending));
   return TESSERA_OK;

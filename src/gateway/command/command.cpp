@@ -6,51 +6,17 @@
 #include "gateway/resp/text.h"
 
 namespace tessera::gateway {
-namespace {
 
-void dispatch(const Command& command, Args args, Cells& cells, Session* session, Reply& reply) {
-  if (const auto* on_cell = std::get_if<OnCell>(&command.run)) return (*on_cell)(args, cells[args[0]], reply);
-  if (const auto* on_cells = std::get_if<OnCells>(&command.run)) return (*on_cells)(args, cells, reply);
-  TESSERA_CHECK(session != nullptr, "a command that needs a session has none");
-  if (const auto* script = std::get_if<Script>(&command.run)) return (*script)(args, cells, *session, reply);
-  std::get<Local>(command.run)(args, *session, reply);
-}
-
-}  // namespace
-
-KeyList keys_of(const Command& command, Args args) {
-  switch (command.keys) {
-    case Keys::kNone:
-      return {};
-    case Keys::kFirst:
-      return {args.from(0, 1)};
-    case Keys::kFirstTwo:
-      return {args.from(0, 2)};
-    case Keys::kAll:
-      return {args};
-    case Keys::kPairs:
-      if (args.size() % 2 != 0) throw wrong_arity(command.name);
-      return {args, 2};
-    case Keys::kCounted:
-      if (parse_integer(args[0]).value_or(0) < 1) throw Refusal("ERR numkeys should be greater than 0");
-      break;
-    case Keys::kAfterScript:
-      args = args.from(1);
-      break;
-  }
-  const int64_t count = integer_argument(args[0]);
-  if (count < 0) throw Refusal("ERR Number of keys can't be negative");
-  if (std::cmp_greater_equal(count, args.size()))
-    throw Refusal("ERR Number of keys can't be greater than number of args");
-  return {args.from(1, count)};
+size_t Command::stride(Args args) const {
+  if (join == Join::kNone) return args.size();
+  return join == Join::kOk ? 2 : 1;
 }
 
 const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
-    for (const auto family :
-         {string_commands(), hash_commands(), set_commands(), generic_commands(), expiry_commands(),
-          keyspace_commands(), multi_commands(), script_commands(), handshake_commands()}) {
+    for (const auto family : {string_commands(), expiry_commands(), keyspace_commands(), multi_commands(),
+                              handshake_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;
@@ -75,8 +41,12 @@ const Command& resolve(Args words) {
   const Command* command = find_command(words[0]);
   if (command == nullptr) throw Refusal("ERR unknown command '" + excerpt(words[0]) + "'");
   if (!command->takes(words.size())) throw wrong_arity(command->name);
-  const KeyList keys = keys_of(*command, words.from(1));
-  for (size_t i = 0; i < keys.size(); ++i) check_key(keys[i]);
+  if (command->on_keys()) {
+    const Args args = words.from(1);
+    const size_t stride = command->stride(args);
+    if (args.size() % stride != 0) throw wrong_arity(command->name);
+    for (size_t i = 0; i < args.size(); i += stride) check_key(args[i]);
+  }
   return *command;
 }
 
@@ -101,15 +71,12 @@ int64_t integer_argument(Bytes word) {
   return *value;
 }
 
-void apply(const Command& command, Args args, Cells& cells, Session* session, Reply& reply) {
-  const KeyList keys = keys_of(command, args);
+void apply(const Command& command, Args args, Cell& cell, Reply& reply) {
   try {
-    for (size_t i = 0; command.type && i < keys.size(); ++i) cells[keys[i]].expect(*command.type);
-    dispatch(command, args, cells, session, reply);
+    std::get<OnCell>(command.run)(args, cell, reply);
   } catch (const Refusal& refusal) {
     reply.error(refusal.what());
   }
-  for (size_t i = 0; i < keys.size(); ++i) cells.check_memory(cells[keys[i]]);
 }
 
 }  // namespace tessera::gateway

@@ -5,7 +5,8 @@
 #include <variant>
 
 #include "base/task.h"
-#include "gateway/command/cells.h"
+#include "gateway/command/cell.h"
+#include "gateway/command/refusal.h"
 #include "gateway/resp/args.h"
 #include "gateway/resp/reply.h"
 
@@ -13,25 +14,20 @@ namespace tessera::gateway {
 
 struct Session;
 
-// The kinds of command. None is given the command's name among its `args`. The first three work on cells,
-// and run again after each conflict, so they must change nothing else.
+// The kinds of command. None is given the command's name among its `args`. The first runs again after each
+// conflict, so it must change nothing but the cell.
 using OnCell = void (*)(Args args, Cell& cell, Reply& reply);
-using OnCells = void (*)(Args args, Cells& cells, Reply& reply);
-using Script = void (*)(Args args, Cells& cells, Session& session, Reply& reply);
 // These start when all earlier commands have been answered, and hold back later ones. A job may throw only
 // before it returns its task.
 using Local = void (*)(Args args, Session& session, Reply& reply);
 using Job = Task<> (*)(Args args, Session& session, Reply& reply);
 
-// Where a command's keys are among its arguments.
-enum class Keys : uint8_t {
-  kNone,
-  kFirst,
-  kFirstTwo,
-  kAll,
-  kPairs,        // Keys and values take turns.
-  kCounted,      // A number, and then that many keys.
-  kAfterScript,  // A script, a number, and then that many keys.
+// A command on several keys runs on each of them. This says how their replies become one.
+enum class Join : uint8_t {
+  kNone,   // It takes one key.
+  kArray,  // Of the replies.
+  kCount,  // Of the keys that were present.
+  kOk,     // It takes pairs of a key and a value.
 };
 
 struct Command {
@@ -39,18 +35,16 @@ struct Command {
     kWrites = 1,
     kBeforeAuth = 2,
     kSteersMulti = 4,    // It runs at once inside MULTI.
-    kQueueable = 8,      // A local command that MULTI and scripts may hold. It may run more than once.
-    kNoScript = 16,      // Scripts may not call it.
-    kUsesDatabase = 32,  // A job that works on keys.
-    kAccumulates = 64    // A write that changes its keys further if it is repeated.
+    kQueueable = 8,      // A local command that MULTI may hold. It may run more than once.
+    kUsesDatabase = 16,  // A job that works on keys.
+    kAccumulates = 32    // A write that changes its keys further if it is repeated.
   };
 
   Bytes name;
   int arity;  // As COMMAND reports it: words with the name, and negative for "at least".
-  std::variant<OnCell, OnCells, Script, Local, Job> run;
+  std::variant<OnCell, Local, Job> run;
   unsigned flags = 0;
-  std::optional<tessera_type> type;  // What each of its keys must hold, unless it is absent.
-  Keys keys = std::holds_alternative<OnCell>(run) ? Keys::kFirst : Keys::kNone;
+  Join join = Join::kNone;
 
   // Turns a write of one key into a put or a delete, which need not fetch the old value, if its arguments
   // allow.
@@ -63,39 +57,23 @@ struct Command {
   bool takes(size_t words) const {
     return arity < 0 ? std::cmp_greater_equal(words, -arity) : std::cmp_equal(words, arity);
   }
-  bool on_cells() const { return keys != Keys::kNone; }
+  bool on_keys() const { return std::holds_alternative<OnCell>(run); }
+  // How many of `args` belong to each key.
+  size_t stride(Args args) const;
 };
 
-constexpr Command reads(Bytes name, int arity, OnCell run, std::optional<tessera_type> type = {}) {
-  return {name, arity, run, 0, type};
+constexpr Command reads(Bytes name, int arity, OnCell run, Join join = Join::kNone) {
+  return {name, arity, run, 0, join};
 }
-constexpr Command writes(Bytes name, int arity, OnCell run, std::optional<tessera_type> type = {}) {
-  return {name, arity, run, Command::kWrites, type};
+constexpr Command writes(Bytes name, int arity, OnCell run) { return {name, arity, run, Command::kWrites}; }
+constexpr Command accumulates(Bytes name, int arity, OnCell run) {
+  return {name, arity, run, Command::kWrites | Command::kAccumulates};
 }
-constexpr Command accumulates(Bytes name, int arity, OnCell run, tessera_type type) {
-  return {name, arity, run, Command::kWrites | Command::kAccumulates, type};
-}
-
-// The keys of one call: every `step`th word of `words`.
-struct KeyList {
-  Args words;
-  size_t step = 1;
-
-  size_t size() const { return (words.size() + step - 1) / step; }
-  Bytes operator[](size_t index) const { return words[index * step]; }
-};
-
-// Throws a Refusal if the arguments give a wrong number of keys.
-KeyList keys_of(const Command& command, Args args);
 
 std::span<const Command> string_commands();
-std::span<const Command> hash_commands();
-std::span<const Command> set_commands();
-std::span<const Command> generic_commands();
 std::span<const Command> expiry_commands();
 std::span<const Command> keyspace_commands();
 std::span<const Command> multi_commands();
-std::span<const Command> script_commands();
 std::span<const Command> handshake_commands();
 
 const std::vector<const Command*>& all_commands();
@@ -108,8 +86,7 @@ Refusal wrong_arity(Bytes name);
 Refusal unknown_subcommand(Bytes command, Args args);
 int64_t integer_argument(Bytes word);
 
-// Runs any command but a job, on cells that hold its keys, and replies with its refusal if it throws one.
-// Commands that are neither local nor scripts need no session.
-void apply(const Command& command, Args args, Cells& cells, Session* session, Reply& reply);
+// Runs a command on one of its keys, and replies with its refusal if it throws one.
+void apply(const Command& command, Args args, Cell& cell, Reply& reply);
 
 }  // namespace tessera::gateway

@@ -144,15 +144,17 @@ void describe(const Command* command, Reply& reply) {
     reply.null();
     return;
   }
-  // For each value of Keys: the first key's position, the last's, and the step. Counted keys have none.
-  constexpr std::array<std::array<int, 3>, 7> kPositions{
-      {{0, 0, 0}, {1, 1, 1}, {1, 2, 1}, {1, -1, 1}, {1, -1, 2}}};
+  const bool on_keys = command->on_keys();
   reply.array(10);
   reply.bulk(command->name);
   reply.integer(command->arity);
-  reply.array(command->on_cells() ? 1 : 0);
-  if (command->on_cells()) reply.status(command->has(Command::kWrites) ? "write" : "readonly");
-  for (const int position : kPositions[static_cast<size_t>(command->keys)]) reply.integer(position);
+  reply.array(on_keys ? 1 : 0);
+  if (on_keys) reply.status(command->has(Command::kWrites) ? "write" : "readonly");
+  // The first key's position, the last's, and the step.
+  const int first = on_keys ? 1 : 0;
+  reply.integer(first);
+  reply.integer(command->join == Join::kNone ? first : -1);
+  reply.integer(command->join == Join::kOk ? 2 : first);
   // Access categories, tips, key specifications and subcommands.
   for (int i = 0; i < 4; ++i) reply.array(0);
 }
@@ -231,7 +233,6 @@ void info(Args args, Session& session, Reply& reply) {
                      line("tessera_version", TESSERA_VERSION), "redis_mode:standalone",
                      line("process_id", ::getpid()), line("tcp_port", shared.port)});
   section("Clients", {line("connected_clients", shared.connections.load())});
-  section("Memory", {line("number_of_cached_scripts", shared.scripts.size())});
   section("Persistence", {"loading:0"});
   section("Stats", {line("total_connections_received", shared.accepted.load()),
                     line("total_commands_processed", shared.commands.load()),
@@ -254,7 +255,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {.name = "command", .arity = -1, .run = command},
     {.name = "config", .arity = -2, .run = config},
     {.name = "function", .arity = -2, .run = function},
-    {.name = "info", .arity = -1, .run = info, .flags = Command::kQueueable},
+    {.name = "info", .arity = -1, .run = info},
 });
 
 }  // namespace

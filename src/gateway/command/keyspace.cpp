@@ -1,8 +1,8 @@
 // The commands that walk the keys.
 #include <algorithm>
 #include <array>
+#include <charconv>
 
-#include "gateway/command/scan_options.h"
 #include "gateway/resp/text.h"
 #include "gateway/session.h"
 
@@ -12,6 +12,12 @@ namespace {
 // COUNT is a hint. Honouring the usual 10 would take thousands of calls to cross even an empty index.
 constexpr uint32_t kLeastPageKeys = 256;
 constexpr uint32_t kMaxPageKeys = 4096;
+constexpr size_t kMaxPatternBytes = 1024;
+
+std::string pattern_argument(Bytes word) {
+  if (word.size() > kMaxPatternBytes) throw Refusal("ERR a pattern may have at most 1024 bytes");
+  return std::string(word);
+}
 
 std::span<const tessera_entry> entries(const tessera_result& page) {
   return {page.entries, page.entry_count};
@@ -23,13 +29,12 @@ class Matches {
   explicit Matches(Session& session) : session_(session), charge_(session.memory) {}
 
   // Returns false if they have become too many.
-  bool add(const tessera_result& page, Bytes pattern, Bytes type = {}) {
+  bool add(const tessera_result& page, Bytes pattern) {
     Charge charge(session_.memory);
     Reply reply(pages_.emplace_back(), Protocol::kResp2, kMaxReplyBytes - std::min(bytes_, kMaxReplyBytes),
                 &charge);
     for (const tessera_entry& entry : entries(page)) {
-      if (!glob_matches(pattern, view_of(entry.key)) || (!type.empty() && type != type_name(entry.type)))
-        continue;
+      if (!glob_matches(pattern, view_of(entry.key))) continue;
       reply.bulk(view_of(entry.key));
       ++count_;
     }
@@ -79,23 +84,53 @@ class Walk {
   std::string error_;
 };
 
+struct ScanOptions {
+  uint64_t cursor = 0;
+  uint32_t count = kLeastPageKeys;
+  std::string pattern = "*";
+  bool wants_strings = true;
+};
+
 Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
   const tessera_result page = co_await session.channel.ask(
-      Request::scan(glob_prefix(options.pattern), options.cursor)
-          .count(std::clamp<int64_t>(options.count, kLeastPageKeys, kMaxPageKeys)));
+      Request::scan(glob_prefix(options.pattern), options.cursor).count(options.count));
   if (failed(page.status)) {
     reply.error(error_for(page));
     co_return;
   }
   Matches matches(session);
-  matches.add(page, options.pattern, options.type);
+  if (options.wants_strings) matches.add(page, options.pattern);
   std::string start = "*2\r\n";
   Reply(start, Protocol::kResp2).bulk(std::to_string(page.cursor));
   matches.send(reply, std::move(start));
 }
 
+bool is_string_type(Bytes name) {
+  if (is(name, "string")) return true;
+  for (const Bytes other : {"list", "set", "zset", "hash", "stream"}) {
+    if (is(name, other)) return false;
+  }
+  throw Refusal("ERR unknown type name '" + excerpt(name) + "'");
+}
+
 Task<> scan(Args args, Session& session, Reply& reply) {
-  return scan_page({ScanOptions::Of::kKeys, args}, session, reply);
+  ScanOptions options;
+  const Bytes cursor = args[0];
+  const auto [stop, error] = std::from_chars(cursor.data(), cursor.data() + cursor.size(), options.cursor);
+  if (error != std::errc{} || stop != cursor.data() + cursor.size()) throw Refusal("ERR invalid cursor");
+  if (args.size() % 2 == 0) throw Refusal(kSyntaxError);
+  for (size_t i = 1; i < args.size(); i += 2) {
+    if (is(args[i], "match")) {
+      options.pattern = pattern_argument(args[i + 1]);
+    } else if (is(args[i], "count") && integer_argument(args[i + 1]) > 0) {
+      options.count = std::clamp<int64_t>(integer_argument(args[i + 1]), kLeastPageKeys, kMaxPageKeys);
+    } else if (is(args[i], "type")) {
+      options.wants_strings = is_string_type(args[i + 1]);
+    } else {
+      throw Refusal(kSyntaxError);
+    }
+  }
+  return scan_page(std::move(options), session, reply);
 }
 
 Task<> list_keys(std::string pattern, Session& session, Reply& reply) {

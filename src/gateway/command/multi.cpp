@@ -8,6 +8,7 @@
 namespace tessera::gateway {
 namespace {
 
+constexpr size_t kMaxQueuedCommands = 1024;
 constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 // A mark takes a slot of the index for this long, and its end aborts the transactions that rest on it.
 constexpr std::chrono::seconds kMarkLife{60};
@@ -15,13 +16,8 @@ constexpr std::chrono::seconds kMarkLife{60};
 Task<> execute(Multi multi, Session& session, Reply& reply) {
   Batch batch;
   batch.reset(session, Batch::Form::kExec);
-  bool fits = true;
-  for (size_t i = 0; i < multi.queued.size() && fits; ++i) fits = batch.add(multi.queued[i]);
-  for (const auto& [key, version] : multi.watched) fits = fits && batch.watch(key, version);
-  if (!fits) {
-    reply.error(std::string("EXECABORT ") + kTooManyKeys);
-    co_return;
-  }
+  for (size_t i = 0; i < multi.queued.size(); ++i) batch.add(multi.queued[i]);
+  if (multi.watched) batch.watch(*multi.key, *multi.watched);
   Charge commands(session.memory);
   commands.set(multi.held_bytes());
   co_await batch.execute();
@@ -36,7 +32,10 @@ Task<> exec(Args /*args*/, Session& session, Reply& reply) {
 }
 
 // A client that has pipelined its EXEC must not get it without the guard, whatever it watches afterwards.
-void spoil(Args /*args*/, Session& session) { session.multi.spoiled = true; }
+void spoil(Args /*args*/, Session& session) {
+  session.multi.spoiled = true;
+  if (!session.multi.watched) session.multi.key.reset();
+}
 
 // Without this, the commands that were meant to be queued would run one by one.
 void open_spoiled(Args args, Session& session) {
@@ -47,40 +46,29 @@ void forget(Args args, Session& session) {
   if (session.multi.open && args.empty()) session.multi.clear();
 }
 
-Task<> note_version(std::string key, Session& session, std::string& error) {
-  tessera_result result = co_await session.channel.ask(Request::get(key));
+Task<> note_version(Session& session, Reply& reply) {
+  Multi& multi = session.multi;
+  if (multi.watched) co_return reply.ok();
+  tessera_result result = co_await session.channel.ask(Request::get(*multi.key));
   // Without a mark, a key that is created and deleted again would leave no trace.
-  if (result.status == TESSERA_ABSENT) result = co_await session.channel.ask(Request::mark(key, kMarkLife));
+  if (result.status == TESSERA_ABSENT)
+    result = co_await session.channel.ask(Request::mark(*multi.key, kMarkLife));
   if (result.status == TESSERA_UNKNOWN) {  // No command sees a mark.
     result.status = TESSERA_UNAVAILABLE;
     session.channel.shed();
   }
   if (failed(result.status)) {
-    error = error_for(result);
-  } else {
-    session.multi.watched.emplace(std::move(key), result.version);
+    spoil({}, session);
+    co_return reply.error(error_for(result));
   }
-}
-
-Task<> note_versions(OwnedArgs keys, Session& session, Reply& reply) {
-  std::string error;
-  TaskGroup reads(session.channel.env());
-  for (size_t i = 0; i < keys.view().size(); ++i) {
-    const Bytes key = keys.view()[i];
-    if (!session.multi.watched.contains(key)) reads.spawn(note_version(std::string(key), session, error));
-  }
-  co_await reads.join();
-  if (!error.empty()) spoil({}, session);
-  error.empty() ? reply.ok() : reply.error(error);
+  multi.watched = result.version;
+  reply.ok();
 }
 
 Task<> watch(Args args, Session& session, Reply& reply) {
   if (session.multi.open) throw Refusal("ERR WATCH inside MULTI is not allowed");
-  if (session.multi.watched.size() + args.size() > TESSERA_MAX_TRANSACTION_KEYS) {
-    throw Refusal(std::string("ERR ") + kTooManyKeys);
-  }
-  for (size_t i = 0; i < args.size(); ++i) check_key(args[i]);
-  return note_versions(OwnedArgs(args), session, reply);
+  for (size_t i = 0; i < args.size(); ++i) session.multi.bind(args[i]);
+  return note_version(session, reply);
 }
 
 void unwatch(Args /*args*/, Session& session, Reply& reply) {
@@ -105,7 +93,7 @@ constexpr auto kCommands = std::to_array<Command>({
      .run = watch,
      .flags = Command::kSteersMulti | Command::kUsesDatabase,
      .on_refused = spoil},
-    {.name = "unwatch", .arity = 1, .run = unwatch, .flags = Command::kQueueable | Command::kNoScript},
+    {.name = "unwatch", .arity = 1, .run = unwatch, .flags = Command::kQueueable},
     {.name = "multi", .arity = 1, .run = multi, .flags = Command::kSteersMulti, .on_refused = open_spoiled},
     {.name = "discard", .arity = 1, .run = discard, .flags = Command::kSteersMulti, .on_refused = forget},
     {.name = "exec", .arity = 1, .run = exec, .flags = Command::kSteersMulti, .on_refused = forget},
@@ -113,16 +101,27 @@ constexpr auto kCommands = std::to_array<Command>({
 
 }  // namespace
 
+void Multi::bind(Bytes wanted) {
+  check_key(wanted);
+  if (key && *key != wanted)
+    throw Refusal("ERR a transaction takes one key: Tessera cannot change several keys atomically");
+  key = wanted;
+}
+
 void Multi::queue(const Command& command, Args args) {
-  if (!command.on_cells() && !command.has(Command::kQueueable)) {
+  if (!command.on_keys() && !command.has(Command::kQueueable)) {
     throw Refusal("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
+  }
+  if (command.on_keys()) {
+    if (command.stride(args) != args.size()) throw Refusal("ERR a command inside MULTI takes one key");
+    bind(args[0]);
   }
   if (spoiled) return;
   queued.add(command, args);
   fingerprint.add({&command, args});
-  if (queued.bytes() > kMaxQueuedBytes) {
+  if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {
     std::exchange(queued, {});
-    throw Refusal("ERR the commands of a transaction may take at most 16 MiB");
+    throw Refusal("ERR a transaction takes at most 1024 commands and 16 MiB");
   }
 }
 

@@ -25,16 +25,6 @@ class Shortage : public Overrun {
   Shortage() : Overrun(std::string("UNAVAILABLE not applied: ") + kNoMemory) {}
 };
 
-// A script has used a key that its batch has not read. The batch may run again with that key.
-class MissingKey : public Overrun {
- public:
-  explicit MissingKey(Bytes name)
-      : Overrun("ERR a script may use at most 128 keys that it is not given in KEYS"), key(name) {}
-
-  std::string key;
-};
-constexpr size_t kMaxMissingKeys = 128;
-
 constexpr const char* kSyntaxError = "ERR syntax error";
 constexpr size_t kMaxReplyBytes = 64 * kMiB;
 constexpr const char* kReplyTooLarge = "ERR the reply would exceed 64 MiB";

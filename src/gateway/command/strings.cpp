@@ -1,10 +1,11 @@
 // The commands on strings.
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "gateway/command/command.h"
 #include "gateway/command/expiry.h"
-#include "gateway/command/numbers.h"
+#include "gateway/resp/text.h"
 
 namespace tessera::gateway {
 namespace {
@@ -15,7 +16,6 @@ bool holds(Guard guard, Bytes operand, const Cell& cell) {
   if (guard == Guard::kNone) return true;
   if (guard == Guard::kAbsent || guard == Guard::kPresent)
     return cell.present() == (guard == Guard::kPresent);
-  cell.expect(TESSERA_STRING);
   return (cell.present() && cell.value() == operand) == (guard == Guard::kEqual);
 }
 
@@ -84,7 +84,6 @@ Assignment parse_psetex(Args args, int64_t now_ms) {
 Assignment parse_getset(Args args, int64_t /*now_ms*/) { return {.value = args[1], .return_old = true}; }
 
 void get(Args /*args*/, Cell& cell, Reply& reply) {
-  cell.expect(TESSERA_STRING);
   if (cell.present()) {
     reply.bulk(cell.value());
   } else {
@@ -128,32 +127,11 @@ void setnx(Args args, Cell& cell, Reply& reply) {
   if (!cell.present()) cell.point_at(args[1]);
 }
 
-void mget(Args args, Cells& cells, Reply& reply) {
-  reply.array(args.size());
-  for (size_t i = 0; i < args.size(); ++i) {
-    const Cell& cell = cells[args[i]];
-    cell.holds(TESSERA_STRING) ? reply.bulk(cell.value()) : reply.null();
-  }
-}
-
-void set_pairs(Args args, Cells& cells) {
-  for (size_t i = 0; i < args.size(); i += 2) {
-    Cell& cell = cells[args[i]];
-    cell.point_at(args[i + 1]);
-    cell.persist();
-  }
-}
-
-void mset(Args args, Cells& cells, Reply& reply) {
-  set_pairs(args, cells);
-  reply.ok();
-}
-
-void msetnx(Args args, Cells& cells, Reply& reply) {
-  bool all_absent = true;
-  for (size_t i = 0; i < args.size(); i += 2) all_absent &= !cells[args[i]].present();
-  if (all_absent) set_pairs(args, cells);
-  reply.integer(all_absent ? 1 : 0);
+void msetnx(Args args, Cell& cell, Reply& reply) {
+  if (args.size() % 2 != 0) throw wrong_arity("msetnx");
+  if (args.size() > 2)
+    throw Refusal("ERR MSETNX takes one key: Tessera cannot change several keys atomically");
+  setnx(args, cell, reply);
 }
 
 void getdel(Args args, Cell& cell, Reply& reply) {
@@ -188,15 +166,25 @@ void remove_if(Guard guard, Bytes operand, Cell& cell, Reply& reply) {
   reply.integer(removing ? 1 : 0);
 }
 
+void del(Args /*args*/, Cell& cell, Reply& reply) { remove_if(Guard::kNone, {}, cell, reply); }
+
+bool blind_del(Args /*args*/, int64_t /*now_ms*/, tessera_request& request) {
+  request.op = TESSERA_DELETE;
+  return true;
+}
+
 void delifeq(Args args, Cell& cell, Reply& reply) { remove_if(Guard::kEqual, args[1], cell, reply); }
 
 void delex(Args args, Cell& cell, Reply& reply) {
-  if (args.size() == 1) return remove_if(Guard::kNone, {}, cell, reply);
+  if (args.size() == 1) return del(args, cell, reply);
   if (args.size() != 3) throw wrong_arity("delex");
   const std::optional<Guard> guard = comparison(args[1]);
   if (!guard) throw Refusal("ERR DELEX supports only IFEQ and IFNE");
   remove_if(*guard, args[2], cell, reply);
 }
+
+void exists(Args /*args*/, Cell& cell, Reply& reply) { reply.integer(cell.present() ? 1 : 0); }
+void type(Args /*args*/, Cell& cell, Reply& reply) { reply.status(cell.present() ? "string" : "none"); }
 
 void length(Args /*args*/, Cell& cell, Reply& reply) {
   reply.integer(static_cast<int64_t>(cell.value().size()));
@@ -237,7 +225,9 @@ void getrange(Args args, Cell& cell, Reply& reply) {
 }
 
 void add(int64_t delta, Cell& cell, Reply& reply) {
-  const int64_t sum = integer_sum(cell.present() ? integer_argument(cell.value()) : 0, delta);
+  int64_t sum = 0;
+  if (__builtin_add_overflow(cell.present() ? integer_argument(cell.value()) : 0, delta, &sum))
+    throw Refusal("ERR increment or decrement would overflow");
   cell.assign(std::to_string(sum));
   reply.integer(sum);
 }
@@ -253,21 +243,27 @@ void decrby(Args args, Cell& cell, Reply& reply) {
 }
 
 void incrbyfloat(Args args, Cell& cell, Reply& reply) {
-  cell.assign(float_sum(cell.present() ? float_argument(cell.value()) : 0, float_argument(args[1])));
+  const std::optional<long double> current = cell.present() ? parse_float(cell.value()) : 0;
+  const std::optional<long double> delta = parse_float(args[1]);
+  if (!current || !delta) throw Refusal("ERR value is not a valid float");
+  const long double sum = *current + *delta;
+  if (!std::isfinite(sum)) throw Refusal("ERR increment would produce NaN or Infinity");
+  cell.assign(format_float(sum));
   reply.bulk(cell.value());
 }
 
 template <ParseAssignment Parse>
-constexpr Command assigns(Bytes name, int arity) {
-  return {
-      .name = name, .arity = arity, .run = set<Parse>, .flags = Command::kWrites, .blind = blind_set<Parse>};
+constexpr Command assigns(Bytes name, int arity, Join join = Join::kNone) {
+  return {name, arity, set<Parse>, Command::kWrites, join, blind_set<Parse>};
 }
+
+constexpr Command deletes(Bytes name) { return {name, -2, del, Command::kWrites, Join::kCount, blind_del}; }
 
 constexpr auto kCommands = std::to_array<Command>({
     reads("get", 2, get),
-    reads("strlen", 2, length, TESSERA_STRING),
-    reads("getrange", 4, getrange, TESSERA_STRING),
-    reads("substr", 4, getrange, TESSERA_STRING),
+    reads("strlen", 2, length),
+    reads("getrange", 4, getrange),
+    reads("substr", 4, getrange),
     assigns<parse_set>("set", -3),
     assigns<parse_setex>("setex", 4),
     assigns<parse_psetex>("psetex", 4),
@@ -275,23 +271,22 @@ constexpr auto kCommands = std::to_array<Command>({
     writes("setnx", 3, setnx),
     writes("getdel", 2, getdel),
     writes("getex", -2, getex),
-    accumulates("append", 3, append, TESSERA_STRING),
-    writes("setrange", 4, setrange, TESSERA_STRING),
+    accumulates("append", 3, append),
+    writes("setrange", 4, setrange),
     writes("delifeq", 3, delifeq),
     writes("delex", -2, delex),
-    accumulates("incr", 2, incr, TESSERA_STRING),
-    accumulates("decr", 2, decr, TESSERA_STRING),
-    accumulates("incrby", 3, incrby, TESSERA_STRING),
-    accumulates("decrby", 3, decrby, TESSERA_STRING),
-    accumulates("incrbyfloat", 3, incrbyfloat, TESSERA_STRING),
-    {.name = "mget", .arity = -2, .run = mget, .keys = Keys::kAll},
-    {.name = "mset",
-     .arity = -3,
-     .run = mset,
-     .flags = Command::kWrites,
-     .keys = Keys::kPairs,
-     .blind = blind_set<parse_set>},
-    {.name = "msetnx", .arity = -3, .run = msetnx, .flags = Command::kWrites, .keys = Keys::kPairs},
+    accumulates("incr", 2, incr),
+    accumulates("decr", 2, decr),
+    accumulates("incrby", 3, incrby),
+    accumulates("decrby", 3, decrby),
+    accumulates("incrbyfloat", 3, incrbyfloat),
+    reads("type", 2, type),
+    reads("mget", -2, get, Join::kArray),
+    reads("exists", -2, exists, Join::kCount),
+    assigns<parse_set>("mset", -3, Join::kOk),
+    writes("msetnx", -3, msetnx),
+    deletes("del"),
+    deletes("unlink"),
 });
 
 }  // namespace

@@ -27,11 +27,6 @@ class Channel {
 
   // The same for a coroutine. The result's bytes last until the caller next waits.
   Task<tessera_result> ask(tessera_request request);
-  // For a request whose timeout has been running for a while.
-  Task<tessera_result> ask(tessera_request request, Time since) {
-    busy_since_ = since;
-    return ask(request);
-  }
 
   // After a timeout, every request is refused until the connection has caught up. With
   // a timeout each, the commands behind would outlast the client's own, and it would send them again.
@@ -40,7 +35,6 @@ class Channel {
   void caught_up() { shedding_ = false; }
   // Refuses every further request.
   void close() { closed_ = true; }
-  bool refuses() const { return closed_ || shedding_; }
 
   int64_t time_ms() const { return backend_.time_ms(); }
   Env& env() const { return backend_.env(); }

@@ -39,8 +39,11 @@ void Operation::on_result(const tessera_result& result) {
   for (Operation* each = this; each != nullptr; each = each->follower) window->finish(*each, result);
 }
 
-Window::Window(Session& session, Timer& wake, std::unique_ptr<Order> order)
-    : session_(session), wake_(wake), order_(std::move(order)) {}
+Window::Window(Session& session, Timer& wake)
+    : session_(session),
+      wake_(wake),
+      order_(session.shared.settings.unordered ? make_key_order() : make_redis_order()),
+      joined_(session.memory) {}
 
 bool Window::has_room() const {
   if (queue_.empty()) return true;
@@ -49,13 +52,25 @@ bool Window::has_room() const {
 }
 
 bool Window::start(const Command& command, Args args) {
-  if (!has_room()) return false;
+  if (next_arg_ == 0 && !queue_.empty() && !order_->may_overlap(command, args, queue_)) return false;
+  const size_t stride = command.stride(args);
+  for (; next_arg_ < args.size(); next_arg_ += stride) {
+    if (!has_room() || !start_key(command, args.from(next_arg_, stride), next_arg_ + stride == args.size()))
+      return false;
+  }
+  next_arg_ = 0;
+  return true;
+}
+
+bool Window::start_key(const Command& command, Args args, bool last) {
   std::unique_ptr<Operation> operation = spares.take();
   operation->window = this;
+  operation->command = &command;
+  operation->last = last;
+  operation->whole = last && next_arg_ == 0;
   operation->args.assign(args);
   operation->batch.reset(session_, Batch::Form::kLone);
-  const bool fits = operation->batch.add({&command, operation->args.view()});
-  TESSERA_CHECK(fits, "one key does not fit a batch");
+  operation->batch.add({&command, operation->args.view()});
   operation->arrival = arrival_;
   operation->follower = nullptr;
   tessera_request request = operation->batch.request();
@@ -116,7 +131,12 @@ void Window::retire(Output& out) {
     if (out.size() >= kOutputBytes) return;
     Operation& operation = *queue_.front();
     if (!operation.done || !order_->settle(operation)) break;
-    operation.batch.retire(out);
+    if (operation.command->join != Join::kNone) {
+      joined_.add(*operation.command, operation.batch);
+      if (operation.last) joined_.retire(*operation.command, out);
+    } else {
+      operation.batch.retire(out);
+    }
     command_bytes_ -= operation.args.bytes();
     reply_bytes_ -= operation.reply_bytes;
     retired_arrival_ = operation.arrival;

@@ -1,4 +1,4 @@
-// One connection's commands on single keys that are in flight side by side. Their replies leave in order.
+// One connection's commands on keys that are in flight side by side. Their replies leave in order.
 // An `Order` decides which of them may overlap, and when an answer is final.
 #pragma once
 
@@ -7,14 +7,18 @@
 
 #include "gateway/execute/backend.h"
 #include "gateway/execute/batch.h"
+#include "gateway/execute/joined_reply.h"
 
 namespace tessera::gateway {
 
 class Window;
 
-// One command on one key.
+// One command on one of its keys.
 struct Operation final : Waiter {
   Window* window = nullptr;
+  const Command* command = nullptr;
+  bool last = false;   // Of its command.
+  bool whole = false;  // Its command has no other key.
   OwnedArgs args;
   Batch batch;
   uint64_t arrival = 0;  // Counts the connection's reads from its socket.
@@ -23,7 +27,7 @@ struct Operation final : Waiter {
   bool fetches = false;
   size_t reply_bytes = 0;
 
-  // For ReadOrder.
+  // For RedisOrder.
   uint64_t asked_at = 0;      // When it last went to the store, on that order's clock.
   uint64_t answered_at = 0;   // When it first got the answer that it has.
   tessera_version version{};  // Of that answer, if it has one.
@@ -46,6 +50,10 @@ class Order {
 
   virtual ~Order() = default;
 
+  // Whether a command may begin while the queue, which is not empty, is in flight.
+  virtual bool may_overlap(const Command& /*command*/, Args /*args*/, const Operations& /*queue*/) const {
+    return true;
+  }
   // Asked before an operation joins the queue. It may adjust the request.
   virtual Admission admit(Operation& operation, tessera_request& request, const Operations& queue) = 0;
   virtual void on_sent(Operation& operation) = 0;
@@ -57,18 +65,20 @@ class Order {
   virtual void on_idle(const Operations& /*queue*/, Window& /*window*/) {}
 };
 
-// Redis's order, for a window that holds only reads.
-std::unique_ptr<Order> make_read_order();
+// Commands take effect in their order, as in Redis.
+std::unique_ptr<Order> make_redis_order();
 // The `unordered` setting: only commands on one key keep their order.
 std::unique_ptr<Order> make_key_order();
 
 class Window {
  public:
   // `wake` is armed when there is something to retire.
-  Window(Session& session, Timer& wake, std::unique_ptr<Order> order);
+  Window(Session& session, Timer& wake);
 
-  // Starts a command whose first argument is its only key. Returns false if it has to wait for the next wake.
+  // Starts a command on keys. If it returns false, call it again after the next wake.
   bool start(const Command& command, Args args);
+  // Whether start() has taken only some of a command's keys. It must then be given that command again.
+  bool in_mid_command() const { return next_arg_ > 0; }
   // Moves the replies that are due to `out`. Call it first after each wake.
   void retire(Output& out);
   // Asks whether a read's key has changed. Returns false if that has to wait for the next on_idle().
@@ -87,6 +97,7 @@ class Window {
   friend struct Operation;
 
   bool has_room() const;
+  bool start_key(const Command& command, Args args, bool last);
   void note_running(Operation& operation);
   void finish(Operation& operation, const tessera_result& result);
 
@@ -94,6 +105,8 @@ class Window {
   Timer& wake_;
   std::unique_ptr<Order> order_;
   Operations queue_;
+  size_t next_arg_ = 0;  // Of a command that is partly started.
+  JoinedReply joined_;
   size_t running_ = 0;
   size_t fetching_ = 0;
   size_t command_bytes_ = 0;

@@ -34,6 +34,12 @@ class Output {
     reply.clear();
   }
 
+  // Leaves `replies`, of which nothing has been sent, empty.
+  void take(Output& replies) {
+    for (std::string& piece : replies.pieces_) take(piece);
+    replies = {};
+  }
+
   // Sends until all has gone, or the stream takes less than it is given.
   Transfer send_to(Stream& stream) {
     Transfer total;

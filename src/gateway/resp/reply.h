@@ -1,7 +1,6 @@
 // Writes replies in RESP2 or RESP3.
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "gateway/memory.h"
@@ -29,14 +28,10 @@ class Reply {
   void error(Bytes text) { line('-', text); }
   void integer(int64_t value) { number(':', value); }
   void bulk(Bytes value);
-  void bulk_or_null(std::optional<Bytes> value) { value ? bulk(*value) : null(); }
   void null() { raw(protocol_ == Protocol::kResp3 ? "_\r\n" : "$-1\r\n"); }
   void null_array() { raw(protocol_ == Protocol::kResp3 ? "_\r\n" : "*-1\r\n"); }
   void array(size_t count) { number('*', static_cast<int64_t>(count)); }
-  void set(size_t count) { number(protocol_ == Protocol::kResp3 ? '~' : '*', static_cast<int64_t>(count)); }
   void map(size_t pairs);
-  void boolean(bool value);
-  void real(Bytes digits) { protocol_ == Protocol::kResp3 ? line(',', digits) : bulk(digits); }
   // Replies that are encoded already.
   void raw(Bytes encoded) {
     if (has_room(encoded.size())) out_->append(encoded);
