@@ -34,8 +34,7 @@ constexpr auto kTuningFields = std::to_array<TuningField>({
      "Pace of a group's rebuilds and moves; 0 is no limit"},
     {"scrub_interval_s", &Tuning::scrub_interval_s, 0, 365 * 86'400,
      "Between scrubs; 0 scrubs only on demand"},
-    {"purge_after_s", &Tuning::purge_after_s, 0, 365 * 86'400,
-     "Until a deleted value is wiped from every server; 0 is never"},
+    {"fold_paused", &Tuning::fold_paused, 0, 1, "For tests: 1 stops folding, so the logs fill and puts fail"},
 });
 static_assert(kTuningFields.size() * sizeof(uint32_t) == sizeof(Tuning), "list every field above");
 

@@ -59,11 +59,12 @@ struct Tuning {
   // planned move, or with m above 1, if latency matters more. See journal/runs-of-release-0.1.md.
   uint32_t rebuild_mib_per_s = 0;
   uint32_t scrub_interval_s = 86400;  // 0 scrubs only on demand.
-  uint32_t purge_after_s = 86400;     // Until a deleted value is gone from every server. 0 promises nothing.
+  // 1 stops folding, so that a test or a benchmark can fail over with a full log. Puts fail once it is full.
+  uint32_t fold_paused = 0;
 
   void fields(auto& io) {
     io(homes, silence_ms, open_chunk_ms, fold_age_ms, garbage_percent, rebuild_mib_per_s, scrub_interval_s,
-       purge_after_s);
+       fold_paused);
   }
 };
 

@@ -88,7 +88,6 @@ struct View {
   uint64_t losses_settled = 0;
   uint64_t scrubs_done = 0;
   int64_t scrubbed_at_ms = 0;  // When the last whole scrub began, in Unix time.
-  int64_t purged_at_ms = 0;    // Likewise, the last whole pass of the purge.
   // The count of the last accepted loss that could have hit any key: that of the index, or of part of the
   // log.
   uint64_t blind_loss = 0;
@@ -138,7 +137,7 @@ struct View {
     io(shard, revision, term, keeper, epoch, active, must_replay, replayed_epoch, fenced_epoch, stranded,
        unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
-    io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, purged_at_ms);
+    io(generation, voters, former_voters, former_addresses, scrubbed_at_ms);
   }
 };
 

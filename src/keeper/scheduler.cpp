@@ -35,7 +35,6 @@ Scheduler::Scheduler(ShardTerm& owner)
       rebuilder_(owner, segments_, extents_),
       expiry_sweeper_(owner, segments_, scratch_),
       scrubber_(owner, segments_, scratch_),
-      purger_(owner, segments_, extents_, scratch_),
       lanes_(owner.env(), list_jobs()) {}
 
 std::vector<Lanes::Job> Scheduler::list_jobs() {
@@ -49,8 +48,6 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kSegments, [this] { return if_so(expiry_sweeper_.due()); },
        [this] { return expiry_sweeper_.reap_more(); }},
       {kSegments | kIndex, [this] { return if_so(scrubber_.due()); }, [this] { return scrub(); }},
-      {kSegments | kIndex, [this] { return may_move_records() ? purger_.due() : Time::max(); },
-       [this] { return purger_.purge_more(); }},
       {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuilder_.move_more(); }},
   };
 }
@@ -141,7 +138,7 @@ bool Scheduler::cleaning_is_stuck() const {
 }
 
 // Where garbage has taken the shard's room, writers wait for the log. That is better than being refused.
-bool Scheduler::folding_due() { return folder_.due() && (!budget_.overdrawn() || cleaning_is_stuck()); }
+bool Scheduler::folding_due() { return owner_.tuning().fold_paused == 0 && folder_.due() && (!budget_.overdrawn() || cleaning_is_stuck()); }
 
 Task<bool> Scheduler::poll_or_fold() {
   if (owner_.env().now() >= folder_.next_poll()) {

@@ -12,7 +12,6 @@
 #include "keeper/repair/scrub.h"
 #include "keeper/shard_term.h"
 #include "keeper/space/budget.h"
-#include "keeper/space/purge.h"
 #include "keeper/space/rebuild.h"
 
 namespace tessera {
@@ -75,7 +74,6 @@ class Scheduler {
   Rebuilder rebuilder_;
   ExpirySweeper expiry_sweeper_;
   Scrubber scrubber_;
-  Purger purger_;
   Lanes lanes_;
 
   // As of the start of the step, when the voters had heard of the view. A commit within a step has yet to

@@ -167,15 +167,6 @@ Task<> Changes::retune() {
   });
 }
 
-void Changes::stop_purging() {
-  finished_ = false;
-  cluster_.spawn([](Changes& changes) -> Task<> {
-    co_await changes.edit([](Spec& spec) { spec.tuning.purge_after_s = 0; });
-    changes.finished_ = true;
-  }(*this));
-  cluster_.await("purges are turned off", [this] { return finished_; });
-}
-
 Task<> Changes::scrub() {
   world_.trace(Detail::kEvents, "operator: scrub");
   co_await edit([](Spec& spec) { ++spec.scrubs_requested; });

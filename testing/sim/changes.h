@@ -12,7 +12,6 @@ class Changes {
 
   bool finished() const { return finished_; }
   // Call it only once the others are finished. It returns when etcd has the change.
-  void stop_purging();
 
  private:
   Task<> make_all(std::vector<Change> changes);

@@ -49,7 +49,6 @@ Spec draw_spec(Dice& dice) {
   tuning.fold_age_ms = dice.pick({10U, 200U, 2000U});
   tuning.garbage_percent = dice.pick({5U, 22U, 60U});
   tuning.rebuild_mib_per_s = dice.pick({0U, 0U, 1U});
-  tuning.purge_after_s = dice.pick({0U, 12U, 86400U});
   tuning.scrub_interval_s = dice.pick({0U, 3U, 86400U});
   return spec;
 }

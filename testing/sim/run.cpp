@@ -90,10 +90,6 @@ class Run {
     for (ClientProcess& client : cluster_.clients) {
       if (cluster_.world.dice.one_in(2)) client.leave();
     }
-    // Memory is counted while no shard is at work. With many shards and frequent purges, that is never.
-    const Spec& spec = plan_.layout.spec;
-    if (spec.geometry.shards > 3 && spec.tuning.purge_after_s != 0 && spec.tuning.purge_after_s < 60)
-      changes.stop_purging();
     await_rest(cluster_);
   }
 

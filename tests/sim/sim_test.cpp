@@ -29,7 +29,6 @@ std::vector<Story> stories() {
   std::ranges::move(move_stories(), std::back_inserter(all));
   std::ranges::move(room_stories(), std::back_inserter(all));
   std::ranges::move(scheduler_stories(), std::back_inserter(all));
-  std::ranges::move(purge_stories(), std::back_inserter(all));
   std::ranges::move(segment_table_stories(), std::back_inserter(all));
   std::ranges::move(etcd_stories(), std::back_inserter(all));
   std::ranges::move(command_stories(), std::back_inserter(all));

@@ -40,8 +40,6 @@ std::vector<Story> move_stories();
 std::vector<Story> room_stories();
 // A keeper's jobs that run side by side.
 std::vector<Story> scheduler_stories();
-// Deleted values, which must leave the servers' memory in time.
-std::vector<Story> purge_stories();
 // A segment table that is full.
 std::vector<Story> segment_table_stories();
 // An etcd that goes back, and an operator who goes by status.

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "keeper/space/placement.h"
-#include "keeper/space/wipe.h"
 
 namespace tessera {
 namespace {
@@ -26,8 +25,6 @@ bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k
   const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
   if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) return false;
   if (state.live_bytes == 0) return true;
-  // Cleaning a segment wipes its unused end too, which for a large one is worth more than a few records.
-  if (state.open && dead < geometry.segment_bytes() / 64) return false;
   if (state.segment.k <= k) return true;
   // Narrower segments take more entries of the table. If they took the last, nothing could be cleaned again.
   const uint64_t entries = divide_up(state.live_bytes, k * geometry.extent_bytes);
@@ -54,7 +51,6 @@ bool Cleaner::due(Mood mood) {
   uint64_t garbage = 0;
   const uint32_t k = widest_k(owner_.view(), extents_.free_extents());
   SegmentState* narrow = nullptr;
-  SegmentState* condemned = nullptr;
   SegmentState* victim = nullptr;
   double best = 0;
   for (auto& [id, state] : segments_.all()) {
@@ -63,8 +59,6 @@ bool Cleaner::due(Mood mood) {
     garbage += dead;
     if (without_room_.contains(id) || state.writer != nullptr) continue;
     if (state.segment.k < k && !state.damaged && readable(state.segment)) narrow = &state;
-    if (state.condemned && state.segment.k <= k && !state.damaged && readable(state.segment))
-      condemned = &state;
     if (!is_worth_cleaning(state, mood, k)) continue;
     // What has lasted long will last longer, so its free space is worth more than a young segment's.
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
@@ -82,7 +76,6 @@ bool Cleaner::due(Mood mood) {
           : 0;
   // One that was written while servers were missing spends more on parity than it now must.
   if (victim == nullptr || garbage <= allowed) victim = narrow;
-  if (condemned != nullptr && (victim == nullptr || mood != Mood::kShortOfMemory)) victim = condemned;
   if (victim == nullptr) {
     if (without_room_.empty()) return false;
     choose_donor();
@@ -97,7 +90,6 @@ void Cleaner::begin(SegmentState& state, bool takes_back) {
   state.open = false;
   state.doomed = true;
   walk_.begin(state.segment.id);
-  wiped_up_to_ = 0;
 }
 
 // The newest segment is the likeliest to hold only what left the victims. Each of the others has its turn
@@ -125,20 +117,10 @@ Task<StripeWriter::Result> Cleaner::clean_more() {
   }
   std::vector<Candidate> records;
   auto result = StripeWriter::Result::kInterrupted;
-  if (wiped_up_to_ > 0) {
-    result = StripeWriter::Result::kMoved;
-  } else if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead) {
+  if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead) {
     result = co_await stripe_writer_.move_live(records);
   }
   if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;
-  // See purge.h. A segment that is full has no end to wipe.
-  if (result == StripeWriter::Result::kMoved && owner_.tuning().purge_after_s != 0) {
-    if (!co_await wipe_tail(owner_, victim.segment, wiped_up_to_, scratch_)) {
-      result = StripeWriter::Result::kInterrupted;
-    } else if (wiped_up_to_ < owner_.geometry().extent_bytes) {
-      co_return result;
-    }
-  }
   if (result == StripeWriter::Result::kNoRoom) without_room_.insert(victim.segment.id);
   walk_.end();
   victim.doomed = false;

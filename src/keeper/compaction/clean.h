@@ -51,7 +51,6 @@ class Cleaner {
   std::set<uint32_t> donors_tried_;  // Since a segment was last freed.
   uint32_t donor_ = 0;
   std::vector<uint32_t> takers_;  // That have yet to take their records back from it.
-  uint64_t wiped_up_to_ = 0;      // In the extents of a victim whose records have all been moved.
   bool taking_back_ = false;
 };
 

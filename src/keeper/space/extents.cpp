@@ -200,30 +200,6 @@ Task<bool> Extents::take_block(Column& column) {
   co_return true;
 }
 
-std::vector<Column> Extents::list_free() const {
-  std::vector<Column> free;
-  for (const auto& [member, table] : tables_) {
-    for (auto extent = static_cast<uint32_t>(table.first); extent < table.entries.size(); ++extent) {
-      if (table.entries[extent].free()) free.push_back({member, extent});
-    }
-  }
-  return free;
-}
-
-Task<bool> Extents::take_and_hold(Column column) {
-  Link* link = owner_.if_up(column.member);
-  if (link == nullptr) co_return false;
-  const ExtentEntry mine(owner_.shard(), Use::kBlock, 0);
-  Word before;
-  Round round;
-  round.cas(*link, owner_.directory().extent_entry(column.extent), {}, mine.word(), before);
-  if (!co_await round || before != Word{}) co_return false;
-  if (const auto table = tables_.find(column.member); table != tables_.end())
-    table->second.set(column.extent, mine);
-  hold(column);
-  co_return true;
-}
-
 Extents::Places Extents::places_of_copies() const {
   Places places;
   for (const auto* copies : {&owner_.view().copies, &owner_.view().retired, &second_index_}) {

@@ -31,9 +31,6 @@ class Extents {
   // A sweep spares a block from hold() to let_go(), although no segment names it.
   void hold(Column column) { held_.emplace(column.member, column.extent); }
   void let_go(Column column) { held_.erase({column.member, column.extent}); }
-  // The free extents of the members that are up, and a way to take one of them as a block that is held.
-  std::vector<Column> list_free() const;
-  Task<bool> take_and_hold(Column column);
   // Whether every server has so many free that stale tables will do, and no shard misses a few.
   bool plentiful() const;
   // Of a segment that no copy's table names. They count as free, and are the next to be taken: freeing and

@@ -16,8 +16,7 @@ struct SegmentState {
   bool doomed = false;        // Its records are being moved out, so none may be added.
   bool searched_for = false;  // It was unreadable, and the indexes have been searched for it.
   bool damaged = false;       // A record in it is beyond repair, so it cannot be cleaned.
-  bool condemned = false;     // It is to be cleaned however little garbage it has, to purge that.
-  bool moving = false;        // Its blocks are being copied or wiped, so no stripe may be added.
+  bool moving = false;        // Its blocks are being copied, so no stripe may be added.
   // The StripeWriter that has added records to it and has yet to point their slots at them. They look dead.
   const void* writer = nullptr;
   // By the checkpoint. It guides cleaning, and nothing is ever freed on its word.

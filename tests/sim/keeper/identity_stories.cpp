@@ -545,39 +545,6 @@ void a_shard_leaves_two_members_at_one_address(Stage& stage) {
   await_rest(stage);
 }
 
-// The shard has swept a server of another group, and cannot tell whether it has let go of it.
-void a_purge_runs_while_a_strangers_release_is_in_doubt(Stage& stage) {
-  stage.must_reach("free extent wiped");
-  stage.edit([](Spec& spec) { spec.tuning.purge_after_s = 8; });
-  ServerProcess& stranger = stage.servers.back();
-  const std::string snapshot = stranger.snapshot();
-  stage.world.run_for(1s);
-  stage.await_whole();
-  const uint32_t last_member = stage.view().last_member;
-  bool in_doubt = false;
-  stage.on_view = [&](const View& view) {
-    if (view.shard == 0 && view.last_member > last_member &&
-        view.member_at(stranger.role.address) == nullptr && !std::exchange(in_doubt, true))
-      stage.network.block(stage.etcd.machine(), stage.keeper().machine);
-  };
-  stranger.go_back(snapshot);
-  stage.await("etcd has the release", [&] { return in_doubt; });
-  stage.on_view = nullptr;
-  const Geometry geometry = stage.view().geometry();
-  for (int step = 0; step < 1000; ++step) {
-    for (uint32_t extent = 0; extent < stranger.region().size() / geometry.extent_bytes; ++extent) {
-      expect(!load<ExtentEntry>(&stranger.region()[Directory(geometry).extent_entry(extent)])
-                  .belongs_to(ShardId{0}),
-             "the shard takes nothing on a server that it may have let go of");
-    }
-    // Its free extents always have something to wipe.
-    std::ranges::fill(stranger.region().last(stranger.region().size() / 4), 'x');
-    stage.world.run_for(10ms);
-  }
-  stage.network.unblock(stage.etcd.machine(), stage.keeper().machine);
-  await_rest(stage);
-}
-
 // The connection has been idle since the snapshot, and so it outlives the restore.
 void an_append_arrives_after_a_restore(Stage& stage) {
   ClientProcess& ann = stage.client("sword", 30s);
@@ -831,10 +798,6 @@ std::vector<Story> identity_stories() {
        {.fold_age_ms = 10, .shards = 2},
        {}},
       {"AnAppendArrivesAfterARestore", an_append_arrives_after_a_restore, {.fold_age_ms = 10}, {}},
-      {"APurgeRunsWhileAStrangersReleaseIsInDoubt",
-       a_purge_runs_while_a_strangers_release_is_in_doubt,
-       {.servers = 8, .groups = 2, .shards = 2},
-       {}},
       {"AShardLeavesTwoMembersAtOneAddress", a_shard_leaves_two_members_at_one_address, {.shards = 2}, {}},
       {"APausedServerHasNotGoneBack", a_paused_server_has_not_gone_back, {}, {}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {"no_roll_call"}},
