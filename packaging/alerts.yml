@@ -2,7 +2,7 @@
 #
 # Scrape the keepers of one cluster as one job, whose name starts with "tessera", every 15 s or more often. Scrape
 # its gateways as another job, whose name contains "gateway". Whatever makes gets or puts fail then pages within a
-# minute. Scrape its continuous backup as a third job, whose name contains "backup". Applications that export their
+# minute. Applications that export their
 # clients' counts may be in any job whose name does not start with "tessera".
 #
 # Each keeper reports on the whole cluster. A keeper with a bad link sees servers as down that are well, so the
@@ -61,14 +61,14 @@ groups:
         annotations: {summary: "Servers refuse a process that has a wrong secret, or a release of another format."}
 
       - alert: TesseraKeeperDown
-        expr: up{job=~"tessera.*", job!~".*(gateway|backup).*"} == 0 or tessera_keeper_healthy == 0
+        expr: up{job=~"tessera.*", job!~".*gateway.*"} == 0 or tessera_keeper_healthy == 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} does not answer, or cannot work."}
 
       - alert: TesseraNoKeeper
         expr: >-
-          max by (job) (up{job=~"tessera.*", job!~".*(gateway|backup).*"}) == 0
+          max by (job) (up{job=~"tessera.*", job!~".*gateway.*"}) == 0
           or max by (job) (tessera_shard_report_age_seconds) > 10
         for: 20s
         labels: {severity: page}
@@ -153,14 +153,3 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations: {summary: "Over 1% of the requests of the client in {{ $labels.instance }} fail."}
-
-      - alert: TesseraBackupBehind
-        expr: tessera_backup_age_seconds > 60 or up{job=~"tessera.*", job=~".*backup.*"} == 0
-        for: 20s
-        labels: {severity: page}
-        annotations: {summary: "A power cut would now lose more than a minute of writes."}
-
-      - alert: TesseraBackupNotTidied
-        expr: increase(tessera_backup_failed_merges_total[1h]) > 0
-        labels: {severity: ticket}
-        annotations: {summary: "The backup on {{ $labels.instance }} cannot merge or remove its old files."}

@@ -1,6 +1,6 @@
 #include "backup/crew.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <future>
@@ -10,36 +10,13 @@
 #include "net/stop_signals.h"
 
 namespace tessera::backup {
-namespace {
 
-bool on_terminal() { return ::isatty(STDERR_FILENO) == 1; }
-
-}  // namespace
+int64_t unix_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
 
 void check_interruption() {
   if (net::stop_requested()) throw Failure(TESSERA_UNAVAILABLE, "interrupted");
-}
-
-std::string time_text(int64_t unix_ms) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_ms / 1000), unix_ms % 1000);
-}
-
-Progress::~Progress() {
-  if (!activity_.empty() && on_terminal()) std::cerr << "\x1b[K";
-}
-
-void Progress::show(uint64_t keys, uint64_t bytes) {
-  const Clock::time_point now = Clock::now();
-  if (now < next_line_ || activity_.empty()) return;
-  next_line_ = now + std::chrono::seconds(on_terminal() ? 1 : 5);
-  const auto done = static_cast<double>(bytes);
-  const auto total = static_cast<double>(total_bytes_);
-  const double rate = done / std::chrono::duration<double>(now - started_).count();
-  std::string line =
-      fmt::format("{}: {} keys, {:.0f} MB, {:.0f} MB/s", activity_, keys, done / 1e6, rate / 1e6);
-  if (total > 0 && done > 0)
-    line += fmt::format(", {:.0f}%, {:.0f} s left", 100 * done / total, (total - done) / rate);
-  std::cerr << line << (on_terminal() ? "\x1b[K\r" : "\n");
 }
 
 void Crew::run(unsigned threads, const std::function<void()>& work) {
@@ -54,9 +31,17 @@ void Crew::run(unsigned threads, const std::function<void()>& work) {
       }
     });
   }
+
+  const bool terminal = ::isatty(STDERR_FILENO) == 1;
+  const Clock::time_point started = Clock::now();
+  Clock::time_point next_report = started + std::chrono::seconds(1);
   for (const std::future<void>& thread : running) {
-    while (thread.wait_for(kRetryAfter) == std::future_status::timeout) progress_.show(keys_, bytes_);
+    while (thread.wait_until(next_report) == std::future_status::timeout) {
+      std::cerr << progress(Clock::now() - started) << (terminal ? "\x1b[K\r" : "\n");
+      next_report = Clock::now() + std::chrono::seconds(terminal ? 1 : 5);
+    }
   }
+  if (terminal) std::cerr << "\x1b[K";
   if (first_failure) std::rethrow_exception(first_failure);
   check_interruption();
 }
@@ -66,6 +51,17 @@ bool Crew::stopping() const { return failed_ || net::stop_requested(); }
 void Crew::advance(uint64_t keys, uint64_t bytes) {
   keys_ += keys;
   bytes_ += bytes;
+}
+
+std::string Crew::progress(Clock::duration elapsed) const {
+  const auto done = static_cast<double>(bytes_);
+  const auto total = static_cast<double>(total_bytes_);
+  const double rate = done / std::chrono::duration<double>(elapsed).count();
+  std::string line =
+      fmt::format("{}: {} keys, {:.0f} MB, {:.0f} MB/s", activity_, keys(), done / 1e6, rate / 1e6);
+  if (total > 0 && done > 0)
+    line += fmt::format(", {:.0f}%, {:.0f} s left", 100 * done / total, (total - done) / rate);
+  return line;
 }
 
 }  // namespace tessera::backup

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <cerrno>
 #include <stdexcept>
 #include <string>
+#include <system_error>
 
 #include "tessera/tessera.h"
 
@@ -18,5 +20,13 @@ class Failure : public std::runtime_error {
  private:
   tessera_status status_;
 };
+
+// For the call that has just failed. A disk that fails or is full is no fault of the command line.
+inline Failure file_failure(const std::string& what) {
+  const int error = errno;
+  const bool of_disk = error == EIO || error == ENOSPC || error == EDQUOT;
+  return {of_disk ? TESSERA_UNAVAILABLE : TESSERA_INVALID,
+          what + ": " + std::generic_category().message(error)};
+}
 
 }  // namespace tessera::backup

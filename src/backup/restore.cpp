@@ -1,140 +1,209 @@
 #include "backup/restore.h"
 
-#include <fmt/format.h>
+#include <deque>
+#include <numeric>
 
-#include <mutex>
-
-#include "admin/room_check.h"
-#include "backup/survey.h"
+#include "backup/crew.h"
+#include "backup/failure.h"
+#include "backup/session.h"
+#include "client/request.h"
 
 namespace tessera::backup {
 namespace {
 
-using Verdict = LostKeys::Verdict;
+constexpr size_t kBlocksInFlight = 4;
+// More puts than this fall out of the cache between their steps, and cost half as much again.
+constexpr size_t kMaxPutsInFlight = 512;
+constexpr size_t kReadAheadBytes = 2 * kMiB;
+constexpr int kSlotShift = 32;  // A tag is a block's slot, and then the index of an entry.
+// The keeper may still be making room, by cleaning or by growing an index.
+constexpr std::chrono::seconds kPatienceWhenFull{5};
 
-bool has_keys(Connection& connection) {
-  bool found = false;
-  visit_records(
-      connection, [](Slot /*slot*/) { return true; },
-      [&](const Record& record) {
-        found = !record.ghost && !record.expired(connection.time_ms());
-        return !found;
-      });
-  return found;
+ClientSettings for_restoring(ClientSettings settings) {
+  settings.restores = true;
+  settings.refuses_when_throttled = false;
+  return settings;
 }
 
-void require_room(Connection& connection, Image& image, const RestoreOptions& options) {
-  const ClusterStatus status = connection.loop.run(inspect(connection.loop, connection.cluster.settings()));
-  // The file's size is an upper bound, which nearly always settles it.
-  const uint64_t most_stored = image.bytes() + (image.keys() * kRecordHeaderBytes);
-  if (status.verdict.status != TESSERA_OK ||
-      !find_lack_of_room(status, DataSize{image.keys(), image.bytes(), most_stored}))
-    return;
-  DataSize contents{};
-  const int64_t now_ms = connection.time_ms();
-  for (Block block; image.next(block); check_interruption()) {
-    for (const Entry& entry : block.entries) {
-      const Item& item = image.item_of(entry);
-      if (!options.selection.has(entry.key) || (item.expires_at_ms != 0 && item.expires_at_ms <= now_ms))
-        continue;
-      ++contents.keys;
-      contents.live_bytes += entry.key.size() + item.value.size();
-      contents.stored_bytes += Record{.key = entry.key, .value = item.value}.stored_size();
+// Writing the same entry twice does no harm, so an unknown outcome is repeated too.
+bool may_pass(uint32_t status) {
+  return status == TESSERA_FULL || status == TESSERA_BUSY || status == TESSERA_UNAVAILABLE ||
+         status == TESSERA_UNKNOWN;
+}
+
+// Sends the deletes again and again, until each has been answered. They spare a key that has come back.
+void forget_ids(Session& session, std::vector<std::string> keys) {
+  std::deque<uint64_t> unsent(keys.size());
+  std::iota(unsent.begin(), unsent.end(), 0);
+  for (Clock::time_point progress_at = Clock::now(); !unsent.empty() || session.store().in_flight() > 0;) {
+    for (; !unsent.empty(); unsent.pop_front()) {
+      const std::string& key = keys[unsent.front()];
+      const tessera_status status = session.store().submit({.size = sizeof(tessera_request),
+                                                            .op = TESSERA_DELETE,
+                                                            .tag = unsent.front(),
+                                                            .key = {key.data(), key.size()},
+                                                            .condition = TESSERA_IF_ABSENT});
+      if (status == TESSERA_BUSY) break;
+      if (status != TESSERA_OK) throw Failure(status, session.store().last_error());
+    }
+    for (const tessera_result& result : session.poll()) {
+      if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
+        progress_at = Clock::now();
+      } else if (may_pass(result.status) && Clock::now() - progress_at < kPatience) {
+        unsent.push_back(result.tag);
+      } else {
+        throw Failure(result.status, result.message);
+      }
     }
   }
-  image.rewind();
-  if (const std::optional<std::string> lack = find_lack_of_room(status, contents))
-    throw Failure(TESSERA_FULL, "the backup does not fit, so nothing was restored: " + *lack);
 }
 
-// A key that was written and deleted after the backup still remembers those writes' ids. They are being
-// rolled back, so a request that is sent again must take effect again.
-void forget_ids_of_absent_keys(Connection& connection, const Selection& selection) {
-  Tally unused;
-  Loader loader(connection.cluster.settings(), unused);
-  const auto keys = std::make_shared<std::deque<std::string>>();
-  std::vector<Loader::Load> loads;
-  visit_records(
-      connection, [](Slot slot) { return slot.annotated() && slot.expires(); },
-      [&](const Record& record) {
-        if (record.ghost && !record.request_ids.empty() && selection.has(record.key))
-          loads.push_back({.key = keys->emplace_back(record.key), .item = {.state = State::kAbsent}});
-        return true;
-      });
-  loader.add(std::move(loads), keys);
-  loader.finish();
-}
+// One thread's share of a restore.
+class Loader {
+ public:
+  Loader(const ClientSettings& settings, Reader& file, Crew& crew, bool overwrite, Restored& tally)
+      : file_(file), crew_(crew), overwrite_(overwrite), tally_(tally), session_(for_restoring(settings)) {}
 
-void load_image(const ClientSettings& settings, Image& image, const RestoreOptions& options, LostKeys& lost,
-                bool same_cluster, Tally& tally, std::vector<std::string>& older_keys) {
-  std::mutex mutex;
-  Crew crew("restoring", image.bytes());
-  crew.run(options.threads, [&] {
-    Loader loader(settings, tally, [&](Bytes key) {
-      const std::scoped_lock lock(mutex);
-      older_keys.emplace_back(key);
-    });
-    for (auto block = std::make_shared<Block>(); !crew.stopping() && image.next(*block);
-         block = std::make_shared<Block>()) {
-      std::vector<Loader::Load> loads;
-      loads.reserve(block->entries.size());
-      for (const Entry& entry : block->entries) {
-        const Verdict verdict = lost.judge(entry, same_cluster);
-        if (!options.selection.has(entry.key) ||
-            (options.mode == Mode::kOnlyLost && verdict == Verdict::kNotLost))
-          continue;
-        loads.push_back({entry.key, image.item_of(entry), entry.request_ids,
-                         options.mode == Mode::kOverwrite || verdict == Verdict::kOutdated,
-                         verdict == Verdict::kOlder});
-      }
-      crew.advance(loads.size(), block->bytes.size());
-      loader.add(std::move(loads), block);
+  void run() {
+    while (!crew_.stopping() && refill()) {
+      submit();
+      // Taking every result before sending more keeps the puts in step, so that they share messages.
+      do {
+        for (const tessera_result& result : session_.poll()) take(result);
+      } while (session_.store().has_results());
+      tally_.written += std::exchange(written_, 0);
     }
-    if (!crew.stopping()) loader.finish();
-  });
-}
+  }
+
+ private:
+  struct Slot {
+    Block block;
+    size_t unfinished = 0;
+  };
+
+  const Entry& entry_of(uint64_t tag) const {
+    return slots_[tag >> kSlotShift].block.entries[low_bits(tag, kSlotShift)];
+  }
+
+  // Returns whether there is anything left to do.
+  bool refill() {
+    for (uint64_t i = 0; i < slots_.size() && held_bytes_ < kReadAheadBytes; ++i) {
+      Slot& slot = slots_[i];
+      if (slot.unfinished == 0 && file_.next(slot.block)) {
+        slot.unfinished = slot.block.entries.size();
+        held_bytes_ += slot.block.bytes.size();
+        for (uint64_t entry = 0; entry < slot.unfinished; ++entry) unsent_.push_back(i << kSlotShift | entry);
+      }
+    }
+    return held_bytes_ > 0;
+  }
+
+  void submit() {
+    if (Clock::now() < resume_at_) return;
+    const int64_t now_ms = session_.store().time_ms();
+    for (; !unsent_.empty() && in_flight_ < kMaxPutsInFlight; unsent_.pop_front()) {
+      const uint64_t tag = unsent_.front();
+      const Entry& entry = entry_of(tag);
+      if (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms) {
+        ++tally_.expired;
+        finish(tag);
+        continue;
+      }
+      const tessera_status status = session_.store().submit(
+          {.size = sizeof(tessera_request),
+           .op = TESSERA_PUT,
+           .tag = tag,
+           .key = {entry.key.data(), entry.key.size()},
+           .value = {entry.value.data(), entry.value.size()},
+           .condition = overwrite_ ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
+           .expiry = entry.expires_at_ms != 0 ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
+           .expiry_ms = entry.expires_at_ms});
+      if (status == TESSERA_BUSY) return;
+      if (status != TESSERA_OK) throw Failure(status, session_.store().last_error());
+      ++in_flight_;
+    }
+  }
+
+  void take(const tessera_result& result) {
+    --in_flight_;
+    if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
+      result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
+      finish(result.tag);
+      return;
+    }
+    const bool full = result.status == TESSERA_FULL;
+    if (!may_pass(result.status) || Clock::now() - progress_at_ > (full ? kPatienceWhenFull : kPatience)) {
+      tally_.written += std::exchange(written_, 0);
+      throw Failure(result.status, result.message);
+    }
+    unsent_.push_back(result.tag);
+    resume_at_ = Clock::now() + kRetryAfter;
+  }
+
+  void finish(uint64_t tag) {
+    Slot& slot = slots_[tag >> kSlotShift];
+    if (--slot.unfinished > 0) return;
+    crew_.advance(slot.block.entries.size(), slot.block.bytes.size());
+    held_bytes_ -= slot.block.bytes.size();
+    progress_at_ = Clock::now();
+  }
+
+  Reader& file_;
+  Crew& crew_;
+  bool overwrite_;
+  Restored& tally_;
+  Session session_;
+  std::array<Slot, kBlocksInFlight> slots_;
+  std::deque<uint64_t> unsent_;
+  size_t in_flight_ = 0;
+  size_t held_bytes_ = 0;  // Of the blocks that are unfinished.
+  uint64_t written_ = 0;   // And not yet in the tally.
+  Clock::time_point progress_at_ = Clock::now();
+  Clock::time_point resume_at_;
+};
 
 }  // namespace
 
-LossReport restore(const ClientSettings& settings, Image& image, RestoreOptions options, Tally& tally) {
-  ClientSettings own = settings;
-  own.restores = true;
-  Connection connection(own);
-  const bool partial = options.selection.is_partial();
-  LostKeys lost(connection);
-  // These two are asked first, because checking a large backup takes a long time.
-  if (options.mode == Mode::kOnlyLost && lost.open_loss() == 0)
-    throw Failure(TESSERA_CONFLICT,
-                  "no keys await a restore. Unreadable keys do after `tessera accept-loss`");
-  if (options.mode == Mode::kIntoEmpty && !partial && has_keys(connection)) {
-    throw Failure(
-        TESSERA_CONFLICT,
-        "the cluster already has keys, so nothing was restored. Pass --lost to write only lost keys, "
-        "--overwrite to replace those that the backup also has, or --keep-existing to leave them");
-  }
-  image.verify(options.threads);
-  options.selection.erased.add_members_from(image);
-  if (!partial && options.mode != Mode::kOnlyLost) require_room(connection, image, options);
+uint64_t verify(Reader& file, unsigned threads) {
+  file.rewind();
+  Crew crew("checking", file.file_bytes());
+  crew.run(threads, [&] {
+    for (Block block; !crew.stopping() && file.next(block);)
+      crew.advance(block.entries.size(), block.bytes.size());
+  });
+  return crew.keys();
+}
 
-  LossReport report{.number = lost.open_loss(), .blind_shards = lost.blind_shards()};
-  try {
-    const bool rolls_back =
-        options.mode == Mode::kOverwrite || (options.mode == Mode::kIntoEmpty && !partial);
-    // That reads the whole index, which a few named keys are not worth.
-    if (rolls_back && (!partial || !options.selection.prefixes.empty()))
-      forget_ids_of_absent_keys(connection, options.selection);
-    if (!partial) announce_keys(connection, image.keys());
-    load_image(settings, image, options, lost, image.cluster_id() == connection.cluster.geometry().cluster_id,
-               tally, report.older_keys);
-  } catch (const Failure& failure) {
-    throw Failure(
-        failure.status(),
-        fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again{}",
-                    failure.what(), tally.written.load(), image.keys(),
-                    options.mode == Mode::kIntoEmpty ? " with --keep-existing" : ""));
+bool cluster_has_keys(const ClientSettings& settings) {
+  Session session(for_restoring(settings));
+  for (uint64_t cursor = 0;;) {
+    const tessera_result& page = session.read_page(cursor, false);
+    const auto present = [](const tessera_entry& entry) { return entry.expires_at_ms != kAbsentEntry; };
+    if (std::ranges::any_of(std::span(page.entries, page.entry_count), present)) return true;
+    cursor = page.cursor;
+    if (cursor == 0) return false;
   }
-  report.unmatched_slots = lost.unmatched();
-  return report;
+}
+
+void forget_ids_of_absent_keys(const ClientSettings& settings) {
+  Session session(for_restoring(settings));
+  uint64_t cursor = 0;
+  do {
+    const tessera_result& page = session.read_page(cursor, false);
+    std::vector<std::string> absent;
+    for (const tessera_entry& entry : std::span(page.entries, page.entry_count)) {
+      if (entry.expires_at_ms == kAbsentEntry) absent.emplace_back(bytes(entry.key));
+    }
+    cursor = page.cursor;
+    forget_ids(session, std::move(absent));
+  } while (cursor != 0);
+}
+
+void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite,
+             Restored& tally) {
+  file.rewind();
+  Crew crew("restoring", file.file_bytes());
+  crew.run(threads, [&] { Loader(settings, file, crew, overwrite, tally).run(); });
 }
 
 }  // namespace tessera::backup

@@ -1,35 +1,29 @@
-// Writes a backup's keys to a serving cluster.
+// Checks a backup file, and writes its keys to a serving cluster.
 #pragma once
 
-#include "backup/image.h"
-#include "backup/loader.h"
-#include "backup/selection.h"
+#include <atomic>
+
+#include "backup/reader.h"
+#include "client/settings.h"
 
 namespace tessera::backup {
 
-// What to do about the keys that the cluster has.
-enum class Mode : uint8_t {
-  kIntoEmpty,     // Refuse a whole restore if there are any.
-  kKeepExisting,  // Leave them.
-  kOverwrite,     // Replace them.
-  kOnlyLost,      // Write only the keys that answer "lost".
+// Reads the whole file, and returns its number of keys.
+uint64_t verify(Reader& file, unsigned threads);
+
+bool cluster_has_keys(const ClientSettings& settings);
+
+// A deleted key remembers its request ids for a while. After a rollback, a request that is sent again must
+// take effect again, so they are dropped.
+void forget_ids_of_absent_keys(const ClientSettings& settings);
+
+struct Restored {
+  std::atomic<uint64_t> written = 0;
+  std::atomic<uint64_t> expired = 0;
+  std::atomic<uint64_t> kept = 0;  // The cluster had the key already.
 };
 
-struct RestoreOptions {
-  unsigned threads = 1;
-  Mode mode = Mode::kIntoEmpty;
-  Selection selection;
-};
-
-// What is known of the keys that were lost, once they have been written.
-struct LossReport {
-  uint64_t number = 0;  // Of the accepted loss, or 0 if no key was lost.
-  std::vector<std::string> older_keys;
-  std::vector<std::pair<uint32_t, uint32_t>> unmatched_slots;  // Each with its shard first.
-  std::vector<ShardId> blind_shards;
-};
-
-// It checks the whole image before it changes anything. `tally` is right even if it throws.
-LossReport restore(const ClientSettings& settings, Image& image, RestoreOptions options, Tally& tally);
+// The keys that it writes forget their request ids. `tally` is right even if it throws.
+void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, Restored& tally);
 
 }  // namespace tessera::backup

@@ -1,66 +1,49 @@
 #include "backup/save.h"
 
-#include <fmt/format.h>
-
 #include "backup/crew.h"
-#include "backup/recorder.h"
-#include "backup/writer.h"
+#include "backup/session.h"
+#include "client/read/scan.h"
+#include "client/request.h"
 
 namespace tessera::backup {
 namespace {
 
-using Stage = Recorder::Stage;
-
-// Servers that were only paused get this long to return.
-constexpr Duration kPatienceWithLoss = 5s;
-
-bool any_at(const Recorder& recorder, Stage stage) {
-  return std::ranges::count(recorder.standings(), stage, &Follower::Standing::stage) > 0;
+// Takes one shard after another, until it meets the end of the scan.
+void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& file, Crew& crew) {
+  BlockBuilder block;
+  const auto write_block = [&] {
+    crew.advance(block.entries(), block.size());
+    file.append(block);
+  };
+  // The count may pass the last shard that a cursor can name.
+  const auto take_shard = [&]() -> std::optional<uint64_t> {
+    const uint32_t shard = next_shard++;
+    return shard < kMaxShards ? std::optional(std::bit_cast<uint64_t>(Cursor{.shard = shard})) : std::nullopt;
+  };
+  for (std::optional<uint64_t> cursor = take_shard(); cursor && !crew.stopping();) {
+    const tessera_result& page = session.read_page(*cursor, true);
+    for (const tessera_entry& entry : std::span(page.entries, page.entry_count)) {
+      block.add({bytes(entry.key), bytes(entry.value), entry.expires_at_ms});
+      if (block.full()) write_block();
+    }
+    if (page.cursor == 0) break;
+    cursor = cursor_shard(page.cursor) == cursor_shard(*cursor) ? page.cursor : take_shard();
+  }
+  if (block.entries() > 0) write_block();
 }
 
 }  // namespace
 
-Saved save(const ClientSettings& settings, const std::filesystem::path& path, const SaveOptions& options) {
-  Writer::check_target(path, options.replace);
-  Connection connection(settings);
-  Writer file(path,
-              {.started_at_ms = connection.time_ms(), .cluster_id = connection.cluster.geometry().cluster_id},
-              options.replace);
-  Recorder recorder(connection, options.threads, {}, [&](BlockBuilder& block) { file.append(block); });
-  Progress progress("backing up", 0);
-
-  Time whole_at = connection.loop.now();     // When nothing was last unreadable.
-  Time scanning_at = connection.loop.now();  // When a scan was last under way, with every shard in reach.
-  for (;;) {
-    recorder.advance();
-    file.check();
-    check_interruption();
-    progress.show(file.entries(), file.bytes());
-    const Time now = connection.loop.now();
-    const bool lost = any_at(recorder, Stage::kLost) || recorder.unreadable_keys() > 0;
-    const bool out_of_reach = any_at(recorder, Stage::kOutOfReach);
-    const bool scanning = any_at(recorder, Stage::kScanning);
-    if (!lost && !(out_of_reach && options.readable_only)) whole_at = now;
-    if (scanning && (!out_of_reach || options.readable_only)) scanning_at = now;
-
-    const bool does_without = now - whole_at > kPatienceWithLoss;
-    if (does_without && !options.readable_only) {
-      throw Failure(
-          TESSERA_LOST,
-          "some keys are unreadable, as `tessera status` shows. To back up the others, pass --readable");
-    }
-    if (!scanning && (does_without || (!lost && !out_of_reach))) {
-      if (const std::optional<Point> point = recorder.cut()) {
-        file.mark(*point);
-        file.finish();
-        return {*point, recorder.saved_keys(), file.bytes()};
-      }
-    }
-    if (now - scanning_at > kPatience) {
-      throw Failure(TESSERA_UNAVAILABLE,
-                    recorder.find_laggard().value_or("the servers answer too slowly to fix one instant"));
-    }
-  }
+uint64_t save(ClientSettings settings, Writer& file, unsigned threads) {
+  // Its pages come one at a time, so a refusal would spare the servers nothing.
+  settings.refuses_when_throttled = false;
+  Crew crew("backing up", 0);
+  std::atomic<uint32_t> next_shard = 0;
+  crew.run(threads, [&] {
+    Session session(settings);
+    save_shards(session, next_shard, file, crew);
+  });
+  return crew.keys();
 }
 
 }  // namespace tessera::backup

@@ -1,25 +1,12 @@
-// Takes one backup of a serving cluster.
+// Copies every key of a serving cluster to a file.
 #pragma once
 
-#include <filesystem>
-
+#include "backup/writer.h"
 #include "client/settings.h"
-#include "follower/blocks.h"
 
 namespace tessera::backup {
 
-struct SaveOptions {
-  unsigned threads = 1;
-  bool replace = false;        // The file may be an earlier backup.
-  bool readable_only = false;  // Keys and shards that cannot be read are left out.
-};
-
-struct Saved {
-  Point point;
-  uint64_t keys = 0;
-  uint64_t bytes = 0;
-};
-
-Saved save(const ClientSettings& settings, const std::filesystem::path& path, const SaveOptions& options);
+// Returns the number of keys. The caller commits the file.
+uint64_t save(ClientSettings settings, Writer& file, unsigned threads);
 
 }  // namespace tessera::backup

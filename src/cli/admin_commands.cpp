@@ -145,7 +145,7 @@ void accept_loss(const Options& options) {
   std::cout << (options.no_backup
                     ? "The loss is accepted, and those keys become absent.\n"
                     : "The loss is accepted. Those keys answer \"lost\", and take no writes, until "
-                      "`tessera restore --lost BACKUP` has finished.\n");
+                      "`tessera restore FILE --keep-existing` has finished.\n");
 }
 
 void recover_etcd(const Options& options) {

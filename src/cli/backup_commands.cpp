@@ -4,47 +4,25 @@
 #include <algorithm>
 #include <thread>
 
-#include "backup/continuous.h"
+#include "backup/crew.h"
 #include "backup/failure.h"
-#include "backup/folder.h"
-#include "backup/long_command.h"
 #include "backup/restore.h"
 #include "backup/save.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
-#include "command/duration.h"
 #include "command/options.h"
 #include "keeperd/commands.h"
+#include "net/stop_signals.h"
 
 namespace tessera::backup {
 namespace {
 
-namespace fs = std::filesystem;
-
-// In a folder of backups, every restore leaves out the prefixes that this file lists.
-constexpr const char* kErasedList = "erased.txt";
-
 struct Flags {
-  std::string path;
+  std::string file;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
   bool overwrite = false;
-
-  bool readable = false;
-  bool continuous = false;
-  std::string keep = "24h";
-  // The alerts need it, so set it in production. It is off because its port asks for no login. See
-  // journal/switches.md.
-  std::string metrics;
-  std::pair<uint32_t, uint32_t> part{1, 1};
-
   bool keep_existing = false;
-  bool lost = false;
   bool check = false;
-  bool list = false;
-  std::string at;
-  std::vector<std::string> keys;
-  std::vector<std::string> prefixes;
-  std::vector<std::string> erased_lists;
 };
 
 std::string speed(uint64_t bytes, Clock::time_point started) {
@@ -53,84 +31,35 @@ std::string speed(uint64_t bytes, Clock::time_point started) {
   return fmt::format("{:.1f} MB in {:.2f} s ({:.0f} MB/s)", megabytes, seconds, megabytes / seconds);
 }
 
-void warn_if_incomplete(const Point& point) {
-  if (point.complete()) return;
-  std::cerr << fmt::format("tessera: the backup lacks {} shards, and the latest values of {} more keys\n",
-                           point.missing_shards, point.unreadable_keys);
-}
-
 void run_backup(const Flags& flags) {
-  const ClientSettings settings = keeper::require_config().client;
-  if (flags.continuous) {
-    const int64_t keep_ms = cli::parse_duration(flags.keep).count();
-    if (keep_ms < 1000) throw Failure(TESSERA_INVALID, "--keep takes a time of at least 1s");
-    const auto [number, parts] = flags.part;
-    if (number < 1 || number > parts)
-      throw Failure(TESSERA_INVALID, "--part takes a number and a total, such as 2/3");
-    return follow(settings, flags.path, {flags.threads, keep_ms, flags.metrics, {number - 1, parts}});
-  }
   const Clock::time_point started = Clock::now();
-  const Saved saved = save(settings, flags.path, {flags.threads, flags.overwrite, flags.readable});
-  warn_if_incomplete(saved.point);
-  (flags.path == "-" ? std::cerr : std::cout)
-      << fmt::format("backed up {} keys to {}, as of {}: {}\n", saved.keys, flags.path,
-                     time_text(saved.point.time_ms), speed(saved.bytes, started));
+  Writer file(flags.file, unix_ms(), flags.overwrite);
+  const uint64_t keys = save(keeper::require_config().client, file, flags.threads);
+  file.commit();
+  // The file has its name, so the command has succeeded even if this line cannot be written.
+  const std::string line =
+      fmt::format("backed up {} keys to {}: {}\n", keys, flags.file, speed(file.file_bytes(), started));
+  std::ignore = ::write(STDOUT_FILENO, line.data(), line.size());
 }
 
-std::optional<int64_t> parse_time(const std::string& text) {
-  if (text.empty()) return std::nullopt;
-  std::tm fields{};
-  const char* rest = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
-  const std::string_view tail = rest == nullptr ? "" : rest;
-  const bool has_millis = tail.size() == 5 && tail[0] == '.' && tail.find_first_not_of("0123456789", 1) == 4;
-  if (tail != "Z" && !(has_millis && tail[4] == 'Z'))
-    throw Failure(TESSERA_INVALID, "--at takes a time in UTC, such as 2030-01-31T17:05:00Z");
-  return (int64_t{::timegm(&fields)} * 1000) + (has_millis ? std::stoi(std::string(tail.substr(1, 3))) : 0);
-}
-
-Selection selection_of(const Flags& flags) {
-  Selection selection{.keys = {flags.keys.begin(), flags.keys.end()}};
-  for (const std::string& prefix : flags.prefixes) selection.prefixes.add(prefix);
-  for (const std::string& list : flags.erased_lists) selection.erased.add_lines_of(list);
-  if (const fs::path list = fs::path(flags.path) / kErasedList;
-      fs::is_directory(flags.path) && fs::exists(list))
-    selection.erased.add_lines_of(list);
-  return selection;
-}
-
-void list_keys(Image& image, Selection selection) {
-  selection.erased.add_members_from(image);
-  for (Block block; std::cout && image.next(block); check_interruption()) {
-    for (const Entry& entry : block.entries) {
-      const Item& item = image.item_of(entry);
-      if (item.state != State::kPresent || !selection.has(entry.key)) continue;
-      std::cout << fmt::format("{}\t{}\t{}\n", printable(entry.key), item.value.size(),
-                               item.expires_at_ms == 0 ? "never" : time_text(item.expires_at_ms));
-    }
-  }
-}
-
-void list_points(const Folder& folder) {
-  const std::vector<int64_t> times = folder.point_times();
-  for (size_t first = 0, last = 0; last < times.size(); first = ++last) {
-    while (last + 1 < times.size() && times[last + 1] - times[last] <= kLongestGapMs) ++last;
-    std::cout << fmt::format("{} restore points from {} to {}{}\n", last - first + 1, time_text(times[first]),
-                             time_text(times[last]), last + 1 < times.size() ? ", and then a hole" : "");
-  }
-}
-
-void print_losses(const LossReport& losses, const Point& point) {
-  for (const std::string& key : losses.older_keys) std::cout << "older value: " << printable(key) << '\n';
-  for (const auto& [shard, slot] : losses.unmatched_slots)
-    std::cout << fmt::format("not in the backup: the key in slot {} of shard {}\n", slot, shard);
-  for (const ShardId shard : losses.blind_shards)
-    std::cout << fmt::format("not in the backup: writes to shard {} after {}\n", shard,
-                             time_text(point.time_ms));
+// Returns the number of the accepted loss that awaits a restore, or 0. Its keys take a restore's writes only
+// once their keepers have given them up.
+uint64_t await_open_loss(const Config& config) {
+  cli::Admin admin(config);
+  const auto given_up = [](const ClusterStatus& status) -> std::optional<std::string> {
+    check_interruption();
+    const auto behind = [&](const ShardStatus& shard) {
+      return shard.losses_accepted < status.spec.losses_accepted;
+    };
+    if (std::ranges::none_of(status.shards, behind)) return std::nullopt;
+    return "the keepers are still giving up what is lost";
+  };
+  const Spec spec = admin.until(given_up, cli::Waiting().patience(kPatience)).spec;
+  return spec.losses_settled < spec.losses_accepted ? spec.losses_accepted : 0;
 }
 
 // From here on, a key that was lost and is not in the backup is absent.
-void settle(uint64_t loss) {
-  cli::Admin admin(keeper::require_config_with_etcd());
+void settle(cli::Admin& admin, uint64_t loss) {
   admin.edit([&](Spec& spec) {
     spec.losses_settled = std::max(spec.losses_settled, loss);
     return tessera::Failure();
@@ -142,109 +71,77 @@ void settle(uint64_t loss) {
   });
 }
 
-void run_restore(const Flags& flags) {
-  const Clock::time_point started = Clock::now();
-  RestoreOptions options{.threads = flags.threads, .selection = selection_of(flags)};
-  const std::unique_ptr<Image> image = open_image(flags.path, parse_time(flags.at));
-  const Point& point = image->point();
-  warn_if_incomplete(point);
-  if (flags.check || flags.list) image->verify(flags.threads);
-  if (flags.list) return list_keys(*image, options.selection);
-  if (flags.check) {
-    if (fs::is_directory(flags.path)) list_points(Folder(flags.path));
-    std::cout << fmt::format("{} is sound: {} keys, as of {}\n", flags.path, image->keys(),
-                             time_text(point.time_ms));
-    return;
-  }
+void run_check(const Flags& flags) {
+  Reader file(flags.file);
+  const uint64_t keys = verify(file, flags.threads);
+  std::cout << fmt::format("{} is sound: {} keys, begun at {:%F %T} UTC\n", flags.file, keys,
+                           fmt::gmtime(file.header().started_at_ms / 1000));
+}
 
-  if (flags.overwrite) options.mode = Mode::kOverwrite;
-  if (flags.keep_existing) options.mode = Mode::kKeepExisting;
-  if (flags.lost) options.mode = Mode::kOnlyLost;
-  Tally tally;
-  const LossReport losses = restore(keeper::require_config().client, *image, options, tally);
-  const bool settles = losses.number != 0 && !options.selection.is_partial();
-  if (settles) print_losses(losses, point);
-  std::cout << fmt::format("restored {} keys as of {}, and skipped {} expired and {} existing: {}\n",
-                           tally.written.load(), time_text(point.time_ms), tally.expired.load(),
-                           tally.kept.load(), speed(image->bytes(), started));
-  if (options.selection.is_partial() && tally.written + tally.kept == 0)
-    throw Failure(TESSERA_ABSENT, "the backup has no such key");
-  // Another backup may have what this one lacks.
-  if (settles && !point.complete()) {
+void run_restore(const Flags& flags) {
+  if (flags.check) return run_check(flags);
+  const Clock::time_point started = Clock::now();
+  Reader file(flags.file);
+  const Config config = keeper::require_config();
+  const uint64_t loss = await_open_loss(config);
+  std::optional<cli::Admin> admin;
+  if (loss != 0) admin.emplace(keeper::require_config_with_etcd());
+  // Asked first, because checking a large file takes a long time.
+  if (!flags.overwrite && !flags.keep_existing && cluster_has_keys(config.client)) {
     throw Failure(TESSERA_CONFLICT,
-                  "keys that this backup lacks still answer \"lost\". Restore another with --lost, or run "
-                  "`tessera accept-loss --yes --no-backup`");
+                  "the cluster already has keys, so nothing was restored. Pass --overwrite to "
+                  "replace those that the file also has, or --keep-existing to leave them");
   }
-  if (settles) settle(losses.number);
+  const uint64_t keys = verify(file, flags.threads);
+  Restored tally;
+  try {
+    if (!flags.keep_existing) forget_ids_of_absent_keys(config.client);
+    restore(config.client, file, flags.threads, flags.overwrite, tally);
+  } catch (const Failure& failure) {
+    throw Failure(
+        failure.status(),
+        fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again with {}",
+                    failure.what(), tally.written.load(), keys,
+                    flags.overwrite ? "--overwrite" : "--keep-existing"));
+  }
+  if (admin) settle(*admin, loss);
+  std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
+                           tally.expired.load(), tally.kept.load(), speed(file.file_bytes(), started));
 }
 
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& help,
                       const std::shared_ptr<Flags>& flags, void (*run)(const Flags&)) {
   CLI::App& command = *app.add_subcommand(name, help);
   cli::add_config_option(command);
-  command.add_option("PATH", flags->path, "A file, the folder of a continuous backup, or - for a pipe")
-      ->required();
-  command.add_option("--threads", flags->threads, "Each has its own connections")
+  command.add_option("FILE", flags->file, "The backup file")->required();
+  command.add_option("--threads", flags->threads, "Each has its own client")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
-  command.callback([flags, run] { run_command([&] { run(*flags); }); });
+  command.callback([flags, run] {
+    try {
+      net::catch_stop_signals();
+      run(*flags);
+    } catch (const Failure& failure) {
+      cli::fail(cli::exit_code(failure.status()), failure.what());
+    }
+  });
   return command;
 }
 
-void add_backup_command(CLI::App& app, const std::shared_ptr<Flags>& flags) {
-  CLI::App& command = add_command(app, "backup", "Copy one instant of the cluster to a file, while it serves",
-                                  flags, run_backup);
-  CLI::Option* continuous = command.add_flag(
-      "--continuous", flags->continuous, "Keep running, and add a restore point to a folder every second");
-  command.add_flag("--overwrite", flags->overwrite, "Replace the file if it is an earlier backup")
-      ->excludes(continuous);
-  command.add_flag("--readable", flags->readable, "Leave out the keys that are lost, and do not fail")
-      ->excludes(continuous);
-  command.add_option("--keep", flags->keep, "How long to keep restore points, such as 30m or 7d")
-      ->capture_default_str()
-      ->needs(continuous);
-  command.add_option("--part", flags->part, "Follow only this share of the shards, beside other processes")
-      ->delimiter('/')
-      ->type_name("N/TOTAL")
-      ->needs(continuous);
-  command.add_option("--metrics", flags->metrics, "Serve /metrics and /health here")
-      ->type_name("HOST:PORT")
-      ->needs(continuous);
-}
-
-void add_restore_command(CLI::App& app, const std::shared_ptr<Flags>& flags) {
-  CLI::App& command =
-      add_command(app, "restore", "Check a backup, then write its keys to the cluster", flags, run_restore);
+void add_commands(CLI::App& app) {
+  const auto flags = std::make_shared<Flags>();
+  add_command(app, "backup", "Copy every key to a file, while the cluster serves", flags, run_backup)
+      .add_flag("--overwrite", flags->overwrite, "Replace FILE if it is an earlier backup");
+  CLI::App& command = add_command(app, "restore", "Check a backup file, then write its keys to the cluster",
+                                  flags, run_restore);
   CLI::Option* overwrite =
       command.add_flag("--overwrite", flags->overwrite, "Replace keys that the cluster has");
-  CLI::Option* keep =
-      command.add_flag("--keep-existing", flags->keep_existing, "Leave keys that the cluster has")
-          ->excludes(overwrite);
-  command.add_flag("--lost", flags->lost, "Write only the keys that `accept-loss` gave up")
-      ->excludes(overwrite, keep);
-  command
-      .add_option("--at", flags->at,
-                  "Take the last restore point up to this time, such as 2030-01-31T17:05:00Z")
-      ->type_name("TIME");
-  const auto add_repeatable = [&](const char* name, std::vector<std::string>& values, const char* help) {
-    return command.add_option(name, values, help)->allow_extra_args(false);
-  };
-  add_repeatable("--key", flags->keys, "Only this key. It may be repeated");
-  add_repeatable("--prefix", flags->prefixes, "Only keys that start so. It may be repeated");
-  add_repeatable("--erased", flags->erased_lists, "Leave out the prefixes and groups that this file lists")
-      ->type_name("FILE");
-  CLI::Option* check =
-      command.add_flag("--check", flags->check, "Only check the backup. It needs no cluster");
-  command
-      .add_flag("--list", flags->list, "Only print each key, its size and its expiry. It needs no cluster")
-      ->excludes(check);
+  command.add_flag("--keep-existing", flags->keep_existing, "Leave keys that the cluster has")
+      ->excludes(overwrite);
+  command.add_flag("--check", flags->check, "Only check the file. It needs no cluster");
 }
 
 }  // namespace
 }  // namespace tessera::backup
 
-void tessera::cli::add_backup_commands(CLI::App& app) {
-  const auto flags = std::make_shared<backup::Flags>();
-  backup::add_backup_command(app, flags);
-  backup::add_restore_command(app, flags);
-}
+void tessera::cli::add_backup_commands(CLI::App& app) { backup::add_commands(app); }

@@ -74,7 +74,8 @@ std::string log_text(const ClusterStatus& status) {
   uint64_t fullest = 0;
   for (const ShardStatus& shard : status.shards) fullest = std::max(fullest, shard.report.log_bytes);
   return fmt::format("{} to fold; the fullest log is at {:.0f}%{}", size_text(status.total.log_bytes),
-                     100 * ratio(fullest, status.geometry.log_bytes), status.tuning.fold_paused != 0 ? "; FOLDING IS PAUSED" : "");
+                     100 * ratio(fullest, status.geometry.log_bytes),
+                     status.tuning.fold_paused != 0 ? "; FOLDING IS PAUSED" : "");
 }
 
 std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras) {
@@ -222,7 +223,7 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
   if (losses.empty()) return table(rows);
   return table(rows) + "\nUnreadable:\n" + losses +
          "If the servers are only paused or cut off, it all returns with them. If not, see `tessera "
-         "accept-loss` and `tessera restore --lost`.\n";
+         "accept-loss` and `tessera restore`.\n";
 }
 
 std::string servers_text(const ClusterStatus& status) {

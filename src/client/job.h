@@ -100,8 +100,8 @@ struct Submission : ListHook, Pooled {
       false;  // Then `expires_at_ms` counts from the time at which the write is planned.
   int64_t delta = 0;
   RequestId id;
-  // Set for a write from a backup. These ids replace all that the key remembers.
-  std::unique_ptr<std::vector<RequestId>> restored_ids;
+  // Set for a write of a restore, after which the key remembers no request ids.
+  bool forgets_ids = false;
   tessera_update_fn update = nullptr;
   void* update_context = nullptr;
   uint32_t step_bytes = 0;  // Of a user's transaction. They count as in flight too.

@@ -9,6 +9,9 @@
 
 namespace tessera {
 
+// The expiry with which a restore's scan lists an absent key that remembers request ids.
+constexpr int64_t kAbsentEntry = -1;
+
 struct ClientSettings {
   std::vector<std::string> servers;  // Any that answers tells the client of the rest.
   // Returns that list as it is now. A client calls it when the servers that it knows do not answer.
@@ -29,7 +32,8 @@ struct ClientSettings {
   uint64_t burst_bytes = kMiB;  // Of writes to one shard, until its log has shown that it takes more.
   // Without it, requests that the throttle would refuse are accepted, and wait for the next batch.
   bool refuses_when_throttled = true;
-  // For `tessera restore`: it may write the keys that answer "lost" to other clients.
+  // For `tessera restore`: it may write the keys that answer "lost" to other clients, and its writes drop
+  // request ids. Its scans pass over lost keys, and list the absent ones that remember ids.
   bool restores = false;
 };
 

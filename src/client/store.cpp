@@ -10,8 +10,7 @@ class Store::Impl {
   Impl(Env& env, ClientSettings settings)
       : env_(env), settings_(settings), cluster_(env, std::move(settings)) {}
 
-  tessera_status submit(const tessera_request& given, uint64_t tag,
-                        std::vector<RequestId>* restored_ids = nullptr) {
+  tessera_status submit(const tessera_request& given, uint64_t tag) {
     if (reaches_limit(given, results_.in_flight(), settings_.max_in_flight) ||
         reaches_limit(given, results_.in_flight_bytes(), settings_.max_in_flight_bytes)) {
       error_ = kTooMuchInFlight.message;
@@ -25,7 +24,7 @@ class Store::Impl {
     const Duration timeout = given.timeout_ms != 0 ? given.timeout_ms * 1ms : settings_.timeout;
     const bool has_steps = given.op == TESSERA_TRANSACTION && given.step_count > 0;
     const KeyHash hash(bytes(has_steps ? given.steps->key : given.key), cluster_.geometry().hash_seed);
-    if (given.op != TESSERA_GET) return submit_other(given, tag, hash, timeout, restored_ids);
+    if (given.op != TESSERA_GET) return submit_other(given, tag, hash, timeout);
     engine_.start_get(given, tag, hash, timeout);
     results_.count_request(given.key.size);
     return TESSERA_OK;
@@ -61,8 +60,7 @@ class Store::Impl {
  private:
   friend class Store;
 
-  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout,
-                              std::vector<RequestId>* restored_ids) {
+  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout) {
     const Time now = env_.now();
     Shard* written = is_write(given.op) ? cluster_.shard(hash.shard(cluster_.geometry().shards)) : nullptr;
     // Before the value is copied, because the caller will keep trying. With nothing of its own in flight, it
@@ -75,8 +73,7 @@ class Store::Impl {
         make_request(given, hash, cluster_.peers().sender().clock().unix_ms(now), error_);
     if (!request) return TESSERA_INVALID;
     request->result.tag = tag;
-    if (restored_ids != nullptr)
-      request->restored_ids = std::make_unique<std::vector<RequestId>>(std::move(*restored_ids));
+    request->forgets_ids = settings_.restores;
     request->submitted = now;
     request->deadline = request->submitted + timeout;
     const uint64_t bytes_in_flight = request->bytes_in_flight();
@@ -104,9 +101,6 @@ Store::~Store() = default;
 Task<Verdict> Store::open() { return impl_->cluster_.open(); }
 tessera_status Store::submit(const tessera_request& request, uint64_t tag) {
   return impl_->submit(request, tag);
-}
-tessera_status Store::submit_restored(const tessera_request& request, std::vector<RequestId> ids) {
-  return impl_->submit(request, request.tag, &ids);
 }
 const char* Store::last_error() const { return impl_->error_.c_str(); }
 size_t Store::take(std::span<tessera_result> results) { return impl_->take(results); }

@@ -28,8 +28,6 @@ class Store {
   tessera_status submit(const tessera_request& request) { return submit(request, request.tag); }
   // The same, with another tag for its result.
   tessera_status submit(const tessera_request& request, uint64_t tag);
-  // The same for a put or a delete from a backup. The key then remembers these request ids and no others.
-  tessera_status submit_restored(const tessera_request& request, std::vector<RequestId> ids);
   const char* last_error() const;
 
   // Returns finished results, and frees those of the previous call.

@@ -83,39 +83,9 @@ struct WaiterWord {
 };
 constexpr uint32_t kWaiterWords = 64;  // Of a shard.
 
-// A counter that backups raise, to divide all writes into those before an instant and those after it. A write
-// stamps its frame with the value that it read, and waits a little while that is odd. See follower/cut.h.
-class ClockWord {
- public:
-  // The value of a word that fails its check. It is odd, and a frame with this stamp voids a cut.
-  static constexpr uint32_t kDamaged = ~uint32_t{0};
-
-  ClockWord() = default;
-  explicit ClockWord(uint32_t value, uint64_t cut_at_ms = 0) : word_(with_word_check({value, cut_at_ms})) {}
-  uint32_t value() const {
-    return word_ == Word{} || passes_word_check(word_) ? static_cast<uint32_t>(word_.low) : kDamaged;
-  }
-  // With an even value: the Unix time of the cut that it ended, if every clock had been odd. Otherwise 0.
-  uint64_t cut_at_ms() const { return value() % 2 == 0 ? low_bits(word_.high, 64 - kWordCheckBits) : 0; }
-  friend bool operator==(const ClockWord&, const ClockWord&) = default;
-
- private:
-  Word word_;
-};
-
-// A backup that follows a shard's log holds one of these on the home. The keeper empties it before it frees a
-// chunk that the backup may not have read. See keeper/compaction/followers.h.
-struct FollowerSeat {
-  uint64_t token = 0;   // Random. 0: the seat is free.
-  uint64_t passes = 0;  // How often it has read the chunk table, and then every closed chunk in it.
-};
-constexpr uint32_t kFollowerSeats = 4;  // Of a shard.
-using FollowerSeats = std::array<FollowerSeat, kFollowerSeats>;
-
 // What a client reads behind its other verbs.
 struct Signs {
   EpochWord epoch;
-  ClockWord clock;
 };
 
 // A writer whose frame finds no run of the log long enough asks others to keep out of one. Only fairness
@@ -136,9 +106,9 @@ struct LogSigns {
   uint64_t unused = 0;
 };
 
-// What clients ask of the keeper, in the call word. The bits above a call hold its argument. A restore says
-// how many keys the shard is about to have, and a reader names the segment that it found damaged.
-enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub, kExpectKeys, kScrubSegment };
+// What clients ask of the keeper, in the call word. The bits above a call hold its argument. A reader names
+// the segment that it found damaged.
+enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub, kScrubSegment };
 
 struct OwnerWord {
   uint64_t term = 0;
@@ -197,10 +167,8 @@ class Directory {
     return RegionOffset{round_up(witness(kWitnessWords), 64)} + (shard * stride_);
   }
   RegionOffset call(ShardId shard) const { return promise(shard) + kWordBytes; }
-  static RegionOffset clock(ShardId shard) { return signs(shard) + offsetof(Signs, clock); }
   RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }
   RegionOffset report(ShardId shard) const { return owner(shard) + kWordBytes; }
-  RegionOffset followers(ShardId shard) const { return log_signs(shard) - sizeof(FollowerSeats); }
   RegionOffset log_signs(ShardId shard) const { return priorities(shard) - sizeof(LogSigns); }
   RegionOffset priorities(ShardId shard) const { return promise(shard) + kPrioritiesAt; }
   RegionOffset waiters(ShardId shard) const { return promise(shard) + kWaitersAt; }
@@ -221,8 +189,7 @@ class Directory {
   static constexpr uint64_t kPrioritiesAt = 512;
   static constexpr uint64_t kWaitersAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
   static constexpr uint64_t kViewAt = kWaitersAt + (kWaiterWords * kWordBytes);
-  static_assert((3 * kWordBytes) + sizeof(Report) + sizeof(FollowerSeats) + sizeof(LogSigns) <=
-                kPrioritiesAt);
+  static_assert((3 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t view_bytes_;

@@ -36,9 +36,9 @@ class Examination {
     } else if (size) {
       frame.state = has_arrived(frame, true) ? State::kDamaged : State::kTorn;
     } else {
-      // Old bytes may look like a tag by chance, so the header's size or the stamp's check must agree.
-      const bool agrees = frame.bytes.size() >= frame_bytes(kRecordHeaderBytes) &&
-                          (fills(frame) || RecordCodec::stamp_of(bytes_in(frame.bytes)));
+      // Old bytes may look like a tag by chance, so the header's size or the seal must agree.
+      const bool agrees =
+          frame.bytes.size() >= frame_bytes(kRecordHeaderBytes) && (fills(frame) || is_sealed(frame));
       if (!has_arrived(frame, agrees)) return std::nullopt;
       frame.state = State::kUnreadable;
     }
@@ -58,6 +58,10 @@ class Examination {
   }
   static bool fills(const Frame& frame) {
     return frame_bytes(RecordCodec::peek_size(frame.record().data())) == frame.bytes.size();
+  }
+  bool is_sealed(const Frame& frame) const {
+    return load<FrameTrailer>(&chunk_[frame.end() - sizeof(FrameTrailer)]).seal ==
+           FrameTrailer::seal_of(entry_.nonce(), frame.end());
   }
   bool follows_trailer(uint64_t offset) const {
     return load<uint32_t>(&chunk_[offset - sizeof(FrameTrailer::tag)]) == tag_;
@@ -110,7 +114,7 @@ class Examination {
       return is_whole(frame) && fills(frame) &&
              (is_marked(frame) || (crc_vouches && load<uint64_t>(inside.data()) == target));
     });
-    if (mended) RecordCodec::mark_frame_again(frame.bytes, entry_.nonce(), frame.offset);
+    if (mended) RecordCodec::mark_frame(frame.bytes, entry_.nonce(), frame.offset);
     return mended;
   }
 

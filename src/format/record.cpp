@@ -119,12 +119,6 @@ uint32_t crc32c(Bytes bytes, uint32_t start) {
                      static_cast<int>(bytes.size()), start);
 }
 
-// The mark takes part, so that a stamp which an earlier chunk left in the same place does not pass. A
-// change to one bit of the stamp changes three bits here.
-uint32_t stamp_check(Bytes frame, uint32_t stamp) {
-  return load<uint32_t>(frame.data()) ^ stamp ^ std::rotl(stamp, 7) ^ std::rotl(stamp, 18);
-}
-
 }  // namespace
 
 uint32_t FrameTrailer::crc_of(Bytes piece, uint64_t nonce, uint64_t offset) {
@@ -191,29 +185,13 @@ uint64_t RecordCodec::frame_mark(const char* frame, uint64_t nonce, uint64_t off
 }
 
 void RecordCodec::mark_frame(MutableBytes frame, uint64_t nonce, uint64_t offset) {
-  mark_frame_again(frame, nonce, offset);
-  set_stamp(frame, 0);
-}
-
-void RecordCodec::mark_frame_again(MutableBytes frame, uint64_t nonce, uint64_t offset) {
   store(frame.data(), frame_mark(frame.data(), nonce, offset));
   char* const trailer = &frame[frame.size() - sizeof(FrameTrailer)];
   for_each_piece(frame, [&](MutableBytes piece, char* crc) {
     store(crc, FrameTrailer::crc_of(bytes_in(piece), nonce, offset));
   });
+  store(trailer + offsetof(FrameTrailer, seal), FrameTrailer::seal_of(nonce, offset + frame.size()));
   store(trailer + offsetof(FrameTrailer, tag), FrameTrailer::tag_of(nonce));
-}
-
-void RecordCodec::set_stamp(MutableBytes frame, uint32_t stamp) {
-  char* const trailer = &frame[frame.size() - sizeof(FrameTrailer)];
-  store(trailer + offsetof(FrameTrailer, stamp), stamp);
-  store(trailer + offsetof(FrameTrailer, stamp_check), stamp_check(bytes_in(frame), stamp));
-}
-
-std::optional<uint32_t> RecordCodec::stamp_of(Bytes frame) {
-  const auto trailer = load<FrameTrailer>(&frame[frame.size() - sizeof(FrameTrailer)]);
-  if (trailer.stamp_check != stamp_check(frame, trailer.stamp)) return std::nullopt;
-  return trailer.stamp;
 }
 
 std::optional<uint64_t> RecordCodec::frame_size(Bytes chunk, uint64_t nonce, uint64_t offset) {

@@ -35,12 +35,11 @@ constexpr uint64_t kMaxKeyBytes = 1024;
 constexpr uint64_t kMaxRecordBytes = 9 * kMiB;
 
 struct FrameTrailer {
-  // The backup clock that the writer read. No other check covers it, because copies may differ in it.
-  uint32_t stamp;
-  uint32_t stamp_check;
-  uint32_t crc;  // Shows where in the first piece a few bits have flipped.
-  uint32_t tag;  // Shows that the whole frame arrived. It is the same throughout a chunk.
+  uint64_t seal;  // Shows that a frame ends here, whatever has become of its header.
+  uint32_t crc;   // Shows where in the first piece a few bits have flipped.
+  uint32_t tag;   // Shows that the whole frame arrived. It is the same throughout a chunk.
 
+  static uint64_t seal_of(uint64_t nonce, uint64_t end) { return mix(mix(nonce) - end); }
   static uint32_t tag_of(uint64_t nonce) { return static_cast<uint32_t>(mix(~nonce) >> 32) | 1; }
   static uint32_t crc_of(Bytes piece, uint64_t nonce, uint64_t offset);
 };
@@ -129,14 +128,7 @@ class RecordCodec {
   // spares a copy. A draft must have the record's key and value, and must not have been used before.
   Buffer encode_frame(const Record& record, Buffer draft = {}) const;
   static uint64_t frame_mark(const char* frame, uint64_t nonce, uint64_t offset);
-  // Also sets the stamp to zero.
   static void mark_frame(MutableBytes frame, uint64_t nonce, uint64_t offset);
-  // For a repair. It leaves the stamp as it is.
-  static void mark_frame_again(MutableBytes frame, uint64_t nonce, uint64_t offset);
-  // The frame must have been marked.
-  static void set_stamp(MutableBytes frame, uint32_t stamp);
-  // Empty if the stamp is damaged or has yet to arrive.
-  static std::optional<uint32_t> stamp_of(Bytes frame);
   // The slot that a frame's record was logged for.
   static SlotIndex slot_of_frame(Bytes frame) { return peek_logged(frame.data() + kFrameHeadBytes).slot; }
   // The size of the frame that starts there, if it belongs to this chunk. Its record may still be torn.

@@ -138,7 +138,9 @@ bool Scheduler::cleaning_is_stuck() const {
 }
 
 // Where garbage has taken the shard's room, writers wait for the log. That is better than being refused.
-bool Scheduler::folding_due() { return owner_.tuning().fold_paused == 0 && folder_.due() && (!budget_.overdrawn() || cleaning_is_stuck()); }
+bool Scheduler::folding_due() {
+  return owner_.tuning().fold_paused == 0 && folder_.due() && (!budget_.overdrawn() || cleaning_is_stuck());
+}
 
 Task<bool> Scheduler::poll_or_fold() {
   if (owner_.env().now() >= folder_.next_poll()) {
@@ -208,7 +210,6 @@ void Scheduler::answer_call(Word call) {
   if (call.low == static_cast<uint64_t>(Call::kClearClaims)) ask_for_new_home();
   if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
   if (static_cast<Call>(call.low) == Call::kScrubSegment) scrubber_.hurry(call.low >> 8);
-  if (static_cast<Call>(call.low) == Call::kExpectKeys) resizer_.expect(call.low >> 8);
 }
 
 bool Scheduler::heed(StripeWriter::Result result) {

@@ -79,21 +79,7 @@ class Run {
     return keys;
   }
 
-  // A backup is taken while the trades go on, and restored into a cluster of its own.
-  Findings verify_trades() {
-    const rig::TempDir folder;
-    const std::string file = folder.path() / "backup";
-    const rig::Ran saved = testbed_.cluster().tessera({"backup", file, "--threads=2"});
-    if (saved.code != 0) throw std::runtime_error("the backup failed: " + saved.err);
-    const Findings findings = verify(*current_);
-    const rig::Cluster copy(program_, {"--memory=" + campaign_.shape.memory});
-    const rig::Ran restored =
-        copy.tessera({"restore", file, "--threads=2", "--prefix=" + current_->keys().prefix});
-    if (restored.code != 0) throw std::runtime_error("the restore failed: " + restored.err);
-    if (const std::string torn = audit_villages(copy.config(), current_->keys()); !torn.empty())
-      throw std::runtime_error("in a restore, " + torn);
-    return findings;
-  }
+  Findings verify_trades() { return verify(*current_); }
 
   static Findings verify(Load& load) {
     Findings findings = load.verify();

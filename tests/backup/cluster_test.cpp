@@ -5,12 +5,59 @@
 #include <csignal>
 #include <thread>
 
-#include "backup/fixture.h"
+#include "backup/crew.h"
+#include "backup/writer.h"
+#include "support/local_cluster.h"
+#include "tessera/tessera.hpp"
 
 namespace tessera::backup {
 namespace {
 
+using support::LocalCluster;
+using support::Ran;
 using testing::HasSubstr;
+
+using Contents = std::map<std::string, std::pair<std::string, int64_t>>;
+
+MATCHER_P(exits_with, code, "") { return arg.code == code; }
+
+Contents sample(int keys, size_t value_bytes) {
+  Contents contents;
+  for (int i = 0; i < keys; ++i) {
+    contents["key:" + std::to_string(i)] = {
+        std::to_string(i) + std::string(i % value_bytes, static_cast<char>(i)),
+        i % 3 == 0 ? unix_ms() + 3'600'000 + i : 0};
+  }
+  return contents;
+}
+
+void load(const LocalCluster& cluster, const Contents& contents) {
+  std::vector<Request> puts;
+  for (const auto& [key, item] : contents) {
+    puts.push_back(Request::put(key, item.first));
+    if (item.second != 0) puts.back().expire_at(item.second);
+  }
+  for (const Answer& answer : Client({cluster.config()}).call_all(puts))
+    ASSERT_EQ(answer.status, TESSERA_OK) << answer.message;
+}
+
+Contents contents_of(const LocalCluster& cluster) {
+  Contents contents;
+  const auto keep = [&](const ScanEntry& entry) { contents[entry.key] = {entry.value, entry.expires_at_ms}; };
+  const Answer end = Client({cluster.config()}).scan("", keep, true);
+  EXPECT_EQ(end.status, TESSERA_OK) << end.message;
+  return contents;
+}
+
+void write_backup(const std::string& path, const Contents& contents) {
+  Writer writer(path, unix_ms());
+  BlockBuilder block;
+  for (const auto& [key, item] : contents) {
+    block.add({key, item.first, item.second});
+    if (block.full() || key == contents.rbegin()->first) writer.append(block);
+  }
+  writer.commit();
+}
 
 class Backup : public testing::Test {
  protected:
@@ -22,6 +69,12 @@ class Backup : public testing::Test {
         return static_cast<int64_t>(entry.file_size(renamed));
     }
     return -1;
+  }
+
+  support::Arguments redirected(const std::string& redirections, const support::Arguments& words) const {
+    support::Arguments command = {"sh", "-c", R"(exec "$@" )" + redirections, "sh"};
+    std::ranges::copy(cluster.command(words), std::back_inserter(command));
+    return command;
   }
 
   LocalCluster cluster;
@@ -116,7 +169,7 @@ TEST_F(Backup, LiveKeysAreReplacedOnlyOnRequest) {
   Contents expected = live;
   expected["saved"] = {"old", 0};
   EXPECT_THAT(cluster.tessera({"restore", file, "--keep-existing"}).out,
-              HasSubstr("1 expired and 1 existing"));
+              HasSubstr("1 keys, skipped 1 expired and 1 existing"));
   EXPECT_EQ(contents_of(cluster), expected);
   expected["both"] = {"old", 0};
   EXPECT_THAT(cluster.tessera({"restore", file, "--overwrite"}), exits_with(0));
@@ -158,9 +211,12 @@ TEST_F(Backup, OneThatIsInterruptedLeavesNoFile) {
   cluster.kill(cluster.node_at(cluster.status()["shards"][0]["home"]));  // So that it cannot finish.
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
     support::Process backup(cluster.command({"backup", file}));
-    ASSERT_TRUE(support::eventually([&] { return !backup.err().empty(); }));  // Its first line of progress.
+    ASSERT_TRUE(
+        support::eventually([&] { return backup.err().find("backing up: 0 keys") != std::string::npos; }));
     backup.signal(signal);
-    EXPECT_THAT(backup.wait(), exits_with(3));
+    const Ran ran = backup.wait();
+    EXPECT_THAT(ran, exits_with(3));
+    EXPECT_THAT(ran.err, HasSubstr("interrupted"));
     EXPECT_FALSE(std::filesystem::exists(file));
     EXPECT_EQ(partial_bytes(), -1);
   }
@@ -171,9 +227,7 @@ TEST_F(Backup, ItsProgressStaysOutOfTheFileWhenStandardErrorIsClosed) {
   cluster.stop("keeper-0");
   cluster.stop("keeper-1");
   cluster.kill(cluster.node_at(cluster.status()["shards"][0]["home"]));  // It waits, and shows its progress.
-  support::Arguments command = {"sh", "-c", R"(exec "$@" <&- 2>&-)", "sh"};
-  for (const std::string& word : cluster.command({"backup", file})) command.push_back(word);
-  support::Process backup(command);
+  support::Process backup(redirected("<&- 2>&-", {"backup", file}));
   std::this_thread::sleep_for(std::chrono::seconds(2));
   cluster.cont("keeper-0");
   cluster.cont("keeper-1");
@@ -181,104 +235,59 @@ TEST_F(Backup, ItsProgressStaysOutOfTheFileWhenStandardErrorIsClosed) {
   EXPECT_THAT(cluster.tessera({"restore", "--check", file}), exits_with(0));
 }
 
-TEST(Restore, RefusesWhatCannotFitAndSaysHowFarItGotWhenTheClusterFills) {
+TEST_F(Backup, OneThatHasReplacedTheFileSucceedsThoughItCannotSaySo) {
+  write_backup(file, {{"saved", {"old", 0}}});
+  EXPECT_THAT(support::run(redirected(">/dev/full", {"backup", file, "--overwrite"})), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr("0 keys"));
+  EXPECT_EQ(partial_bytes(), -1);
+}
+
+TEST_F(Backup, ARollbackDropsTheRequestIdsOfWhatItUndoes) {
+  const auto order = [this](const std::string& key) {
+    return Client({cluster.config()}).call(Request::increment(key, 50).request_id("order")).counter;
+  };
+  load(cluster, {{"gold", {"100", 0}}});
+  ASSERT_THAT(cluster.tessera({"backup", file}), exits_with(0));
+  ASSERT_EQ(order("gold"), 150);
+  ASSERT_EQ(order("new"), 50);
+  ASSERT_THAT(cluster.tessera({"del", "new"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"restore", file, "--overwrite"}), exits_with(0));
+  order("gold");
+  order("new");
+  EXPECT_EQ(contents_of(cluster), Contents({{"gold", {"150", 0}}, {"new", {"50", 0}}}));
+}
+
+TEST_F(Backup, LostKeysTakeNoWriteUntilARestoreHasFinished) {
+  load(cluster, {{"saved", {"5000", 0}}});
+  ASSERT_THAT(cluster.tessera({"backup", file}), exits_with(0));
+  load(cluster, {{"later", {"1", 0}}});
+  for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
+  for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
+  ASSERT_THAT(cluster.tessera({"accept-loss", "--yes"}), exits_with(0));
+  Client client({cluster.config()});
+  EXPECT_EQ(client.put("saved", "10").status, TESSERA_LOST);
+  EXPECT_EQ(client.get("later").status, TESSERA_LOST);
+  ASSERT_THAT(cluster.tessera({"restore", file, "--keep-existing"}), exits_with(0));
+  EXPECT_EQ(contents_of(cluster), Contents({{"saved", {"5000", 0}}}));
+  EXPECT_EQ(client.put("later", "2").status, TESSERA_OK);
+}
+
+TEST(Restore, SaysHowFarItGotWhenTheClusterFills) {
   const LocalCluster small({"--servers", "4", "--code", "2+1", "--memory", "256MiB"});
   const std::string file = small.dir() / "backup";
   {
-    Writer writer(file, {});
+    Writer writer(file, unix_ms());
     BlockBuilder block;
     const std::string value(100'000, 'v');
-    for (uint32_t i = 0; i < 7000; ++i) {
-      block.add({"k" + std::to_string(i), {.value = value}, i, 1});
+    for (int i = 0; i < 7000; ++i) {
+      block.add({std::to_string(i), value});
       writer.append(block);
     }
-    writer.mark({});
-    writer.finish();
+    writer.commit();
   }
-  EXPECT_THAT(small.tessera({"restore", file}), exits_with(1));
-  EXPECT_TRUE(contents_of(small).empty());
-  // Nothing is worked out beforehand for a part.
-  const Ran ran = small.tessera({"restore", file, "--prefix", "k"});
+  const Ran ran = small.tessera({"restore", file});
   EXPECT_THAT(ran, exits_with(1));
-  EXPECT_THAT(ran.err, HasSubstr("7000"));
-  EXPECT_FALSE(contents_of(small).empty());
-}
-
-TEST_F(Backup, IsOneInstantOfAllKeys) {
-  load(cluster, sample(30'000, 2000));
-  const Relay relay(cluster);
-  for (int round = 0; round < 20; ++round) {
-    const Relay::Laps before = relay.acknowledged();
-    ASSERT_THAT(cluster.tessera({"backup", file, "--overwrite"}), exits_with(0));
-    Relay::expect_an_instant(contents_of(*open_image(file)), before);
-  }
-}
-
-TEST_F(Backup, ARestoreReplacesRequestIdsWithTheBackups) {
-  const auto order = [](const LocalCluster& where, const std::string& key, const std::string& id) {
-    return Client({where.config()}).call(Request::increment(key, 50).request_id(id)).counter;
-  };
-  ASSERT_EQ(order(cluster, "gold", "before"), 50);
-  ASSERT_EQ(order(cluster, "spent", "before"), 50);
-  cluster.tessera({"del", "spent"});
-  ASSERT_THAT(cluster.tessera({"backup", file}), exits_with(0));
-  ASSERT_EQ(order(cluster, "gold", "after"), 100);
-  ASSERT_EQ(order(cluster, "new", "after"), 50);
-  cluster.tessera({"del", "new"});
-
-  const LocalCluster other;
-  for (const LocalCluster* where : {&std::as_const(cluster), &other}) {
-    ASSERT_THAT(where->tessera({"restore", file, "--overwrite"}), exits_with(0));
-    EXPECT_EQ(order(*where, "gold", "before"), 50);
-    EXPECT_EQ(order(*where, "gold", "after"), 100);
-    order(*where, "spent", "before");
-    order(*where, "new", "after");
-    EXPECT_EQ(contents_of(*where), Contents({{"gold", {"100", 0}}, {"new", {"50", 0}}}));
-  }
-}
-
-TEST_F(Backup, StreamsThroughAPipeAndRestoresChosenKeys) {
-  load(cluster,
-       {{"ann:gold", {"1", 0}}, {"ann:bag", {"2", 0}}, {"bo:gold", {"3", 0}}, {"cy:gold", {"4", 0}}});
-  const Ran saved = cluster.tessera({"backup", "-"});
-  ASSERT_THAT(saved, exits_with(0));
-  EXPECT_EQ(cluster.tessera({"restore", "-", "--list", "--prefix", "bo"}, saved.out).out,
-            "bo:gold\t1\tnever\n");
-
-  const LocalCluster other;
-  EXPECT_THAT(other.tessera({"restore", "-"}, saved.out.substr(0, saved.out.size() - 1)), exits_with(2));
-  EXPECT_THAT(other.tessera({"restore", "-", "--key", "ann"}, saved.out), exits_with(1));
-  EXPECT_THAT(other.tessera({"restore", "-", "--key", "bo:gold"}, saved.out), exits_with(0));
-  EXPECT_EQ(contents_of(other).size(), 1);
-  EXPECT_THAT(other.tessera({"restore", "-", "--prefix", "ann:"}, saved.out), exits_with(0));
-  EXPECT_EQ(contents_of(other).size(), 3);
-  support::write_file(file, "zed:\ncy:\ncy:gol\n");
-  EXPECT_THAT(other.tessera({"restore", "-", "--overwrite", "--erased", file}, saved.out), exits_with(0));
-  EXPECT_EQ(contents_of(other).size(), 3);
-}
-
-TEST_F(Backup, AnErasedGroupStaysOutAndOneWithALongerNameComesBack) {
-  for (const std::string name : {"ann", "anna"}) {
-    for (const std::string& key : {"inventory:" + name, "gold:" + name})
-      ASSERT_THAT(cluster.tessera({"put", key, "1", "--group", "player:" + name}), exits_with(0));
-  }
-  const std::string saved = cluster.tessera({"backup", "-"}).out;
-  support::write_file(file, "tessera:group:player:ann\n");
-  const LocalCluster other;
-  ASSERT_THAT(other.tessera({"restore", "-", "--erased", file}, saved), exits_with(0));
-  using testing::Key;
-  EXPECT_THAT(contents_of(other), testing::UnorderedElementsAre(Key("gold:anna"), Key("inventory:anna"),
-                                                                Key("tessera:group:player:anna")));
-  EXPECT_THAT(other.tessera({"restore", "-", "--list", "--erased", file}, saved).out,
-              testing::Not(testing::HasSubstr("ann\t")));
-}
-
-TEST_F(Backup, AFileOfFormat1Restores) {
-  ASSERT_THAT(cluster.tessera({"restore", TESSERA_FORMAT_1_SAMPLE}), exits_with(0));
-  EXPECT_EQ(contents_of(cluster), Contents({{"player:1", {"sword", 0}},
-                                            {"empty", {"", 0}},
-                                            {std::string("\0\xff\r\n", 4), {std::string("\0\1\2", 3), 0}},
-                                            {"session", {"until 2200", 7'258'118'400'000}}}));
+  EXPECT_THAT(ran.err, testing::AllOf(HasSubstr("full"), HasSubstr("of 7000 keys")));
 }
 
 }  // namespace

@@ -230,7 +230,7 @@ TEST(Admin, TheRunbookBringsBackWhatTwoDeadServersHeld) {
   for (const Arguments& step : std::vector<Arguments>{
            {"add-server", cluster.address("memd-6"), cluster.address("memd-7"), "--no-wait"},
            {"accept-loss", "--yes", "--timeout-s", "60"},
-           {"restore", backup, "--lost"},
+           {"restore", backup, "--keep-existing"},
            {"wait", "--timeout-s", "60"},
            {"remove-server", home, standby}}) {
     ASSERT_THAT(cluster.tessera(step), succeeds()) << step.front();

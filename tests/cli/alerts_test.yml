@@ -28,14 +28,6 @@ tests:
       - {series: 'tessera_shard_lost_keys{job="tessera",shard="0"}', values: 1+0x5}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TesseraDamageBeyondRepair"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="tessera-backup",instance="b"}', values: 1+0x9 0+0x5}
-      - {series: 'tessera_backup_age_seconds{job="tessera-backup",instance="b"}', values: 1 1 8 1 70 130 1 1 1 1}
-    promql_expr_test:
-      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[4m])', eval_time: 4m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m30s, exp_samples: [{labels: '{}', value: 1}]}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 14m, exp_samples: [{labels: '{}', value: 1}]}
   # A server is late only if every keeper finds it so, for a while, and by more than its distance explains.
   - interval: 15s
     input_series:

@@ -32,9 +32,6 @@ class Monitoring : public ::testing::Test {
   const std::string gateway_port = std::regex_replace(ports.pick(), std::regex(".*:"), "");
   support::Process gateway{cluster.command({"gateway", "--port", gateway_port, "--threads", "1", "--metrics",
                                             gateway_metrics, "--password-file", cluster.dir() / "secret"})};
-  const std::string backup_metrics = ports.pick();
-  support::Process backup{cluster.command({"backup", cluster.dir() / "backups", "--continuous", "--threads",
-                                           "1", "--keep", "4s", "--metrics", backup_metrics})};
   // An application exports these two counts of its client, as the manual says.
   std::atomic<uint64_t> requests = 0;
   std::atomic<uint64_t> failures = 0;
@@ -45,10 +42,8 @@ class Monitoring : public ::testing::Test {
         page.counter("tessera_client_failures_total", "Failures.", static_cast<double>(failures));
       },
       [] { return std::nullopt; }};
-  const support::Prometheus prometheus{cluster,
-                                       {{"tessera-gateway", {gateway_metrics}},
-                                        {"tessera-backup", {backup_metrics}},
-                                        {"game", {application.address()}}}};
+  const support::Prometheus prometheus{
+      cluster, {{"tessera-gateway", {gateway_metrics}}, {"game", {application.address()}}}};
 };
 
 TEST_F(Monitoring, EveryMetricOfTheRulesHasDataAndNoAlertIsRaised) {
@@ -82,12 +77,10 @@ TEST_F(Monitoring, AFailoverThatWaitsForEtcdPages) {
   expect_page("TesseraNotServing");
 }
 
-TEST_F(Monitoring, DeadKeepersADeadGatewayAndADeadBackupPage) {
+TEST_F(Monitoring, DeadKeepersAndADeadGatewayPage) {
   for (const char* keeper : {"keeper-0", "keeper-1"}) cluster.kill(keeper);
   gateway.signal(SIGKILL);
-  backup.signal(SIGKILL);
-  for (const char* alert : {"TesseraNoKeeper", "TesseraGatewayDown", "TesseraBackupBehind"})
-    expect_page(alert);
+  for (const char* alert : {"TesseraNoKeeper", "TesseraGatewayDown"}) expect_page(alert);
 }
 
 // Without etcd, the keeper that is left cannot take over the other's shards.
@@ -176,19 +169,11 @@ TEST_F(Monitoring, ServersWithAnotherSecretPageAndAreNotTakenForALoss) {
   EXPECT_TRUE(eventually([&] { return query("tessera_can_lose").empty(); }));
 }
 
-TEST_F(Monitoring, WrongPasswordsAndADamagedBackupAreReported) {
+TEST_F(Monitoring, WrongPasswordsAreReported) {
   const std::jthread intruder([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) support::run({"redis-cli", "-p", gateway_port, "AUTH", "wrong"});
   });
   prometheus.expect_alert("TesseraGatewayRefusing");
-  EXPECT_TRUE(eventually([&] {
-    for (const auto& file : std::filesystem::directory_iterator(cluster.dir() / "backups")) {
-      std::error_code already_removed;
-      if (file.path().extension() == ".backup") std::filesystem::resize_file(file, 1, already_removed);
-    }
-    return !query("tessera_backup_failed_merges_total > 0").empty();
-  }));
-  prometheus.expect_alert("TesseraBackupNotTidied");
 }
 
 TEST(Clocks, AKeeperWhoseClockIsOffIsReported) {

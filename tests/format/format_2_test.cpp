@@ -108,7 +108,6 @@ TEST(Format2, Records) {
                                            .kept_version = {8, 9},
                                            .guard = "guard"});
   RecordCodec::mark_frame(frame.writable(), 0xabcdef01234, 0);
-  RecordCodec::set_stamp(frame.writable(), 21);
   const std::string chunk = expect_sample("frame", frame.bytes());
   EXPECT_EQ(RecordCodec::frame_size(chunk, 0xabcdef01234, 0), chunk.size());
 

@@ -130,18 +130,6 @@ TEST_F(OneRecord, PassesOnlyInItsOwnClusterShardAndPlace) {
   EXPECT_TRUE(codec_.decode(bytes, Place::kStripe));
 }
 
-TEST_F(OneRecord, ItsStampCanChangeWithoutTheRestOfItsFrame) {
-  RecordCodec::mark_frame(frame_.writable(), 42, 0);
-  EXPECT_EQ(RecordCodec::stamp_of(frame_.bytes()), 0);
-  RecordCodec::set_stamp(frame_.writable(), 7);
-  EXPECT_EQ(RecordCodec::stamp_of(frame_.bytes()), 7);
-  EXPECT_EQ(RecordCodec::frame_size(frame_.bytes(), 42, 0), frame_.size());
-  EXPECT_TRUE(codec_.decode(record_in(frame_), Place::kLog));
-  // As if the next chunk in this place had sent all but the trailer.
-  RecordCodec::mark_frame_again(frame_.writable(), 43, 0);
-  EXPECT_EQ(RecordCodec::stamp_of(frame_.bytes()), std::nullopt);
-}
-
 TEST_F(OneRecord, ItsFrameParsesOnlyWhereItWasAppended) {
   RecordCodec::mark_frame(frame_.writable(), 42, 64);
   const std::string chunk = std::string(64, '\0').append(frame_.bytes());

@@ -148,15 +148,6 @@ TEST_F(TwoFlipsInALog, InTheHeaderAndKeyThatAWriterReads) {
   EXPECT_EQ(unnoticed(Bytes(good).substr(checksum.size()), fails), 0);
 }
 
-TEST_F(TwoFlipsInALog, InAStamp) {
-  const std::string good = frame(42, 0);
-  const size_t at = good.size() - sizeof(FrameTrailer);
-  const auto fails = [&](Bytes stamp) {
-    return !RecordCodec::stamp_of(std::string(good).replace(at, stamp.size(), stamp));
-  };
-  EXPECT_EQ(unnoticed(Bytes(good).substr(at, offsetof(FrameTrailer, crc)), fails), 0);
-}
-
 // Nothing behind this frame shows that it arrived, so damage to it is the most likely to pass for a tear.
 TEST_F(TwoFlipsInALog, AreRepairedInTheLastFrameOfAChunkWhoseOwnerWasCut) {
   const std::string good = frame(42, 0);

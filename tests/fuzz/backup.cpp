@@ -15,12 +15,9 @@ void read_as_file(Bytes input) {
   TESSERA_CHECK(::write(file.get(), input.data(), input.size()) == std::ssize(input),
                 "cannot write the input");
   try {
-    const backup::Reader reader("/proc/self/fd/" + std::to_string(file.get()));
-    backup::Block block;
-    for (const backup::Reader::Place& place : reader.blocks()) {
-      reader.read(place, block);
-      TESSERA_CHECK(block.entries.empty() != block.moves.empty(), "a block has neither entries nor moves");
-    }
+    backup::Reader reader("/proc/self/fd/" + std::to_string(file.get()));
+    for (backup::Block block; reader.next(block);)
+      TESSERA_CHECK(!block.entries.empty(), "a block has no entries");
   } catch (const backup::Failure& failure) {
     TESSERA_CHECK(failure.status() == TESSERA_INVALID, "a bad file is bad input");
   }
@@ -28,11 +25,8 @@ void read_as_file(Bytes input) {
 
 void read_as_payload(Bytes input) {
   std::vector<backup::Entry> entries;
-  backup::BlockHeader header{.slots = ~uint32_t{0}};
-  backup::decode_entries(1, header, input, entries);
-  backup::decode_entries(backup::kFileFormat, header, input, entries);
-  header.entries = static_cast<uint32_t>(entries.size());
-  if (!backup::decode_entries(backup::kFileFormat, header, input, entries)) return;
+  backup::decode_entries(input, 0, entries);
+  if (!backup::decode_entries(input, entries.size(), entries)) return;
   backup::BlockBuilder block;
   for (const backup::Entry& entry : entries) block.add(entry);
   TESSERA_CHECK(block.seal({}, 0).substr(sizeof(backup::BlockHeader)) == input, "decoding lost something");

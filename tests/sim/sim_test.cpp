@@ -22,7 +22,6 @@ std::vector<Story> stories() {
   std::ranges::move(wait_stories(), std::back_inserter(all));
   std::ranges::move(transaction_stories(), std::back_inserter(all));
   std::ranges::move(time_stories(), std::back_inserter(all));
-  std::ranges::move(backup_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(identity_stories(), std::back_inserter(all));

@@ -28,8 +28,6 @@ std::vector<Story> repair_stories();
 std::vector<Story> wait_stories();
 // Wrong clocks, keys that expire, and requests that are repeated.
 std::vector<Story> time_stories();
-// Backups that follow the logs, and make cuts across shards.
-std::vector<Story> backup_stories();
 // An index that is resized while it is in use.
 std::vector<Story> index_stories();
 // Writers that outrun folding.

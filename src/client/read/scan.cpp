@@ -100,7 +100,7 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
       job.delay = kDamagedIndex;
       co_return false;
     }
-    if (!slot.full()) continue;
+    if (!slot.full() || (slot.lost() && shard.cluster().settings().restores)) continue;
     const bool whole = wish.needs_whole(slot);
     items.push_back({.seen = {static_cast<SlotIndex>(end), slot},
                      .next_bytes = whole && wish.prefix.empty() ? kWhole : kShortStartBytes});
@@ -182,6 +182,8 @@ Task<bool> Scan::fill_page() {
       page.records.push_back(item.fetched.bytes);
     } else if (!record.ghost) {
       page.add(record.key, contents_of(record, {}), item.fetched.bytes);
+    } else if (cluster_.settings().restores && !record.request_ids.empty()) {
+      page.add(record.key, {.expires_at_ms = kAbsentEntry}, item.fetched.bytes);
     }
   }
   cursor.slot = next;

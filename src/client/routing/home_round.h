@@ -18,8 +18,6 @@ class [[nodiscard]] HomeRound : public Round {
   void read_slot(SlotIndex index, Word& stored) {
     read(home(), route_.slot_address(index), mutable_bytes_of(stored));
   }
-  // The backup clock, which lies beside the epoch.
-  ClockWord clock() const { return signs_.clock; }
 
   struct Answer {
     HomeRound& round;

@@ -52,8 +52,6 @@ struct Route {
 
   // When the latest READs were sent that every standby answered with this epoch.
   mutable Moment confirmed;
-  uint32_t odd_clock = 0;  // The last odd number that a write read from the clock, and when it first did.
-  Time odd_since;
   int64_t raised_horizon_ms = 0;  // This client has seen every copy's expiry horizon at least here.
 };
 

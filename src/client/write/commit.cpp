@@ -1,7 +1,6 @@
 #include "client/write/commit.h"
 
 #include "base/invariant.h"
-#include "client/write/stamp.h"
 
 namespace tessera {
 namespace {
@@ -72,15 +71,6 @@ void Commit::after_log() {
   Shard::note_logged(*route_, logged_at_);
   if (round().failed()) return conclude(unsent);
   TESSERA_PROBE("logged");
-  // The clock is odd while a backup makes its cut, and the write then waits a moment for an even one.
-  const uint32_t clock = receipts_.back().signs.clock.value();
-  clock % 2 == 0 ? after_stamp(clock) : detour(await_stamp(*shard_, route_, clock), &Commit::after_stamp);
-}
-
-void Commit::after_stamp(std::optional<uint32_t> stamp) {
-  if (!stamp) return conclude({End::kNotSent});
-  // The frame was written with the stamp 0, which is the clock until the first backup.
-  if (*stamp != 0) stamp_on_home(*route_, chunk_->link(0), frame_, address_, *stamp);
   looked_ ? check_slot() : publish();
 }
 

@@ -76,7 +76,6 @@ class Commit : public Operation {
   };
 
   void after_log();
-  void after_stamp(std::optional<uint32_t> stamp);
   void check_slot();
   void publish();
   void after_publish();

@@ -22,7 +22,7 @@ bool same(tessera_version a, tessera_version b) {
 
 bool is_blind(const Submission& request) {
   return request.op == TESSERA_PUT && request.condition == TESSERA_ALWAYS && !request.keeps_expiry &&
-         !request.has_id && !request.restored_ids;
+         !request.has_id && !request.forgets_ids;
 }
 
 Buffer copy_of(Bytes bytes) {
@@ -160,8 +160,8 @@ Cause Planner::find_room_for_id(const Submission& request) const {
 }
 
 void Planner::remember_id(const Submission& request, bool wrote_value) {
-  if (request.restored_ids) {
-    plan_.ids = *request.restored_ids;
+  if (request.forgets_ids) {
+    plan_.ids.clear();
   } else if (request.has_id) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
     plan_.ids.push_back({request.id.low, request.id.high, wrote_value,
@@ -227,7 +227,7 @@ Cause Planner::change(Submission& request, tessera_op op, State& next) const {
       return set(request.data, request.value(), request.type);
     case TESSERA_DELETE:
       next.present = false;
-      return state_.present || request.restored_ids ? Cause{} : kAbsent;
+      return state_.present || request.forgets_ids ? Cause{} : kAbsent;
     case TESSERA_EXPIRE:
       return state_.present ? Cause{} : kAbsent;
     case TESSERA_INCREMENT: {

@@ -12,7 +12,6 @@ namespace {
 
 constexpr int kMostPatience = 8;  // With an open chunk, in multiples of the setting.
 constexpr Duration kMostExtraWait = 3s;
-constexpr Duration kPatienceWithFollowers = 2s;
 constexpr Duration kPutOff = 1s;
 // A failover must copy and replay all that waits in the log, so under heavy load records age for less than
 // the setting. By default no more than 16 MiB of them wait.
@@ -112,25 +111,9 @@ Task<bool> LogFolder::poll() {
   std::ranges::sort(closed_, std::greater(),
                     [&](uint32_t head) { return std::tuple(elsewhere(head), on_home.since[head], head); });
   log_bytes_ = units * owner_.geometry().log_unit_bytes;
-  if (!co_await followers_.observe(on_home.table, closed_)) {
-    closed_.clear();
-    co_return false;
-  }
   pace_writers();
-  spare_unread_chunks();
   schedule_poll();
   co_return true;
-}
-
-// A backup gets time to read a chunk, but never at the cost of a writer's wait for room.
-void LogFolder::spare_unread_chunks() {
-  if (signs_.reservation.ticket != 0 || free_bytes() < owner_.geometry().log_bytes / 8) return;
-  const Time too_old = owner_.env().now() - (owner_.tuning().fold_age_ms * 1ms) - kPatienceWithFollowers;
-  std::erase_if(closed_, [&](uint32_t head) {
-    const bool spared = followers_.may_not_have_read(head) && home().since[head] > too_old;
-    if (spared) closed_bytes_ -= chunk_bytes(head);
-    return spared;
-  });
 }
 
 // What clients have left in the directory comes in the same message as the table.
@@ -139,11 +122,7 @@ Task<bool> LogFolder::watch_home() {
   Round round;
   round.read(link, owner_.directory().log_signs(owner_.shard()), mutable_bytes_of(signs_));
   round.read(link, owner_.directory().call(owner_.shard()), mutable_bytes_of(call_));
-  bool watched = true;
-  TaskGroup watching(owner_.env());
-  watching.spawn(watch(owner_.home()), watched);
-  followers_.read_seats(round);
-  co_await watching.join();
+  const bool watched = co_await watch(owner_.home());
   co_return (co_await round) && watched;
 }
 
@@ -289,7 +268,6 @@ Task<StripeWriter::Result> LogFolder::fold() {
       co_return StripeWriter::Result::kInterrupted;
     }
   }
-  co_await followers_.look_again(heads);
   // A scrub that has read one of these chunks must not repair it once it is another writer's.
   const auto guard = co_await segments_.slot_lock().lock();
   if (result == StripeWriter::Result::kDamagedRecord) {
@@ -300,8 +278,6 @@ Task<StripeWriter::Result> LogFolder::fold() {
   }
 
   // Only entries that were seen closed. An open one's owner may still write there.
-  Round round;
-  followers_.evict_those_behind(round, heads);
   uint64_t bytes = 0;
   for (const uint32_t head : heads) {
     bytes += chunk_bytes(head);
@@ -318,7 +294,7 @@ Task<StripeWriter::Result> LogFolder::fold() {
   closed_bytes_ -= bytes;
   folded_ = true;
   log_bytes_ -= std::min(log_bytes_, bytes);
-  co_return co_await round ? StripeWriter::Result::kMoved : StripeWriter::Result::kInterrupted;
+  co_return StripeWriter::Result::kMoved;
 }
 
 void LogFolder::set_keeps_notes(bool keeps) {

@@ -1,7 +1,6 @@
 // Keeps a shard's log short: it folds closed chunks into stripes, and cuts clients that leave one open.
 #pragma once
 
-#include "keeper/compaction/followers.h"
 #include "keeper/compaction/pacer.h"
 #include "keeper/compaction/stripe_writer.h"
 #include "keeper/log_io.h"
@@ -49,7 +48,6 @@ class LogFolder {
   Task<StripeWriter::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads);
   Task<StripeWriter::Result> move_records(bool repair);
   const Copy& source_of(std::span<const uint32_t> heads) const;
-  void spare_unread_chunks();
   void put_off(std::span<const uint32_t> heads, Time until);
   void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
                            Time until);
@@ -83,7 +81,6 @@ class LogFolder {
   LogSigns signs_;
   Word call_;
   Pacer pacer_;
-  Followers followers_{owner_};
   bool folded_ = false;          // Since the last poll.
   std::vector<uint32_t> heads_;  // Of the chunks that the next fold takes.
   std::vector<ChunkBytes> chunks_;

@@ -12,7 +12,6 @@ constexpr uint64_t kSpareKeys = 2;
 constexpr uint64_t kSmallIndexSlots = 1 << 20;
 constexpr Duration kSampleTime = 250ms;
 // Keys that were announced are no longer expected once none have come for this long.
-constexpr Duration kPatienceWithRestore = 10s;
 // A low estimate, for a keeper that is also folding.
 constexpr double kRehashedKeysPerSecond = 1e6;
 
@@ -50,19 +49,10 @@ void IndexSizing::observe(Time now, uint64_t keys) {
   if (const double steady_s = seconds(now - steady_.first); steady_s > 1)
     keys_per_s_ = std::min(keys_per_s_, real(keys) / 100 / steady_s);
   sample_ = {now, keys};
-  if (rate > 0 && keys < expected_keys_) expected_at_ = now;
-  if (keys > expected_keys_ || now - expected_at_ > kPatienceWithRestore) expected_keys_ = 0;
-}
-
-void IndexSizing::expect(Time now, uint64_t keys) {
-  expected_keys_ = keys;
-  expected_at_ = now;
-  prepares_ = true;
 }
 
 void IndexSizing::note_rehash(const Wish& wish, uint64_t slots) {
   sample_.reset();
-  prepares_ = false;
   grew_ahead_ = slots > wish.least_slots;
   if (slots <= too_small_) too_small_ = 0;
 }
@@ -74,11 +64,6 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now) c
   const double arrivals = std::floor(std::max(keys_per_s_, 0.0) * lead_time_s);
   const bool blocks_inserts = too_small_ >= view.slots();
   const uint64_t fitting = slots_for(view, keys_);
-
-  const bool has_room = expected_keys_ <= most_keys(view);
-  if (!has_room && prepares_)
-    return Wish{std::max(fitting, view.slots() + kBucketSlots), slots_for(view, expected_keys_)};
-  if (expected_keys_ > 0 && has_room && !blocks_inserts) return std::nullopt;
 
   if (blocks_inserts || keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
     const uint64_t least =

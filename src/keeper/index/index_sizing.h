@@ -35,8 +35,6 @@ class IndexSizing {
   void observe(Time now, uint64_t keys);
   // Inserts find their buckets full in the present index, or soon will.
   void note_crowded(uint64_t slots) { too_small_ = std::max(too_small_, slots); }
-  // A restore is about to bring the shard to so many keys. A rehash costs least now, before they have come.
-  void expect(Time now, uint64_t keys);
   // A rehash to this size has found no room for a key.
   void note_too_small(uint64_t slots) {
     too_small_ = slots;
@@ -53,9 +51,6 @@ class IndexSizing {
   std::optional<std::pair<Time, uint64_t>> sample_;
   // Since when the count has stayed within a percent of this.
   std::pair<Time, uint64_t> steady_;
-  uint64_t expected_keys_ = 0;
-  Time expected_at_;
-  bool prepares_ = false;  // No rehash has yet followed that announcement.
   uint64_t too_small_ = 0;
   bool grew_ahead_ = false;  // The index has room for keys that were expected.
 };

@@ -13,7 +13,6 @@ class Resizer {
 
   // An insert has found no free slot.
   void ask_for_growth();
-  void expect(uint64_t keys) { sizing_.expect(owner_.env().now(), keys); }
   // Inserts wait for a larger index, and the last attempt at one has failed.
   bool stuck() const { return inserts_wait_ && owner_.env().now() < retry_at_; }
 

@@ -38,19 +38,6 @@ class Sizing : public testing::Test {
   double highest_load_ = 0;
 };
 
-TEST_F(Sizing, GrowsOnceForARestoreAndShrinksIfItsKeysNeverCome) {
-  run(60s, 0);
-  sizing_.expect(now_, 10'200'000);
-  run(3s, 0);
-  run(20s, 500'000);
-  run(60s, 0);
-  EXPECT_EQ(rehashes_, 1);
-  sizing_.expect(now_, 100'000'000);
-  run(120s, 0);
-  EXPECT_EQ(rehashes_, 3);
-  EXPECT_GE(load(), 0.72);
-}
-
 TEST_F(Sizing, KeepsAheadOfALoadAndThenGivesBackWhatItDidNotNeed) {
   run(30s, 250'000);
   EXPECT_LT(highest_load_, 0.85);

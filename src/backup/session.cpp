@@ -1,0 +1,59 @@
+#include "backup/session.h"
+
+#include <thread>
+
+#include "backup/crew.h"
+#include "backup/failure.h"
+#include "client/read/scan.h"
+
+namespace tessera::backup {
+namespace {
+
+constexpr uint32_t kPageKeys = 4096;
+
+ClientSettings for_bulk(ClientSettings settings) {
+  settings.timeout = kRequestTimeout;
+  settings.value_cache_bytes = 0;
+  return settings;
+}
+
+}  // namespace
+
+Session::Session(ClientSettings settings) : store_(loop_, for_bulk(std::move(settings))) {
+  const Verdict opened = loop_.run(store_.open());
+  if (opened.status != TESSERA_OK) throw Failure(opened.status, opened.message);
+}
+
+Session::~Session() {
+  store_.leave();
+  loop_.run_timers();
+}
+
+std::span<const tessera_result> Session::poll() {
+  check_interruption();
+  if (!store_.has_results()) loop_.turn(kRetryAfter);
+  return std::span(results_).first(store_.take(results_));
+}
+
+const tessera_result& Session::read_page(uint64_t cursor, bool with_values) {
+  const tessera_request scan{.size = sizeof scan,
+                             .op = TESSERA_SCAN,
+                             .cursor = cursor,
+                             .count = kPageKeys,
+                             .with_values = with_values ? 1U : 0U};
+  for (const Clock::time_point give_up_at = Clock::now() + kPatience;;) {
+    if (const tessera_status refused = store_.submit(scan); refused != TESSERA_OK)
+      throw Failure(refused, store_.last_error());
+    while (poll().empty()) {
+    }
+    const tessera_result& page = results_.front();
+    if (page.status == TESSERA_OK) return page;
+    if (page.status != TESSERA_UNAVAILABLE || Clock::now() > give_up_at) {
+      throw Failure(page.status,
+                    "cannot read shard " + std::to_string(cursor_shard(cursor)) + ": " + page.message);
+    }
+    std::this_thread::sleep_for(kRetryAfter);
+  }
+}
+
+}  // namespace tessera::backup

@@ -1,0 +1,28 @@
+// One thread's client of the cluster. Whatever fails throws a Failure.
+#pragma once
+
+#include <span>
+
+#include "client/store.h"
+#include "net/loop.h"
+
+namespace tessera::backup {
+
+class Session {
+ public:
+  explicit Session(ClientSettings settings);
+  ~Session();
+
+  Store& store() { return store_; }
+  // Takes the results that are ready, after waiting briefly if there are none. They last until the next call.
+  std::span<const tessera_result> poll();
+  // Gives the page of the scan at this cursor, and waits through a failover for it. It lasts like a result.
+  const tessera_result& read_page(uint64_t cursor, bool with_values);
+
+ private:
+  net::Loop loop_;
+  Store store_;
+  std::array<tessera_result, 512> results_{};
+};
+
+}  // namespace tessera::backup

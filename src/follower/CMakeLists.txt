@@ -1,1 +1,0 @@
-tessera_folder(follower tessera_client PkgConfig::xxhash)
