@@ -3,6 +3,3 @@ target_link_libraries(api_speed PRIVATE Tessera::tessera)
 
 add_executable(server_load server_load.cpp)
 target_link_libraries(server_load PRIVATE tessera_net)
-
-add_executable(transaction_speed transaction_speed.cpp)
-target_link_libraries(transaction_speed PRIVATE Tessera::tessera Threads::Threads)

@@ -5,7 +5,6 @@
 
 #include "client/routing/hints.h"
 #include "client/routing/route.h"
-#include "client/transaction/role.h"
 #include "tessera/tessera.h"
 
 namespace tessera {
@@ -41,26 +40,16 @@ struct ScanPage : Pooled {
   bool with_values = false;
   PooledVector<tessera_entry> entries;
   PooledVector<Buffer> records;
-  std::vector<Bytes> pending;  // Keys whose records are pending. They have no entry yet.
 
-  void add(Bytes key, const KeyContents& contents, Buffer owner) {
-    const Bytes value = with_values ? contents.value : Bytes();
-    entries.push_back(
-        {{key.data(), key.size()}, {value.data(), value.size()}, contents.expires_at_ms, contents.type});
-    records.push_back(std::move(owner));
+  void add(const Fetched& found) {
+    const Record& record = found.record;
+    const Bytes value = with_values ? record.value : Bytes();
+    entries.push_back({{record.key.data(), record.key.size()}, {value.data(), value.size()}, record.expires_at_ms});
+    records.push_back(found.bytes);
   }
 };
 
 struct Submission : ListHook, Pooled {
-  // A part of the client that makes requests of its own, and takes them back when they have ended.
-  class Observer {
-   public:
-    virtual void on_end(std::unique_ptr<Submission> request) = 0;
-
-   protected:
-    ~Observer() = default;
-  };
-
   // `likely` has the key and the value, and whatever else their record will probably have.
   Submission(tessera_op its_op, uint64_t tag, const Record& likely, KeyHash its_hash)
       : op(its_op),
@@ -70,15 +59,6 @@ struct Submission : ListHook, Pooled {
         data(RecordCodec::draft_frame(likely)),
         hash(its_hash),
         result{.tag = tag, .message = ""} {}
-
-  // Shares the other's key and value.
-  Submission(tessera_op its_op, const Submission& other)
-      : op(its_op),
-        key_size(other.key_size),
-        value_size(other.value_size),
-        data(other.data),
-        hash(other.hash),
-        result{.message = ""} {}
 
   tessera_op op;
   uint32_t key_size;
@@ -93,6 +73,7 @@ struct Submission : ListHook, Pooled {
   bool keeps_expiry = false;
   bool has_id = false;
   bool admitted = false;
+  bool internal = false;  // The client made it for itself, and nobody wants its result.
   bool wrote_last = false;  // The job's record holds this request's value or mark, and gives it its version.
   tessera_version version{};
   int64_t expires_at_ms = 0;
@@ -104,30 +85,13 @@ struct Submission : ListHook, Pooled {
   bool forgets_ids = false;
   tessera_update_fn update = nullptr;
   void* update_context = nullptr;
-  uint32_t step_bytes = 0;  // Of a user's transaction. They count as in flight too.
-  uint8_t type = 0;
-  bool in_doubt = false;  // It may have been applied before it had to wait for a transaction.
-
-  // Of a write that is part of a transaction. Its `op` is TESSERA_TRANSACTION.
-  Role role = Role::kUser;
-  Fate fate = Fate::kGone;      // What a fence found.
-  bool met_own_intent = false;  // What a finish or an undo found.
-  tessera_op step_op = TESSERA_GET;
-  const Attempt* attempt = nullptr;
-  StepOutcome* outcome = nullptr;
-  Buffer pending_frame;  // What the transaction last published on the key. Its next write need not read that.
 
   tessera_result result;
-  Buffer answer;  // What result.value points into.
   std::unique_ptr<ScanPage> page;
-  std::unique_ptr<Fetched> found;  // The whole record that a get found, even if it is a ghost.
-  Observer* observer = nullptr;    // Null for a user's request.
 
   Bytes key() const { return {data.data() + kFrameKeyAt, key_size}; }
   Bytes value() const { return {key().data() + key_size, value_size}; }
   uint64_t key_and_value_size() const { return uint64_t{key_size} + value_size; }
-  uint64_t bytes_in_flight() const { return key_and_value_size() + step_bytes; }
-  bool found_pending() const { return found && found->record.pending; }
   void end(Cause cause) {
     result.status = cause.status;
     result.message = cause.message;
@@ -146,11 +110,6 @@ struct Job {
 // restore into another cluster matches nothing there. It does not name the slot, and so outlasts a rehash.
 inline tessera_version version_of(const Geometry& geometry, SlotAt seen) {
   return {geometry.cluster_id | 1, seen.slot.version()};
-}
-
-// The version that users see of a record, whose own is `own`.
-inline tessera_version visible_version(const Record& record, tessera_version own) {
-  return record.kept_version == Word{} ? own : version_from(record.kept_version);
 }
 
 inline bool same_id(const RequestId& one, const RequestId& other) {

@@ -29,36 +29,9 @@ bool fits(tessera_bytes given, const char* name, uint64_t limit, std::string& er
          misfit(given, name, limit, error);
 }
 
-const char* find_misuse_of_lease(const tessera_request& given) {
-  constexpr int64_t kLongestLeaseMs = int64_t{365} * 24 * 3600 * 1000;
-  if (given.condition != TESSERA_ALWAYS || given.request_id.size != 0)
-    return "a lease takes no condition and no request id";
-  if (given.delta == 0 && given.value.size == 0)
-    return "a lease needs an owner, or the token of one that is held";
-  if (given.expiry != TESSERA_EXPIRY_AFTER || given.expiry_ms < (given.delta == 0 ? 1 : 0) ||
-      given.expiry_ms > kLongestLeaseMs)
-    return "a lease needs a time to last, of at most a year";
-  return given.value.size > kMaxKeyBytes ? "a lease's owner is over the limit of 1024 bytes" : nullptr;
-}
-
-const char* find_misuse_of_group(const tessera_request& given, bool is_step) {
-  if (given.op == TESSERA_ERASE_GROUP) {
-    const bool plain = given.condition == TESSERA_ALWAYS && given.expiry == TESSERA_EXPIRY_DEFAULT &&
-                       given.request_id.size == 0 && given.key.size == 0;
-    return plain && given.group.size != 0 ? nullptr
-                                          : "an erase of a group needs the group's name, and nothing else";
-  }
-  const bool adds = given.op == TESSERA_PUT || given.op == TESSERA_INCREMENT ||
-                    (given.op == TESSERA_TRANSACTION && given.transaction == nullptr);
-  return !is_step && (adds || given.op == TESSERA_SCAN)
-             ? nullptr
-             : "only a put, an increment, a scan, or a whole transaction without a function takes a group";
-}
-
-const char* find_misuse(const tessera_request& given, bool is_step) {
+const char* find_misuse(const tessera_request& given) {
   if (given.size < sizeof given) return "the request's size field is not set";
-  if (given.op > TESSERA_ERASE_GROUP) return "unknown operation";
-  if (given.type > UINT8_MAX) return "a type must be from 0 to 255";
+  if (given.op > TESSERA_MARK) return "unknown operation";
   if (given.condition > TESSERA_IF_VERSION) return "unknown condition";
   if (given.expiry > TESSERA_EXPIRY_AT) return "unknown kind of expiry";
   if (given.op == TESSERA_UPDATE && given.update == nullptr) return "an update needs a function";
@@ -68,75 +41,26 @@ const char* find_misuse(const tessera_request& given, bool is_step) {
     return "a mark needs a time to expire, and takes no condition and no request id";
   }
   if (given.if_changed != 0 && given.op != TESSERA_GET) return "only a get takes if_changed";
-  if (given.group.size != 0 || given.op == TESSERA_ERASE_GROUP) {
-    if (const char* misuse = find_misuse_of_group(given, is_step)) return misuse;
-  }
-  if (given.op == TESSERA_LEASE) return find_misuse_of_lease(given);
-  const bool plain = given.expiry == TESSERA_EXPIRY_DEFAULT && (given.condition == TESSERA_ALWAYS || is_step);
-  if (!plain && (!is_write(given.op) || given.op == TESSERA_TRANSACTION))
-    return "a get, a scan or a transaction takes no condition and no expiry";
+  const bool plain = given.expiry == TESSERA_EXPIRY_DEFAULT && given.condition == TESSERA_ALWAYS;
+  if (!plain && !is_write(given.op)) return "a get or a scan takes no condition and no expiry";
   return nullptr;
-}
-
-bool check_fields(const tessera_request& given, bool is_step, uint64_t max_value_bytes, std::string& error) {
-  if (const char* misuse = find_misuse(given, is_step)) {
-    error = misuse;
-    return false;
-  }
-  return fits(given.key, "a key", kMaxKeyBytes, error) &&
-         fits(value_of(given), "a value", max_value_bytes, error) &&
-         fits(given.group, "a group's name", TESSERA_MAX_GROUP_NAME_BYTES, error) &&
-         fits(given.request_id, "a request id", TESSERA_MAX_REQUEST_ID_BYTES, error);
-}
-
-// The steps' own fields have been checked.
-const char* find_misuse_of_steps(const tessera_request& given) {
-  PooledVector<Bytes> keys;
-  uint64_t key_bytes = 0;
-  for (const tessera_request& step : steps_of(given)) {
-    if (step.op > TESSERA_EXPIRE) return "a step must be a get, put, delete, increment or expire";
-    if (step.request_id.size != 0 || step.if_changed != 0)
-      return "a step takes no request id and no if_changed";
-    if (given.transaction != nullptr && (step.op != TESSERA_GET || step.condition != TESSERA_ALWAYS))
-      return "the steps of a transaction with a function must be plain gets";
-    keys.push_back(bytes(step.key));
-    key_bytes += step.key.size;
-  }
-  if (key_bytes > TESSERA_MAX_TRANSACTION_KEY_BYTES)
-    return "a transaction's keys are over the limit of 1048576 bytes together";
-  if (keys.empty() && given.request_id.size != 0) return "a transaction with a request id needs a key";
-  std::ranges::sort(keys);
-  return std::ranges::adjacent_find(keys) != keys.end() ? "two steps of a transaction have the same key"
-                                                        : nullptr;
-}
-
-bool check_steps(const tessera_request& given, uint64_t max_value_bytes, std::string& error) {
-  const char* misuse = nullptr;
-  if (given.step_count > TESSERA_MAX_TRANSACTION_KEYS) {
-    misuse = "a transaction is over the limit of 16384 keys";
-  } else if (given.steps == nullptr && given.step_count != 0) {
-    misuse = "a transaction has a count of steps but no steps";
-  } else {
-    for (const tessera_request& step : steps_of(given)) {
-      if (!check_fields(step, true, max_value_bytes, error)) return false;
-    }
-    misuse = find_misuse_of_steps(given);
-  }
-  if (misuse != nullptr) error = misuse;
-  return misuse == nullptr;
 }
 
 }  // namespace
 
 bool check_request(const tessera_request& given, uint64_t max_value_bytes, std::string& error) {
-  return check_fields(given, false, max_value_bytes, error) &&
-         (given.op != TESSERA_TRANSACTION || check_steps(given, max_value_bytes, error));
+  if (const char* misuse = find_misuse(given)) {
+    error = misuse;
+    return false;
+  }
+  return fits(given.key, "a key", kMaxKeyBytes, error) &&
+         fits(value_of(given), "a value", max_value_bytes, error) &&
+         fits(given.request_id, "a request id", TESSERA_MAX_REQUEST_ID_BYTES, error);
 }
 
 std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash hash, int64_t now_ms,
                                          std::string& error) {
-  const Record likely{.type = static_cast<uint8_t>(given.type),
-                      .expires_at_ms = expires(given) ? 1 : 0,
+  const Record likely{.expires_at_ms = expires(given) ? 1 : 0,
                       .key = bytes(given.key),
                       .value = bytes(value_of(given))};
   auto request = std::make_unique<Submission>(static_cast<tessera_op>(given.op), given.tag, likely, hash);
@@ -148,16 +72,9 @@ std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash h
     return request;
   }
 
-  if (given.op == TESSERA_TRANSACTION) {
-    uint64_t bytes = 0;
-    for (const tessera_request& step : steps_of(given))
-      bytes += sizeof(Submission) + step.key.size + value_of(step).size;
-    request->step_bytes = static_cast<uint32_t>(std::min(bytes, 2 * kGiB));
-  }
   request->condition = static_cast<tessera_condition>(given.condition);
   request->version = given.version;
   request->delta = given.delta;
-  request->type = static_cast<uint8_t>(given.type);
   request->update = given.update;
   request->update_context = given.update_context;
   request->keeps_expiry = given.expiry == TESSERA_EXPIRY_KEEP ||

@@ -10,11 +10,7 @@ namespace tessera {
 
 inline Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
 
-inline std::span<const tessera_request> steps_of(const tessera_request& given) {
-  return {given.steps, given.step_count};
-}
-
-constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT || op == TESSERA_LEASE; }
+constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT; }
 
 constexpr Cause kTooMuchInFlight{TESSERA_BUSY,
                                  "too much is in flight; poll for results before submitting more"};

@@ -3,10 +3,9 @@
 namespace tessera {
 
 void Results::add(std::unique_ptr<Submission> request) {
-  entries_.push_back({request->result, request->submitted, std::move(request->answer),
-                      std::move(request->page), static_cast<uint32_t>(request->bytes_in_flight()),
+  entries_.push_back({request->result, request->submitted, {},
+                      std::move(request->page), static_cast<uint32_t>(request->key_and_value_size()),
                       is_write(request->op)});
-  answer_bytes_ += large_bytes(request->result);
 }
 
 size_t Results::take(std::span<tessera_result> results, Time now) {

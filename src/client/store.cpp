@@ -22,8 +22,7 @@ class Store::Impl {
     }
     if (!check_request(given, cluster_.geometry().max_value_bytes, error_)) return TESSERA_INVALID;
     const Duration timeout = given.timeout_ms != 0 ? given.timeout_ms * 1ms : settings_.timeout;
-    const bool has_steps = given.op == TESSERA_TRANSACTION && given.step_count > 0;
-    const KeyHash hash(bytes(has_steps ? given.steps->key : given.key), cluster_.geometry().hash_seed);
+    const KeyHash hash(bytes(given.key), cluster_.geometry().hash_seed);
     if (given.op != TESSERA_GET) return submit_other(given, tag, hash, timeout);
     engine_.start_get(given, tag, hash, timeout);
     results_.count_request(given.key.size);
@@ -76,13 +75,9 @@ class Store::Impl {
     request->forgets_ids = settings_.restores;
     request->submitted = now;
     request->deadline = request->submitted + timeout;
-    const uint64_t bytes_in_flight = request->bytes_in_flight();
-    if (Transactions::runs(given)) {
-      if (!engine_.transactions().submit(given, std::move(request), error_)) return TESSERA_INVALID;
-    } else {
-      if (written != nullptr) written->log().admission().add(*request);
-      engine_.start(std::move(request));
-    }
+    if (written != nullptr) written->log().admission().add(*request);
+    const uint64_t bytes_in_flight = request->key_and_value_size();
+    engine_.start(std::move(request));
     results_.count_request(bytes_in_flight);
     return TESSERA_OK;
   }
@@ -109,8 +104,7 @@ bool Store::is_throttled() const { return impl_->engine_.is_throttled(); }
 std::shared_ptr<void> Store::detach_results() { return impl_->results_.detach_taken(); }
 bool Store::has_results() const { return !impl_->results_.empty(); }
 size_t Store::in_flight() const { return impl_->results_.in_flight(); }
-bool Store::tidying_up() const { return !impl_->engine_.transactions().idle(); }
-bool Store::wind_down() { return impl_->cluster_.hurry_progress() || tidying_up(); }
+bool Store::wind_down() { return impl_->cluster_.hurry_progress(); }
 void Store::leave() { impl_->cluster_.leave(); }
 int64_t Store::time_ms() { return impl_->cluster_.peers().sender().cluster_ms(impl_->env_.now()); }
 tessera_stats Store::stats() const { return impl_->stats(); }

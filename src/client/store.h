@@ -40,10 +40,8 @@ class Store {
   // Whether the homes are so overloaded that even gets are refused.
   bool is_throttled() const;
   size_t in_flight() const;
-  // Whether transactions that have ended still have intents or decisions to remove.
-  bool tidying_up() const;
 
-  // Hastens what a client owes before it exits: that tidying, and marking its last writes in the servers'
+  // Hastens what a client owes before it exits: marking its last writes in the servers'
   // progress. Call it before each turn, for as long as it returns true.
   bool wind_down();
   // Closes the client's chunks, so that no keeper has to cut it. Call run_timers() afterwards.

@@ -5,7 +5,6 @@
 #include <ostream>
 
 #include "chaos/nemesis.h"
-#include "chaos/trades.h"
 #include "net/stop_signals.h"
 
 namespace tessera::chaos {
@@ -21,7 +20,6 @@ class Run {
  public:
   Run(const Campaign& campaign, const std::string& program, std::ostream& out)
       : campaign_(campaign),
-        program_(program),
         out_(out),
         client_rate_(std::max(campaign.rate / campaign.clients, 100U)),
         testbed_(program, campaign.shape),
@@ -35,7 +33,7 @@ class Run {
     for (uint64_t round = 1; round == 1 || (Clock::now() < end && !net::stop_requested()); ++round) {
       previous_ = std::move(current_);
       current_ = std::make_unique<Load>(testbed_.cluster(), keys_for(std::to_string(round)),
-                                        campaign_.seed + round, campaign_.kind);
+                                        campaign_.seed + round);
       current_->sweep(TESSERA_PUT);
       current_->start(campaign_.clients, client_rate_);
       const auto round_end = std::min(end, Clock::now() + kRound);
@@ -43,7 +41,7 @@ class Run {
         nemesis_.run_episode(*current_);
       } while (Clock::now() < round_end && !net::stop_requested());
 
-      const Findings findings = campaign_.kind == Load::Kind::kTrades ? verify_trades() : verify(*current_);
+      const Findings findings = verify(*current_);
       total_ += findings;
       verify(ballast_);
       ballast_.forget_last_sweep();
@@ -79,8 +77,6 @@ class Run {
     return keys;
   }
 
-  Findings verify_trades() { return verify(*current_); }
-
   static Findings verify(Load& load) {
     Findings findings = load.verify();
     if (const std::string broken = findings.broken_promises(); !broken.empty())
@@ -89,7 +85,6 @@ class Run {
   }
 
   const Campaign& campaign_;
-  std::string program_;
   std::ostream& out_;
   uint32_t client_rate_;
   Testbed testbed_;

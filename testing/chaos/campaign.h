@@ -14,7 +14,6 @@ namespace tessera::chaos {
 struct Campaign {
   Shape shape;
   KeySpace keys;
-  Load::Kind kind = Load::Kind::kKeys;
   uint64_t seed = 0;
   double seconds = 60;
   uint32_t clients = 6;

@@ -3,8 +3,6 @@
 #include <csignal>
 #include <iostream>
 
-#include "chaos/trades.h"
-
 namespace tessera::chaos {
 namespace {
 
@@ -23,8 +21,8 @@ uint64_t size_so_far(const fs::path& file) {
 
 }  // namespace
 
-Load::Load(const rig::Cluster& cluster, KeySpace keys, uint64_t seed, Kind kind)
-    : cluster_(cluster), keys_(std::move(keys)), seed_(seed), kind_(kind) {}
+Load::Load(const rig::Cluster& cluster, KeySpace keys, uint64_t seed)
+    : cluster_(cluster), keys_(std::move(keys)), seed_(seed) {}
 
 Load::Client Load::launch(rig::Arguments flags) {
   using std::to_string;
@@ -36,7 +34,6 @@ Load::Client Load::launch(rig::Arguments flags) {
        "--seed=" + to_string(seed_), "--prefix=" + keys_.prefix, "--keys=" + to_string(keys_.cold_keys),
        "--hot-keys=" + to_string(keys_.hot_keys), "--mixed-keys=" + to_string(keys_.mixed_keys),
        "--value-size=" + to_string(keys_.value_bytes)});
-  if (kind_ == Kind::kTrades) flags.emplace_back("--trades");
   Client started{.history = history};
   started.process = std::make_unique<rig::Process>(cluster_.command(flags));
   return started;
@@ -57,7 +54,6 @@ void Load::finish(Client& client) {
 }
 
 void Load::sweep(tessera_op op) {
-  if (kind_ == Kind::kTrades) return;
   const std::string verb = op == TESSERA_GET ? "get" : op == TESSERA_PUT ? "put" : "del";
   const uint32_t parts = std::min(keys_.size() / kKeysPerSweeper + 1, kMaxSweepers);
   std::vector<Client> sweepers;
@@ -119,9 +115,6 @@ void Load::stop() {
 
 Findings Load::verify() {
   stop();
-  if (kind_ == Kind::kTrades)
-    return examine_trades(cluster_.config(), keys_,
-                          {fs::directory_iterator(dir()), fs::directory_iterator()});
   sweep(TESSERA_GET);
   return examine({fs::directory_iterator(dir()), fs::directory_iterator()});
 }

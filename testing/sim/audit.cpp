@@ -184,13 +184,6 @@ void audit_permit(Cluster& cluster, const std::string& key) {
 }
 
 void await_rest(Cluster& cluster) {
-  cluster.await_status("no transaction has left work behind", [&](const ClusterStatus& /*status*/) {
-    return std::ranges::all_of(cluster.views(), [&](const auto& shard) {
-      const ShardImage image(cluster, shard.second);
-      return is_working(image) &&
-             std::ranges::none_of(image.slots(image.view.copies.front()), &Slot::pending);
-    });
-  });
   cluster.await_status("the logs are empty",
                        [](const ClusterStatus& status) { return status.total.log_bytes == 0; });
   cluster.await_status("no extent is leaked", [&](const ClusterStatus& status) {

@@ -50,7 +50,7 @@ void ClientProcess::destroy() {
   scope_.reset();
   store_.reset();
   for (const auto& [tag, flight] : flights_) {
-    const bool recorded = !flight.raw_done && !flight.scan && flight.request.op != TESSERA_MARK;
+    const bool recorded = !flight.scan && flight.request.op != TESSERA_MARK;
     if (recorded && flight.clock_gain != machine.clock_gain()) allow_for_gain(flight, operation_of(flight));
   }
   flights_.clear();
@@ -119,12 +119,6 @@ void ClientProcess::submit(Request request, Done done) {
   send(raw);
 }
 
-void ClientProcess::submit_raw(tessera_request request, std::function<void(const tessera_result&)> done) {
-  request.tag = ++last_tag_;
-  flights_.emplace(request.tag, Flight{.client = this, .raw_done = std::move(done)});
-  send(request);
-}
-
 void ClientProcess::send(const tessera_request& raw) {
   const bool writes = raw.op != TESSERA_GET && raw.op != TESSERA_SCAN;
   const tessera_status status = writes && !told_to_wait_.empty() ? TESSERA_BUSY : store_->submit(raw);
@@ -172,7 +166,6 @@ bool ClientProcess::scan_goes_on(Flight& flight, const tessera_result& page) {
   flight.scan->add_page(page);
   if (page.cursor == 0) {
     checker::History reads = flight.scan->finish(ledger_.keys(), ledger_.tick(), ledger_.latest_clock_ms());
-    std::erase_if(reads, [&](const auto& read) { return ledger_.transaction_keys.contains(read.first); });
     for (auto& [key, operations] : reads) {
       for (checker::Operation& read : operations) allow_for_gain(flight, read);
     }
@@ -190,10 +183,6 @@ void ClientProcess::finish(tessera_result result) {
   const auto found = flights_.find(result.tag);
   if (found == flights_.end()) return world.fail(machine.name + " gave a second result for one request");
   Flight& flight = found->second;
-  if (flight.raw_done) {
-    ++ledger_.answers.at(result.status);
-    return flights_.extract(found).mapped().raw_done(result);
-  }
   if (const std::string& key = flight.request.key;
       flight.polled && !ledger_.polls.end(key, *flight.polled, operation_of(flight), ledger_.history[key],
                                           ledger_.tick(), result))

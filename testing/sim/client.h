@@ -1,8 +1,6 @@
 // The shipping client on a simulated machine. It records all that it sends and gets back.
 #pragma once
 
-#include <set>
-
 #include "checker/history.h"
 #include "client/store.h"
 #include "sim/polls.h"
@@ -50,7 +48,6 @@ class Ledger {
   std::vector<std::string> keys() const;
 
   checker::History history;
-  std::set<std::string> transaction_keys;  // Their histories are kept elsewhere.
   Polls polls;
   std::array<uint64_t, TESSERA_DENIED + 1> answers{};  // By status.
   int64_t most_wall_error_ms = 0;                      // That any machine may get.
@@ -72,8 +69,6 @@ class ClientProcess final : public Process {
   bool is_open() const { return open_; }
   // Only while it is open. A scan goes on to its last page. `done` is not called if the client is killed.
   void submit(Request request, Done done);
-  // The same for a request that its caller records. What it points at must last until it ends.
-  void submit_raw(tessera_request request, std::function<void(const tessera_result&)> done);
   size_t in_flight() const { return flights_.size(); }
   tessera_stats stats() const { return store_.value().stats(); }
   size_t told_to_wait() const { return told_to_wait_.size(); }
@@ -98,7 +93,6 @@ class ClientProcess final : public Process {
     Duration clock_gain{0};  // The machine's, when the request was submitted.
     std::optional<checker::Scan> scan;
     std::optional<Polls::Seen> polled;
-    std::function<void(const tessera_result&)> raw_done;
   };
 
   void allow_for_gain(const Flight& flight, checker::Operation& operation) const;

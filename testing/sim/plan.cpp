@@ -202,20 +202,15 @@ void bend_full(Plan& plan, Dice& dice) {
   plan.layout.spec.geometry.max_segments = dice.pick({12U, 64U});
 }
 
-void bend_transactions(Plan& plan, Dice& dice) {
-  plan.workload.transaction_keys = dice.pick({2U, 2U, 3U, 3U, 5U});
-  plan.workload.operations = 300;
-  plan.workload.value_bytes = dice.pick({12U, 60U, 600U});
-  plan.layout.weather.lag_odds = dice.pick({5U, 20U, 100U});
-  for (WorkloadPlan::Client& client : plan.workload.clients) {
-    client.batch_odds = 0;
-    client.depth = std::min(client.depth, 2U);
-  }
-  plan.faults.request_odds = dice.pick({10U, 30U});
-  if (dice.one_in(2))
-    keep_only(plan.faults,
-              {kCrashServer, kHideServer, kBreak, kBlockLink, kPauseClient, kPauseClient, kCrashClient});
-  if (dice.one_in(10)) plan.faults = {};
+// Clients that send several writes of a key at once, most of them with request ids, and give some up.
+void bend_pipelines(Plan& plan, Dice& dice) {
+  crowd(plan, dice, dice.pick({2U, 4U, 10U}));
+  keep_only(plan.faults, {kCrashServer, kCrashServer, kHideServer, kBreak, kBreak, kBlockLink, kPauseClient});
+  plan.layout.spec.geometry.max_request_ids = 8;
+  plan.workload.weights = {20, 30, 30, dice.pick({0U, 10U}), 0, dice.pick({0U, 10U}), 0};
+  plan.workload.id_odds = 2;
+  plan.workload.haste_odds = dice.pick({0U, 4U});
+  for (WorkloadPlan::Client& client : plan.workload.clients) client.depth = dice.pick({2U, 8U});
 }
 
 // The shape of a real cluster: a wide code, many shards on few homes, and a crowd of clients.
@@ -263,7 +258,7 @@ constexpr std::array kProfiles{
     Profile{"races", bend_races},         Profile{"inserts", bend_inserts},
     Profile{"stale", bend_stale_views},   Profile{"folding", bend_folding},
     Profile{"failovers", bend_failovers}, Profile{"changes", bend_changes},
-    Profile{"full", bend_full},           Profile{"transactions", bend_transactions},
+    Profile{"full", bend_full},           Profile{"pipelines", bend_pipelines},
     Profile{"fleet", bend_fleet},         Profile{"sizes", bend_sizes},
 };
 
@@ -285,7 +280,7 @@ Plan make_plan(uint64_t seed, const Profile* profile) {
   chosen.bend(plan, dice);
   // The workload may add some keys as it goes.
   const WorkloadPlan& workload = plan.workload;
-  const uint64_t keys = workload.keys + 50 + (40 * workload.transaction_keys);
+  const uint64_t keys = workload.keys + 50;
   const uint64_t usual_bytes =
       workload.seeks_thresholds ? (workload.value_bytes / 8) + kMaxKeyBytes : workload.value_bytes;
   const uint64_t record_bytes = workload.may_fill ? 0 : keys * (usual_bytes + 200);

@@ -31,7 +31,6 @@ struct WorkloadPlan {
   uint32_t haste_odds = 0;  // A request has a short timeout.
   uint32_t lull_odds = 0;   // After a request, all clients rest. They come back together, and so they race.
   bool may_fill = false;
-  uint32_t transaction_keys = 0;  // In each group that transactions use. 0 is for no transactions.
 };
 
 enum Fault : uint8_t {

@@ -4,7 +4,6 @@
 #include "sim/changes.h"
 #include "sim/nemesis.h"
 #include "sim/probes.h"
-#include "sim/transaction_workload.h"
 #include "sim/workload.h"
 
 namespace tessera::sim {
@@ -38,10 +37,10 @@ class Run {
       heal(workload, changes);
       crash_what_it_can_lose();
     } catch (const Violation&) {
-      check_history();  // A wrong answer says more than whatever followed from it.
+      cluster_.check_history();  // A wrong answer says more than whatever followed from it.
       throw;
     }
-    check_history();
+    cluster_.check_history();
     return count(nemesis);
   }
 
@@ -51,22 +50,11 @@ class Run {
     cluster_.world.after(1s, [this, &each_second] { repeat(each_second); });
   }
 
-  void check_history() {
-    cluster_.check_history();
-    transactions_.check_history();
-  }
-
-  void expect_answers(Workload& workload) {
-    workload.expect_answers();
-    transactions_.expect_answers();
-  }
-
   void storm(Workload& workload, Nemesis& nemesis) {
     workload.on_request = [&](ClientProcess& client) {
-      transactions_.act(client);
       nemesis.saw_request(client.machine);
     };
-    if (plan_.faults.none()) expect_answers(workload);
+    if (plan_.faults.none()) workload.expect_answers();
     workload.allow(plan_.workload.operations);
     const Duration end = cluster_.world.now() + kLongestStorm;
     while (!workload.all_sent() && cluster_.world.now() < end) {
@@ -82,7 +70,7 @@ class Run {
     cluster_.await("the operator's changes are made", [&] { return changes.finished(); }, 120s);
     cluster_.await_whole();
     cluster_.await("every request has ended", all_answered, 300s);
-    expect_answers(workload);
+    workload.expect_answers();
     workload.allow(kRequestsAfterHealing);
     cluster_.await("every request after healing has ended", all_answered);
     audit_copies(cluster_);
@@ -120,7 +108,6 @@ class Run {
                                       static_cast<int>(answer.status), answer.message));
     };
     for (const std::string& key : cluster_.ledger.keys()) reader.submit({.key = key}, expect_answer);
-    transactions_.read_every_key(reader);
     reader.submit({.op = TESSERA_PUT, .key = "last", .value = "word"}, expect_answer);
     cluster_.await("every key is read", [&] { return reader.in_flight() == 0; });
   }
@@ -139,7 +126,6 @@ class Run {
 
   Plan plan_;
   Cluster cluster_;
-  TransactionWorkload transactions_{cluster_, plan_.workload};
 };
 
 }  // namespace

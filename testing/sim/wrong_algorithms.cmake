@@ -57,14 +57,6 @@ mutate(client/write/in_doubt.cpp [[const bool own_record_settled]] [[
   if (TESSERA_MUTANT(ow_after_log))
     return logged_ && seen_.slot.version() > first_->seen.slot.version() && seen_.slot.blind();]])
 
-# ---- Transactions ----
-
-# A write or an intent drops the decisions that its key holds for other transactions.
-mutate(client/write/plan.cpp [[remember_id(request, true);]] [[
-  if (TESSERA_MUTANT(write_drops)) guard_.decisions.clear();]])
-mutate(client/transaction/plan_roles.cpp [[if (next) intent_owner_ = next->owner;]] [[
-  if (TESSERA_MUTANT(intent_drops)) guard_.decisions.clear();]])
-
 # ---- Folding and cleaning ----
 
 # A chunk is folded once it is closed on a standby, although the home may still publish from it.

@@ -20,7 +20,6 @@ std::vector<Story> stories() {
   std::ranges::move(failover_stories(), std::back_inserter(all));
   std::ranges::move(repair_stories(), std::back_inserter(all));
   std::ranges::move(wait_stories(), std::back_inserter(all));
-  std::ranges::move(transaction_stories(), std::back_inserter(all));
   std::ranges::move(time_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
@@ -107,9 +106,8 @@ TEST(Simulator, ReachesEveryProbe) {
   std::set<std::string_view> missed(probe_names().begin(), probe_names().end());
   const ProbeWatch watch([&](std::string_view name) { missed.erase(name); });
   for (const Story& story : stories()) play(story, 1);
-  // Transactions reach most of what the stories do not.
   for (uint64_t seed = 1; seed <= 2000 && !missed.empty(); ++seed)
-    run_seed(seed, seed % 2 == 0 ? find_profile("transactions") : nullptr);
+    run_seed(seed);
   EXPECT_THAT(missed, testing::IsEmpty());
 }
 
@@ -117,12 +115,6 @@ TEST(Simulator, ReachesEveryProbe) {
 const Profile* hunting_ground(std::string_view mutant) {
   const std::map<std::string_view, std::vector<std::string_view>> grounds{
       {"stale", {"no_take_epoch", "read_log_first"}},
-      {"transactions",
-       {"blind_commit",   "blind_resolve",    "check_early",      "collect_early",    "get_old",
-        "get_past_check", "get_trusts_abort", "id_any_anchor",    "intent_drops",     "intent_over_intent",
-        "lasting_ticket", "missing_is_abort", "no_anchor_intent", "no_check",         "no_fence",
-        "no_second_read", "put_over_intent",  "refusal_hides_id", "ticket_of_intent", "undo_in_doubt",
-        "write_drops"}},
       {"inserts", {"ignore_claims", "no_recheck"}},
       {"folding",
        {"no_keeper_cut", "drop_tombstones", "free_before_ckpt", "ckpt_strictly_higher", "publish_stale_slots",

@@ -48,8 +48,6 @@ std::vector<Story> command_stories();
 std::vector<Story> identity_stories();
 // Keepers that watch the servers and each other, and share the shards.
 std::vector<Story> membership_stories();
-// Transactions whose owners die or freeze.
-std::vector<Story> transaction_stories();
 
 // How many seeds a test runs: the usual number, unless that environment variable asks for another.
 inline uint64_t seeds_wanted(const char* variable, uint64_t usual) {

@@ -11,11 +11,6 @@ namespace {
 
 constexpr Duration kWatchInterval = 25ms;
 
-// The observer of requests whose results nobody wants.
-class Discard final : public Submission::Observer {
-  void on_end(std::unique_ptr<Submission> /*request*/) override {}
-};
-
 }  // namespace
 
 Engine::Engine(Cluster& cluster, Results& results)
@@ -51,11 +46,7 @@ void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash has
 void Engine::start(std::unique_ptr<Submission> request) {
   next_deadline_ = std::min(next_deadline_, request->deadline);
   cluster_.hints().prefetch(request->hash);
-  // Others may be waiting for a transaction that has begun.
-  if (request->observer != nullptr) fresh_may_wait_ = false;
-  if (request->op == TESSERA_GET) return add(*new Get(*this, cluster_, std::move(request)));
   if (request->op == TESSERA_SCAN) return add(*new Scan(*this, cluster_, std::move(request)));
-  if (waits_for_transaction(*request)) return transactions_.take(std::move(request));
   if (writes_.empty()) writes_.prefetch();
   Write* write = writes_.find(request->hash, request->key());
   if (write == nullptr) {
@@ -66,21 +57,15 @@ void Engine::start(std::unique_ptr<Submission> request) {
   write->queued().push_back(*request.release());
 }
 
-// A user's write stays behind an earlier one that has met a transaction's intent.
-bool Engine::waits_for_transaction(const Submission& write) const {
-  return write.observer == nullptr && transactions_.holds(write.key());
-}
-
 void Engine::clear_expired(Bytes key) {
   const KeyHash hash(key, cluster_.geometry().hash_seed);
   if (writes_.find(hash, key) != nullptr) return;
   TESSERA_PROBE("expired key deleted");
-  static Discard discard;
   // Any write clears an expired record away, and this one can change nothing else.
   auto request = std::make_unique<Submission>(TESSERA_DELETE, 0, Record{.key = key}, hash);
   request->condition = TESSERA_IF_ABSENT;
   request->deadline = env_.now() + cluster_.settings().timeout;
-  request->observer = &discard;
+  request->internal = true;
   start(std::move(request));
 }
 
@@ -95,7 +80,7 @@ void Engine::add(Operation& operation) {
 // An operation's second round goes to every server with data, and its others only to the home or the
 // standbys. So operations start on every other step, and those wide rounds coincide.
 void Engine::start_in_phase() {
-  if (throttle_.is_slowing() && fresh_may_wait_ && env_.now() < throttle_.not_before()) {
+  if (throttle_.is_slowing() && env_.now() < throttle_.not_before()) {
     TESSERA_PROBE("batch held back");
     return hold_timer_.at(std::min(throttle_.start_of_held(env_.now()), next_deadline_));
   }
@@ -111,7 +96,6 @@ void Engine::start_fresh() {
   fresh_gets_.clear();
   const Moment begin = cluster_.moment();
   hold_timer_.cancel();
-  fresh_may_wait_ = true;
   cluster_.set_longest_step(throttle_.longest_step());
   throttle_.note_batch(begin.time, std::exchange(fresh_operations_, 0), results_.in_flight(),
                        cluster_.random());
@@ -251,26 +235,18 @@ void Engine::finish(Submission& request, Cause cause, bool in_doubt) {
   request.unlink();
   if (std::exchange(request.admitted, false))
     cluster_.shard(request.hash.shard(cluster_.geometry().shards))->log().admission().remove(request);
-  request.in_doubt = request.in_doubt || in_doubt;
   std::unique_ptr<Submission> ended(&request);
-  if (cause.status == TESSERA_OK && request.observer == nullptr && Transactions::is_needed_by(request))
-    return transactions_.take(std::move(ended));
-  answer(std::move(ended), cause);
+  if (cause.status != TESSERA_OK) {
+    request.result = {.tag = request.result.tag};
+    request.end({in_doubt ? TESSERA_UNKNOWN : cause.status, explained(cause).message});
+  }
+  if (!request.internal) results_.add(std::move(ended));
 }
 
 Cause Engine::explained(Cause cause) {
   const LinkFault fault = cluster_.peers().sender().local_fault();
   if (fault != LinkFault::kNone && cause.kind == Cause::Kind::kNoAnswer) cause.message = describe(fault);
   return cause;
-}
-
-void Engine::answer(std::unique_ptr<Submission> request, Cause cause) {
-  if (cause.status != TESSERA_OK) {
-    request->result = {.tag = request->result.tag};
-    request->end({request->in_doubt ? TESSERA_UNKNOWN : cause.status, explained(cause).message});
-  }
-  Submission::Observer* const observer = request->observer;
-  observer != nullptr ? observer->on_end(std::move(request)) : results_.add(std::move(request));
 }
 
 void Engine::retire(Operation& operation) {
@@ -292,12 +268,6 @@ void Engine::destroy(Operation& operation) {
 
 void Engine::retire(Write& write, List<Submission>& queued) {
   writes_.remove(write);
-  for (auto next = queued.begin(); next != queued.end();) {
-    Submission& request = *next++;
-    if (!waits_for_transaction(request)) continue;
-    request.end({kMetIntent});
-    finish(request, {}, false);
-  }
   if (queued.empty()) return destroy(write);
   Write& next = *new Write(*this, cluster_, queued.front());
   next.queued().swap(queued);

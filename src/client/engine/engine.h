@@ -6,24 +6,21 @@
 #include "client/engine/operation.h"
 #include "client/policy/throttle.h"
 #include "client/results.h"
-#include "client/transaction/transactions.h"
 
 namespace tessera {
 
 class Get;
 class Write;
 
-class Engine final : public Host {
+class Engine {
  public:
   Engine(Cluster& cluster, Results& results);
   Engine(const Engine&) = delete;
   ~Engine();
 
-  // These two accept a request, which starts later in this turn of the event loop. The first is for a user's
-  // get.
+  // These two accept a request, which starts later in this turn of the event loop. The first is for a get.
   void start_get(const tessera_request& request, uint64_t tag, KeyHash hash, Duration timeout);
-  void start(std::unique_ptr<Submission> request) override;
-  Transactions& transactions() { return transactions_; }
+  void start(std::unique_ptr<Submission> request);
   // Whether the homes are overloaded, and have no room for one more request. A client with nothing in flight
   // is never refused, because its caller would have no result to wait for.
   bool is_throttled() const {
@@ -35,7 +32,7 @@ class Engine final : public Host {
 
   // The rest is for operations.
   Results& results() { return results_; }
-  // Hands the request to its observer, or its result to the user.
+  // Hands the request's result to the user.
   void finish(Submission& request, Cause cause, bool in_doubt);
   // The cause to tell the caller. Servers that this process could not dial are not blamed for their silence.
   Cause explained(Cause cause);
@@ -60,9 +57,6 @@ class Engine final : public Host {
     bool watched = false;
   };
 
-  void answer(std::unique_ptr<Submission> request, Cause cause) override;
-  Cluster& cluster() override { return cluster_; }
-  bool waits_for_transaction(const Submission& write) const;
   void add(Operation& operation);
   void destroy(Operation& operation);
   void start_in_phase();
@@ -91,12 +85,10 @@ class Engine final : public Host {
   Timer start_timer_;
   Throttle throttle_;
   size_t fresh_operations_ = 0;
-  bool fresh_may_wait_ = true;  // For the throttle.
   Timer hold_timer_;
   Time next_look_;
   Timer lateness_timer_;
   Timer watch_timer_;
-  Transactions transactions_{*this};
   std::optional<Scope> tasks_{std::in_place};
 };
 

@@ -22,12 +22,6 @@ Get::Get(Engine& engine, Cluster& cluster, KeyHash hash, const tessera_request& 
   if (request.if_changed != 0) extras().known_version = request.version;
 }
 
-Get::Get(Engine& engine, Cluster& cluster, std::unique_ptr<Submission> request)
-    : Get(engine, cluster, request->hash, {.key = {request->key().data(), request->key().size()}}, 0, {}) {
-  extras().known_version.emplace();  // It matches nothing, but an absent key then gets a version too.
-  extras().request = std::move(request);
-}
-
 Get::Extras& Get::extras() {
   if (!extras_) extras_ = std::make_unique<Extras>();
   return *extras_;
@@ -127,7 +121,7 @@ void Get::examine_candidate() {
     const tessera_version version = version_of(shard_->geometry(), candidate_);
     const auto& known = extras_->known_version;
     if (known && known->slot == version.slot && known->number == version.number &&
-        !candidate_.slot.expires() && !candidate_.slot.pending()) {
+        !candidate_.slot.expires()) {
       if (awaits_standbys(Trust::kLease, &Get::examine_candidate)) return;
       return answer({.repeated = 1, .version = version, .message = ""});
     }
@@ -190,7 +184,7 @@ void Get::after_fetch(Fetch fetch) {
 void Get::judge(const Fetched& found) {
   const Record& record = found.record;
   if (record.key != key()) return next_candidate();
-  const bool may_expire = record.expires_at_ms != 0 && !record.pending;
+  const bool may_expire = record.expires_at_ms != 0;
   if (may_expire || !shard_->confirmed(*route_, job_.begin, Trust::kLease)) {
     if (&found != &extras().found) extras_->found = found;
     if (awaits_standbys(Trust::kLease, &Get::judge_kept_record)) return;
@@ -205,34 +199,12 @@ void Get::judge(const Fetched& found) {
   Hints& hints = cluster_.hints();
   hints.note(hash_, candidate_);
   if (hints.keeps_values()) hints.keep_value(hash_, found);
-  const bool wants_record = extras_ && extras_->request;
-  const tessera_version own_version = version_of(shard_->geometry(), candidate_);
-  if (wants_record) extras_->request->found = std::make_unique<Fetched>(found);
-  if (record.pending && !wants_record) return hand_to_transactions(found, own_version);
-  if (record.ghost && !wants_record) return answer({.status = kAbsent.status, .message = kAbsent.message});
+  if (record.ghost) return answer({.status = kAbsent.status, .message = kAbsent.message});
   answer({.value = {record.value.data(), record.value.size()},
-          .version = wants_record ? own_version : visible_version(record, own_version),
+          .version = version_of(shard_->geometry(), candidate_),
           .expires_at_ms = record.expires_at_ms,
-          .message = "",
-          .type = record.type},
+          .message = ""},
          found.bytes);
-}
-
-// What a pending record means depends on its transaction. So each user's get ends as a request that found it.
-void Get::hand_to_transactions(const Fetched& found, tessera_version version) {
-  const auto hand_over = [&](uint64_t tag) {
-    auto request = std::make_unique<Submission>(TESSERA_GET, tag, Record{.key = key()}, hash_);
-    request->submitted = job_.begin.time;
-    request->deadline = job_.begin.time + timeout_;
-    request->found = std::make_unique<Fetched>(found);
-    request->result.version = version;
-    engine_.finish(*request.release(), {}, false);
-  };
-  if (!std::exchange(job_.abandoned, true)) {
-    hand_over(tag_);
-    for (const uint64_t twin : twins_) hand_over(twin);
-  }
-  end({});
 }
 
 void Get::after_expiry(Fetch fetch) {
@@ -294,14 +266,6 @@ void Get::end(Cause cause) { answer({.status = cause.status, .message = cause.me
 
 void Get::report(const tessera_result& result, const Buffer& bytes) {
   if (std::exchange(job_.abandoned, true)) return;
-  if (extras_ && extras_->request) {
-    Submission& request = *extras_->request.release();
-    const uint64_t tag = request.result.tag;
-    request.result = result;
-    request.result.tag = tag;
-    request.answer = bytes;
-    return engine_.finish(request, {}, false);
-  }
   const auto key_size = static_cast<uint32_t>(key_.size());
   engine_.results().add(result, tag_, job_.begin.time, bytes, key_size);
   for (const uint64_t twin : twins_) engine_.results().add(result, twin, job_.begin.time, bytes, key_size);
@@ -309,7 +273,7 @@ void Get::report(const tessera_result& result, const Buffer& bytes) {
 
 Time Get::expire(Time now) {
   if (job_.abandoned) return Time::max();
-  const Time deadline = extras_ && extras_->request ? extras_->request->deadline : job_.begin.time + timeout_;
+  const Time deadline = job_.begin.time + timeout_;
   if (deadline > now) return deadline;
   report({.status = job_.delay.status, .message = engine_.explained(job_.delay).message}, {});
   return Time::max();

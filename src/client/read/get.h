@@ -16,8 +16,6 @@ class Get final : public Operation {
  public:
   Get(Engine& engine, Cluster& cluster, KeyHash hash, const tessera_request& request, uint64_t tag,
       Duration timeout);
-  // For another part of the client. It gets the whole record, in Submission::found.
-  Get(Engine& engine, Cluster& cluster, std::unique_ptr<Submission> request);
 
   // Another request that gets the same answer. Add it only before the get has started.
   void add_twin(uint64_t tag) { twins_.push_back(tag); }
@@ -32,7 +30,6 @@ class Get final : public Operation {
  private:
   // What only some gets need.
   struct Extras : Pooled {
-    std::unique_ptr<Submission> request;
     std::optional<tessera_version> known_version;  // Of a get with `if_changed`.
     std::vector<SlotAt> more_candidates;           // Further slots with the key's fingerprint.
     RecordRead read;                               // For a record that is not read in place.
@@ -52,7 +49,6 @@ class Get final : public Operation {
   void after_fetch(Fetch fetch);
   void judge(const Fetched& found);
   void judge_kept_record() { judge(extras_->found); }
-  void hand_to_transactions(const Fetched& found, tessera_version version);
   void after_expiry(Fetch fetch);
   void next_candidate();
   void read_overflow_bucket();

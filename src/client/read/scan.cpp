@@ -177,13 +177,10 @@ Task<bool> Scan::fill_page() {
   for (const Item& item : items) {
     const Record& record = item.fetched.record;
     if (!item.seen.slot.full() || !record.key.starts_with(request.key())) continue;
-    if (record.pending) {
-      page.pending.push_back(record.key);
-      page.records.push_back(item.fetched.bytes);
-    } else if (!record.ghost) {
-      page.add(record.key, contents_of(record, {}), item.fetched.bytes);
+    if (!record.ghost) {
+      page.add(item.fetched);
     } else if (cluster_.settings().restores && !record.request_ids.empty()) {
-      page.add(record.key, {.expires_at_ms = kAbsentEntry}, item.fetched.bytes);
+      page.add({item.fetched.bytes, {.expires_at_ms = kAbsentEntry, .key = record.key}});
     }
   }
   cursor.slot = next;

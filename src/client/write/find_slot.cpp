@@ -7,18 +7,6 @@ namespace {
 
 constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
 
-// The sighted record, if the frame is its own and was published in the route's epoch.
-std::optional<Fetched> recall_record(Shard& shard, const Route& route, Bytes key, const Buffer& frame,
-                                     SlotAt seen) {
-  if (!frame || RecordCodec::slot_of_frame(frame.bytes()) != seen.index) return std::nullopt;
-  const auto record = shard.codec().decode(frame.bytes().substr(kFrameHeadBytes), RecordCodec::Place::kLog);
-  if (!record || record->key != key || record->version != seen.slot.version() ||
-      record->epoch != in_record(route.epoch))
-    return std::nullopt;
-  TESSERA_PROBE("own pending record rewritten unread");
-  return Fetched{frame, *record};
-}
-
 }  // namespace
 
 void Write::look_up() {
@@ -60,19 +48,11 @@ uint32_t Write::holding_period() const {
 void Write::use_hint(Hint& hint) {
   seen_ = hint.sighting();
   // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
-  // A transaction has usually just read its keys, and others wait while it runs.
-  const bool in_transaction = !requests_.empty() && requests_.front().role != Role::kUser;
-  const bool shortcut = (!cluster_.batching() || hint.usual_writer || in_transaction) && !first_ &&
+  const bool shortcut = (!cluster_.batching() || hint.usual_writer) && !first_ &&
                         !shard_->full() && likely_to_write(shard_->geometry(), requests_, seen_) &&
                         !contention_->must_stand_back(*route_);
-  // A transaction soon rewrites each pending record that it has published, and so need not read it back.
-  std::optional<Fetched> own;
-  if (in_transaction && seen_.slot.pending() && !first_ && hint.held_epoch == holding_period() &&
-      !contention_->must_stand_back(*route_))
-    own = recall_record(*shard_, *route_, key_, requests_.front().pending_frame, seen_);
-  if (own || (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
-              !need_record(requests_, seen_.slot))) {
-    current_ = std::move(own).value_or(Fetched{});
+  if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() && !need_record(requests_, seen_.slot)) {
+    current_ = {};
     plan(&current_, seen_);
     if (plan_.kind != Plan::Kind::kNothing) {
       hint.held_epoch = 0;  // A number is used for one record only.

@@ -4,9 +4,6 @@
 #include <charconv>
 
 #include "base/check.h"
-#include "client/transaction/members.h"
-#include "client/write/lease.h"
-#include "client/write/planner.h"
 
 namespace tessera {
 namespace {
@@ -40,7 +37,45 @@ std::optional<int64_t> parse_counter(Bytes text) {
   return number;
 }
 
-}  // namespace
+// A key's state, as the requests so far have left it.
+class Planner {
+ public:
+  explicit Planner(const PlanInput& input);
+
+  void apply(Submission& request);
+  Plan finish() &&;
+
+ private:
+  struct State {
+    bool present = false;
+    int64_t expires_at_ms = 0;
+    Bytes value;
+    Buffer owner;  // Of the value.
+  };
+
+  void expire_if_due();
+  int64_t expiry_of(const Submission& request) const;
+  const RequestId* remembered(const Submission& request) const;
+  Cause repeat(Submission& request) const;
+  Cause attempt(Submission& request);
+  Cause mark(Submission& request);
+  Cause check_condition(const Submission& request) const;
+  Cause evaluate(Submission& request, State& next) const;
+  Cause change(Submission& request, State& next) const;
+  Cause find_room_for_id(const Submission& request) const;
+  void remember_id(const Submission& request);
+  void replace(State next);
+
+  const PlanInput& given_;
+  Plan plan_;
+  State state_;
+  // It is zero if there is none yet, and the planned record's own will serve.
+  tessera_version version_{};
+  int64_t marked_until_ms_ = 0;  // An absent key keeps that version until then.
+  bool changed_ = false;
+  Submission* last_writer_ = nullptr;
+  std::vector<Submission*> marks_;  // Since that write. They get the version of the planned record.
+};
 
 Planner::Planner(const PlanInput& input) : given_(input) {
   if (given_.current == nullptr) return;
@@ -49,29 +84,25 @@ Planner::Planner(const PlanInput& input) : given_(input) {
     const auto id = load<RequestId>(record.request_ids.data() + at);
     if (int64_t{id.forget_at_s} * 1000 > given_.now_ms) plan_.ids.push_back(id);
   }
-  if (!record.guard.empty()) {
-    guard_ = guard_of(record);
-    intent_owner_ = given_.current->bytes;
+  if (record.ghost) {
+    marked_until_ms_ = record.expires_at_ms;
+  } else {
+    state_ = {true, record.expires_at_ms, record.value, given_.current->bytes};
   }
-  state_ = {contents_of(record, guard_), given_.current->bytes};
-  if (record.ghost) marked_until_ms_ = record.pending ? guard_.expires_at_ms : record.expires_at_ms;
-  if (state_.present || !record.pending || marked_until_ms_ != 0)
-    version_ = visible_version(record, given_.version);
-  // A transaction has tested the value under its intent, so that must stay until the transaction ends.
-  if (!guard_.intent) expire_if_due();
+  version_ = given_.version;
+  expire_if_due();
 }
 
 // An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it back.
 void Planner::expire_if_due() {
   const int64_t expires_at_ms = state_.present ? state_.expires_at_ms : marked_until_ms_;
-  if (expires_at_ms != 0 && expires_at_ms <= given_.expired_through_ms) replace({}, {});
+  if (expires_at_ms != 0 && expires_at_ms <= given_.expired_through_ms) replace({});
 }
 
-void Planner::replace(State next, tessera_version version) {
+void Planner::replace(State next) {
   state_ = next.present ? std::move(next) : State{};
-  version_ = state_.present ? version : tessera_version{};
+  version_ = {};
   marked_until_ms_ = 0;
-  guard_.fenced = false;
   if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
   changed_ = true;
   last_writer_ = nullptr;
@@ -81,13 +112,6 @@ void Planner::replace(State next, tessera_version version) {
 void Planner::apply(Submission& request) {
   request.wrote_last = false;
   request.result = {.tag = request.result.tag};
-  request.end(request.role == Role::kUser ? apply_user(request) : apply_role(request));
-}
-
-Cause Planner::apply_user(Submission& request) {
-  // Those behind a write that must wait keep their order.
-  blocked_ = blocked_ || (guard_.intent && !TESSERA_MUTANT(put_over_intent));
-  if (blocked_) return {kMetIntent, "a transaction holds the key"};
   const bool marks = request.op == TESSERA_MARK;
   const RequestId* earlier = remembered(request);
   // The version of a later value would let a writer that has been replaced write again.
@@ -96,18 +120,17 @@ Cause Planner::apply_user(Submission& request) {
   // A plain put does not read the record, which may be a mark, so its refusal names no version.
   if ((state_.present || marks) && cause.status != TESSERA_FULL && !replaced)
     request.result.version = version_;
-  if (request.op != TESSERA_LEASE) request.result.expires_at_ms = state_.expires_at_ms;
-  request.result.type = state_.type;
-  return cause;
+  request.result.expires_at_ms = state_.expires_at_ms;
+  request.end(cause);
 }
 
 Cause Planner::attempt(Submission& request) {
   State next;
-  if (const Cause refusal = evaluate(request, request.op, next); refusal.status != TESSERA_OK) return refusal;
+  if (const Cause refusal = evaluate(request, next); refusal.status != TESSERA_OK) return refusal;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
-  replace(std::move(next), {});
+  replace(std::move(next));
   last_writer_ = &request;
-  remember_id(request, true);
+  remember_id(request);
   return {};
 }
 
@@ -119,23 +142,18 @@ Plan Planner::finish() && {
     if (last_writer_ != nullptr) last_writer_->wrote_last = true;
     plan_.value = state_.value;
     plan_.value_owner = state_.owner;
-    plan_.type = state_.type;
     plan_.expires_at_ms = state_.expires_at_ms;
   } else {
     plan_.ghost = true;
     plan_.expires_at_ms = marked_until_ms_;
     for (const RequestId& id : plan_.ids)
       plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
-    if (plan_.expires_at_ms == 0 && !guard_.pending()) {
+    if (plan_.expires_at_ms == 0) {
       plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing,
                .repeatable = plan_.repeatable};
       return std::move(plan_);
     }
   }
-  plan_.kept_version = word_of(version_);
-  plan_.pending = guard_.pending();
-  guard_.expires_at_ms = plan_.pending ? std::exchange(plan_.expires_at_ms, 0) : 0;
-  if (!guard_.empty()) plan_.guard = guard_.encode();
   return std::move(plan_);
 }
 
@@ -159,12 +177,12 @@ Cause Planner::find_room_for_id(const Submission& request) const {
   return {TESSERA_BUSY, "the key already remembers as many request ids as it can"};
 }
 
-void Planner::remember_id(const Submission& request, bool wrote_value) {
+void Planner::remember_id(const Submission& request) {
   if (request.forgets_ids) {
     plan_.ids.clear();
   } else if (request.has_id) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
-    plan_.ids.push_back({request.id.low, request.id.high, wrote_value,
+    plan_.ids.push_back({request.id.low, request.id.high, true,
                          static_cast<uint32_t>((given_.now_ms / 1000) + kRememberIdsSeconds)});
   } else {
     plan_.repeatable = false;
@@ -189,15 +207,19 @@ Cause Planner::mark(Submission& request) {
 }
 
 Cause Planner::check_condition(const Submission& request) const {
-  return tessera::check_condition(request.condition, request.version, state_.present, version_);
+  if (request.condition == TESSERA_IF_ABSENT && state_.present) return {TESSERA_CONFLICT, "the key has a value"};
+  if (request.condition == TESSERA_IF_PRESENT && !state_.present) return {TESSERA_CONFLICT, "the key has no value"};
+  if (request.condition == TESSERA_IF_VERSION && !same(request.version, version_))
+    return {TESSERA_CONFLICT, "the key is not at that version"};
+  return {};
 }
 
 // Works out the state that the request would leave.
-Cause Planner::evaluate(Submission& request, tessera_op op, State& next) const {
+Cause Planner::evaluate(Submission& request, State& next) const {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
   next = state_;
   if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request);
-  if (const Cause refusal = change(request, op, next); refusal.status != TESSERA_OK) return refusal;
+  if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= given_.now_ms)) next = {};
   // A change of the expiry alone is how an operator makes room, whichever call it comes through.
   if (next.present && given_.memory_full &&
@@ -206,25 +228,18 @@ Cause Planner::evaluate(Submission& request, tessera_op op, State& next) const {
   return {};
 }
 
-Cause Planner::change(Submission& request, tessera_op op, State& next) const {
-  const auto set = [&next](Buffer owner, Bytes value, uint8_t type) {
-    next = {{true, type, next.expires_at_ms, value}, std::move(owner)};
+Cause Planner::change(Submission& request, State& next) const {
+  const auto set = [&next](Buffer owner, Bytes value) {
+    next = {true, next.expires_at_ms, value, std::move(owner)};
     return Cause{};
   };
-  const auto set_copy = [&set](Bytes value, uint8_t type) {
+  const auto set_copy = [&set](Bytes value) {
     const Buffer copy = copy_of(value);
-    return set(copy, copy.bytes(), type);
+    return set(copy, copy.bytes());
   };
-  if (op == TESSERA_LEASE || op == kJoin) {
-    std::string value;
-    const Cause cause = op == kJoin ? plan_join(request, state_.value, given_.max_value_bytes, value)
-                                    : plan_lease(request, state_, given_.now_ms, next.expires_at_ms, value);
-    if (op == TESSERA_LEASE) next.expires_at_ms += kLeaseRememberedMs;
-    return cause.status == TESSERA_OK ? set_copy(value, TESSERA_STRING) : cause;
-  }
-  switch (op) {
+  switch (request.op) {
     case TESSERA_PUT:
-      return set(request.data, request.value(), request.type);
+      return set(request.data, request.value());
     case TESSERA_DELETE:
       next.present = false;
       return state_.present || request.forgets_ids ? Cause{} : kAbsent;
@@ -232,62 +247,39 @@ Cause Planner::change(Submission& request, tessera_op op, State& next) const {
       return state_.present ? Cause{} : kAbsent;
     case TESSERA_INCREMENT: {
       const auto number = state_.present ? parse_counter(state_.value) : 0;
-      if (!number || state_.type != TESSERA_STRING)
+      if (!number)
         return {TESSERA_INVALID, "the value is not a 64-bit decimal integer"};
       if (__builtin_add_overflow(*number, request.delta, &request.result.counter)) {
         return {TESSERA_INVALID, "the counter would overflow"};
       }
-      return set_copy(std::to_string(request.result.counter), TESSERA_STRING);
+      return set_copy(std::to_string(request.result.counter));
     }
     default: {
-      tessera_item item = item_of(state_, version_);
+      tessera_item item{.present = state_.present ? 1 : 0, .value = {state_.value.data(), state_.value.size()}, .expires_at_ms = state_.expires_at_ms, .version = version_};
       const tessera_action action = request.update(request.update_context, &item);
       if (action == TESSERA_REMOVE) {
         next.present = false;
         return state_.present ? Cause{} : kAbsent;
       }
       if (action != TESSERA_WRITE) return {TESSERA_CONFLICT, "the update function changed nothing"};
-      if (const Cause misuse = check_item(item, given_.max_value_bytes); misuse.status != TESSERA_OK)
-        return misuse;
+      if (item.value.size > given_.max_value_bytes)
+        return {TESSERA_INVALID, "the new value is over the limit of 4194304 bytes"};
+      if (item.value.size != 0 && item.value.data == nullptr)
+        return {TESSERA_INVALID, "the new value has a size but no data"};
       if (request.keeps_expiry) next.expires_at_ms = item.expires_at_ms;
-      return set_copy({item.value.data, item.value.size}, static_cast<uint8_t>(item.type));
+      return set_copy({item.value.data, item.value.size});
     }
   }
 }
 
-Cause check_condition(tessera_condition condition, tessera_version wanted, bool present,
-                      tessera_version version) {
-  if (condition == TESSERA_IF_ABSENT && present) return {TESSERA_CONFLICT, "the key has a value"};
-  if (condition == TESSERA_IF_PRESENT && !present) return {TESSERA_CONFLICT, "the key has no value"};
-  if (condition == TESSERA_IF_VERSION && !same(wanted, version))
-    return {TESSERA_CONFLICT, "the key is not at that version"};
-  return {};
-}
-
-tessera_item item_of(const KeyContents& contents, tessera_version version) {
-  return {.present = contents.present ? 1 : 0,
-          .value = {contents.value.data(), contents.value.size()},
-          .expires_at_ms = contents.expires_at_ms,
-          .version = version,
-          .type = contents.type};
-}
-
-Cause check_item(const tessera_item& item, uint64_t max_value_bytes) {
-  if (item.value.size > max_value_bytes)
-    return {TESSERA_INVALID, "the new value is over the limit of 4194304 bytes"};
-  if (item.value.size != 0 && item.value.data == nullptr)
-    return {TESSERA_INVALID, "the new value has a size but no data"};
-  if (item.type > UINT8_MAX) return {TESSERA_INVALID, "a type must be from 0 to 255"};
-  return {};
-}
+}  // namespace
 
 Plan make_plan(List<Submission>& requests, const PlanInput& input) {
   Planner planner(input);
   for (Submission& request : requests) planner.apply(request);
-  const bool blocked = planner.blocked();
   Plan plan = std::move(planner).finish();
   // With full memory some are refused, so what is written may be only the old record's expiry.
-  plan.blind = !input.memory_full && !blocked && all_blind(requests);
+  plan.blind = !input.memory_full && all_blind(requests);
   return plan;
 }
 
@@ -304,23 +296,15 @@ bool need_record(const List<Submission>& requests, Slot slot) {
 
 bool likely_to_write(const Geometry& geometry, const List<Submission>& requests, SlotAt seen) {
   return std::ranges::any_of(requests, [&](const Submission& request) {
-    if (request.role != Role::kUser) return true;
-    // The version of a value that a transaction wrote is kept in its record.
-    if (request.condition == TESSERA_IF_VERSION) {
-      return same(request.version, version_of(geometry, seen)) ||
-             (seen.slot.annotated() && (request.version.number & kTransactionBit) != 0);
-    }
+    if (request.condition == TESSERA_IF_VERSION) return same(request.version, version_of(geometry, seen));
     return request.condition != TESSERA_IF_ABSENT && request.op != TESSERA_MARK;
   });
 }
 
 uint64_t likely_frame_bytes(const List<Submission>& requests, Slot slot) {
-  constexpr uint64_t kUsualGuardBytes = 128;
   constexpr uint64_t kOverhead = frame_bytes(kRecordHeaderBytes) + 16;
   if (requests.empty() || requests.back().op == TESSERA_DELETE) return kOverhead;
   const Submission& last = requests.back();
-  if (last.role != Role::kUser)
-    return kOverhead + kUsualGuardBytes + last.key_and_value_size() + (slot.full() ? slot.length() : 0);
   return kOverhead + (last.op == TESSERA_PUT || !slot.full() ? last.key_and_value_size() : slot.length());
 }
 

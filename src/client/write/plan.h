@@ -14,14 +14,10 @@ struct Plan {
   bool blind = false;
   bool ghost = false;
   bool repeatable = true;  // Applying it and then planning afresh changes nothing more.
-  bool pending = false;
-  uint8_t type = 0;
   int64_t expires_at_ms = 0;
   Bytes value;
   Buffer value_owner;
   std::vector<RequestId> ids;
-  Word kept_version;
-  Buffer guard;
 };
 
 struct PlanInput {
@@ -34,18 +30,10 @@ struct PlanInput {
   bool memory_full = false;
   uint64_t max_value_bytes = 0;
   uint64_t max_request_ids = 0;
-  uint64_t max_frame_bytes = 0;
 };
 
 // Also sets each request's result, which stands only if the plan is then carried out.
 Plan make_plan(List<Submission>& requests, const PlanInput& input);
-
-// `wanted` is the version that the condition names, and `version` is the key's.
-Cause check_condition(tessera_condition condition, tessera_version wanted, bool present,
-                      tessera_version version);
-// What the function of an update or a transaction is shown, and whether what it leaves there can be stored.
-tessera_item item_of(const KeyContents& contents, tessera_version version);
-Cause check_item(const tessera_item& item, uint64_t max_value_bytes);
 
 // They are all plain puts: nothing of the key's past shows in their results or its future.
 bool all_blind(const List<Submission>& requests);

@@ -300,14 +300,10 @@ void Write::start_commit() {
                       .tombstone = tombstone,
                       .blind = plan_.blind && !tombstone && !plan_.ghost,
                       .ghost = plan_.ghost,
-                      .pending = plan_.pending,
-                      .type = plan_.type,
                       .expires_at_ms = plan_.expires_at_ms,
                       .key = tombstone ? Bytes() : key_,
                       .value = plan_.value,
-                      .request_ids = bytes_in(plan_.ids),
-                      .kept_version = plan_.kept_version,
-                      .guard = plan_.guard ? plan_.guard.bytes() : Bytes()};
+                      .request_ids = bytes_in(plan_.ids)};
   if (awaits_room(frame_bytes(record.size()), &Write::start_commit)) return;
   const bool number_lapsed = claim_ ? claim_->lapsed() : held_on_->failed();
   // A request that has been told "not applied" must not be in the record.
@@ -375,7 +371,6 @@ void Write::remember_published(SlotAt published, SlotAt base, bool claimed) {
   hint.held_epoch = holding_period();
   hint.usual_writer = usual;
   hints.keep_frame(hash_, shard_->codec(), frame());
-  if (published.slot.pending() && !requests_.empty()) requests_.back().pending_frame = frame();
 }
 
 // ---- Planning and ending ----
@@ -389,8 +384,7 @@ void Write::plan(const Fetched* current, SlotAt seen) {
                                 .expired_through_ms = horizon_.expired_through_ms(cluster_, job_.begin.time),
                                 .memory_full = shard_->full(),
                                 .max_value_bytes = shard_->geometry().max_value_bytes,
-                                .max_request_ids = shard_->geometry().max_request_ids,
-                                .max_frame_bytes = largest_guarded_frame(shard_->geometry())});
+                                .max_request_ids = shard_->geometry().max_request_ids});
 }
 
 void Write::retry() {
