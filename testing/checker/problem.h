@@ -71,15 +71,16 @@ struct Rule {
 };
 
 struct Step {
-  bool certain() const { return end != kNever; }
+  bool certain() const { return end != kNever && !optional; }
 
   Rule rule;
   VersionId version = kUnnamed;  // That it makes.
   Time start = 0;
   Time end = kNever;
+  bool optional = false;  // An unknown write, which takes effect by its end or never.
   uint32_t operation = 0;
   uint32_t ended_by = 0;               // The operation that gave it its end.
-  uint32_t follows = kNoIndex;         // The step of its client's previous write, if they overlap.
+  uint32_t follows = kNoIndex;         // The step of its client's previous certain write, if they overlap.
   bool ordered = false;                // It follows another step, or is followed.
   uint32_t numbered_after = kNoIndex;  // The step that makes the next lower version of its slot.
 };

@@ -96,7 +96,7 @@ class Reducer {
     keep_client_order();
     link_by_version_number();
     for (const Step& step : steps_) {
-      if (step.start > step.end) {
+      if (step.start > step.end && !step.optional) {
         throw Contradiction{"a write had taken effect before it could have", {step.operation, step.ended_by}};
       }
     }
@@ -440,24 +440,56 @@ class Reducer {
     }
   }
 
-  void keep_client_order() {
-    std::map<uint32_t, uint32_t, std::greater<>> applied;  // From operation to step, the last first.
+  // The steps of clients' writes, by operation. Where operations share a request id and are in doubt, a step
+  // may stand for any of them, and so has no place in one client's order.
+  std::map<uint32_t, uint32_t> ordered_writes() const {
+    std::map<uint64_t, uint32_t> uses;
+    for (const Operation& operation : operations_) {
+      if (operation.request_id != 0) ++uses[operation.request_id];
+    }
+    std::map<uint32_t, uint32_t> writes;
     for (uint32_t s = 0; s < steps_.size(); ++s) {
       const Operation& write = operations_[steps_[s].operation];
-      if (write.client != 0 && !is_in_doubt(write) && steps_[s].rule.writes()) {
-        applied.emplace(steps_[s].operation, s);
-      }
+      const bool is_own = !is_in_doubt(write) || write.request_id == 0 || uses[write.request_id] == 1;
+      if (write.client != 0 && is_own && steps_[s].rule.writes()) writes.emplace(steps_[s].operation, s);
     }
-    std::map<uint64_t, uint32_t> next_of_client;
-    for (const auto& [operation, step] : applied) {
-      const auto [next, last] = next_of_client.try_emplace(operations_[operation].client, step);
-      if (last) continue;
-      Step& first = steps_[step];
-      Step& second = steps_[std::exchange(next->second, step)];
-      if (first.end < second.start) continue;
-      end_by(first, second.end, second.operation);
-      second.follows = step;
-      first.ordered = second.ordered = true;
+    return writes;
+  }
+
+  // A write takes effect, if at all, before a later one of its client does or is answered.
+  void end_before_later_writes(const std::map<uint32_t, uint32_t>& writes) {
+    std::map<uint64_t, std::pair<Time, uint32_t>> limits;  // By client, with the operation that sets it.
+    for (auto index = static_cast<uint32_t>(operations_.size()); index-- > 0;) {
+      const Operation& write = operations_[index];
+      if (write.client == 0 || is_read(write)) continue;
+      auto& limit = limits.try_emplace(write.client, kNever, kNoIndex).first->second;
+      if (const auto found = writes.find(index); found != writes.end()) {
+        Step& step = steps_[found->second];
+        step.optional = !step.certain() && limit.first != kNever;
+        end_by(step, limit.first, limit.second);
+        if (step.certain()) limit = {step.end, step.ended_by};
+      }
+      if (write.status == TESSERA_OK || is_refusal(write)) limit = std::min(limit, {write.end, index});
+    }
+  }
+
+  void keep_client_order() {
+    const std::map<uint32_t, uint32_t> writes = ordered_writes();
+    end_before_later_writes(writes);
+    struct Earlier {
+      uint32_t last = kNoIndex;
+      uint32_t last_certain = kNoIndex;
+    };
+    std::map<uint64_t, Earlier> of_client;
+    for (const auto& [operation, s] : writes) {
+      Step& step = steps_[s];
+      Earlier& earlier = of_client[operations_[operation].client];
+      const auto overlaps = [&](uint32_t other) {
+        return other != kNoIndex && steps_[other].end >= step.start;
+      };
+      if (overlaps(earlier.last)) steps_[earlier.last].ordered = step.ordered = true;
+      if (overlaps(earlier.last_certain)) step.follows = earlier.last_certain;
+      if (step.end != kNever) earlier = {s, step.certain() ? s : earlier.last_certain};
     }
   }
 

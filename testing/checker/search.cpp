@@ -4,6 +4,7 @@
 // - A step that changes nothing is placed as soon as the key allows it.
 // - When a blind write is placed, other blind writes that nobody waits to read may have come just before it.
 //   They become *spare*: still free to be placed until their end, but no longer bound to be.
+//   An unknown write that a later write of its client limits is spare from its start.
 // - Of interchangeable steps, only the first is tried.
 // - A position is skipped if an equal one has been tried with all of its spare and unknown steps in hand.
 #include <algorithm>
@@ -86,11 +87,14 @@ class Search {
           std::min(least_clock_from_[s + 1], steps_[s].certain() ? clock_at_end(s) : kNever);
     }
 
-    std::map<Rule, Unknowns> unknowns;
+    // One that has a place in its client's order is like no other.
+    std::map<std::pair<Rule, uint32_t>, Unknowns> unknowns;
     for (uint32_t s = 0; s < steps_.size(); ++s) {
-      if (!steps_[s].certain()) unknowns[steps_[s].rule].steps.push_back(s);
+      if (steps_[s].end == kNever)
+        unknowns[{steps_[s].rule, steps_[s].ordered ? s : kNoIndex}].steps.push_back(s);
     }
-    for (auto& [rule, alike] : unknowns) {
+    for (auto& [kind, alike] : unknowns) {
+      const Rule& rule = kind.first;
       // A version never returns, so a write that needs one cannot be placed twice, and needs no tally.
       if (rule.needed_version == kUnnamed) alike.tally = alike.steps[0] * 2;
       if (rule.attempts != kNoIndex) alike.tally = tally_of_attempts(rule);
@@ -195,6 +199,10 @@ class Search {
     return step != kNoIndex && (step >= position.started || std::ranges::count(position.pending, step) != 0);
   }
 
+  bool has_its_turn(const Step& step, const Position& position) const {
+    return !step.ordered || !is_to_come(step.follows, with_blind_writes_spare(position, step));
+  }
+
   bool goes_by_number(const Step& step) const {
     return orders_ == Orders::kByVersionNumber && step.version != kUnnamed;
   }
@@ -214,6 +222,7 @@ class Search {
         position.horizon = std::min(position.horizon, steps_[s].end);
       for (uint32_t& s = position.started; s < steps_.size() && steps_[s].start <= position.horizon; ++s) {
         if (steps_[s].certain()) add_pending(position, s);
+        if (steps_[s].optional) position.freedom.spare.push_back(s);
       }
       placed = std::erase_if(position.pending, [&](uint32_t s) {
                  return steps_[s].rule.effect == Effect::kNone && need_is_met(steps_[s].rule, position);
@@ -265,7 +274,7 @@ class Search {
         if (step.rule.effect == Effect::kNone || !outcome(step, position)) continue;
         if (goes_by_number(step) && is_to_come(step.numbered_after, position)) continue;
         if (std::ranges::any_of(std::span(moves).subspan(first), is_alike)) continue;
-        if (!step.ordered || !is_to_come(step.follows, with_blind_writes_spare(position, step))) {
+        if (has_its_turn(step, position)) {
           moves.push_back({kind, by_end[i]});
         }
       }
@@ -291,7 +300,7 @@ class Search {
     for (const Unknowns& alike : found->second) {
       const size_t used = std::ranges::equal_range(position.freedom.used, alike.tally).size();
       if (used < alike.steps.size() && alike.steps[used] < position.started &&
-          outcome(steps_[alike.steps[used]], position)) {
+          outcome(steps_[alike.steps[used]], position) && has_its_turn(steps_[alike.steps[used]], position)) {
         moves.push_back({Move::kPlaceUnknown, alike.steps[used], alike.tally});
       }
     }
@@ -331,8 +340,9 @@ class Search {
     const uint64_t client = problem_.operations[placed.operation].client;
     std::erase_if(position.freedom.spare, [&](uint32_t s) {
       if (!steps_[s].ordered || problem_.operations[steps_[s].operation].client != client) return false;
-      if (steps_[s].operation > placed.operation) add_pending(position, s);
-      return true;
+      if (steps_[s].operation < placed.operation) return true;
+      if (steps_[s].certain()) add_pending(position, s);
+      return steps_[s].certain();
     });
   }
 

@@ -14,6 +14,8 @@ struct Key {
   std::set<uint64_t> request_ids;
 };
 
+bool is_write(const Operation& o) { return o.op != TESSERA_GET && o.op != TESSERA_SCAN; }
+
 bool has_expired(const Key& key, int64_t clock_ms) {
   return key.item && key.item->expires_at_ms != 0 && key.item->expires_at_ms <= clock_ms;
 }
@@ -74,9 +76,9 @@ class Generator {
       if (event == 0) send(client);
       if (event == 1 && now_ >= stalled_until_) apply(clients_[client]);
       if (event == 2) answer(clients_[client]);
-      if (!late_.empty() && below(50) == 0) {
-        take_effect(history_[late_.back()]);
-        late_.pop_back();
+      if (std::optional<size_t>& late = clients_[client].late; late && below(10) == 0) {
+        take_effect(history_[*late]);
+        late.reset();
       }
     }
     return std::move(history_);
@@ -86,6 +88,7 @@ class Generator {
   struct Client {
     std::deque<size_t> sent;
     std::deque<size_t> applied;
+    std::optional<size_t> late;  // An unknown write that may take effect until the next write does.
   };
 
   uint64_t below(uint64_t bound) { return random_() % bound; }
@@ -142,6 +145,7 @@ class Generator {
     client.sent.pop_front();
     client.applied.push_back(index);
     Operation& o = history_[index];
+    if (is_write(o)) client.late.reset();
     if (has_expired(key_, now_)) key_.item.reset();
     const bool unknown = std::cmp_less(below(100), mix_.unknown_percent);
     if (o.op == TESSERA_UPDATE && condition_holds(key_, o)) {
@@ -157,8 +161,8 @@ class Generator {
       if (o.op == TESSERA_PUT && below(8) == 0) o.result.version = {};
     } else if (const uint64_t fate = below(3); fate == 0) {
       take_effect(o);
-    } else if (fate == 1 && o.op != TESSERA_UPDATE) {
-      late_.push_back(index);
+    } else if (fate == 1 && is_write(o) && o.op != TESSERA_UPDATE) {
+      client.late = index;
     }
   }
 
@@ -175,7 +179,6 @@ class Generator {
   std::mt19937_64 random_;
   std::vector<Client> clients_;
   std::vector<Operation> history_;
-  std::vector<size_t> late_;
   std::optional<Operation> retry_;
   Key key_;
   Version last_seen_;
@@ -206,7 +209,7 @@ class BruteForce {
     if (has_expired(key, horizon) && extend({{}, key.request_ids}, placed)) return true;
     for (size_t i = 0; i < history_.size(); ++i) {
       const Operation& o = history_[i];
-      if ((placed >> i & 1) != 0 || o.start > horizon || !keeps_client_order(i, placed)) continue;
+      if ((placed >> i & 1) != 0 || o.start > horizon || !keeps_client_order(i, placed, earliest(i, placed))) continue;
       if (!is_certain(o) && (o.status != TESSERA_UNKNOWN || o.op == TESSERA_GET || o.op == TESSERA_SCAN))
         continue;
       std::vector<Version> names(unclaimed_.begin(), unclaimed_.end());
@@ -226,8 +229,12 @@ class BruteForce {
  private:
   static bool is_certain(const Operation& o) { return o.status <= TESSERA_CONFLICT; }
 
-  static bool is_applied_write(const Operation& o) {
-    return o.status == TESSERA_OK && !o.repeated && o.op != TESSERA_GET && o.op != TESSERA_SCAN;
+  // Whether the write would take effect as itself, and not as one of several attempts at a request.
+  bool is_ordered(const Operation& o) const {
+    if (!is_write(o) || o.client == 0) return false;
+    if (o.status == TESSERA_OK && !o.repeated) return true;
+    return (o.status == TESSERA_OK || o.status == TESSERA_UNKNOWN) &&
+           (o.request_id == 0 || std::ranges::count(history_, o.request_id, &Operation::request_id) == 1);
   }
 
   static bool agrees(const Key& key, const Operation& recorded, const Operation& model) {
@@ -250,14 +257,24 @@ class BruteForce {
            (result.version == model.result.version && result.expires_at_ms == model.result.expires_at_ms);
   }
 
-  bool keeps_client_order(size_t index, uint32_t placed) const {
-    for (size_t i = 0; i < index && is_applied_write(history_[index]); ++i) {
-      const Operation& earlier = history_[i];
-      if (earlier.client == history_[index].client && is_applied_write(earlier) && (placed >> i & 1) == 0) {
-        return false;
-      }
+  bool keeps_client_order(size_t index, uint32_t placed, Time now) const {
+    for (size_t i = 0; i < history_.size() && is_ordered(history_[index]); ++i) {
+      const Operation& other = history_[i];
+      if (i == index || other.client != history_[index].client || !is_write(other)) continue;
+      const bool is_placed = (placed >> i & 1) != 0;
+      if (i < index && !is_placed && is_ordered(other) && is_certain(other)) return false;
+      if (i > index && ((is_placed && is_ordered(other)) || (is_certain(other) && other.end < now))) return false;
     }
     return true;
+  }
+
+  // The earliest time at which this operation can follow those that are placed.
+  Time earliest(size_t index, uint32_t placed) const {
+    Time time = history_[index].start;
+    for (size_t i = 0; i < history_.size(); ++i) {
+      if ((placed >> i & 1) != 0) time = std::max(time, history_[i].start);
+    }
+    return time;
   }
 
   const std::vector<Operation>& history_;

@@ -353,6 +353,36 @@ TEST_F(Planted, ClientsWritesAreReordered) {
   EXPECT_THAT(verdict(), HasSubstr("no order"));
 }
 
+TEST_F(Planted, ADeleteRunsAfterItsClientsRepeatedWrite) {
+  Operation& erase = add(10, TESSERA_DELETE, TESSERA_OK);
+  Operation& stake = increment(10, TESSERA_OK, {}, 7);
+  stake.repeated = true;
+  stake.client = 1;
+  get_absent(20);
+  ASSERT_EQ(verdict(), "");
+  erase.client = 1;
+  EXPECT_THAT(verdict(), HasSubstr("no order"));
+}
+
+TEST_F(Planted, AnUnknownPutOutlivesItsClientsNextPut) {
+  put(10, item(1, 1), TESSERA_UNKNOWN).client = 1;
+  Operation& second = put(20, item(2, 2));
+  get(30, item(1, 3));
+  ASSERT_EQ(verdict(), "");
+  second.client = 1;
+  EXPECT_NE(verdict(), "");
+}
+
+TEST_F(Planted, AnUnknownIncrementOutlivesItsClientsRefusedDelete) {
+  increment(10, TESSERA_UNKNOWN).client = 1;
+  Operation& erase = add(20, TESSERA_DELETE, TESSERA_ABSENT);
+  get_absent(30);
+  get(40, item(1, 1));
+  ASSERT_EQ(verdict(), "");
+  erase.client = 1;
+  EXPECT_THAT(verdict(), HasSubstr("no order"));
+}
+
 TEST_F(Planted, GivingUpIsAFailure) {
   for (int64_t delta = 2; delta < 60; delta += 2) increment(10, TESSERA_UNKNOWN).delta = delta;
   get(20, item(101, 1));

@@ -1,0 +1,107 @@
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+Answer call(Stage& stage, ClientProcess& client, Request request) {
+  return stage.finish(stage.start(client, std::move(request)));
+}
+
+// Ann's record is published, the answer is lost, and two further writes hide that.
+void a_refused_delete_precedes_a_hidden_write(Stage& stage) {
+  stage.must_reach("doubt hidden by later writes");
+  ClientProcess& ann = stage.client("ann");
+  ClientProcess& bo = stage.client("bo");
+  const auto erase = stage.start(ann, {.op = TESSERA_DELETE, .key = "pot"});
+  const auto stake = stage.start(ann, {.op = TESSERA_INCREMENT, .key = "pot", .delta = 100, .id = "stake"});
+  stage.until_probe("logged");
+  stage.hold(stage.home(), ann);
+  stage.world.run_for(100ms);
+  for (int bets = 0; bets < 2; ++bets) call(stage, bo, {.op = TESSERA_INCREMENT, .key = "pot", .delta = 1});
+  stage.world.run_for(1500ms);
+  stage.release(stage.home(), ann);
+  expect(stage.finish(stake).status == TESSERA_OK, "the request id settles the stake");
+  stage.finish(erase);
+  expect(stage.get(bo, "pot").value == "102", "the delete does not run after the stake");
+}
+
+// The write ends as unknown, with its record in the standby's log. Its client has a new connection, and the
+// publish on the old one never arrives, so only a failover can still apply the record.
+void abandon(Stage& stage, ClientProcess& client, Request write) {
+  write.timeout = 300ms;
+  const auto pending = stage.start(client, std::move(write));
+  stage.until_probe("logged");
+  stage.home().machine.pause();
+  stage.network.sever(client.machine, stage.home().machine);
+  stage.hold(client, stage.home());
+  stage.home().machine.resume();
+  expect(stage.finish(pending).status == TESSERA_UNKNOWN, "the story's write ends as unknown");
+  stage.release(client, stage.home());
+}
+
+void an_abandoned_insert_is_followed_by_a_delete(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  abandon(stage, ann, putting("match", "first"));
+  stage.remove(ann, "match");
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("match", "");
+}
+
+void an_abandoned_delete_is_followed_by_a_refusal(Stage& stage) {
+  stage.must_reach("abandoned record outbid");
+  ClientProcess& ann = stage.client("ann");
+  ClientProcess& bo = stage.client();
+  const tessera_version version = stage.put(bo, "lock", "bo").version;
+  abandon(stage, ann, {.op = TESSERA_DELETE, .key = "lock"});
+  Request take = putting("lock", "ann");
+  take.condition = TESSERA_IF_ABSENT;
+  expect(call(stage, ann, take).status == TESSERA_CONFLICT, "the story's delete has not been applied");
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("lock", "bo");
+  const Request renew{.op = TESSERA_PUT, .key = "lock", .value = "bo again", .condition = TESSERA_IF_VERSION, .version = version};
+  expect(call(stage, bo, renew).status == TESSERA_OK, "a value that nobody has replaced keeps its version");
+}
+
+void a_replay_applies_a_lone_put(Stage& stage) {
+  stage.must_reach("doubt ended: applied");
+  stage.put(stage.client(), "match", "0");
+  ClientProcess& ann = stage.client("ann");
+  const auto put = stage.start(ann, putting("match", "1"));
+  stage.until_probe("logged");
+  stage.home().kill();
+  const Answer answer = stage.finish(put);
+  expect(answer.status == TESSERA_OK && answer.version.number == stage.get(ann, "match").version.number,
+         "a put that nobody has replaced names its own value");
+}
+
+void an_overwritten_put_expires(Stage& stage) {
+  stage.must_reach("put overwritten");
+  ClientProcess& ann = stage.client("ann");
+  ClientProcess& bo = stage.client();
+  stage.put(bo, "session", "0");
+  Request login = putting("session", "ann");
+  login.expiry = TESSERA_EXPIRY_AT;
+  login.expiry_ms = stage.operator_thread.wall_ms() + 3'600'000;
+  const auto put = stage.start(ann, login);
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  stage.put(bo, "session", "bo");
+  stage.release(ann, stage.home());
+  expect(stage.finish(put).expires_at_ms == login.expiry_ms, "the answer has the put's own expiry");
+}
+
+}  // namespace
+
+std::vector<Story> doubt_stories() {
+  return {
+      {"ARefusedDeletePrecedesAHiddenWrite", a_refused_delete_precedes_a_hidden_write, {}, {"replan_refusals"}},
+      {"AnAbandonedInsertIsFollowedByADelete", an_abandoned_insert_is_followed_by_a_delete, {}, {"forget_abandoned"}},
+      {"AnAbandonedDeleteIsFollowedByARefusal", an_abandoned_delete_is_followed_by_a_refusal, {}, {"forget_abandoned"}},
+      {"AReplayAppliesALonePut", a_replay_applies_a_lone_put, {}, {"ow_by_itself"}},
+      {"AnOverwrittenPutExpires", an_overwritten_put_expires, {}},
+  };
+}
+
+}  // namespace tessera::sim
