@@ -75,6 +75,7 @@ struct Submission : ListHook, Pooled {
   bool admitted = false;
   bool internal = false;  // The client made it for itself, and nobody wants its result.
   bool wrote_last = false;  // The job's record holds this request's value or mark, and gives it its version.
+  bool repeatable = false;  // If the plan was carried out, running it again changes neither the key nor the order.
   tessera_version version{};
   int64_t expires_at_ms = 0;
   bool expiry_is_relative =
@@ -110,6 +111,12 @@ struct Job {
 // restore into another cluster matches nothing there. It does not name the slot, and so outlasts a rehash.
 inline tessera_version version_of(const Geometry& geometry, SlotAt seen) {
   return {geometry.cluster_id | 1, seen.slot.version()};
+}
+
+// The same for the sighted record, which may be a copy that keeps the version of its original.
+inline tessera_version version_of(const Geometry& geometry, SlotAt seen, const Record& record) {
+  const Word kept = record.kept_version;
+  return kept == Word{} ? version_of(geometry, seen) : tessera_version{kept.low, kept.high};
 }
 
 inline bool same_id(const RequestId& one, const RequestId& other) {

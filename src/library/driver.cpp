@@ -164,7 +164,7 @@ Tickets& Driver::keep_results() noexcept {
 }
 
 bool Driver::idle() const {
-  return running_.empty() && !holds_requests() && !(usable() && store_->tidying_up());
+  return running_.empty() && !holds_requests();
 }
 
 tessera_stats Driver::stats() const {

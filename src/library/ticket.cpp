@@ -21,16 +21,9 @@ Buffer gather(ForEachRun for_each_run) {
 void Ticket::keep_request(const tessera_request& request, Time deadline) {
   parcel_ = std::make_unique<Parcel>(request, deadline);
   Parcel& parcel = *parcel_;
-  if (request.op == TESSERA_TRANSACTION)
-    parcel.steps.assign(request.steps, request.steps + request.step_count);
-  parcel.request.steps = parcel.steps.data();
+  if (!carries_value(request.op)) parcel.request.value = {};
   parcel.bytes = gather([&](auto visit) {
-    const auto visit_request = [&](tessera_request& each) {
-      if (!carries_value(each.op)) each.value = {};
-      for (tessera_bytes* run : {&each.key, &each.value, &each.request_id, &each.group}) visit(*run);
-    };
-    visit_request(parcel.request);
-    for (tessera_request& step : parcel.steps) visit_request(step);
+    for (tessera_bytes* run : {&parcel.request.key, &parcel.request.value, &parcel.request.request_id}) visit(*run);
   });
   request_bytes_ = static_cast<uint32_t>(std::min<size_t>(parcel.bytes.size(), UINT32_MAX));
 }

@@ -23,7 +23,7 @@ mutate(client/write/write.cpp [[// A record has been sent under the number]] [[
     claim_->release();]])
 
 # A stale claim is cleared, where a tombstone should be written over it.
-mutate(client/write/write.cpp [[claim_.emplace(*route_, seen_, seen_.slot.fingerprint())]] [[
+mutate(client/write/outbid.cpp [[claim_.emplace(*route_, seen_, seen_.slot.fingerprint())]] [[
   if (TESSERA_MUTANT(clear_stale)) {
     home().cas(route_->slot_address(seen_.index), route_->stored(seen_.slot),
                route_->stored(seen_.slot.with_claims(0)));

@@ -57,11 +57,10 @@ void Engine::start(std::unique_ptr<Submission> request) {
   write->queued().push_back(*request.release());
 }
 
-void Engine::clear_expired(Bytes key) {
+void Engine::tidy(Bytes key) {
   const KeyHash hash(key, cluster_.geometry().hash_seed);
   if (writes_.find(hash, key) != nullptr) return;
-  TESSERA_PROBE("expired key deleted");
-  // Any write clears an expired record away, and this one can change nothing else.
+  // No state of the key lets this apply.
   auto request = std::make_unique<Submission>(TESSERA_DELETE, 0, Record{.key = key}, hash);
   request->condition = TESSERA_IF_ABSENT;
   request->deadline = env_.now() + cluster_.settings().timeout;

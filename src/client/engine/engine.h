@@ -6,6 +6,7 @@
 #include "client/engine/operation.h"
 #include "client/policy/throttle.h"
 #include "client/results.h"
+#include "client/write/abandoned.h"
 
 namespace tessera {
 
@@ -45,8 +46,13 @@ class Engine {
   // Whether a get may fetch another large value now. If not, it is resumed when results have been taken.
   bool admit_fetch(Operation& get, uint64_t bytes);
   void release_fetch(uint64_t bytes) { fetched_bytes_ -= bytes; }
-  // Deletes the key if it has expired, in the background.
-  void clear_expired(Bytes key);
+  // Runs a write in the background that only does what every write does first. It settles the key's abandoned
+  // record, and deletes the key if it has expired.
+  void tidy(Bytes key);
+  AbandonedRecords& abandoned() { return abandoned_; }
+  void settle_surplus() {
+    if (const std::string* key = abandoned_.surplus()) tidy(*key);
+  }
   void spawn(Task<> task) { tasks_->spawn(std::move(task)); }
 
  private:
@@ -72,6 +78,7 @@ class Engine {
 
   KeyTable<Write> writes_;    // All that have not ended.
   KeyTable<Get> fresh_gets_;  // Only one that has not started can answer another request.
+  AbandonedRecords abandoned_;
   List<Operation> fresh_;
   List<Operation> running_;
   List<Operation> awaiting_memory_;

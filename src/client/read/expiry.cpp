@@ -41,7 +41,8 @@ Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route>
   }
   // The claim's holder may be extending the key's life, so only a write can settle which of the two came
   // first.
-  engine.clear_expired(expired.record.key);
+  TESSERA_PROBE("expired key deleted");
+  engine.tidy(expired.record.key);
   co_return Fetch::kTrouble;
 }
 

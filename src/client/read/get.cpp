@@ -201,7 +201,7 @@ void Get::judge(const Fetched& found) {
   if (hints.keeps_values()) hints.keep_value(hash_, found);
   if (record.ghost) return answer({.status = kAbsent.status, .message = kAbsent.message});
   answer({.value = {record.value.data(), record.value.size()},
-          .version = version_of(shard_->geometry(), candidate_),
+          .version = version_of(shard_->geometry(), candidate_, record),
           .expires_at_ms = record.expires_at_ms,
           .message = ""},
          found.bytes);

@@ -22,6 +22,7 @@ void Write::look_up() {
     for (const Replica& replica : route_->replicas) round.ping(replica.peer->link());
     return await_unfenced(&Write::after_greeting);
   }
+  if (awaits_abandoned_record()) return;
   if (logged_ && logged_->index_epoch != route_->index_epoch) return follow_rehash();
   // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
   if (logged_ && !TESSERA_MUTANT(doubt_by_key)) return read_slot(logged_->index);

@@ -1,5 +1,6 @@
 // How a write can end without seeing its own publish succeed.
 #include "base/check.h"
+#include "client/engine/engine.h"
 #include "client/write/write.h"
 
 namespace tessera {
@@ -26,6 +27,8 @@ bool Write::saw_newer_put() {
     first_ = {seen_, route_};
     return false;
   }
+  const auto has_own_number = [&](const auto& attempt) { return attempt.first == seen_.slot.version(); };
+  if (std::ranges::any_of(attempts_, has_own_number) && !TESSERA_MUTANT(ow_by_itself)) return false;
   const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
   return seen_.slot.version() > first_->seen.slot.version() && own_record_settled &&
          may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
@@ -58,7 +61,9 @@ void Write::overwritten_if_confirmed() {
 
 void Write::overwritten() {
   TESSERA_PROBE("put overwritten");
-  for (Submission& request : requests_) request.result = {.tag = request.result.tag, .message = ""};
+  const int64_t now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time);
+  for (Submission& request : requests_)
+    request.result = {.tag = request.result.tag, .expires_at_ms = expiry_of(request, now_ms), .message = ""};
   end({});
 }
 
@@ -111,10 +116,7 @@ void Write::find_moved_slot() {
     return see(moved);
   }
   // The slot was empty at the rehash or has been emptied since, and nothing is left of its history.
-  if (!plan_.repeatable) return end(kFateHidden);
-  maybe_applied_ = true;
-  forget_record();
-  resume();
+  give_up_on_fate();
 }
 
 // Learns the fate of the logged record, now that its slot has changed or its log has been replayed.
@@ -156,15 +158,19 @@ void Write::compare_with_newest(const Record& newest) {
     return overwritten();
 
   // Later writes hide whether the record was applied.
-  if (plan_.repeatable) {
-    maybe_applied_ = true;
-    return start_over();
-  }
   TESSERA_PROBE("doubt hidden by later writes");
   if (!hidden_since_) hidden_since_ = cluster_.env().now();
-  if (!all_blind(requests_) || cluster_.env().now() - *hidden_since_ > kHopeForOverwrite)
-    return end(kFateHidden);
-  back_off();
+  all_blind(requests_) && cluster_.env().now() - *hidden_since_ <= kHopeForOverwrite ? back_off() : give_up_on_fate();
+}
+
+// The record can no longer be applied, and may have been. Only the requests that are safe to run twice go on.
+void Write::give_up_on_fate() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (Submission& request = *next++; !request.repeatable) engine_.finish(request, kFateHidden, true);
+  }
+  maybe_applied_ = true;
+  forget_record();
+  requests_.empty() ? end({}) : resume();
 }
 
 void Write::start_over() {

@@ -54,7 +54,6 @@ class Planner {
   };
 
   void expire_if_due();
-  int64_t expiry_of(const Submission& request) const;
   const RequestId* remembered(const Submission& request) const;
   Cause repeat(Submission& request) const;
   Cause attempt(Submission& request);
@@ -75,6 +74,7 @@ class Planner {
   bool changed_ = false;
   Submission* last_writer_ = nullptr;
   std::vector<Submission*> marks_;  // Since that write. They get the version of the planned record.
+  PooledVector<Submission*> idle_;  // The marks and the refused requests since that write.
 };
 
 Planner::Planner(const PlanInput& input) : given_(input) {
@@ -111,6 +111,7 @@ void Planner::replace(State next) {
 
 void Planner::apply(Submission& request) {
   request.wrote_last = false;
+  request.repeatable = true;
   request.result = {.tag = request.result.tag};
   const bool marks = request.op == TESSERA_MARK;
   const RequestId* earlier = remembered(request);
@@ -122,6 +123,7 @@ void Planner::apply(Submission& request) {
     request.result.version = version_;
   request.result.expires_at_ms = state_.expires_at_ms;
   request.end(cause);
+  if (earlier == nullptr && last_writer_ != &request) idle_.push_back(&request);
 }
 
 Cause Planner::attempt(Submission& request) {
@@ -131,6 +133,12 @@ Cause Planner::attempt(Submission& request) {
   replace(std::move(next));
   last_writer_ = &request;
   remember_id(request);
+  // A request that changed nothing would run again on top of this later one.
+  if (!TESSERA_MUTANT(replan_refusals)) {
+    for (Submission* earlier : idle_) earlier->repeatable = false;
+  }
+  idle_.clear();
+  request.repeatable = request.has_id || request.forgets_ids;
   return {};
 }
 
@@ -149,19 +157,11 @@ Plan Planner::finish() && {
     for (const RequestId& id : plan_.ids)
       plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
     if (plan_.expires_at_ms == 0) {
-      plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing,
-               .repeatable = plan_.repeatable};
+      plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing};
       return std::move(plan_);
     }
   }
   return std::move(plan_);
-}
-
-int64_t Planner::expiry_of(const Submission& request) const {
-  if (!request.expiry_is_relative) return request.expires_at_ms;
-  int64_t time = 0;
-  return __builtin_add_overflow(given_.now_ms, request.expires_at_ms, &time) ? INT64_MAX
-                                                                             : std::max<int64_t>(time, 1);
 }
 
 // Returns the key's memory of this request's id, or null if the request is not a repeat.
@@ -184,8 +184,6 @@ void Planner::remember_id(const Submission& request) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
     plan_.ids.push_back({request.id.low, request.id.high, true,
                          static_cast<uint32_t>((given_.now_ms / 1000) + kRememberIdsSeconds)});
-  } else {
-    plan_.repeatable = false;
   }
 }
 
@@ -200,7 +198,7 @@ Cause Planner::repeat(Submission& request) const {
 Cause Planner::mark(Submission& request) {
   if (version_.slot != 0) return {};
   if (!state_.present && given_.memory_full) return kFull;
-  if (!state_.present) marked_until_ms_ = std::max(marked_until_ms_, expiry_of(request));
+  if (!state_.present) marked_until_ms_ = std::max(marked_until_ms_, expiry_of(request, given_.now_ms));
   changed_ = true;
   marks_.push_back(&request);
   return {};
@@ -218,7 +216,7 @@ Cause Planner::check_condition(const Submission& request) const {
 Cause Planner::evaluate(Submission& request, State& next) const {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
   next = state_;
-  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request);
+  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, given_.now_ms);
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= given_.now_ms)) next = {};
   // A change of the expiry alone is how an operator makes room, whichever call it comes through.
@@ -273,6 +271,12 @@ Cause Planner::change(Submission& request, State& next) const {
 }
 
 }  // namespace
+
+int64_t expiry_of(const Submission& request, int64_t now_ms) {
+  if (!request.expiry_is_relative) return request.expires_at_ms;
+  int64_t time = 0;
+  return __builtin_add_overflow(now_ms, request.expires_at_ms, &time) ? INT64_MAX : std::max<int64_t>(time, 1);
+}
 
 Plan make_plan(List<Submission>& requests, const PlanInput& input) {
   Planner planner(input);

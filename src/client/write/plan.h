@@ -13,7 +13,6 @@ struct Plan {
   Kind kind = Kind::kNothing;
   bool blind = false;
   bool ghost = false;
-  bool repeatable = true;  // Applying it and then planning afresh changes nothing more.
   int64_t expires_at_ms = 0;
   Bytes value;
   Buffer value_owner;
@@ -34,6 +33,9 @@ struct PlanInput {
 
 // Also sets each request's result, which stands only if the plan is then carried out.
 Plan make_plan(List<Submission>& requests, const PlanInput& input);
+
+// The Unix time at which the request asks its value or mark to expire, or 0 for never.
+int64_t expiry_of(const Submission& request, int64_t now_ms);
 
 // They are all plain puts: nothing of the key's past shows in their results or its future.
 bool all_blind(const List<Submission>& requests);

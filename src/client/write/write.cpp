@@ -10,7 +10,6 @@ namespace {
 constexpr Cause kContended{TESSERA_UNAVAILABLE, "other writers of the key kept winning until the deadline"};
 constexpr Cause kNoVersions{TESSERA_FULL,
                             "the key has used up its versions; delete it, and then write it again"};
-constexpr uint64_t kTombstoneBytes = frame_bytes(kRecordHeaderBytes);
 
 }  // namespace
 
@@ -239,33 +238,10 @@ void Write::after_rival_identity(Identity identity) {
   identity == Identity::kTrouble || identity == Identity::kLost ? retry() : resume();
 }
 
-// Ends another writer's stale claim on the empty slot `seen_`. Its holder may have logged a record, so the
-// claim cannot simply be cleared. A tombstone with a higher number overtakes it.
+// Ends another writer's stale claim on the empty slot `seen_`.
 void Write::bury_stale_claim() {
   TESSERA_PROBE("stale claim buried");
-  if (seen_.slot.claims() == kMaxClaims) {
-    shard_->call_keeper(*route_, Call::kClearClaims);
-    return retry();
-  }
-  if (awaits_room(kTombstoneBytes, &Write::bury_stale_claim)) return;
-  claim_.emplace(*route_, seen_, seen_.slot.fingerprint()).send(new_round());
-  await_home(&Write::after_burial_claim);
-}
-
-void Write::after_burial_claim() {
-  if (!claim_->granted()) claim_.reset();
-  if (!claim_ || claim_->lapsed() || !shard_->log().has_room(route_, kTombstoneBytes, *ticket_))
-    return retry();
-  ticket_->give_back();
-  burying_ = true;
-  const SlotAt base = claim_->claimed();
-  log(base,
-      {.slot = base.index,
-       .version = base.slot.granted_number(),
-       .replaced = base.slot.version(),
-       .epoch = in_record(route_->epoch),
-       .tombstone = true},
-      0, false);
+  outbid();
 }
 
 void Write::lose_claim() {
@@ -318,9 +294,9 @@ void Write::start_commit() {
   contention_->pass_on(*route_);
   attempts_.emplace_back(record.version, record.epoch);
   logged_before_ = logged_.has_value();
-  logged_ = {route_->index_epoch, base.index,
-             base.slot.version(), logged_ ? std::min(logged_->number, record.version) : record.version,
-             route_->epoch,       logged_ && logged_->unanswered};
+  logged_ = {{route_->index_epoch, base.index, base.slot.version(), route_->epoch},
+             logged_ ? std::min(logged_->number, record.version) : record.version,
+             logged_ && logged_->unanswered};
   ticket_->give_back();
   log(base, record, hash_.fingerprint(), !claim_, take_draft(record));
 }
@@ -340,7 +316,7 @@ void Write::after_commit(const Publication& publication) {
   // A record has been sent under the number, so its claim is never released.
   claim_.reset();
   held_on_.reset();
-  if (std::exchange(burying_, false)) return back_off();
+  if (std::exchange(outbidding_, false)) return back_off();
 
   logged_->reached = publication.reached;
   if (!logged_before_) logged_->may_hold = publication.may_hold;
@@ -379,7 +355,7 @@ void Write::plan(const Fetched* current, SlotAt seen) {
   lost_a_request_ = false;
   planned_as_full_ = shard_->full();
   plan_ = make_plan(requests_, {.current = current,
-                                .version = version_of(shard_->geometry(), seen),
+                                .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record) : tessera_version{},
                                 .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
                                 .expired_through_ms = horizon_.expired_through_ms(cluster_, job_.begin.time),
                                 .memory_full = shard_->full(),
@@ -411,7 +387,9 @@ void Write::applied(tessera_version version) {
 
 void Write::end(Cause cause) {
   if (contention_ && route_) contention_->withdraw(*route_);
+  if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned)) engine_.abandoned().add(key_, *logged_);
   while (!requests_.empty()) engine_.finish(requests_.front(), cause, logged_ || maybe_applied_);
+  if (cause.status == TESSERA_OK) engine_.settle_surplus();
   engine_.retire(*this, queued_);
 }
 

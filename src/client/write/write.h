@@ -1,14 +1,16 @@
 // A write carries the requests on one key through to an outcome, across lost races, broken connections and
-// failovers. Its steps are in four files:
+// failovers. Its steps are in five files:
 //
 //   find_slot.cpp  which slot holds the key, or should
 //   write.cpp      when to claim that slot, and what to write there
 //   commit.cpp     the claim, the log step and the publish themselves
 //   in_doubt.cpp   whether a logged record was applied, or a put counts as overwritten
+//   outbid.cpp     how to keep an earlier record from ever being applied
 #pragma once
 
 #include "client/policy/contention.h"
 #include "client/read/expiry.h"
+#include "client/write/abandoned.h"
 #include "client/write/commit.h"
 #include "client/write/plan.h"
 
@@ -35,12 +37,8 @@ class Write final : public Commit {
   using AfterIdentity = void (Write::*)(Identity);
 
   // A record of this write that a replay could still find.
-  struct Logged {
-    Epoch index_epoch;  // Of the index in which `index` is its slot.
-    SlotIndex index;
-    SlotVersion built_on;
+  struct Logged : LoggedAt {
     SlotVersion number;  // The lowest, if it has logged more than once.
-    Epoch epoch;
     bool unanswered;  // A publish of it may have succeeded unseen.
     CopySet reached = 0;
     CopySet may_hold = ~CopySet{0};
@@ -92,7 +90,6 @@ class Write final : public Commit {
   void check_rivals();
   void after_rival_identity(Identity identity);
   void bury_stale_claim();
-  void after_burial_claim();
   void back_off();
   void start_commit();
   Buffer take_draft(const Record& record);
@@ -124,12 +121,21 @@ class Write final : public Commit {
   void settle_doubt();
   void after_newest_fetched(Fetch fetch);
   void compare_with_newest(const Record& newest);
+  void give_up_on_fate();
   void start_over();
   void forget_record();
   bool has_first_sight(SlotIndex index) const;
   CopySet cut_at_ending() const;
   bool missed_every_log() const;
   bool began_before(const Record& newest) const;
+
+  // outbid.cpp
+  bool awaits_abandoned_record();
+  void after_abandoned_slot();
+  void after_outbid_fetch(Fetch fetch);
+  Record unchanged_record(SlotAt base) const;
+  void outbid();
+  void after_outbid_claim();
 
   Buffer data_;  // It holds the key.
   Bytes key_;
@@ -154,7 +160,7 @@ class Write final : public Commit {
   bool lost_a_request_ = false;  // Since `plan_` was made.
   bool planned_as_full_ = false;
   bool inserting_ = false;        // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
-  bool burying_ = false;          // The claim and the commit under way are for another writer's stale claim.
+  bool outbidding_ = false;  // The commit under way changes nothing, and is for no request.
   bool surely_writes_ = false;    // An unclaimed reading of the record has shown that.
   bool met_lost_record_ = false;  // In a slot with the key's fingerprint.
   bool logged_before_ = false;    // The commit under way is not the first that `logged_` stands for.

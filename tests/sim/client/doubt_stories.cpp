@@ -25,18 +25,13 @@ void a_refused_delete_precedes_a_hidden_write(Stage& stage) {
   expect(stage.get(bo, "pot").value == "102", "the delete does not run after the stake");
 }
 
-// The write ends as unknown, with its record in the standby's log. Its client has a new connection, and the
-// publish on the old one never arrives, so only a failover can still apply the record.
+// The write ends as unknown and is never published. Its record is in the standby's log, for a failover to find.
 void abandon(Stage& stage, ClientProcess& client, Request write) {
   write.timeout = 300ms;
-  const auto pending = stage.start(client, std::move(write));
-  stage.until_probe("logged");
-  stage.home().machine.pause();
-  stage.network.sever(client.machine, stage.home().machine);
-  stage.hold(client, stage.home());
-  stage.home().machine.resume();
-  expect(stage.finish(pending).status == TESSERA_UNKNOWN, "the story's write ends as unknown");
-  stage.release(client, stage.home());
+  stage.hold(stage.standby(), client);
+  expect(call(stage, client, std::move(write)).status == TESSERA_UNKNOWN, "the story's write ends as unknown");
+  stage.world.run_for(1s);
+  stage.release(stage.standby(), client);
 }
 
 void an_abandoned_insert_is_followed_by_a_delete(Stage& stage) {
@@ -50,9 +45,9 @@ void an_abandoned_insert_is_followed_by_a_delete(Stage& stage) {
 
 void an_abandoned_delete_is_followed_by_a_refusal(Stage& stage) {
   stage.must_reach("abandoned record outbid");
-  ClientProcess& ann = stage.client("ann");
   ClientProcess& bo = stage.client();
   const tessera_version version = stage.put(bo, "lock", "bo").version;
+  ClientProcess& ann = stage.client("ann");
   abandon(stage, ann, {.op = TESSERA_DELETE, .key = "lock"});
   Request take = putting("lock", "ann");
   take.condition = TESSERA_IF_ABSENT;
