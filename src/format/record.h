@@ -90,7 +90,8 @@ struct Record {
   uint32_t place = 0;   // Of its slot among the key's, in the index of that epoch. See IndexShape.
   bool tombstone = false;
   bool blind = false;
-  bool ghost = false;         // The key is absent, but keeps its version and request ids until the expiry.
+  bool ghost =
+      false;  // The key is absent, but has request ids or a mark. Its value is the mark's expiry, if any.
   bool pending = false;       // A transaction has unfinished work in the guard.
   uint8_t type = 0;           // Of the value. 0 is a string, and the store treats all types alike.
   int64_t expires_at_ms = 0;  // 0 is never.

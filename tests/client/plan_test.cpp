@@ -16,7 +16,8 @@ std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current) {
 }
 
 TEST(Plan, AFullClusterStoresNoNewMarkAndSharesAnOldOne) {
-  const Fetched mark{.record = {.ghost = true}};
+  const int64_t until_ms = 1000;
+  const Fetched mark{.record = {.ghost = true, .value = bytes_of(until_ms)}};
   EXPECT_EQ(when_full(TESSERA_MARK, nullptr), std::pair(uint32_t{TESSERA_FULL}, uint64_t{0}));
   EXPECT_EQ(when_full(TESSERA_MARK, &mark), std::pair(uint32_t{TESSERA_OK}, uint64_t{7}));
 }

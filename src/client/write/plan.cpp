@@ -53,7 +53,6 @@ class Planner {
     Buffer owner;  // Of the value.
   };
 
-  void expire_if_due();
   const RequestId* remembered(const Submission& request) const;
   Cause repeat(Submission& request) const;
   Cause attempt(Submission& request);
@@ -85,18 +84,14 @@ Planner::Planner(const PlanInput& input) : given_(input) {
     if (int64_t{id.forget_at_s} * 1000 > given_.now_ms) plan_.ids.push_back(id);
   }
   if (record.ghost) {
-    marked_until_ms_ = record.expires_at_ms;
+    if (record.value.size() == sizeof marked_until_ms_) marked_until_ms_ = load<int64_t>(record.value.data());
   } else {
     state_ = {true, record.expires_at_ms, record.value, given_.current->bytes};
   }
-  version_ = given_.version;
-  expire_if_due();
-}
-
-// An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it back.
-void Planner::expire_if_due() {
-  const int64_t expires_at_ms = state_.present ? state_.expires_at_ms : marked_until_ms_;
-  if (expires_at_ms != 0 && expires_at_ms <= given_.expired_through_ms) replace({});
+  if (state_.present || marked_until_ms_ != 0) version_ = given_.version;
+  // An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it back.
+  const int64_t ends_at_ms = marked_until_ms_ != 0 ? marked_until_ms_ : record.expires_at_ms;
+  if (ends_at_ms != 0 && ends_at_ms <= given_.expired_through_ms) replace({});
 }
 
 void Planner::replace(State next) {
@@ -154,6 +149,11 @@ Plan Planner::finish() && {
   } else {
     plan_.ghost = true;
     plan_.expires_at_ms = marked_until_ms_;
+    // The record may outlast the mark, for the sake of its request ids.
+    if (marked_until_ms_ != 0) {
+      plan_.value_owner = copy_of(bytes_of(marked_until_ms_));
+      plan_.value = plan_.value_owner.bytes();
+    }
     for (const RequestId& id : plan_.ids)
       plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
     if (plan_.expires_at_ms == 0) {
@@ -194,19 +194,21 @@ Cause Planner::repeat(Submission& request) const {
   return {};
 }
 
-// A record that stands is left alone, so that those who mark one key do not end each other's marks.
+// A mark that stands is left alone, so that those who mark one key do not end each other's marks.
 Cause Planner::mark(Submission& request) {
   if (version_.slot != 0) return {};
   if (!state_.present && given_.memory_full) return kFull;
-  if (!state_.present) marked_until_ms_ = std::max(marked_until_ms_, expiry_of(request, given_.now_ms));
+  if (!state_.present && marked_until_ms_ == 0) marked_until_ms_ = expiry_of(request, given_.now_ms);
   changed_ = true;
   marks_.push_back(&request);
   return {};
 }
 
 Cause Planner::check_condition(const Submission& request) const {
-  if (request.condition == TESSERA_IF_ABSENT && state_.present) return {TESSERA_CONFLICT, "the key has a value"};
-  if (request.condition == TESSERA_IF_PRESENT && !state_.present) return {TESSERA_CONFLICT, "the key has no value"};
+  if (request.condition == TESSERA_IF_ABSENT && state_.present)
+    return {TESSERA_CONFLICT, "the key has a value"};
+  if (request.condition == TESSERA_IF_PRESENT && !state_.present)
+    return {TESSERA_CONFLICT, "the key has no value"};
   if (request.condition == TESSERA_IF_VERSION && !same(request.version, version_))
     return {TESSERA_CONFLICT, "the key is not at that version"};
   return {};
@@ -245,15 +247,17 @@ Cause Planner::change(Submission& request, State& next) const {
       return state_.present ? Cause{} : kAbsent;
     case TESSERA_INCREMENT: {
       const auto number = state_.present ? parse_counter(state_.value) : 0;
-      if (!number)
-        return {TESSERA_INVALID, "the value is not a 64-bit decimal integer"};
+      if (!number) return {TESSERA_INVALID, "the value is not a 64-bit decimal integer"};
       if (__builtin_add_overflow(*number, request.delta, &request.result.counter)) {
         return {TESSERA_INVALID, "the counter would overflow"};
       }
       return set_copy(std::to_string(request.result.counter));
     }
     default: {
-      tessera_item item{.present = state_.present ? 1 : 0, .value = {state_.value.data(), state_.value.size()}, .expires_at_ms = state_.expires_at_ms, .version = version_};
+      tessera_item item{.present = state_.present ? 1 : 0,
+                        .value = {state_.value.data(), state_.value.size()},
+                        .expires_at_ms = state_.expires_at_ms,
+                        .version = version_};
       const tessera_action action = request.update(request.update_context, &item);
       if (action == TESSERA_REMOVE) {
         next.present = false;
@@ -275,7 +279,8 @@ Cause Planner::change(Submission& request, State& next) const {
 int64_t expiry_of(const Submission& request, int64_t now_ms) {
   if (!request.expiry_is_relative) return request.expires_at_ms;
   int64_t time = 0;
-  return __builtin_add_overflow(now_ms, request.expires_at_ms, &time) ? INT64_MAX : std::max<int64_t>(time, 1);
+  return __builtin_add_overflow(now_ms, request.expires_at_ms, &time) ? INT64_MAX
+                                                                      : std::max<int64_t>(time, 1);
 }
 
 Plan make_plan(List<Submission>& requests, const PlanInput& input) {

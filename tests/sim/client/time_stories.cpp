@@ -113,6 +113,29 @@ void a_replaced_writer_repeats_its_request(Stage& stage) {
   expect(repeat.repeated && repeat.version.number == 0, "a repeat does not name a rival's value");
 }
 
+Request marking(std::string key, Duration life) {
+  return {.op = TESSERA_MARK, .key = std::move(key), .expiry = TESSERA_EXPIRY_AFTER, .expiry_ms = life / 1ms};
+}
+
+void marks_end_at_their_own_expiry(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  const auto first = stage.start(ann, marking("twice", 100ms));
+  const tessera_version shared = call(stage, ann, marking("twice", 1min)).version;
+  expect(stage.finish(first).version.number == shared.number, "a second mark shares the first");
+  call(stage, ann, {.op = TESSERA_PUT, .key = "deleted", .value = "x", .id = "order"});
+  stage.remove(ann, "deleted");
+  const tessera_version beside_ids = call(stage, ann, marking("deleted", 100ms)).version;
+  expect(call(stage, ann, marking("deleted", 1min)).version.number == beside_ids.number,
+         "so it does beside request ids");
+  stage.world.run_for(500ms);
+  for (const auto& [key, version] : {std::pair("twice", shared), std::pair("deleted", beside_ids)}) {
+    const Request late{.op = TESSERA_PUT, .key = key, .condition = TESSERA_IF_VERSION, .version = version};
+    expect(call(stage, ann, late).status == TESSERA_CONFLICT, "an expired mark matches nothing");
+  }
+  expect(call(stage, ann, {.op = TESSERA_PUT, .key = "deleted", .value = "x", .id = "order"}).repeated,
+         "the request id outlasts the mark");
+}
+
 }  // namespace
 
 std::vector<Story> time_stories() {
@@ -122,6 +145,7 @@ std::vector<Story> time_stories() {
       {"ARenewalRacesTheExpiry", a_renewal_races_the_expiry, {}, {"expire_under_claim"}},
       {"KeysExpireWithNoRoomInTheLog", keys_expire_with_no_room_in_the_log, {}},
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
+      {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
   };
 }
 
