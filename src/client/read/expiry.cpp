@@ -7,8 +7,8 @@
 
 namespace tessera {
 
-int64_t HorizonRead::expired_through_ms(Cluster& cluster, Time begin) const {
-  const int64_t now_ms = cluster.peers().sender().cluster_ms(begin);
+int64_t HorizonRead::expired_through_ms(Cluster& cluster, Time seen_at) const {
+  const int64_t now_ms = cluster.peers().sender().cluster_ms(seen_at);
   return TESSERA_MUTANT(no_horizon) ? now_ms : std::max(now_ms, horizon_ms(word_, now_ms));
 }
 

@@ -11,8 +11,9 @@ class Engine;
 class HorizonRead {
  public:
   void start(Round& round, Link& home) { round.read_last(home, kExpiryHorizonAt, mutable_bytes_of(word_)); }
-  // Returns the Unix time up to which records count as expired, for a request that began at `begin`.
-  int64_t expired_through_ms(Cluster& cluster, Time begin) const;
+  // Returns the Unix time up to which records count as expired. `seen_at` must not precede the READ that
+  // showed their slots, or a record that was published after its own expiry would pass for alive.
+  int64_t expired_through_ms(Cluster& cluster, Time seen_at) const;
 
  private:
   Word word_;

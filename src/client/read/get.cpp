@@ -117,6 +117,7 @@ void Get::examine_candidate() {
     check_slots(unchecked);
     return conclude_absent();
   }
+  if (candidate_.slot.expires()) seen_at_ = cluster_.env().now();
   if (extras_) {
     const tessera_version version = version_of(shard_->geometry(), candidate_);
     const auto& known = extras_->known_version;
@@ -193,7 +194,7 @@ void Get::judge(const Fetched& found) {
     horizon_.start(new_round(), home());
     return await_home(&Get::judge_kept_record);
   }
-  if (may_expire && record.expired(horizon_.expired_through_ms(cluster_, job_.begin.time)))
+  if (may_expire && record.expired(horizon_.expired_through_ms(cluster_, seen_at_)))
     return detour(finalize_expiry(engine_, *shard_, route_, job_, candidate_, found), &Get::after_expiry);
 
   Hints& hints = cluster_.hints();

@@ -69,6 +69,7 @@ class Get final : public Operation {
   bool overflow_unread_ = false;
   bool knows_horizon_ = false;
   HorizonRead horizon_;
+  Time seen_at_;  // When the candidate was examined, if it expires.
   Buffer reply_buffer_;
   Bytes reply_;  // The record, or slots that have yet to be checked.
   uint64_t tag_ = 0;

@@ -59,13 +59,15 @@ void finish_read(const Shard& shard, const Route& route, const Wish& wish, Item&
 }
 
 // Gets whatever the slot holds by now, for a record that could not simply be read.
-Task<> settle(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job,
-              int64_t expired_through_ms, Item& item) {
+Task<> settle(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, HorizonRead horizon,
+              Item& item) {
   while (item.seen.slot.full() && !job.abandoned) {
     item.result = co_await fetch(shard, route, job, item.seen, item.fetched);
     if (item.result == Fetch::kTrouble || item.result == Fetch::kLost) co_return;
     if (item.result == Fetch::kFound) {
-      if (!item.fetched.record.expired(expired_through_ms)) co_return;
+      if (!item.fetched.record.expired(
+              horizon.expired_through_ms(shard.cluster(), shard.cluster().env().now())))
+        co_return;
       const Fetch end = co_await finalize_expiry(engine, shard, route, job, item.seen, item.fetched);
       if (end == Fetch::kFound) item.seen.slot = {};
       if (end != Fetch::kChanged) break;
@@ -89,6 +91,7 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   HorizonRead horizon;
   horizon.start(listing, listing.home());
   if (!co_await listing) co_return false;
+  const Time listed_at = shard.cluster().env().now();
   shard.start_confirming(route, job.begin, Shard::Trust::kLease);
 
   uint64_t end = first;
@@ -123,11 +126,11 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   } while (std::ranges::any_of(items, wants_more));
   // The cluster's time is known only once a standby has answered too.
   if (!co_await shard.confirm(route, job.begin, Shard::Trust::kLease)) co_return false;
-  const int64_t expired_through_ms = horizon.expired_through_ms(shard.cluster(), job.begin.time);
+  const int64_t expired_through_ms = horizon.expired_through_ms(shard.cluster(), listed_at);
   TaskGroup stragglers(shard.cluster().env());
   for (Item& item : items) {
     if (!item.usable || item.fetched.record.expired(expired_through_ms)) {
-      stragglers.spawn(settle(engine, shard, route, job, expired_through_ms, item));
+      stragglers.spawn(settle(engine, shard, route, job, horizon, item));
     }
   }
   co_await stragglers.join();

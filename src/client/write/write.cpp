@@ -354,13 +354,17 @@ void Write::remember_published(SlotAt published, SlotAt base, bool claimed) {
 void Write::plan(const Fetched* current, SlotAt seen) {
   lost_a_request_ = false;
   planned_as_full_ = shard_->full();
-  plan_ = make_plan(requests_, {.current = current,
-                                .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record) : tessera_version{},
-                                .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
-                                .expired_through_ms = horizon_.expired_through_ms(cluster_, job_.begin.time),
-                                .memory_full = shard_->full(),
-                                .max_value_bytes = shard_->geometry().max_value_bytes,
-                                .max_request_ids = shard_->geometry().max_request_ids});
+  const bool judges_expiry = seen.slot.expires() && !TESSERA_MUTANT(expiry_at_begin);
+  const Time seen_at = judges_expiry ? cluster_.env().now() : job_.begin.time;
+  plan_ = make_plan(requests_,
+                    {.current = current,
+                     .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record)
+                                                   : tessera_version{},
+                     .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
+                     .expired_through_ms = horizon_.expired_through_ms(cluster_, seen_at),
+                     .memory_full = shard_->full(),
+                     .max_value_bytes = shard_->geometry().max_value_bytes,
+                     .max_request_ids = shard_->geometry().max_request_ids});
 }
 
 void Write::retry() {
@@ -387,7 +391,8 @@ void Write::applied(tessera_version version) {
 
 void Write::end(Cause cause) {
   if (contention_ && route_) contention_->withdraw(*route_);
-  if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned)) engine_.abandoned().add(key_, *logged_);
+  if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned))
+    engine_.abandoned().add(key_, *logged_);
   while (!requests_.empty()) engine_.finish(requests_.front(), cause, logged_ || maybe_applied_);
   if (cause.status == TESSERA_OK) engine_.settle_surplus();
   engine_.retire(*this, queued_);

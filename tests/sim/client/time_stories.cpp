@@ -136,6 +136,29 @@ void marks_end_at_their_own_expiry(Stage& stage) {
          "the request id outlasts the mark");
 }
 
+// Two writes and a get begin early, and are held up until after the first one's expiry.
+void a_value_lands_after_its_expiry(Stage& stage) {
+  ClientProcess& reader = stage.client("offer");
+  const std::array late{&stage.client("seller"), &stage.client("watcher"), &stage.client("admin")};
+  for (ClientProcess* client : late) stage.hold(*client, stage.home());
+  Request brief = putting("offer", "brief");
+  brief.expiry = TESSERA_EXPIRY_AT;
+  brief.expiry_ms = stage.operator_thread.wall_ms() + 100;
+  const std::array pending{
+      stage.start(*late[0], brief), stage.start(*late[1], {.key = "offer"}),
+      stage.start(*late[2], {.op = TESSERA_EXPIRE, .key = "offer", .expiry = TESSERA_EXPIRY_NEVER})};
+  stage.world.run_for(300ms);
+  expect(stage.get(reader, "offer").status == TESSERA_OK, "the story has held the put up");
+  stage.release(*late[0], stage.home());
+  stage.finish(pending[0]);
+  const size_t second = 1 + stage.world.dice.below(2);
+  for (const size_t next : {second, 3 - second}) {
+    stage.release(*late[next], stage.home());
+    expect(stage.finish(pending[next]).status == TESSERA_ABSENT,
+           "a value that had expired when it landed is absent");
+  }
+}
+
 }  // namespace
 
 std::vector<Story> time_stories() {
@@ -146,6 +169,7 @@ std::vector<Story> time_stories() {
       {"KeysExpireWithNoRoomInTheLog", keys_expire_with_no_room_in_the_log, {}},
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
       {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
+      {"AValueLandsAfterItsExpiry", a_value_lands_after_its_expiry, {}, {"expiry_at_begin"}},
   };
 }
 
