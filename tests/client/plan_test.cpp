@@ -6,12 +6,14 @@ namespace tessera {
 namespace {
 
 // The status and version that one request gets in a full cluster, where the key's slot holds `current`.
-std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current) {
+std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current, bool has_id = false) {
   Submission request(op, 0, {.key = "key"}, KeyHash("key", 0));
+  request.has_id = has_id;
   List<Submission> requests;
   requests.push_back(request);
-  const Plan plan = make_plan(requests, {.current = current, .version = {1, 7}, .memory_full = true});
-  EXPECT_EQ(plan.kind, Plan::Kind::kNothing);
+  const Plan plan =
+      make_plan(requests, {.current = current, .version = {1, 7}, .memory_full = true, .max_request_ids = 1});
+  EXPECT_EQ(plan.kind != Plan::Kind::kNothing, request.result.status == TESSERA_OK && op != TESSERA_MARK);
   return {request.result.status, request.result.version.number};
 }
 
@@ -20,6 +22,13 @@ TEST(Plan, AFullClusterStoresNoNewMarkAndSharesAnOldOne) {
   const Fetched mark{.record = {.ghost = true, .value = bytes_of(until_ms)}};
   EXPECT_EQ(when_full(TESSERA_MARK, nullptr), std::pair(uint32_t{TESSERA_FULL}, uint64_t{0}));
   EXPECT_EQ(when_full(TESSERA_MARK, &mark), std::pair(uint32_t{TESSERA_OK}, uint64_t{7}));
+}
+
+TEST(Plan, AFullClusterTakesANewRequestIdOnlyWithADelete) {
+  const Fetched session{.record = {.value = "token"}};
+  EXPECT_EQ(when_full(TESSERA_EXPIRE, &session).first, TESSERA_OK);
+  EXPECT_EQ(when_full(TESSERA_EXPIRE, &session, true).first, TESSERA_FULL);
+  EXPECT_EQ(when_full(TESSERA_DELETE, &session, true).first, TESSERA_OK);
 }
 
 TEST(Plan, ARefusedPutGivesNoVersionOfARecordThatItHasNotRead) {

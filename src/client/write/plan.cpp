@@ -221,9 +221,10 @@ Cause Planner::evaluate(Submission& request, State& next) const {
   if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, given_.now_ms);
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= given_.now_ms)) next = {};
-  // A change of the expiry alone is how an operator makes room, whichever call it comes through.
+  // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
+  // id would grow the record, though.
   if (next.present && given_.memory_full &&
-      (!state_.present || request.op == TESSERA_PUT || next.value != state_.value))
+      (!state_.present || request.op == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
   return {};
 }
