@@ -1,6 +1,7 @@
 // Requests as the client keeps them.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "client/routing/hints.h"
@@ -44,7 +45,8 @@ struct ScanPage : Pooled {
   void add(const Fetched& found) {
     const Record& record = found.record;
     const Bytes value = with_values ? record.value : Bytes();
-    entries.push_back({{record.key.data(), record.key.size()}, {value.data(), value.size()}, record.expires_at_ms});
+    entries.push_back(
+        {{record.key.data(), record.key.size()}, {value.data(), value.size()}, record.expires_at_ms});
     records.push_back(found.bytes);
   }
 };
@@ -73,9 +75,10 @@ struct Submission : ListHook, Pooled {
   bool keeps_expiry = false;
   bool has_id = false;
   bool admitted = false;
-  bool internal = false;  // The client made it for itself, and nobody wants its result.
+  bool internal = false;    // The client made it for itself, and nobody wants its result.
   bool wrote_last = false;  // The job's record holds this request's value or mark, and gives it its version.
-  bool repeatable = false;  // If the plan was carried out, running it again changes neither the key nor the order.
+  bool repeatable =
+      false;  // If the plan was carried out, running it again changes neither the key nor the order.
   tessera_version version{};
   int64_t expires_at_ms = 0;
   bool expiry_is_relative =
@@ -104,7 +107,9 @@ struct Job {
   Moment begin;             // After all of its requests were submitted.
   Cause delay = kNoAnswer;  // What holds it up.
   uint32_t setbacks = 0;
-  bool abandoned = false;  // All of its requests have reached their deadlines.
+  std::optional<Time> lost_since;  // Every try since then has found its data lost.
+  bool met_loss = false;           // In the latest try.
+  bool abandoned = false;          // All of its requests have reached their deadlines.
 };
 
 // The version that users see. It holds the cluster's id, so that a version which was read before a

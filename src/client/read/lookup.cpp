@@ -193,6 +193,7 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt s
     if (const Fetch again = co_await look_again(shard, *route, seen); again != Fetch::kFound) co_return again;
     // Each search waits for the silent servers, and a deadline that came first would hide the cause.
     if (result == Search::kUnreadable && too_many_lost(shard, seen.slot)) {
+      job.met_loss = true;
       job.delay = {TESSERA_LOST, "more of the key's servers are lost than the erasure code covers"};
       if (record_is_gone(shard, seen.slot)) job.delay = kRecordGone;
       co_return Fetch::kLost;
@@ -200,6 +201,7 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt s
   }
   if (result != Search::kWrongBytes) co_return Fetch::kTrouble;
   report_damage(shard, *route, seen.slot);
+  job.met_loss = true;
   job.delay = {TESSERA_LOST, "the key's record is damaged, and parity cannot repair it"};
   co_return Fetch::kLost;
 }

@@ -54,8 +54,13 @@ bool is_hopeless(Shard& shard, Job& job) {
   if (job.delay.kind == Cause::Kind::kRecordGone) return true;
   if (shard.view().stranded)
     job.delay = {TESSERA_LOST, "no server that is up has this key's index and log intact"};
-  return job.delay.status == TESSERA_LOST && job.setbacks > 8 &&
-         shard.cluster().env().now() - job.begin.time > kLostAfter;
+  if (!std::exchange(job.met_loss, false) && !shard.view().stranded) {
+    job.lost_since.reset();
+    return false;
+  }
+  const Time now = shard.cluster().env().now();
+  if (!job.lost_since) job.lost_since = now;
+  return job.delay.status == TESSERA_LOST && job.setbacks > 8 && now - *job.lost_since > kLostAfter;
 }
 
 }  // namespace tessera

@@ -352,6 +352,20 @@ void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
   expect_service_without(stage, {&home}, 4s);
 }
 
+void a_waiting_get_meets_a_brief_loss(Stage& stage) {
+  ClientProcess& ann = stage.client("sword");
+  const std::array copies{&stage.home(), &stage.standby()};
+  stage.hold(ann, *copies[0]);
+  const auto get = stage.start(ann, {.key = "sword", .timeout = 20s});
+  stage.world.run_for(5s);
+  for (ServerProcess* server : copies) server->machine.pause();
+  stage.release(ann, *copies[0]);
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  stage.world.run_for(1500ms);
+  for (ServerProcess* server : copies) server->machine.resume();
+  expect(stage.finish(get).status == TESSERA_OK, "a get rides out a brief loss, however long it has waited");
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -396,6 +410,7 @@ std::vector<Story> wait_stories() {
        a_keeper_is_replaced_while_two_servers_are_silent,
        {.m = 2, .servers = 6, .shards = 2},
        {}},
+      {"AWaitingGetMeetsABriefLoss", a_waiting_get_meets_a_brief_loss, {}},
   };
 }
 
