@@ -40,8 +40,9 @@ void PolledClient::unpin_results() {
 
 // After a gap the sockets come first. A write sent on a connection that was cut meanwhile is left in doubt.
 void PolledClient::start_submitted() {
-  const Time now = driver_->now();
-  if (now - std::exchange(polled_at_, now) > 1ms) {
+  polled_at_ = driver_->now();
+  if (polled_at_ - heard_at_ > 1ms) {
+    heard_at_ = polled_at_;
     driver_->turn(0ns);
   } else {
     driver_->run_timers();
@@ -57,7 +58,7 @@ size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {
     Limit left = wait ? Limit(std::max(deadline - now, 0ns)) : std::nullopt;
     if (!left && intake_.in_flight() == 0) left = 0ns;
     const bool heard = driver_->turn(spins_ ? 0ns : left);
-    now = driver_->now();
+    heard_at_ = now = driver_->now();
     // A long reply arrives a socket buffer at a time, and a caller that polls once a tick would need a tick
     // for each part. So even a poll that may not wait goes on while bytes keep coming, within its budget.
     if (left == 0ns && (!heard || now - polled_at_ >= budget_)) break;

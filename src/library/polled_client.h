@@ -35,6 +35,7 @@ class PolledClient final : public tessera_client {
   Duration budget_;
   bool spins_;
   Time polled_at_;
+  Time heard_at_;  // When the sockets were last read.
 };
 
 }  // namespace tessera::library

@@ -1,6 +1,7 @@
 #include "memd/socket_host.h"
 
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 #include "memd/memory.h"
 #include "memserver/session.h"
@@ -55,11 +56,21 @@ struct SocketHost::Connection {
     if (next == Session::Next::kClose) {
       // The notice of a cut may still be inside the encryption.
       const bool unsent = socket.tls() != nullptr && socket.tls()->has_unsent();
-      return unsent ? Outcome::kWait : Outcome::kClose;
+      if (unsent) return Outcome::kWait;
+      return session.trusted() ? linger(workspace) : Outcome::kClose;
     }
     return next == Session::Next::kNothing || (next == Session::Next::kInput && more_input)
                ? Outcome::kRequeue
                : Outcome::kWait;
+  }
+
+  // Linux answers bytes for a closed socket with a reset, and drops the replies that it has yet to deliver.
+  // So the socket stays until the peer closes it, or keepalive finds the peer gone.
+  Outcome linger(memserver::Workspace& workspace) const {
+    ::shutdown(socket.fd(), SHUT_WR);
+    const ssize_t discarded = ::recv(socket.fd(), workspace.input.data(), workspace.turn_bytes, 0);
+    if (discarded > 0) return Outcome::kRequeue;
+    return discarded < 0 && errno == EAGAIN ? Outcome::kWait : Outcome::kClose;
   }
 
   net::Socket socket;

@@ -26,6 +26,8 @@ class Session {
   // Whether its last few verbs have all been empty READs, which is how a keeper asks whether the server is
   // alive.
   bool only_pings() const { return pings_ >= kPingsOfAProbe; }
+  // Whether the peer has proved the secret.
+  bool trusted() const { return trusted_; }
 
  private:
   enum class Phase : uint8_t { kGreeting, kHandshake, kServing, kClosing };

@@ -30,8 +30,12 @@ Poller::Poller() : epoll_(or_throw(::epoll_create1(EPOLL_CLOEXEC), "epoll_create
 bool Poller::deliver(std::optional<Duration> limit) {
   const Duration wait = std::max(limit.value_or(0ns), 0ns);
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-  const int ready = ::epoll_pwait2(fd(), batch_.data(), static_cast<int>(batch_.size()),
-                                   limit ? &timeout : nullptr, nullptr);
+  const auto collect = [&](const timespec* most) {
+    return ::epoll_pwait2(fd(), batch_.data(), static_cast<int>(batch_.size()), most, nullptr);
+  };
+  int ready = collect(limit ? &timeout : nullptr);
+  // A process that was stopped is interrupted as it resumes. What arrived meanwhile must precede its timers.
+  if (constexpr timespec kNoWait{}; ready < 0 && errno == EINTR) ready = collect(&kNoWait);
   if (ready < 0 && errno != EINTR) or_throw(ready, "epoll_pwait2 (Linux 5.11 or later)");
   count_ = std::max(ready, 0);
   for (current_ = 0; current_ < count_; ++current_) {

@@ -22,7 +22,7 @@ Link::Link(SendScheduler& sender, uint64_t incarnation)
     : sender_(sender),
       fault_(Fault::kBroken),
       flush_timer_(sender.env, [this] { on_flush_timer(); }),
-      silence_timer_(sender.env, [this] { close(Fault::kSilent); }),
+      silence_timer_(sender.env, [this] { on_silence(); }),
       handshake_(sender.env, sender.secret, incarnation) {}
 
 Link::Link(SendScheduler& sender, const std::string& address, uint64_t incarnation)
@@ -171,6 +171,18 @@ void Link::share_last_read(Bytes body) {
 void Link::watch_silence() {
   heard_at_ = sender_.env.now();
   silence_timer_.at(heard_at_ + sender_.silence);
+}
+
+// The owner may have been paused or busy itself, and not have looked at its sockets since the reply came.
+void Link::on_silence() {
+  const auto progress = [this] {
+    return std::tuple(welcomed_, handshake_.asked_at(), sender_.traffic.bytes_received,
+                      sender_.traffic.bytes_sent);
+  };
+  const auto before = progress();
+  on_readable();
+  if (!failed() && blocked_ && progress() == before) on_writable();
+  if (progress() == before) close(Fault::kSilent);
 }
 
 void Link::on_writable() {

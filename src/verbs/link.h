@@ -206,6 +206,7 @@ class Link final : StreamEvents, public ListHook {
   void send();
   void on_flush_timer();
   void watch_silence();
+  void on_silence();
 
   SendScheduler& sender_;
   std::string address_;

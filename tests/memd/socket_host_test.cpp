@@ -95,6 +95,51 @@ TEST_P(Host, CutsConnectionsThatComeAndGoUnderLoad) {
   });
 }
 
+TEST_P(Host, TellsAPeerOfItsCutAlthoughItHasSentMore) {
+  net::Loop keepers_loop;
+  net::Loop own;
+  Caller keeper(keepers_loop, address, secret);
+  Caller victim(own, address, secret);
+  ASSERT_TRUE(victim.ping());
+  const uint64_t place = victim.link().verbs_queued();
+  std::string unread(kMiB, '\0');
+  Round round;
+  round.read(victim.link(), RegionOffset{0}, unread);
+  victim.link().write(RegionOffset{2 * kMiB}, "applied");
+  own.run_timers();
+  ASSERT_TRUE(support::eventually([&] { return keeper.read(2 * kMiB, 7) == "applied"; }))
+      << "the write is applied";
+  ASSERT_TRUE(
+      keeper.round([&](Round& cut, Link& link) { cut.cut(link, victim.link().welcome().connection); }));
+  std::this_thread::sleep_for(100ms);  // For a server that would close too early.
+  victim.link().write(RegionOffset{3 * kMiB}, "late");
+  victim.link().flush();
+  own.run_timers();
+  while (!victim.link().drained()) own.turn();
+  EXPECT_FALSE(victim.link().failed_before(place + 1));
+  EXPECT_TRUE(victim.link().cut_before(place + 2));
+}
+
+TEST_P(Host, IsNotTakenForSilentByAPeerThatWasBusy) {
+  net::Loop own;
+  Caller observer(own, address, secret);
+  net::Loop busy;
+  SendScheduler sender(busy, secret, 60s);
+  Link link(sender, address, 0);
+  Round opening;
+  opening.ping(link);
+  while (opening.pending()) busy.turn();
+  sender.silence = 500ms;
+  Round round;
+  round.write(link, RegionOffset{0}, "applied");
+  busy.run_timers();
+  ASSERT_TRUE(support::eventually([&] { return observer.read(0, 7) == "applied"; }))
+      << "the write is applied";
+  std::this_thread::sleep_for(2 * sender.silence);
+  busy.run_timers();
+  EXPECT_TRUE(link.open());
+}
+
 TEST_P(Host, AnswersAProbeWhileNoOtherConnectionGetsATurn) {
   net::Loop own;
   Caller probe(own, address, secret);

@@ -8,6 +8,7 @@ the further verb with a reset, and throws away what it had not yet delivered.
 """
 
 import contextlib
+import hashlib
 import hmac
 import os
 import socket
@@ -36,9 +37,18 @@ def take(link, count):
 
 def connect(port):
     link = socket.create_connection(("127.0.0.1", port), timeout=10)
-    greeting, nonce = take(link, 40), os.urandom(32)
-    link.sendall(greeting[:8] + nonce + hmac.digest(secret, b"peer" + greeting[8:] + nonce, "sha256"))
-    return link, struct.unpack("<4Q32s", take(link, 64))[2]
+    greeting = take(link, 40)
+    # Both ends see this path, so the connection needs no encryption.
+    ends = [
+        b"\0" * 10 + b"\xff\xff" + socket.inet_aton(host) + struct.pack(">H", number)
+        for host, number in (link.getsockname(), link.getpeername())
+    ]
+    network = Path("/proc/sys/kernel/random/boot_id").read_bytes()[:36] + struct.pack(
+        "<Q", os.stat("/proc/self/ns/net").st_ino
+    )
+    proof = greeting[:8] + os.urandom(32) + hashlib.sha256(b"".join(ends) + network).digest() + bytes(8)
+    link.sendall(proof + hmac.digest(secret, b"peer" + greeting[8:] + proof, "sha256"))
+    return link, struct.unpack_from("<3Q", take(link, 168))[2]
 
 
 isolate()
