@@ -21,7 +21,6 @@ constexpr std::chrono::seconds kPatienceWhenFull{5};
 
 ClientSettings for_restoring(ClientSettings settings) {
   settings.restores = true;
-  settings.refuses_when_throttled = false;
   return settings;
 }
 

@@ -36,7 +36,6 @@ void save_shards(Session& session, std::atomic<uint32_t>& next_shard, Writer& fi
 
 uint64_t save(ClientSettings settings, Writer& file, unsigned threads) {
   // Its pages come one at a time, so a refusal would spare the servers nothing.
-  settings.refuses_when_throttled = false;
   Crew crew("backing up", 0);
   std::atomic<uint32_t> next_shard = 0;
   crew.run(threads, [&] {

@@ -30,8 +30,6 @@ struct ClientSettings {
   uint32_t max_in_flight = 16384;
   uint64_t max_in_flight_bytes = 256 * kMiB;
   uint64_t burst_bytes = kMiB;  // Of writes to one shard, until its log has shown that it takes more.
-  // Without it, requests that the throttle would refuse are accepted, and wait for the next batch.
-  bool refuses_when_throttled = true;
   // For `tessera restore`: it may write the keys that answer "lost" to other clients, and its writes drop
   // request ids. Its scans pass over lost keys, and list the absent ones that remember ids.
   bool restores = false;

@@ -16,7 +16,7 @@ class Store::Impl {
       error_ = kTooMuchInFlight.message;
       return TESSERA_BUSY;
     }
-    if (engine_.is_throttled() && settings_.refuses_when_throttled) {
+    if (engine_.is_throttled()) {
       error_ = "the cluster is overloaded; poll for results before submitting more";
       return TESSERA_BUSY;
     }

@@ -27,8 +27,6 @@ tessera_client::Limit limit_of(int64_t microseconds) {
 }
 
 void apply(const tessera_options& given, ClientSettings& settings) {
-  // Release 0.1 promised to refuse a get only at max_in_flight. Its options ended before this field.
-  settings.refuses_when_throttled = given.size > offsetof(tessera_options, open_in_background);
   if (given.timeout_ms != 0) settings.timeout = given.timeout_ms * 1ms;
   if (given.value_cache_bytes != 0)
     settings.value_cache_bytes = std::max<int64_t>(given.value_cache_bytes, 0);

@@ -40,11 +40,18 @@ void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash has
   Get& get = *new Get(*this, cluster_, hash, request, tag, timeout);
   add(get);
   shortest_fresh_timeout_ = std::min(shortest_fresh_timeout_, timeout);
+  if (throttle_.is_slowing()) {
+    const Time now = env_.now();
+    get.set_submitted(now);
+    note_deadline(now + timeout);
+    limit_hold(now, now + timeout);
+  }
   if (request.if_changed == 0) fresh_gets_.add(get);
 }
 
 void Engine::start(std::unique_ptr<Submission> request) {
-  next_deadline_ = std::min(next_deadline_, request->deadline);
+  note_deadline(request->deadline);
+  limit_hold(request->submitted, request->deadline);
   cluster_.hints().prefetch(request->hash);
   if (request->op == TESSERA_SCAN) return add(*new Scan(*this, cluster_, std::move(request)));
   if (writes_.empty()) writes_.prefetch();
@@ -63,9 +70,20 @@ void Engine::tidy(Bytes key) {
   // No state of the key lets this apply.
   auto request = std::make_unique<Submission>(TESSERA_DELETE, 0, Record{.key = key}, hash);
   request->condition = TESSERA_IF_ABSENT;
-  request->deadline = env_.now() + cluster_.settings().timeout;
+  request->submitted = env_.now();
+  request->deadline = request->submitted + cluster_.settings().timeout;
   request->internal = true;
   start(std::move(request));
+}
+
+// A request keeps at least half of its time for itself.
+void Engine::limit_hold(Time now, Time deadline) {
+  hold_limit_ = std::min(hold_limit_, now + ((deadline - now) / 2));
+}
+
+void Engine::note_deadline(Time deadline) {
+  next_deadline_ = std::min(next_deadline_, deadline);
+  if (watch_timer_.armed() && deadline < watch_at_) watch_timer_.at(watch_at_ = deadline);
 }
 
 void Engine::add(Operation& operation) {
@@ -79,9 +97,10 @@ void Engine::add(Operation& operation) {
 // An operation's second round goes to every server with data, and its others only to the home or the
 // standbys. So operations start on every other step, and those wide rounds coincide.
 void Engine::start_in_phase() {
-  if (throttle_.is_slowing() && env_.now() < throttle_.not_before()) {
+  if (const Time held_until = std::min(throttle_.not_before(), hold_limit_);
+      throttle_.is_slowing() && env_.now() < held_until) {
     TESSERA_PROBE("batch held back");
-    return hold_timer_.at(std::min(throttle_.start_of_held(env_.now()), next_deadline_));
+    return hold_timer_.at(held_until);
   }
   SendScheduler& sender = cluster_.peers().sender();
   if (!running_.empty()) sender.expect_more();
@@ -95,6 +114,7 @@ void Engine::start_fresh() {
   fresh_gets_.clear();
   const Moment begin = cluster_.moment();
   hold_timer_.cancel();
+  hold_limit_ = Time::max();
   cluster_.set_longest_step(throttle_.longest_step());
   throttle_.note_batch(begin.time, std::exchange(fresh_operations_, 0), results_.in_flight(),
                        cluster_.random());
@@ -102,7 +122,7 @@ void Engine::start_fresh() {
     lateness_timer_.at(next_look_ = look);
   if (const Duration timeout = std::exchange(shortest_fresh_timeout_, Duration::max());
       timeout != Duration::max())
-    next_deadline_ = std::min(next_deadline_, begin.time + timeout);
+    note_deadline(begin.time + timeout);
 
   releasing_.swap(fresh_);
   release([&](Operation& operation) {
@@ -110,7 +130,7 @@ void Engine::start_fresh() {
     return false;
   });
   if (!watch_timer_.armed() && operations_ > 0)
-    watch_timer_.at(std::min(begin.time + kWatchInterval, next_deadline_));
+    watch_timer_.at(watch_at_ = std::min(begin.time + kWatchInterval, next_deadline_));
 }
 
 // Resumes each operation in `releasing_`, or ends it with what has held it up.
@@ -225,7 +245,8 @@ void Engine::watch() {
   note_results_taken();
   throttle_.check_backlog(now, cluster_.stats().view_changes);
   cluster_.look_if_stalled();
-  if (operations_ > 0) watch_timer_.at(std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
+  if (operations_ > 0)
+    watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
 }
 
 // ---- Ending ----

@@ -70,6 +70,8 @@ class Engine {
   void check_lateness();
   Task<> watch_lot(Lot& lot, ShardId shard_number);
   void release(auto should_end);
+  void note_deadline(Time deadline);
+  void limit_hold(Time now, Time deadline);
   void watch();
 
   Cluster& cluster_;
@@ -92,9 +94,11 @@ class Engine {
   Timer start_timer_;
   Throttle throttle_;
   size_t fresh_operations_ = 0;
+  Time hold_limit_ = Time::max();  // The throttle holds the fresh operations no longer than this.
   Timer hold_timer_;
   Time next_look_;
   Timer lateness_timer_;
+  Time watch_at_;
   Timer watch_timer_;
   std::optional<Scope> tasks_{std::in_place};
 };

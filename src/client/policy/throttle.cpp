@@ -9,9 +9,6 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 
 // A few requests are no batch, and open no gap.
 constexpr size_t kLeastBatch = 9;
-// Requests that come this long before a gap ends are accepted, and wait for its end.
-constexpr Duration kLongestHold = 10ms;
-constexpr Duration kLongestWaitForCompany = 55ms;  // A little more than a game's tick.
 // Lateness takes a while to show, so a client that starts batches all the time does not judge each of them.
 constexpr Duration kBetweenJudgements = 20ms;
 
@@ -40,13 +37,7 @@ constexpr Duration kWindowLasts = 5s;
 }  // namespace
 
 bool Throttle::refuses(Time now, size_t in_flight) const {
-  return now + kLongestHold < not_before_ || (in_flight >= window_ && now - window_set_at_ < kWindowLasts);
-}
-
-// One that comes in the middle of the gap is alone. It would cost a quarter of a batch's messages, so it
-// waits for the next batch to join. If none comes, its result tells the caller to submit the rest.
-Time Throttle::start_of_held(Time now) const {
-  return not_before_ + (now + kLongestHold < not_before_ ? std::min(gap_ / 2, kLongestWaitForCompany) : 0ns);
+  return in_flight >= window_ && now - window_set_at_ < kWindowLasts;
 }
 
 void Throttle::note_batch(Time now, size_t operations, size_t in_flight, Random& random) {
@@ -87,7 +78,11 @@ void Throttle::check_backlog(Time now, uint64_t view_changes) {
   if (now - window_set_at_ > kWindowLasts) window_ = kNoWindow;
   checked_ = true;
   const Time began = newest_read_;
-  if (!std::exchange(has_read_, false) || (window_ == kNoWindow && now - began < kBacklog)) return;
+  if (!std::exchange(has_read_, false)) return;
+  if (now - began < kBacklog) slow_since_.reset();
+  if (now - began >= kBacklog && !slow_since_) slow_since_ = now;
+  // One stall is no backlog. That takes a slow read which began after another had ended.
+  if (window_ == kNoWindow && began < slow_since_.value_or(Time::max())) return;
   const Duration took = std::max(now - began, kBacklog / 4);
   const bool slow = took > kBacklog / 2;
   if (!slow && in_flight_ < window_) return;

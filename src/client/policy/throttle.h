@@ -2,10 +2,10 @@
 // it.
 //
 // A batch costs the servers about the same number of messages however many requests it holds. So an
-// overloaded cluster does the most work if clients send whole batches less often, and refuse what comes in
+// overloaded cluster does the most work if clients send whole batches less often, and hold what comes in
 // between. Each client steers the gap between its batches so that a home's queue stays a few milliseconds
-// long. A client whose gets are slow all the same also limits its requests in flight. journal/overload.md has
-// the reasoning behind the figures.
+// long. Only a client whose gets stay slow all the same refuses requests, beyond a limit on those in flight.
+// journal/overload.md has the reasoning behind the figures.
 #pragma once
 
 #include "base/random.h"
@@ -18,13 +18,11 @@ class Throttle {
   bool is_slowing() const { return gap_ > 0ns; }
   // Returns the time before which no batch should start.
   Time not_before() const { return not_before_; }
-  // When to start a request that is accepted now, before that time.
-  Time start_of_held(Time now) const;
   // A batch whose steps fall apart sends more messages, so it waits longer for homes that are known to be
   // late.
   Duration longest_step() const { return is_slowing() ? 40ms : 5ms; }
   // Whether it may refuse anything now. This is cheaper to ask than the next.
-  bool is_wary() const { return is_slowing() || window_ != kNoWindow; }
+  bool is_wary() const { return window_ != kNoWindow; }
   // Whether a client that has so many unfinished requests should refuse another.
   bool refuses(Time now, size_t in_flight) const;
   // When to look next at what the homes owe, while a batch runs.
@@ -67,11 +65,12 @@ class Throttle {
   Duration late_in_a_row_{0};  // Summed over judgements, without the longest.
   uint32_t prompt_in_a_row_ = 0;
 
-  size_t window_ = kNoWindow;  // The most requests that may be in flight.
-  size_t in_flight_ = 0;       // The most, among the latest batches that no check has come between.
-  bool checked_ = false;       // Since the last batch.
-  Time newest_read_;           // When it began, among those that have ended.
-  bool has_read_ = false;      // Since the last check.
+  size_t window_ = kNoWindow;       // The most requests that may be in flight.
+  size_t in_flight_ = 0;            // The most, among the latest batches that no check has come between.
+  bool checked_ = false;            // Since the last batch.
+  Time newest_read_;                // When it began, among those that have ended.
+  bool has_read_ = false;           // Since the last check.
+  std::optional<Time> slow_since_;  // When the first of an unbroken run of slow reads ended.
   uint64_t view_changes_ = 0;
   Time window_set_at_;
 };

@@ -268,13 +268,13 @@ void Get::end(Cause cause) { answer({.status = cause.status, .message = cause.me
 void Get::report(const tessera_result& result, const Buffer& bytes) {
   if (std::exchange(job_.abandoned, true)) return;
   const auto key_size = static_cast<uint32_t>(key_.size());
-  engine_.results().add(result, tag_, job_.begin.time, bytes, key_size);
-  for (const uint64_t twin : twins_) engine_.results().add(result, twin, job_.begin.time, bytes, key_size);
+  engine_.results().add(result, tag_, submitted_, bytes, key_size);
+  for (const uint64_t twin : twins_) engine_.results().add(result, twin, submitted_, bytes, key_size);
 }
 
 Time Get::expire(Time now) {
   if (job_.abandoned) return Time::max();
-  const Time deadline = job_.begin.time + timeout_;
+  const Time deadline = submitted_ + timeout_;
   if (deadline > now) return deadline;
   report({.status = job_.delay.status, .message = engine_.explained(job_.delay).message}, {});
   return Time::max();

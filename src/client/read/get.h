@@ -19,6 +19,12 @@ class Get final : public Operation {
 
   // Another request that gets the same answer. Add it only before the get has started.
   void add_twin(uint64_t tag) { twins_.push_back(tag); }
+  // Its timeout counts from this time, and not from its start.
+  void set_submitted(Time time) { submitted_ = time; }
+  void set_begin(Moment begin) override {
+    job_.begin = begin;
+    submitted_ = std::min(submitted_, begin.time);
+  }
   Time expire(Time now) override;
   void end(Cause cause) override;
 
@@ -73,6 +79,7 @@ class Get final : public Operation {
   Buffer reply_buffer_;
   Bytes reply_;  // The record, or slots that have yet to be checked.
   uint64_t tag_ = 0;
+  Time submitted_ = Time::max();
   Duration timeout_{0};
   PooledVector<uint64_t> twins_;
   std::unique_ptr<Extras> extras_;

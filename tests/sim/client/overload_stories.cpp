@@ -252,33 +252,35 @@ void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
   expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
 }
 
+// Runs a game's ticks of a few gets each. However late the home is, none of them may be refused.
+int count_ticks_held(Stage& stage, ClientProcess& client, int ticks) {
+  bool held = false;
+  const ProbeWatch watch([&](std::string_view name) { held = held || name == "batch held back"; });
+  int count = 0;
+  std::vector<Stage::Pending> gets;
+  for (int tick = 0; tick < ticks; ++tick) {
+    for (int i = 0; i < 12; ++i) gets.push_back(stage.start(client, {.key = fmt::format("k{}", i)}));
+    expect(client.told_to_wait() == 0, "a light load is never refused");
+    stage.world.run_for(50ms);
+    count += std::exchange(held, false) ? 1 : 0;
+  }
+  for (const Stage::Pending& get : gets)
+    expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
+  return count;
+}
+
 // Replies begin to take 20 ms longer than they did, which is how a home with a long queue looks to its
 // clients.
 void an_overloaded_home_is_given_a_rest(Stage& stage) {
   ClientProcess& client = stage.client("score");
-  const auto count_ticks_refused = [&](int ticks) {
-    int refused = 0;
-    std::vector<Stage::Pending> gets;
-    for (int tick = 0; tick < ticks; ++tick) {
-      for (int i = 0; i < 12; ++i) {
-        gets.push_back(stage.start(client, {.key = fmt::format("k{}", i)}));
-        if (i == 0) stage.world.run_for(1ms);
-      }
-      refused += client.told_to_wait() > 0 ? 1 : 0;
-      stage.world.run_for(50ms);
-    }
-    for (const Stage::Pending& get : gets)
-      expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
-    return refused;
-  };
   stage.home().machine.pause();
   stage.world.after(200ms, [&] { stage.home().machine.resume(); });
-  expect(count_ticks_refused(20) == 0, "one stall causes no refusal");
+  expect(count_ticks_held(stage, client, 20) == 0, "one stall holds nothing back");
   const Duration usual = std::exchange(stage.network.weather.latency, 7ms);
-  expect(count_ticks_refused(60) > 10, "ticks are refused while the home stays late");
+  expect(count_ticks_held(stage, client, 60) > 10, "ticks are held back while the home stays late");
   stage.network.weather.latency = usual;
-  count_ticks_refused(120);
-  expect(count_ticks_refused(20) == 0, "nothing is refused once the home has recovered");
+  count_ticks_held(stage, client, 120);
+  expect(count_ticks_held(stage, client, 20) == 0, "nothing is held back once the home has recovered");
 }
 
 // One part of a message in thirty is late by as much as a retransmission takes, and the rest are prompt.
@@ -286,16 +288,8 @@ void lost_packets_are_not_taken_for_overload(Stage& stage) {
   ClientProcess& client = stage.client("score");
   stage.network.weather.lag_odds = 30;
   stage.network.weather.lag = 200ms;
-  int refused = 0;
-  std::vector<Stage::Pending> gets;
-  for (int tick = 0; tick < 2000; ++tick) {
-    for (int i = 0; i < 12; ++i) gets.push_back(stage.start(client, {.key = fmt::format("k{}", i)}));
-    refused += client.told_to_wait() > 0 ? 1 : 0;
-    stage.world.run_for(50ms);
-  }
-  for (const Stage::Pending& get : gets)
-    expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
-  expect(refused <= 30, fmt::format("hardly any tick is refused, and {} were", refused));
+  const int held = count_ticks_held(stage, client, 2000);
+  expect(held <= 30, fmt::format("hardly any tick is held back, and {} were", held));
 }
 
 std::vector<Stage::Pending> start_gets(Stage& stage, ClientProcess& client, int count) {
@@ -309,17 +303,18 @@ void expect_absent(Stage& stage, const std::vector<Stage::Pending>& gets) {
     expect(stage.finish(get).status == TESSERA_ABSENT, "a get is answered");
 }
 
-void a_tick_that_comes_in_a_gap_is_refused_and_not_held(Stage& stage) {
+void a_tick_that_comes_in_a_gap_keeps_its_deadline(Stage& stage) {
   stage.must_reach("batch held back");
   ClientProcess& client = stage.client("score");
   stage.network.weather.latency = 7ms;
-  size_t most_refused = 0;
   for (int tick = 0; tick < 100; ++tick) {
     const auto gets = start_gets(stage, client, 12);
-    most_refused = std::max(most_refused, client.told_to_wait());
+    expect(client.told_to_wait() == 0, "a light load is never refused");
     expect_absent(stage, gets);
   }
-  expect(most_refused == 11, "all but the first request of a tick are refused");
+  const Duration start = stage.world.now();
+  stage.finish(stage.start(client, {.key = "score", .timeout = 10ms}));
+  expect(stage.world.now() - start < 12ms, "a get that is held back ends by its deadline");
 }
 
 // Whenever it runs again, the replies are there already, so the home never seems late.
@@ -337,6 +332,8 @@ void a_client_that_lacks_a_processor_accepts_less(Stage& stage) {
     return refused;
   };
   for (int batch = 0; batch < 3; ++batch) expect(count_refused(100ms) == 0, "short stalls cause no refusal");
+  count_refused(800ms);
+  expect(count_refused(1ms) == 0, "nor does one long stall");
   std::vector<size_t> refused;
   while (refused.size() < 3) refused.push_back(count_refused(800ms));
   expect(std::ranges::max(refused) > 0, "a client whose gets are slow is refused");
@@ -379,7 +376,7 @@ std::vector<Story> overload_stories() {
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
-      {"ATickThatComesInAGapIsRefusedAndNotHeld", a_tick_that_comes_in_a_gap_is_refused_and_not_held, {}, {}},
+      {"ATickThatComesInAGapKeepsItsDeadline", a_tick_that_comes_in_a_gap_keeps_its_deadline, {}, {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",

@@ -366,6 +366,18 @@ void a_waiting_get_meets_a_brief_loss(Stage& stage) {
   expect(stage.finish(get).status == TESSERA_OK, "a get rides out a brief loss, however long it has waited");
 }
 
+void short_deadlines_follow_each_other(Stage& stage) {
+  ClientProcess& ann = stage.client("sword");
+  stage.hold(stage.home(), ann);
+  for (int i = 0; i < 10; ++i) {
+    const Duration start = stage.world.now();
+    stage.finish(
+        stage.start(ann, {.op = i < 5 ? TESSERA_GET : TESSERA_DELETE, .key = "shield", .timeout = 2ms}));
+    expect(stage.world.now() - start < 4ms, "a request ends by its deadline");
+  }
+  stage.release(stage.home(), ann);
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -411,6 +423,7 @@ std::vector<Story> wait_stories() {
        {.m = 2, .servers = 6, .shards = 2},
        {}},
       {"AWaitingGetMeetsABriefLoss", a_waiting_get_meets_a_brief_loss, {}},
+      {"ShortDeadlinesFollowEachOther", short_deadlines_follow_each_other, {}},
   };
 }
 
