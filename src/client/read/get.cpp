@@ -138,11 +138,7 @@ void Get::examine_candidate() {
 
 void Get::read_record() {
   const Slot slot = candidate_.slot;
-  if (slot.length() >= kLargeAnswerBytes) {
-    release_memory();
-    if (!engine_.admit_fetch(*this, slot.length())) return;
-    extras().admitted_bytes = slot.length();
-  }
+  if (!reserve_memory(slot.length())) return;
   Round& round = new_round();
   reply_ = {};
   knows_horizon_ = slot.expires();
@@ -168,6 +164,9 @@ void Get::check_record() {
     return judge(found);
   }
   reply_buffer_ = {};
+  extras().read = {};
+  // Decoding from parity reads k times as much.
+  if (!reserve_memory(candidate_.slot.length() * (1 + shard_->geometry().k))) return;
   detour(fetch(*shard_, route_, job_, candidate_, extras().found), &Get::after_fetch);
 }
 
@@ -278,6 +277,14 @@ Time Get::expire(Time now) {
   if (deadline > now) return deadline;
   report({.status = job_.delay.status, .message = engine_.explained(job_.delay).message}, {});
   return Time::max();
+}
+
+bool Get::reserve_memory(uint64_t bytes) {
+  if (bytes < kLargeAnswerBytes) return true;
+  release_memory();
+  if (!engine_.admit_fetch(*this, bytes)) return false;
+  extras().admitted_bytes = bytes;
+  return true;
 }
 
 void Get::release_memory() {

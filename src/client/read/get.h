@@ -61,6 +61,8 @@ class Get final : public Operation {
   void conclude_absent();
   void answer(const tessera_result& result, const Buffer& bytes = {});
   void report(const tessera_result& result, const Buffer& bytes);
+  // Returns false if the get must wait until results have been taken. It then starts afresh.
+  bool reserve_memory(uint64_t bytes);
   void release_memory();
   Extras& extras();
 

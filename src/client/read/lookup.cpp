@@ -189,6 +189,7 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt s
   for (const bool thorough : {false, false, true}) {
     result = co_await search(shard, *route, seen, thorough, fetched);
     if (result == Search::kFound) co_return Fetch::kFound;
+    if (job.abandoned) co_return Fetch::kTrouble;
     ++shard.cluster().stats().round_trips;
     if (const Fetch again = co_await look_again(shard, *route, seen); again != Fetch::kFound) co_return again;
     // Each search waits for the silent servers, and a deadline that came first would hide the cause.
