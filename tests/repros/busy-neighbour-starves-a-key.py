@@ -5,7 +5,7 @@ its fingerprint and a bucket.
 Promises C51 (a slow poller against a fast writer waits under 1 s), L21 (a write takes up to four round
 trips) and B5. Trigger: no fault. Another key with the same 15-bit fingerprint lies in one of the key's
 buckets, and is incremented every 10 ms. The script finds such a pair through the public interface: a
-get `if_changed` of an absent key gives no version when it meets such a neighbour. Cause:
+get of an absent key takes more round trips when it meets such a neighbour. Cause:
 src/store/write_lookup.cpp:61 takes the first slot with the fingerprint for the key's own, and
 src/store/write.cpp:162 learns whose it is only once a claim on it has been granted. The claim is always
 a tick too late. The priority word that should end this names the waiting key
@@ -34,12 +34,14 @@ Keys names(std::string prefix, int count) {
 
 // Those of these absent keys that meet another key with their fingerprint.
 Keys with_neighbour(tessera::Client& client, const Keys& keys) {
-  std::vector<Request> gets;
-  for (const std::string& key : keys) gets.push_back(Request::get(key).if_changed({}));
-  const auto answers = client.call_all(gets);
+  const uint64_t before = client.stats().round_trips;
+  (void)client.multi_get(keys);
+  if (client.stats().round_trips - before <= 2 * keys.size()) return {};
+  if (keys.size() == 1) return keys;
   Keys found;
-  for (size_t n = 0; n < keys.size(); ++n) {
-    if (answers[n].absent() && answers[n].version.number == 0) found.push_back(keys[n]);
+  for (size_t part = (keys.size() + 15) / 16, at = 0; at < keys.size(); at += part) {
+    const Keys some(keys.begin() + at, keys.begin() + std::min(at + part, keys.size()));
+    for (const std::string& key : with_neighbour(client, some)) found.push_back(key);
   }
   return found;
 }

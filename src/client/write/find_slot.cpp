@@ -7,6 +7,11 @@ namespace {
 
 constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
 
+// Another key could enter the slot only by an insert, which makes the version jump.
+bool holds_same_key(SlotAt earlier, SlotAt later) {
+  return earlier.index == later.index && later.slot.version() - earlier.slot.version() < kEmptySlotJump;
+}
+
 }  // namespace
 
 void Write::look_up() {
@@ -49,10 +54,11 @@ uint32_t Write::holding_period() const {
 void Write::use_hint(Hint& hint) {
   seen_ = hint.sighting();
   // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
-  const bool shortcut = (!cluster_.batching() || hint.usual_writer) && !first_ &&
-                        !shard_->full() && likely_to_write(shard_->geometry(), requests_, seen_) &&
+  const bool shortcut = (!cluster_.batching() || hint.usual_writer) && !first_ && !shard_->full() &&
+                        likely_to_write(shard_->geometry(), requests_, seen_) &&
                         !contention_->must_stand_back(*route_);
-  if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() && !need_record(requests_, seen_.slot)) {
+  if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
+      !need_record(requests_, seen_.slot)) {
     current_ = {};
     plan(&current_, seen_);
     if (plan_.kind != Plan::Kind::kNothing) {
@@ -166,15 +172,11 @@ Write::Identity Write::identity_of_current(SlotAt seen) {
 // Whether the slot is known to hold this key.
 bool Write::knows_key_in(SlotAt seen) {
   const Hint* hint = cluster_.hints().find(hash_);
-  // Another key could enter the slot only by an insert, which makes the version jump.
-  return hint != nullptr && hint->index == seen.index &&
-         seen.slot.version() - hint->slot.version() < kEmptySlotJump;
+  return hint != nullptr && holds_same_key(hint->sighting(), seen);
 }
 
 bool Write::is_other_key(SlotAt seen) const {
-  return std::ranges::any_of(other_keys_, [&](const SlotAt& other) {
-    return other.index == seen.index && other.slot.version() == seen.slot.version();
-  });
+  return std::ranges::any_of(other_keys_, [&](const SlotAt& other) { return holds_same_key(other, seen); });
 }
 
 }  // namespace tessera

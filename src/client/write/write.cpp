@@ -169,12 +169,16 @@ void Write::after_update_claim() {
     if (!round().failed() && RecordCodec::starts_plain(read_.bytes(), seen_, key_, hash_))
       cluster_.hints().note(hash_, seen_);
     contention_->count_loss();
+    // The writers of another key with this fingerprint would never stand back for this one.
+    if (!logged_ && !knows_key_in(seen_)) return detour(fetch_identity(seen_), &Write::after_winner_identity);
     return lose_claim();
   }
   if (logged_) return start_commit();
   current_ = {};
   needs_no_record_ ? after_update_identity(Identity::kMine) : identify(seen_, &Write::after_update_identity);
 }
+
+void Write::after_winner_identity(Identity /*identity*/) { lose_claim(); }
 
 void Write::after_update_identity(Identity identity) {
   if (identity == Identity::kMine) plan(&current_, seen_);

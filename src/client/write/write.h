@@ -39,7 +39,7 @@ class Write final : public Commit {
   // A record of this write that a replay could still find.
   struct Logged : LoggedAt {
     SlotVersion number;  // The lowest, if it has logged more than once.
-    bool unanswered;  // A publish of it may have succeeded unseen.
+    bool unanswered;     // A publish of it may have succeeded unseen.
     CopySet reached = 0;
     CopySet may_hold = ~CopySet{0};
   };
@@ -84,6 +84,7 @@ class Write final : public Commit {
   void update();
   void read_current();
   void after_update_claim();
+  void after_winner_identity(Identity identity);
   void after_update_identity(Identity identity);
   void insert();
   void after_insert_claim();
@@ -160,7 +161,7 @@ class Write final : public Commit {
   bool lost_a_request_ = false;  // Since `plan_` was made.
   bool planned_as_full_ = false;
   bool inserting_ = false;        // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
-  bool outbidding_ = false;  // The commit under way changes nothing, and is for no request.
+  bool outbidding_ = false;       // The commit under way changes nothing, and is for no request.
   bool surely_writes_ = false;    // An unclaimed reading of the record has shown that.
   bool met_lost_record_ = false;  // In a slot with the key's fingerprint.
   bool logged_before_ = false;    // The commit under way is not the first that `logged_` stands for.

@@ -378,6 +378,24 @@ void short_deadlines_follow_each_other(Stage& stage) {
   stage.release(stage.home(), ann);
 }
 
+// A counter that changes every 5 ms has the fingerprint and a bucket of the key.
+void a_slow_poller_has_a_busy_neighbour(Stage& stage) {
+  const auto place = [&](const std::string& key) {
+    return KeyHash(key, stage.view().geometry().hash_seed).fingerprint();
+  };
+  std::string quiet;
+  for (int n = 0; quiet.empty() || place(quiet) != place("score"); ++n) quiet = std::to_string(n);
+  ClientProcess& scorer = stage.client();
+  ClientProcess& game = stage.open_client({}, 50ms);
+  stage.finish(stage.start(scorer, incrementing("score")));
+  const auto put = stage.start(game, putting(quiet, "100"));
+  for (const Duration end = stage.world.now() + 2s; !put->has_value(); stage.world.run_for(5ms)) {
+    expect(stage.world.now() < end, "a key that nobody else writes is written");
+    stage.finish(stage.start(scorer, incrementing("score")));
+  }
+  expect(stage.finish(put).status == TESSERA_OK, "the put is applied");
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -424,6 +442,7 @@ std::vector<Story> wait_stories() {
        {}},
       {"AWaitingGetMeetsABriefLoss", a_waiting_get_meets_a_brief_loss, {}},
       {"ShortDeadlinesFollowEachOther", short_deadlines_follow_each_other, {}},
+      {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
   };
 }
 
