@@ -66,9 +66,12 @@ struct EpochWord {
 
 // A writer that keeps losing asks younger writers of its key to stand back. Only fairness rests on it.
 struct PriorityWord {
-  uint32_t key = 0;
-  uint32_t since_ms = 0;  // 0: it is writing now, and the word is for the next in line to take.
-  uint64_t ticket = 0;    // 0: nobody asks.
+  static constexpr int kKeyBits = 24;
+
+  uint32_t key : kKeyBits = 0;
+  uint32_t round_trip_ms : 8 = 0;  // Of its holder. The others' patience follows it.
+  uint32_t since_ms = 0;           // 0: it is writing now, and the word is for the next in line to take.
+  uint64_t ticket = 0;             // 0: nobody asks.
 };
 constexpr uint32_t kPriorityWords = 32;  // Of a shard.
 

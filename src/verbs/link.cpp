@@ -249,7 +249,7 @@ void Link::on_readable() {
 
 void Link::note_reply_time() {
   const Time now = sender_.env.now();
-  quiet_before_ = std::max(std::exchange(longest_quiet_, 0ns), now - heard_at_);
+  round_trip_ = quiet_before_ = std::max(std::exchange(longest_quiet_, 0ns), now - heard_at_);
   quickest_reply_.note(now, now - owed_since_);
   sender_.common_delay_.note(now, now - owed_since_);
 }

@@ -136,6 +136,11 @@ class Link final : StreamEvents, public ListHook {
     return silence_timer_.armed() ? std::min(now - heard_at_, std::max(longest_quiet_, quiet_before_)) : 0ns;
   }
 
+  // How long the latest exchange took, or the present one if that is longer. It includes the owner's own
+  // delay.
+  Duration round_trip(Time now) const {
+    return std::max(round_trip_, silence_timer_.armed() ? now - heard_at_ : 0ns);
+  }
   // The quickest that the server has lately answered a message.
   Duration quickest_reply() const { return quickest_reply_.get(); }
   // A place in the sequence of this link's verbs, for the two questions below.
@@ -236,6 +241,7 @@ class Link final : StreamEvents, public ListHook {
 
   Time heard_at_;
   Time owed_since_;
+  Duration round_trip_{0};
   Duration longest_quiet_{0};  // Since it last owed nothing.
   Duration quiet_before_ = 1h;
   // Old figures are forgotten, so that a path which has become longer is not taken for a queue for ever.

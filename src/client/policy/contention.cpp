@@ -32,9 +32,10 @@ bool Contention::is_stale(SlotAt seen, bool plain_put) {
   const Duration round_trip = shard_.priorities().round_trip();
   const Duration patience = ((plain_put ? kLeastPatienceOfAPut : kLeastPatience) + (4 * round_trip)) *
                             (1 << std::min<uint64_t>(overtaken, 7));
-  const Duration most = kMostPatience + (8 * round_trip);
+  const bool follows = follows_another_ && number > left_by_fault_;
   return now - watched->since >=
-         (follows_another_ && number > left_by_fault_ ? most : std::min(patience, most));
+         std::max(std::min(patience, kMostPatience + (8 * round_trip)),
+                  follows ? kLeastPatience + (4 * *follows_another_) + (8 * round_trip) : 0ns);
 }
 
 uint64_t Contention::ticket() const { return write_id_ | (uint64_t{shard_.view().epoch} << kIdBits); }
@@ -45,7 +46,7 @@ bool Contention::priority_is_stale() const {
   // Its holder sits out the write that is under way, looks, and then makes its own.
   const Priorities& priorities = shard_.priorities();
   return shard_.cluster().env().now() - priorities.since(place()) >
-         kMostPatience + (12 * priorities.round_trip());
+         kLeastPatience + (8 * priority().round_trip_ms * 1ms) + (12 * priorities.round_trip());
 }
 
 bool Contention::must_stand_back(const Route& route) {
@@ -64,7 +65,7 @@ void Contention::note_fault(const Route* route) {
   passed_on_ = false;
   losing_since_.reset();
   after_fault_ = true;
-  follows_another_ = false;
+  follows_another_.reset();
 }
 
 void Contention::count_loss() {
@@ -101,23 +102,39 @@ void Contention::end_look() {
 bool Contention::press(const Route& route) {
   Env& env = shard_.cluster().env();
   const PriorityWord& priority = this->priority();
-  if (losses_ == 0 || priority.ticket == ticket()) return false;
+  had_priority_ = had_priority_ || has_priority();
+  if (losses_ == 0 || has_priority()) return false;
   const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;
   const bool asked_before = asked_.has_value();
-  if (!asked_) asked_ = {key_, static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), ticket()};
+  if (!asked_)
+    asked_ = {
+        .key = key_, .since_ms = static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), .ticket = ticket()};
   // Taking it from a writer of about the same age would only waste that one's turn.
   const bool much_older =
       static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > std::min(age / 4, kClearlyOlder);
   const bool passed_on = priority.ticket != 0 && priority.since_ms == 0;
   if (priority.ticket != 0 && !much_older && !passed_on && !priority_is_stale()) return false;
   TESSERA_PROBE("priority asked for");
-  follows_another_ = passed_on && priority.key == key_ && !priority_is_stale();
+  const bool follows = passed_on && priority.key == key_ && !priority_is_stale();
+  follows_another_ = follows ? std::optional<Duration>(priority.round_trip_ms * 1ms) : std::nullopt;
   if (place() != asked_at_ && asked_before) withdraw(route);
   asked_at_ = place();
   asked_->ticket = ticket();
+  // One whose turn was taken from it has asked for too little time.
+  const Duration round_trip =
+      std::max({shard_.priorities().round_trip(), route.home().peer->link().round_trip(env.now()),
+                Duration(std::exchange(had_priority_, false) ? 2 * asked_->round_trip_ms * 1ms
+                                                             : asked_->round_trip_ms * 1ms)});
+  asked_->round_trip_ms = static_cast<uint32_t>(std::min<int64_t>((round_trip / 1ms) + 1, 250));
   shard_.priorities().swap(route, asked_at_, priority, *asked_);
   return true;
+}
+
+PriorityWord Contention::passed_on_word() const {
+  PriorityWord word = asked_.value_or(PriorityWord{});
+  word.since_ms = 0;
+  return word;
 }
 
 // The next in line is then chosen while this write is made. Otherwise every second turn would go to whoever
@@ -125,13 +142,13 @@ bool Contention::press(const Route& route) {
 void Contention::pass_on(const Route& route) {
   if (!asked_ || !has_priority()) return;
   passed_on_ = true;
-  shard_.priorities().swap(route, asked_at_, *asked_, {key_, 0, ticket()});
+  shard_.priorities().swap(route, asked_at_, *asked_, passed_on_word());
 }
 
 void Contention::withdraw(const Route& route) {
   if (!asked_) return;
   shard_.priorities().swap(route, asked_at_, *asked_, {});
-  if (passed_on_) shard_.priorities().swap(route, asked_at_, {key_, 0, asked_->ticket}, {});
+  if (passed_on_) shard_.priorities().swap(route, asked_at_, passed_on_word(), {});
 }
 
 }  // namespace tessera

@@ -14,7 +14,7 @@ class Contention {
 
   Contention(Shard& shard, KeyHash hash, Time begin)
       : shard_(shard),
-        key_(static_cast<uint32_t>(hash.low)),
+        key_(static_cast<uint32_t>(low_bits(hash.low, PriorityWord::kKeyBits))),
         write_id_(1 + shard.cluster().random().below((uint64_t{1} << kIdBits) - 1)),
         begin_(begin) {}
 
@@ -55,6 +55,7 @@ class Contention {
   const PriorityWord& priority() const { return shard_.priorities().at(place()); }
   // Names this write, and the epoch in which it asks.
   uint64_t ticket() const;
+  PriorityWord passed_on_word() const;
   bool priority_is_stale() const;
 
   Shard& shard_;
@@ -64,9 +65,11 @@ class Contention {
   std::optional<Time> losing_since_;
   uint32_t losses_ = 0;
   std::optional<PriorityWord> asked_;
-  uint32_t asked_at_ = 0;  // The place.
+  uint32_t asked_at_ = 0;      // The place.
+  bool had_priority_ = false;  // Since it last asked.
   bool passed_on_ = false;
-  bool follows_another_ = false;  // Whose claim it then leaves alone, however slow that writer is.
+  // The round trip of the writer that has passed the word on, whose claim this one then leaves alone.
+  std::optional<Duration> follows_another_;
   bool after_fault_ = false;
   SlotVersion left_by_fault_{};  // The number of the first claim that was seen after it.
   PooledVector<Watched> watched_;

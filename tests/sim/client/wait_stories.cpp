@@ -396,6 +396,29 @@ void a_slow_poller_has_a_busy_neighbour(Stage& stage) {
   expect(stage.finish(put).status == TESSERA_OK, "the put is applied");
 }
 
+void a_writer_dies_with_priority(Stage& stage) {
+  ClientProcess& quick = stage.client();
+  ClientProcess& game = stage.open_client({}, 10ms);
+  bool asked = false;
+  const ProbeWatch watch([&](std::string_view name) {
+    asked = asked || (name == "priority asked for" && &Thread::current()->machine() == &game.machine);
+  });
+  const auto take_a_turn = [&] {
+    const Duration start = stage.world.now();
+    const auto increment = stage.start(quick, incrementing("score"));
+    while (!increment->has_value()) {
+      if (asked && game.running()) game.kill();
+      stage.world.run_for(100us);
+    }
+    return stage.world.now() - start;
+  };
+  for (Stage::Pending slow; game.running(); take_a_turn()) {
+    if (!slow || slow->has_value()) slow = stage.start(game, incrementing("score"));
+  }
+  for (int turns = 0; turns < 100; ++turns)
+    expect(take_a_turn() < 250ms, "a dead writer holds a key for a few of its own round trips");
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -443,6 +466,7 @@ std::vector<Story> wait_stories() {
       {"AWaitingGetMeetsABriefLoss", a_waiting_get_meets_a_brief_loss, {}},
       {"ShortDeadlinesFollowEachOther", short_deadlines_follow_each_other, {}},
       {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
+      {"AWriterDiesWithPriority", a_writer_dies_with_priority, {.fold_age_ms = 10}},
   };
 }
 
