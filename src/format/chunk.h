@@ -1,6 +1,6 @@
 // One entry of a log's chunk table. Each unit of the log has one, and a chunk is a run with one nonce.
 //
-//   low    nonce 44 | units 16 | unknown | patched | open | closed
+//   low    nonce 44 | units 16 | unknown | patched, or slow if open | open | closed
 //   high   the owner's connection, or once closed the bytes used + 1, 48 | check 16
 #pragma once
 
@@ -24,9 +24,11 @@ class ChunkEntry {
   static ChunkEntry opened(uint64_t nonce, uint32_t units, uint64_t connection) {
     return of(nonce | (uint64_t{units} << kNonceBits) | kOpen, connection);
   }
+  // Open, for an owner whose round trips are so slow that it needs longer than the usual time to close it.
+  ChunkEntry as_slow() const { return of(word_.low | kPatched, connection()); }
   // Only an owner that closes its own chunk knows how many bytes it wrote.
   ChunkEntry closed(std::optional<uint64_t> used) const {
-    return of((word_.low & ~kOpen) | kClosed, used ? *used + 1 : 0);
+    return of((word_.low & ~(slow() ? kOpen | kPatched : kOpen)) | kClosed, used ? *used + 1 : 0);
   }
   // Closed, over bytes that may come from several copies. A gap between its frames is then no sign of damage.
   ChunkEntry as_patched() const { return of((word_.low & ~kOpen) | kClosed | kPatched, 0); }
@@ -57,7 +59,8 @@ class ChunkEntry {
 
   bool free() const { return word_ == Word{}; }
   bool open() const { return (word_.low & kOpen) != 0; }
-  bool patched() const { return (word_.low & kPatched) != 0; }
+  bool slow() const { return open() && (word_.low & kPatched) != 0; }
+  bool patched() const { return !open() && (word_.low & kPatched) != 0; }
   bool unknown() const { return (word_.low & kUnknown) != 0; }
   uint64_t nonce() const { return low_bits(word_.low, kNonceBits); }
   uint32_t units() const { return static_cast<uint32_t>(low_bits(word_.low >> kNonceBits, 16)); }

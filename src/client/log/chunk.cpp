@@ -6,21 +6,22 @@
 namespace tessera {
 
 Chunk::Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
-             uint32_t units, uint64_t unit_bytes, uint64_t nonce)
+             uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow)
     : route_(std::move(route)),
       links_(std::move(links)),
       first_unit_(first_unit),
       units_(units),
       unit_bytes_(unit_bytes),
-      nonce_(nonce) {}
+      nonce_(nonce),
+      slow_(slow) {}
 
 void Chunk::for_each_entry(auto visit) const {
   for (size_t i = 0; i < links_.size(); ++i) {
     const Replica& replica = route_->replicas[i];
     for (uint32_t unit = 0; unit < units_; ++unit) {
+      const auto open = ChunkEntry::opened(nonce_, unit == 0 ? units_ : 0, links_[i]->welcome().connection);
       visit(*links_[i], route_->layout.locate(replica.copy, CopyLayout::chunk_entry(first_unit_ + unit)),
-            replica.mask,
-            ChunkEntry::opened(nonce_, unit == 0 ? units_ : 0, links_[i]->welcome().connection));
+            replica.mask, slow_ ? open.as_slow() : open);
     }
   }
 }

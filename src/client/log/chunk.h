@@ -13,7 +13,7 @@ constexpr Duration kRideAlong = 110ms;
 class Chunk {
  public:
   Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
-        uint32_t units, uint64_t unit_bytes, uint64_t nonce);
+        uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow);
   Chunk(const Chunk&) = delete;
   ~Chunk() {
     try {
@@ -50,6 +50,7 @@ class Chunk {
   uint64_t unit_bytes_;
   uint64_t nonce_;
   uint64_t used_ = 0;
+  bool slow_;
   bool closed_ = false;
 };
 

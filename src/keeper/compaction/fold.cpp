@@ -64,7 +64,8 @@ Task<bool> LogFolder::watch(const Copy& copy) {
       in_the_way.insert(ChunkEntry(word).connection());
   }
   std::erase_if(stale, [&](uint32_t unit) {
-    return now - watch.since[unit] <= patience &&
+    return now - watch.since[unit] <=
+               (ChunkEntry(watch.table[unit]).slow() ? std::max(patience, 4 * usual) : patience) &&
            !in_the_way.contains(ChunkEntry(watch.table[unit]).connection());
   });
   if (!stale.empty()) TESSERA_PROBE("client cut for an open chunk");

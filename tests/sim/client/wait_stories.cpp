@@ -419,6 +419,23 @@ void a_writer_dies_with_priority(Stage& stage) {
     expect(take_a_turn() < 250ms, "a dead writer holds a key for a few of its own round trips");
 }
 
+void a_client_polls_every_other_second(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  const ProbeWatch watch([](std::string_view name) {
+    expect(name != "client cut for an open chunk", "a client that is only slow is not cut");
+  });
+  Request save = putting("save", "state");
+  save.timeout = 20s;
+  const auto put = stage.start(ann, save);
+  while (!put->has_value()) {
+    stage.world.run_for(10us);
+    ann.machine.pause();
+    stage.world.run_for(1600ms);
+    ann.machine.resume();
+  }
+  expect(stage.finish(put).status == TESSERA_OK, "its put is applied");
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -467,6 +484,7 @@ std::vector<Story> wait_stories() {
       {"ShortDeadlinesFollowEachOther", short_deadlines_follow_each_other, {}},
       {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
       {"AWriterDiesWithPriority", a_writer_dies_with_priority, {.fold_age_ms = 10}},
+      {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
   };
 }
 
