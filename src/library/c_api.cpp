@@ -27,6 +27,7 @@ tessera_client::Limit limit_of(int64_t microseconds) {
 }
 
 void apply(const tessera_options& given, ClientSettings& settings) {
+  settings.is_application = true;
   if (given.timeout_ms != 0) settings.timeout = given.timeout_ms * 1ms;
   if (given.value_cache_bytes != 0)
     settings.value_cache_bytes = std::max<int64_t>(given.value_cache_bytes, 0);

@@ -1,5 +1,6 @@
 // tessera-memd: serves one region of memory until it is killed.
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/utsname.h>
 #include <systemd/sd-daemon.h>
 #include <xxhash.h>
@@ -56,6 +57,14 @@ void check_machine(uint64_t region_bytes) {
   }
 }
 
+// The rest of the descriptors are kept for keepers and tools, without which the cluster would stop.
+uint64_t connections_for_applications() {
+  constexpr uint64_t kKeptBack = 2048;
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur - std::min(files.rlim_cur / 2, kKeptBack);
+}
+
 uint64_t identify_host(const std::string& listen) {
   utsname system{};
   net::or_throw(::uname(&system), "uname");
@@ -88,8 +97,10 @@ wire::Load describe_process(uint64_t host, uint32_t threads, Duration uptime) {
   memserver::Server server(loop, region.bytes(), net::read_secret(flags.secret_file),
                            [&] { return describe_process(host_id, flags.threads, loop.now() - started); });
   SocketHost host(server, {.threads = flags.threads, .spin = flags.spin_us * 1us});
-  const auto listener =
-      loop.listen_for_sockets(flags.listen, [&](net::Descriptor socket) { host.accept(std::move(socket)); });
+  const auto listener = loop.listen_for_sockets(flags.listen, [&](net::Descriptor socket) {
+    server.limit_applications(connections_for_applications());
+    host.accept(std::move(socket));
+  });
   net::Address address = net::parse_address(flags.listen).value_or(net::Address{});
   address.port = listener->port();
   std::cout << "listening on " << address.text() << '\n' << std::flush;

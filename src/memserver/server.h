@@ -29,6 +29,9 @@ class Server {
   // Drops the peers that are past their deadline. Call it every second or so.
   void sweep();
 
+  // Applications are refused while more connections than this are open.
+  void limit_applications(uint64_t connections) { most_connections_ = connections; }
+
   uint64_t incarnation() const { return incarnation_; }
 
  private:
@@ -45,6 +48,7 @@ class Server {
   const std::function<wire::Load()> describe_;
   const uint64_t incarnation_;
   std::atomic<uint64_t> denied_ = 0;
+  std::atomic<uint64_t> most_connections_ = UINT64_MAX;
 
   std::mutex mutex_;  // Guards the rest. Nobody takes a gate while holding it.
   uint64_t last_connection_ = 0;

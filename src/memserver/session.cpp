@@ -97,6 +97,9 @@ void Session::admit(Turn& turn) {
   // A port scanner is no peer.
   if (verdict.welcome.admission != wire::Admission::kAdmitted && turn.input.starts_with(bytes_of(ours.magic)))
     ++server_.denied_;
+  if (verdict.welcome.load.connections > server_.most_connections_ &&
+      load<wire::Proof>(turn.input.data()).is_application != 0)
+    verdict = {.welcome = {.admission = wire::Admission::kCrowded}};
   // A peer waits for the welcome. Bytes behind its proof would escape the encryption.
   turn.input = {};
   phase_ = verdict.welcome.admission == wire::Admission::kAdmitted ? Phase::kServing : Phase::kClosing;

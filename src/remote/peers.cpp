@@ -29,7 +29,9 @@ void Peer::redial() {
   const Time now = sender_.env.now();
   if (!dials_ || refused_.armed()) return;
   const bool gone = link_ && incarnation_ != 0 && link_->fault() == Link::Fault::kRefused;
-  if (link_ && now < dialed_at_ + (gone ? kAfterRefusal : kBetweenDials)) return refused_.soon();
+  if (link_ &&
+      now < dialed_at_ + (gone || link_->fault() == Link::Fault::kCrowded ? kAfterRefusal : kBetweenDials))
+    return refused_.soon();
   std::erase_if(spent_, [](const auto& link) { return link->drained(); });
   if (link_) spent_.push_back(std::move(link_));
   link_ = std::make_shared<Link>(sender_, address_, incarnation_);

@@ -34,6 +34,8 @@ const char* describe(LinkFault fault) {
       return "restarted";
     case LinkFault::kUnknownName:
       return "this machine cannot resolve the server's name";
+    case LinkFault::kCrowded:
+      return "the server has no descriptor for another client (see its ulimit -n)";
     case LinkFault::kNoDescriptors:
       return "this process has run out of file descriptors (see ulimit -n)";
   }

@@ -17,6 +17,7 @@ enum class LinkFault : uint8_t {
   kRestarted,
   kUnknownName,
   kNoDescriptors,
+  kCrowded,
 };
 
 LinkFault fault_of(StreamError error);

@@ -36,6 +36,7 @@ std::optional<LinkFault> Handshake::answer_greeting(Stream& stream) {
 
 LinkFault Handshake::accept_welcome(Stream& stream) {
   if (welcome_.admission == wire::Admission::kWrongVersion) return LinkFault::kWrongVersion;
+  if (welcome_.admission == wire::Admission::kCrowded) return LinkFault::kCrowded;
   if (welcome_.admission != wire::Admission::kAdmitted) return LinkFault::kWrongSecret;
   const wire::Derivation derived(secret_.value, greeting_.nonce, proof_);
   if (!wire::same(welcome_.mac, derived.welcome_mac(welcome_))) return LinkFault::kWrongSecret;

@@ -14,8 +14,11 @@ namespace tessera {
 class Handshake {
  public:
   // The server must be at `incarnation`, unless that is 0. The secret must outlast the handshake.
-  Handshake(Env& env, const Secret& secret, uint64_t incarnation)
-      : env_(env), secret_(secret), incarnation_(incarnation) {}
+  Handshake(Env& env, const Secret& secret, uint64_t incarnation, bool is_application)
+      : env_(env),
+        secret_(secret),
+        incarnation_(incarnation),
+        proof_{.is_application = is_application ? 1U : 0U} {}
 
   // Call this whenever the stream is readable, until it gives an outcome. LinkFault::kNone means that verbs
   // may follow.

@@ -23,7 +23,7 @@ Link::Link(SendScheduler& sender, uint64_t incarnation)
       fault_(Fault::kBroken),
       flush_timer_(sender.env, [this] { on_flush_timer(); }),
       silence_timer_(sender.env, [this] { on_silence(); }),
-      handshake_(sender.env, sender.secret, incarnation) {}
+      handshake_(sender.env, sender.secret, incarnation, sender.is_application) {}
 
 Link::Link(SendScheduler& sender, const std::string& address, uint64_t incarnation)
     : Link(sender, incarnation) {

@@ -52,6 +52,7 @@ class SendScheduler {
   // How long a step may wait for the replies to the last one. Replies trickle in, and each would otherwise
   // set off messages of its own.
   Duration lockstep{0};
+  bool is_application = false;  // See wire::Proof.
   Traffic traffic;
 
   // Returns the cluster's Unix time, in milliseconds, at an instant of the monotonic clock. That clock

@@ -56,10 +56,13 @@ struct Proof {
   Nonce nonce{};
   // The digest of the connection's path, if the peer would do without encryption, and otherwise zeros.
   Mac path{};
+  // 1 for a user's client, which is refused when the server is short of descriptors. Keepers and tools are
+  // not.
+  uint64_t is_application = 0;
   Mac mac{};
 };
 
-enum class Admission : uint64_t { kAdmitted = 0, kWrongSecret = 1, kWrongVersion = 2 };
+enum class Admission : uint64_t { kAdmitted = 0, kWrongSecret = 1, kWrongVersion = 2, kCrowded = 3 };
 
 // What a server is, and how hard it works. The counts and times run from its start.
 struct Load {

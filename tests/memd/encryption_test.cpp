@@ -155,7 +155,7 @@ TEST(Handshake, OffersPlainTrafficBetweenMachinesOnlyOnATrustedNetwork) {
   for (const Encryption setting : {Secret().encryption, Encryption::kAlways, Encryption::kTrustedNetwork}) {
     const Secret secret = secret_with(setting);
     std::unique_ptr<Stream> stream = std::make_unique<NetworkStream>();
-    Handshake(loop, secret, 0).advance(stream);
+    Handshake(loop, secret, 0, false).advance(stream);
     const wire::Mac offer = static_cast<NetworkStream&>(*stream).proof.path;
     EXPECT_EQ(offer,
               setting == Encryption::kTrustedNetwork ? wire::digest_of(stream->path({})) : wire::Mac{});

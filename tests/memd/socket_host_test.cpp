@@ -140,6 +140,20 @@ TEST_P(Host, IsNotTakenForSilentByAPeerThatWasBusy) {
   EXPECT_TRUE(link.open());
 }
 
+TEST_P(Host, KeepsItsLastDescriptorsFromApplications) {
+  server.limit_applications(1);
+  net::Loop own;
+  SendScheduler sender(own, secret, 60s);
+  sender.is_application = true;
+  Link first(sender, address, 0);
+  while (!first.open() && !first.failed()) own.turn();
+  Link second(sender, address, 0);
+  while (!second.open() && !second.failed()) own.turn();
+  EXPECT_TRUE(first.open());
+  EXPECT_EQ(second.fault(), LinkFault::kCrowded);
+  EXPECT_TRUE(Caller(own, address, secret).ping());
+}
+
 TEST_P(Host, AnswersAProbeWhileNoOtherConnectionGetsATurn) {
   net::Loop own;
   Caller probe(own, address, secret);

@@ -3,7 +3,7 @@
 server.
 
 It passes a live server's greeting to a keeper that dials the dead address, and the keeper's answer
-back. It speaks wire version 1: when the wire changes, change `verb` and the sizes with it.
+back. It speaks wire version 2: when the wire changes, change `verb` and the sizes with it.
 
 On 7f6d071, the proof of src/verbs/wire.cpp:23 names neither the server that was dialled nor the
 connection.
@@ -18,7 +18,7 @@ import time
 from lib.harness import CONTROL, Cluster, isolate, verdict
 
 isolate()
-GREETING, PROOF, WELCOME, READ, WRITE = 40, 72, 64, 1, 2
+GREETING, PROOF, WELCOME, READ, WRITE = 40, 112, 168, 1, 2
 VALUE = b"ann's login token " + os.urandom(8).hex().encode()
 
 

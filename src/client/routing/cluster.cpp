@@ -25,7 +25,9 @@ Cluster::Cluster(Env& env, ClientSettings settings)
       random_(env.random()),
       peers_(env, settings_.secret, settings_.silence),
       hints_(settings_.remembered_keys, settings_.value_cache_bytes),
-      answered_(env) {}
+      answered_(env) {
+  peers_.sender().is_application = settings_.is_application;
+}
 
 Task<Verdict> Cluster::open() {
   if (roster_.configured().empty()) co_return Verdict{TESSERA_INVALID, "the configuration lists no servers"};
