@@ -121,12 +121,14 @@ bool Contention::press(const Route& route) {
   if (place() != asked_at_ && asked_before) withdraw(route);
   asked_at_ = place();
   asked_->ticket = ticket();
-  // One whose turn was taken from it has asked for too little time.
-  const Duration round_trip =
-      std::max({shard_.priorities().round_trip(), route.home().peer->link().round_trip(env.now()),
-                Duration(std::exchange(had_priority_, false) ? 2 * asked_->round_trip_ms * 1ms
-                                                             : asked_->round_trip_ms * 1ms)});
-  asked_->round_trip_ms = static_cast<uint32_t>(std::min<int64_t>((round_trip / 1ms) + 1, 250));
+  // An earlier request may yet show in the word, and could not be withdrawn if this one differed from it. But
+  // one whose turn was taken from it has asked for too little time.
+  if (!asked_before || std::exchange(had_priority_, false)) {
+    const Duration round_trip =
+        std::max<Duration>({shard_.priorities().round_trip(), route.home().peer->link().round_trip(env.now()),
+                            2 * asked_->round_trip_ms * 1ms});
+    asked_->round_trip_ms = static_cast<uint32_t>(std::min<int64_t>((round_trip / 1ms) + 1, 250));
+  }
   shard_.priorities().swap(route, asked_at_, priority, *asked_);
   return true;
 }
