@@ -1,7 +1,7 @@
 /* The C interface of the Tessera client. tessera.hpp wraps it for C++.
  *
  * One thread at a time may use a client. Requests that are in flight together are concurrent: the store
- * may apply them in any order, except that one client's single-key writes to one key keep their order.
+ * may apply them in any order, except that one client's writes to one key keep their order.
  *
  * Structures grow only at their ends, and the caller always tells the library how large its own are. So a
  * program keeps running when the library is upgraded. */
@@ -20,12 +20,6 @@ extern "C" {
 #define TESSERA_MAX_KEY_BYTES 1024
 #define TESSERA_MAX_VALUE_BYTES 4194304
 #define TESSERA_MAX_REQUEST_ID_BYTES 256
-#define TESSERA_MAX_TRANSACTION_KEYS 16384
-#define TESSERA_MAX_TRANSACTION_KEY_BYTES 1048576 /* All of a transaction's keys together. */
-#define TESSERA_MAX_GROUP_NAME_BYTES 1000
-#define TESSERA_MAX_GROUP_LIST_BYTES 1048576 /* The names of a group's keys, with 4 more bytes for each. */
-/* A group's list is stored under this, followed by the group's name. Do not write such keys. */
-#define TESSERA_GROUP_PREFIX "tessera:group:"
 
 /* How a request ended. For a write, TESSERA_OK means applied and TESSERA_UNKNOWN means that it may have
  * been applied, or may still be. Every other status means that it was not applied and never will be. */
@@ -52,20 +46,8 @@ typedef enum tessera_op {
   TESSERA_SCAN = 6,      /* One page of keys that start with `key`, from `cursor`. */
   /* Returns the key's version, and gives an absent key one, which any write to the key ends. For that it
    * stores a mark, which lasts until the request's expiry, unless an earlier mark is still there. */
-  TESSERA_MARK = 7,
-  /* Carries out `steps`, on several keys, all at one instant or not at all. */
-  TESSERA_TRANSACTION = 8,
-  /* Takes, renews or releases a lease, which lasts for TESSERA_EXPIRY_AFTER. With a `delta` of 0 it takes it
-   * for the owner that `value` names, unless another holds it. Otherwise `delta` is the token of a lease to
-   * renew, or to release if the expiry is 0. The result's `counter` is the token, which rises with each new
-   * holder, and `expires_at_ms` is when the lease lapses. */
-  TESSERA_LEASE = 9,
-  /* Deletes every key of `group`, and returns how many in `counter`. After TESSERA_UNKNOWN, repeat it. */
-  TESSERA_ERASE_GROUP = 10
+  TESSERA_MARK = 7
 } tessera_op;
-
-/* What kind of value a key holds. The store keeps this beside the bytes, and never looks inside them. */
-typedef enum tessera_type { TESSERA_STRING = 0, TESSERA_HASH = 1, TESSERA_SET = 2 } tessera_type;
 
 typedef enum tessera_condition {
   TESSERA_ALWAYS = 0,
@@ -96,8 +78,7 @@ typedef struct tessera_version {
 
 typedef enum tessera_action { TESSERA_KEEP = 0, TESSERA_WRITE = 1, TESSERA_REMOVE = 2 } tessera_action;
 
-/* What an update or a transaction shows its function of one key, and where that leaves the new value, type
- * and expiry. */
+/* What an update function is shown, and where it leaves the new value and expiry. */
 typedef struct tessera_item {
   int present;
   tessera_bytes
@@ -106,20 +87,11 @@ typedef struct tessera_item {
   /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
    * with it. */
   tessera_version version;
-  uint32_t type;     /* A tessera_type. */
-  uint32_t action;   /* Only in a transaction: the tessera_action for this key. It starts as TESSERA_KEEP. */
-  tessera_bytes key; /* Only in a transaction. */
 } tessera_item;
 
 /* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs
  * again after each conflict. Only its last run counts. */
 typedef tessera_action (*tessera_update_fn)(void* context, tessera_item* item);
-
-/* Is shown a transaction's keys, in the order of its steps, and sets the `action` of those that it changes.
- * It returns TESSERA_WRITE to commit, or TESSERA_KEEP to end the transaction as TESSERA_CONFLICT. It runs
- * where an update function does, and again after each conflict. Only its last run counts, and only that run
- * is sure to have seen the keys as they were at one instant. */
-typedef tessera_action (*tessera_transaction_fn)(void* context, tessera_item* const* items, size_t count);
 
 /* Zero it, set `size` to its sizeof, and fill in what the operation needs. Submitting copies the bytes. */
 typedef struct tessera_request {
@@ -147,36 +119,12 @@ typedef struct tessera_request {
    * key may get a version too: it matches no condition, and if two gets return the same one, no get could
    * have found the key between them. */
   uint32_t if_changed;
-  uint32_t type; /* The tessera_type of a put's value. */
-  /* A transaction ends as TESSERA_CONFLICT where it would otherwise wait for another, or start again. It is
-   * off by default because the caller must then retry. Set it if the caller can split a transaction that
-   * meets others, as the gateway does. See journal/gateway-order.md. */
-  uint32_t one_try;
-  /* A transaction's steps, each on a different key. A step is a get, put, delete, increment or expire, with
-   * any condition and no request id. A get with a condition only checks its key, and returns no value. If
-   * any condition is false the transaction ends as TESSERA_CONFLICT. Steps that only get are a snapshot. The
-   * first step's key remembers the transaction's request id, so a retry must keep that key first. */
-  const struct tessera_request* steps;
-  size_t step_count;
-  /* If this is set, every step must be a plain get, and the function decides what to write. It is passed
-   * `update_context`. */
-  tessera_transaction_fn transaction;
-  /* The name of a group of keys. A put, an increment, or a transaction without a function adds the keys that
-   * it puts or increments to the group, and is then a transaction. A scan reads only the group's keys. */
-  tessera_bytes group;
 } tessera_request;
 
-/* One key of a scan, or one step of a transaction. */
 typedef struct tessera_entry {
   tessera_bytes key;
-  tessera_bytes value; /* What a scan or a get step read. */
+  tessera_bytes value;
   int64_t expires_at_ms;
-  uint32_t type; /* A tessera_type. */
-  /* Of a step: TESSERA_OK, or TESSERA_ABSENT if a get, delete or expire found no value. When a transaction
-   * is not applied because of one step, that step alone has the transaction's status. */
-  uint32_t status;
-  tessera_version version; /* Of the value that a step read or wrote. */
-  int64_t counter;         /* After an increment step. */
 } tessera_entry;
 
 /* Its pointers are valid until the next tessera_poll or tessera_close on the client. */
@@ -189,12 +137,9 @@ typedef struct tessera_result {
   int64_t expires_at_ms;   /* Of that value: Unix time, or 0 for never. */
   int64_t counter;         /* After an increment. */
   uint64_t cursor;         /* Where a scan goes on, or 0 at its end. A page may be empty before that. */
-  /* A scan's keys, or a transaction's steps in their order. A transaction that is `repeated` has none. */
   const tessera_entry* entries;
   size_t entry_count;
   const char* message; /* The cause of a failure. Never null. */
-  uint32_t type;       /* The tessera_type of a get's value. */
-  uint32_t reserved;
 } tessera_result;
 
 /* Zero it and set `size`. A zero field takes its value from the configuration file. */

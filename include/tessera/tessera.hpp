@@ -92,42 +92,12 @@ class Request {
   static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
     return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
   }
-  // The result's `counter` is the lease's token. `owner` must differ from that of every other process.
-  static Request acquire_lease(std::string_view key, std::string_view owner, Milliseconds life) {
-    return Request(TESSERA_LEASE, key).set(&tessera_request::value, c_bytes(owner)).expire_after(life);
-  }
-  static Request renew_lease(std::string_view key, std::int64_t token, Milliseconds life) {
-    return Request(TESSERA_LEASE, key).set(&tessera_request::delta, token).expire_after(life);
-  }
-  static Request release_lease(std::string_view key, std::int64_t token) {
-    return renew_lease(key, token, std::chrono::milliseconds{0});
-  }
-  static Request erase_group(std::string_view group) { return Request(TESSERA_ERASE_GROUP, {}).group(group); }
-  // The steps are carried out all at one instant, or not at all.
-  static Request transaction(const std::vector<Request>& steps) {
-    static_assert(sizeof(Request) == sizeof(tessera_request));
-    return Request(TESSERA_TRANSACTION, {})
-        .set(&tessera_request::steps, steps.empty() ? nullptr : &steps.front().raw_)
-        .set(&tessera_request::step_count, steps.size());
-  }
-  // The steps are gets, which name the keys that the function is shown.
-  static Request transaction(const std::vector<Request>& steps, tessera_transaction_fn function,
-                             void* context) {
-    return transaction(steps)
-        .set(&tessera_request::transaction, function)
-        .set(&tessera_request::update_context, context);
-  }
 
   Request& tag(std::uint64_t tag) { return set(&tessera_request::tag, tag); }
   Request& request_id(std::string_view id) { return set(&tessera_request::request_id, c_bytes(id)); }
   Request& timeout(Milliseconds limit) {
     return set(&tessera_request::timeout_ms, std::clamp<std::int64_t>(limit.count(), 1, UINT32_MAX));
   }
-
-  Request& type(std::uint32_t type) { return set(&tessera_request::type, type); }
-
-  Request& group(std::string_view name) { return set(&tessera_request::group, c_bytes(name)); }
-  Request& one_try() { return set(&tessera_request::one_try, true); }
 
   Request& if_absent() { return set(&tessera_request::condition, TESSERA_IF_ABSENT); }
   Request& if_present() { return set(&tessera_request::condition, TESSERA_IF_PRESENT); }
@@ -185,19 +155,11 @@ class Results {
   std::size_t count_;
 };
 
-// One key of a scan, or one step of a transaction: a tessera_entry that owns its bytes.
-struct Entry {
+struct ScanEntry {
   std::string key;
   std::string value;
   std::int64_t expires_at_ms = 0;
-  std::uint32_t type = TESSERA_STRING;
-  tessera_status status = TESSERA_OK;
-  tessera_version version{};
-  std::int64_t counter = 0;
-
-  bool found() const { return status == TESSERA_OK; }
 };
-using ScanEntry = Entry;
 
 // The answer to a blocking call: a tessera_result that owns its bytes.
 struct [[nodiscard]] Answer {
@@ -208,9 +170,8 @@ struct [[nodiscard]] Answer {
   std::int64_t expires_at_ms = 0;
   std::int64_t counter = 0;
   std::uint64_t cursor = 0;
-  std::vector<Entry> entries;
+  std::vector<ScanEntry> entries;
   std::string message;
-  std::uint32_t type = TESSERA_STRING;
 
   Answer() = default;
   explicit Answer(const tessera_result& result)
@@ -221,14 +182,12 @@ struct [[nodiscard]] Answer {
         expires_at_ms(result.expires_at_ms),
         counter(result.counter),
         cursor(result.cursor),
-        message(result.message),
-        type(result.type) {
+        message(result.message) {
     entries.reserve(result.entry_count);
     for (std::size_t i = 0; i < result.entry_count; ++i) {
       const tessera_entry& entry = result.entries[i];
-      entries.push_back({std::string(view_of(entry.key)), std::string(view_of(entry.value)),
-                         entry.expires_at_ms, entry.type, static_cast<tessera_status>(entry.status),
-                         entry.version, entry.counter});
+      entries.push_back(
+          {std::string(view_of(entry.key)), std::string(view_of(entry.value)), entry.expires_at_ms});
     }
   }
 
@@ -244,25 +203,12 @@ struct [[nodiscard]] TimeToLive {
   std::optional<std::chrono::milliseconds> left;
 };
 
-// What Client::update and Client::transact show their functions of one key. A function may change `value`,
-// `expires_at_ms` and `type`.
+// What Client::update shows its function, which may change `value` and `expires_at_ms`.
 struct Item {
   bool present = false;
   std::string value;
   std::int64_t expires_at_ms = 0;  // Unix time, or 0 for never.
   tessera_version version{};
-  std::uint32_t type = TESSERA_STRING;
-
-  // In a transaction, a key that the function leaves as it was is only checked. These two also create a key
-  // with an empty value, and delete one.
-  void set(std::string new_value) {
-    present = true;
-    value = std::move(new_value);
-  }
-  void remove() {
-    present = false;
-    value.clear();
-  }
 };
 
 // A zero or empty field takes its value from the configuration file.
@@ -378,13 +324,12 @@ class LastRun {
 };
 
 inline Item item_of(const tessera_item& raw) {
-  return {raw.present != 0, std::string(view_of(raw.value)), raw.expires_at_ms, raw.version, raw.type};
+  return {raw.present != 0, std::string(view_of(raw.value)), raw.expires_at_ms, raw.version};
 }
 
 inline void point_at(const Item& item, tessera_item& raw) {
   raw.value = c_bytes(item.value);
   raw.expires_at_ms = item.expires_at_ms;
-  raw.type = item.type;
 }
 
 // Adapts a C++ function to tessera_update_fn.
@@ -400,36 +345,6 @@ struct Updater {
       self.item = item_of(*raw);
       const tessera_action action = self.function(self.item);
       point_at(self.item, *raw);
-      return action;
-    });
-  }
-};
-
-inline tessera_action change_between(const tessera_item& before, const Item& after) {
-  if (!after.present && after.value.empty()) return before.present != 0 ? TESSERA_REMOVE : TESSERA_KEEP;
-  if (!after.present && before.present != 0) return TESSERA_REMOVE;
-  const bool same = before.present != 0 && after.value == view_of(before.value) &&
-                    after.expires_at_ms == before.expires_at_ms && after.type == before.type;
-  return same ? TESSERA_KEEP : TESSERA_WRITE;
-}
-
-// Adapts a C++ function to tessera_transaction_fn.
-template <class Function>
-struct Transactor {
-  Function& function;
-  std::vector<Item> items;
-  LastRun last_run;
-
-  static tessera_action call(void* context, tessera_item* const* raw, std::size_t count) noexcept {
-    auto& self = *static_cast<Transactor*>(context);
-    return self.last_run.run([&] {
-      self.items.clear();
-      for (std::size_t i = 0; i < count; ++i) self.items.push_back(item_of(*raw[i]));
-      const tessera_action action = self.function(self.items);
-      for (std::size_t i = 0; i < count; ++i) {
-        raw[i]->action = change_between(*raw[i], self.items.at(i));
-        point_at(self.items[i], *raw[i]);
-      }
       return action;
     });
   }
@@ -582,17 +497,6 @@ class Client {
     return {read.status, std::max(milliseconds{read.expires_at_ms - time_ms()}, milliseconds{0})};
   }
 
-  // The token is in `counter`. If another holds the lease, the status is TESSERA_CONFLICT.
-  Answer acquire_lease(std::string_view key, std::string_view owner, Milliseconds life) {
-    return call(Request::acquire_lease(key, owner, life));
-  }
-  Answer renew_lease(std::string_view key, std::int64_t token, Milliseconds life) {
-    return call(Request::renew_lease(key, token, life));
-  }
-  Answer release_lease(std::string_view key, std::int64_t token) {
-    return call(Request::release_lease(key, token));
-  }
-
   // Reads, calls `tessera_action function(Item&)`, and writes, atomically. The function runs again after
   // each conflict, perhaps on the I/O thread, and must not call the client. Only its last run counts. If that
   // throws, nothing is written and update throws the same.
@@ -603,83 +507,19 @@ class Client {
         call(Request::update(key, &updater.call, &updater).request_id(request_id)));
   }
 
-  // Carries out the steps, each on a different key, all at one instant or not at all. The answer has an
-  // entry for each. The first step's key remembers the request id.
-  Answer commit(const std::vector<Request>& steps, std::string_view request_id = {}) {
-    return call(Request::transaction(steps).request_id(request_id));
-  }
-
-  // Reads the keys as they were at one instant. The answer has an entry for each.
-  template <class Keys = std::vector<std::string_view>>
-  Answer snapshot(const Keys& keys) {
-    return commit(internal::Gets(keys).requests());
-  }
-
-  // Like update, for several keys. `tessera_action function(std::vector<Item>&)` is shown them in their
-  // order, and returns TESSERA_WRITE to commit its changes or TESSERA_KEEP to refuse.
-  template <class Function, class Keys = std::vector<std::string_view>>
-  Answer transact(const Keys& keys, Function function, std::string_view request_id = {}) {
-    internal::Transactor<Function> transactor{function, {}, {}};
-    return transactor.last_run.conclude(
-        call(Request::transaction(internal::Gets(keys).requests(), &transactor.call, &transactor)
-                 .request_id(request_id)));
-  }
-
   // Calls `visit(const ScanEntry&)`, which may use the client, for the keys that start with `prefix`, in no
   // order. A key that is there throughout is visited at least once. Stops at the first page that fails.
   template <class Visit>
   Answer scan(std::string_view prefix, Visit visit, bool with_values = false) {
-    return for_each_page(Request::scan(prefix).with_values(with_values), [&](Answer& page) {
-      for (const Entry& entry : std::exchange(page.entries, {})) visit(entry);
-    });
-  }
-
-  // The same for the keys of a group. Its time depends only on the size of the group.
-  template <class Visit>
-  Answer scan_group(std::string_view group, Visit visit, bool with_values = false) {
-    if (group.empty())
-      return erase_group(group);  // Which refuses the name, where a scan would list every key.
-    return for_each_page(Request::scan({}).group(group).with_values(with_values), [&](Answer& page) {
-      for (const Entry& entry : std::exchange(page.entries, {})) visit(entry);
-    });
-  }
-
-  // The number of deleted keys is in `counter`.
-  Answer erase_group(std::string_view group) { return call(Request::erase_group(group)); }
-
-  // Scans the whole store, and deletes the keys that start with `prefix`, each at a moment of its own. Their
-  // number is in `counter`. If it fails after deleting any, the status is TESSERA_UNKNOWN, and it is safe to
-  // repeat.
-  Answer erase_prefix(std::string_view prefix) {
-    std::int64_t erased = 0;
-    Answer end = for_each_page(Request::scan(prefix).count(kErasedAtOnce), [&](Answer& page) {
-      std::vector<Request> erases;
-      erases.reserve(page.entries.size());
-      for (const Entry& entry : page.entries) erases.push_back(Request::erase(entry.key));
-      for (Answer& answer : call_all(erases)) {
-        erased += answer.status == TESSERA_OK ? 1 : 0;
-        if (answer.status > TESSERA_ABSENT && page.status != TESSERA_UNKNOWN) page = std::move(answer);
-      }
-      page.entries.clear();
-    });
-    end.counter = erased;
-    if (end.status != TESSERA_OK && erased > 0) end.status = TESSERA_UNKNOWN;
-    return end;
-  }
-
- private:
-  static constexpr std::uint32_t kErasedAtOnce = 2048;
-
-  template <class TakePage>
-  Answer for_each_page(tessera_request request, TakePage take_page) {
-    for (;;) {
-      Answer page = call(request);
-      take_page(page);
-      if (page.status != TESSERA_OK || page.cursor == 0) return page;
-      request.cursor = page.cursor;
+    for (std::uint64_t cursor = 0;;) {
+      Answer page = call(Request::scan(prefix, cursor).with_values(with_values));
+      for (const ScanEntry& entry : std::exchange(page.entries, {})) visit(entry);
+      cursor = page.cursor;
+      if (page.status != TESSERA_OK || cursor == 0) return page;
     }
   }
 
+ private:
   static constexpr std::size_t kBatchResults = 256;
   static constexpr std::chrono::milliseconds kBusyPause{5};
 

@@ -4,30 +4,10 @@ namespace tessera::library {
 namespace {
 
 // The sizes in version 0.1, which are the least that any program has.
-constexpr uint32_t kFirstRequestSize = offsetof(tessera_request, type);
-constexpr uint32_t kFirstResultSize = offsetof(tessera_result, type);
-constexpr uint32_t kFirstEntrySize = offsetof(tessera_entry, type);
-
-tessera_request widen_request(const void* given, uint32_t size) {
-  auto request = widen<tessera_request>(given, size);
-  request.size = size >= kFirstRequestSize && size <= sizeof request ? sizeof request : 0;
-  return request;
-}
+constexpr uint32_t kFirstResultSize = sizeof(tessera_result);
+constexpr uint32_t kFirstEntrySize = sizeof(tessera_entry);
 
 }  // namespace
-
-const tessera_request& CurrentRequest::convert(const tessera_request& given) {
-  request_ = widen_request(&given, given.size);
-  if (request_.size == 0 || request_.steps == nullptr || request_.step_count > TESSERA_MAX_TRANSACTION_KEYS ||
-      given.size == sizeof given) {
-    return request_;
-  }
-  const char* const first = reinterpret_cast<const char*>(request_.steps);
-  for (size_t i = 0; i < request_.step_count; ++i)
-    steps_.push_back(widen_request(first + (i * given.size), given.size));
-  request_.steps = steps_.data();
-  return request_;
-}
 
 bool knows_sizes(const tessera_poll_options& sizes) {
   return sizes.result_size >= kFirstResultSize && sizes.result_size <= sizeof(tessera_result) &&

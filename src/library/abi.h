@@ -20,21 +20,6 @@ T widen(const void* given, size_t size) {
   return wide;
 }
 
-// Holds a request in the library's layout, if the caller's is another.
-class CurrentRequest {
- public:
-  // One that cannot be converted comes back with a size of zero, which the store refuses.
-  const tessera_request& of(const tessera_request& given) {
-    return given.size == sizeof given && given.step_count == 0 ? given : convert(given);
-  }
-
- private:
-  const tessera_request& convert(const tessera_request& given);
-
-  tessera_request request_;
-  std::vector<tessera_request> steps_;
-};
-
 // Copies results into an array of the caller's layout. It packs their entries where they lie.
 void narrow(std::span<const tessera_result> results, void* into, const tessera_poll_options& sizes);
 

@@ -94,8 +94,7 @@ void tessera_close(tessera_client* client) {
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (inherited(client)) return TESSERA_INVALID;
   try {
-    library::CurrentRequest current;
-    return client->submit(current.of(*request));
+    return client->submit(*request);
   } catch (const std::bad_alloc&) {
     return client->error.set(library::kNoMemory);
   }

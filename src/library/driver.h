@@ -55,7 +55,7 @@ class Driver {
   Tickets& keep_results() noexcept;
   // How many requests have not ended, as of the last keep_results().
   size_t unfinished() const { return running_.size() + waiting_reads_.size() + waiting_writes_.size(); }
-  // Whether nothing is left to do, not even the tidying that follows a transaction's answer.
+  // Whether nothing is left to do.
   bool idle() const;
 
   tessera_stats stats() const;

@@ -16,7 +16,6 @@ struct Parcel {
   tessera_request request{};
   Time deadline;
   tessera_result result{};
-  std::vector<tessera_request> steps;
   std::vector<tessera_entry> entries;
   Buffer bytes;
 };

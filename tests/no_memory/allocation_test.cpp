@@ -54,7 +54,7 @@ class NoMemory : public ApiTest, public testing::WithParamInterface<std::tuple<b
     if (tessera_open(&options, &opened, nullptr, 0) != TESSERA_OK) return;
     const std::array<tessera_request, 5> requests{
         Request::increment("count").tag(0), Request::get("large").tag(1), Request::put("large", large).tag(2),
-        Request::scan("c").tag(3), Request::transaction(steps).tag(4)};
+        Request::scan("c").tag(3), Request::erase("absent").tag(4)};
     size_t in_flight = 0;
     for (const tessera_request& request : requests)
       in_flight += tessera_submit(opened, &request) == TESSERA_OK;
@@ -76,7 +76,6 @@ class NoMemory : public ApiTest, public testing::WithParamInterface<std::tuple<b
 
   const std::string path = cluster.config();
   const std::string large = random_bytes(1'100'000, 1);
-  const std::vector<Request> steps{Request::increment("one"), Request::increment("other")};
   int wrong = 0;
   bool failures_met = false;
 };
@@ -127,8 +126,6 @@ TEST_P(NoMemory, AnyAllocationMayFail) {
     ASSERT_EQ(wrong, 0) << "when allocation " << first_failure << " failed";
   }
   EXPECT_GT(first_failure, 50) << "the library does not use this program's operator new";
-  const Answer pair = client.snapshot({"one", "other"});
-  EXPECT_EQ(pair.entries.at(0).value, pair.entries.at(1).value);
   const int64_t count = std::stoll(client.get("count").value);
   EXPECT_GE(count, increments.applied);
   EXPECT_LE(count, increments.applied + increments.unknown);
