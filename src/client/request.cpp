@@ -60,9 +60,8 @@ bool check_request(const tessera_request& given, uint64_t max_value_bytes, std::
 
 std::unique_ptr<Submission> make_request(const tessera_request& given, KeyHash hash, int64_t now_ms,
                                          std::string& error) {
-  const Record likely{.expires_at_ms = expires(given) ? 1 : 0,
-                      .key = bytes(given.key),
-                      .value = bytes(value_of(given))};
+  const Record likely{
+      .expires_at_ms = expires(given) ? 1 : 0, .key = bytes(given.key), .value = bytes(value_of(given))};
   auto request = std::make_unique<Submission>(static_cast<tessera_op>(given.op), given.tag, likely, hash);
   if (given.op == TESSERA_SCAN) {
     request->page =

@@ -3,8 +3,11 @@
 namespace tessera {
 
 void Results::add(std::unique_ptr<Submission> request) {
-  entries_.push_back({request->result, request->submitted, {},
-                      std::move(request->page), static_cast<uint32_t>(request->key_and_value_size()),
+  entries_.push_back({request->result,
+                      request->submitted,
+                      {},
+                      std::move(request->page),
+                      static_cast<uint32_t>(request->key_and_value_size()),
                       is_write(request->op)});
 }
 

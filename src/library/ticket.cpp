@@ -23,7 +23,8 @@ void Ticket::keep_request(const tessera_request& request, Time deadline) {
   Parcel& parcel = *parcel_;
   if (!carries_value(request.op)) parcel.request.value = {};
   parcel.bytes = gather([&](auto visit) {
-    for (tessera_bytes* run : {&parcel.request.key, &parcel.request.value, &parcel.request.request_id}) visit(*run);
+    for (tessera_bytes* run : {&parcel.request.key, &parcel.request.value, &parcel.request.request_id})
+      visit(*run);
   });
   request_bytes_ = static_cast<uint32_t>(std::min<size_t>(parcel.bytes.size(), UINT32_MAX));
 }

@@ -32,8 +32,8 @@ class Run {
     const auto end = Clock::now() + std::chrono::duration_cast<Clock::duration>(campaign_.seconds * 1s);
     for (uint64_t round = 1; round == 1 || (Clock::now() < end && !net::stop_requested()); ++round) {
       previous_ = std::move(current_);
-      current_ = std::make_unique<Load>(testbed_.cluster(), keys_for(std::to_string(round)),
-                                        campaign_.seed + round);
+      current_ =
+          std::make_unique<Load>(testbed_.cluster(), keys_for(std::to_string(round)), campaign_.seed + round);
       current_->sweep(TESSERA_PUT);
       current_->start(campaign_.clients, client_rate_);
       const auto round_end = std::min(end, Clock::now() + kRound);

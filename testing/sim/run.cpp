@@ -51,9 +51,7 @@ class Run {
   }
 
   void storm(Workload& workload, Nemesis& nemesis) {
-    workload.on_request = [&](ClientProcess& client) {
-      nemesis.saw_request(client.machine);
-    };
+    workload.on_request = [&](ClientProcess& client) { nemesis.saw_request(client.machine); };
     if (plan_.faults.none()) workload.expect_answers();
     workload.allow(plan_.workload.operations);
     const Duration end = cluster_.world.now() + kLongestStorm;

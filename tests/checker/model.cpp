@@ -209,7 +209,8 @@ class BruteForce {
     if (has_expired(key, horizon) && extend({{}, key.request_ids}, placed)) return true;
     for (size_t i = 0; i < history_.size(); ++i) {
       const Operation& o = history_[i];
-      if ((placed >> i & 1) != 0 || o.start > horizon || !keeps_client_order(i, placed, earliest(i, placed))) continue;
+      if ((placed >> i & 1) != 0 || o.start > horizon || !keeps_client_order(i, placed, earliest(i, placed)))
+        continue;
       if (!is_certain(o) && (o.status != TESSERA_UNKNOWN || o.op == TESSERA_GET || o.op == TESSERA_SCAN))
         continue;
       std::vector<Version> names(unclaimed_.begin(), unclaimed_.end());
@@ -263,7 +264,8 @@ class BruteForce {
       if (i == index || other.client != history_[index].client || !is_write(other)) continue;
       const bool is_placed = (placed >> i & 1) != 0;
       if (i < index && !is_placed && is_ordered(other) && is_certain(other)) return false;
-      if (i > index && ((is_placed && is_ordered(other)) || (is_certain(other) && other.end < now))) return false;
+      if (i > index && ((is_placed && is_ordered(other)) || (is_certain(other) && other.end < now)))
+        return false;
     }
     return true;
   }

@@ -107,8 +107,7 @@ TEST(Simulator, ReachesEveryProbe) {
   std::set<std::string_view> missed(probe_names().begin(), probe_names().end());
   const ProbeWatch watch([&](std::string_view name) { missed.erase(name); });
   for (const Story& story : stories()) play(story, 1);
-  for (uint64_t seed = 1; seed <= 2000 && !missed.empty(); ++seed)
-    run_seed(seed);
+  for (uint64_t seed = 1; seed <= 2000 && !missed.empty(); ++seed) run_seed(seed);
   EXPECT_THAT(missed, testing::IsEmpty());
 }
 

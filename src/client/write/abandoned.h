@@ -1,6 +1,7 @@
 // The records of writes that ended as unknown. Such a record can still be published by a CAS that is on its
-// way, or be found by a replay, for as long as its slot keeps the version that it was built on. So the client's
-// next write of the key first makes sure that the slot has moved on. Otherwise the earlier write could run last.
+// way, or be found by a replay, for as long as its slot keeps the version that it was built on. So the
+// client's next write of the key first makes sure that the slot has moved on. Otherwise the earlier write
+// could run last.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ struct LoggedAt {
 
 class AbandonedRecords {
  public:
-  void add(Bytes key, LoggedAt at) { records_.insert_or_assign(std::string(key), at); }
+  void add(Bytes key, const LoggedAt& at) { records_.insert_or_assign(std::string(key), at); }
 
   const LoggedAt* find(Bytes key) const {
     const auto found = records_.find(key);

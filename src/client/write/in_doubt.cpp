@@ -160,7 +160,8 @@ void Write::compare_with_newest(const Record& newest) {
   // Later writes hide whether the record was applied.
   TESSERA_PROBE("doubt hidden by later writes");
   if (!hidden_since_) hidden_since_ = cluster_.env().now();
-  all_blind(requests_) && cluster_.env().now() - *hidden_since_ <= kHopeForOverwrite ? back_off() : give_up_on_fate();
+  all_blind(requests_) && cluster_.env().now() - *hidden_since_ <= kHopeForOverwrite ? back_off()
+                                                                                     : give_up_on_fate();
 }
 
 // The record can no longer be applied, and may have been. Only the requests that are safe to run twice go on.

@@ -25,11 +25,13 @@ void a_refused_delete_precedes_a_hidden_write(Stage& stage) {
   expect(stage.get(bo, "pot").value == "102", "the delete does not run after the stake");
 }
 
-// The write ends as unknown and is never published. Its record is in the standby's log, for a failover to find.
+// The write ends as unknown and is never published. Its record is in the standby's log, for a failover to
+// find.
 void abandon(Stage& stage, ClientProcess& client, Request write) {
   write.timeout = 300ms;
   stage.hold(stage.standby(), client);
-  expect(call(stage, client, std::move(write)).status == TESSERA_UNKNOWN, "the story's write ends as unknown");
+  expect(call(stage, client, std::move(write)).status == TESSERA_UNKNOWN,
+         "the story's write ends as unknown");
   stage.world.run_for(1s);
   stage.release(stage.standby(), client);
 }
@@ -55,7 +57,11 @@ void an_abandoned_delete_is_followed_by_a_refusal(Stage& stage) {
   stage.home().kill();
   stage.until_failover();
   stage.expect_value("lock", "bo");
-  const Request renew{.op = TESSERA_PUT, .key = "lock", .value = "bo again", .condition = TESSERA_IF_VERSION, .version = version};
+  const Request renew{.op = TESSERA_PUT,
+                      .key = "lock",
+                      .value = "bo again",
+                      .condition = TESSERA_IF_VERSION,
+                      .version = version};
   expect(call(stage, bo, renew).status == TESSERA_OK, "a value that nobody has replaced keeps its version");
 }
 
@@ -91,9 +97,18 @@ void an_overwritten_put_expires(Stage& stage) {
 
 std::vector<Story> doubt_stories() {
   return {
-      {"ARefusedDeletePrecedesAHiddenWrite", a_refused_delete_precedes_a_hidden_write, {}, {"replan_refusals"}},
-      {"AnAbandonedInsertIsFollowedByADelete", an_abandoned_insert_is_followed_by_a_delete, {}, {"forget_abandoned"}},
-      {"AnAbandonedDeleteIsFollowedByARefusal", an_abandoned_delete_is_followed_by_a_refusal, {}, {"forget_abandoned"}},
+      {"ARefusedDeletePrecedesAHiddenWrite",
+       a_refused_delete_precedes_a_hidden_write,
+       {},
+       {"replan_refusals"}},
+      {"AnAbandonedInsertIsFollowedByADelete",
+       an_abandoned_insert_is_followed_by_a_delete,
+       {},
+       {"forget_abandoned"}},
+      {"AnAbandonedDeleteIsFollowedByARefusal",
+       an_abandoned_delete_is_followed_by_a_refusal,
+       {},
+       {"forget_abandoned"}},
       {"AReplayAppliesALonePut", a_replay_applies_a_lone_put, {}, {"ow_by_itself"}},
       {"AnOverwrittenPutExpires", an_overwritten_put_expires, {}},
   };
