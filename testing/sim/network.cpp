@@ -12,7 +12,7 @@ namespace tessera::sim {
 // One end of a connection, with all that is on its way to that end.
 class Endpoint final : public Pollable, Alarm {
  public:
-  enum class Kind : uint8_t { kConnect, kConnected, kRefused, kData, kClose };
+  enum class Kind : uint8_t { kConnect, kConnected, kRefused, kNoDescriptors, kData, kClose };
 
   Endpoint(Connection& connection, Machine& machine, Endpoint& peer)
       : connection_(connection),
@@ -223,7 +223,8 @@ void Endpoint::ring() {
   scheduled_ = false;
   if (parcels_.empty()) return;
   if (world_.now() < not_before_) return schedule(not_before_);
-  if (network_.blocked(peer_.machine_, machine_)) {
+  if (parcels_.front().kind != Kind::kNoDescriptors &&
+      !network_.passes(peer_.machine_, machine_, parcels_.front().bytes)) {
     scheduled_ = true;
     network_.held_.push_back(this);
     return;
@@ -247,6 +248,9 @@ void Endpoint::arrive(const Parcel& parcel) {
     case Kind::kRefused:
       error_ = StreamError::kRefused;
       return;
+    case Kind::kNoDescriptors:
+      error_ = StreamError::kNoDescriptors;
+      return;
     case Kind::kClose:
       error_ = StreamError::kBroken;
       return;
@@ -258,7 +262,8 @@ void Endpoint::arrive(const Parcel& parcel) {
 }
 
 void Endpoint::answer_connect() {
-  thread_ = network_.listeners_[machine_.index].thread;
+  const bool rejected = network_.rejected_.contains({sender().index, machine_.index});
+  thread_ = rejected ? nullptr : network_.listeners_[machine_.index].thread;
   connected_ = accepting_ = thread_ != nullptr;
   peer_.expect(connected_ ? Kind::kConnected : Kind::kRefused);
 }
@@ -302,7 +307,11 @@ std::unique_ptr<Stream> Network::connect(Thread& thread, const std::string& addr
   Machine& callee = redirects_[address] != nullptr ? *redirects_[address] : *to;
   Connection& connection =
       *connections_.emplace_back(std::make_unique<Connection>(thread.machine(), callee, connections_.size()));
-  connection.callee.expect(Endpoint::Kind::kConnect);
+  if (lacks_descriptors_[thread.machine().index]) {
+    connection.caller.expect(Endpoint::Kind::kNoDescriptors);
+  } else {
+    connection.callee.expect(Endpoint::Kind::kConnect);
+  }
   return connection.caller.open(thread, events);
 }
 
@@ -314,6 +323,30 @@ void Network::unblock(const Machine& from, const Machine& to) {
 
 bool Network::blocked(const Machine& from, const Machine& to) const {
   return blocks_[from.index][to.index] > 0 || off_[to.index];
+}
+
+void Network::reject(const Machine& from, const Machine& to, bool rejects) {
+  if (!rejects) {
+    rejected_.erase({from.index, to.index});
+    return;
+  }
+  rejected_.emplace(from.index, to.index);
+  for (const auto& connection : connections_) {
+    if (&connection->caller.machine() == &from && &connection->callee.machine() == &to)
+      connection->caller.expect(Endpoint::Kind::kClose);
+  }
+}
+
+void Network::limit_packets(const Machine& machine, size_t bytes) {
+  largest_packet_[machine.index] = bytes;
+  release_held();
+}
+
+bool Network::passes(const Machine& from, const Machine& to, size_t bytes) const {
+  const auto fits = [&](const Machine& end) {
+    return largest_packet_[end.index] == 0 || bytes <= largest_packet_[end.index];
+  };
+  return !blocked(from, to) && fits(from) && fits(to);
 }
 
 void Network::release_held() {

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "sim/machine.h"
 
@@ -40,6 +41,13 @@ class Network {
   void unblock(const Machine& from, const Machine& to);
   bool blocked(const Machine& from, const Machine& to) const;
 
+  // A firewall that answers: it breaks the connections from one machine to the other, and refuses new ones.
+  void reject(const Machine& from, const Machine& to, bool rejects);
+  // Holds what goes to or from a machine in parts that are larger than this. 0 lifts the limit.
+  void limit_packets(const Machine& machine, size_t bytes);
+  // The machine keeps its connections, and can open no more.
+  void deny_descriptors(const Machine& machine, bool denied) { lacks_descriptors_[machine.index] = denied; }
+
   // A machine without power says nothing, not even that its connections are gone, and loses the end of what
   // it was sending. Call power_off() before destroying its processes.
   void power_off(const Machine& machine);
@@ -69,6 +77,7 @@ class Network {
     Accept accept;
   };
 
+  bool passes(const Machine& from, const Machine& to, size_t bytes) const;
   void release_held();
 
   World& world_;
@@ -79,6 +88,9 @@ class Network {
   std::array<Listener, kMaxMachines> listeners_;
   std::array<std::array<uint16_t, kMaxMachines>, kMaxMachines> blocks_{};
   std::array<bool, kMaxMachines> off_{};
+  std::array<bool, kMaxMachines> lacks_descriptors_{};
+  std::array<size_t, kMaxMachines> largest_packet_{};
+  std::set<std::pair<uint32_t, uint32_t>> rejected_;
 };
 
 }  // namespace tessera::sim
