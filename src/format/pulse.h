@@ -13,7 +13,8 @@ namespace tessera {
 
 // How well a keeper could do its work. The shards go to the keepers at the highest level that any has.
 enum class Fitness : uint32_t {
-  kUnfit,        // It is cut off from servers that other keepers reach, or one of its threads is stuck.
+  kUnfit,  // It is cut off from servers that other keepers reach, is short of descriptors, or has a stuck
+           // thread.
   kWithoutEtcd,  // It can go on folding, but cannot commit a view.
   kFit,
 };

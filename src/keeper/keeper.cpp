@@ -17,6 +17,17 @@ namespace {
 constexpr Duration kToCatchUp = 1s;
 constexpr Duration kBetweenSignsOfLife = 1s;
 constexpr Duration kStuck = 3s;
+// Giving up its shards ends a keeper's shortage, so it must not call them back at once.
+constexpr Duration kAfterShortage = 10s;
+
+// A worker needs a descriptor for each server of its group, and a few for its loop. The rest of the keeper
+// watches every server in several ways, and serves etcd and the metrics.
+uint64_t most_workers(const Spec& spec, uint64_t descriptors) {
+  std::map<uint32_t, uint64_t> sizes;
+  uint64_t largest = 0;
+  for (const ServerSpec& server : spec.servers) largest = std::max(largest, ++sizes[server.group]);
+  return (descriptors - std::min<uint64_t>(descriptors, 64 + (6 * spec.servers.size()))) / (largest + 4);
+}
 
 // Tells whether a condition has held for a while.
 class Lasting {
@@ -70,6 +81,7 @@ class Keeper::Impl {
                   .problem = etcd_.problem()};
     if (!etcd_.spec() && !health.problem) health.problem = "etcd holds no cluster";
     if (etcd_.doubted()) health.problem = "etcd has lost data; run `tessera recover-etcd`";
+    if (unattended_ > 0) health.problem = "it has too few file descriptors or threads for all its shards";
     if (unfit_because_) health.problem = unfit_because_;
     return health;
   }
@@ -99,12 +111,13 @@ class Keeper::Impl {
     const Spec& spec = *etcd_.spec();
     clock_.tick(kToCatchUp / 2);
     follow(spec);
+    most_workers_ = most_workers(spec, host_.descriptor_limit());
     const uint32_t blind_to = count_blind_spots(spec);
     etcd_.announce({blind_to, pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : prober_.suspects()) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), suspects);
-    post_cluster_health(spec);
+    post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem()) share_shards(spec);
   }
@@ -130,7 +143,7 @@ class Keeper::Impl {
     uint32_t most = 0;
     for (const auto& [address, suspicion] : prober_.suspects()) {
       const ServerSpec* server = spec.find(address);
-      if (server != nullptr && !suspicion.refused) most = std::max(most, ++counts[server->group]);
+      if (server != nullptr) most = std::max(most, ++counts[server->group]);
     }
     return most > spec.geometry.m ? most : 0;
   }
@@ -142,6 +155,10 @@ class Keeper::Impl {
     std::optional<std::string> reason;
     is_blind_ = blind_(std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(), kToCatchUp);
     if (is_blind_) reason = "it is cut off from servers that other keepers reach";
+    if (board_.take_shortage()) short_until_ = env_.now() + kAfterShortage;
+    if (env_.now() < short_until_ ||
+        most_workers_ < divide_up(spec.geometry.shards, 1 + pulses_->count_others()))
+      reason = "it is short of file descriptors or threads (see ulimit)";
     for (auto& [shard, worker] : workers_) {
       worker.stuck = worker.silent(!worker.alive.exchange(false), clock_.now(), kStuck);
       if (worker.stuck) reason = "the thread of shard " + std::to_string(shard) + " is stuck";
@@ -160,16 +177,21 @@ class Keeper::Impl {
     return reason ? Fitness::kUnfit : without_etcd ? Fitness::kWithoutEtcd : Fitness::kFit;
   }
 
-  void post_cluster_health(const Spec& spec) {
+  void post_cluster_health(const Spec& spec, uint32_t blind_to) {
     ClusterHealth cluster_health{.restored = pulses_->restored_servers(),
                                  .patience = prober_.patience(),
                                  .in_touch = !etcd_.problem(),
                                  .doubted = etcd_.doubted(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : prober_.suspects()) {
+      if (blind_to != 0 && pulses_->another_hears(address)) {
+        cluster_health.disputed.insert(address);
+        continue;
+      }
       // Silence needs a second opinion, since this keeper alone may be cut off. If that lasts, it has to go
       // on.
-      if (suspicion.refused || suspicion.lasting || pulses_->is_alone() || pulses_->another_suspects(address))
+      if (suspicion.refused || suspicion.lasting || pulses_->count_others() == 0 ||
+          pulses_->another_suspects(address))
         cluster_health.dead.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
     }
@@ -182,7 +204,7 @@ class Keeper::Impl {
     const std::optional<uint32_t> seat = pulses_->seat();
     if (!seat && !is_blind_) return;
     std::pair seats(is_blind_ ? std::nullopt : seat, pulses_->fittest_seats());
-    if (std::exchange(shared_among_, seats) == seats && !workers_.empty()) return;
+    if (std::exchange(shared_among_, seats) == seats && !workers_.empty() && unattended_ == 0) return;
     const std::vector<uint32_t> owners =
         seats.first ? divide_shards(spec.geometry.shards, seats.second) : std::vector<uint32_t>();
     // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
@@ -190,15 +212,23 @@ class Keeper::Impl {
     std::erase_if(workers_, [&](const auto& entry) {
       return !entry.second.stuck && (owners.empty() || owners[entry.first] != seat);
     });
+    unattended_ = 0;
     for (ShardId shard{}; shard < owners.size(); ++shard) {
-      if (owners[shard] != seat) continue;
-      if (Worker& worker = workers_[shard]; !worker.running) {
-        worker.running = host_.spawn([this, shard, &worker](Env& env, Coordinator& coordinator) {
-          return std::make_unique<WatchedWorker>(KeeperContext{env, coordinator, host_, board_, settings_},
-                                                 shard, worker.alive);
-        });
-      }
+      if (owners[shard] == seat && !workers_.contains(shard) && !start_worker_of(shard)) ++unattended_;
     }
+  }
+
+  bool start_worker_of(ShardId shard) {
+    if (workers_.size() >= most_workers_) return false;
+    Worker& worker = workers_[shard];
+    worker.running = host_.spawn([this, shard, &worker](Env& env, Coordinator& coordinator) {
+      return std::make_unique<WatchedWorker>(KeeperContext{env, coordinator, host_, board_, settings_}, shard,
+                                             worker.alive);
+    });
+    if (worker.running) return true;
+    workers_.erase(shard);
+    board_.note_shortage();
+    return false;
   }
 
   Env& env_;
@@ -216,6 +246,9 @@ class Keeper::Impl {
       watched_;  // The spec's serial and the patience, as the pulses were last given them.
   Time judged_at_;
   Time woke_at_;
+  Time short_until_;
+  uint64_t most_workers_ = 0;
+  uint32_t unattended_ = 0;  // Shards that fall to this keeper, and for which it could start no worker.
   Lasting blind_;
   Lasting without_etcd_;
   bool is_blind_ = false;

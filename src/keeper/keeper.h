@@ -27,7 +27,11 @@ class KeeperHost {
 
   // Calls `start` on a thread with an Env and a Coordinator of its own, and turns that Env. Destroying the
   // result destroys what `start` returned, on that thread, and waits for it. A simulator may use one thread.
+  // Null if the process lacks the means for another.
   virtual std::unique_ptr<Running> spawn(Start start) = 0;
+
+  // How many descriptors the process may have open.
+  virtual uint64_t descriptor_limit() const { return ~uint64_t{0}; }
 
   // Called from any of those threads.
   virtual void log(Severity severity, const std::string& line) = 0;

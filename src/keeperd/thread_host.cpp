@@ -2,6 +2,7 @@
 
 #include <spdlog/async.h>
 #include <spdlog/sinks/base_sink.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "etcd/etcd_coordinator.h"
@@ -67,7 +68,17 @@ ThreadHost::~ThreadHost() {
 }
 
 std::unique_ptr<KeeperHost::Running> ThreadHost::spawn(Start start) {
-  return std::make_unique<WorkerThread>(session_, std::move(start));
+  try {
+    return std::make_unique<WorkerThread>(session_, std::move(start));
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
+uint64_t ThreadHost::descriptor_limit() const {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
 void ThreadHost::log(Severity severity, const std::string& line) {

@@ -15,6 +15,7 @@ class ThreadHost final : public KeeperHost {
   ~ThreadHost() override;
 
   std::unique_ptr<Running> spawn(Start start) override;
+  uint64_t descriptor_limit() const override;
   void log(Severity severity, const std::string& line) override;
 
  private:

@@ -138,11 +138,18 @@ Task<> HeldServers::dial(std::string address) {
 void HeldServers::note_failure(const std::string& address, const Link& link) {
   Contact& contact = contacts_[address];
   const Time now = env_.now();
-  if (!contact.failing_since) contact.failing_since = survey_began_;
+  const auto health = board_.read();
+  if (link.fault() == Link::Fault::kNoDescriptors) board_.note_shortage();
+  // This keeper's own trouble is no evidence against the server.
+  if (is_local(link.fault()) || health->disputed.contains(address)) {
+    contact.failing_since.reset();
+  } else if (!contact.failing_since) {
+    contact.failing_since = survey_began_;
+  }
   const Duration patience =
       std::max<Duration>(peers_.sender().silence, link.fault() == Link::Fault::kSilent ? kLongestStall : 0s);
-  contact.down = contact.down || link.fault() == Link::Fault::kRefused ||
-                 board_.read()->dead.contains(address) || now - *contact.failing_since >= patience;
+  contact.down = contact.down || health->dead.contains(address) ||
+                 (contact.failing_since && now - *contact.failing_since >= patience);
   // A try that took long held up all other work, so the next waits longer still.
   contact.retry_at =
       now + kBetweenTries + (link.fault() == Link::Fault::kSilent ? now - survey_began_ : Duration::zero());

@@ -1,6 +1,7 @@
-// How a keeper's main thread tells its workers what it knows.
+// How a keeper's main thread and its workers tell each other what they know.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -16,6 +17,8 @@ struct ClusterHealth {
   Spec spec;
   std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
+  // They do not answer this keeper, which is cut off from much of their group. Another keeper reaches them.
+  std::set<std::string> disputed;
   // The servers that have come back from a snapshot, by address, with the life that each then began.
   std::map<std::string, uint64_t> restored;
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.
@@ -38,7 +41,12 @@ class HealthBoard {
     return health_;
   }
 
+  // A worker could not open a connection for lack of a descriptor.
+  void note_shortage() const { shortage_ = true; }
+  bool take_shortage() { return shortage_.exchange(false); }
+
  private:
+  mutable std::atomic<bool> shortage_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;
 };

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMostStretch = 2s;
 constexpr Duration kDelaysRemembered = 10s;
 // A name that does not resolve may be the resolver's fault, but may also have gone with its server.
-constexpr int kOwnFaultDiscount = 4;
+constexpr int kUnknownNameDiscount = 4;
 constexpr Duration kBetweenRechecks = 1s;
 
 }  // namespace
@@ -44,7 +44,8 @@ void Prober::tick(const std::string& address, Watch& watch, Duration elapsed, bo
   // A server that answers is probed at every second tick, and the tick in between only looks for the answer.
   if (!watch.awaits_answer && !watch.links.empty() && ticks_ % 2 == 0) return;
   const bool late = std::exchange(watch.awaits_answer, true);
-  if (late) watch.silent_for += watch.fault_is_ours ? elapsed / kOwnFaultDiscount : elapsed;
+  if (late && watch.fault != LinkFault::kNoDescriptors)
+    watch.silent_for += watch.fault == LinkFault::kUnknownName ? elapsed / kUnknownNameDiscount : elapsed;
   // An open connection outlives a change of what its address leads to, and would then vouch for another
   // server.
   const bool rechecks = is_duplicate && clock_.now() - watch.dialed_at >= kBetweenRechecks;
@@ -76,7 +77,7 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
     if (was_suspect) judge();
     co_return;
   }
-  watch.fault_is_ours = is_local(link->fault());
+  watch.fault = link->fault();
   if (link->fault() == Link::Fault::kRefused && !std::exchange(watch.refused, true)) judge();
   // Only a new connection can tell whether the process has gone.
   if (was_open && link->fault() == Link::Fault::kBroken) dial(address, watch);
@@ -93,7 +94,8 @@ void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
     if (other != link) other->close();
   }
   watch.incarnation = link->welcome().incarnation;
-  watch.awaits_answer = watch.refused = watch.fault_is_ours = false;
+  watch.awaits_answer = watch.refused = false;
+  watch.fault = LinkFault::kNone;
   watch.silent_for = 0s;
 }
 

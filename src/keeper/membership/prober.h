@@ -37,7 +37,7 @@ class Prober {
     uint64_t incarnation = 0;                  // Of the server that last answered.
     bool awaits_answer = false;
     bool refused = false;
-    bool fault_is_ours = false;  // The last probe failed for lack of a name or of a descriptor.
+    LinkFault fault = LinkFault::kNone;  // Why the last probe failed.
     Duration silent_for{0};
     Duration dialed_at{0};
     Duration longest_delay{0};  // Among recent answers.

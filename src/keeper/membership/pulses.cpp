@@ -176,4 +176,8 @@ bool Pulses::another_suspects(const std::string& address) const {
   return std::ranges::any_of(live(), [&](const Other* other) { return other->pulse.is_suspect(address); });
 }
 
+bool Pulses::another_hears(const std::string& address) const {
+  return std::ranges::any_of(live(), [&](const Other* other) { return other->pulse.hears(address); });
+}
+
 }  // namespace tessera

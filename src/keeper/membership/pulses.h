@@ -33,8 +33,9 @@ class Pulses {
   std::optional<uint32_t> seat() const;
   // The seats of the live keepers that are as fit as any, which may include this one's.
   std::set<uint32_t> fittest_seats() const;
-  bool is_alone() const { return live().empty(); }
+  size_t count_others() const { return live().size(); }
   bool another_suspects(const std::string& address) const;
+  bool another_hears(const std::string& address) const;
   // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
   std::map<std::string, uint64_t> restored_servers() const;
   // How far this machine's clock is ahead of the cluster's time.

@@ -148,6 +148,48 @@ void a_client_opens_before_a_keeper_has_laid_the_cluster_out(Stage& stage) {
   stage.await_whole();
 }
 
+void expect_every_server_to_stay_up(Stage& stage) {
+  stage.on_view = [&stage](const View& view) {
+    if (!std::ranges::all_of(view.members, &Member::up))
+      stage.world.fail("broken promise: a healthy server is marked down", Harm::kBrokenRule);
+  };
+}
+
+void a_keeper_runs_out_of_descriptors(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& starved = stage.keeper();
+  expect_every_server_to_stay_up(stage);
+  stage.network.deny_descriptors(starved.machine, true);
+  stage.network.reset_connections(stage.home().machine);
+  stage.network.reset_connections(stage.standby().machine, &starved.last_worker());
+  stage.world.run_for(10s);
+  expect(starved.health().problem.has_value(), "the keeper says that it cannot work");
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.await(
+      "the other keeper has the shard", [&] { return stage.view().keeper.starts_with(spare.machine.name); },
+      3s);
+  stage.on_view = nullptr;
+  stage.network.deny_descriptors(starved.machine, false);
+}
+
+// It still reaches a quorum, and so could commit that the shard is lost.
+void a_firewall_refuses_one_keeper(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& refused = stage.keeper();
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(2s);
+  stage.on_view = [&stage](const View& view) {
+    if (view.stranded) stage.world.fail("broken promise: a shard is reported as lost", Harm::kBrokenRule);
+  };
+  for (const ServerProcess* server : {&stage.home(), &stage.standby()})
+    stage.network.reject(refused.machine, server->machine, true);
+  stage.await(
+      "the other keeper has the shard", [&] { return stage.view().keeper.starts_with(spare.machine.name); },
+      4s);
+  stage.await_whole();
+  stage.on_view = nullptr;
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -167,6 +209,8 @@ std::vector<Story> membership_stories() {
        {},
        {}},
       {"EtcdIsFull", etcd_is_full, {}, {}},
+      {"AKeeperRunsOutOfDescriptors", a_keeper_runs_out_of_descriptors, {}, {}},
+      {"AFirewallRefusesOneKeeper", a_firewall_refuses_one_keeper, {}, {}},
   };
 }
 
