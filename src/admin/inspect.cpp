@@ -328,8 +328,7 @@ class Inspection {
     const auto told = [&](const Copy& copy) {
       return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
     };
-    shard.whole = shard.serving && view.former_voters.empty() &&
-                  std::ranges::all_of(view.voters, alive, &Voter::member) &&
+    shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
                   !half_read_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
                   std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);

@@ -36,7 +36,7 @@ struct Geometry {
   uint32_t columns() const { return k + m; }
   // So many votes leave a majority after m losses. See format/voters.h.
   uint32_t least_votes() const { return (2 * m) + 1; }
-  uint32_t least_servers() const { return std::max(columns(), least_votes()); }
+  uint32_t least_servers() const { return std::max(columns(), m + 2); }
   uint64_t stripe_bytes() const { return k * cell_bytes; }
   uint64_t segment_bytes() const { return k * extent_bytes; }
   uint32_t log_units() const { return static_cast<uint32_t>(log_bytes / log_unit_bytes); }

@@ -3,6 +3,9 @@
 // Any two majorities of the voters share a server. So a keeper that has taken over a majority learns of every
 // view that was ever acted on, whatever etcd says, and a client that hears from a majority learns that its
 // view has been replaced.
+//
+// A group of at most 2m servers has no majority left after m losses. There etcd holds the missing votes, so
+// two quorums may share nothing but etcd, and such a group relies on etcd's not going back unnoticed.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +19,8 @@ namespace tessera {
 constexpr uint32_t kWholeVote = 720720;
 // One voter has this much more, which breaks ties.
 constexpr uint32_t kCastingVote = 1;
+// Stands for etcd. No member has this id.
+constexpr uint32_t kEtcdVoter = 0;
 
 struct Voter {
   uint32_t member = 0;
@@ -28,12 +33,13 @@ struct Voter {
 // The weight of the voters for whose member id `counts` holds, and of the others.
 class Tally {
  public:
-  Tally(std::span<const Voter> voters, auto counts) {
-    for (const Voter& voter : voters) (counts(voter.member) ? present_ : absent_) += voter.weight;
+  Tally(std::span<const Voter> voters, auto counts, bool counts_etcd = true) {
+    for (const Voter& voter : voters)
+      ((voter.member == kEtcdVoter ? counts_etcd : counts(voter.member)) ? present_ : absent_) +=
+          voter.weight;
   }
 
   bool is_unanimous() const { return absent_ == 0; }
-  // There is no exception for small groups. If half were enough, both halves could go on.
   bool is_quorum() const { return present_ > absent_; }
 
  private:

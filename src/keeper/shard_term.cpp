@@ -47,7 +47,9 @@ Task<bool> ShardTerm::claim() {
 // Looks for signs that etcd has gone back. A takeover would meet them too, but could not tell them from the
 // work of a successor, and so could not call for a recovery.
 Task<bool> ShardTerm::servers_allow(const View& view) {
-  const auto health = context_.board.read();
+  const auto health = std::make_shared<ClusterHealth>(*context_.board.read());
+  // This keeper may remember a later view.
+  health->doubted = health->doubted || view.generation.number < view_.generation.number;
   Witnesses witnesses(view, *health);
   co_await witnesses.ask(env(), servers_.peers());
   if (!witnesses.contradict(view)) {

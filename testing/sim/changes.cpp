@@ -1,6 +1,7 @@
 #include "sim/changes.h"
 
 #include <set>
+#include "keeper/failover/election.h"
 
 namespace tessera::sim {
 namespace {
@@ -173,7 +174,12 @@ Task<> Changes::scrub() {
 }
 
 Task<> Changes::lose_etcd() {
-  const bool has_backup = dice_.one_in(2);
+  // An old copy would cast etcd's vote a second time, which no rule can prevent. See format/voters.h.
+  const auto gives_etcd_a_vote = [](const auto& item) {
+    return item.first.starts_with(kViewPrefix) &&
+           votes(archive::decode<View>(item.second.value).value(), kEtcdVoter);
+  };
+  const bool has_backup = dice_.one_in(2) && std::ranges::none_of(backup_.items, gives_etcd_a_vote);
   world_.trace(Detail::kEvents, "etcd {}", has_backup ? "is restored from an old copy" : "loses its disk");
   cluster_.etcd.restore(has_backup ? backup_ : Etcd::Disk());
   co_await sleep_for(cluster_.operator_thread, dice_.any_scale(5ms, 3s));

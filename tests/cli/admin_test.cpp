@@ -34,7 +34,7 @@ TEST(Admin, CreatesAClusterOfProcessesThatWereStartedByHand) {
     ASSERT_TRUE(eventually([&] { return local::is_listening(server.address); }));
   }
   EXPECT_THAT(tessera({"tune", "--config", file}), ends_with(2, "no cluster"));
-  EXPECT_THAT(tessera({"create", "--config", file, "--code", "2+3"}), ends_with(2, "needs from 7"));
+  EXPECT_THAT(tessera({"create", "--config", file, "--code", "2+4"}), ends_with(2, "needs from 6"));
   EXPECT_THAT(tessera(create), ends_with(0, "once a `tessera keeper` runs"));
   EXPECT_EQ(tessera(create).code, 2);
   // With a flag that only release 0.1.0 obeyed.

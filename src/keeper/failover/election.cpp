@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/check.h"
 
@@ -14,11 +15,11 @@ uint32_t group_of_home(const View& view) {
   return server != nullptr ? server->group : view.spec.shard_groups[view.shard];
 }
 
-// Where there are racks enough to outvote any m of them, each rack has one vote.
-std::vector<Voter> weigh(const View& view, const std::vector<const Member*>& members) {
+// Where the members are in so many racks, each rack has one vote.
+std::vector<Voter> weigh(const std::vector<const Member*>& members, uint32_t least_racks) {
   std::map<std::string_view, uint32_t> rack_sizes;
   for (const Member* member : members) ++rack_sizes[member->failure_domain()];
-  const bool by_rack = rack_sizes.size() >= view.geometry().least_votes();
+  const bool by_rack = rack_sizes.size() >= least_racks;
   std::vector<Voter> voters;
   voters.reserve(members.size());
   for (const Member* member : members)
@@ -31,6 +32,20 @@ uint64_t total_weight(const std::vector<Voter>& voters) {
   uint64_t total = 0;
   for (const Voter& voter : voters) total += voter.weight;
   return total;
+}
+
+// Whether m losses would leave these servers without a majority, even if they were all up. Racks are what
+// is lost if there are enough of them to hold the blocks of a stripe apart.
+bool is_small(const Spec& spec, const std::function<bool(const ServerSpec&)>& counts) {
+  std::set<std::string_view> racks;
+  size_t servers = 0;
+  for (const ServerSpec& server : spec.servers) {
+    if (!counts(server)) continue;
+    racks.insert(server.rack.empty() ? server.address : server.rack);
+    ++servers;
+  }
+  return servers > 0 &&
+         (racks.size() >= spec.geometry.columns() ? racks.size() : servers) < spec.geometry.least_votes();
 }
 
 }  // namespace
@@ -48,16 +63,25 @@ std::vector<Voter> elect_voters(const View& view) {
   }
   // A keeper that knows of no voters hears all of the group but m. It must meet any quorum of the first ones.
   const size_t listed = std::ranges::count_if(view.spec.servers, stays);
-  if (view.voters.empty() && (chosen.size() + m < listed || chosen.size() / 2 < m)) return {};
+  if (view.voters.empty() &&
+      (chosen.size() + m < listed || chosen.size() < std::min<size_t>(2 * size_t{m}, listed)))
+    return {};
+
+  const bool small = is_small(view.spec, stays);
+  const uint32_t least_racks = small ? view.geometry().columns() : view.geometry().least_votes();
 
   // Servers that are down make up the least number of votes, unless the operator has given them up. If they
   // were only paused, the group then still has a majority after m others have crashed.
   const uint64_t wanted = uint64_t{view.geometry().least_votes()} * kWholeVote;
   for (const Member* member : down) {
-    if (total_weight(weigh(view, chosen)) + (kWholeVote / 2) > wanted || view.accepts_losses()) break;
+    if (total_weight(weigh(chosen, least_racks)) + (kWholeVote / 2) > wanted || view.accepts_losses()) break;
     chosen.push_back(member);
   }
-  std::vector<Voter> voters = weigh(view, chosen);
+  std::vector<Voter> voters = weigh(chosen, least_racks);
+  // etcd makes up the rest, but is never a quorum by itself.
+  const auto cast = static_cast<uint32_t>((total_weight(voters) + (kWholeVote / 2)) / kWholeVote);
+  if (const uint32_t least = view.geometry().least_votes(); cast > 1 && cast < least && small)
+    voters.push_back({kEtcdVoter, std::min(least - cast, cast - 1) * kWholeVote});
   // When exactly half are out, the half with the home goes on.
   for (Voter& voter : voters)
     voter.weight += !view.copies.empty() && voter.member == view.copies.front().member ? kCastingVote : 0;
@@ -80,8 +104,11 @@ bool is_quorum(const View& view, const ClusterHealth& health,
     const bool switched_off = hears_any && health.spec.losses_switched_off > view.losses_accepted;
     return !switched_off && !(accepted && health.refusing.contains(member->address));
   };
+  // Clients count etcd's vote whatever happens. So before a shard is given up, the servers must outvote it.
+  const bool counts_etcd = !health.doubted && !view.stranded;
   const auto suffice = [&](const std::vector<Voter>& voters) {
-    return Tally(voters, present).is_quorum() || Tally(voters, std::not_fn(missing)).is_unanimous();
+    return Tally(voters, present, counts_etcd).is_quorum() ||
+           Tally(voters, std::not_fn(missing)).is_unanimous();
   };
   return (suffice(view.voters) && (suffice(view.former_voters) || TESSERA_MUTANT(no_former_voters))) ||
          TESSERA_MUTANT(no_quorum);
@@ -90,7 +117,8 @@ bool is_quorum(const View& view, const ClusterHealth& health,
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive) {
   std::map<std::string_view, uint64_t> weights;
   for (const Voter& voter : view.voters) {
-    if (alive(voter.member)) weights[view.member(voter.member)->failure_domain()] += voter.weight;
+    if (voter.member != kEtcdVoter && alive(voter.member))
+      weights[view.member(voter.member)->failure_domain()] += voter.weight;
   }
   const auto is_left = [&](uint32_t id) {
     return alive(id) && weights.contains(view.member(id)->failure_domain());

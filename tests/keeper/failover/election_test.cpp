@@ -43,10 +43,25 @@ int racks_among(const View& view, uint32_t servers) {
 TEST(Election, NoTwoSidesOfAPartitionBothHaveAQuorum) {
   for (const View& view :
        {view_of(2, 1, "..."), view_of(4, 1, "......"), view_of(4, 2, "......."), view_of(2, 1, "aaaabc"),
-        view_of(4, 1, "aaabbb"), view_of(3, 2, "aaabbcdef"), view_of(1, 1, ".."), view_of(2, 2, "...."),
-        view_of(1, 1, "aabb"), view_of(2, 3, "aabcdef")}) {
+        view_of(4, 1, "aaabbb"), view_of(3, 2, "aaabbcdef"), view_of(2, 2, "....."), view_of(1, 1, "aabbc"),
+        view_of(2, 2, "aaabb"), view_of(2, 3, "aabcdefg")}) {
     for (uint32_t side = 0; side <= everyone(view); ++side)
       ASSERT_FALSE(suffices(view, side) && suffices(view, everyone(view) & ~side)) << side;
+  }
+}
+
+TEST(Election, ASmallGroupOutlastsItsLossesUnlessEtcdIsDoubtedOrTheShardIsStranded) {
+  for (const View& view : {view_of(2, 2, "...."), view_of(1, 2, "...."), view_of(1, 1, "aabb"),
+                           view_of(3, 3, "......"), view_of(2, 3, "....."), view_of(2, 3, "aabcdef")}) {
+    View stranded = view;
+    stranded.stranded = true;
+    for (uint32_t lost = 0; lost <= everyone(view); ++lost) {
+      const uint32_t left = everyone(view) & ~lost;
+      if (std::cmp_less_equal(racks_among(view, lost), view.geometry().m))
+        ASSERT_TRUE(suffices(view, left)) << lost;
+      ASSERT_FALSE(suffices(view, left, {.doubted = true}) && suffices(view, lost)) << lost;
+      ASSERT_FALSE(suffices(stranded, left) && suffices(view, lost)) << lost;
+    }
   }
 }
 
@@ -56,7 +71,8 @@ TEST(Election, EveryLossThatIsPromisedLeavesAQuorum) {
         view_of(4, 1, "aaabbb"), view_of(3, 2, "aaaabbbcde")}) {
     const auto m = static_cast<int>(view.geometry().m);
     const bool by_rack =
-        std::cmp_greater_equal(racks_among(view, everyone(view)), view.geometry().least_servers());
+        std::cmp_greater_equal(racks_among(view, everyone(view)),
+                               std::max(view.geometry().columns(), view.geometry().least_votes()));
     for (uint32_t lost = 0; lost <= everyone(view); ++lost) {
       if ((by_rack ? racks_among(view, lost) : std::popcount(lost)) > m) continue;
       ASSERT_TRUE(suffices(view, everyone(view) & ~lost)) << lost;
@@ -69,7 +85,8 @@ TEST(Election, CountsTheLossesThatLeaveAQuorum) {
   EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....."), all), 2);
   EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....."), [](uint32_t member) { return member != 5; }), 1);
   EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....."), [](uint32_t member) { return member <= 2; }), -1);
-  EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aabb"), all), 0);
+  EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aabb"), all), 1);
+  EXPECT_EQ(quorum_can_lose(view_of(2, 2, "...."), all), 2);
   EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aaaabc"), all), 1);
 }
 

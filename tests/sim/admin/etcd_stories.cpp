@@ -620,6 +620,26 @@ void an_empty_server_dies_while_no_keeper_runs(Stage& stage) {
   stage.until_failover();
 }
 
+void half_of_a_group_of_2m_dies_with_its_keeper(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  expect(stage.await_whole().can_lose == 2, "it can lose m");
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
+  stage.replace_keeper();
+  stage.until_failover();
+  stage.put(stage.client(), "sword", "sharp");
+}
+
+void a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten(Stage& stage) {
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers left_behind{&stage.standby(0), &stage.standby(1)};
+  go_on_with(stage, {&stage.home(), stage.bystanders().front()});
+  stage.etcd.restore(backup);
+  confine(stage, stage.keeper(), left_behind);
+  expect_no_second_history(stage);
+}
+
 }  // namespace
 
 std::vector<Story> etcd_stories() {
@@ -717,6 +737,14 @@ std::vector<Story> etcd_stories() {
        {.m = 2, .servers = 6},
        {"free_unpublished"}},
       {"AnEmptyServerDiesWhileNoKeeperRuns", an_empty_server_dies_while_no_keeper_runs, {}, {}},
+      {"HalfOfAGroupOf2mDiesWithItsKeeper",
+       half_of_a_group_of_2m_dies_with_its_keeper,
+       {.m = 2, .servers = 4, .fold_age_ms = 10},
+       {}},
+      {"AKeeperOfAGroupOf2mRemembersWhatEtcdHasForgotten",
+       a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten,
+       {.m = 2, .servers = 4},
+       {}},
   };
 }
 
