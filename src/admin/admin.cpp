@@ -102,7 +102,11 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   if (!entries) co_return etcd_failure(coordinator);
   if (!entries->empty())
     co_return "etcd already holds a cluster under this prefix; for another, set a new etcd_prefix";
-  if (!co_await coordinator.commit(kSpecKey, archive::encode(spec), "")) co_return etcd_failure(coordinator);
+  // A keeper that remembers an earlier cluster has marked etcd as doubted.
+  Coordinator::Transaction commit{
+      .expects = {{kSpecKey, ""}},
+      .puts = {{kSpecKey, archive::encode(spec)}, {kDoubtKey, std::to_string(geometry.cluster_id)}}};
+  if (!co_await coordinator.transact(std::move(commit))) co_return etcd_failure(coordinator);
   co_return std::nullopt;
 }
 

@@ -34,8 +34,8 @@ using SpecEdit = std::function<Failure(Spec&)>;
 Task<Verdict> edit_spec(Env& env, Coordinator& coordinator, SpecEdit edit);
 
 // Rebuilds etcd's contents from the servers' directories, after etcd lost its disk or was restored from an
-// old copy. Keepers refuse to act until then. On the servers it only deposes them. It refuses while a silent
-// server could have a later view, unless `force` says that the silent ones are dead.
+// old copy. Keepers refuse to act until then. On the servers it only deposes them. It refuses while a server
+// that does not answer could have a later view, unless `force` says that those are dead.
 Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings,
                                   bool force = false);
 

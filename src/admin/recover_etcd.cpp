@@ -18,6 +18,19 @@ uint64_t jump_above(uint64_t known, Env& env) {
   return std::max(known + kJump, static_cast<uint64_t>(env.wall_ms()) * kJump);
 }
 
+// For a shard of which neither etcd nor any server knows. Its one copy and its one voter are on a member that
+// is gone, so its keys answer "lost" until an operator gives them up. A view without copies would make them
+// absent.
+void mark_as_vanished(View& view, int64_t cluster_ms) {
+  view.revision = cluster_ms;  // Above any that a client knows.
+  view.epoch = view.replayed_epoch = Epoch{1};
+  view.stranded = true;
+  view.copies = {{.member = ++view.last_member, .complete = true}};
+  view.voters = {{.member = view.last_member}};
+  view.losses_accepted = view.spec.losses_accepted;
+  view.losses_settled = view.spec.losses_settled;
+}
+
 // What etcd has is kept if it is as new, so this does no harm to a cluster that is well.
 class Recovery {
  public:
@@ -32,11 +45,12 @@ class Recovery {
     std::vector<View> views;
     for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
       const Shard* shard = cluster_.shard(number);
-      if (shard == nullptr) co_return "no server of shard " + std::to_string(number) + " answers";
-      views.push_back(shard->view());
+      views.push_back(shard != nullptr ? shard->view() : View{.shard = number});
     }
     health_.spec = std::ranges::max(views, {}, [](const View& view) { return view.spec.serial; }).spec;
-    for (const View& view : views) {
+    health_.doubted = true;
+    for (View& view : views) {
+      if (view.revision == 0) view.spec = health_.spec;
       if (Failure failure = co_await store_view(view)) co_return failure;
     }
     if (Failure failure = co_await store_spec()) co_return failure;
@@ -64,7 +78,7 @@ class Recovery {
       const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
       if (stored.revision != 0 && stored.geometry().cluster_id != published.geometry().cluster_id)
         co_return "etcd holds another cluster under this prefix";
-      View view = age_of(stored) >= age_of(published) ? stored : published;
+      View view = stored.revision != 0 && age_of(stored) >= age_of(published) ? stored : published;
 
       Witnesses witnesses(view, health_);
       co_await witnesses.ask(env_, cluster_.peers());
@@ -80,9 +94,11 @@ class Recovery {
       if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
         // Nor may a keeper go on without them.
         co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
-        co_return *witnesses.silent().begin() + " is silent, and may have a later view of " + shard +
-            "; if the silent servers are dead for good, add --force";
+        const auto& unheard = witnesses.silent().empty() ? witnesses.refusing() : witnesses.silent();
+        co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
+            "; if such servers are dead for good, add --force";
       }
+      if (view.revision == 0) mark_as_vanished(view, cluster_.peers().sender().cluster_ms(env_.now()));
       view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
       // The servers may have heard of a view that was never published, and that etcd has lost.
       view.generation =

@@ -186,7 +186,7 @@ void add_admin_commands(CLI::App& app) {
 
   add("recover-etcd", "Refill an empty or outdated etcd from the servers", recover_etcd)
       .add_flag("--force", options->force,
-                "Go on without servers that are silent, because they are dead for good");
+                "Go on without servers that do not answer, because they are dead for good");
 }
 
 }  // namespace tessera::cli

@@ -64,6 +64,7 @@ class Keeper::Impl {
  public:
   Impl(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings)
       : env_(env),
+        coordinator_(coordinator),
         host_(host),
         settings_(with_suffix(std::move(settings), env)),
         clock_(env),
@@ -125,7 +126,8 @@ class Keeper::Impl {
   void follow(const Spec& spec) {
     if (std::exchange(cluster_id_, spec.geometry.cluster_id) != cluster_id_) {
       workers_.clear();
-      pulses_ = std::make_unique<Pulses>(env_, settings_.secret, spec.geometry, [this] { review_.soon(); });
+      pulses_ = std::make_unique<Pulses>(env_, coordinator_, settings_.secret, spec.geometry,
+                                         [this] { review_.soon(); });
       watched_ = {};
     }
     if (watched_ == std::pair(spec.serial, prober_.patience())) return;
@@ -181,6 +183,7 @@ class Keeper::Impl {
     ClusterHealth cluster_health{.restored = pulses_->restored_servers(),
                                  .patience = prober_.patience(),
                                  .in_touch = !etcd_.problem(),
+                                 .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : prober_.suspects()) {
@@ -232,6 +235,7 @@ class Keeper::Impl {
   }
 
   Env& env_;
+  Coordinator& coordinator_;
   KeeperHost& host_;
   const KeeperSettings settings_;
   HealthBoard board_;

@@ -11,7 +11,7 @@ namespace tessera {
 ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry)
     : ShardOwner(context.env, shard, geometry),
       context_(context),
-      servers_(context.env, context.settings.secret, context.board, view_, geometry_,
+      servers_(context.env, context.coordinator, context.settings.secret, context.board, view_, geometry_,
                [this](const std::string& line) { complain(line); }) {}
 
 void ShardTerm::log(Severity severity, const std::string& line) const {
@@ -30,9 +30,13 @@ Task<bool> ShardTerm::claim() {
     complain("its view in etcd has another format version, or belongs to another cluster");
     co_return false;
   }
-  if (!co_await servers_allow(*view)) co_return false;
+  const Hearing hearing = co_await hear_servers(*view);
+  if (hearing == Hearing::kRefused) co_return false;
 
   const uint64_t inherited = view->revision;
+  // Clients may know later revisions than etcd does, and would ignore this history. There are far fewer
+  // commits than milliseconds, so the time is above them all.
+  if (hearing == Hearing::kForgotten) view->revision = std::max<uint64_t>(inherited, cluster_ms());
   ++view->term;
   view->keeper = context_.settings.name;
   // The new term also voids any earlier commit that is still on its way to etcd.
@@ -46,7 +50,7 @@ Task<bool> ShardTerm::claim() {
 
 // Looks for signs that etcd has gone back. A takeover would meet them too, but could not tell them from the
 // work of a successor, and so could not call for a recovery.
-Task<bool> ShardTerm::servers_allow(const View& view) {
+Task<ShardTerm::Hearing> ShardTerm::hear_servers(const View& view) {
   const auto health = std::make_shared<ClusterHealth>(*context_.board.read());
   // This keeper may remember a later view.
   health->doubted = health->doubted || view.generation.number < view_.generation.number;
@@ -54,11 +58,11 @@ Task<bool> ShardTerm::servers_allow(const View& view) {
   co_await witnesses.ask(env(), servers_.peers());
   if (!witnesses.contradict(view)) {
     // A keeper that could not announce its view would only take the shard from one that can.
-    const auto presence = [&](const Member& member) { return witnesses.presence_of(member); };
-    if (view.voters.empty() ? witnesses.rule_out_a_lost_view() : is_quorum(view, *health, presence))
-      co_return true;
+    if (view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())
+      co_return view.voters.empty() || witnesses.most_voters_remember() ? Hearing::kVouched
+                                                                        : Hearing::kForgotten;
     complain("too few of its servers answer to be sure of its latest view");
-    co_return false;
+    co_return Hearing::kRefused;
   }
   TESSERA_PROBE("servers are ahead of etcd");
   const auto mark = co_await context_.coordinator.list(kDoubtKey);
@@ -72,7 +76,7 @@ Task<bool> ShardTerm::servers_allow(const View& view) {
     if (mark && value_of(*mark) != kDoubted)
       co_await context_.coordinator.commit(kDoubtKey, kDoubted, value_of(*mark));
   }
-  co_return false;
+  co_return Hearing::kRefused;
 }
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
@@ -85,6 +89,9 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
   std::string encoded = archive::encode(next);
   Coordinator::Transaction commit{.expects = {{view_key(shard_), stored_}},
                                   .puts = {{view_key(shard_), encoded}}};
+  // A first view of a cluster that etcd no longer holds would stand in the way of the next one that is
+  // created.
+  if (stored_.empty()) commit.expects.push_back({kSpecKey, archive::encode(next.spec)});
   if (!TESSERA_MUTANT(permit_unchecked))
     commit.expects.insert(commit.expects.end(), precondition.begin(), precondition.end());
   // A move that meets a fault goes on as a failover, which may have to wait for a server for good.

@@ -72,7 +72,13 @@ class ShardTerm final : public ShardOwner {
   void log(Severity severity, const std::string& line) const override;
 
  private:
-  Task<bool> servers_allow(const View& view);
+  enum class Hearing : uint8_t {
+    kRefused,
+    kVouched,
+    kForgotten,  // Those that could have known a later view have lost their memory, or were given up.
+  };
+
+  Task<Hearing> hear_servers(const View& view);
   // Of the voters, counting those for which `counts` holds.
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool holds_quorum(const View& view);

@@ -44,6 +44,8 @@ std::vector<Story> scheduler_stories();
 std::vector<Story> segment_table_stories();
 // An etcd that goes back, and an operator who goes by status.
 std::vector<Story> etcd_stories();
+// The ways back after a power cut.
+std::vector<Story> power_cut_stories();
 // Commands that race each other, and keepers that miss some of their edits.
 std::vector<Story> command_stories();
 // Servers, views and addresses that come back from the past.

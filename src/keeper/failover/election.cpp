@@ -106,9 +106,15 @@ bool is_quorum(const View& view, const ClusterHealth& health,
   };
   // Clients count etcd's vote whatever happens. So before a shard is given up, the servers must outvote it.
   const bool counts_etcd = !health.doubted && !view.stranded;
+  // After a power cut no voter has anything left to tell, and those that stay dark are too few to serve a
+  // client.
+  const auto were_wiped = [&](const std::vector<Voter>& voters) {
+    return std::ranges::none_of(voters, present, &Voter::member) &&
+           Tally(voters, std::not_fn(missing), false).is_quorum();
+  };
   const auto suffice = [&](const std::vector<Voter>& voters) {
     return Tally(voters, present, counts_etcd).is_quorum() ||
-           Tally(voters, std::not_fn(missing)).is_unanimous();
+           Tally(voters, std::not_fn(missing)).is_unanimous() || were_wiped(voters);
   };
   return (suffice(view.voters) && (suffice(view.former_voters) || TESSERA_MUTANT(no_former_voters))) ||
          TESSERA_MUTANT(no_quorum);

@@ -29,7 +29,8 @@ enum class Presence : uint8_t {
 };
 
 // Whether the members that are present let a keeper act on this view. They must be a quorum of its voters and
-// of its former voters, unless all the others are known to be gone for good.
+// of its former voters, unless all the others are known to be gone for good, or none is present and most are
+// gone.
 bool is_quorum(const View& view, const ClusterHealth& health,
                const std::function<Presence(const Member&)>& presence);
 

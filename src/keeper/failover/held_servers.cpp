@@ -1,6 +1,7 @@
 #include "keeper/failover/held_servers.h"
 
 #include "base/check.h"
+#include "keeper/membership/claim.h"
 #include "keeper/space/group.h"
 #include "keeper/space/placement.h"
 
@@ -18,9 +19,10 @@ constexpr Duration kBetweenRechecks = 1s;
 
 }  // namespace
 
-HeldServers::HeldServers(Env& env, Secret secret, const HealthBoard& board, const View& view,
-                         const Geometry& geometry, Complain complain)
+HeldServers::HeldServers(Env& env, Coordinator& coordinator, Secret secret, const HealthBoard& board,
+                         const View& view, const Geometry& geometry, Complain complain)
     : env_(env),
+      coordinator_(coordinator),
       board_(board),
       view_(view),
       geometry_(geometry),
@@ -225,24 +227,16 @@ Task<> HeldServers::take_over(std::string address) {
     contact.progress = {};
 }
 
-// A server belongs to the first cluster that puts its header there, until it restarts.
 Task<bool> HeldServers::claim_region(Link& link, const std::string& address, Contact& contact) {
-  const uint64_t region_bytes = link.welcome().region_bytes;
-  if (directory_.first_extent(geometry_.extent_bytes, region_bytes) >=
-      region_bytes / geometry_.extent_bytes) {
-    complain_(address + " has too little memory for this cluster");
-    co_return false;
-  }
-  Word header;
-  Round claiming;
-  claiming.cas(link, kRegionHeaderAt, {}, as_word(RegionHeader::of(geometry_)), header);
-  if (!co_await claiming) co_return false;
-  if (header != Word{} && !RegionHeader::of(geometry_).may_be(header)) {
+  const bool may_claim = board_.read()->in_touch && board_.read()->etcd_has_spec;
+  const Belonging belonging = co_await claim_server(link, geometry_, coordinator_, may_claim);
+  if (belonging == Belonging::kTooSmall) complain_(address + " has too little memory for this cluster");
+  if (belonging == Belonging::kForeign) {
     complain_(address + " holds the data of another cluster, or of another format version");
     // The address may soon lead to another server, which only a new connection can show.
     link.close();
-    co_return false;
   }
+  if (belonging != Belonging::kOurs) co_return false;
   const Word now{static_cast<uint64_t>(env_.wall_ms()), 1};
   Word joined;
   Round joining;

@@ -10,6 +10,7 @@
 
 #include "format/directory.h"
 #include "format/view.h"
+#include "keeper/coordinator.h"
 #include "keeper/membership/cluster_health.h"
 #include "remote/peers.h"
 #include "remote/progress.h"
@@ -21,8 +22,8 @@ class HeldServers {
   using Complain = std::function<void(const std::string&)>;
 
   // `view` is the keeper's latest, and must outlive this.
-  HeldServers(Env& env, Secret secret, const HealthBoard& board, const View& view, const Geometry& geometry,
-              Complain complain);
+  HeldServers(Env& env, Coordinator& coordinator, Secret secret, const HealthBoard& board, const View& view,
+              const Geometry& geometry, Complain complain);
 
   // Lets go of all servers, for a new term that began from a view of that revision.
   void start_term(uint64_t inherited_revision);
@@ -93,6 +94,7 @@ class HeldServers {
   void update_members(View& next) const;
 
   Env& env_;
+  Coordinator& coordinator_;
   const HealthBoard& board_;
   const View& view_;
   const Geometry& geometry_;

@@ -32,6 +32,7 @@ Task<> Witnesses::hear(Peer& peer) {
   round.read(*link, directory.promise(view_.shard), mutable_bytes_of(testimony.promise));
   const bool answered = co_await round;
   if (answered || link->fault() == Link::Fault::kRefused) silent_.erase(peer.address());
+  if (link->fault() == Link::Fault::kRefused) refusing_.insert(peer.address());
   if (!answered) co_return;
   testimony.published = corrected(testimony.published);
   testimony.stored_owner = as_word(testimony.owner);
@@ -119,13 +120,24 @@ Presence Witnesses::presence_of(const Member& member) const {
   return heard_.contains(member.address) ? Presence::kReplaced : Presence::kMissing;
 }
 
+bool Witnesses::is_present(uint32_t member) const {
+  return view_.member(member) != nullptr && presence_of(*view_.member(member)) == Presence::kPresent;
+}
+
+bool Witnesses::are_a_quorum() const {
+  return is_quorum(view_, health_, std::bind_front(&Witnesses::presence_of, this));
+}
+
+bool Witnesses::most_voters_remember() const {
+  return Tally(view_.voters, std::bind_front(&Witnesses::is_present, this)).is_quorum();
+}
+
 bool Witnesses::leave_no_doubt() const {
   // Every later epoch began with a fence on one of these copies.
-  const auto would_know = [&](const Copy& copy) {
-    return view_.member(copy.member) != nullptr &&
-           presence_of(*view_.member(copy.member)) == Presence::kPresent;
-  };
-  return silent_.empty() || (!view_.copies.empty() && std::ranges::all_of(view_.copies, would_know));
+  const auto would_know = [&](const Copy& copy) { return is_present(copy.member); };
+  if (!view_.copies.empty() && std::ranges::all_of(view_.copies, would_know)) return true;
+  // A firewall refuses connections too, so the others must be able to outvote those that refuse.
+  return silent_.empty() && (refusing_.empty() || (!view_.voters.empty() && are_a_quorum()));
 }
 
 bool Witnesses::rule_out_a_lost_view() const {

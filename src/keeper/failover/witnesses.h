@@ -28,7 +28,9 @@ class Witnesses {
   bool leave_no_doubt() const;
   // For a shard that etcd does not know: whether a view of it would have shown.
   bool rule_out_a_lost_view() const;
-  Presence presence_of(const Member& member) const;
+  // Whether those that answer let a keeper act on the view. See is_quorum().
+  bool are_a_quorum() const;
+  bool most_voters_remember() const;
 
   uint64_t highest_term() const;
   uint64_t highest_revision() const;
@@ -40,6 +42,7 @@ class Witnesses {
   Task<bool> depose(Peers& peers, uint64_t term) const;
   // They neither answered nor refused.
   const std::set<std::string>& silent() const { return silent_; }
+  const std::set<std::string>& refusing() const { return refusing_; }
 
  private:
   struct Testimony {
@@ -53,11 +56,14 @@ class Witnesses {
   Task<> hear(Peer& peer);
   Task<std::optional<View>> read_view(Link& link) const;
   bool is_new_shard() const;
+  Presence presence_of(const Member& member) const;
+  bool is_present(uint32_t member) const;
 
   const View& view_;
   const ClusterHealth& health_;
   std::map<std::string, Testimony> heard_;
   std::set<std::string> silent_;
+  std::set<std::string> refusing_;
 };
 
 }  // namespace tessera

@@ -23,7 +23,8 @@ struct ClusterHealth {
   std::map<std::string, uint64_t> restored;
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.
   bool in_touch = false;  // With etcd.
-  bool doubted = false;   // etcd is known to have gone back, and has yet to be recovered.
+  bool etcd_has_spec = false;
+  bool doubted = false;  // etcd is known to have gone back, and has yet to be recovered.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
 };

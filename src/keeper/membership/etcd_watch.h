@@ -27,6 +27,7 @@ class EtcdWatch {
   std::optional<std::string> problem() const { return read_problem_ ? read_problem_ : commit_problem_; }
   // The latest that etcd has ever shown.
   const std::optional<Spec>& spec() const { return spec_; }
+  bool has_spec() const { return stored_serial_ != 0; }
   // Whether etcd is known to have gone back, and has yet to be recovered.
   bool doubted() const { return mark_ == kDoubted || spec_lost(); }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }

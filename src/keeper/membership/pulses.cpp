@@ -1,6 +1,7 @@
 #include "keeper/membership/pulses.h"
 
 #include "format/directory.h"
+#include "keeper/membership/claim.h"
 
 namespace tessera {
 namespace {
@@ -11,8 +12,10 @@ constexpr Duration kStartingSpread = 100ms;
 
 }  // namespace
 
-Pulses::Pulses(Env& env, Secret secret, const Geometry& geometry, std::function<void()> changed)
+Pulses::Pulses(Env& env, Coordinator& coordinator, Secret secret, const Geometry& geometry,
+               std::function<void()> changed)
     : env_(env),
+      coordinator_(coordinator),
       geometry_(geometry),
       peers_(env, std::move(secret), 1s),
       changed_(std::move(changed)),
@@ -100,17 +103,9 @@ Task<bool> Pulses::check_header(std::string address, std::shared_ptr<Link> link)
   Round opening;
   opening.ping(*link);
   if (!co_await opening || !boards_.contains(address)) co_return false;
-  const RegionHeader ours = RegionHeader::of(geometry_);
-  const uint64_t region_bytes = link->welcome().region_bytes;
-  if (Directory(geometry_).first_extent(geometry_.extent_bytes, region_bytes) >=
-      region_bytes / geometry_.extent_bytes)
-    co_return false;
-  const Word claim = boards_[address].may_claim ? as_word(ours) : Word{};
-  Word found;
-  Round claiming;
-  claiming.cas(*link, kRegionHeaderAt, {}, claim, found);
-  if (!co_await claiming || !ours.may_be(found == Word{} ? claim : found) || !boards_.contains(address))
-    co_return false;
+  const Belonging belonging =
+      co_await claim_server(*link, geometry_, coordinator_, boards_[address].may_claim);
+  if (belonging != Belonging::kOurs || !boards_.contains(address)) co_return false;
   boards_[address].checked = link;
   co_return true;
 }

@@ -12,6 +12,7 @@
 
 #include "format/pulse.h"
 #include "format/spec.h"
+#include "keeper/coordinator.h"
 #include "keeper/membership/awake_clock.h"
 #include "remote/peers.h"
 
@@ -20,7 +21,8 @@ namespace tessera {
 class Pulses {
  public:
   // `changed` is called when the answers below may have changed.
-  Pulses(Env& env, Secret secret, const Geometry& geometry, std::function<void()> changed);
+  Pulses(Env& env, Coordinator& coordinator, Secret secret, const Geometry& geometry,
+         std::function<void()> changed);
 
   // `patience` is how long a server may be silent, and the pace of pulses follows from it.
   void use_servers(const std::vector<ServerSpec>& servers, Duration patience);
@@ -68,6 +70,7 @@ class Pulses {
   Duration lifetime() const { return (2 * patience_) + 200ms; }
 
   Env& env_;
+  Coordinator& coordinator_;
   const Geometry geometry_;
   Peers peers_;
   std::function<void()> changed_;

@@ -351,7 +351,7 @@ void a_refused_recovery_ends_after_one_that_succeeded(Stage& stage) {
   const auto outcome = std::make_shared<std::optional<Failure>>();
   stage.spawn(recover_meanwhile(stage, outcome));
   stage.world.run_for(300ms);
-  stage.run(stage.coordinator->commit(kDoubtKey, "as another recovery leaves it", ""));
+  stage.run(stage.coordinator->transact({.puts = {{kDoubtKey, "as another recovery leaves it"}}}));
   stage.await("the recovery has ended", [&] { return outcome->has_value(); });
   expect(outcome->value() && stage.etcd.disk().items.at(kDoubtKey).value != kDoubted, "it leaves no mark");
   stage.add_keeper();
@@ -640,6 +640,23 @@ void a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten(Stage& stage) {
   expect_no_second_history(stage);
 }
 
+void a_firewall_hides_a_failover_from_a_recovery(Stage& stage) {
+  stage.client("sword").leave();
+  const Servers others = stage.bystanders();
+  const Servers went_on{&stage.home(), others[0], others[1]};
+  go_on_with(stage, went_on);
+  stage.replace_keeper();
+  stage.etcd.restore({});
+  const Machine& here = stage.operator_thread.machine();
+  for (const ServerProcess* server : went_on) stage.network.reject(here, server->machine, true);
+  const Failure failure =
+      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses()));
+  expect(failure.value_or("").ends_with("--force"),
+         "it refuses to go by the servers that missed the failover");
+  for (const ServerProcess* server : went_on) stage.network.reject(here, server->machine, false);
+  stage.recover_etcd();
+}
+
 }  // namespace
 
 std::vector<Story> etcd_stories() {
@@ -745,6 +762,7 @@ std::vector<Story> etcd_stories() {
        a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten,
        {.m = 2, .servers = 4},
        {}},
+      {"AFirewallHidesAFailoverFromARecovery", a_firewall_hides_a_failover_from_a_recovery, {}, {}},
   };
 }
 

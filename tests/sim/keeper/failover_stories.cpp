@@ -322,8 +322,9 @@ void etcd_is_lost_before_a_shard_has_moved_to_its_new_group(Stage& stage) {
   stage.add_keeper();
   const std::vector<ServerProcess*> added = ask_for_a_move_to_a_new_group(stage);
   stage.world.run_for(2s);
-  stage.etcd.restore({});
-  // The other keeper remembers the spec, and nothing of the shard.
+  // Without the spec, etcd itself would refuse a first view.
+  stage.etcd.restore({.items = {*stage.etcd.disk().items.find(kSpecKey)}});
+  // The other keeper knows nothing of the shard.
   stage.keepers.front().kill();
   for (ServerProcess* server : added) server->machine.resume();
   stage.world.run_for(3s);

@@ -1,0 +1,106 @@
+// The ways back after servers, keepers and etcd have lost power together.
+#include "admin/admin.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+void restart(Process& process) {
+  process.kill();
+  process.start();
+}
+
+// Nothing that was written before counts any longer.
+void accept_the_loss(Stage& stage) {
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 10s);
+  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.await("every shard serves", [&] {
+    return std::ranges::all_of(stage.views(),
+                               [](const auto& each) { return each.second.active && !each.second.stranded; });
+  });
+  stage.ledger.history.clear();
+}
+
+void expect_lost(Stage& stage, const std::string& key) {
+  expect(stage.finish(stage.start(stage.client(), {.key = key})).status == TESSERA_LOST,
+         key + " answers lost");
+}
+
+void one_server_stays_dark(Stage& stage) {
+  stage.put_some();
+  stage.keeper().kill();
+  stage.world.dice.among(stage.servers).lose_power();
+  for (ServerProcess& server : stage.servers) {
+    if (server.running()) restart(server);
+  }
+  stage.add_keeper();
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 10s);
+  expect_lost(stage, "item0");
+  accept_the_loss(stage);
+}
+
+void only_a_keeper_lives_through_it(Stage& stage) {
+  const Spec spec = stage.view().spec;
+  stage.etcd.machine().pause();
+  stage.etcd.restore({});
+  for (ServerProcess& server : stage.servers) restart(server);
+  stage.world.run_for(2s);
+  stage.etcd.machine().resume();
+  stage.world.run_for(8s);
+  const Failure failure = stage.run(create_cluster(stage.operator_thread, *stage.coordinator, spec, kSecret));
+  expect(!failure, "a new cluster can be created: " + failure.value_or(""));
+  stage.await_whole();
+  expect(!stage.keeper().health().problem, "the keeper serves the new cluster");
+}
+
+void etcd_is_lost_with_one_group(Stage& stage) {
+  stage.put_some();
+  stage.keeper().kill();
+  stage.etcd.restore({});
+  for (ServerProcess& server : stage.servers) {
+    if (server.role.group == stage.view().spec.shard_groups[0]) restart(server);
+  }
+  stage.add_keeper();
+  stage.recover_etcd();
+  stage.world.run_for(2s);
+  ClientProcess& reader = stage.client();
+  std::map<tessera_status, int> answers;
+  for (int key = 0; key < 12; ++key)
+    ++answers[stage.finish(stage.start(reader, {.key = fmt::format("item{}", key)})).status];
+  expect(answers[TESSERA_OK] + answers[TESSERA_LOST] == 12, "every key is there or lost, and none is absent");
+  accept_the_loss(stage);
+}
+
+// Nobody can tell that the copy is old, so nobody runs a recovery.
+void a_client_outlives_the_views_that_etcd_has_forgotten(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  for (int round = 0; round < 4; ++round) {
+    restart(stage.home());
+    stage.until_failover();
+    stage.await_whole();
+  }
+  ClientProcess& client = stage.client("sword");
+  stage.keeper().kill();
+  stage.etcd.restore(backup);
+  for (ServerProcess& server : stage.servers) restart(server);
+  stage.add_keeper();
+  accept_the_loss(stage);
+  stage.put(stage.client(), "sword", "new");
+  expect(stage.get(client, "sword").value == "new", "the client that kept running serves again");
+}
+
+}  // namespace
+
+std::vector<Story> power_cut_stories() {
+  return {
+      {"OneServerStaysDarkAfterAPowerCut", one_server_stays_dark, {}, {}},
+      {"OnlyAKeeperLivesThroughAPowerCut", only_a_keeper_lives_through_it, {}, {}},
+      {"EtcdIsLostWithOneGroup", etcd_is_lost_with_one_group, {.servers = 6, .groups = 2, .shards = 2}, {}},
+      {"AClientOutlivesTheViewsThatEtcdHasForgotten",
+       a_client_outlives_the_views_that_etcd_has_forgotten,
+       {},
+       {}},
+  };
+}
+
+}  // namespace tessera::sim
