@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kToCatchUp = 1s;
 constexpr Duration kBetweenSignsOfLife = 1s;
 constexpr Duration kStuck = 3s;
+// They wait in a busy server's queue. Twice this still leaves time for a failover within 10 s.
+constexpr Duration kForLargePackets = 3s;
 // Giving up its shards ends a keeper's shortage, so it must not call them back at once.
 constexpr Duration kAfterShortage = 10s;
 
@@ -69,7 +71,8 @@ class Keeper::Impl {
         settings_(with_suffix(std::move(settings), env)),
         clock_(env),
         review_(env, [this] { review(); }),
-        prober_(env, settings_.secret, [this] { on_news_of_servers(); }),
+        prober_(env, settings_.secret, Prober::Size::kEmpty, [this] { on_news_of_servers(); }),
+        large_prober_(env, settings_.secret, Prober::Size::kLarge, [this] { on_news_of_servers(); }),
         etcd_(env, coordinator, host, settings_.name, {.release = settings_.release},
               [this] { review_.soon(); }) {}
 
@@ -116,7 +119,7 @@ class Keeper::Impl {
     const uint32_t blind_to = count_blind_spots(spec);
     etcd_.announce({blind_to, pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
-    for (const auto& [address, suspicion] : prober_.suspects()) suspects.insert(address);
+    for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), suspects);
     post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
@@ -130,20 +133,26 @@ class Keeper::Impl {
                                          [this] { review_.soon(); });
       watched_ = {};
     }
-    if (watched_ == std::pair(spec.serial, prober_.patience())) return;
-    std::vector<std::string> addresses;
-    addresses.reserve(spec.servers.size());
-    for (const ServerSpec& server : spec.servers) addresses.push_back(server.address);
-    prober_.watch(addresses, spec.tuning.silence_ms * 1ms);
-    pulses_->use_servers(spec.servers, prober_.patience());
-    watched_ = {spec.serial, prober_.patience()};
+    if (auto now = std::tuple(spec.serial, prober_.patience(), prober_.suspects()); now != watched_) {
+      watched_ = std::move(now);
+      std::vector<std::string> addresses;
+      addresses.reserve(spec.servers.size());
+      for (const ServerSpec& server : spec.servers) addresses.push_back(server.address);
+      prober_.watch(addresses, spec.tuning.silence_ms * 1ms);
+      std::erase_if(addresses,
+                    [&](const std::string& address) { return prober_.suspects().contains(address); });
+      large_prober_.watch(addresses, std::max(kForLargePackets, prober_.patience()));
+      pulses_->use_servers(spec.servers, prober_.patience());
+    }
+    suspects_ = prober_.suspects();
+    suspects_.insert(large_prober_.suspects().begin(), large_prober_.suspects().end());
   }
 
   // See Heartbeat::blind_to.
   uint32_t count_blind_spots(const Spec& spec) const {
     std::map<uint32_t, uint32_t> counts;
     uint32_t most = 0;
-    for (const auto& [address, suspicion] : prober_.suspects()) {
+    for (const auto& [address, suspicion] : suspects_) {
       const ServerSpec* server = spec.find(address);
       if (server != nullptr) most = std::max(most, ++counts[server->group]);
     }
@@ -186,7 +195,7 @@ class Keeper::Impl {
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
                                  .leads = workers_.contains(ShardId{0})};
-    for (const auto& [address, suspicion] : prober_.suspects()) {
+    for (const auto& [address, suspicion] : suspects_) {
       if (blind_to != 0 && pulses_->another_hears(address)) {
         cluster_health.disputed.insert(address);
         continue;
@@ -198,7 +207,7 @@ class Keeper::Impl {
         cluster_health.dead.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
     }
-    pulses_->hurry(cluster_health.dead.size() < prober_.suspects().size());
+    pulses_->hurry(cluster_health.dead.size() < suspects_.size());
     cluster_health.spec = spec;
     board_.post(std::move(cluster_health));
   }
@@ -242,12 +251,14 @@ class Keeper::Impl {
   AwakeClock clock_;
   Timer review_;
   Prober prober_;
-  std::unique_ptr<Pulses> pulses_;  // Once the cluster is known.
+  Prober large_prober_;                                // Of the servers that answer the other.
+  std::map<std::string, Prober::Suspicion> suspects_;  // Of both.
+  std::unique_ptr<Pulses> pulses_;                     // Once the cluster is known.
   EtcdWatch etcd_;
 
   uint64_t cluster_id_ = 0;
-  std::pair<uint64_t, Duration>
-      watched_;  // The spec's serial and the patience, as the pulses were last given them.
+  // The spec's serial and the prober's findings, as they were last acted on.
+  std::tuple<uint64_t, Duration, decltype(suspects_)> watched_;
   Time judged_at_;
   Time woke_at_;
   Time short_until_;

@@ -11,11 +11,27 @@ constexpr Duration kDelaysRemembered = 10s;
 // A name that does not resolve may be the resolver's fault, but may also have gone with its server.
 constexpr int kUnknownNameDiscount = 4;
 constexpr Duration kBetweenRechecks = 1s;
+constexpr size_t kJumboFrameBytes = 9216;
+
+// It changes nothing, since the server may belong to another cluster.
+Task<bool> exchange_large_packets(Link& link) {
+  std::string read(std::min<uint64_t>(kJumboFrameBytes, link.welcome().region_bytes), '\0');
+  Word found;
+  Round round;
+  for (size_t sent = 0; sent < kJumboFrameBytes; sent += sizeof(wire::VerbHeader) + (2 * kWordBytes))
+    round.cas(link, RegionOffset{0}, Word{}, Word{}, found);
+  round.read(link, RegionOffset{0}, read);
+  co_return co_await round;
+}
 
 }  // namespace
 
-Prober::Prober(Env& env, Secret secret, std::function<void()> changed)
-    : env_(env), sender_(env, std::move(secret), 1s), changed_(std::move(changed)), clock_(env) {}
+Prober::Prober(Env& env, Secret secret, Size size, std::function<void()> changed)
+    : env_(env),
+      sender_(env, std::move(secret), 1s),
+      size_(size),
+      changed_(std::move(changed)),
+      clock_(env) {}
 
 void Prober::watch(const std::vector<std::string>& addresses, Duration silence) {
   silence_ = silence;
@@ -65,7 +81,7 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
   const bool was_open = link->open();
   Round round;
   round.ping(*link);
-  const bool answered = co_await round;
+  const bool answered = co_await round && (size_ == Size::kEmpty || co_await exchange_large_packets(*link));
   // A link must not be destroyed from inside its own event.
   co_await sleep_for(env_, 0ns);
   const auto found = watches_.find(address);
@@ -78,6 +94,7 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
     co_return;
   }
   watch.fault = link->fault();
+  if (size_ == Size::kLarge) co_return;
   if (link->fault() == Link::Fault::kRefused && !std::exchange(watch.refused, true)) judge();
   // Only a new connection can tell whether the process has gone.
   if (was_open && link->fault() == Link::Fault::kBroken) dial(address, watch);

@@ -1,4 +1,4 @@
-// Finds the servers that do not answer, with empty READs on connections that carry nothing else.
+// Finds the servers that do not answer, with probes on connections that carry nothing else.
 //
 // Two things keep it from blaming a server for this keeper's own bad link, or for load. When a probe is late,
 // further probes leave on new connections, so a lost packet does not cost TCP's retransmission timeout. And
@@ -22,8 +22,14 @@ class Prober {
     friend bool operator==(const Suspicion&, const Suspicion&) = default;
   };
 
+  enum class Size : uint8_t {
+    kEmpty,  // A READ of no bytes, which a server answers ahead of its other work.
+    // More than a jumbo frame each way, about once a second. It finds a path that drops only large packets.
+    kLarge,
+  };
+
   // `changed` is called when suspects() or patience() has.
-  Prober(Env& env, Secret secret, std::function<void()> changed);
+  Prober(Env& env, Secret secret, Size size, std::function<void()> changed);
 
   // `silence` is how long a server may leave a probe unanswered, while the other servers are quick.
   void watch(const std::vector<std::string>& addresses, Duration silence);
@@ -50,10 +56,13 @@ class Prober {
   void dial(const std::string& address, Watch& watch);
   void note_answer(Watch& watch, const std::shared_ptr<Link>& link);
   void judge();
-  Duration interval() const { return std::min<Duration>(silence_ / 5, 100ms); }
+  Duration interval() const {
+    return std::min<Duration>(silence_ / 5, size_ == Size::kEmpty ? 100ms : 500ms);
+  }
 
   Env& env_;
   SendScheduler sender_;
+  const Size size_;
   std::function<void()> changed_;
   AwakeClock clock_;
   int64_t ticks_ = 0;  // From the clock, so that the keepers of one machine wake a server together.

@@ -190,6 +190,17 @@ void a_firewall_refuses_one_keeper(Stage& stage) {
   stage.on_view = nullptr;
 }
 
+void the_homes_link_drops_large_packets(Stage& stage) {
+  stage.put_some();
+  const ServerProcess& home = stage.home();
+  const uint32_t member = stage.view().copies.front().member;
+  stage.network.limit_packets(home.machine, 3000);
+  stage.await("it is failed over", [&] { return !stage.view().is_up(member) && stage.view().active; }, 8s);
+  expect(!stage.world.run_until([&] { return stage.view().is_up(member); }, 10s), "it stays down");
+  stage.network.limit_packets(home.machine, 0);
+  stage.await("it is back", [&] { return stage.view().is_up(member); }, 8s);
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -211,6 +222,7 @@ std::vector<Story> membership_stories() {
       {"EtcdIsFull", etcd_is_full, {}, {}},
       {"AKeeperRunsOutOfDescriptors", a_keeper_runs_out_of_descriptors, {}, {}},
       {"AFirewallRefusesOneKeeper", a_firewall_refuses_one_keeper, {}, {}},
+      {"TheHomesLinkDropsLargePackets", the_homes_link_drops_large_packets, {}, {}},
   };
 }
 
