@@ -16,6 +16,7 @@ enum class Fitness : uint32_t {
   kUnfit,  // It is cut off from servers that other keepers reach, is short of descriptors, or has a stuck
            // thread.
   kWithoutEtcd,  // It can go on folding, but cannot commit a view.
+  kNew,          // It has only just started, beside a keeper that has been at work for longer.
   kFit,
 };
 
@@ -23,7 +24,8 @@ struct Pulse {
   uint64_t keeper = 0;     // Random, for each run of a keeper. An unused seat is all zeros.
   int64_t sent_at_ms = 0;  // In the cluster's time. It rises with every pulse.
   Fitness fitness = Fitness::kUnfit;
-  std::array<uint32_t, 9> suspects{};  // Hashes of the addresses that do not answer it. The rest are 0.
+  uint32_t age_ms = 0;  // For how long it has known its cluster. It stops at the largest value.
+  std::array<uint32_t, 8> suspects{};  // Hashes of the addresses that do not answer it. The rest are 0.
   uint64_t check = 0;                  // A hash of the other fields, because a READ may tear.
 
   static uint32_t hash_of(const std::string& address) { return XXH32(address.data(), address.size(), 0) | 1; }

@@ -185,7 +185,11 @@ class Keeper::Impl {
     }
     const bool without_etcd =
         without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
-    return reason ? Fitness::kUnfit : without_etcd ? Fitness::kWithoutEtcd : Fitness::kFit;
+    if (reason || without_etcd) return reason ? Fitness::kUnfit : Fitness::kWithoutEtcd;
+    // A shard's new worker starts its timers afresh. If a keeper that keeps restarting got shards each time,
+    // no worker would last long enough to cut a dead client.
+    const Duration probation = std::min<Duration>((2 * spec.tuning.open_chunk_ms * 1ms) + 1s, 1min);
+    return pulses_->age() < probation && pulses_->has_an_elder() ? Fitness::kNew : Fitness::kFit;
   }
 
   void post_cluster_health(const Spec& spec, uint32_t blind_to) {

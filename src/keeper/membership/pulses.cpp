@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kInAHurry = 25ms;
 // Keepers that start together learn of their cluster about this far apart.
 constexpr Duration kStartingSpread = 100ms;
+// Keepers that are closer in age share the shards from the start.
+constexpr Duration kSameAge = 2s;
 
 }  // namespace
 
@@ -63,6 +65,7 @@ Task<> Pulses::run() {
     changed_();
     co_await sleep_for(env_, 0ns);  // The keeper may now have something else to tell.
     mine_.sent_at_ms = std::max(mine_.sent_at_ms + 1, peers_.sender().cluster_ms(env_.now()));
+    mine_.age_ms = std::min<int64_t>(age() / 1ms, std::numeric_limits<uint32_t>::max());
     mine_.check = mine_.true_check();
     // A newcomer takes the lowest free seat, so a seated keeper need not read far beyond those in use.
     uint32_t seats = seat_ ? *seat_ + 3 : ~0U;
@@ -165,6 +168,12 @@ std::map<std::string, uint64_t> Pulses::restored_servers() const {
     if (board.life != 0) lives.emplace(address, board.life);
   }
   return lives;
+}
+
+bool Pulses::has_an_elder() const {
+  return std::ranges::any_of(live(), [&](const Other* other) {
+    return other->pulse.fitness == Fitness::kFit && other->pulse.age_ms * 1ms > age() + kSameAge;
+  });
 }
 
 bool Pulses::another_suspects(const std::string& address) const {

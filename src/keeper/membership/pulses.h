@@ -35,6 +35,9 @@ class Pulses {
   std::optional<uint32_t> seat() const;
   // The seats of the live keepers that are as fit as any, which may include this one's.
   std::set<uint32_t> fittest_seats() const;
+  Duration age() const { return clock_.now(); }
+  // Whether a fit keeper was at work well before this one started.
+  bool has_an_elder() const;
   size_t count_others() const { return live().size(); }
   bool another_suspects(const std::string& address) const;
   bool another_hears(const std::string& address) const;

@@ -14,7 +14,7 @@ void a_keepers_death_moves_only_its_own_shards(Stage& stage) {
   stage.put_some();
   stage.add_keeper();
   stage.add_keeper();
-  stage.world.run_for(4s);
+  stage.world.run_for(10s);
   const std::map<ShardId, View> before = stage.views();
   expect(count_shards(stage).size() == 3, "each keeper has a shard");
   KeeperProcess& doomed = stage.keepers[stage.world.dice.between(0U, 2U)];
@@ -201,6 +201,22 @@ void the_homes_link_drops_large_packets(Stage& stage) {
   stage.await("it is back", [&] { return stage.view().is_up(member); }, 8s);
 }
 
+void a_keeper_keeps_restarting(Stage& stage) {
+  stage.put_some();
+  stage.world.run_for(3s);
+  const std::map<ShardId, View> before = stage.views();
+  KeeperProcess& flapping = stage.add_keeper();
+  for (int run = 0; run < 8; ++run) {
+    stage.world.run_for(2s);
+    flapping.kill();
+    stage.world.run_for(700ms);
+    flapping.start();
+  }
+  for (const auto& [shard, view] : stage.views())
+    expect(view.term == before.at(shard).term, "the steady keeper keeps every shard");
+  stage.await("it gets its share once it stays up", [&] { return count_shards(stage).size() == 2; }, 9s);
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -223,6 +239,7 @@ std::vector<Story> membership_stories() {
       {"AKeeperRunsOutOfDescriptors", a_keeper_runs_out_of_descriptors, {}, {}},
       {"AFirewallRefusesOneKeeper", a_firewall_refuses_one_keeper, {}, {}},
       {"TheHomesLinkDropsLargePackets", the_homes_link_drops_large_packets, {}, {}},
+      {"AKeeperKeepsRestarting", a_keeper_keeps_restarting, {.shards = 4}, {}},
   };
 }
 
