@@ -76,7 +76,7 @@ class Keeper::Impl {
         etcd_(env, coordinator, host, settings_.name, {.release = settings_.release},
               [this] { review_.soon(); }) {}
 
-  const HealthBoard& board() const { return board_; }
+  HealthBoard& board() { return board_; }
 
   Health health() const {
     Health health{.in_touch = !etcd_.problem() && etcd_.spec() && !etcd_.doubted(),
@@ -281,6 +281,7 @@ Keeper::Keeper(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSetti
 Keeper::~Keeper() = default;
 
 const HealthBoard& Keeper::board() const { return impl_->board(); }
+bool Keeper::wind_down() { return impl_->board().wind_down(); }
 Keeper::Health Keeper::health() const { return impl_->health(); }
 
 }  // namespace tessera

@@ -56,6 +56,10 @@ class Keeper {
   Keeper(Env& env, Coordinator& coordinator, KeeperHost& host, KeeperSettings settings);
   ~Keeper();
 
+  // Begins no more planned changes, and returns whether none is under way. Only a keeper can end their
+  // pauses, so call this until it does before the keeper is destroyed.
+  bool wind_down();
+
   Health health() const;
   // Any thread may read it.
   const HealthBoard& board() const;

@@ -7,6 +7,13 @@
 #include "keeper/membership/follow_spec.h"
 
 namespace tessera {
+namespace {
+
+bool has_every_copy(const View& view) {
+  return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
+}
+
+}  // namespace
 
 ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry)
     : ShardOwner(context.env, shard, geometry),
@@ -154,6 +161,10 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
     next.former_voters = std::exchange(next.voters, std::move(elected));
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty() || !holds_quorum(next)) co_return CommitResult::kInterrupted;
+  if (view_.active && !next.active && !next.stranded && !next.copies.empty() && has_every_copy(next)) {
+    planned_pause_ = context_.board.begin_pause();
+    if (!planned_pause_) co_return CommitResult::kInterrupted;
+  }
   check_succession(view_, next);
   const CommitResult stored = co_await store(std::move(next), std::move(precondition));
   if (stored != CommitResult::kDone) co_return stored;
@@ -230,6 +241,7 @@ Link& ShardTerm::link(const Copy& copy) {
 Task<View> ShardTerm::survey(Holds holds) {
   const auto health = context_.board.read();
   superseded_.clear();
+  if ((view_.active && published_) || !has_every_copy(view_)) planned_pause_ = nullptr;
   View next = view_;
   next.follow(spec_to_follow(view_, health->spec, holds));
   const uint64_t takeovers = servers_.takeovers();

@@ -93,8 +93,9 @@ class ShardTerm final : public ShardOwner {
   KeeperContext context_;
   // Jobs that run beside one that commits may still refer to the copies of these. None runs at a survey.
   std::vector<View> superseded_;
-  std::string stored_;          // As etcd has it.
-  std::optional<Pause> pause_;  // Likewise, once this term has written it.
+  std::string stored_;                   // As etcd has it.
+  std::optional<Pause> pause_;           // Likewise, once this term has written it.
+  std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;

@@ -19,6 +19,9 @@
 namespace tessera::keeper {
 namespace {
 
+// A pause that lasts longer is waiting for something else than this keeper.
+constexpr Duration kToEndPauses = 5s;
+
 struct Options {
   std::string name;
   // The alerts need it, so set it in production. It is off because its port asks for no login. See
@@ -92,10 +95,15 @@ Task<> watch_for_a_mixed_file(Env& env, Coordinator& coordinator, ClientSettings
   }
 }
 
+Task<bool> rest(Env& env) {
+  co_await sleep_for(env, 5ms);
+  co_return true;
+}
+
 void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int signals, const Config& config,
                            const Options& options) {
   ThreadHost host(coordinator.session());
-  const Keeper keeper(loop, coordinator, host, {options.name, config.client.secret, TESSERA_VERSION});
+  Keeper keeper(loop, coordinator, host, {options.name, config.client.secret, TESSERA_VERSION});
   const auto slow_servers = host.spawn([&](Env& env, Coordinator& its_coordinator) {
     return watch_for_slow_servers(env, its_coordinator, host, keeper.board(), config.client);
   });
@@ -112,13 +120,16 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
   sd_notify(0, "READY=1");
 
   bool signalled = false;
-  const auto watch = loop.watch(signals, [&] { signalled = true; });
+  auto watch = loop.watch(signals, [&] { signalled = true; });
   bool mixed = false;
   Scope checks;
   checks.spawn(watch_for_a_mixed_file(loop, coordinator, config.client, mixed));
   while (!signalled && !mixed) loop.turn();
+  watch = {};  // The signal stays pending, and would keep the loop awake.
   sd_notify(0, "STOPPING=1");
   host.log(Severity::kInfo, "stopping");
+  for (const Time limit = loop.now() + kToEndPauses; !keeper.wind_down() && loop.now() < limit;)
+    loop.run(rest(loop));
 
   // A request in progress needs the loop, so it turns while the endpoint stops.
   bool stopped = false;

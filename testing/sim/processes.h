@@ -92,6 +92,7 @@ class KeeperProcess final : public Process, KeeperHost {
 
   // The thread of the worker that was started last.
   Thread& last_worker() { return *threads_.back(); }
+  bool wind_down() { return keeper_->wind_down(); }
   Keeper::Health health() const { return keeper_->health(); }
 
   bool advises_recovery = false;  // Its log has said that etcd must be recovered.

@@ -46,7 +46,22 @@ class HealthBoard {
   void note_shortage() const { shortage_ = true; }
   bool take_shortage() { return shortage_.exchange(false); }
 
+  // A worker holds the result for as long as a planned change pauses its shard. Null once the keeper is
+  // leaving.
+  std::shared_ptr<void> begin_pause() const {
+    const std::scoped_lock lock(mutex_);
+    return staying_;
+  }
+  // Lets no more pauses begin, and returns whether all have ended.
+  bool wind_down() {
+    const std::scoped_lock lock(mutex_);
+    staying_ = nullptr;
+    return pauses_.expired();
+  }
+
  private:
+  std::shared_ptr<void> staying_ = std::make_shared<char>();
+  const std::weak_ptr<void> pauses_ = staying_;
   mutable std::atomic<bool> shortage_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;

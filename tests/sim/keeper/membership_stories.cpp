@@ -217,6 +217,16 @@ void a_keeper_keeps_restarting(Stage& stage) {
   stage.await("it gets its share once it stays up", [&] { return count_shards(stage).size() == 2; }, 9s);
 }
 
+void the_last_keeper_is_stopped_during_a_move(Stage& stage) {
+  stage.put_some();
+  stage.begin_to_drain_the_home();
+  stage.until_probe("fenced");
+  stage.await("the keeper has wound down", [&] { return stage.keeper().wind_down(); }, 2s);
+  stage.keeper().kill();
+  expect(stage.get(stage.client(), "item0").status == TESSERA_OK, "gets go on");
+  stage.add_keeper();
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -240,6 +250,7 @@ std::vector<Story> membership_stories() {
       {"AFirewallRefusesOneKeeper", a_firewall_refuses_one_keeper, {}, {}},
       {"TheHomesLinkDropsLargePackets", the_homes_link_drops_large_packets, {}, {}},
       {"AKeeperKeepsRestarting", a_keeper_keeps_restarting, {.shards = 4}, {}},
+      {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
   };
 }
 
