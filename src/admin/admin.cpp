@@ -8,6 +8,7 @@ namespace {
 
 struct Checked {
   Failure failure;
+  bool denied = false;
   uint64_t region_bytes = 0;
   uint64_t incarnation = 0;
   uint64_t host = 0;
@@ -19,6 +20,7 @@ Task<> check_server(Peer& peer, Checked& checked) {
   Round round;
   round.read(*link, kRegionHeaderAt, mutable_bytes_of(checked.header));
   if (!co_await round) checked.failure = peer.address() + ": " + describe(link->fault());
+  checked.denied = link->fault() == LinkFault::kWrongSecret || link->fault() == LinkFault::kWrongVersion;
   checked.region_bytes = link->welcome().region_bytes;
   checked.incarnation = link->welcome().incarnation;
   checked.host = link->welcome().load.host;
@@ -49,11 +51,17 @@ Failure find_alias(const std::vector<std::string>& addresses, const std::vector<
 
 Failure etcd_failure(const Coordinator& coordinator) { return coordinator.last_error(); }
 
+Verdict verdict_on(const Checked& server) {
+  return {server.denied ? TESSERA_DENIED : TESSERA_UNAVAILABLE, *server.failure};
+}
+
 Verdict refusal(std::string why) { return {TESSERA_INVALID, std::move(why)}; }
 
 Task<Verdict> load_spec(Coordinator& coordinator, Spec& spec, std::string& stored) {
   const auto entries = co_await coordinator.list(kSpecKey);
-  if (!entries) co_return Verdict{TESSERA_UNAVAILABLE, coordinator.last_error()};
+  if (!entries)
+    co_return Verdict{coordinator.was_denied() ? TESSERA_DENIED : TESSERA_UNAVAILABLE,
+                      coordinator.last_error()};
   if (entries->empty())
     co_return refusal("etcd holds no cluster; if it has lost its data, run `tessera recover-etcd`");
   auto decoded = archive::decode<Spec>(entries->front().value);
@@ -65,14 +73,14 @@ Task<Verdict> load_spec(Coordinator& coordinator, Spec& spec, std::string& store
 
 }  // namespace
 
-Task<Failure> measure_servers(Env& env, std::vector<std::string> addresses, Secret secret,
+Task<Verdict> measure_servers(Env& env, std::vector<std::string> addresses, Secret secret,
                               uint64_t& region_bytes) {
   region_bytes = ~uint64_t{0};
   for (const Checked& checked : co_await check_servers(env, std::move(addresses), std::move(secret))) {
-    if (checked.failure) co_return checked.failure;
+    if (checked.failure) co_return verdict_on(checked);
     region_bytes = std::min(region_bytes, checked.region_bytes);
   }
-  co_return std::nullopt;
+  co_return Verdict{};
 }
 
 Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secret secret) {
@@ -117,7 +125,7 @@ Task<Verdict> vet_newcomers(Env& env, Spec spec, std::span<ServerSpec> newcomers
   const auto checked = co_await check_servers(env, addresses, settings.secret);
   for (size_t i = 0; i < newcomers.size(); ++i) {
     const Checked& server = checked[i];
-    if (server.failure) co_return Verdict{TESSERA_UNAVAILABLE, *server.failure};
+    if (server.failure) co_return verdict_on(server);
     if (server.header != RegionHeader{} && server.header != RegionHeader::of(spec.geometry))
       co_return refusal(addresses[i] +
                         " belongs to another cluster; remove it from that one, then restart it");

@@ -18,7 +18,7 @@ using Failure = std::optional<std::string>;
 Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secret secret);
 
 // The smallest region among the servers, for plan_geometry().
-Task<Failure> measure_servers(Env& env, std::vector<std::string> addresses, Secret secret,
+Task<Verdict> measure_servers(Env& env, std::vector<std::string> addresses, Secret secret,
                               uint64_t& region_bytes);
 
 // Whether these servers may join: they must belong to no other cluster, and none may be a

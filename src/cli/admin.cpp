@@ -50,8 +50,7 @@ ClusterStatus Admin::status() {
 
 uint64_t Admin::measure(const std::vector<std::string>& addresses) {
   uint64_t region_bytes = 0;
-  const Failure failure = loop_.run(measure_servers(loop_, addresses, config_.client.secret, region_bytes));
-  if (failure) fail(kUnavailable, *failure);
+  require_ok(loop_.run(measure_servers(loop_, addresses, config_.client.secret, region_bytes)));
   return region_bytes;
 }
 

@@ -29,6 +29,7 @@ Task<bool> EtcdCoordinator::call(std::string path, json request, std::function<v
   } catch (const std::exception& problem) {
     answer.error = std::string("etcd's answer makes no sense: ") + problem.what();
   }
+  was_denied_ = false;
   if (answer.error.empty()) co_return true;
   ++unanswered_;
   last_error_ = std::move(answer.error);
@@ -67,6 +68,7 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
       entries.push_back({place.key, std::move(*value), revision});
     } else if (place.key == prefix || place.key == kSpecKey) {
       // Leaving this one out would say that the cluster or the view does not exist.
+      was_denied_ = true;
       last_error_ = prefix_ + place.key +
                     " in etcd was not written with this secret; check secret_file and " +
                     "etcd_prefix, or for a cluster of release 0.1, see the changelog's upgrade steps";

@@ -19,6 +19,7 @@ class EtcdCoordinator final : public Coordinator {
   Task<bool> could_commit() override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;
   std::string last_error() const override { return last_error_; }
+  bool was_denied() const override { return was_denied_; }
 
   // Ends the announcement now, so that others need not wait for it to lapse.
   Task<bool> withdraw();
@@ -50,6 +51,7 @@ class EtcdCoordinator final : public Coordinator {
   const Secret secret_;
   Announcement announced_;
   std::string last_error_;
+  bool was_denied_ = false;
   uint64_t unanswered_ = 0;
 };
 

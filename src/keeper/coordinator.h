@@ -53,6 +53,8 @@ class Coordinator {
 
   // Why the last call that failed did so.
   virtual std::string last_error() const = 0;
+  // Whether that was because the cluster in etcd was written with another secret.
+  virtual bool was_denied() const { return false; }
 };
 
 // What a list() of one key found, as commit() expects it.

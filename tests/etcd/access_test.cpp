@@ -36,6 +36,7 @@ TEST_F(EtcdAccessTest, ValuesFromAnotherSecretOrAnotherKeyAreNeverReturned) {
   ASSERT_TRUE(
       loop.run(stranger.transact({.puts = {{kSpecKey, "theirs"}, {view_key(ShardId{0}), "theirs"}}})));
   EXPECT_FALSE(loop.run(etcd->list(kControlPrefix)));
+  EXPECT_TRUE(etcd->was_denied());
   EXPECT_FALSE(loop.run(etcd->list(view_key(ShardId{0}))));
 }
 
