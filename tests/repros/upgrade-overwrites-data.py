@@ -14,30 +14,14 @@ that hold data for free ones, and writes over them. The first shard is left with
 can read.
 """
 
-import os
 import signal
-import subprocess
 import sys
 import time
-from pathlib import Path
 
-from lib.harness import BIN, CHECKOUT, CONTROL, Cluster, Resp, verdict
+from lib.earlier import programs_of
+from lib.harness import BIN, CONTROL, Cluster, Resp, verdict
 
-COMMIT, KEYS = "310909f", 3000
-tree = CHECKOUT / "build" / f"earlier-{COMMIT}"
-OLD = Path(os.environ.get("TESSERA_OLD_BIN", tree / "build/release/bin")).resolve()
-if not (OLD / "tessera").exists():
-    tree.mkdir(parents=True, exist_ok=True)
-    subprocess.run(
-        (
-            f"git -C ../.. archive {COMMIT} | tar -x && cmake --preset release -DTESSERA_TESTS=OFF && cmake"
-            " --build build/release -j 4"
-        ),
-        shell=True,
-        cwd=tree,
-        check=True,
-        stdout=subprocess.DEVNULL,
-    )
+OLD, KEYS = programs_of("310909f", "TESSERA_OLD_BIN"), 3000
 
 
 class Upgraded(Cluster):

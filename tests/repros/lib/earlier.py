@@ -1,0 +1,28 @@
+"""Programs of an earlier commit, for the scripts about upgrades."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from lib.harness import CHECKOUT
+
+
+def programs_of(commit, variable):
+    """The folder that this environment variable names, or else one that is built from the git history.
+    That takes minutes the first time.
+    """
+    tree = CHECKOUT / "build" / f"earlier-{commit}"
+    folder = Path(os.environ.get(variable, tree / "build/release/bin")).resolve()
+    if not (folder / "tessera").exists():
+        tree.mkdir(parents=True, exist_ok=True)
+        subprocess.run(
+            (
+                f"git -C ../.. archive {commit} | tar -x && cmake --preset release -DTESSERA_TESTS=OFF &&"
+                " cmake --build build/release -j 4"
+            ),
+            shell=True,
+            cwd=tree,
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
+    return folder
