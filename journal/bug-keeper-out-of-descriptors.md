@@ -11,8 +11,7 @@ keeper took every shard that fell to it, however few descriptors it had.
 **Fix.** A fault of this machine counts against no server. A keeper works out from its limit how many workers it can run, and starts no more. If that is less than
 an even share, or a worker meets a shortage all the same, it yields to the other keepers and fails `/health`.
 
-The same mistake was in refusals: a keeper that a firewall refused marked those servers down at once, while another keeper reached them. Refusals now count towards a
-keeper's being cut off. While more than `m` servers of a group do not answer it, it marks none down that another keeper hears.
+The same mistake was in [refusals by a firewall](bug-keepers-that-are-cut-off.md).
 
 **Cost.** A lone keeper with too low a limit leaves some shards unattended. A worker now waits for the prober's word on a refusal, which takes up to 10 ms more.
 

@@ -6,6 +6,9 @@ namespace {
 using etcd::to_base64;
 using nlohmann::json;
 
+// In base64 this is more than a jumbo frame.
+constexpr size_t kTrialBytes = 7 * kKiB;
+
 int64_t integer(const json& object, const char* name) { return std::stoll(object.value(name, "0")); }
 
 // The first key past all that start with `prefix`. Prefixes are UTF-8, so no byte is 0xff.
@@ -126,12 +129,17 @@ Task<bool> EtcdCoordinator::transact(Transaction transaction) {
 }
 
 // The put is in the branch that is never taken. etcd still checks it against its quota and writes the request
-// to its log, but makes no revision that would have to be compacted.
+// to its log, but makes no revision that would have to be compacted. The request and the reply are as large
+// as a real commit's, because a path may drop only large packets.
 Task<bool> EtcdCoordinator::could_commit() {
   const json never = {
       {"key", name_of("trial")}, {"target", "MOD"}, {"result", "LESS"}, {"mod_revision", "0"}};
-  const json put = {{"request_put", {{"key", name_of("trial")}}}};
-  return call("kv/txn", {{"compare", json::array({never})}, {"success", json::array({put})}});
+  const json put = {
+      {"request_put", {{"key", name_of("trial")}, {"value", to_base64(std::string(kTrialBytes, ' '))}}}};
+  const json a_view = {{"request_range", {{"key", name_of(view_key(ShardId{0}))}}}};
+  return call("kv/txn", {{"compare", json::array({never})},
+                         {"success", json::array({put})},
+                         {"failure", json::array({a_view})}});
 }
 
 Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duration ttl) {

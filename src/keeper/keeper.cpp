@@ -160,9 +160,7 @@ class Keeper::Impl {
   }
 
   Fitness judge_fitness(const Spec& spec, uint32_t blind_to) {
-    const auto sees_better = [&](const Heartbeat& other) {
-      return blind_to > other.blind_to + spec.geometry.m;
-    };
+    const auto sees_better = [&](const Heartbeat& other) { return blind_to > other.blind_to; };
     std::optional<std::string> reason;
     is_blind_ = blind_(std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(), kToCatchUp);
     if (is_blind_) reason = "it is cut off from servers that other keepers reach";

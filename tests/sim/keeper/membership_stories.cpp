@@ -227,6 +227,19 @@ void the_last_keeper_is_stopped_during_a_move(Stage& stage) {
   stage.add_keeper();
 }
 
+void a_keepers_link_drops_large_packets(Stage& stage) {
+  stage.put_some();
+  const KeeperProcess& narrow = stage.keeper();
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(2s);
+  expect_every_server_to_stay_up(stage);
+  stage.network.limit_packets(narrow.machine, 3000);
+  stage.await(
+      "the other keeper has the shard", [&] { return stage.view().keeper.starts_with(spare.machine.name); },
+      8s);
+  stage.on_view = nullptr;
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -251,6 +264,7 @@ std::vector<Story> membership_stories() {
       {"TheHomesLinkDropsLargePackets", the_homes_link_drops_large_packets, {}, {}},
       {"AKeeperKeepsRestarting", a_keeper_keeps_restarting, {.shards = 4}, {}},
       {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
+      {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
   };
 }
 

@@ -1,0 +1,15 @@
+# A keeper that was cut off kept its shards
+
+| bug | found by | how it showed | cause |
+|---|---|---|---|
+| `firewall-refuses-one-keeper` | an independent test of the core | A firewall refused one keeper's connections to two servers. A shard answered "lost" for as long as the rule stood, with every server up. | A refusal needed no second opinion, and did not count as being cut off. |
+| `keeper-with-small-mtu-keeps-shards` | the same | One keeper's packets of over 1,400 bytes were dropped. It folded or committed nothing, and puts failed. | Probes, pulses and the trial commit were all a few bytes long. |
+| `cut-off-keeper-returns-at-crash` | an independent test that replayed public reports | A keeper that could not reach two servers got half the shards back when one of those crashed. | It stayed out only while it suspected over `m` more servers than another keeper. |
+| `three-servers-one-link-down` | the same | At 2+1 on three servers, a keeper that reached one server kept half the shards. | The same margin. |
+
+**Fix.** A keeper is cut off when more than `m` servers of a group do not answer it, by silence, by refusal, or [to large packets](bug-large-packets-dropped.md). It then marks none down that another
+keeper hears. After a second it yields to any keeper that misses fewer, with no margin. The trial commit is as large as a real one, in both directions.
+
+**Cost.** Each keeper's trial writes 7 KB to etcd's log every 5 s. When more than `m` servers die at once, a second keeper must agree even if they refuse connections.
+
+**Tests.** The stories `AFirewallRefusesOneKeeper` and `AKeepersLinkDropsLargePackets`, and each bug's script in `tests/repros`.
