@@ -9,6 +9,8 @@
 namespace tessera {
 namespace {
 
+constexpr Duration kBetweenComparisons = 5s;
+
 bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
 }
@@ -19,7 +21,9 @@ ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geome
     : ShardOwner(context.env, shard, geometry),
       context_(context),
       servers_(context.env, context.coordinator, context.settings.secret, context.board, view_, geometry_,
-               [this](const std::string& line) { complain(line); }) {}
+               [this](const std::string& line) { complain(line); }) {
+  tasks_.spawn(keep_comparing_with_etcd());
+}
 
 void ShardTerm::log(Severity severity, const std::string& line) const {
   context_.host.log(severity, "shard " + std::to_string(shard_) + ": " + line);
@@ -53,6 +57,19 @@ Task<bool> ShardTerm::claim() {
   servers_.start_term(inherited);
   announced_ = spread_ = false;
   co_return true;
+}
+
+// Otherwise an etcd that has gone back would be noticed only at the next commit, which may be a failover's.
+Task<> ShardTerm::keep_comparing_with_etcd() {
+  for (;;) {
+    co_await sleep_for(env(), kBetweenComparisons);
+    if (!certain_ || !context_.board.read()->in_touch) continue;
+    const uint64_t committed = view_.revision;
+    const auto entries = co_await context_.coordinator.list(view_key(shard_));
+    // The next claim finds out what the servers say.
+    if (entries && archive::decode<View>(value_of(*entries)).value_or(View{}).revision < committed)
+      certain_ = false;
+  }
 }
 
 // Looks for signs that etcd has gone back. A takeover would meet them too, but could not tell them from the

@@ -78,6 +78,7 @@ class ShardTerm final : public ShardOwner {
     kForgotten,  // Those that could have known a later view have lost their memory, or were given up.
   };
 
+  Task<> keep_comparing_with_etcd();
   Task<Hearing> hear_servers(const View& view);
   // Of the voters, counting those for which `counts` holds.
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
@@ -105,6 +106,7 @@ class ShardTerm final : public ShardOwner {
   bool full_is_judged_ = false;  // By this keeper.
   HeldServers servers_;
   Link no_link_{servers_.peers().sender()};
+  Scope tasks_;
 };
 
 }  // namespace tessera

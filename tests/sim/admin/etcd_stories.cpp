@@ -657,6 +657,18 @@ void a_firewall_hides_a_failover_from_a_recovery(Stage& stage) {
   stage.recover_etcd();
 }
 
+void etcd_goes_back_while_nothing_has_to_be_committed(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  stage.home().kill();
+  stage.until_failover();
+  stage.await_whole();
+  stage.world.run_for(3s);
+  stage.etcd.restore(backup);
+  stage.await("the keeper says so", [&] { return stage.keeper().health().problem.has_value(); }, 7s);
+  stage.recover_etcd();
+  stage.await("the keeper is well again", [&] { return !stage.keeper().health().problem; }, 3s);
+}
+
 }  // namespace
 
 std::vector<Story> etcd_stories() {
@@ -763,6 +775,7 @@ std::vector<Story> etcd_stories() {
        {.m = 2, .servers = 4},
        {}},
       {"AFirewallHidesAFailoverFromARecovery", a_firewall_hides_a_failover_from_a_recovery, {}, {}},
+      {"EtcdGoesBackWhileNothingHasToBeCommitted", etcd_goes_back_while_nothing_has_to_be_committed, {}, {}},
   };
 }
 
