@@ -16,7 +16,7 @@ from pathlib import Path
 from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, verdict
 
-BEFORE, DURING = 220_000, 150_000
+BEFORE, DURING = 220_000, 2_000_000
 
 
 def bytes_on_loopback():
