@@ -34,6 +34,9 @@ Task<Verdict> Operator::read(Spec& spec) {
 Task<Verdict> Operator::edit(SpecEdit change) {
   Spec spec;
   if (Verdict verdict = co_await read(spec); verdict.status != TESSERA_OK) co_return verdict;
+  if (Verdict verdict = co_await refuse_an_old_etcd(env_, coordinator_, settings_);
+      verdict.status != TESSERA_OK)
+    co_return verdict;
   uint64_t written = 0;
   const Verdict verdict = co_await edit_spec(env_, coordinator_, [&](Spec& edited) -> Failure {
     if (edited.geometry.cluster_id != cluster_id_) return describe(Kinship::kOtherCluster);

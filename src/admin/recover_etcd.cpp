@@ -121,7 +121,7 @@ class Recovery {
     const auto entries = co_await coordinator_.list(kSpecKey);
     if (!entries) co_return coordinator_.last_error();
     Spec spec = archive::decode<Spec>(value_of(*entries)).value_or(Spec{});
-    if (spec.serial < health_.spec.serial) spec = health_.spec;
+    if (spec.serial <= health_.spec.serial) spec = health_.spec;
     // A keeper may know a later spec than any server does, and would ignore the next edits.
     spec.serial = jump_above(spec.serial, env_);
     if (!co_await coordinator_.commit(kSpecKey, archive::encode(spec), value_of(*entries)))

@@ -39,9 +39,11 @@ with ByHand(servers=6, shards=2, fold_age_ms=200) as cluster:
     status, read = cluster.status(), cluster.load("get", "k", KEYS, SIZE)
     print(cluster.run("status").stdout.decode().partition("\n\nSERVER")[0])
 verdict(
-    status["whole"] and len(status["servers"]) == 12,
+    status["whole"] and sum(not server["draining"] for server in status["servers"]) == 12,
     (
-        f"status has {len(status['servers'])} of 12 servers and can_lose {status['can_lose']}, while"
+        f"status has {len(status['servers'])} of 12 servers,"
+        f" {sum(server['draining'] for server in status['servers'])} draining, and can_lose"
+        f" {status['can_lose']}, while"
         f" {read['not_right']} of {read['asked']} keys are unreadable"
     ),
 )

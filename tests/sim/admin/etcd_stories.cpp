@@ -1,4 +1,5 @@
 #include "admin/admin.h"
+#include "admin/operator.h"
 #include "keeper/space/placement.h"
 #include "sim/stories.h"
 
@@ -669,6 +670,30 @@ void etcd_goes_back_while_nothing_has_to_be_committed(Stage& stage) {
   stage.await("the keeper is well again", [&] { return !stage.keeper().health().problem; }, 3s);
 }
 
+// No keeper is left to mark etcd.
+void a_command_meets_an_old_copy_of_etcd(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  const ServerSpec added = stage.add_server({}).role;
+  stage.edit([&](Spec& spec) { spec.servers.push_back(added); });
+  stage.await_status("the servers show it", [&](const ClusterStatus& status) {
+    return status.find(added.address) != nullptr && status.whole;
+  });
+  stage.keeper().kill();
+  stage.etcd.restore(backup);
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  const auto scrub = [](Spec& spec) {
+    ++spec.scrubs_requested;
+    return Failure();
+  };
+  expect(stage.run(admin.edit(scrub)).status == TESSERA_INVALID, "the old spec cannot be edited");
+  stage.recover_etcd();
+  expect(stage.run(admin.edit(scrub)).status == TESSERA_OK, "the recovered one can");
+  Spec spec;
+  stage.run(admin.read(spec));
+  expect(spec.find(added.address) != nullptr, "it has the server that was added");
+  stage.add_keeper();
+}
+
 }  // namespace
 
 std::vector<Story> etcd_stories() {
@@ -776,6 +801,7 @@ std::vector<Story> etcd_stories() {
        {}},
       {"AFirewallHidesAFailoverFromARecovery", a_firewall_hides_a_failover_from_a_recovery, {}, {}},
       {"EtcdGoesBackWhileNothingHasToBeCommitted", etcd_goes_back_while_nothing_has_to_be_committed, {}, {}},
+      {"ACommandMeetsAnOldCopyOfEtcd", a_command_meets_an_old_copy_of_etcd, {}, {}},
   };
 }
 
