@@ -99,7 +99,7 @@ TEST_F(Etcd, AnnouncesWithoutWritingAgainAndAfterALapse) {
 TEST_F(Etcd, AnnouncesAgainWhenItsKeyWasChangedUnderALiveLease) {
   start(1);
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "new", 60s)));
-  ASSERT_TRUE(loop.run(etcd->commit("k/a", "stale", "new")));
+  ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k/a", "stale"}}})));
   ASSERT_EQ(list("k/").at(0).value, "stale");
   ASSERT_TRUE(loop.run(etcd->announce("k/a", "new", 60s)));
   EXPECT_EQ(list("k/").at(0).value, "new");
