@@ -4,6 +4,18 @@
 #include "format/archive.h"
 
 namespace tessera {
+namespace {
+
+// A view reaches the servers only after etcd has it.
+bool lacks_a_view(const std::vector<Coordinator::Entry>& stored, const ClusterStatus& shown) {
+  return std::ranges::any_of(shown.views, [&](const View& view) {
+    const auto entry = std::ranges::find(stored, view_key(view.shard), &Coordinator::Entry::key);
+    const auto in_etcd = entry != stored.end() ? archive::decode<View>(entry->value) : std::nullopt;
+    return (in_etcd ? in_etcd->revision : 0) < view.revision;
+  });
+}
+
+}  // namespace
 
 std::optional<std::string> ControlStatus::obstacle() const {
   if (etcd_error) return "a failover needs etcd (" + *etcd_error + ")";
@@ -12,19 +24,25 @@ std::optional<std::string> ControlStatus::obstacle() const {
   return std::nullopt;
 }
 
-Task<ControlStatus> inspect_control(Coordinator& coordinator, uint64_t cluster_id) {
+Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatus& shown) {
   ControlStatus status;
   const auto entries = co_await coordinator.list(kControlPrefix);
   if (!entries || !co_await coordinator.could_commit()) status.etcd_error = coordinator.last_error();
   for (const Coordinator::Entry& entry : entries.value_or(std::vector<Coordinator::Entry>())) {
     const auto spec = entry.key == kSpecKey ? archive::decode<Spec>(entry.value) : std::nullopt;
-    if (spec && spec->geometry.cluster_id != cluster_id)
+    if (spec && spec->geometry.cluster_id != shown.geometry.cluster_id)
       co_return ControlStatus{.etcd_error = describe(Kinship::kOtherCluster)};
+    if (spec) status.spec_serial = spec->serial;
     if (entry.key == kDoubtKey) status.doubted = entry.value == kDoubted;
     if (!entry.key.starts_with(kKeeperPrefix)) continue;
     if (const auto heartbeat = archive::decode<Heartbeat>(entry.value))
       status.keepers.push_back({entry.key.substr(std::string_view(kKeeperPrefix).size()), *heartbeat});
   }
+  if (status.etcd_error) co_return status;
+  // Keepers notice that etcd has gone back only when they next commit, which is too late for a failover.
+  const auto views = co_await coordinator.list(kViewPrefix);
+  if (!views) status.etcd_error = coordinator.last_error();
+  if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
   co_return status;
 }
 

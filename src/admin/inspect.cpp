@@ -63,7 +63,7 @@ class Inspection {
     for (const View& view : views_) reads.spawn(read_shard(view));
     co_await reads.join();
 
-    overtaken_ = overtaken_ || sum_of_revisions() != first_revisions;
+    overtaken_ = sum_of_revisions() != first_revisions;
 
     const FailoverRoom room(spec_, views_, free_extents());
     for (const View& view : views_) judge_shard(view, room);
@@ -75,7 +75,7 @@ class Inspection {
   }
 
   // Whether a view changed meanwhile, so that the readings may not fit together.
-  bool overtaken() const { return overtaken_; }
+  bool overtaken() const { return overtaken_ || !outdated_.empty(); }
 
  private:
   // Ends the wait for a server after the usual silence, unless the latest views have it as up.
@@ -253,7 +253,7 @@ class Inspection {
       EpochWord latest;
       Round behind;
       behind.read(*server->link, Directory(status_.geometry).signs(view.shard), mutable_bytes_of(latest));
-      if (co_await behind && latest.revision > view.revision) overtaken_ = true;
+      if (co_await behind && latest.revision > view.revision) outdated_.insert(view.shard);
       if (TESSERA_MUTANT(home_table_first) && segments_[view.shard]) break;
     }
   }
@@ -288,6 +288,13 @@ class Inspection {
     shard.keeper = view.keeper;
     shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, exists) < 0;
     shard.serving = view.active && !shard.lacks_quorum;
+    // Only a quorum is sure to have heard of the latest view. A group that the shard has left keeps an old
+    // one.
+    if (view.revision == 0 || (quorum_can_lose(view, alive) < 0 && !TESSERA_MUTANT(believe_old_view)))
+      unseen_.insert(view.shard);
+    const auto protects = [&](const Copy& copy) { return copy.complete && alive(copy.member); };
+    if (std::cmp_less_equal(std::ranges::count_if(view.copies, protects), status_.geometry.m))
+      short_.insert(view.shard);
     shard.moving = view.spec.serial != spec_.serial || view.copies.size() > status_.geometry.m + 1 ||
                    shard.report.to_move_bytes > 0;
     for (const Copy& copy : view.copies) {
@@ -309,6 +316,7 @@ class Inspection {
     for (const Segment& segment : segments_[view.shard].value_or(std::vector<Segment>())) {
       shard.stored_bytes += segment.stripes * segment.stripe_bytes(status_.geometry);
       if (segment_can_lose(view, segment, exists) < 0) lost.insert(segment.id);
+      if (!std::ranges::all_of(segment.columns, alive, &Column::member)) short_.insert(view.shard);
       for (const Column& column : segment.columns)
         shard.moving = shard.moving || (view.is_up(column.member) && !is_eligible(view, column.member));
     }
@@ -329,9 +337,59 @@ class Inspection {
       return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
     };
     shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
-                  !half_read_.contains(view.shard) &&
+                  !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
                   std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);
+  }
+
+  // Why the shard should not have to do without that member, which is `involved` if it holds a part of it.
+  std::optional<std::string> find_objection(const View& view, const Member& member, bool involved) const {
+    const IsAlive alive = [&](uint32_t id) { return view.is_up(id) && reading_of(view, id) != nullptr; };
+    const IsAlive others = [&](uint32_t id) { return id != member.id && alive(id); };
+    if (involved && can_lose(view, others) < 0)
+      return "some data would be unreadable without " + member.address;
+    // A shard serves only with a home and a standby.
+    if ((involved && std::ranges::count_if(view.members, others, &Member::id) < 2) ||
+        (member.up && votes(view, member.id) && quorum_can_lose(view, others) < 0))
+      return "too few servers of its group would be left without " + member.address;
+    // Restarts would otherwise follow each other until all m losses were spent, with none left for a crash.
+    if (involved && alive(member.id) && short_.contains(view.shard) && !TESSERA_MUTANT(stop_while_short))
+      return "what an earlier server held has yet to be rebuilt";
+    return std::nullopt;
+  }
+
+  // Adds what one shard makes of the server.
+  void add_duties(const View& view, const ServerSpec& spec, ServerStatus& server) const {
+    const Member* member = view.member_at(spec.address);
+    const uint32_t id = member != nullptr ? member->id : ~0U;
+    if (spec_.shard_groups[view.shard] == spec.group)
+      server.joined = server.joined && view.is_up(id) && reading_of(view, id) != nullptr;
+    // A shard that has not let go of the server may use it.
+    const ServerSpec* known = view.spec.find(spec.address);
+    const bool unaware = spec.draining && (known == nullptr || !known->draining ||
+                                           (member != nullptr && !TESSERA_MUTANT(use_drained)));
+    if (unaware && (member != nullptr || !TESSERA_MUTANT(drained_unseen))) server.holds_data = true;
+    // A server that answers would have shown a later view that lists it.
+    const bool unseen = unseen_.contains(view.shard) &&
+                        (member != nullptr || (!server.reachable && !TESSERA_MUTANT(drained_unseen)));
+    if (unseen || (member != nullptr && outdated_.contains(view.shard))) {
+      server.holds_data = true;
+      server.objection = "shard " + std::to_string(view.shard) +
+                         (unseen ? " has too few servers in reach to show what it needs" : " is changing");
+    }
+    if (member == nullptr) return;
+    if (member->up) server.rack = member->rack;
+    for (const Copy& copy : view.copies) {
+      if (copy.member == id) ++(&copy == view.copies.data() ? server.homes : server.standbys);
+    }
+    const auto holds = [id](const Segment& segment) {
+      return std::ranges::count(segment.columns, id, &Column::member) != 0;
+    };
+    const bool involved = !segments_[view.shard] || std::ranges::any_of(*segments_[view.shard], holds) ||
+                          std::ranges::count(view.copies, id, &Copy::member) != 0 ||
+                          std::ranges::count(view.retired, id, &Copy::member) != 0;
+    server.holds_data = server.holds_data || involved;
+    if (auto objection = find_objection(view, *member, involved)) server.objection = std::move(objection);
   }
 
   void judge_server(const ServerSpec& spec, const FailoverRoom& room) {
@@ -339,8 +397,9 @@ class Inspection {
                         .rack = spec.rack,
                         .group = spec.group,
                         .draining = spec.draining,
-                        .slow = spec.slow,
-                        .ok_to_stop = room.suffices_without(spec.address)};
+                        .slow = spec.slow};
+    if (!room.suffices_without(spec.address))
+      server.objection = "the others would have no room to take the place of " + spec.address;
     if (const auto found = servers_.find(spec.address); found != servers_.end()) {
       server.reachable = server.joined = true;
       server.region_bytes = found->second.link->welcome().region_bytes;
@@ -348,38 +407,7 @@ class Inspection {
           (found->second.extents.size() - std::ranges::count_if(found->second.extents, &ExtentEntry::free)) *
           status_.geometry.extent_bytes;
     }
-    for (const View& view : views_) {
-      const Member* member = view.member_at(spec.address);
-      const uint32_t id = member != nullptr ? member->id : ~0U;
-      if (spec_.shard_groups[view.shard] == spec.group)
-        server.joined = server.joined && view.is_up(id) && reading_of(view, id) != nullptr;
-      // A shard whose view is unread may be anywhere, and one that has not let go of the server may use it.
-      const ServerSpec* known = view.spec.find(spec.address);
-      const bool unaware = spec.draining && (known == nullptr || !known->draining ||
-                                             (member != nullptr && !TESSERA_MUTANT(use_drained)));
-      if ((view.revision == 0 || unaware) && (member != nullptr || !TESSERA_MUTANT(drained_unseen)))
-        server.holds_data = true;
-      if (view.revision == 0) server.ok_to_stop = false;
-      if (member == nullptr) continue;
-      if (member->up) server.rack = member->rack;
-      for (const Copy& copy : view.copies) {
-        if (copy.member == id) ++(&copy == view.copies.data() ? server.homes : server.standbys);
-      }
-      const auto holds = [id](const Segment& segment) {
-        return std::ranges::count(segment.columns, id, &Column::member) != 0;
-      };
-      const bool involved = !segments_[view.shard] || std::ranges::any_of(*segments_[view.shard], holds) ||
-                            std::ranges::count(view.copies, id, &Copy::member) != 0 ||
-                            std::ranges::count(view.retired, id, &Copy::member) != 0;
-      server.holds_data = server.holds_data || involved;
-      const IsAlive others = [&](uint32_t other) {
-        return other != id && view.is_up(other) && reading_of(view, other) != nullptr;
-      };
-      // A shard serves only with a home and a standby.
-      const bool two_left = std::ranges::count_if(view.members, others, &Member::id) >= 2;
-      if (involved && (can_lose(view, others) < 0 || !two_left)) server.ok_to_stop = false;
-      if (view.is_up(id) && votes(view, id) && quorum_can_lose(view, others) < 0) server.ok_to_stop = false;
-    }
+    for (const View& view : views_) add_duties(view, spec, server);
     status_.servers.push_back(std::move(server));
   }
 
@@ -444,6 +472,9 @@ class Inspection {
   Cluster cluster_;
   ClusterStatus status_;
   bool overtaken_ = false;
+  std::set<ShardId> outdated_;   // Shards whose view was replaced as their tables were read.
+  std::set<ShardId> unseen_;     // Shards that may have a later view than was read, on other servers.
+  std::set<ShardId> short_;      // Shards that lack a copy or a block.
   std::set<ShardId> half_read_;  // Shards with a copy that went silent before its table was read.
   Spec spec_;
   std::vector<View> views_;
@@ -457,6 +488,12 @@ class Inspection {
 
 }  // namespace
 
+size_t ClusterStatus::unattended_shards() const {
+  return std::ranges::count_if(shards, [&](const ShardStatus& shard) {
+    return shard.report.written_at_ms != 0 && !is_attended(shard);
+  });
+}
+
 const ServerStatus* ClusterStatus::find(const std::string& address) const {
   const auto found = std::ranges::find(servers, address, &ServerStatus::address);
   return found == servers.end() ? nullptr : &*found;
@@ -468,7 +505,7 @@ Task<ClusterStatus> inspect(Env& env, ClientSettings settings) {
     ClusterStatus status = co_await inspection.run();
     // A link must not be destroyed from inside its own event.
     co_await sleep_for(env, 0ns);
-    // Bad news from a reading that a change overtook may be false.
+    // Bad news from a reading that a change overtook may be false. One that is outdated has no good news.
     if (status.whole || !inspection.overtaken() || tries == 4) co_return status;
   }
 }

@@ -24,9 +24,11 @@ struct ServerStatus {
       false;  // It is not reachable, and has not refused the connection either. It may only be cut off.
   bool joined = false;  // Every shard of its group counts this incarnation as up.
   bool draining = false;
-  bool slow = false;        // See ServerSpec::slow.
-  bool holds_data = false;  // Some shard has an index, a log or a block there.
-  bool ok_to_stop = false;  // Everything stays readable without it.
+  bool slow = false;  // See ServerSpec::slow.
+  // Some shard has an index, a log or a block there, or may have for all that could be read.
+  bool holds_data = false;
+  // Why the data should not have to do without it now, if there is a reason.
+  std::optional<std::string> objection;
   uint32_t homes = 0;
   uint32_t standbys = 0;
   uint64_t region_bytes = 0;
@@ -80,6 +82,8 @@ struct ClusterStatus {
 
   // Whether the shard's keeper has reported in the last few seconds.
   bool is_attended(const ShardStatus& shard) const { return now_ms - shard.report.written_at_ms <= 5000; }
+  // How many shards have a report that is older than that.
+  size_t unattended_shards() const;
   // Returns null if the cluster has no such server.
   const ServerStatus* find(const std::string& address) const;
 };

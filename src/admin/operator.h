@@ -14,8 +14,8 @@ namespace tessera {
 // Returns what is still awaited, or nothing when all is done.
 using Pending = std::function<std::optional<std::string>(const ClusterStatus&)>;
 
-// Is done only when `pending` has stayed done through a new report on every shard. A report that was written
-// before the keeper saw a change shows none of the work that follows from it.
+// Is done only when `pending` has stayed done through a new report on every shard that can have one. A report
+// that was written before the keeper saw a change shows none of the work that follows from it.
 Pending confirmed(Pending pending);
 
 // How a command waits.

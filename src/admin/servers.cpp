@@ -56,15 +56,19 @@ Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> c
   if (!chosen_group &&
       std::ranges::count(spec.servers, group, &ServerSpec::group) != std::ssize(spec.servers))
     return "the cluster has several groups, so say which with --group";
+  const auto has_rack = [](const ServerSpec& server) { return !server.rack.empty(); };
   for (const ServerSpec& server : servers) {
     const ServerSpec* known = spec.find(server.address);
     if (known == nullptr) {
+      // It would count as a rack of its own, and share segments with the servers that it stands beside.
+      if (server.rack.empty() && std::ranges::any_of(spec.servers, has_rack))
+        return "the cluster has racks, so name that of " + server.address + " with --rack";
       spec.servers.push_back({.address = server.address,
                               .rack = server.rack,
                               .group = group,
                               .memory_bytes = server.memory_bytes,
                               .host = server.host});
-    } else if (known->rack != server.rack || known->group != group) {
+    } else if ((has_rack(server) && known->rack != server.rack) || known->group != group) {
       return known->address + " is in the cluster already, with another group or rack";
     } else if (known->draining) {
       return known->address + " is in the cluster, and draining; `tessera drain --undo` takes it back";
@@ -128,8 +132,11 @@ Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std:
   };
   SpecEdit change = [&](Spec& edited) { return append(servers, group, edited); };
   // Servers may be added to a cluster that shows nothing, in place of dead ones.
-  if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK)
+  if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK) {
+    // Such a shard takes up no edit until its servers return or are given up, which may need these.
+    if (std::ranges::any_of(now.shards, &ShardStatus::lacks_quorum)) patience.waits = false;
     change = if_there_is_room(std::move(now), std::move(change));
+  }
   co_return co_await carry_out(admin, std::move(change), addresses, step, std::move(patience), confirmed);
 }
 

@@ -17,7 +17,7 @@ ClusterStatus Admin::look() { return loop_.run(operator_.look()); }
 
 std::optional<ControlStatus> Admin::control(const ClusterStatus& status) {
   if (config_.etcd.empty()) return std::nullopt;
-  return loop_.run(inspect_control(coordinator_, status.geometry.cluster_id));
+  return loop_.run(inspect_control(coordinator_, status));
 }
 
 std::optional<std::vector<Coordinator::Entry>> Admin::live_keepers() {

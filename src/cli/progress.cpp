@@ -85,7 +85,7 @@ Patience Waiting::patience(Duration usual_limit) const {
                         const ClusterStatus& status, std::string awaited) {
     meter->observe(Clock::now(), status.total.to_move_bytes);
     if (const std::string moves = meter->text(); !moves.empty()) awaited += "; " + moves;
-    if (unattended_shards(status) > 0) awaited += "; no keeper is reporting";
+    if (status.unattended_shards() > 0) awaited += "; no keeper is reporting";
     line->show(awaited);
   };
   return {

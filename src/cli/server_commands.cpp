@@ -4,6 +4,7 @@
 #include "admin/servers.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "command/options.h"
 #include "keeperd/commands.h"
@@ -23,12 +24,16 @@ void add(const Options& options) {
   if (options.racks.size() > 1 && options.racks.size() != options.addresses.size()) {
     fail(kBadInput, "--rack takes one name for all the servers, or one for each");
   }
-  std::vector<ServerSpec> servers;
-  servers.reserve(options.addresses.size());
-  for (size_t i = 0; i < options.addresses.size(); ++i)
-    servers.push_back(
-        {options.addresses[i], options.racks.empty() ? "" : options.racks[i % options.racks.size()]});
   Admin admin(keeper::require_config_with_etcd());
+  const std::vector<ServerSpec>& in_file = admin.config().servers;
+  std::vector<ServerSpec> servers;
+  for (const std::string& address : options.addresses) {
+    const auto listed = std::ranges::find(in_file, address, &ServerSpec::address);
+    const std::string rack = !options.racks.empty()    ? options.racks[servers.size() % options.racks.size()]
+                             : listed != in_file.end() ? listed->rack
+                                                       : "";
+    servers.push_back({address, rack_named(rack)});
+  }
   admin.run(
       [&](Operator& as) { return add_servers(as, servers, options.group, options.waiting.patience()); });
   std::cout << "Added " << count_text(servers.size(), "server") << ".\n";
@@ -80,12 +85,10 @@ void add_server_commands(CLI::App& app) {
           "--group", [options](uint32_t group) { options->group = group; },
           "An unused number makes a new group")
       ->check(CLI::Range(0U, kMaxShards - 1).description(""));
-  grow.add_option("--rack", options->racks, "One name for all, or one for each, with commas")
+  grow.add_option("--rack", options->racks,
+                  "One name for all, or one for each, with commas (default: as in the file)")
       ->delimiter(',')
-      ->allow_extra_args(false)
-      ->check([](const std::string& rack) {
-        return is_name(rack) ? "" : "at most 255 bytes, and no control characters";
-      });
+      ->allow_extra_args(false);
   options->waiting.add_options(grow);
 
   CLI::App& empty =

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "command/options.h"
+#include "config/config.h"
 
 namespace tessera::cli {
 namespace {
@@ -38,6 +39,13 @@ constexpr auto kTuningFields = std::to_array<TuningField>({
 });
 static_assert(kTuningFields.size() * sizeof(uint32_t) == sizeof(Tuning), "list every field above");
 
+// Prometheus refuses a whole page for one label that is not.
+bool is_utf8(const std::string& text) {
+  const nlohmann::json string = text;
+  using Handler = nlohmann::json::error_handler_t;
+  return string.dump(-1, ' ', false, Handler::ignore) == string.dump(-1, ' ', false, Handler::replace);
+}
+
 }  // namespace
 
 void TuningOptions::add_to(CLI::App& command) {
@@ -68,6 +76,12 @@ std::string tuning_text(const Tuning& tuning) {
     text += fmt::format("{:<20}{:>8}  {}\n", field.flag(), tuning.*field.member, field.help);
   }
   return text;
+}
+
+std::string rack_named(const std::string& text) {
+  if (!is_name(text) || !is_utf8(text))
+    fail(kBadInput, "a rack's name must be UTF-8, of at most 255 bytes, with no control characters");
+  return CLI::detail::trim_copy(text);
 }
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
@@ -115,6 +129,7 @@ Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) c
   spec.geometry = plan_geometry(k_, m_, servers.size(), groups.size(), region_bytes, shards_, log_bytes_);
   if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
   tuning_.apply(spec.tuning);
+  for (ServerSpec& server : servers) server.rack = rack_named(server.rack);
   spec.servers = std::move(servers);
   assign_shards(spec);
   if (const auto fault = find_fault(spec)) fail(kBadInput, *fault);

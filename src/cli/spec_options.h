@@ -35,12 +35,13 @@ class SpecOptions {
   uint32_t m_ = 1;
   uint32_t shards_ = 0;
   uint64_t log_bytes_ = 0;
-  // An index of the right size spares a growing cluster its rehashes, each of which pauses a shard for 13 to
-  // 127 ms. It is off because only the operator knows the number, and the index never shrinks below it. Set
-  // it for a large cluster of small values. See journal/index.md.
   std::optional<uint32_t> lease_ms_;
   TuningOptions tuning_;
 };
+
+// The rack that an operator means by this text, which leaves out spaces at its ends. Ends the command if no
+// rack can have that name.
+std::string rack_named(const std::string& text);
 
 // Adds a flag that takes a size such as 256MiB.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,

@@ -1,4 +1,5 @@
-// Commands that only look. They work without etcd and without keepers.
+// Commands that only look. `status` works without etcd and without keepers.
+#include "admin/ok_to_stop.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/status_json.h"
@@ -49,18 +50,10 @@ void wait(const Options& options) {
 }
 
 void ok_to_stop(const Options& options) {
-  Admin admin(keeper::require_config());
+  Admin admin(keeper::require_config_with_etcd());
   admin.await_stored_spec();  // So that keepers of another cluster in the same etcd cannot pass for its own.
-  const auto objection = [&](const ClusterStatus& status) -> std::optional<std::string> {
-    const ServerStatus& server = require_server(status, options.address);
-    if (!server.ok_to_stop) return "some data would be unreadable without " + options.address;
-    if (!server.holds_data) return std::nullopt;
-    // Clients settle the writes that a failover left in doubt only once it is over.
-    if (!status.serving) return "a failover is still under way";
-    // The data would be safe, but nobody would fail its shards over.
-    if (unattended_shards(status) > 0) return "some shards have no keeper";
-    const std::optional<ControlStatus> control = admin.control(status);
-    return control ? control->obstacle() : std::nullopt;
+  const auto objection = [&](const ClusterStatus& status) {
+    return find_objection(status, admin.control(status).value(), require_server(status, options.address));
   };
   if (options.wait) {
     options.waiting.until(admin, objection);

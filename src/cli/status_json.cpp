@@ -28,7 +28,7 @@ Json server_json(const ServerStatus& server) {
           {"draining", server.draining},
           {"slow", server.slow},
           {"holds_data", server.holds_data},
-          {"ok_to_stop", server.ok_to_stop},
+          {"ok_to_stop", !server.objection},
           {"homes", server.homes},
           {"standbys", server.standbys},
           {"region_bytes", server.region_bytes},

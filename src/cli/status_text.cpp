@@ -79,7 +79,7 @@ std::string log_text(const ClusterStatus& status) {
 }
 
 std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras) {
-  const size_t unattended = unattended_shards(status);
+  const size_t unattended = status.unattended_shards();
   std::string reports = unattended == 0 ? "every shard has a recent report"
                                         : "NO RECENT REPORT for " + count_text(unattended, "shard");
   if (!extras.control) return reports;
@@ -171,12 +171,6 @@ std::string time_text(double seconds) {
 
 std::string count_text(uint64_t count, const std::string& noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
-size_t unattended_shards(const ClusterStatus& status) {
-  return std::ranges::count_if(status.shards, [&](const ShardStatus& shard) {
-    return shard.report.written_at_ms != 0 && !status.is_attended(shard);
-  });
 }
 
 std::string losses_text(const ClusterStatus& status) {

@@ -17,9 +17,6 @@ std::string time_text(double seconds);
 // Such as "1 server" or "3 servers".
 std::string count_text(uint64_t count, const std::string& noun);
 
-// Those whose keeper has not reported for several seconds.
-size_t unattended_shards(const ClusterStatus& status);
-
 // A line for each shard that has unreadable data. Empty if there is none.
 std::string losses_text(const ClusterStatus& status);
 

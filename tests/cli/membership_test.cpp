@@ -137,6 +137,10 @@ TEST(Membership, OkToStopSaysNoUntilALossIsRepaired) {
   const std::string standby = shard.at("standbys").at(0);
   EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(0, "Yes"));
 
+  const auto game_config = cluster.dir() / "game.toml";
+  support::write_file(game_config, "secret_file = 'secret'\n[[server]]\naddress = '" + standby + "'\n");
+  EXPECT_THAT(tessera({"ok-to-stop", standby, "--config", game_config}), ends_with(2, "needs etcd"));
+
   cluster.kill("etcd");
   EXPECT_THAT(cluster.tessera({"ok-to-stop", standby}), ends_with(1, "needs etcd"));
   cluster.kill(cluster.node_at(shard.at("home")));
@@ -165,6 +169,29 @@ TEST(Racks, AWholeRackCanFail) {
     cluster.wait_until_whole();
   }
   data.verify();
+}
+
+TEST(Racks, AnAddedServerGetsTheRackThatWasMeant) {
+  const LocalCluster cluster({"--racks", "6", "--memory", "256MiB"});
+  const Arguments added = start_servers(cluster, 6, 3);
+  EXPECT_THAT(cluster.tessera({"add-server", added[0]}), ends_with(2, "--rack"));
+  EXPECT_THAT(cluster.tessera({"add-server", added[0], "--rack", " "}), ends_with(2, "--rack"));
+  EXPECT_THAT(cluster.tessera({"add-server", added[0], "--rack", "caf\xe9"}), ends_with(2, "UTF-8"));
+  ASSERT_THAT(awaited(cluster, {"add-server", added[0], added[1], "--rack", "rack-0, café"}), succeeds());
+  support::write_file(cluster.config(), support::read_file(cluster.config()) + "\n[[server]]\naddress = '" +
+                                            added[2] + "'\nrack = 'rack-2'\n");
+  ASSERT_THAT(awaited(cluster, {"add-server", added[2]}), succeeds());
+  const json status = cluster.status();
+  EXPECT_EQ(server_in(status, added[0]).at("rack"), "rack-0");
+  EXPECT_EQ(server_in(status, added[1]).at("rack"), "café");
+  EXPECT_EQ(server_in(status, added[2]).at("rack"), "rack-2");
+}
+
+TEST(Status, FailsIfItsOutputCannotBeWritten) {
+  const LocalCluster cluster({"--memory", "256MiB"});
+  EXPECT_THAT(support::run(Arguments{"sh", "-c", "exec \"$@\" >/dev/full", "sh"} +
+                           cluster.command({"status", "--json"})),
+              ends_with(3, "cannot write"));
 }
 
 TEST(Racks, CanLoseTellsTheTruthWhenThereAreTooFew) {

@@ -32,6 +32,7 @@ std::vector<Story> stories() {
   std::ranges::move(etcd_stories(), std::back_inserter(all));
   std::ranges::move(power_cut_stories(), std::back_inserter(all));
   std::ranges::move(command_stories(), std::back_inserter(all));
+  std::ranges::move(verdict_stories(), std::back_inserter(all));
   std::ranges::move(membership_stories(), std::back_inserter(all));
   return all;
 }

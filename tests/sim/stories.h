@@ -48,6 +48,8 @@ std::vector<Story> etcd_stories();
 std::vector<Story> power_cut_stories();
 // Commands that race each other, and keepers that miss some of their edits.
 std::vector<Story> command_stories();
+// What commands call safe or done.
+std::vector<Story> verdict_stories();
 // Servers, views and addresses that come back from the past.
 std::vector<Story> identity_stories();
 // Keepers that watch the servers and each other, and share the shards.

@@ -96,8 +96,7 @@ void a_command_finds_another_cluster_in_etcd(Stage& stage) {
       command(stage, drain_servers, {stage.home().role.address}, {.waits = false}).status == TESSERA_INVALID,
       "the command is refused");
   expect(stage.etcd.disk().revision == other.revision, "it writes nothing");
-  const ControlStatus control =
-      stage.run(inspect_control(*stage.coordinator, stage.view().geometry().cluster_id));
+  const ControlStatus control = stage.run(inspect_control(*stage.coordinator, stage.run(stage.inspect())));
   expect(control.etcd_error && control.keepers.empty(), "status counts no keeper of the other cluster");
   stage.etcd.restore(ours);
   stage.add_keeper();

@@ -461,7 +461,7 @@ void a_group_is_out_of_reach_while_it_is_drained(Stage& stage) {
     return std::ranges::any_of(seen.servers, &ServerStatus::draining);
   });
   for (const ServerStatus& server : status.servers)
-    expect(!server.draining || (server.holds_data && !server.ok_to_stop),
+    expect(!server.draining || (server.holds_data && server.objection),
            "a server that is unheard is not drained");
   for (ServerProcess* server : paused) server->machine.resume();
 }

@@ -77,9 +77,7 @@ void a_workers_thread_is_stuck(Stage& stage) {
 void etcd_is_full(Stage& stage) {
   stage.must_reach("replayed");
   stage.etcd.trouble.full = true;
-  expect(stage.run(inspect_control(*stage.coordinator, stage.view().geometry().cluster_id))
-             .obstacle()
-             .has_value(),
+  expect(stage.run(inspect_control(*stage.coordinator, stage.run(stage.inspect()))).obstacle().has_value(),
          "status says that no failover could commit");
   stage.await("the keeper says so too", [&] { return stage.keeper().health().problem.has_value(); }, 8s);
   stage.home().kill();

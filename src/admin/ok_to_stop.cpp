@@ -1,0 +1,19 @@
+#include "admin/ok_to_stop.h"
+
+namespace tessera {
+
+std::optional<std::string> find_objection(const ClusterStatus& status, const ControlStatus& control,
+                                          const ServerStatus& server) {
+  if (server.objection) return server.objection;
+  // An edit that the servers do not show yet may be about to put the server to use.
+  if (status.followed_serial < control.spec_serial)
+    return "the keepers have yet to take up the latest change";
+  if (!server.holds_data && (server.draining || !server.reachable)) return std::nullopt;
+  // Clients settle the writes that a failover left in doubt only once it is over.
+  if (!status.serving) return "a failover is still under way";
+  // The data would be safe, but nobody would fail its shards over.
+  if (status.unattended_shards() > 0) return "some shards have no keeper";
+  return control.obstacle();
+}
+
+}  // namespace tessera

@@ -1,0 +1,129 @@
+// What status, `ok-to-stop` and `add-server` say while servers or etcd are not as they should be.
+#include "admin/ok_to_stop.h"
+#include "admin/servers.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+bool is_ok_to_stop(Stage& stage, const ServerProcess& server) {
+  const ClusterStatus status = stage.run(stage.inspect());
+  const ControlStatus control = stage.run(inspect_control(*stage.coordinator, status));
+  return !find_objection(status, control, *status.find(server.role.address));
+}
+
+Verdict add(Stage& stage, const ServerSpec& server) {
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  return stage.run(add_servers(admin, {server}, std::nullopt, {.limit = 20s}));
+}
+
+// The first group keeps the view from before the later servers came.
+void a_group_that_has_grown_is_cut_off(Stage& stage) {
+  stage.put_some();
+  std::vector<ServerProcess*> group;
+  for (const int count : {3, 2}) {
+    for (int i = 0; i < count; ++i) group.push_back(&stage.add_server({.group = 1}));
+    stage.edit([&](Spec& spec) {
+      for (const ServerProcess* server : std::span(group).last(count)) spec.servers.push_back(server->role);
+    });
+    stage.world.run_for(2s);
+    stage.await_whole();
+  }
+  for (ServerProcess* server : group) server->machine.pause();
+  const ClusterStatus status = stage.run(stage.inspect());
+  for (const ServerProcess* server : group) {
+    const ServerStatus& seen = *status.find(server->role.address);
+    expect(seen.holds_data && seen.objection, "an old view clears no server");
+  }
+  for (ServerProcess* server : group) server->machine.resume();
+}
+
+void a_restart_follows_one_whose_blocks_are_missing(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  ServerProcess& first = *stage.bystanders().front();
+  expect(is_ok_to_stop(stage, first), "a server of a whole group can be stopped");
+  first.kill();
+  stage.world.run_for(2s);
+  expect(!is_ok_to_stop(stage, stage.home()), "the second loss is kept for a crash");
+  first.start();
+  stage.await_whole();
+  expect(is_ok_to_stop(stage, stage.home()), "the next can go once the blocks are rebuilt");
+  stage.home().machine.pause();
+  ServerProcess& hung = stage.home();
+  stage.until_failover();
+  stage.await_status("the shard serves", [](const ClusterStatus& status) { return status.serving; });
+  expect(is_ok_to_stop(stage, hung), "a server that hangs can be restarted");
+  hung.machine.resume();
+}
+
+void etcd_goes_back_under_a_keeper_with_nothing_to_commit(Stage& stage) {
+  stage.put_some();
+  const Etcd::Disk backup = stage.etcd.disk();
+  stage.home().kill();
+  stage.until_failover();
+  stage.await_whole();
+  expect(is_ok_to_stop(stage, stage.home()), "the home can be stopped while etcd is current");
+  stage.etcd.restore(backup);
+  expect(!is_ok_to_stop(stage, stage.home()), "the next failover would wait for a recovery");
+  stage.recover_etcd();
+}
+
+void a_drained_server_is_taken_back_before_the_keeper_knows(Stage& stage) {
+  ServerProcess& server = *stage.bystanders().front();
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  stage.run(drain_servers(admin, {server.role.address}, {}));
+  expect(is_ok_to_stop(stage, server), "a drained server can be stopped");
+  stage.keeper().machine.pause();
+  stage.run(undo_drain(admin, {server.role.address}, {.waits = false}));
+  expect(!is_ok_to_stop(stage, server), "it is about to get data");
+  stage.keeper().machine.resume();
+}
+
+void a_server_is_added_without_its_rack(Stage& stage) {
+  ServerSpec server = stage.add_server({}).role;
+  expect(add(stage, server).status == TESSERA_INVALID, "it is not taken for a rack of its own");
+  server.rack = "a";
+  expect(add(stage, server).status == TESSERA_OK, "it joins once its rack is named");
+}
+
+void servers_are_added_while_a_shard_is_out(Stage& stage) {
+  stage.put_some();
+  std::vector<ServerProcess*> out = {&stage.home(), &stage.standby()};
+  const std::vector<ServerProcess*> others = stage.bystanders();
+  for (ServerProcess* server : out) server->machine.pause();
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  expect(add(stage, stage.add_server({}).role).status == TESSERA_OK,
+         "a shard with no index holds up no command");
+  for (ServerProcess* server : std::span(others).first(2)) out.emplace_back(server)->machine.pause();
+  stage.world.run_for(3s);
+  expect(add(stage, stage.add_server({}).role).status == TESSERA_OK, "nor does one without a quorum");
+  for (ServerProcess* server : out) server->machine.resume();
+}
+
+}  // namespace
+
+std::vector<Story> verdict_stories() {
+  return {
+      {"AGroupThatHasGrownIsCutOff",
+       a_group_that_has_grown_is_cut_off,
+       {.servers = 3, .shards = 2},
+       {"believe_old_view"}},
+      {"ARestartFollowsOneWhoseBlocksAreMissing",
+       a_restart_follows_one_whose_blocks_are_missing,
+       {.k = 3, .m = 2, .fold_age_ms = 10},
+       {"stop_while_short"}},
+      {"EtcdGoesBackUnderAKeeperWithNothingToCommit",
+       etcd_goes_back_under_a_keeper_with_nothing_to_commit,
+       {},
+       {}},
+      {"ADrainedServerIsTakenBackBeforeTheKeeperKnows",
+       a_drained_server_is_taken_back_before_the_keeper_knows,
+       {},
+       {}},
+      {"AServerIsAddedWithoutItsRack", a_server_is_added_without_its_rack, {.racks = "abcde"}, {}},
+      {"ServersAreAddedWhileAShardIsOut", servers_are_added_while_a_shard_is_out, {}, {}},
+  };
+}
+
+}  // namespace tessera::sim
