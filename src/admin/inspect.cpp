@@ -266,14 +266,6 @@ class Inspection {
     return least;
   }
 
-  // How well the next segment could be placed, which is all there is to say of a shard that has none.
-  static int next_segment_can_lose(const View& view, const IsAlive& alive) {
-    std::map<uint32_t, uint64_t> free;
-    for (const Member& member : view.members) free[member.id] = alive(member.id) ? kMaxColumns : 0;
-    const auto segment = place_segment(view, widest_k(view, free), free);
-    return segment ? segment_can_lose(view, *segment, alive) : 0;
-  }
-
   void judge_shard(const View& view, const FailoverRoom& room) {
     ShardStatus& shard = status_.shards[view.shard];
     const IsAlive alive = [&](uint32_t member) {

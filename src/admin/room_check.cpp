@@ -1,7 +1,9 @@
 #include "admin/room_check.h"
 
+#include <climits>
 #include <set>
 
+#include "keeper/failover/election.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -18,7 +20,8 @@ View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
                             .address = server.address,
                             .joined_at_ms = id,
                             .up = seen == nullptr || seen->reachable,
-                            .region_bytes = seen != nullptr ? seen->region_bytes : server.memory_bytes});
+                            .region_bytes = seen != nullptr ? seen->region_bytes : server.memory_bytes,
+                            .rack = seen != nullptr ? seen->rack : server.rack});
   }
   return view;
 }
@@ -27,6 +30,14 @@ uint64_t storable_in(const View& view, uint64_t keys) {
   Tenants tenants = tenants_of(view, {});
   tenants.copy_extents = copy_extents_for(view, keys);
   return storable_bytes(view.geometry(), Room(view.geometry(), group_of(view), tenants).quota());
+}
+
+// How many racks the group of such a view could lose.
+int racks_to_spare(View view) {
+  const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
+  view.voters = elect_voters(view);
+  return std::min(next_segment_can_lose(view, up),
+                  view.voters.empty() ? INT_MAX : std::max(quorum_can_lose(view, up), 0));
 }
 
 std::string too_much(uint32_t group, uint64_t stored_bytes, uint64_t storable) {
@@ -83,6 +94,17 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     }
     const uint64_t storable = storable_in(view, chosen->report.keys);
     if (chosen->stored_bytes >= storable) return too_much(group, chosen->stored_bytes, storable);
+  }
+  std::set<std::pair<uint32_t, uint32_t>> moves;  // From one group to another, or to the same.
+  for (const ShardStatus& shard : status.shards) {
+    const uint32_t group = changed.shard_groups[shard.shard];
+    if (!largest.contains(group) || !moves.emplace(shard.group, group).second) continue;
+    const int before = racks_to_spare(foresee(status.spec, shard.shard, &status));
+    const int after = racks_to_spare(foresee(changed, shard.shard, &status));
+    if (after >= before) continue;
+    return "group " + std::to_string(group) + " would survive the loss of " + std::to_string(after) +
+           " racks, and its data survives " + std::to_string(before) +
+           " now; add servers in other racks first";
   }
   return std::nullopt;
 }

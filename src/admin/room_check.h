@@ -11,7 +11,8 @@ namespace tessera {
 std::optional<std::string> find_lack_of_room(const Spec& spec);
 
 // Why the cluster could not carry out a change of its spec, if so. A group that is to lose servers or to gain
-// shards must have enough servers up, and room for what its shards hold now.
+// shards must have enough servers up, room for what its shards hold now, and racks that protect them as well
+// as now.
 std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec changed);
 
 // Why the cluster could not hold that much in all, if so, as a restore needs to know.

@@ -155,6 +155,8 @@ Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patie
     if (lack && admin.env().now() - feasible_at > kHopeless)
       return undone("the drain of " + address + " cannot finish: " + *lack +
                     "; it goes on once that has changed");
+    if (status.total.damaged_segments != 0 && status.total.to_move_bytes != 0)
+      return Step{"draining " + address + "; damaged segments leave a group only by `tessera accept-loss`"};
     return Step{"draining " + address + ", which holds " + std::to_string(server->allocated_bytes / kMiB) +
                 " MiB"};
   };

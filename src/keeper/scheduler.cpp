@@ -159,7 +159,7 @@ Task<bool> Scheduler::poll_or_fold() {
 }
 
 bool Scheduler::cleaning_due() {
-  if (folder_.awaited() && !budget_.overdrawn()) return false;
+  if (folder_.awaited() && !budget_.overdrawn() && !cleaner_.crossing().is_urgent()) return false;
   const bool idle = owner_.env().now() - folder_.last_write() > 2 * owner_.tuning().fold_age_ms * 1ms &&
                     folder_.log_bytes() == 0;
   const auto mood = budget_.nearly_overdrawn() ? Cleaner::Mood::kShortOfMemory
@@ -237,7 +237,8 @@ void Scheduler::write_report() {
   report.log_bytes = folder_.log_bytes();
   report.used_bytes += copies * (owner_.layout().bytes() - geometry.log_bytes + report.log_bytes);
   report.allocated_bytes += copies * owner_.layout().extents() * geometry.extent_bytes;
-  report.to_move_bytes = rebuilder_.bytes_to_move() + (move_waits_ ? owner_.layout().bytes() : 0);
+  report.to_move_bytes = rebuilder_.bytes_to_move() + cleaner_.crossing().bytes_to_move() +
+                         (move_waits_ ? owner_.layout().bytes() : 0);
   report.index_slots = owner_.layout().slots();
   report.scrubs_done = view.scrubs_done;
   report.full = owner_.full() ? 1 : 0;

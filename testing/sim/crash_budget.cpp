@@ -20,16 +20,28 @@ std::vector<ShardId> CrashBudget::shards_hurt_by(const std::vector<ServerProcess
 
 std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
   if (!server.running()) return {};
-  const auto spent = [&](ShardId shard) { return debts_[shard].crashes >= cluster_.layout.spec.geometry.m; };
-  const auto by_rack = [&](ShardId shard) { return !spent(shard) && !debts_[shard].crowded; };
+  const auto by_rack = [&](ShardId shard) { return !debts_[shard].crowded; };
   std::vector<ServerProcess*> victims;
   for (ServerProcess& other : cluster_.servers) {
     if (other.running() && other.domain() == server.domain()) victims.push_back(&other);
   }
-  if (!std::ranges::all_of(shards_hurt_by(victims), by_rack)) victims = {&server};
-  const std::vector<ShardId> hurt = shards_hurt_by(victims);
-  if (std::ranges::any_of(hurt, spent)) return {};
-  for (const ShardId shard : hurt) ++debts_[shard].crashes;
+  const auto crashes_of = [&](ShardId shard, const ServerProcess* victim) -> uint32_t& {
+    uint32_t& crashes = debts_[shard].crashes[victim->role.group];
+    return crashes = std::max(crashes, debts_[shard].least);
+  };
+  // Each count that the victims would raise, once.
+  const auto charges = [&] {
+    std::set<uint32_t*> all;
+    for (ServerProcess* victim : victims) {
+      for (const ShardId shard : shards_hurt_by({victim})) all.insert(&crashes_of(shard, victim));
+    }
+    return all;
+  };
+  const auto spent = [&](const uint32_t* crashes) { return *crashes >= cluster_.layout.spec.geometry.m; };
+  if (!std::ranges::all_of(shards_hurt_by(victims), by_rack) || std::ranges::any_of(charges(), spent))
+    victims = {&server};
+  if (std::ranges::any_of(charges(), spent)) return {};
+  for (uint32_t* crashes : charges()) ++*crashes;
   ++changes_;
   return victims;
 }
@@ -49,7 +61,7 @@ void CrashBudget::note(const View& view) {
   Debt& debt = debts_[view.shard];
   debt.crowded = true;
   // It writes nothing with fewer than two.
-  debt.crashes = std::max(debt.crashes, geometry.m + 1 - std::clamp(servers, 2U, geometry.m + 1));
+  debt.least = std::max(debt.least, geometry.m + 1 - std::clamp(servers, 2U, geometry.m + 1));
 }
 
 Task<> CrashBudget::renew_if_whole() {

@@ -1,9 +1,8 @@
 // How many more crashes a cluster has promised to survive.
 //
 // That is m in each group from the moment it is whole, however many servers are paused or cut off meanwhile.
-// There are three limits. A shard that had only n servers up wrote to no more than n, and so survives n - 1.
-// A rack counts as one crash only if k + m racks were always up. A shard that is moving between two groups
-// counts the crashes of both.
+// There are two limits. A shard that had only n servers up wrote to no more than n, and so survives n - 1.
+// A rack counts as one crash only if k + m racks were always up.
 #pragma once
 
 #include "sim/cluster.h"
@@ -22,7 +21,8 @@ class CrashBudget {
 
  private:
   struct Debt {
-    uint32_t crashes = 0;
+    std::map<uint32_t, uint32_t> crashes;  // By group.
+    uint32_t least = 0;                    // What counts as spent in every group.
     bool crowded = false;
   };
 

@@ -26,6 +26,7 @@ std::vector<Story> stories() {
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(identity_stories(), std::back_inserter(all));
   std::ranges::move(move_stories(), std::back_inserter(all));
+  std::ranges::move(protection_stories(), std::back_inserter(all));
   std::ranges::move(room_stories(), std::back_inserter(all));
   std::ranges::move(scheduler_stories(), std::back_inserter(all));
   std::ranges::move(segment_table_stories(), std::back_inserter(all));

@@ -36,6 +36,8 @@ std::vector<Story> index_stories();
 std::vector<Story> overload_stories();
 // Planned moves, which pause one shard of a group at a time.
 std::vector<Story> move_stories();
+// Protection by groups and by racks, while data moves.
+std::vector<Story> protection_stories();
 // Clusters that are full, or short of servers.
 std::vector<Story> room_stories();
 // A keeper's jobs that run side by side.

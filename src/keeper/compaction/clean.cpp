@@ -24,8 +24,12 @@ bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k
   const uint64_t dead = state.garbage_bytes(geometry);
   const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
   if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) return false;
-  if (state.live_bytes == 0) return true;
-  if (state.segment.k <= k) return true;
+  return has_room_to_narrow(state, k);
+}
+
+bool Cleaner::has_room_to_narrow(const SegmentState& state, uint32_t k) const {
+  const Geometry& geometry = owner_.geometry();
+  if (state.live_bytes == 0 || state.segment.k <= k) return true;
   // Narrower segments take more entries of the table. If they took the last, nothing could be cleaned again.
   const uint64_t entries = divide_up(state.live_bytes, k * geometry.extent_bytes);
   if (segments_.all().size() + entries + geometry.k > geometry.max_segments) return false;
@@ -38,7 +42,8 @@ bool Cleaner::due(Mood mood) {
     SegmentState* taker = segments_.find(takers_.back());
     if (taker != nullptr && taker->writer == nullptr) begin(*taker, true);
   }
-  if (walk_.current(segments_) != nullptr) return true;
+  if (walk_.current(segments_) != nullptr)
+    return !crosses_ || !crossing_.rests() || mood == Mood::kShortOfMemory;
   if (!segments_.estimated()) return false;
   const Geometry& geometry = owner_.geometry();
   const Time now = owner_.env().now();
@@ -76,6 +81,15 @@ bool Cleaner::due(Mood mood) {
           : 0;
   // One that was written while servers were missing spends more on parity than it now must.
   if (victim == nullptr || garbage <= allowed) victim = narrow;
+  const auto can_clean = [&](const SegmentState& state) {
+    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.damaged &&
+           readable(state.segment) && has_room_to_narrow(state, k);
+  };
+  const bool may_cross = !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
+  if (SegmentState* left_behind = may_cross ? crossing_.next(can_clean) : nullptr) {
+    begin(*left_behind, false);
+    return crosses_ = true;
+  }
   if (victim == nullptr) {
     if (without_room_.empty()) return false;
     choose_donor();
@@ -87,6 +101,7 @@ bool Cleaner::due(Mood mood) {
 
 void Cleaner::begin(SegmentState& state, bool takes_back) {
   taking_back_ = takes_back;
+  crosses_ = false;
   state.open = false;
   state.doomed = true;
   walk_.begin(state.segment.id);
@@ -117,7 +132,9 @@ Task<StripeWriter::Result> Cleaner::clean_more() {
   }
   std::vector<Candidate> records;
   auto result = StripeWriter::Result::kInterrupted;
+  const Time began = owner_.env().now();
   if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead) {
+    if (crosses_) crossing_.note_step(began, records);
     result = co_await stripe_writer_.move_live(records);
   }
   if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "keeper/compaction/segment_walk.h"
+#include "keeper/space/crossing.h"
 
 namespace tessera {
 
@@ -22,7 +23,8 @@ class Cleaner {
         extents_(extents),
         scratch_(scratch),
         stripe_writer_(owner, segments, extents, &Report::cleaned_bytes),
-        walk_(owner, kPartBytes) {}
+        walk_(owner, kPartBytes),
+        crossing_(owner, segments) {}
 
   enum class Mood : uint8_t { kBusy, kIdle, kShortOfMemory };
 
@@ -31,12 +33,14 @@ class Cleaner {
   Task<StripeWriter::Result> clean_more();
   // Whether every victim has lacked room since a segment was last freed.
   bool lacks_room() const { return !donors_tried_.empty(); }
+  const Crossing& crossing() const { return crossing_; }
 
  private:
   // Each part costs about twenty messages, and pads a stripe.
   static constexpr uint64_t kPartBytes = 16 * kMiB;
 
   bool is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const;
+  bool has_room_to_narrow(const SegmentState& state, uint32_t k) const;
   void begin(SegmentState& state, bool takes_back);
   void choose_donor();
   Task<> take_back_more(SegmentState& victim);
@@ -47,11 +51,13 @@ class Cleaner {
   Scratch& scratch_;
   StripeWriter stripe_writer_;
   SegmentWalk walk_;
+  Crossing crossing_;
   std::set<uint32_t> without_room_;  // Victims whose survivors did not fit. Another may need no room.
   std::set<uint32_t> donors_tried_;  // Since a segment was last freed.
   uint32_t donor_ = 0;
   std::vector<uint32_t> takers_;  // That have yet to take their records back from it.
   bool taking_back_ = false;
+  bool crosses_ = false;  // The victim was chosen for lying in another group.
 };
 
 }  // namespace tessera

@@ -17,6 +17,16 @@ size_t count_domains(const View& view, const Places& places, ToMember to_member 
   return domains.size();
 }
 
+// Each group may lose m servers, so some one group must have copies on m + 1. Returns the servers that count
+// towards that: all of them if one has, or else those of the working group, which takes the new copies.
+std::set<uint32_t> servers_that_count(const View& view, const std::set<uint32_t>& servers) {
+  std::map<uint32_t, std::set<uint32_t>> by_group;
+  for (const uint32_t member : servers) by_group[group_of_member(view, member)].insert(member);
+  const auto is_enough = [&](const auto& group) { return group.second.size() > view.geometry().m; };
+  if (std::ranges::any_of(by_group, is_enough) || TESSERA_MUTANT(copies_across_groups)) return servers;
+  return by_group[working_group(view)];
+}
+
 std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t>& ranked) {
   std::vector<Copy> up;
   std::ranges::copy_if(view.copies, std::back_inserter(up),
@@ -29,8 +39,9 @@ std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t
   std::ranges::copy_if(ranked, std::back_inserter(change.replicas),
                        [&](uint32_t member) { return !servers.contains(member); });
   // The ranking knows nothing of the copies that are left, whose racks must come last.
+  const std::set<uint32_t> counted = servers_that_count(view, servers);
   std::set<std::string> domains;
-  for (const uint32_t member : servers) domains.insert(view.member(member)->failure_domain());
+  for (const uint32_t member : counted) domains.insert(view.member(member)->failure_domain());
   const size_t kept_domains = domains.size();
   std::vector<uint32_t> apart;
   std::vector<uint32_t> rest;
@@ -39,9 +50,14 @@ std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t
         is_eligible(view, member) && domains.insert(view.member(member)->failure_domain()).second;
     (alone ? apart : rest).push_back(member);
   }
-  change.wanted = std::min(wanted - std::min(wanted, servers.size()), change.replicas.size());
-  if (change.forced)
-    change.wanted = std::max(change.wanted, std::min(wanted - std::min(wanted, kept_domains), apart.size()));
+  const auto to_fill = [&](size_t had, size_t candidates) {
+    return std::min(wanted - std::min(wanted, had), candidates);
+  };
+  const size_t eligible =
+      std::ranges::count_if(change.replicas, [&](uint32_t member) { return is_eligible(view, member); });
+  change.wanted =
+      std::max({to_fill(servers.size(), change.replicas.size()), to_fill(counted.size(), eligible),
+                change.forced ? to_fill(kept_domains, apart.size()) : 0});
   change.replicas = std::move(apart);
   change.replicas.insert(change.replicas.end(), rest.begin(), rest.end());
   if (!change.forced && change.wanted == 0) return std::nullopt;
@@ -101,6 +117,13 @@ std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_hom
   const bool placeable = ranked.size() >= 2 && std::ranges::all_of(ranked, [&](uint32_t member) {
                            return is_eligible(view, member);
                          });
+  // A better rack may only be down. The move then waits for it.
+  const int after = static_cast<int>(count_domains(view, ranked)) - 1;
+  if (after < std::min(static_cast<int>(view.geometry().m),
+                       index_can_lose(
+                           view, [&](uint32_t member) { return view.is_up(member); })) &&
+      after < planned_can_lose(view) && !new_home)
+    return std::nullopt;
   return settled && placeable ? plan_move(view, std::move(ranked), new_home) : std::nullopt;
 }
 

@@ -82,6 +82,19 @@ bool is_eligible(const View& view, uint32_t member) {
   return found != nullptr && is_usable_in(view, *found, working_group(view));
 }
 
+uint32_t group_of_member(const View& view, uint32_t member) {
+  return view.spec.find(view.member(member)->address)->group;
+}
+
+std::vector<uint32_t> members_of_other_groups(const View& view) {
+  const uint32_t group = working_group(view);
+  std::vector<uint32_t> members;
+  for (const Member& member : view.members) {
+    if (member.up && group_of_member(view, member.id) != group) members.push_back(member.id);
+  }
+  return members;
+}
+
 uint64_t extents_in(const Geometry& geometry, uint64_t region_bytes) {
   const uint64_t all = region_bytes / geometry.extent_bytes;
   return all - std::min(all, Directory(geometry).first_extent(geometry.extent_bytes, region_bytes));

@@ -28,6 +28,10 @@ uint32_t working_group(const View& view);
 // cannot leave a group which is being drained as a whole goes on using that group's servers.
 bool is_eligible(const View& view, uint32_t member);
 
+uint32_t group_of_member(const View& view, uint32_t member);
+// The members that are up, and outside the shard's working group.
+std::vector<uint32_t> members_of_other_groups(const View& view);
+
 // The eligible members.
 Group group_of(const View& view);
 

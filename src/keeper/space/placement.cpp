@@ -16,6 +16,13 @@ uint32_t place_in_group(const View& view, ShardId shard) {
   return static_cast<uint32_t>(std::count(groups.begin(), groups.begin() + shard, groups[shard]));
 }
 
+std::chrono::nanoseconds time_to_move(const View& view, uint64_t bytes) {
+  const uint64_t rate = view.spec.tuning.rebuild_mib_per_s * kMiB;
+  if (rate == 0) return {};
+  return std::chrono::duration_cast<std::chrono::nanoseconds>(std::chrono::duration<double>(
+      static_cast<double>(bytes * shards_in_group(view)) / static_cast<double>(rate)));
+}
+
 uint32_t homes_for(const View& view) {
   return count_homes(group_of(view), view.geometry().m, view.spec.tuning.homes,
                      shards_in_group(view) * CopyLayout(view).extents());
@@ -113,15 +120,24 @@ std::optional<Segment> place_segment(const View& view, uint32_t k,
   return segment;
 }
 
+bool has_block_on(const Segment& segment, std::span<const uint32_t> members) {
+  return std::ranges::find_first_of(segment.columns, members, {}, &Column::member) != segment.columns.end();
+}
+
+// Copies in two groups can be lost together, so only the group with the most counts.
 int index_can_lose(const View& view, const IsAlive& alive) {
-  std::set<std::string> domains;
+  std::map<uint32_t, std::set<std::string_view>> domains;  // By group.
+  size_t most = 0;
   bool has_log = false;
   for (const Copy& copy : view.copies) {
     if (!alive(copy.member)) continue;
     has_log = true;
-    if (copy.complete) domains.insert(view.member(copy.member)->failure_domain());
+    if (!copy.complete) continue;
+    auto& of_group = domains[group_of_member(view, copy.member)];
+    of_group.insert(view.member(copy.member)->failure_domain());
+    most = std::max(most, of_group.size());
   }
-  if (!domains.empty()) return static_cast<int>(domains.size()) - 1;
+  if (most > 0) return static_cast<int>(most) - 1;
   return has_log && std::ranges::any_of(view.retired, alive, &Copy::member) ? 0 : -1;
 }
 
@@ -140,6 +156,18 @@ int segment_can_lose(const View& view, const Segment& segment, const IsAlive& al
   int losses = -1;
   for (size_t next = 0; spare >= 0; spare -= sizes[next++]) ++losses;
   return losses;
+}
+
+int next_segment_can_lose(const View& view, const IsAlive& alive) {
+  std::map<uint32_t, uint64_t> free;
+  for (const Member& member : view.members) free[member.id] = alive(member.id) ? kMaxColumns : 0;
+  const auto segment = place_segment(view, widest_k(view, free), free);
+  return segment ? segment_can_lose(view, *segment, alive) : 0;
+}
+
+int planned_can_lose(View view) {
+  for (Member& member : view.members) member.up = member.up || !view.is_displaced(member);
+  return next_segment_can_lose(view, [&](uint32_t member) { return view.is_up(member); });
 }
 
 }  // namespace tessera

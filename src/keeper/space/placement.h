@@ -1,6 +1,7 @@
 // Which servers should hold a shard's copies and blocks, and how safe a placement is. It does no I/O.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 
@@ -12,6 +13,8 @@ namespace tessera {
 uint32_t shards_in_group(const View& view);
 // How many shards of its group come before it.
 uint32_t place_in_group(const View& view, ShardId shard);
+// The least time in which the shard may rebuild or move so many bytes, at its share of the group's pace.
+std::chrono::nanoseconds time_to_move(const View& view, uint64_t bytes);
 
 // How many servers share the homes of the view's group. See count_homes().
 uint32_t homes_for(const View& view);
@@ -56,9 +59,17 @@ uint32_t k_for(const Geometry& geometry, size_t servers);
 std::optional<Segment> place_segment(const View& view, uint32_t k,
                                      std::map<uint32_t, uint64_t>& free_extents);
 
-// How many more failure domains may be lost, whichever they are. -1 if too many are lost already.
+bool has_block_on(const Segment& segment, std::span<const uint32_t> members);
+
+// How many more failure domains may be lost in each group, whichever they are. -1 if too many are lost
+// already.
 using IsAlive = std::function<bool(uint32_t member)>;
 int index_can_lose(const View& view, const IsAlive& alive);
 int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive);
+// The same for a segment that was placed now, given room.
+int next_segment_can_lose(const View& view, const IsAlive& alive);
+// And for one that was placed with every member up. A planned move waits rather than leave less protection
+// than both this and what it found.
+int planned_can_lose(View view);
 
 }  // namespace tessera

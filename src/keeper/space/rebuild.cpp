@@ -12,11 +12,22 @@ constexpr uint64_t kStepBytes = 4 * kMiB;
 // A step that took longer was held up, and did not keep folding from the servers all that time.
 constexpr Duration kLongestStep = 250ms;
 
+// Whether a block may go to a more crowded rack. It must not while a better one is merely full or down.
+bool keeps_protection(const View& view, Segment segment, uint32_t column, uint32_t target) {
+  const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
+  const int before = segment_can_lose(view, segment, up);
+  segment.columns[column].member = target;
+  const int after = segment_can_lose(view, segment, up);
+  return after >= before || after >= planned_can_lose(view) || TESSERA_MUTANT(drain_into_rack);
+}
+
 }  // namespace
 
 std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t column, const Free& free,
                                                 const Roles& roles, uint64_t leaving) const {
   const View& view = owner_.view();
+  // Its records cross to the working group instead. See crossing.h.
+  if (has_block_on(segment, foreigners_) && !TESSERA_MUTANT(blocks_cross)) return std::nullopt;
   auto others = segment.columns;
   others.erase(others.begin() + column);
   const std::span<const Column> rest(others.data(), others.size());
@@ -30,8 +41,10 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
     return there < kSharesAServer || TESSERA_MUTANT(rebuild_beside) ? target : std::nullopt;
   if (*target == source || !free.contains(source)) return std::nullopt;
   const uint32_t here = crowding(view, rest, source);
-  // A planned move puts two blocks on one server only if two share one already.
-  if (!is_eligible(view, source)) return there < kSharesAServer || there <= here ? target : std::nullopt;
+  if (!is_eligible(view, source))
+    return there <= here || (there < kSharesAServer && keeps_protection(view, segment, column, *target))
+               ? target
+               : std::nullopt;
   if (there <= here && extents_.excess_blocks(source) > leaving) return target;
   // Between equals, a margin keeps blocks from going back and forth.
   const bool suits_better = std::ranges::count(suited, *target) > std::ranges::count(suited, source);
@@ -45,6 +58,7 @@ void Rebuilder::plan() {
   const Geometry& geometry = owner_.geometry();
   Free free = extents_.free_extents();
   const Roles roles(owner_.view());
+  foreigners_ = members_of_other_groups(owner_.view());
   queue_.clear();
   Free leaving;
   planned_at_ = owner_.env().now();
@@ -92,12 +106,7 @@ Time Rebuilder::due(bool gives_way) const {
   if (queue_.empty() && std::ranges::none_of(transfers_, under_way)) return Time::max();
   Time due = step_ended_ + (step_bytes_ == 0 ? 1ms : 0ms);
   if (gives_way) due += 2 * std::min(step_ended_ - step_began_, kLongestStep);
-  if (const uint64_t rate = owner_.tuning().rebuild_mib_per_s * kMiB; rate > 0) {
-    const std::chrono::duration<double> share(
-        static_cast<double>(step_bytes_ * shards_in_group(owner_.view())) / static_cast<double>(rate));
-    due = std::max(due, step_began_ + std::chrono::duration_cast<Duration>(share));
-  }
-  return due;
+  return std::max(due, step_began_ + time_to_move(owner_.view(), step_bytes_));
 }
 
 Task<bool> Rebuilder::move_more() {

@@ -52,7 +52,8 @@ class Rebuilder {
   SegmentTable& segments_;
   Extents& extents_;
   Scratch scratch_;
-  std::vector<Block> queue_;  // The most urgent last.
+  std::vector<uint32_t> foreigners_;  // As of the last plan, which each new view renews.
+  std::vector<Block> queue_;          // The most urgent last.
   // One is copied while the other takes its extent or is entered in the tables.
   std::array<std::optional<Transfer>, 2> transfers_;
   Time planned_at_;

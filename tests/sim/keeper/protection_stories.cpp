@@ -1,0 +1,130 @@
+// Data that moves, between groups or off a server, is as safe on its way as it was before.
+#include <set>
+
+#include "admin/servers.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+void store_a_few_segments(Stage& stage) {
+  stage.put_some(40, 500);
+  stage.until_folded();
+}
+
+// Adds three servers as group 1, and drains group 0.
+void move_to_a_new_group(Stage& stage) {
+  std::vector<ServerSpec> added(3);
+  for (ServerSpec& role : added) role = stage.add_server({.group = 1}).role;
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = true;
+    spec.servers.insert(spec.servers.end(), added.begin(), added.end());
+  });
+}
+
+Verdict drain(Stage& stage, const ServerProcess& server) {
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  return stage.run(drain_servers(admin, {server.role.address}, {}));
+}
+
+// The groups of each segment's blocks, as the home has them.
+std::vector<std::set<uint32_t>> groups_of_segments(Stage& stage) {
+  std::vector<std::set<uint32_t>> all;
+  for (const Segment& segment : stage.image().segments(stage.view().copies.front())) {
+    auto& groups = all.emplace_back();
+    for (const Column& column : segment.columns) {
+      if (const Member* member = stage.view().member(column.member))
+        groups.insert(stage.server(member->address).role.group);
+    }
+  }
+  return all;
+}
+
+void a_server_of_each_group_crashes_while_segments_cross(Stage& stage) {
+  store_a_few_segments(stage);
+  move_to_a_new_group(stage);
+  const auto count_in = [&](uint32_t group) {
+    return std::ranges::count_if(groups_of_segments(stage),
+                                 [&](const auto& each) { return each.contains(group); });
+  };
+  stage.await("segments are in both groups", [&] {
+    for (const auto& groups : groups_of_segments(stage))
+      expect(groups.size() <= 1, "no segment has blocks in two groups");
+    return count_in(0) > 0 && count_in(1) > 1;
+  });
+  // With three servers in a group, each has a block of every segment there.
+  for (const size_t server : {0, 3}) stage.servers[server + stage.world.dice.below(3)].kill();
+  stage.await_status("the shard has arrived", [&](const ClusterStatus& status) {
+    return status.serving && !status.moving && count_in(0) == 0;
+  });
+}
+
+void a_standby_is_lost_as_its_shard_is_to_change_groups(Stage& stage) {
+  store_a_few_segments(stage);
+  move_to_a_new_group(stage);
+  stage.await("the shard knows the new group", [&] { return stage.view().members.size() == 6; });
+  stage.standby().kill();
+  stage.await("the shard has a complete copy in the new group", [&] {
+    const View& view = stage.view();
+    return std::ranges::all_of(view.copies, &Copy::complete) &&
+           stage.server(stage.copy_servers(view.shard).back()).role.group == 1;
+  });
+  const auto has_crossed = [&](const std::string& address) { return stage.server(address).role.group == 1; };
+  expect(std::ranges::count_if(stage.copy_servers(ShardId{0}), has_crossed) == 2,
+         "the copies that replace it survive a loss in their own group");
+  stage.standby(stage.view().copies.size() - 2).kill();
+}
+
+void the_only_server_of_a_rack_is_drained(Stage& stage) {
+  store_a_few_segments(stage);
+  expect(drain(stage, stage.servers.back()).status == TESSERA_INVALID,
+         "a drain that costs a rack is refused");
+  expect(drain(stage, stage.servers.front()).status == TESSERA_OK, "one that costs none ends");
+  expect(stage.await_whole().can_lose == 1, "a rack can still be lost");
+}
+
+void a_rack_is_out_while_a_server_is_drained(Stage& stage) {
+  store_a_few_segments(stage);
+  ServerProcess& leaving = stage.servers[2];
+  ServerProcess& spare = stage.servers.back();
+  spare.kill();
+  stage.world.run_for(2s);
+  stage.await_whole();
+  stage.edit([&](Spec& spec) { spec.servers[2].draining = true; });
+  stage.world.run_for(3s);
+  const View& view = stage.view();
+  for (const Segment& segment : stage.image().segments(view.copies.front())) {
+    std::set<std::string> racks;
+    for (const Column& column : segment.columns) racks.insert(view.member(column.member)->rack);
+    expect(racks.size() == segment.columns.size(), "blocks wait for a rack of their own");
+  }
+  spare.start();
+  stage.await_status("the drain ends", [&](const ClusterStatus& status) {
+    return !status.find(leaving.role.address)->holds_data;
+  });
+}
+
+}  // namespace
+
+std::vector<Story> protection_stories() {
+  return {
+      {"AServerOfEachGroupCrashesWhileSegmentsCross",
+       a_server_of_each_group_crashes_while_segments_cross,
+       {.servers = 3, .fold_age_ms = 10},
+       {"blocks_cross"}},
+      {"AStandbyIsLostAsItsShardIsToChangeGroups",
+       a_standby_is_lost_as_its_shard_is_to_change_groups,
+       {.servers = 3, .fold_age_ms = 10},
+       {"copies_across_groups"}},
+      {"TheOnlyServerOfARackIsDrained",
+       the_only_server_of_a_rack_is_drained,
+       {.servers = 4, .fold_age_ms = 10, .racks = "aabc"},
+       {}},
+      {"ARackIsOutWhileAServerIsDrained",
+       a_rack_is_out_while_a_server_is_drained,
+       {.fold_age_ms = 10, .racks = "aabcd"},
+       {"drain_into_rack"}},
+  };
+}
+
+}  // namespace tessera::sim
