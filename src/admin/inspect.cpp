@@ -344,9 +344,6 @@ class Inspection {
     if ((involved && std::ranges::count_if(view.members, others, &Member::id) < 2) ||
         (member.up && votes(view, member.id) && quorum_can_lose(view, others) < 0))
       return "too few servers of its group would be left without " + member.address;
-    // Restarts would otherwise follow each other until all m losses were spent, with none left for a crash.
-    if (involved && alive(member.id) && short_.contains(view.shard) && !TESSERA_MUTANT(stop_while_short))
-      return "what an earlier server held has yet to be rebuilt";
     return std::nullopt;
   }
 
@@ -382,6 +379,11 @@ class Inspection {
                           std::ranges::count(view.retired, id, &Copy::member) != 0;
     server.holds_data = server.holds_data || involved;
     if (auto objection = find_objection(view, *member, involved)) server.objection = std::move(objection);
+    // Restarts would otherwise follow each other until all m losses were spent, with none left for a crash.
+    const bool is_alive = member->up && reading_of(view, id) != nullptr;
+    if (!server.objection && involved && is_alive && short_.contains(view.shard) &&
+        !TESSERA_MUTANT(stop_while_short))
+      server.objection = "what an earlier server held has yet to be rebuilt";
   }
 
   void judge_server(const ServerSpec& spec, const FailoverRoom& room) {
