@@ -282,7 +282,8 @@ class Inspection {
     shard.serving = view.active && !shard.lacks_quorum;
     // Only a quorum is sure to have heard of the latest view. A group that the shard has left keeps an old
     // one.
-    if (view.revision == 0 || (quorum_can_lose(view, alive) < 0 && !TESSERA_MUTANT(believe_old_view)))
+    if (view.revision == 0 ||
+        (!Tally(view.voters, alive, false).is_quorum() && !TESSERA_MUTANT(believe_old_view)))
       unseen_.insert(view.shard);
     const auto protects = [&](const Copy& copy) { return copy.complete && alive(copy.member); };
     if (std::cmp_less_equal(std::ranges::count_if(view.copies, protects), status_.geometry.m))
