@@ -39,8 +39,10 @@ function(tessera_folder name)
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})
 endfunction()
 
+set(TESSERA_ISOLATED ${PROJECT_SOURCE_DIR}/tests/support/isolated.sh)
+
 # Makes the current folder one GoogleTest program, <name>_test. `PROCESSORS n` after its libraries says how many
-# cores each of its tests keeps busy.
+# cores each of its tests keeps busy. Outside the simulator each test has its own network, and those cores to itself.
 function(tessera_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" PROCESSORS "")
   if(NOT arg_PROCESSORS)
@@ -50,7 +52,11 @@ function(tessera_tests name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${arg_UNPARSED_ARGUMENTS})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} PROCESSORS ${arg_PROCESSORS})
+  if(NOT TESSERA_SIMULATION)
+    set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR ${TESSERA_ISOLATED})
+  endif()
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+    PROPERTIES LABELS ${name} PROCESSORS ${arg_PROCESSORS} RESOURCE_GROUPS "${arg_PROCESSORS},cores:1")
 endfunction()
 
 function(tessera_add_folders_in parent)

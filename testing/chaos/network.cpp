@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "chaos/socket_owner.h"
 #include "local/ports.h"
@@ -93,26 +94,45 @@ void Network::accept_loop(int listener, const std::string& node,
                           const std::function<std::string()>& find_node) {
   for (std::string address;;) {
     net::Descriptor to_peer(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
-    try {
-      if (to_peer.is_open() && address.empty()) address = find_node();
-    } catch (const std::exception&) {
-      // The node has not been laid out yet. Another cluster on this machine is dialling a port that it once
-      // had.
-      to_peer = net::Descriptor();
-    }
+    if (to_peer.is_open() && address.empty()) address = find_node();
     net::Descriptor to_node = to_peer.is_open() ? connect_to(address) : net::Descriptor();
+    // Every link waits for the lock, so threads are started and joined outside it.
+    std::list<Connection> fresh;
+    std::list<Connection> ended;
+    if (to_node.is_open()) {
+      send_at_once(to_peer);
+      Connection& connection = fresh.emplace_back();
+      connection.node = node;
+      connection.peer_inode = peer_socket(to_peer.get());
+      connection.to_peer = std::move(to_peer);
+      connection.to_node = std::move(to_node);
+      connection.pumps = {std::jthread([this, &connection] { pump(connection, Way::kRequests); }),
+                          std::jthread([this, &connection] { pump(connection, Way::kReplies); })};
+    }
     const std::lock_guard lock(mutex_);
+    connections_.splice(connections_.end(), fresh);
     if (closing_) return;
-    connections_.remove_if([](const Connection& connection) { return connection.pumps_ended == 2; });
-    if (!to_node.is_open()) continue;
-    send_at_once(to_peer);
-    Connection& connection = connections_.emplace_back();
-    connection.node = node;
-    connection.peer_inode = peer_socket(to_peer.get());
-    connection.to_peer = std::move(to_peer);
-    connection.to_node = std::move(to_node);
-    connection.pumps = {std::jthread([this, &connection] { pump(connection, Way::kRequests); }),
-                        std::jthread([this, &connection] { pump(connection, Way::kReplies); })};
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      if (const auto each = next++; each->pumps_ended == 2) ended.splice(ended.end(), connections_, each);
+    }
+  }
+}
+
+// Searching /proc takes long, and while the lock is held every server looks silent to the keepers.
+void Network::learn_owner(Connection& connection, std::unique_lock<std::mutex>& lock) {
+  for (;;) {
+    std::optional<pid_t> unknown;
+    for (const Obstacle& obstacle : obstacles_) {
+      if (!obstacle.nodes.contains(connection.node)) continue;
+      for (const pid_t pid : obstacle.peers) {
+        if (!connection.belongs_to.contains(pid)) unknown = pid;
+      }
+    }
+    if (!unknown) return;
+    lock.unlock();
+    const bool holds = sockets_of(*unknown).contains(connection.peer_inode);
+    lock.lock();
+    connection.belongs_to.try_emplace(*unknown, holds);
   }
 }
 
@@ -136,11 +156,7 @@ void Network::pump(Connection& connection, Way way) {
 }
 
 size_t Network::wait_for_passage(Connection& connection, Way way, size_t bytes) {
-  const auto is_peer = [&](pid_t pid) {
-    const auto [known, added] = connection.belongs_to.try_emplace(pid);
-    if (added) known->second = sockets_of(pid).contains(connection.peer_inode);
-    return known->second;
-  };
+  const auto is_peer = [&](pid_t pid) { return connection.belongs_to.at(pid); };
   const auto applies = [&](const Obstacle& obstacle) {
     return obstacle.nodes.contains(connection.node) && (obstacle.way == Way::kBoth || obstacle.way == way) &&
            std::ranges::any_of(obstacle.peers, is_peer);
@@ -153,11 +169,16 @@ size_t Network::wait_for_passage(Connection& connection, Way way, size_t bytes) 
     return longest;
   };
   std::unique_lock lock(mutex_);
+  learn_owner(connection, lock);
   if (const auto wait = delay(); wait == Obstacle::kCut) {
     bytes_held_ += bytes;
-    changed_.wait(lock, [&] { return delay() != Obstacle::kCut; });
+    changed_.wait(lock, [&] {
+      learn_owner(connection, lock);
+      return delay() != Obstacle::kCut;
+    });
   } else if (wait.count() != 0) {
     changed_.wait_for(lock, wait, [&] { return obstacles_.empty(); });
+    learn_owner(connection, lock);
   }
   for (Obstacle& obstacle : obstacles_) {
     if (obstacle.after_bytes == 0 || !applies(obstacle)) continue;

@@ -62,6 +62,7 @@ class Network {
 
   void accept_loop(int listener, const std::string& node, const std::function<std::string()>& find_node);
   void pump(Connection& connection, Way way);
+  void learn_owner(Connection& connection, std::unique_lock<std::mutex>& lock);
   // Returns how many of the bytes may go now.
   size_t wait_for_passage(Connection& connection, Way way, size_t bytes);
 

@@ -1,7 +1,9 @@
 #include "rig/process.h"
 
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,6 +16,8 @@
 
 namespace tessera::rig {
 namespace {
+
+constexpr int kLongestWaitMs = 300'000;
 
 [[noreturn]] void throw_errno(const std::string& what) {
   throw std::system_error(errno, std::generic_category(), what);
@@ -32,6 +36,7 @@ std::string path_of(int fd) { return "/proc/self/fd/" + std::to_string(fd); }
 
 Process::Process(const Arguments& command, const std::string& input)
     : out_(memory_file()), err_(memory_file()) {
+  for (const std::string& argument : command) name_ += " " + argument.substr(0, 80);
   const int in = memory_file();
   write_file(path_of(in), input);
   std::vector<char*> argv;
@@ -96,6 +101,13 @@ std::string Process::out() const { return read_file(path_of(out_)); }
 std::string Process::err() const { return read_file(path_of(err_)); }
 
 Ran Process::wait() {
+  if (pid_ > 0) {
+    pollfd ended{.fd = static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)), .events = POLLIN};
+    if (ended.fd < 0) throw_errno("pidfd_open");
+    const int ready = TEMP_FAILURE_RETRY(poll(&ended, 1, kLongestWaitMs));
+    close(ended.fd);
+    if (ready == 0) throw std::runtime_error("this has not ended in five minutes:" + name_ + "\n" + err());
+  }
   int status = 0;
   if (pid_ <= 0 || waitpid(pid_, &status, 0) < 0) throw_errno("waitpid");
   pid_ = 0;

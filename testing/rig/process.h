@@ -41,9 +41,11 @@ class Process {
   // What it has written so far.
   std::string out() const;
   std::string err() const;
+  // Throws if it takes five minutes.
   Ran wait();
 
  private:
+  std::string name_;
   int out_;
   int err_;
   pid_t pid_ = 0;

@@ -1,3 +1,3 @@
-tessera_tests(examples tessera tessera_support)
+tessera_tests(examples tessera tessera_support PROCESSORS 2)
 add_dependencies(examples_test example_hello example_match_state example_purchase example_trade)
 target_compile_definitions(examples_test PRIVATE TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

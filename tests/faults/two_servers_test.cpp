@@ -136,12 +136,16 @@ TEST_P(OneParityInTurn, NewHomeDiesBeforeItsIndexIsCopiedAndThePausedOneWakes) {
 
   // Whichever server becomes the standby, the copy of the index takes seconds to reach it.
   const Roles roles = story.testbed.roles();
-  story.network.add({{roles.block_holders.begin(), roles.block_holders.end()},
-                     story.testbed.keeper_pids(),
-                     Way::kRequests,
-                     100ms});
+  Obstacle obstacle{{roles.block_holders.begin(), roles.block_holders.end()},
+                    story.testbed.keeper_pids(),
+                    Way::kRequests,
+                    100ms};
+  story.network.add(obstacle);
   story.cluster.stop(roles.home);
   story.testbed.wait_until_dropped(roles.home);
+  // From here the copy stands still, however long the clients take.
+  obstacle.delay = Obstacle::kCut;
+  story.network.add(obstacle);
   story.load.advance(100);  // Writes that the paused home knows nothing of.
   story.cluster.kill(roles.standbys.at(0));
   story.network.heal();

@@ -149,7 +149,7 @@ long long count_with_hiredis(const std::string& port, const std::filesystem::pat
 }
 
 TEST_F(GatewayOnCluster, ClientsGetRightAnswersWhileAHomeIsKilled) {
-  const std::filesystem::path scripts = install_clients();
+  const std::filesystem::path scripts = TESSERA_CLIENTS_DIR;
   const std::filesystem::path stop_file = cluster.dir() / "stop";
   const Arguments arguments = {port(), kPassword, stop_file};
   Process python(Arguments{"/usr/bin/python3", scripts / "counter.py"} +

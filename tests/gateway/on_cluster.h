@@ -62,16 +62,6 @@ class GatewayOnCluster : public testing::Test {
     return result ? *result : httplib::Response();
   }
 
-  // Copies the scripts of tests/gateway/clients, fetches their Node packages, and returns the copy's folder.
-  std::filesystem::path install_clients() const {
-    const std::filesystem::path scripts = cluster.dir() / "clients";
-    std::filesystem::copy(TESSERA_CLIENTS_DIR, scripts);
-    const Ran ran = support::run(
-        {"npm", "ci", "--prefix", scripts, "--prefer-offline", "--ignore-scripts", "--no-audit"});
-    EXPECT_EQ(ran.code, 0) << ran;
-    return scripts;
-  }
-
   std::string home() const { return cluster.node_at(cluster.status()["shards"][0]["home"]); }
 
   support::LocalCluster cluster;

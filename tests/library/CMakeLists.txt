@@ -1,4 +1,4 @@
-tessera_tests(library tessera tessera_support)
+tessera_tests(library tessera tessera_support PROCESSORS 2)
 
 add_executable(version_0_1_program version-0.1/program.c)
 target_link_libraries(version_0_1_program PRIVATE tessera)

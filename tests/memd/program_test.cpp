@@ -47,7 +47,8 @@ class MemoryServerProgram : public testing::Test {
  protected:
   support::Arguments command(const std::string& secret, const std::string& listen = "127.0.0.1:0",
                              const std::string& memory = "32MiB") {
-    const std::string file = dir.path() / "secret";
+    // A file of its own, since an earlier server may not have read its secret yet.
+    const std::string file = dir.path() / ("secret-" + std::to_string(++secrets));
     support::write_file(file, secret);
     return {support::program("tessera-memd"), "--listen", listen, "--memory", memory, "--secret-file", file};
   }
@@ -61,6 +62,7 @@ class MemoryServerProgram : public testing::Test {
   }
 
   support::TempDir dir;
+  int secrets = 0;
   net::Loop loop;
 };
 

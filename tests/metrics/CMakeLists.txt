@@ -1,1 +1,1 @@
-tessera_tests(metrics tessera_metrics tessera_support)
+tessera_tests(metrics tessera_metrics tessera_support PROCESSORS 2)

@@ -1,1 +1,1 @@
-tessera_tests(net tessera_net)
+tessera_tests(net tessera_net PROCESSORS 2)
