@@ -22,7 +22,7 @@ def read(first):
         for _ in range(DEPTH):
             reply = store.read()
             values += isinstance(reply, bytes) and len(reply) == SIZE
-            refusals += isinstance(reply, Refused) and reply.startswith("TRYAGAIN")
+            refusals += isinstance(reply, Refused) and reply.startswith(("TRYAGAIN", "UNAVAILABLE"))
     return values, refusals
 
 
@@ -40,7 +40,7 @@ with Cluster(memory="1GiB") as cluster:
 verdict(
     peak <= 1.5 * LIMIT_MIB and values > 0 and values + refusals == CONNECTIONS * DEPTH,
     (
-        f"peak {peak} MiB with --buffer-memory {LIMIT_MIB}MiB; {values} values and {refusals} TRYAGAIN for"
+        f"peak {peak} MiB with --buffer-memory {LIMIT_MIB}MiB; {values} values and {refusals} refusals for"
         f" {CONNECTIONS * DEPTH} GETs"
     ),
 )

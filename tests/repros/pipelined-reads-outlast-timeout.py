@@ -18,9 +18,10 @@ marked, or has just expired), so 100 reads can take 200 s.
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from gateway import encode, in_background
+
 
 from lib.byhand import ByHand
+from lib.gateway import encode, in_background
 from lib.harness import CONTROL, Resp, isolate, verdict
 
 isolate()

@@ -24,9 +24,10 @@ import socket
 import statistics
 import sys
 import time
-from gateway import encode, in_background
+
 
 from lib.byhand import ByHand
+from lib.gateway import encode, in_background
 from lib.harness import CONTROL, Resp, isolate, until, verdict
 
 isolate()
