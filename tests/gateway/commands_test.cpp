@@ -79,6 +79,20 @@ TEST_F(Commands, ExpiryGoesByTheClustersClock) {
   }
 }
 
+// The store may let a write that leaves nothing take effect at its read, which was before that expiry.
+TEST(Cell, LeavesAnExpiryThatPassedAfterTheReadToTheStore) {
+  for (const int present : {0, 1}) {
+    tessera_item item{.present = present};
+    Cell cell;
+    cell.load(item, 1000, 3000);
+    cell.point_at("first");
+    cell.expire_at(2000);
+    EXPECT_EQ(cell.store(item), TESSERA_WRITE);
+    EXPECT_EQ(view_of(item.value), "first");
+    EXPECT_EQ(item.expires_at_ms, 2000);
+  }
+}
+
 TEST_F(Commands, ARefusedEditChangesNothing) {
   redis("SET k 9223372036854775807");
   for (const std::string edit :

@@ -11,8 +11,8 @@ namespace tessera::gateway {
 
 class Cell {
  public:
-  // The cell points at the item's bytes.
-  void load(const tessera_item& item, int64_t now_ms);
+  // The cell points at the item's bytes. `asked_ms` is a time before the store read them.
+  void load(const tessera_item& item, int64_t asked_ms, int64_t now_ms);
   // The item then points into this cell, or at what the cell was given, until the next load().
   tessera_action store(tessera_item& item) const;
 
@@ -27,7 +27,8 @@ class Cell {
   void point_at(Bytes value);
   void assign(std::string value);
 
-  // A time that has passed removes the key.
+  // A time that had passed when the store was asked removes the key. The store judges any later one, because
+  // it may let a change that leaves nothing to write take effect at its read.
   void expire_at(int64_t when_ms);
   void persist();
   void remove();
@@ -39,6 +40,7 @@ class Cell {
   bool changed_ = false;
   Bytes value_;
   int64_t expires_at_ms_ = 0;
+  int64_t asked_ms_ = 0;
   int64_t now_ms_ = 0;
   std::string owned_;
 };

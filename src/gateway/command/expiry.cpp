@@ -65,9 +65,10 @@ struct Conditions {
 template <TimeForm Form>
 void expire(Args args, Cell& cell, Reply& reply) {
   const Conditions conditions(args.from(2));
-  const int64_t when_ms = to_unix_ms(integer_argument(args[1]), Form, cell.now_ms(), expire_name(Form));
+  const int64_t amount = integer_argument(args[1]);
+  const int64_t when_ms = to_unix_ms(amount, Form, cell.now_ms(), expire_name(Form));
   const bool allowed = cell.present() && conditions.allow(cell.expires_at_ms(), when_ms);
-  if (allowed) cell.expire_at(when_ms);
+  if (allowed) amount > 0 ? cell.expire_at(when_ms) : cell.remove();
   reply.integer(allowed ? 1 : 0);
 }
 

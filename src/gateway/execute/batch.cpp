@@ -44,10 +44,11 @@ tessera_request Batch::request() {
   return request;
 }
 
+  if (writes_) asked_ms_ = session_->channel.time_ms();
 bool Batch::make_blind(tessera_request& request) const {
   if (form_ != Form::kLone || calls_[0].command->blind == nullptr) return false;
   try {
-    return calls_[0].command->blind(calls_[0].args, session_->channel.time_ms(), request);
+    return calls_[0].command->blind(calls_[0].args, asked_ms_, request);
   } catch (const Refusal&) {
     return false;  // The command meets it again when it runs, and replies.
   }
@@ -81,7 +82,7 @@ tessera_action Batch::run(tessera_item& item) {
 }
 
 void Batch::run_commands(const tessera_item& item) {
-  cell_.load(item, session_->channel.time_ms());
+  cell_.load(item, asked_ms_, session_->channel.time_ms());
   cell_charge_ = Charge(session_->memory);
   // The client counts a get's value itself. An update keeps its value, and writes it once more.
   const size_t loaded_bytes = op_ == TESSERA_GET ? 0 : 2 * item.value.size;
