@@ -1,6 +1,7 @@
 #include "gateway/commands.h"
 
 #include <arpa/inet.h>
+#include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
 #include "command/options.h"
@@ -50,6 +51,21 @@ Settings settings_from(const Flags& flags) {
   return settings;
 }
 
+// Connections must not take the descriptors that each thread needs to reach the servers, also after a
+// failover.
+uint64_t connections_that_fit(uint64_t wanted, unsigned threads) {
+  constexpr uint64_t kDescriptorsOfAThread = 512;
+  rlimit files{};
+  net::or_throw(::getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
+  const uint64_t room =
+      files.rlim_cur - std::min<uint64_t>(files.rlim_cur / 2, threads * kDescriptorsOfAThread);
+  if (room < wanted) {
+    std::cerr << "tessera: the limit of " << files.rlim_cur << " open files leaves room for " << room
+              << " connections, which is less than --max-connections\n";
+  }
+  return std::min(wanted, room);
+}
+
 // Only a client learns a value's size before its bytes arrive, so each must bound what it fetches.
 std::vector<Client> open_clients(unsigned count, uint64_t bytes) {
   ClientOptions options;
@@ -67,6 +83,7 @@ void serve(const Flags& flags) {
   Settings settings = settings_from(flags);
   const auto threads =
       static_cast<unsigned>(std::clamp<uint64_t>(settings.buffer_bytes / kBytesOfAThread, 1, flags.threads));
+  settings.max_connections = connections_that_fit(settings.max_connections, threads);
   configure_heap();
   const int signals = net::catch_stop_signals();
   net::Loop loop;

@@ -18,13 +18,27 @@ constexpr size_t kBacklogShare = 8;
 constexpr size_t kSendBytes = 64 * kKiB;
 constexpr Duration kLinger = 1ms;
 
-// A client that closes its side sooner than this after its last command has not timed out. It wants no
-// replies, or goes on reading them.
+// A client that closes its side sooner than this after its last command has not timed out, and one that
+// has paused for this long is not in the middle of a pipeline.
 constexpr Duration kShortestTimeout = 100ms;
 
-constexpr unsigned kAnonymousSeconds = 10;
-constexpr unsigned kStuckSeconds = 60;
+// How often the kernel is asked for what no event tells of.
+constexpr Duration kDoubtInterval = 2ms;
+constexpr Duration kCloseInterval = 50ms;
+// A command that meets a closed socket draws a reset, and the client then drops the replies that it has not
+// taken up. So a socket stays open until nothing has moved for this long, or the client closes it.
+constexpr Duration kCloseQuiet = 1s;
+constexpr Duration kLongestClose = 10s;
 
+constexpr unsigned kAnonymousSeconds = 10;
+// A client that reads nothing for this long loses its replies, if it holds memory that is short, or holds up
+// the end of its connection.
+constexpr unsigned kStuckSeconds = 60;
+constexpr unsigned kStuckAtEndSeconds = 10;
+
+constexpr Bytes kShed =
+    "-UNAVAILABLE not applied: an earlier command failed, too many were waiting, or the gateway is "
+    "stopping\r\n";
 constexpr Bytes kRepeated =
     "UNKNOWN the write may have been applied: a client has just sent the same one, and left without its "
     "reply";
@@ -45,39 +59,61 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       window_(session_, wake_),
       resends_(shared.abandoned),
       read_bytes_(kLeastReadBytes),
-      stream_(loop.adopt(std::move(socket), *this)) {}
+      socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)) {}
 
 void Connection::on_readable() {
   const bool owed = owes_client();
   const Time looked_at = now();
-  const MutableBytes room = in_.room(read_bytes_);
+  std::array<char, kLeastReadBytes> dropped;
+  const MutableBytes room = session_.quitting ? MutableBytes(dropped) : in_.room(read_bytes_);
   input_full_ = room.empty();
   if (input_full_) return wake_.soon();
-  const Transfer received = stream_->receive(room);
-  in_.commit(received.bytes);
+  const Transfer received = socket_->receive(room);
+  if (!session_.quitting) in_.commit(received.bytes);
   window_.note_arrival();
   if (received.bytes > 0) {
     last_arrival_ = now();
     client_waits_ = false;
     if (!owed) resends_.start_pipeline();
-    active_ = true;
+    active_ |= !session_.quitting;
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
     client_waits_ = true;
   }
   socket_drained_ = received.bytes < room.size();
   if (!socket_drained_ && session_.authenticated) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
-  // Commands that have arrived still run: a client may close its side and wait for the replies.
-  if (received.error != StreamError::kNone) {
-    if (owed && client_waits_) abandon();
-    end_of_input_ = true;
-  }
+  if (received.error != StreamError::kNone) on_end_of_input(owed);
   wake_.soon();
+}
+
+// A client that has closed only its sending side is served. One that has gone may have sent its commands
+// again, or newer ones, so no more of these may start. The two look alike until a reply is acknowledged or
+// draws a reset.
+void Connection::on_end_of_input(bool owed) {
+  end_of_input_ = true;
+  if (owed && client_waits_) resends_.abandon(now());
+  if (in_.empty()) return;
+  doubted_at_ = socket_->sent_bytes();
+  // No reply is on its way that could tell them apart, so a client that may have timed out gets refusals.
+  if (client_waits_ && answered() && out_.empty()) shedding_ = true;
+}
+
+// With no reply to try the client with, one command starts.
+bool Connection::in_doubt_of_client() const {
+  return doubted_at_ && (!answered() || !out_.empty() || socket_->sent_bytes() > *doubted_at_);
+}
+
+// No event tells of a reset while the socket is not being read.
+void Connection::check_client() {
+  if (!socket_ || (reading_ && !end_of_input_)) return;
+  if (socket_->is_reset()) return hang_up();
+  if (doubted_at_ && socket_->acknowledged_bytes() > *doubted_at_) doubted_at_.reset();
+  if (doubted_at_) recheck_.after(kDoubtInterval);
 }
 
 // The time at which the end of the input is read proves nothing, because this thread may have been held up.
 // So the connection must be seen to be open after the client has waited.
 void Connection::look_at_client() {
-  if (!end_of_input_ && socket_drained_ && owes_client()) on_readable();
+  if (!end_of_input_ && socket_drained_ && (owes_client() || stopped_at_)) on_readable();
 }
 
 void Connection::on_writable() {
@@ -87,6 +123,7 @@ void Connection::on_writable() {
 }
 
 void Connection::pump() {
+  check_client();
   window_.retire(out_);
   start_commands();
   control_shedding();
@@ -102,17 +139,37 @@ void Connection::pump() {
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
             resends_.held_bytes());
 
-  const bool no_more = session_.quitting || (starved_ && (end_of_input_ || (stopping_ && socket_drained_)));
-  if (no_more && answered() && out_.empty()) std::exchange(on_end_, {})();
+  if (may_close()) std::exchange(on_end_, {})();
+}
+
+bool Connection::may_close() {
+  if (stopped_at_) {
+    // A client whose pipeline ends in a closed connection sends all of it again, so it first gets time to
+    // finish.
+    const bool overdue = now() - *stopped_at_ >= session_.shared.settings.timeout();
+    session_.quitting |= starved_ && (overdue || (client_waits_ && answered() && out_.empty()));
+    if (!recheck_.armed()) recheck_.after(kCloseInterval);
+  }
+  if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
+  if (end_of_input_) return true;
+  if (!ended_at_) {
+    ended_at_ = now();
+    socket_->end_sending();
+  }
+  recheck_.after(kCloseInterval);
+  const bool quiet =
+      now() - std::max(last_arrival_, last_sent_) >= kCloseQuiet || now() - *ended_at_ >= kLongestClose;
+  return quiet && socket_->read_bytes() == socket_->sent_bytes();
 }
 
 void Connection::start_commands() {
   uint64_t started = 0;
   starved_ = false;
-  while (!session_.quitting) {
+  while (!session_.quitting || window_.in_mid_command()) {
     const bool begun = window_.in_mid_command();
     const bool refusing = !begun && shedding();
-    if (!begun && !refusing && (!jobs_.empty() || output_full() || refused_ > 0)) break;
+    if (!begun && !refusing && (!jobs_.empty() || output_full() || refused_ > 0 || in_doubt_of_client()))
+      break;
     const Parser::Step step = parser_.parse(in_.bytes(), session_.authenticated ? kLimits : kAnonymousLimits);
     if (step.kind == Parser::Kind::kIncomplete) {
       if (std::exchange(input_full_, false) &&
@@ -145,7 +202,7 @@ bool Connection::take(const Parser::Step& step) {
 
 bool Connection::shed(const Parser::Step& step) {
   if (step.kind == Parser::Kind::kNothing || step.kind == Parser::Kind::kMalformed) return take(step);
-  note_refused(step.kind == Parser::Kind::kCommand ? parser_.args(in_.bytes()) : Args());
+  note_refused(kShed.substr(1), step.kind == Parser::Kind::kCommand ? parser_.args(in_.bytes()) : Args());
   ++session_.shared.unavailable;
   ++refused_;
   return true;
@@ -154,8 +211,7 @@ bool Connection::shed(const Parser::Step& step) {
 void Connection::control_shedding() {
   if (!idle()) return;
   const bool owed = refused_ > 0;
-  for (; refused_ > 0 && !output_full(); --refused_)
-    out_.append("-UNAVAILABLE not applied: an earlier command failed, or too many were waiting\r\n");
+  for (; refused_ > 0 && !output_full(); --refused_) out_.append(kShed);
   if (refused_ > 0) return;
   if (owed) wake_.soon();
   // A client that leaves its replies unread is still sending the same pipeline.
@@ -213,7 +269,7 @@ bool Connection::start(const Command& command, Args words, bool queued) {
       std::get<Local>(command.run)(words.from(1), session_, lone_reply_);
     }
   } catch (const Refusal& refusal) {
-    note_refused(words);
+    note_refused(refusal.what(), words);
     lone_reply_.error(refusal.what());
   }
   out_.take(lone_text_);
@@ -226,15 +282,15 @@ Task<> Connection::run_job(Task<> job) {
   wake_.soon();
 }
 
-void Connection::note_refused(Args words) {
-  session_.multi.spoiled |= session_.multi.open;
+void Connection::note_refused(Bytes error, Args words) {
   const Command* command = words.empty() ? nullptr : find_command(words[0]);
   if (command != nullptr && command->on_refused != nullptr) command->on_refused(words.from(1), session_);
+  session_.multi.spoil(error.starts_with("UNAVAILABLE"));
 }
 
 bool Connection::refuse(Bytes error, Args words) {
   if (!answered()) return false;
-  note_refused(words);
+  note_refused(error, words);
   lone_reply_.error(error);
   out_.take(lone_text_);
   return true;
@@ -247,23 +303,21 @@ bool Connection::output_full() const {
 
 void Connection::send() {
   linger_.cancel();
-  if (!stream_) out_.clear();
+  if (!socket_) out_.clear();
   if (out_.empty() || socket_full_) return;
-  const Transfer sent = out_.send_to(*stream_);
+  const Transfer sent = socket_->send(out_);
   active_ |= sent.bytes > 0;
+  last_sent_ = now();
   socket_full_ = !out_.empty();
   if (sent.error != StreamError::kNone) hang_up();
 }
 
-// The client may send its commands again on another connection, so those that have not begun never do.
-void Connection::abandon() {
-  resends_.abandon(now());
-  shedding_ = true;
-}
-
 void Connection::hang_up() {
-  stream_.reset();
-  if (!std::exchange(end_of_input_, true)) abandon();
+  socket_.reset();
+  if (!std::exchange(end_of_input_, true)) resends_.abandon(now());
+  session_.quitting = session_.ending = true;
+  doubted_at_.reset();
+  refused_ = 0;
   out_.clear();
   wake_.soon();
 }
@@ -275,14 +329,15 @@ void Connection::control_reading() {
   const bool short_of_memory = session_.memory.is_short() || input_full_;
   const size_t ahead =
       !session_.authenticated || short_of_memory ? kScantBytes : settings.buffer_bytes / kBacklogShare;
-  const bool open = !end_of_input_ && !session_.quitting;
-  const bool reading = open && (starved_ || in_.size() < ahead);
-  if (!reading) socket_drained_ = false;
-  if (stream_) stream_->set_reading(reading);
-  if (reading && !client_waits_ && !look_.armed() && owes_client())
+  // Input that will never run is read all the same, because the client may read no reply before it has sent
+  // it.
+  reading_ = !end_of_input_ && (session_.quitting || starved_ || in_.size() < ahead);
+  if (!reading_) socket_drained_ = false;
+  if (socket_) socket_->set_reading(reading_);
+  if (reading_ && !client_waits_ && !look_.armed() && (owes_client() || stopped_at_))
     look_.at(last_arrival_ + kShortestTimeout);
 
-  if (reading || !open || !session_.authenticated) return paused_since_.reset();
+  if (reading_ || end_of_input_ || !session_.authenticated) return paused_since_.reset();
   paused_since_ = paused_since_.value_or(now());
   if (!shedding() && now() - *paused_since_ >= settings.timeout()) {
     shedding_ = true;
@@ -293,11 +348,18 @@ void Connection::control_reading() {
 }
 
 void Connection::tend() {
-  quiet_seconds_ = std::exchange(active_, false) || !idle() ? 0 : quiet_seconds_ + 1;
+  // The kernel takes more replies only when megabytes have gone, so a slow reader shows only in its queues.
+  const bool unread = socket_ && (!out_.empty() || ended_at_);
+  if (unread) {
+    const uint64_t read = socket_->read_bytes();
+    active_ |= std::exchange(read_by_client_, read) != read;
+  }
+  quiet_seconds_ = std::exchange(active_, false) || (!idle() && !unread) ? 0 : quiet_seconds_ + 1;
   anonymous_seconds_ = session_.authenticated ? 0 : anonymous_seconds_ + 1;
-  const bool stuck = quiet_seconds_ > kStuckSeconds && (!out_.empty() || in_.size() > kScantBytes);
-  if (stuck || anonymous_seconds_ > kAnonymousSeconds) {
-    session_.quitting = true;
+  const bool hoards = (unread || in_.size() > kScantBytes) && session_.memory.is_short();
+  const bool delays = unread && (session_.quitting || stopped_at_);
+  if ((hoards && quiet_seconds_ > kStuckSeconds) || (delays && quiet_seconds_ > kStuckAtEndSeconds) ||
+      anonymous_seconds_ > kAnonymousSeconds) {
     hang_up();
   }
   if (quiet_seconds_ == 1 || session_.memory.is_short()) {
@@ -309,8 +371,8 @@ void Connection::tend() {
 }
 
 void Connection::stop() {
-  stopping_ = true;
-  session_.channel.close();
+  stopped_at_ = stopped_at_.value_or(now());
+  session_.ending = true;
   wake_.soon();
 }
 

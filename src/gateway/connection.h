@@ -1,6 +1,7 @@
 // One client's socket: it reads commands, starts them when they may start, and sends the replies.
 #pragma once
 
+#include "gateway/client_socket.h"
 #include "gateway/execute/window.h"
 #include "gateway/resp/buffer.h"
 #include "gateway/resp/parser.h"
@@ -16,7 +17,7 @@ class Connection final : StreamEvents {
 
   // To be called about once a second.
   void tend();
-  // Finishes what is in flight, refuses what else has arrived, and ends.
+  // Finishes the commands that have begun, refuses the others, and ends when the client has its replies.
   void stop();
 
  private:
@@ -32,10 +33,10 @@ class Connection final : StreamEvents {
   bool start(const Command& command, Args words, bool queued);
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, Args words = {});
-  void note_refused(Args words);
+  void note_refused(Bytes error, Args words);
   bool shed(const Parser::Step& step);
   // Whether commands are refused until the connection has caught up with its client.
-  bool shedding() const { return shedding_ || session_.channel.shedding(); }
+  bool shedding() const { return shedding_ || session_.ending || session_.channel.shedding(); }
   void control_shedding();
   Time now() const { return session_.channel.env().now(); }
   // Whether every command that has been taken has its reply.
@@ -44,9 +45,12 @@ class Connection final : StreamEvents {
   bool idle() const { return window_.empty() && !window_.in_mid_command() && jobs_.empty(); }
   bool output_full() const;
   void send();
-  void abandon();
+  void on_end_of_input(bool owed);
+  void check_client();
+  bool in_doubt_of_client() const;
   void hang_up();
   void control_reading();
+  bool may_close();
 
   Session session_;
   std::function<void()> on_end_;
@@ -65,7 +69,7 @@ class Connection final : StreamEvents {
   size_t read_bytes_;
   std::string lone_text_;  // The reply to a command that runs alone.
   Reply lone_reply_{lone_text_, Protocol::kResp2};
-  std::unique_ptr<Stream> stream_;  // Null once it is broken.
+  std::optional<ClientSocket> socket_;  // Nothing once it is broken.
 
   bool starved_ = true;      // Every whole command that has been received has started.
   bool input_full_ = false;  // There was no memory to read more.
@@ -73,12 +77,19 @@ class Connection final : StreamEvents {
   bool socket_full_ = false;
   bool end_of_input_ = false;  // The client has closed its side, and may have gone.
   bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
-  bool stopping_ = false;
+  bool reading_ = true;
   bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
   bool active_ = false;    // Bytes have moved since the last tend().
   unsigned quiet_seconds_ = 0;
+  uint64_t read_by_client_ = 0;  // As tend() last saw it.
   unsigned anonymous_seconds_ = 0;
   Time last_arrival_;
+  Time last_sent_;
+  // While it is unknown whether the client has gone, this has the bytes that were sent before its input
+  // ended.
+  std::optional<uint64_t> doubted_at_;
+  std::optional<Time> stopped_at_;
+  std::optional<Time> ended_at_;      // When the gateway closed its sending side.
   std::optional<Time> paused_since_;  // When it stopped reading.
   Scope jobs_;
 };

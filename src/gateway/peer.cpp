@@ -38,7 +38,7 @@ struct Message {
 }  // namespace
 
 // TCP has no SO_PEERCRED, so this looks the peer's socket up by its two addresses. See sock_diag(7).
-std::optional<uid_t> peer_user(int socket) {
+std::optional<Peer> find_peer(int socket) {
   Address own{};
   Address peer{};
   socklen_t own_size = sizeof own;
@@ -64,8 +64,8 @@ std::optional<uid_t> peer_user(int socket) {
   // Without such a connection, the kernel answers with whatever listens on the peer's port.
   if (answer.body.id.idiag_dport != wanted.idiag_dport) return std::nullopt;
   // A socket that its owner has closed is reported as root's, with no inode.
-  if (answer.body.idiag_uid == 0 && answer.body.idiag_inode == 0) return std::nullopt;
-  return answer.body.idiag_uid;
+  if (answer.body.idiag_uid == 0 && answer.body.idiag_inode == 0) return Peer{};
+  return Peer{answer.body.idiag_uid, answer.body.idiag_rqueue};
 }
 
 }  // namespace tessera::gateway

@@ -1,4 +1,4 @@
-// Tells which user of this machine is at the other end of a loopback connection.
+// Asks the kernel about the other end of a TCP connection, if that is on this machine.
 #pragma once
 
 #include <sys/types.h>
@@ -7,7 +7,11 @@
 
 namespace tessera::gateway {
 
-// Returns nothing unless the kernel can name the owner of the peer's socket.
-std::optional<uid_t> peer_user(int socket);
+struct Peer {
+  std::optional<uid_t> user;  // Nothing if its owner has closed the socket.
+  size_t unread_bytes = 0;    // The end of the stream counts as one.
+};
+
+std::optional<Peer> find_peer(int socket);
 
 }  // namespace tessera::gateway

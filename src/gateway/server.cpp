@@ -26,8 +26,8 @@ void add_latencies(metrics::Page& page, const std::string& kind, const std::vect
 }
 
 bool is_own_user_or_root(const net::Descriptor& socket) {
-  const std::optional<uid_t> user = peer_user(socket.get());
-  return user == ::geteuid() || user == 0;
+  const std::optional<Peer> peer = find_peer(socket.get());
+  return peer && (peer->user == ::geteuid() || peer->user == 0);
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ struct Session {
   Multi multi;
   Output output;                // A job may add its reply here, in place of a copy in its Reply.
   bool quitting = false;        // No further command runs.
+  bool ending = false;          // The gateway is stopping, or the client has gone.
   bool other_database = false;  // The client has asked for a database that does not exist.
 };
 

@@ -7,8 +7,6 @@ namespace {
 
 // Only read, so it does not matter whether anyone uses it.
 constexpr Bytes kProbeKey = "tessera:gateway:health";
-// After the timeout, for the last replies to leave.
-constexpr Duration kStopGrace = 1s;
 constexpr Duration kTrimInterval = 10ms;
 
 }  // namespace
@@ -32,7 +30,7 @@ void Worker::serve(net::Descriptor socket, uint64_t id) {
 
 void Worker::stop() {
   loop_.post([this] {
-    if (!stop_by_) stop_by_ = loop_.now() + shared_.settings.timeout() + kStopGrace;
+    stopping_ = true;
     for (auto& [id, connection] : connections_) connection.stop();
   });
 }
@@ -50,13 +48,13 @@ std::optional<std::string> Worker::problem() const {
 void Worker::run(Client client) {
   Scope chores;
   {
-    // Closed before the connections and chores go, because requests in flight point into them.
+    // Closed before the chores go, because requests in flight point into them.
     Backend backend(loop_, std::move(client));
     backend_ = &backend;
     chores.spawn(tend(backend));
     chores.spawn(probe(backend));
     Time next_trim;
-    while (!stop_by_ || (!connections_.empty() && loop_.now() < *stop_by_)) {
+    while (!stopping_ || !connections_.empty()) {
       loop_.turn();
       if (const Time now = loop_.now(); now >= next_trim) {
         trim_heap(shared_.settings.buffer_bytes / 8 * 5);
@@ -65,7 +63,6 @@ void Worker::run(Client client) {
     }
     backend_ = nullptr;
   }
-  connections_.clear();
 }
 
 Task<> Worker::tend(Backend& backend) {

@@ -18,7 +18,7 @@ class Worker {
 
   void serve(net::Descriptor socket, uint64_t id);
   size_t load() const { return load_; }
-  // Lets the connections finish what is in flight.
+  // Lets the connections finish the commands that have begun.
   void stop();
 
   // These are up to a second old.
@@ -34,7 +34,7 @@ class Worker {
   net::Loop loop_;
   Backend* backend_ = nullptr;
   std::map<uint64_t, Connection> connections_;
-  std::optional<Time> stop_by_;
+  bool stopping_ = false;
   std::atomic<size_t> load_ = 0;
 
   mutable std::mutex mutex_;

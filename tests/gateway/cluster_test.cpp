@@ -272,6 +272,19 @@ TEST_F(GatewayOnCluster, AnswersAndReportsAnOutageThatOutlastsItsTimeout) {
       support::eventually([&] { return redis("GET n") == bulk("1") && http("/health").status == 200; }));
 }
 
+TEST_F(GatewayOnCluster, KeepsDescriptorsForTheServers) {
+  const Process narrow(Arguments{"prlimit", "--nofile=256"} + gateway_command());
+  wait_until_it_says(narrow, "listening on");
+  EXPECT_THAT(narrow.err(), HasSubstr("leaves room for 128 connections"));
+  std::vector<RawClient> clients;
+  while (clients.size() < 300) clients.emplace_back(std::stoi(port_of(narrow, "listening")));
+  ASSERT_THAT(clients.back().reply(), StartsWith("-ERR max number of clients"));
+  clients[0].call({"AUTH", kPassword});
+  cluster.kill(home());
+  EXPECT_TRUE(
+      support::eventually([&] { return clients[0]("MSET a 1 b 1 c 1 d 1 e 1 f 1 g 1 h 1") == "+OK\r\n"; }));
+}
+
 TEST_F(GatewayOnCluster, TellsSystemdThatItIsReadyAndStopsInOrder) {
   const std::string path = cluster.dir() / "notify";
   const net::Descriptor systemd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));

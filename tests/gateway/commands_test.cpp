@@ -212,6 +212,30 @@ TEST_F(Commands, AFailedWatchStopsTheNextExecWhateverIsWatchedAfterIt) {
   EXPECT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
 }
 
+TEST_F(Commands, AnExecThatFailsKeepsItsWatchForTheNextAttempt) {
+  const InProcess failing({.timeout_ms = 50});
+  RawClient buyer = failing.connect();
+  const auto buy = [&](const std::string& key, const std::string& before = "") {
+    buyer.send(before + "MULTI\r\nSET " + key + " mine\r\nEXEC\r\n");
+    for (int i = before.empty() ? 0 : -1; i < 2; ++i) buyer.reply();
+    return buyer.reply();
+  };
+  // The store fails the first, and the second is refused behind a timeout.
+  for (const auto& [key, before] : {std::pair{"doubt:sword", ""}, {"sword", "GET down:a\r\n"}}) {
+    redis.call({"SET", key, "unsold"});
+    ASSERT_EQ(buyer.call({"WATCH", key}), kOk);
+    ASSERT_THAT(buy(key, before), is_error("UN"));
+    redis.call({"SET", key, "sold"});
+    EXPECT_EQ(buy(key), "*-1\r\n") << key;
+  }
+  // A pooled connection may go on to other work.
+  for (const std::string next : {"", "WATCH axe\r\n"}) {
+    buyer("WATCH sword");
+    ASSERT_THAT(buy("sword", "GET down:a\r\n"), is_error("UNAVAILABLE"));
+    EXPECT_EQ(buy("axe", next), "*1\r\n+OK\r\n");
+  }
+}
+
 TEST_F(Commands, AClientOfAnotherDatabaseTouchesNoKey) {
   using Script = std::vector<std::string>;
   redis("SET k sword");

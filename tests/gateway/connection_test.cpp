@@ -10,12 +10,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-std::string repeat(const std::string& text, size_t count) {
-  std::string all;
-  for (size_t i = 0; i < count; ++i) all += text;
-  return all;
-}
-
 // The parameter is the `unordered` setting.
 class EitherOrder : public testing::TestWithParam<bool> {
  protected:
@@ -128,6 +122,22 @@ TEST(Order, ReadsOverlap) {
   EXPECT_LT(Clock::now() - started, 100 * 100ms);
 }
 
+TEST(Order, SteadyReadsDoNotWaitForALull) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis("SET slow:a 1");
+  // Each read takes 100 ms, so some are always in flight. Without a lull, the second is answered after 256.
+  std::atomic<int> sent = 0;
+  const std::jthread sender([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++sent) {
+      redis.send("GET slow:a\r\n");
+      std::this_thread::sleep_for(30ms);
+    }
+  });
+  for (int i = 0; i < 10; ++i) ASSERT_EQ(redis.reply(), bulk("1"));
+  EXPECT_LT(sent, 200);
+}
+
 TEST(Outcomes, UnavailableMeansThatNothingChanged) {
   const InProcess gateway({.timeout_ms = 50});
   RawClient redis = gateway.connect();
@@ -157,6 +167,28 @@ TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachCommand) {
   for (int i = 0; i < 101; ++i) ASSERT_THAT(redis.reply(), is_error("UNAVAILABLE"));
   EXPECT_LT(Clock::now() - started, 10 * 500ms);
   EXPECT_EQ(redis("INCR k"), integer(1));
+}
+
+TEST(Outcomes, APipelineDoesNotWaitOutATimeoutForEachLostKey) {
+  const InProcess gateway({.timeout_ms = 200});
+  RawClient redis = gateway.connect();
+  redis.send("INCR lost:a\r\nINCR k\r\nINCR lost:b\r\n");
+  for (const std::string code : {"LOST", "UNAVAILABLE", "UNAVAILABLE"})
+    EXPECT_THAT(redis.reply(), is_error(code));
+  EXPECT_EQ(redis("INCR k"), integer(1));
+}
+
+TEST(Outcomes, ReadsAreNotConfirmedAfterOneHasTimedOut) {
+  const InProcess gateway({.timeout_ms = 200});
+  RawClient redis = gateway.connect();
+  redis("SET fickle:a 1");
+  for (int i = 0; i < 10; ++i) redis("GET fickle:a");  // The gateway learns that values are small.
+  // The watched key has no version, so each round of confirming ends at it.
+  for (const std::string line : {"WATCH none", "UNWATCH"}) redis(line);
+  redis.send(repeat("GET none\r\nGET fickle:a\r\n", 20));
+  int timeouts = 0;
+  for (int i = 0; i < 40; ++i) timeouts += redis.reply().ends_with("as scripted\r\n") ? 1 : 0;
+  EXPECT_EQ(timeouts, 1);
 }
 
 TEST_P(EitherOrder, TheBacklogBehindATimeoutIsRefused) {
@@ -240,34 +272,6 @@ TEST(Outcomes, AConnectionThatFindsTheClientBusyGoesBeforeThoseThatKeepItSo) {
     std::this_thread::sleep_for(10ms);
     ASSERT_EQ(redis("EXEC"), "*1\r\n:1\r\n");
   }
-}
-
-TEST(Outcomes, StoppingAnswersWhatIsInFlight) {
-  auto gateway = std::make_unique<InProcess>();
-  RawClient redis = gateway->connect();
-  redis.send("PING\r\nINCR slow:a\r\n");
-  ASSERT_EQ(redis.reply(), "+PONG\r\n");
-  gateway.reset();
-  EXPECT_EQ(redis.reply(), integer(1));
-  EXPECT_EQ(redis.reply(), "");
-}
-
-TEST(Connections, AClientThatClosesItsSideStillGetsItsReplies) {
-  const InProcess gateway;
-  RawClient redis = gateway.connect();
-  redis.send_and_close_own_side("SET slow:a 1\r\nGET slow:a\r\n*2\r\n$3\r\nDEL\r\n$6\r\nslow");
-  EXPECT_EQ(redis.reply(), kOk);
-  EXPECT_EQ(redis.reply(), bulk("1"));
-  EXPECT_EQ(redis.reply(), "");
-}
-
-TEST(Connections, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
-  const InProcess gateway({.timeout_ms = 150});
-  RawClient redis = gateway.connect();
-  for (int i = 0; i < 10; ++i) redis("SET slow:" + std::to_string(i) + " v");
-  redis.send_and_close_own_side("FLUSHALL\r\nDBSIZE\r\n");
-  EXPECT_EQ(redis.reply(), kOk);
-  EXPECT_EQ(redis.reply(), integer(0));
 }
 
 TEST(Connections, WithoutAPasswordAnotherUserIsNotServed) {
@@ -389,6 +393,17 @@ TEST(Limits, ManyConnectionsTogetherStayWithinTheLimit) {
     }
   }
   EXPECT_GT(values, 0);
+}
+
+TEST_P(EitherOrder, ReadsThatTurnFromSmallValuesToTheLargestSlowDownAndAreAllServed) {
+  const InProcess bounded({.buffer_bytes = 128 * kMiB, .timeout_ms = 30'000, .unordered = GetParam()});
+  RawClient redis = bounded.connect();
+  const std::string value(4 * kMiB, 'v');
+  for (const std::string key : {"a", "b"}) redis.call({"SET", key, value});
+  for (int i = 0; i < 10; ++i) redis("GET small");
+  redis.send(repeat("GET a\r\nSTRLEN a\r\nGET b\r\n", 20));
+  for (int i = 0; i < 60; ++i)
+    ASSERT_TRUE(redis.reply() == (i % 3 == 1 ? integer(4 * kMiB) : bulk(value))) << i;
 }
 
 TEST(Limits, WithoutMemoryLargeCommandsAreRefusedAndSmallOnesRun) {

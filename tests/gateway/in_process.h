@@ -11,6 +11,11 @@ namespace tessera::gateway {
 constexpr const char* kOk = "+OK\r\n";
 constexpr const char* kNull = "$-1\r\n";
 inline std::string integer(int64_t value) { return ":" + std::to_string(value) + "\r\n"; }
+inline std::string repeat(const std::string& text, size_t count) {
+  std::string all;
+  for (size_t i = 0; i < count; ++i) all += text;
+  return all;
+}
 inline auto is_error(const std::string& start) { return testing::StartsWith("-" + start); }
 
 class InProcess {

@@ -38,7 +38,16 @@ void RawClient::send_and_close_own_side(std::string_view bytes) const {
   const int on = 1;
   ::setsockopt(socket_.get(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
   send(bytes);
-  ::shutdown(socket_.get(), SHUT_WR);
+  close_own_side();
+}
+
+void RawClient::close_own_side() const { ::shutdown(socket_.get(), SHUT_WR); }
+
+bool RawClient::is_heard() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_unacked == 0 && info.tcpi_state != TCP_CLOSE;
 }
 
 std::string RawClient::reply() {

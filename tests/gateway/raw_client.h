@@ -18,6 +18,9 @@ class RawClient {
   void send(std::string_view bytes) const;
   // The end leaves in the same packet as the last bytes.
   void send_and_close_own_side(std::string_view bytes) const;
+  void close_own_side() const;
+  // Whether all that was sent has been acknowledged, and has drawn no reset.
+  bool is_heard() const;
   // One whole reply, or "" if the gateway has closed the connection.
   std::string reply();
   // Sends an inline command.

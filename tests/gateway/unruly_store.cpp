@@ -3,6 +3,8 @@
 // failure:
 //   down:   every request times out      doubt:  writes are applied and end as unknown
 //   full:   writes find no room          slow:   requests take 100 ms
+//   lost:   every request ends as lost, at its timeout
+//   fickle: a get that checks a version times out
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -38,6 +40,9 @@ struct Pending {
   std::vector<tessera_entry> entries;
 
   bool touches(const char* prefix) const { return key.starts_with(prefix); }
+  bool times_out() const {
+    return touches("down:") || touches("lost:") || (touches("fickle:") && request.version.number != 0);
+  }
 };
 
 bool writes(const Pending& pending) {
@@ -90,8 +95,8 @@ struct Data {
     });
     tessera_result result{.tag = pending.request.tag, .message = "as scripted"};
     const bool if_changed = pending.request.if_changed != 0;
-    if (pending.touches("down:")) {
-      result.status = TESSERA_UNAVAILABLE;
+    if (pending.times_out()) {
+      result.status = pending.touches("lost:") ? TESSERA_LOST : TESSERA_UNAVAILABLE;
     } else if (pending.request.op == TESSERA_UPDATE) {
       result.status = update(pending);
     } else if (pending.touches("full:") && writes(pending)) {
@@ -106,7 +111,7 @@ struct Data {
       result.entry_count = pending.entries.size();
     } else if (const auto found = keys.find(pending.key); found == keys.end()) {
       result.status = TESSERA_ABSENT;
-      if (if_changed && versions % 2 == 0) result.version = {0, versions + 1};
+      if (if_changed && versions % 2 == 0 && !marks.contains(pending.key)) result.version = {0, versions + 1};
     } else if (pending.request.op == TESSERA_DELETE) {
       keys.erase(found);
     } else if (if_changed && pending.request.version.number == found->second.version &&
@@ -154,7 +159,7 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
   Pending pending{*request, std::string(view_of(request->key)), std::string(view_of(request->value))};
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
-  if (pending.touches("down:")) due += request->timeout_ms * 1ms;
+  if (pending.times_out()) due += request->timeout_ms * 1ms;
   if (pending.touches("slow:")) due += 100ms;
   for (const auto& [when, earlier] : client->pending) {
     if (earlier.key == pending.key && writes(earlier) && writes(pending)) due = std::max(due, when);

@@ -30,7 +30,7 @@ def buy(store, name):
 
 
 def try_again(reply):
-    return isinstance(reply, Refused) and reply.startswith("TRYAGAIN")
+    return isinstance(reply, Refused) and reply.startswith(("TRYAGAIN", "UNAVAILABLE"))
 
 
 with Cluster(memory="256MiB", shards=1) as cluster:

@@ -64,11 +64,20 @@ class Matches {
 // Pages through every key with a prefix.
 class Walk {
  public:
-  Walk(Session& session, Bytes prefix) : session_(session), prefix_(prefix) {}
+  // One that only reads ends early when the connection does. Each retry of a client that times out would
+  // otherwise leave one more running.
+  enum class Use : uint8_t { kReads, kWrites };
+
+  Walk(Session& session, Bytes prefix, Use use = Use::kReads)
+      : session_(session), prefix_(prefix), use_(use) {}
 
   // False at the end, or when there is an error().
   Task<bool> next() {
     if (page_ && page_->cursor == 0) co_return false;
+    if (use_ == Use::kReads && session_.ending) {
+      error_ = error_for({.status = TESSERA_UNAVAILABLE, .message = "the connection is ending"});
+      co_return false;
+    }
     page_ =
         co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kMaxPageKeys));
     if (failed(page_->status)) error_ = error_for(*page_);
@@ -80,6 +89,7 @@ class Walk {
  private:
   Session& session_;
   Bytes prefix_;
+  Use use_;
   std::optional<tessera_result> page_;
   std::string error_;
 };
@@ -167,7 +177,7 @@ Task<> erase(std::string key, Session& session, Erased& erased) {
 }
 
 Task<> erase_all(Session& session, Reply& reply) {
-  Walk walk(session, {});
+  Walk walk(session, {}, Walk::Use::kWrites);
   Erased erased;
   while (erased.error.empty() && co_await walk.next()) {
     TaskGroup deletes(session.channel.env());

@@ -13,62 +13,76 @@ constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 // A mark takes a slot of the index for this long, and its end aborts the transactions that rest on it.
 constexpr std::chrono::seconds kMarkLife{60};
 
-Task<> execute(Multi multi, Session& session, Reply& reply) {
+constexpr const char* kOneKey =
+    "ERR a transaction takes one key: Tessera cannot change several keys atomically";
+
+Task<> execute(Multi multi, Session& session) {
   Batch batch;
   batch.reset(session, Batch::Form::kExec);
   for (size_t i = 0; i < multi.queued.size(); ++i) batch.add(multi.queued[i]);
-  if (multi.watched) batch.watch(*multi.key, *multi.watched);
+  if (multi.watch.key) batch.watch(*multi.watch.key, multi.watch.version);
   Charge commands(session.memory);
   commands.set(multi.held_bytes());
   co_await batch.execute();
+  if (failed(batch.status())) session.multi.interrupt(multi.watch);
   batch.retire(session.output);
 }
 
-Task<> exec(Args /*args*/, Session& session, Reply& reply) {
+Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
   if (!session.multi.open) throw Refusal("ERR EXEC without MULTI");
   Multi multi = std::exchange(session.multi, {});
-  if (multi.spoiled) throw Refusal("EXECABORT Transaction discarded because of previous errors.");
-  return execute(std::move(multi), session, reply);
+  if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session);
+  if (multi.interrupted) session.multi.interrupt(multi.watch);
+  throw Refusal("EXECABORT Transaction discarded because of previous errors.");
 }
 
 // A client that has pipelined its EXEC must not get it without the guard, whatever it watches afterwards.
-void spoil(Args /*args*/, Session& session) {
-  session.multi.spoiled = true;
-  if (!session.multi.watched) session.multi.key.reset();
+void fail_watch(Args /*args*/, Session& session) {
+  if (session.multi.open) return;  // The transaction is spoiled.
+  if (session.multi.watch.left_over) session.multi.watch = {};
+  session.multi.watch.failed = true;
 }
 
 // Without this, the commands that were meant to be queued would run one by one.
-void open_spoiled(Args args, Session& session) {
-  if (session.authenticated && args.empty()) session.multi.open = session.multi.spoiled = true;
+void open_refused(Args args, Session& session) {
+  if (session.authenticated && args.empty()) session.multi.open = true;
 }
 
-void forget(Args args, Session& session) {
+void discard_refused(Args args, Session& session) {
   if (session.multi.open && args.empty()) session.multi.clear();
 }
 
-Task<> note_version(Session& session, Reply& reply) {
-  Multi& multi = session.multi;
-  if (multi.watched) co_return reply.ok();
-  tessera_result result = co_await session.channel.ask(Request::get(*multi.key));
+void exec_refused(Args args, Session& session) {
+  if (session.multi.open && args.empty()) session.multi.interrupt(session.multi.watch);
+}
+
+Task<> note_version(std::string key, Session& session, Reply& reply) {
+  if (session.multi.watch.key) co_return reply.ok();
+  tessera_result result = co_await session.channel.ask(Request::get(key));
   // Without a mark, a key that is created and deleted again would leave no trace.
-  if (result.status == TESSERA_ABSENT)
-    result = co_await session.channel.ask(Request::mark(*multi.key, kMarkLife));
+  if (result.status == TESSERA_ABSENT) result = co_await session.channel.ask(Request::mark(key, kMarkLife));
   if (result.status == TESSERA_UNKNOWN) {  // No command sees a mark.
     result.status = TESSERA_UNAVAILABLE;
     session.channel.shed();
   }
   if (failed(result.status)) {
-    spoil({}, session);
+    fail_watch({}, session);
     co_return reply.error(error_for(result));
   }
-  multi.watched = result.version;
+  session.multi.watch.key = std::move(key);
+  session.multi.watch.version = result.version;
   reply.ok();
 }
 
 Task<> watch(Args args, Session& session, Reply& reply) {
   if (session.multi.open) throw Refusal("ERR WATCH inside MULTI is not allowed");
-  for (size_t i = 0; i < args.size(); ++i) session.multi.bind(args[i]);
-  return note_version(session, reply);
+  Watch& watch = session.multi.watch;
+  if (watch.left_over) watch = {};
+  check_key(args[0]);
+  for (size_t i = 0; i < args.size(); ++i) {
+    if (args[i] != args[0] || (watch.key && *watch.key != args[i])) throw Refusal(kOneKey);
+  }
+  return note_version(std::string(args[0]), session, reply);
 }
 
 void unwatch(Args /*args*/, Session& session, Reply& reply) {
@@ -92,20 +106,28 @@ constexpr auto kCommands = std::to_array<Command>({
      .arity = -2,
      .run = watch,
      .flags = Command::kSteersMulti | Command::kUsesDatabase,
-     .on_refused = spoil},
+     .on_refused = fail_watch},
     {.name = "unwatch", .arity = 1, .run = unwatch, .flags = Command::kQueueable},
-    {.name = "multi", .arity = 1, .run = multi, .flags = Command::kSteersMulti, .on_refused = open_spoiled},
-    {.name = "discard", .arity = 1, .run = discard, .flags = Command::kSteersMulti, .on_refused = forget},
-    {.name = "exec", .arity = 1, .run = exec, .flags = Command::kSteersMulti, .on_refused = forget},
+    {.name = "multi", .arity = 1, .run = multi, .flags = Command::kSteersMulti, .on_refused = open_refused},
+    {.name = "discard",
+     .arity = 1,
+     .run = discard,
+     .flags = Command::kSteersMulti,
+     .on_refused = discard_refused},
+    {.name = "exec", .arity = 1, .run = exec, .flags = Command::kSteersMulti, .on_refused = exec_refused},
 });
 
 }  // namespace
 
-void Multi::bind(Bytes wanted) {
-  check_key(wanted);
-  if (key && *key != wanted)
-    throw Refusal("ERR a transaction takes one key: Tessera cannot change several keys atomically");
-  key = wanted;
+void Multi::spoil(bool temporary) {
+  spoiled |= open;
+  interrupted |= open && temporary;
+}
+
+void Multi::interrupt(Watch guard) {
+  clear();
+  watch = std::move(guard);
+  watch.left_over = true;
 }
 
 void Multi::queue(const Command& command, Args args) {
@@ -114,7 +136,10 @@ void Multi::queue(const Command& command, Args args) {
   }
   if (command.on_keys()) {
     if (command.stride(args) != args.size()) throw Refusal("ERR a command inside MULTI takes one key");
-    bind(args[0]);
+    if (watch.left_over && watch.key && *watch.key != args[0]) watch = {};
+    if (const std::optional<std::string>& bound = key ? key : watch.key; bound && *bound != args[0])
+      throw Refusal(kOneKey);
+    key = args[0];
   }
   if (spoiled) return;
   queued.add(command, args);

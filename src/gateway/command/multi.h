@@ -8,19 +8,31 @@
 
 namespace tessera::gateway {
 
+struct Watch {
+  std::optional<std::string> key;  // Of a WATCH that has succeeded.
+  tessera_version version{};       // Of the key's value, or of its mark if it was absent.
+  bool failed = false;             // A WATCH has failed, so EXEC must not run.
+  // Its EXEC has failed, and may be sent again. A pooled connection may go on to other work instead, so a new
+  // WATCH, or a transaction on another key, drops it.
+  bool left_over = false;
+};
+
 struct Multi {
-  // Throws a Refusal, after which the caller must set `spoiled`.
+  // Throws a Refusal, after which the caller must call spoil().
   void queue(const Command& command, Args args);
-  // Throws a Refusal if the transaction has another key.
-  void bind(Bytes wanted);
-  // An assignment would leave the strings their memory.
+  // A command has been refused. `temporary` means that its client may send the transaction again.
+  void spoil(bool temporary);
+  // Ends the transaction and the watch. An assignment would leave the strings their memory.
   void clear() { std::exchange(*this, {}); }
+  // Ends the transaction, and keeps its guard for the next attempt.
+  void interrupt(Watch guard);
   size_t held_bytes() const { return queued.bytes(); }
 
-  std::optional<std::string> key;
-  std::optional<tessera_version> watched;  // Of the key's value, or of its mark if it was absent.
+  Watch watch;
   bool open = false;
-  bool spoiled = false;  // A WATCH or a queued command failed, so EXEC must not run.
+  bool spoiled = false;            // A command was refused inside MULTI, so EXEC must not run.
+  bool interrupted = false;        // That refusal was temporary.
+  std::optional<std::string> key;  // Of the queued commands.
   CommandList queued;
   Fingerprint fingerprint;  // Of the queued commands.
 };

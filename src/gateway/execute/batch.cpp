@@ -21,6 +21,11 @@ void Batch::retire(Output& out) {
   replies_charge_ = {};
 }
 
+void Batch::drop_replies() {
+  std::exchange(replies_, {});
+  replies_charge_.set(0);
+}
+
 void Batch::add(Call call) {
   if (call.command->on_keys()) key_ = call.args[0];
   writes_ |= call.command->has(Command::kWrites);
@@ -35,16 +40,17 @@ void Batch::watch(Bytes key, tessera_version version) {
 Task<> Batch::execute() {
   op_ = TESSERA_GET;
   finish(key_ ? co_await session_->channel.ask(request()) : tessera_result{.status = TESSERA_ABSENT});
+  if (lacked_memory()) session_->channel.observe_shortage();
 }
 
 tessera_request Batch::request() {
+  if (writes_) asked_ms_ = session_->channel.time_ms();
   tessera_request request = Request::get(*key_);
   if ((writes_ || watched_) && !make_blind(request)) request = Request::update(*key_, &Batch::update, this);
   op_ = request.op;
   return request;
 }
 
-  if (writes_) asked_ms_ = session_->channel.time_ms();
 bool Batch::make_blind(tessera_request& request) const {
   if (form_ != Form::kLone || calls_[0].command->blind == nullptr) return false;
   try {
@@ -60,8 +66,7 @@ tessera_action Batch::run(tessera_item& item) {
   const auto give_up = [&](uint32_t status, const Overrun& overrun) {
     gave_up_ = status;
     release_cell();
-    std::exchange(replies_, {});
-    replies_charge_.set(0);
+    drop_replies();
     Reply(replies_, session_->protocol).error(overrun.what());
     return TESSERA_KEEP;
   };
@@ -127,9 +132,7 @@ void Batch::finish(const tessera_result& result) {
     reply.integer(result.status == TESSERA_OK ? 1 : 0);
   }
   release_cell();
-  if (gave_up_ == TESSERA_OK) return;
-  status_ = gave_up_;
-  session_->channel.observe({.status = gave_up_}, session_->channel.env().now());
+  if (gave_up_ != TESSERA_OK) status_ = gave_up_;
 }
 
 }  // namespace tessera::gateway

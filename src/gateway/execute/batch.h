@@ -30,9 +30,11 @@ class Batch {
 
   // Of the last finish(). A command that has replied with an error of its own has not failed.
   uint32_t status() const { return status_; }
+  bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
   Bytes replies() const { return replies_; }
   // Moves the replies to the output, whose owner counts their memory from then on.
   void retire(Output& out);
+  void drop_replies();
 
   bool writes() const { return writes_; }
   size_t reply_capacity() const { return replies_.capacity(); }
@@ -53,9 +55,9 @@ class Batch {
   Cell cell_;
   Charge cell_charge_;
 
+  int64_t asked_ms_ = 0;  // Of a batch that writes.
   uint32_t op_ = TESSERA_GET;
   uint32_t gave_up_ = TESSERA_OK;  // Why the last run ended without replies. `replies_` then has the error.
-  int64_t asked_ms_ = 0;  // Of a batch that writes.
   uint32_t status_ = TESSERA_OK;
   std::string replies_;
   Charge replies_charge_;

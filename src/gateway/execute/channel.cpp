@@ -5,6 +5,9 @@
 namespace tessera::gateway {
 namespace {
 
+// With a long timeout, a request for a lost key fails well before it.
+constexpr Duration kSlowFailure = 500ms;
+
 struct Asking final : Waiter, std::suspend_always {
   std::coroutine_handle<> asker;
   tessera_result result{};
@@ -19,7 +22,6 @@ struct Asking final : Waiter, std::suspend_always {
 }  // namespace
 
 tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
-  if (closed_) return refuse(TESSERA_UNAVAILABLE, "the gateway is stopping");
   const Duration waited = busy_since_ ? env().now() - *busy_since_ : 0ns;
   if (waited >= shared_.settings.timeout()) shed();
   if (shedding_) return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
@@ -41,19 +43,12 @@ void Channel::await_room(Timer& wake) {
   if (!wake.armed()) wake.after(kRetryAfter);
 }
 
-bool Channel::submit_again(tessera_request& request, Waiter& waiter) {
-  request.timeout_ms = shared_.settings.timeout_ms;
-  return backend_.submit(request, waiter) == TESSERA_OK;
-}
-
 void Channel::observe(const tessera_result& result, Time submitted_at) {
-  if (result.status == TESSERA_UNKNOWN) {
-    ++shared_.unknown;
-    if (env().now() - submitted_at > shared_.settings.timeout() / 2) shed();
-  } else if (is_temporary(result.status)) {
-    ++shared_.unavailable;
-    shed();
-  }
+  if (!failed(result.status)) return;
+  if (result.status == TESSERA_UNKNOWN) ++shared_.unknown;
+  if (is_temporary(result.status)) ++shared_.unavailable;
+  const bool slow = env().now() - submitted_at > std::min(shared_.settings.timeout() / 2, kSlowFailure);
+  if (slow || is_temporary(result.status)) shed();
 }
 
 Task<tessera_result> Channel::ask(tessera_request request) {
@@ -74,6 +69,12 @@ Task<tessera_result> Channel::ask(tessera_request request) {
 void Channel::shed() {
   busy_since_.reset();
   shedding_ = true;
+}
+
+void Channel::caught_up() {
+  shedding_ = false;
+  busy_since_.reset();
+  place_.unlink();
 }
 
 tessera_status Channel::refuse(tessera_status status, const char* message) {

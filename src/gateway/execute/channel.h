@@ -19,22 +19,20 @@ class Channel {
   tessera_status submit(tessera_request& request, Waiter& waiter);
   // Sets off `wake` when it is time to try again. The timer must last until submit() ends otherwise.
   void await_room(Timer& wake);
-  // For a command that is under way already, and so is never refused. False: try again.
-  bool submit_again(tessera_request& request, Waiter& waiter);
   const tessera_result& refusal() const { return refusal_; }
   // To be told of each result that a waiter gets.
   void observe(const tessera_result& result, Time submitted_at);
+  // To be told of a command that has been refused for lack of memory.
+  void observe_shortage() { observe({.status = TESSERA_UNAVAILABLE}, env().now()); }
 
   // The same for a coroutine. The result's bytes last until the caller next waits.
   Task<tessera_result> ask(tessera_request request);
 
-  // After a timeout, every request is refused until the connection has caught up. With
+  // After a slow failure, every request is refused until the connection has caught up. With
   // a timeout each, the commands behind would outlast the client's own, and it would send them again.
   void shed();
   bool shedding() const { return shedding_; }
-  void caught_up() { shedding_ = false; }
-  // Refuses every further request.
-  void close() { closed_ = true; }
+  void caught_up();
 
   int64_t time_ms() const { return backend_.time_ms(); }
   Env& env() const { return backend_.env(); }
@@ -47,7 +45,6 @@ class Channel {
   Backend::Place place_;
   std::optional<Time> busy_since_;
   bool shedding_ = false;
-  bool closed_ = false;
   tessera_result refusal_{};
 };
 

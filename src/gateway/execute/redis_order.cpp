@@ -13,7 +13,9 @@ class RedisOrder final : public Order {
  public:
   bool may_overlap(const Command& command, Args args, const Operations& queue) const override {
     const Operation& latest = *queue.back();
-    if (!command.has(Command::kWrites)) return !latest.batch.writes();
+    // Confirming starts when nothing is in flight, so steady reads must not keep joining those that wait for
+    // it.
+    if (!command.has(Command::kWrites)) return !latest.batch.writes() && !queue.front()->done && !rereading_;
     return latest.batch.writes() && latest.whole && command.stride(args) == args.size() &&
            latest.args.view()[0] == args[0];
   }
@@ -47,12 +49,16 @@ class RedisOrder final : public Order {
   // A read that gets a new answer wastes the round for all behind it. So a round ends at an answer that has
   // no version, and does not reach much further than the last one got.
   void on_idle(const Operations& queue, Window& window) override {
-    size_t reach = std::exchange(rereading_, !queue.empty()) ? 2 * settled_lately_ + 1 : queue.size();
+    if (!std::exchange(cut_short_, false)) reach_ = rereading_ ? 2 * settled_lately_ + 1 : queue.size();
+    size_t reach = reach_;
+    rereading_ = !queue.empty();
     settled_lately_ = 0;
     for (const std::unique_ptr<Operation>& operation : queue) {
+      if (operation->put_off) return;
       if (!failed(operation->batch.status())) {
         if (operation->version == tessera_version{}) reach = 1;
-        if (!window.read_again(*operation)) return;
+        cut_short_ = !window.read_again(*operation);
+        if (cut_short_) return;
       }
       if (reach > 1) {
         --reach;
@@ -67,6 +73,8 @@ class RedisOrder final : public Order {
   uint64_t settled_at_ = 0;      // By when everything that is settled had its answer.
   uint64_t settled_before_ = 0;  // The same, without the command that is partly settled.
   size_t settled_lately_ = 0;    // Since reads were last sent again.
+  size_t reach_ = 0;             // Of the last round.
+  bool cut_short_ = false;       // That round found no room, which says nothing of how far it would have got.
   bool rereading_ = false;
 };
 

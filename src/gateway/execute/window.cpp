@@ -36,7 +36,16 @@ thread_local Spares spares;
 
 void Operation::on_result(const tessera_result& result) {
   window->session_.channel.observe(result, submitted_at);
-  for (Operation* each = this; each != nullptr; each = each->follower) window->finish(*each, result);
+  bool behind_put_off = false;  // Reads of one key keep their order.
+  for (Operation* each = this; each != nullptr; each = std::exchange(each->follower, nullptr)) {
+    window->finish(*each, result);
+    behind_put_off = behind_put_off || !window->has_room_for_answer(*each);
+    if (behind_put_off) {
+      window->put_off(*each);
+    } else if (each->batch.lacked_memory()) {
+      window->session_.channel.observe_shortage();
+    }
+  }
 }
 
 Window::Window(Session& session, Timer& wake)
@@ -47,7 +56,7 @@ Window::Window(Session& session, Timer& wake)
 
 bool Window::has_room() const {
   if (queue_.empty()) return true;
-  return queue_.size() < kMaxOperations && !session_.memory.is_short() &&
+  return queue_.size() < kMaxOperations && put_off_ == 0 && !session_.memory.is_short() &&
          command_bytes_ + reply_bytes_ + fetching_ * expected_value_bytes_ < kWindowBytes;
 }
 
@@ -94,12 +103,16 @@ bool Window::start_key(const Command& command, Args args, bool last) {
 }
 
 bool Window::read_again(Operation& operation) {
+  if (running_ > 0 && fetching_ * expected_value_bytes_ >= kWindowBytes) return false;
   tessera_request request = Request::get(operation.args.view()[0]).if_changed(operation.version);
-  if (!session_.channel.submit_again(request, operation)) {
-    if (!wake_.armed()) wake_.after(Channel::kRetryAfter);
+  const tessera_status status = session_.channel.submit(request, operation);
+  if (status == TESSERA_BUSY) {
+    session_.channel.await_room(wake_);
     return false;
   }
+  put_off_ -= std::exchange(operation.put_off, false) ? 1 : 0;
   note_running(operation);
+  if (status != TESSERA_OK) finish(operation, session_.channel.refusal());
   return true;
 }
 
@@ -125,11 +138,31 @@ void Window::finish(Operation& operation, const tessera_result& result) {
   wake_.soon();
 }
 
+// Values that are far larger than expected must not take the memory of replies that are due before them.
+bool Window::has_room_for_answer(const Operation& operation) const {
+  if (operation.batch.writes() || &operation == queue_.front().get()) return true;
+  if (operation.batch.lacked_memory()) return false;
+  return operation.reply_bytes <= kScantBytes ||
+         (reply_bytes_ <= 2 * kWindowBytes && !session_.memory.is_short());
+}
+
+void Window::put_off(Operation& operation) {
+  operation.batch.drop_replies();
+  reply_bytes_ -= std::exchange(operation.reply_bytes, 0);
+  operation.version = {};
+  operation.put_off = true;
+  ++put_off_;
+}
+
 void Window::retire(Output& out) {
   woken_at_ = session_.channel.env().now();
   for (; !queue_.empty(); queue_.pop_front()) {
     if (out.size() >= kOutputBytes) return;
     Operation& operation = *queue_.front();
+    if (operation.put_off) {
+      if (out.size() < kScantBytes || !session_.memory.is_short()) read_again(operation);
+      return;
+    }
     if (!operation.done || !order_->settle(operation)) break;
     if (operation.command->join != Join::kNone) {
       joined_.add(*operation.command, operation.batch);

@@ -24,6 +24,7 @@ struct Operation final : Waiter {
   uint64_t arrival = 0;  // Counts the connection's reads from its socket.
   Time submitted_at;
   bool done = false;
+  bool put_off = false;  // A read whose answer had no room. It is asked again when its turn has come.
   bool fetches = false;
   size_t reply_bytes = 0;
 
@@ -81,7 +82,7 @@ class Window {
   bool in_mid_command() const { return next_arg_ > 0; }
   // Moves the replies that are due to `out`. Call it first after each wake.
   void retire(Output& out);
-  // Asks whether a read's key has changed. Returns false if that has to wait for the next on_idle().
+  // Asks whether a read's key has changed. Returns false if that has to wait for the next wake.
   bool read_again(Operation& operation);
 
   // The connection has received more bytes.
@@ -100,6 +101,8 @@ class Window {
   bool start_key(const Command& command, Args args, bool last);
   void note_running(Operation& operation);
   void finish(Operation& operation, const tessera_result& result);
+  bool has_room_for_answer(const Operation& operation) const;
+  void put_off(Operation& operation);
 
   Session& session_;
   Timer& wake_;
@@ -109,6 +112,7 @@ class Window {
   JoinedReply joined_;
   size_t running_ = 0;
   size_t fetching_ = 0;
+  size_t put_off_ = 0;
   size_t command_bytes_ = 0;
   size_t reply_bytes_ = 0;
   size_t expected_value_bytes_ = TESSERA_MAX_VALUE_BYTES;

@@ -1,0 +1,35 @@
+// A client's socket, and what the kernel knows of how far the replies have come.
+#pragma once
+
+#include "gateway/resp/output.h"
+#include "net/loop.h"
+
+namespace tessera::gateway {
+
+class ClientSocket {
+ public:
+  ClientSocket(net::Loop& loop, net::Descriptor socket, StreamEvents& events)
+      : fd_(socket.get()), stream_(loop.adopt(std::move(socket), events)) {}
+
+  Transfer receive(MutableBytes into) { return stream_->receive(into); }
+  Transfer send(Output& out);
+  void set_reading(bool reading) { stream_->set_reading(reading); }
+  // The client reads the end of the stream after the replies, and may still send.
+  void end_sending();
+
+  // A client that has closed its socket wholly answers any reply with a reset.
+  bool is_reset() const;
+  uint64_t sent_bytes() const { return sent_bytes_; }
+  // Those that the client's machine has received.
+  uint64_t acknowledged_bytes() const;
+  // Those that the client has read. For a client on another machine, the acknowledged ones stand in.
+  uint64_t read_bytes() const;
+
+ private:
+  const int fd_;
+  std::unique_ptr<Stream> stream_;
+  uint64_t sent_bytes_ = 0;
+  bool ended_ = false;
+};
+
+}  // namespace tessera::gateway

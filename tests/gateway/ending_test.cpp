@@ -1,0 +1,119 @@
+// How a connection ends: when its client closes it, and when the gateway stops.
+#include <future>
+
+#include "gateway/in_process.h"
+#include "support/process.h"
+
+namespace tessera::gateway {
+namespace {
+
+// `count` commands, or one command's words, for keys that each take 100 ms.
+std::string on_slow_keys(const std::string& before, const std::string& after, int count) {
+  std::string text;
+  for (int i = 0; i < count; ++i) text.append(before).append("slow:").append(std::to_string(i)).append(after);
+  return text;
+}
+
+void wait_for_commands(const InProcess& gateway, double count) {
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("commands_total") >= count; }))
+      << "no command began";
+}
+
+TEST(Closing, AClientThatClosesItsSideStillGetsItsReplies) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis.send_and_close_own_side("SET slow:a 1\r\nGET slow:a\r\n*2\r\n$3\r\nDEL\r\n$6\r\nslow");
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), bulk("1"));
+  EXPECT_EQ(redis.reply(), "");
+}
+
+TEST(Closing, AClientThatClosesItsSideAfterWaitingIsServedToo) {
+  const InProcess gateway;
+  RawClient redis = gateway.connect();
+  redis.send(on_slow_keys("SET ", " v\r\n", 10));
+  for (int i = 0; i < 10; ++i) {
+    if (i == 3) redis.close_own_side();
+    EXPECT_EQ(redis.reply(), kOk) << i;
+  }
+}
+
+TEST(Closing, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
+  const InProcess gateway({.timeout_ms = 150});
+  RawClient redis = gateway.connect();
+  for (int i = 0; i < 10; ++i) redis("SET slow:" + std::to_string(i) + " v");
+  redis.send_and_close_own_side("FLUSHALL\r\nDBSIZE\r\n");
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), integer(0));
+}
+
+TEST(Closing, AClosedConnectionFinishesItsCommandAndStartsNoOther) {
+  const InProcess gateway;
+  {
+    RawClient redis = gateway.connect();
+    redis("PING");
+    redis.send("MSET" + on_slow_keys(" ", " v", 2000) + "\r\nSET later 1\r\n");
+  }
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 0; }));
+  EXPECT_EQ(gateway.connect()("DBSIZE"), integer(2000));
+}
+
+class Stopping : public testing::Test {
+ protected:
+  // The gateway waits for its clients, so it stops on another thread.
+  void stop() {
+    stopped = std::async(std::launch::async, [this] { gateway.reset(); });
+  }
+
+  const InProcess other;  // It has the same keys.
+  std::unique_ptr<InProcess> gateway = std::make_unique<InProcess>();
+  std::future<void> stopped;
+  RawClient redis = gateway->connect();
+};
+
+TEST_F(Stopping, AnswersWhatIsInFlightAndRefusesTheRest) {
+  redis.send("MSET" + on_slow_keys(" ", " v", 2000) + "\r\nSET later 1\r\n");
+  ASSERT_TRUE(support::eventually([&] { return other.connect()("DBSIZE") != integer(0); }));
+  stop();
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_THAT(redis.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(redis.reply(), "");
+  EXPECT_EQ(other.connect()("DBSIZE"), integer(2000));
+}
+
+TEST_F(Stopping, FinishesAFlush) {
+  ASSERT_EQ(redis("MSET" + on_slow_keys(" ", " v", 1000)), kOk);
+  redis.send("FLUSHALL\r\n");
+  wait_for_commands(*gateway, 2);
+  stop();
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(other.connect()("DBSIZE"), integer(0));
+}
+
+TEST_F(Stopping, DrawsNoResetWhileAReplyIsUnread) {
+  redis.send("INCR n\r\n");
+  wait_for_commands(*gateway, 1);
+  stop();
+  EXPECT_EQ(stopped.wait_for(2s), std::future_status::timeout);
+  redis.send("INCR n\r\n");
+  EXPECT_TRUE(support::eventually([&] { return redis.is_heard(); }));
+  EXPECT_EQ(redis.reply(), integer(1));
+  EXPECT_EQ(other.connect()("GET n"), bulk("1"));
+}
+
+TEST_F(Stopping, DoesNotWaitForAnIdleClient) {
+  ASSERT_EQ(redis("INCR n"), integer(1));
+  stop();
+  EXPECT_EQ(stopped.wait_for(8s), std::future_status::ready);
+}
+
+TEST_F(Stopping, GivesUpOnAClientThatReadsNothing) {
+  redis.call({"SET", "k", std::string(kMiB, 'v')});
+  redis.send(repeat("GET k\r\n", 100));
+  wait_for_commands(*gateway, 9);
+  stop();
+  EXPECT_EQ(stopped.wait_for(40s), std::future_status::ready);
+}
+
+}  // namespace
+}  // namespace tessera::gateway
