@@ -1,10 +1,7 @@
 /* The C interface of the Tessera client. tessera.hpp wraps it for C++.
  *
  * One thread at a time may use a client. Requests that are in flight together are concurrent: the store
- * may apply them in any order, except that one client's writes to one key keep their order.
- *
- * Structures grow only at their ends, and the caller always tells the library how large its own are. So a
- * program keeps running when the library is upgraded. */
+ * may apply them in any order, except that one client's writes to one key keep their order. */
 #ifndef TESSERA_TESSERA_H
 #define TESSERA_TESSERA_H
 
@@ -127,7 +124,7 @@ typedef struct tessera_entry {
   int64_t expires_at_ms;
 } tessera_entry;
 
-/* Its pointers are valid until the next tessera_poll or tessera_close on the client. */
+/* Its pointers are valid until the next tessera_poll, unless they are pinned, or until tessera_close. */
 typedef struct tessera_result {
   uint64_t tag;
   uint32_t status; /* A tessera_status. */
@@ -161,16 +158,8 @@ typedef struct tessera_options {
    * servers spin too. It is off by default because it keeps a core busy, and starves other processes where
    * cores are short. Turn it on for a latency-bound client that has a core of its own. */
   uint32_t spin;
-  int64_t index_copy_bytes; /* Ignored. */
-  /* tessera_open only reads the configuration. The client connects as it is polled, and keeps trying.
-   * Requests may be submitted at once, and wait for that until their deadlines. It is off by default
-   * because a wrong address or secret then shows only in tessera_open_status. Turn it on in a program that
-   * must not block, or that may start before the cluster does. */
-  uint32_t open_in_background;
+  int64_t index_copy_bytes;   /* Ignored. */
   uint32_t max_in_flight_mib; /* Bounds the bytes of requests and of answers that the client holds. */
-  /* How long a poll that does not wait may go on reading, while bytes keep coming and no result is ready. */
-  uint32_t poll_budget_us;
-  uint32_t reserved;
 } tessera_options;
 
 #define TESSERA_LATENCY_BUCKETS 32
@@ -189,33 +178,13 @@ typedef struct tessera_stats {
   uint64_t timeout_ms; /* The deadline of a request that names none. */
 } tessera_stats;
 
-/* How a poll goes about its work. The three sizes are the caller's sizeof of each structure. */
-typedef struct tessera_poll_options {
-  uint32_t size;
-  uint32_t result_size;
-  uint32_t entry_size;
-  uint32_t reserved;
-  /* How long to wait for the first result. 0 never blocks, and a negative number waits for as long as
-   * anything is in flight. */
-  int64_t wait_us;
-} tessera_poll_options;
-
 typedef struct tessera_client tessera_client;
 
 /* Reads the configuration and connects, which blocks. On failure, writes the cause to `error`. */
 TESSERA_API tessera_status tessera_open(const tessera_options* options, tessera_client** client, char* error,
                                         size_t error_size);
 
-/* TESSERA_OK once the client has connected, and TESSERA_BUSY during its first attempt. Any other status says
- * why the latest attempt failed, with the cause in tessera_last_error. */
-TESSERA_API tessera_status tessera_open_status(tessera_client* client);
-
-/* Waits until every submitted request has ended, but at most `timeout_us` unless that is negative. Returns
- * how many have not. Later polls return the results, and those of the previous poll are no longer valid. */
-TESSERA_API size_t tessera_flush(tessera_client* client, int64_t timeout_us);
-
-/* Writes that are still in flight end as unknown, unreported. Flush and poll first to learn their outcomes.
- */
+/* Writes that are still in flight end as unknown, unreported. */
 TESSERA_API void tessera_close(tessera_client* client);
 
 /* Queues a request, which the next poll sends. Never blocks. TESSERA_OK promises exactly one result. Any
@@ -223,18 +192,10 @@ TESSERA_API void tessera_close(tessera_client* client);
 TESSERA_API tessera_status tessera_submit(tessera_client* client, const tessera_request* request);
 TESSERA_API const char* tessera_last_error(const tessera_client* client);
 
-/* Sends, receives, and returns up to `capacity` results. */
-TESSERA_API size_t tessera_poll_with(tessera_client* client, tessera_result* results, size_t capacity,
-                                     const tessera_poll_options* options);
-
-/* The usual poll, where `timeout_us` is the options' `wait_us`. A binding that loads the library at run time
- * must call tessera_poll_with: the exported symbol of this name returns the structures of version 0.1. */
-static inline size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
-                                  int64_t timeout_us) {
-  const tessera_poll_options options = {sizeof options, sizeof(tessera_result), sizeof(tessera_entry), 0,
-                                        timeout_us};
-  return tessera_poll_with(client, results, capacity, &options);
-}
+/* Sends, receives, and returns up to `capacity` results. Waits up to `timeout_us` for the first: 0 never
+ * blocks, and a negative one waits for as long as anything is in flight. */
+TESSERA_API size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
+                                int64_t timeout_us);
 
 /* Keeps what the last poll's results point at valid through later polls, until they are unpinned. A blocking
  * call needs this, because it polls while its caller may be using them. One poll's results can be pinned at a

@@ -221,9 +221,7 @@ struct ClientOptions {
   bool io_thread = false;             // Makes progress between polls, on a thread of its own.
   bool spin = false;                  // Waits without sleeping.
   std::int64_t index_copy_bytes = 0;  // Ignored.
-  bool open_in_background = false;    // The client connects as it is polled. Requests wait for that.
   std::uint32_t max_in_flight_mib = 0;
-  std::uint32_t poll_budget_us = 0;
 };
 
 namespace internal {
@@ -367,11 +365,9 @@ class Client {
     raw.value_cache_bytes = options.value_cache_bytes;
     raw.max_in_flight = options.max_in_flight;
     raw.max_in_flight_mib = options.max_in_flight_mib;
-    raw.poll_budget_us = options.poll_budget_us;
     raw.io_thread = options.io_thread ? 1 : 0;
     raw.spin = options.spin ? 1 : 0;
     raw.index_copy_bytes = options.index_copy_bytes;
-    raw.open_in_background = options.open_in_background ? 1 : 0;
     std::array<char, 1024> error{};
     tessera_client* opened = nullptr;
     open_status_ = tessera_open(&raw, &opened, error.data(), error.size());
@@ -384,8 +380,7 @@ class Client {
   }
 
   bool is_open() const { return handle_ != nullptr; }
-  // After an open in the background, this is TESSERA_BUSY at first, and then tells of the latest attempt.
-  tessera_status open_status() const { return handle_ ? tessera_open_status(handle_.get()) : open_status_; }
+  tessera_status open_status() const { return open_status_; }
   // Why the client did not open, or why the last submit was refused.
   const char* last_error() const {
     return handle_ && own_error_.empty() ? tessera_last_error(handle_.get()) : own_error_.c_str();
@@ -415,12 +410,6 @@ class Client {
     const std::size_t fresh =
         tessera_poll(handle_.get(), &batch_[lent_.size()], kBatchResults, lent_.empty() ? wait.count() : 0);
     return {batch_.data(), lent_.size() + fresh};
-  }
-
-  // Waits at most `limit` for every submitted request to end, and returns how many have not. Later polls
-  // return their results.
-  std::size_t flush(std::chrono::microseconds limit) {
-    return handle_ ? tessera_flush(handle_.get(), limit.count()) : 0;
   }
 
   // For a caller's own event loop: poll when fd() is readable, after submitting, and when poll_due() has

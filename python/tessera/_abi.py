@@ -78,6 +78,7 @@ class Options(ctypes.Structure):
         ("io_thread", c_uint32),
         ("spin", c_uint32),
         ("index_copy_bytes", c_int64),
+        ("max_in_flight_mib", c_uint32),
     ]
 
 

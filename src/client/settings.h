@@ -24,7 +24,7 @@ struct ClientSettings {
   Duration timeout = 10s;            // Of a request that names none.
   Duration connect_timeout = 2s;     // Of open().
   Duration silence = 1s;             // Until a connection that owes a reply is given up.
-  Duration poll_budget = 2ms;        // See tessera_options.
+  Duration poll_budget = 2ms;        // Of a poll that may not wait, while bytes keep coming.
   uint64_t value_cache_bytes = 0;    // tessera_options says why it is off.
   uint32_t remembered_keys = 32768;  // Whose slots the client keeps. A power of two.
   uint32_t max_in_flight = 16384;

@@ -2,9 +2,9 @@
 #include <pthread.h>
 
 #include <cstdio>
+#include <cstring>
 
 #include "config/config.h"
-#include "library/abi.h"
 #include "library/polled_client.h"
 #include "library/threaded_client.h"
 
@@ -33,7 +33,6 @@ void apply(const tessera_options& given, ClientSettings& settings) {
     settings.value_cache_bytes = std::max<int64_t>(given.value_cache_bytes, 0);
   if (given.max_in_flight != 0) settings.max_in_flight = given.max_in_flight;
   if (given.max_in_flight_mib != 0) settings.max_in_flight_bytes = given.max_in_flight_mib * kMiB;
-  if (given.poll_budget_us != 0) settings.poll_budget = given.poll_budget_us * 1us;
 }
 
 Verdict open(const tessera_options& given, tessera_client*& client) {
@@ -42,11 +41,9 @@ Verdict open(const tessera_options& given, tessera_client*& client) {
   if (!config) return {TESSERA_INVALID, problem};
   apply(given, config->client);
   auto driver = std::make_unique<Driver>(config->client);
-  if (given.open_in_background == 0) {
-    while (driver->open_state().status == Driver::kConnecting.status) driver->turn(std::nullopt);
-    const Cause state = driver->open_state();
-    if (state.status != TESSERA_OK) return {state.status, state.message};
-  }
+  while (driver->open_state().status == Driver::kConnecting.status) driver->turn(std::nullopt);
+  const Cause state = driver->open_state();
+  if (state.status != TESSERA_OK) return {state.status, state.message};
   if (given.io_thread != 0) {
     client = new ThreadedClient(std::move(driver), config->client, given.spin != 0);
   } else {
@@ -75,16 +72,13 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   if (options != nullptr && options->size < offsetof(tessera_options, index_copy_bytes))
     return end(TESSERA_INVALID, "the options' size field is not set");
   try {
-    const auto given = library::widen<tessera_options>(options, options != nullptr ? options->size : 0);
+    tessera_options given{};  // The fields that an older header lacks stay zero.
+    if (options != nullptr) std::memcpy(&given, options, std::min<size_t>(options->size, sizeof given));
     const tessera::Verdict verdict = library::open(given, *client);
     return end(verdict.status, verdict.message.c_str());
   } catch (const std::exception& exception) {
     return end(TESSERA_UNAVAILABLE, exception.what());
   }
-}
-
-tessera_status tessera_open_status(tessera_client* client) {
-  return inherited(client) ? TESSERA_INVALID : client->open_status();
 }
 
 void tessera_close(tessera_client* client) {
@@ -104,17 +98,8 @@ const char* tessera_last_error(const tessera_client* client) {
   return inherited(client) ? "a client cannot be used after fork: open another" : client->error.text();
 }
 
-size_t tessera_poll_with(tessera_client* client, tessera_result* results, size_t capacity,
-                         const tessera_poll_options* options) {
-  if (inherited(client)) return 0;
-  const auto given = library::widen<tessera_poll_options>(options, options->size);
-  return library::fill_results(results, capacity, given, [&](std::span<tessera_result> into) {
-    return client->poll(into, library::limit_of(given.wait_us));
-  });
-}
-
-size_t tessera_flush(tessera_client* client, int64_t timeout_us) {
-  return inherited(client) ? 0 : client->flush(library::limit_of(timeout_us));
+size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity, int64_t timeout_us) {
+  return inherited(client) ? 0 : client->poll({results, capacity}, library::limit_of(timeout_us));
 }
 
 tessera_status tessera_pin_results(tessera_client* client) {

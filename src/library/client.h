@@ -35,12 +35,10 @@ struct tessera_client {
 
   virtual tessera_status submit(const tessera_request& request) = 0;
   virtual size_t poll(std::span<tessera_result> results, Limit wait) = 0;
-  virtual size_t flush(Limit limit) = 0;
   virtual void pin_results() = 0;
   virtual void unpin_results() = 0;
   virtual int fd() const = 0;
   virtual Limit poll_due() const = 0;
-  virtual tessera_status open_status() = 0;
   virtual tessera_stats stats() const = 0;
   virtual int64_t time_ms() = 0;
 

@@ -163,8 +163,6 @@ Tickets& Driver::keep_results() noexcept {
   return ended_;
 }
 
-bool Driver::idle() const { return running_.empty() && !holds_requests(); }
-
 tessera_stats Driver::stats() const {
   tessera_stats stats = usable() && open_state_.status == TESSERA_OK ? store_->stats() : tessera_stats{};
   stats.reads += unstarted_reads_;

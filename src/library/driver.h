@@ -53,10 +53,6 @@ class Driver {
   std::shared_ptr<void> detach_results() { return store_ ? store_->detach_results() : nullptr; }
   // Copies every result into its ticket. Later calls of take() return them, unless they are moved from here.
   Tickets& keep_results() noexcept;
-  // How many requests have not ended, as of the last keep_results().
-  size_t unfinished() const { return running_.size() + waiting_reads_.size() + waiting_writes_.size(); }
-  // Whether nothing is left to do.
-  bool idle() const;
 
   tessera_stats stats() const;
   int64_t time_ms();

@@ -66,20 +66,6 @@ size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {
   return driver_->take(results, lent_, intake_);
 }
 
-size_t PolledClient::flush(Limit limit) {
-  const Time deadline = limit ? driver_->now() + *limit : Time::max();
-  release_results();
-  start_submitted();
-  // The results are set aside, or the driver would not wait while they are there.
-  Tickets ended;
-  for (ended.move_here(driver_->keep_results()); !driver_->idle() && driver_->now() < deadline;
-       ended.move_here(driver_->keep_results())) {
-    driver_->turn(limit ? Limit(deadline - driver_->now()) : std::nullopt);
-  }
-  driver_->keep_results().move_here(ended);
-  return driver_->unfinished();
-}
-
 tessera_stats PolledClient::stats() const {
   tessera_stats stats = driver_->stats();
   stats.in_flight = intake_.in_flight();

@@ -14,12 +14,10 @@ class PolledClient final : public tessera_client {
 
   tessera_status submit(const tessera_request& request) override;
   size_t poll(std::span<tessera_result> results, Limit wait) override;
-  size_t flush(Limit limit) override;
   void pin_results() override;
   void unpin_results() override;
   int fd() const override { return driver_->fd(); }
   Limit poll_due() const override { return driver_->has_results() ? 0ns : driver_->until_due(); }
-  tessera_status open_status() override { return error.set(driver_->open_state()); }
   tessera_stats stats() const override;
   int64_t time_ms() override { return driver_->time_ms(); }
 

@@ -67,9 +67,7 @@ void ThreadedClient::publish(Tickets& ended) {
   const std::scoped_lock lock(mutex_);
   ended_.move_here(ended);
   has_results_.set(!ended_.empty());
-  idle_.set(flushing_ && submitted_.empty() && driver_->idle());
   holds_back_writes_ = driver_->open_state().status == TESSERA_OK && driver_->holds_back_writes();
-  open_status_ = open_error_.set(driver_->open_state());
   stats_ = stats;
   cluster_time_ahead_ = ahead;
 }
@@ -107,26 +105,6 @@ void ThreadedClient::pin_results() {
 }
 
 void ThreadedClient::unpin_results() { pinned_.delete_all(); }
-
-size_t ThreadedClient::flush(Limit limit) {
-  const Time deadline = limit ? driver_->now() + *limit : Time::max();
-  std::unique_lock lock(mutex_);
-  flushing_ = true;
-  has_work_.set(true);
-  while (!idle_.get() && driver_->now() < deadline) {
-    lock.unlock();
-    await_readable(idle_.fd(), -1, limit ? Limit(deadline - driver_->now()) : std::nullopt);
-    lock.lock();
-  }
-  flushing_ = false;
-  idle_.set(false);
-  return intake_.in_flight() - ended_.size();
-}
-
-tessera_status ThreadedClient::open_status() {
-  const std::scoped_lock lock(mutex_);
-  return error.set({open_status_, open_error_.text()});
-}
 
 tessera_stats ThreadedClient::stats() const {
   const std::scoped_lock lock(mutex_);

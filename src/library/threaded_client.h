@@ -21,12 +21,10 @@ class ThreadedClient final : public tessera_client {
 
   tessera_status submit(const tessera_request& request) override;
   size_t poll(std::span<tessera_result> results, Limit wait) override;
-  size_t flush(Limit limit) override;
   void pin_results() override;
   void unpin_results() override;
   int fd() const override { return has_results_.fd(); }
   Limit poll_due() const override { return std::nullopt; }
-  tessera_status open_status() override;
   tessera_stats stats() const override;
   int64_t time_ms() override;
 
@@ -62,12 +60,8 @@ class ThreadedClient final : public tessera_client {
   Tickets ended_;
   Flag has_work_;
   Flag has_results_;
-  Flag idle_;
   bool stopping_ = false;
-  bool flushing_ = false;
   std::atomic<bool> holds_back_writes_ = false;
-  tessera_status open_status_ = TESSERA_BUSY;
-  LastError open_error_;
   tessera_stats stats_{};
   Duration cluster_time_ahead_{};  // Of the driver's clock, which any thread may read.
 

@@ -139,14 +139,16 @@ TEST_F(Monitoring, AHomeThatKeepsDyingIsReported) {
   prometheus.expect_alert("TesseraFrequentFailovers");
 }
 
-TEST_F(Monitoring, AWrongSecretPagesAndSoDoesItsClient) {
+TEST_F(Monitoring, AWrongSecretPagesAndSoDoesAFailingClient) {
   const support::TempDir elsewhere;
   std::filesystem::copy(cluster.config(), elsewhere.path());
   support::write_file(elsewhere.path() / "secret", "the secret of last year");
   const std::jthread game([&](const std::stop_token& stop) {
-    Client client({.config_path = elsewhere.path() / "cluster.toml", .open_in_background = true});
+    Client client({.config_path = cluster.config()});
+    EXPECT_TRUE(client.put("key", "no number").found());
     for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
-      EXPECT_FALSE(client.put("key", "value").found());
+      EXPECT_EQ(Client({.config_path = elsewhere.path() / "cluster.toml"}).open_status(), TESSERA_DENIED);
+      EXPECT_FALSE(client.increment("key").found());
       const tessera_stats stats = client.stats();
       requests = stats.reads + stats.writes;
       failures = stats.failed + stats.unknown;

@@ -168,8 +168,8 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   return TESSERA_OK;
 }
 
-size_t tessera_poll_with(tessera_client* client, tessera_result* results, size_t capacity,
-                         const tessera_poll_options* /*options*/) {
+size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity,
+                    int64_t /*timeout_us*/) {
   client->returned.clear();
   size_t count = 0;
   while (count < capacity && tessera_poll_due_us(client) == 0) {

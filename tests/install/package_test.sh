@@ -23,9 +23,9 @@ dpkg-deb --extract package/tessera_*.deb root
 [[ $(dpkg-deb --field package/libtessera_*.deb Depends) == *libisal2* ]]
 [[ $(ldd "$usr/bin/tessera") == *"libtessera.so.0 => $usr/"* ]]
 
-# The library exports the functions of the header, the poll that programs built for 0.1 call, and nothing else.
+# The library exports the functions of the header, and nothing else.
 diff <(nm --dynamic --defined-only --just-symbols "$usr/lib/libtessera.so" | sort) \
-  <({ echo tessera_poll && grep '^TESSERA_API' "$usr/include/tessera/tessera.h" | grep -Po 'tessera_\w+(?=\()'; } | sort)
+  <(grep '^TESSERA_API' "$usr/include/tessera/tessera.h" | grep -Po 'tessera_\w+(?=\()' | sort)
 
 # Every link in the manual leads to a file of the package.
 for page in "$usr"/share/doc/tessera/{README.md,CHANGELOG.md,docs/*.md}; do

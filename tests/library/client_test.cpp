@@ -82,8 +82,8 @@ INSTANTIATE_TEST_SUITE_P(IoThread, Driving, testing::Bool());
 
 TEST_P(Driving, WritesToOneKeyKeepTheirOrderAndSubmitCopies) {
   for (int i = 0; i < 1000; ++i) {
-    ASSERT_EQ(submit_patiently(client, Request::put("last", std::to_string(i)).tag(i)), TESSERA_OK);
-    ASSERT_EQ(submit_patiently(client, Request::increment("count").tag(1000 + i)), TESSERA_OK);
+    ASSERT_EQ(client.submit(Request::put("last", std::to_string(i)).tag(i)), TESSERA_OK);
+    ASSERT_EQ(client.submit(Request::increment("count").tag(1000 + i)), TESSERA_OK);
   }
   auto answers = drain(client);
   ASSERT_EQ(answers.size(), 2000);
@@ -105,11 +105,10 @@ TEST_P(Driving, BlockingCallsKeepTheResultsOfSubmittedRequests) {
   ASSERT_THAT(client.put("k0", values[0]), is_ok());
   ASSERT_THAT(client.put("k1", values[1]), is_ok());
   for (uint64_t tag = 0; tag < 600; ++tag) {
-    ASSERT_EQ(submit_patiently(client, Request::get("k" + std::to_string(tag % 2)).tag(tag)), TESSERA_OK);
+    ASSERT_EQ(client.submit(Request::get("k" + std::to_string(tag % 2)).tag(tag)), TESSERA_OK);
   }
-  ASSERT_EQ(submit_patiently(client, Request::increment("k0").tag(600)), TESSERA_OK);
-  ASSERT_EQ(submit_patiently(client, Request::scan("k").with_values().count(UINT32_MAX).tag(601)),
-            TESSERA_OK);
+  ASSERT_EQ(client.submit(Request::increment("k0").tag(600)), TESSERA_OK);
+  ASSERT_EQ(client.submit(Request::scan("k").with_values().count(UINT32_MAX).tag(601)), TESSERA_OK);
   for (int i = 1; i <= 50; ++i) ASSERT_EQ(client.increment("n").counter, i);
   EXPECT_EQ(client.stats().in_flight, 602);
   EXPECT_EQ(client.poll_due(), 0us);
@@ -204,10 +203,10 @@ TEST_F(Clients, TheIoThreadFinishesAWriteThatNobodyPolls) {
   EXPECT_TRUE(support::eventually([&] { return client.get("k").value == "v"; }));
 }
 
-TEST_F(Clients, ALongReplyArrivesWholeOverManyPollsThatEachRunOutOfBudget) {
+TEST_F(Clients, ALongReplyArrivesWholeOverManyPollsThatDoNotWait) {
   const std::string value = random_bytes(4 << 20, 1);
   ASSERT_THAT(client.put("k", value), is_ok());
-  Client hurried = open({.poll_budget_us = 1});
+  Client hurried = open();
   ASSERT_EQ(hurried.submit(Request::get("k")), TESSERA_OK);
   std::optional<Answer> answer;
   ASSERT_TRUE(support::eventually([&] {
@@ -243,7 +242,7 @@ TEST_F(Clients, AnUpdateFunctionMayUseAnotherClient) {
   };
   // Together, so that each function runs while the replies for the others are still being read.
   for (uint64_t key = 0; key < kKeys; ++key)
-    ASSERT_EQ(submit_patiently(client, Request::update(std::to_string(key), look_up_price, &other).tag(key)),
+    ASSERT_EQ(client.submit(Request::update(std::to_string(key), look_up_price, &other).tag(key)),
               TESSERA_OK);
   const uint64_t conflicts = client.stats().write_conflicts;
   for (const auto& [key, answer] : drain(client)) EXPECT_THAT(answer, is_ok());

@@ -29,17 +29,6 @@ class ApiTest : public testing::Test {
     return Client(options);
   }
 
-  // Repeats a request that is refused as busy, as any may be on a loaded machine. Results stay for a poll.
-  static tessera_status submit_patiently(Client& to, const Request& request) {
-    tessera_status status = TESSERA_BUSY;
-    std::ignore = support::eventually([&] {
-      status = to.submit(request);
-      if (status == TESSERA_BUSY) to.flush(std::chrono::milliseconds(1));
-      return status != TESSERA_BUSY;
-    });
-    return status;
-  }
-
   // The answers to all that is in flight, by tag.
   static std::map<uint64_t, Answer> drain(Client& from) {
     std::map<uint64_t, Answer> answers;

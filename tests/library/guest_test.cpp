@@ -49,7 +49,7 @@ TEST_F(Guest, NoCallWaitsForAnUpdateFunctionOnTheIoThread) {
   EXPECT_EQ(threaded.submit(Request::put("other", "v").tag(2)), TESSERA_OK);
   EXPECT_TRUE(threaded.poll().empty());
   EXPECT_EQ(threaded.stats().in_flight, 2);
-  EXPECT_EQ(threaded.flush(1ms), 2);
+  EXPECT_TRUE(threaded.poll(1ms).empty());
   gate.released.count_down();
   EXPECT_EQ(drain(threaded).size(), 2);
 }
@@ -116,49 +116,6 @@ TEST(Updater, OnlyTheLastRunMayThrow) {
   EXPECT_EQ(run_on("100"), TESSERA_WRITE);
   EXPECT_EQ(conclude(TESSERA_OK), TESSERA_OK);
   EXPECT_EQ(conclude(TESSERA_CONFLICT), TESSERA_CONFLICT);
-}
-
-class GameLoop : public ApiTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(IoThread, GameLoop, testing::Bool());
-
-TEST_P(GameLoop, AnOpenInTheBackgroundHoldsRequestsUntilTheClusterAnswers) {
-  on_each_server(&support::LocalCluster::stop);
-  Client early = open({.io_thread = GetParam(), .open_in_background = true});
-  ASSERT_TRUE(early.is_open());
-  EXPECT_EQ(early.open_status(), TESSERA_BUSY);
-  for (int i = 0; i < 10; ++i)
-    ASSERT_EQ(early.submit(Request::put("k", std::to_string(i)).tag(i)), TESSERA_OK);
-  EXPECT_EQ(early.submit(Request::get(std::string(1025, 'k'))), TESSERA_INVALID);
-  EXPECT_THAT(early.call(Request::put("never", "v").timeout(50ms)), ended(TESSERA_UNAVAILABLE));
-  on_each_server(&support::LocalCluster::cont);
-  for (const auto& [tag, answer] : drain(early)) EXPECT_THAT(answer, is_ok());
-  EXPECT_EQ(early.open_status(), TESSERA_OK);
-  EXPECT_EQ(early.get("k").value, "9");
-  EXPECT_TRUE(early.get("never").absent());
-}
-
-TEST_P(GameLoop, AnOpenInTheBackgroundReportsAWrongSecret) {
-  const support::TempDir dir;
-  std::filesystem::copy(cluster.config(), dir.path());
-  support::write_file(dir.path() / "secret", std::string(64, 'x'));
-  Client denied(
-      {.config_path = dir.path() / "cluster.toml", .io_thread = GetParam(), .open_in_background = true});
-  EXPECT_THAT(denied.get("k"), ended(TESSERA_DENIED));
-  EXPECT_EQ(denied.open_status(), TESSERA_DENIED);
-}
-
-TEST_P(GameLoop, AFlushEndsAtItsDeadlineAndKeepsTheResults) {
-  client = open({.io_thread = GetParam()});
-  for (int i = 0; i < 100; ++i)
-    ASSERT_EQ(submit_patiently(client, Request::put(std::to_string(i), "v").tag(i)), TESSERA_OK);
-  EXPECT_EQ(client.flush(30s), 0);
-  on_each_server(&support::LocalCluster::stop);
-  ASSERT_EQ(client.submit(Request::get("0").tag(100)), TESSERA_OK);
-  EXPECT_EQ(client.flush(20ms), 1);
-  EXPECT_EQ(client.poll().size(), 100);
-  on_each_server(&support::LocalCluster::cont);
-  EXPECT_EQ(client.flush(30s), 0);
-  EXPECT_EQ(view_of(client.poll()[0].value), "v");
 }
 
 }  // namespace
