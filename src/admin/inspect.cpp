@@ -302,14 +302,24 @@ class Inspection {
     }
     shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, exists) < 0;
     shard.awaits_restore = view.awaits_restore();
+    shard.loss_under_way = view.loss.number;
     shard.losses_accepted = view.losses_accepted;
     shard.losses_settled = view.losses_settled;
     shard.log_lost = view.stranded && view.unreadable_logs != 0;
+    shard.unreadable = {.shard = view.shard,
+                        .index = shard.index_lost,
+                        .log = shard.log_lost,
+                        .last_member = view.revision != 0 ? view.last_member : ~0U};
+    for (const Member& member : view.members) {
+      if (exists(member.id)) shard.unreadable.present.push_back(member.id);
+    }
     std::set<uint32_t> lost;  // A segment is listed twice while the copies' tables differ.
     for (const Segment& segment : segments_[view.shard].value_or(std::vector<Segment>())) {
       shard.stored_bytes += segment.stripes * segment.stripe_bytes(status_.geometry);
       if (segment_can_lose(view, segment, exists) < 0) lost.insert(segment.id);
       if (!std::ranges::all_of(segment.columns, alive, &Column::member)) short_.insert(view.shard);
+      if (segment.damaged && !lost.contains(segment.id) && !shard.unreadable.lists_segment(segment.id))
+        shard.unreadable.damaged_segments.push_back(segment.id);
       for (const Column& column : segment.columns)
         shard.moving = shard.moving || (view.is_up(column.member) && !is_eligible(view, column.member));
     }

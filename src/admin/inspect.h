@@ -49,18 +49,27 @@ struct ShardStatus {
   std::vector<std::string> standbys;
   bool serving = false;
   bool whole = false;
-  bool moving = false;           // A planned move is under way.
-  int can_lose = 0;              // -1 if something is unreadable now.
-  bool index_lost = false;       // No copy of its index answers: all its keys are affected.
-  bool lacks_quorum = false;     // Most of its voters are out, so it can neither serve nor fail over.
-  bool log_lost = false;         // Its log lacks writes that nobody can name: all its keys are affected.
-  bool awaits_restore = false;   // One of those two losses was accepted, and all its keys answer "lost".
-  uint64_t losses_accepted = 0;  // The spec's counts, as far as it has acted on them.
+  bool moving = false;          // A planned move is under way.
+  int can_lose = 0;             // -1 if something is unreadable now.
+  bool index_lost = false;      // No copy of its index answers: all its keys are affected.
+  bool lacks_quorum = false;    // Most of its voters are out, so it can neither serve nor fail over.
+  bool log_lost = false;        // Its log lacks writes that nobody can name: all its keys are affected.
+  bool awaits_restore = false;  // One of those two losses was accepted, and all its keys answer "lost".
+  uint64_t loss_under_way = 0;  // These three are numbers of accepted losses, as in its view.
+  uint64_t losses_accepted = 0;
   uint64_t losses_settled = 0;
   uint32_t lost_segments = 0;  // With more than m blocks missing.
   uint64_t index_slots = 0;    // As in its view.
   uint64_t stored_bytes = 0;   // From the report, or else all that its segments hold.
+  Loss unreadable;             // What accepting its loss now would give up.
   Report report;
+
+  // Something of it is unreadable, and has not been given up.
+  bool has_new_losses() const {
+    return index_lost || log_lost || lost_segments != 0 || !unreadable.damaged_segments.empty() ||
+           lacks_quorum;
+  }
+  bool has_losses() const { return has_new_losses() || awaits_restore || report.lost_keys != 0; }
 };
 
 struct ClusterStatus {

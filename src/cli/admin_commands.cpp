@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/accept_loss.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
@@ -108,6 +109,45 @@ std::optional<std::string> awaited_voter(const ClusterStatus& status) {
   return std::nullopt;
 }
 
+// Waits for the listed shards alone, because another may be out of its keeper's reach.
+void await_loss(const Options& options, const Config& config, const ClusterStatus& listed, uint64_t number,
+                const Acceptance& acceptance) {
+  Admin watcher(config);
+  const auto all_listed = [&](const ClusterStatus& status, const auto& holds) {
+    return std::ranges::all_of(status.shards, [&](const ShardStatus& shard) {
+      return !listed.shards[shard.shard].has_losses() || holds(shard);
+    });
+  };
+  const auto taken_up = [&](const ShardStatus& shard) {
+    return std::max(shard.loss_under_way, shard.losses_accepted) >= number;
+  };
+  const auto done = [&](const ShardStatus& shard) {
+    return shard.serving && shard.losses_accepted >= number &&
+           (!options.no_backup || shard.losses_settled >= number);
+  };
+  watcher.until(
+      [&](const ClusterStatus& status) -> std::optional<std::string> {
+        if (all_listed(status, taken_up)) return std::nullopt;
+        return "a keeper has yet to take the loss up. If none does in time, it lapses, and this must be run "
+               "again";
+      },
+      Patience{.limit = acceptance.lasts, .progress = options.waiting.patience().progress});
+  const ClusterStatus after = watcher.until(
+      [&](const ClusterStatus& status) -> std::optional<std::string> {
+        if (all_listed(status, done)) return std::nullopt;
+        for (const ServerStatus& server : status.servers) {
+          const ServerStatus* before = listed.find(server.address);
+          if (!server.reachable && before != nullptr && before->reachable)
+            return "giving up what is lost. " + server.address +
+                   " was not listed, and may have to return first";
+        }
+        return "giving up what is lost";
+      },
+      options.waiting.patience());
+  if (std::ranges::any_of(after.shards, &ShardStatus::has_new_losses))
+    std::cerr << "More has become unreadable since the list was made, and has not been given up.\n";
+}
+
 void accept_loss(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
   // After a power cut the servers hold no cluster until the keepers have found them again.
@@ -127,21 +167,16 @@ void accept_loss(const Options& options) {
                           " is silent, so it may still be serving clients. Make sure that the silent "
                           "machines are switched off, and add --switched-off");
   }
+  Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
+  // A command that has given up waiting must leave nothing behind that a later outage could set off.
+  if (const Duration limit = options.waiting.patience().limit; limit != 0s)
+    acceptance.lasts = std::min(acceptance.lasts, limit);
   uint64_t number = 0;
   admin.edit([&](Spec& spec) {
-    number = ++spec.losses_accepted;
-    if (options.no_backup) spec.losses_settled = number;
-    if (options.switched_off) spec.losses_switched_off = number;
+    number = accept_listed_loss(found, acceptance, spec);
     return Failure();
   });
-  const auto is_done = [&](const ShardStatus& shard) {
-    return shard.serving && (options.no_backup ? shard.losses_settled : shard.losses_accepted) >= number;
-  };
-  options.waiting.until(admin, [&](const ClusterStatus& status) -> std::optional<std::string> {
-    if (std::ranges::all_of(status.shards, is_done) && (!options.no_backup || losses_text(status).empty()))
-      return std::nullopt;
-    return "giving up what is lost";
-  });
+  if (options.waiting.waits()) await_loss(options, admin.config(), found, number, acceptance);
   std::cout << (options.no_backup
                     ? "The loss is accepted, and those keys become absent.\n"
                     : "The loss is accepted. Those keys answer \"lost\", and take no writes, until "

@@ -48,14 +48,14 @@ uint64_t await_open_loss(const Config& config) {
   cli::Admin admin(config);
   const auto given_up = [](const ClusterStatus& status) -> std::optional<std::string> {
     check_interruption();
-    const auto behind = [&](const ShardStatus& shard) {
-      return shard.losses_accepted < status.spec.losses_accepted;
-    };
-    if (std::ranges::none_of(status.shards, behind)) return std::nullopt;
+    if (std::ranges::max(status.shards, {}, &ShardStatus::loss_under_way).loss_under_way == 0) return {};
     return "the keepers are still giving up what is lost";
   };
-  const Spec spec = admin.until(given_up, cli::Waiting().patience(kPatience)).spec;
-  return spec.losses_settled < spec.losses_accepted ? spec.losses_accepted : 0;
+  uint64_t loss = 0;
+  for (const ShardStatus& shard : admin.until(given_up, cli::Waiting().patience(kPatience)).shards) {
+    if (shard.losses_settled < shard.losses_accepted) loss = std::max(loss, shard.losses_accepted);
+  }
+  return loss;
 }
 
 // From here on, a key that was lost and is not in the backup is absent.
@@ -64,9 +64,12 @@ void settle(cli::Admin& admin, uint64_t loss) {
     spec.losses_settled = std::max(spec.losses_settled, loss);
     return tessera::Failure();
   });
+  const auto clears = [&](const ShardStatus& shard) {
+    return shard.losses_settled < shard.losses_accepted && shard.losses_accepted <= loss;
+  };
   cli::Waiting().until(admin, [&](const ClusterStatus& status) -> std::optional<std::string> {
     check_interruption();
-    if (std::ranges::min(status.shards, {}, &ShardStatus::losses_settled).losses_settled >= loss) return {};
+    if (std::ranges::none_of(status.shards, clears)) return {};
     return "the keepers are clearing what is still lost";
   });
 }

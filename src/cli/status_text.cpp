@@ -176,7 +176,7 @@ std::string count_text(uint64_t count, const std::string& noun) {
 std::string losses_text(const ClusterStatus& status) {
   std::string text;
   for (const ShardStatus& shard : status.shards) {
-    const uint64_t segments = shard.lost_segments + shard.report.damaged_segments;
+    const uint64_t segments = shard.lost_segments + shard.unreadable.damaged_segments.size();
     if (shard.index_lost) {
       text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);
     } else if (shard.log_lost) {

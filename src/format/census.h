@@ -17,11 +17,12 @@ namespace tessera {
 
 struct Census {
   struct Totals {
-    uint64_t keys = 0;
+    uint64_t keys = 0;  // Full slots, and so the lost ones too.
+    uint64_t lost_slots = 0;
     uint64_t lost_keys = 0;
     uint64_t live_bytes = 0;  // Of keys and values.
 
-    void fields(auto& io) { io(keys, lost_keys, live_bytes); }
+    void fields(auto& io) { io(keys, lost_slots, lost_keys, live_bytes); }
   };
   struct OfSegment {
     uint32_t id = 0;

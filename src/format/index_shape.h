@@ -40,6 +40,9 @@ class IndexShape {
   Area main() const { return main_; }
   Area overflow() const { return overflow_; }
 
+  // The size at which each bucket of the main area becomes exactly two.
+  uint64_t doubled_slots() const { return ((2 * buckets_) + (buckets_ % 32 / 16)) * kBucketSlots; }
+
   // The first slots of the key's buckets. They need not differ.
   std::array<SlotIndex, kKeyBuckets> buckets(uint32_t key_tag) const {
     const uint64_t bits = mix(key_tag);

@@ -29,6 +29,7 @@ struct Segment {
   uint32_t k = 0;
   uint32_t stripes = 0;  // That are written in full.
   bool packed = false;   // It ended because the next record did not fit, so its tail is not worth cleaning.
+  bool damaged = false;  // When it was last read through, a record was beyond repair. It cannot be cleaned.
   boost::container::small_vector<Column, 10> columns;
 
   uint64_t stripe_bytes(const Geometry& geometry) const { return k * geometry.cell_bytes; }
@@ -62,6 +63,12 @@ inline bool in_log(const Geometry& geometry, RecordAddress address) { return add
 inline SegmentPlace segment_place(const Geometry& geometry, RecordAddress address) {
   const uint64_t past_log = address - geometry.log_bytes;
   return {static_cast<uint32_t>(past_log / geometry.segment_bytes()), past_log % geometry.segment_bytes()};
+}
+
+// Empty unless the slot points at a record in a segment.
+inline std::optional<uint32_t> segment_of(const Geometry& geometry, Slot slot) {
+  if (!slot.intact() || !slot.full() || slot.lost() || in_log(geometry, slot.address())) return std::nullopt;
+  return segment_place(geometry, slot.address()).id;
 }
 
 inline RecordAddress segment_address(const Geometry& geometry, SegmentPlace place) {

@@ -8,9 +8,13 @@
 //   high   fingerprint 15 | epoch 18 | gap 7 | hash 24
 //
 // The hash covers the version, epoch and gap. It lets a repair tell an empty slot from a damaged full one.
-// A length that no record has says that the record is lost.
+// A length that no record has says that the record is lost. A slot that stands for several lost keys has, in
+// place of the address:
+//
+//   second fingerprint 15 | third fingerprint 15 | how many keys count as lost here 6
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/random.h"
@@ -81,12 +85,40 @@ class Slot {
     return of_record(version, fingerprint.value_or(0), address, fingerprint ? kLost : kLostWithKey);
   }
 
+  // It stands for keys with any of these fingerprints. Other slots may stand for the same ones, so each key
+  // is counted in only one.
+  using Fingerprints = std::array<uint32_t, 3>;
+  static Slot of_several_lost(SlotVersion version, Fingerprints keys, uint64_t counted) {
+    const uint64_t rest =
+        keys[1] | (uint64_t{keys[2]} << kAddressAt) | (std::min<uint64_t>(counted, 63) << (2 * kAddressAt));
+    return of_record(version, keys[0], RecordAddress{rest * kRecordAlignment}, kSeveralLost);
+  }
+  // Of a lost slot: the same, once an operator has accepted its loss.
+  Slot as_given_up(SlotVersion version) const {
+    return of_record(version, fingerprint(), address(), length() | kGivenUp);
+  }
+
   Word word() const { return word_; }
   // Fails for any change within one byte, for any two flipped bits, and for most other damage.
   bool intact() const { return passes_byte_check(word_); }
-  bool lost() const { return full() && length() <= kLost; }
+  bool lost() const { return full() && length() <= (kSeveralLost | kGivenUp); }
+  bool given_up() const { return lost() && (length() & kGivenUp) != 0; }
   // Whether a key with another fingerprint is certainly not here.
-  bool tells_key() const { return intact() && !(full() && length() == kLostWithKey); }
+  bool tells_key() const { return intact() && !lost_as(kLostWithKey); }
+  // These three are of a lost slot. Its fingerprints need not differ.
+  Fingerprints lost_fingerprints() const {
+    const auto at = [&](int place) {
+      return static_cast<uint32_t>(low_bits(word_.high >> (place * kAddressAt), kAddressAt));
+    };
+    return lost_as(kSeveralLost) ? Fingerprints{at(0), at(1), at(2)} : Fingerprints{at(0), at(0), at(0)};
+  }
+  bool has_lost(uint32_t key) const {
+    const Fingerprints keys = lost_fingerprints();
+    return keys[0] == key || keys[1] == key || keys[2] == key;
+  }
+  uint64_t lost_keys() const {
+    return lost_as(kSeveralLost) ? low_bits(word_.high >> (3 * kAddressAt), 6) : 1;
+  }
   // Whether it is empty and unclaimed, with the right hash, which a damaged slot is most unlikely to be.
   bool plainly_empty() const { return *this == empty(version(), deletion()); }
 
@@ -143,6 +175,10 @@ class Slot {
 
   static constexpr uint64_t kLostWithKey = 1;
   static constexpr uint64_t kLost = 2;
+  static constexpr uint64_t kSeveralLost = 3;
+  static constexpr uint64_t kGivenUp = 4;  // Added to any of those.
+
+  bool lost_as(uint64_t kind) const { return full() && (length() & ~kGivenUp) == kind; }
 
   static uint64_t length_class(uint64_t size) {
     if (size < 256) return size;

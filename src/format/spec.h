@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "format/loss.h"
 
 namespace tessera {
 
@@ -87,13 +88,14 @@ struct Spec {
   std::vector<ServerSpec> servers;
   std::vector<uint32_t> shard_groups;  // The group that each shard belongs in.
   uint64_t scrubs_requested = 0;       // Raise it to start a scrub.
-  uint64_t losses_accepted = 0;        // Raise it to give up what is unreadable at that moment.
+  uint64_t losses_accepted = 0;        // How often an operator has accepted a loss.
   // Keys that were given up answer "lost" until this count has caught up with that one. The end of a restore
   // raises it, and so does an operator who has no backup. Those that are still lost then become absent.
   uint64_t losses_settled = 0;
-  // Set it to `losses_accepted` to vouch that the silent servers are switched off. Without that, a shard
-  // waits while most of its group is silent, because those servers may still be serving clients.
-  uint64_t losses_switched_off = 0;
+  // What the last of them gave up, for each shard that it listed. A keeper takes its shard's into the view,
+  // but only before this Unix time, so that it cannot apply to a later outage. A view's spec has none.
+  std::vector<Loss> losses;
+  int64_t losses_lapse_at_ms = 0;
 
   const ServerSpec* find(const std::string& address) const;
   // The entry of a server that answers at one of the listed addresses. That is the address's own, unless the
@@ -101,7 +103,7 @@ struct Spec {
   const ServerSpec& entry_of(const std::string& address, uint64_t host) const;
   void fields(auto& io) {
     io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted, losses_settled,
-       losses_switched_off);
+       losses, losses_lapse_at_ms);
   }
 };
 

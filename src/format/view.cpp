@@ -38,6 +38,10 @@ void View::follow(Spec next) {
     if (former_addresses.size() == kMostFormerAddresses) former_addresses.erase(former_addresses.begin());
     former_addresses.push_back(hash_of(server.address));
   }
+  for (Loss& accepted : std::exchange(next.losses, {})) {
+    if (accepted.shard == shard && accepted.number > std::max(loss.number, losses_accepted))
+      loss = std::move(accepted);
+  }
   spec = std::move(next);
 }
 

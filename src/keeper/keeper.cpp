@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include "base/check.h"
 
 #include "keeper/membership/division.h"
 #include "keeper/membership/etcd_watch.h"
@@ -211,6 +212,8 @@ class Keeper::Impl {
     }
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());
     cluster_health.spec = spec;
+    if (pulses_->cluster_ms() >= spec.losses_lapse_at_ms && !TESSERA_MUTANT(loss_never_lapses))
+      cluster_health.spec.losses.clear();
     board_.post(std::move(cluster_health));
   }
 

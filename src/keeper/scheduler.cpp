@@ -35,6 +35,7 @@ Scheduler::Scheduler(ShardTerm& owner)
       rebuilder_(owner, segments_, extents_),
       expiry_sweeper_(owner, segments_, scratch_),
       scrubber_(owner, segments_, scratch_),
+      loss_taker_(owner, segments_, extents_),
       lanes_(owner.env(), list_jobs()) {}
 
 std::vector<Lanes::Job> Scheduler::list_jobs() {
@@ -48,6 +49,7 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kSegments, [this] { return if_so(expiry_sweeper_.due()); },
        [this] { return expiry_sweeper_.reap_more(); }},
       {kSegments | kIndex, [this] { return if_so(scrubber_.due()); }, [this] { return scrub(); }},
+      {kSegments | kIndex, [this] { return loss_due(); }, [this] { return take_loss(); }},
       {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuilder_.move_more(); }},
   };
 }
@@ -91,7 +93,7 @@ Task<bool> Scheduler::prepare() {
   if (owner_.take_newcomers() || new_view) extents_.ask_for_sweep();
   if (extents_.sweep_due() && !co_await extents_.sweep(segments_)) co_return false;
   // Trouble there must not stop the other work.
-  if (may_move_records() && segments_.counted_copy() != nullptr) co_await settle_losses();
+  if (may_move_records() && segments_.counted_copy() != nullptr) co_await free_unused_segments();
   if (owner_.env().now() >= next_stock_ || stock_revision_ != owner_.view().revision) co_await take_stock();
   if (const bool full = should_refuse_puts(); budget_.knows_room()) owner_.set_full(full);
   co_return segments_.in_sync() && co_await owner_.publish();
@@ -114,12 +116,21 @@ Task<> Scheduler::take_stock() {
   look_for_unused_ = true;
 }
 
-Task<> Scheduler::settle_losses() {
+Task<> Scheduler::free_unused_segments() {
   if (segments_.counted() && !checkpointer_.copy_due() && std::exchange(look_for_unused_, false))
     co_await forget_unused(owner_, segments_, extents_);
-  if ((owner_.view().accepts_losses() || owner_.view().settles_losses()) && owner_.certain() &&
-      segments_.in_sync() && !owner_.disturbed())
-    co_await give_up_records(owner_, segments_, extents_);
+}
+
+Time Scheduler::loss_due() {
+  const Time due = loss_taker_.due();
+  return may_move_records() && !checkpointer_.copy_due() && segments_.counted_copy() != nullptr ? due
+                                                                                                : Time::max();
+}
+
+// Whoever sees the loss finished must also find the count of lost keys up to date.
+Task<bool> Scheduler::take_loss() {
+  if (polled_at_ms_ != 0) write_report();
+  co_return heed(co_await loss_taker_.step());
 }
 
 bool Scheduler::should_refuse_puts() {

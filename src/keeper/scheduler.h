@@ -9,6 +9,7 @@
 #include "keeper/failover/checkpoint.h"
 #include "keeper/index/resizer.h"
 #include "keeper/lanes.h"
+#include "keeper/repair/loss_taker.h"
 #include "keeper/repair/scrub.h"
 #include "keeper/shard_term.h"
 #include "keeper/space/budget.h"
@@ -42,7 +43,7 @@ class Scheduler {
   // These run while no job does.
   Task<bool> prepare();
   Task<> take_stock();
-  Task<> settle_losses();
+  Task<> free_unused_segments();
 
   // Out of their segments, into which a retired copy's index points.
   bool may_move_records() const { return !has_retired_copies_; }
@@ -54,6 +55,8 @@ class Scheduler {
   Time rebuilding_due();
   Task<bool> copy_index();
   Task<bool> scrub();
+  Time loss_due();
+  Task<bool> take_loss();
   void ask_for_new_home();
   void answer_call(Word call);
   bool heed(StripeWriter::Result result);
@@ -74,6 +77,7 @@ class Scheduler {
   Rebuilder rebuilder_;
   ExpirySweeper expiry_sweeper_;
   Scrubber scrubber_;
+  LossTaker loss_taker_;
   Lanes lanes_;
 
   // As of the start of the step, when the voters had heard of the view. A commit within a step has yet to

@@ -78,7 +78,7 @@ class Worker final : public KeeperHost::Running {
     const bool settled = next.members == owner_.view().members &&
                          next.spec.serial == owner_.view().spec.serial && owner_.is_spread() &&
                          !owner_.voters_are_due();
-    if (next.stranded && next.accepts_losses() && settled) {
+    if (may_give_up_index(next) && settled) {
       if (!co_await owner_.commit(give_up_index(std::move(next)))) co_return;
       owner_.log(Severity::kWarning, "gave up its index, and with it all its keys");
       scheduler_.emplace(owner_);

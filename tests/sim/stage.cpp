@@ -159,8 +159,27 @@ void Stage::edit(const std::function<void(Spec&)>& change) {
 }
 
 void Stage::waive_quorum() {
-  edit([](Spec& spec) { spec.losses_switched_off = ~uint64_t{0}; });
-  await("the keeper has read the edit", [&] { return view().spec.losses_switched_off != 0; });
+  edit([](Spec& spec) {
+    // With no number, these give nothing up.
+    for (ShardId shard{}; shard < spec.geometry.shards; ++shard)
+      spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
+    spec.losses_lapse_at_ms = INT64_MAX;
+  });
+  await("the keeper has read the edit", [&] { return view().spec.losses_lapse_at_ms != 0; });
+}
+
+uint64_t Stage::accept_loss(Acceptance acceptance) {
+  const ClusterStatus listed = await_status("something is unreadable", [](const ClusterStatus& status) {
+    return std::ranges::any_of(status.shards, &ShardStatus::has_losses);
+  });
+  uint64_t number = 0;
+  edit([&](Spec& spec) { number = accept_listed_loss(listed, acceptance, spec); });
+  return number;
+}
+
+void Stage::give_up_what_is_lost() {
+  const uint64_t number = accept_loss();
+  await("the loss is settled", [&] { return view().losses_settled == number; });
 }
 
 void Stage::begin_to_drain_the_home() {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "admin/accept_loss.h"
 #include "sim/probes.h"
 #include "sim/shard_image.h"
 
@@ -68,6 +69,10 @@ class Stage : public Cluster {
   void edit(const std::function<void(Spec&)>& change);
   // Lets keepers go on with a minority of the voters, as an operator can for servers that are switched off.
   void waive_quorum();
+  // Accepts what status lists, as soon as it lists anything, and returns the number of the loss.
+  uint64_t accept_loss(Acceptance acceptance = {.no_backup = true});
+  // The same, and waits until those keys are absent.
+  void give_up_what_is_lost();
   // Returns once the home's move waits its turn. Closed chunks are folded during that wait, so only a writer
   // that comes now and stays has records in the log when the move begins.
   void begin_to_drain_the_home();

@@ -26,6 +26,8 @@ std::vector<Story> doubt_stories();
 std::vector<Story> failover_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
 std::vector<Story> repair_stories();
+// Losses beyond what the code covers, which an operator accepts.
+std::vector<Story> loss_stories();
 // Requests that wait: behind a silent server, or for one key on a slow link and after a fault.
 std::vector<Story> wait_stories();
 // Wrong clocks, keys that expire, and requests that are repeated.

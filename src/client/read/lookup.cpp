@@ -102,11 +102,14 @@ void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
 bool Buckets::intact(bool restores) const {
   return std::ranges::all_of(words_, [&](Word word) {
     const Slot slot(word ^ mask_);
-    return restores ? slot.intact() : !casts_doubt(slot, fingerprint_);
+    return !casts_doubt(slot, fingerprint_) || (restores && slot.intact() && slot.given_up());
   });
 }
 
-Cause Buckets::damage() const { return intact(true) ? kRecordGone : kDamagedIndex; }
+Cause Buckets::damage() const {
+  const auto intact = [&](Word word) { return Slot(word ^ mask_).intact(); };
+  return std::ranges::all_of(words_, intact) ? kRecordGone : kDamagedIndex;
+}
 
 std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {
   std::optional<SlotAt> best;

@@ -50,7 +50,7 @@ inline uint32_t places_of_fingerprint(const char* bucket, Word mask, uint32_t fi
 
 // Whether the slot is damaged, or may have held a key with this fingerprint whose record is lost.
 inline bool casts_doubt(Slot slot, uint32_t fingerprint) {
-  return !slot.tells_key() || (slot.lost() && slot.fingerprint() == fingerprint);
+  return !slot.tells_key() || (slot.lost() && slot.has_lost(fingerprint));
 }
 
 inline RecordCodec::Place place_of(const Geometry& geometry, Slot slot) {

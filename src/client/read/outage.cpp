@@ -42,9 +42,10 @@ bool record_is_gone(Shard& shard, Slot slot) {
 }
 
 Task<bool> is_gone(Shard& shard) {
-  const bool gated = shard.view().awaits_restore() && !shard.cluster().settings().restores;
+  // The view may change between two tries.
+  const auto gated = [&] { return shard.view().awaits_restore() && !shard.cluster().settings().restores; };
   // Some of the members that it draws are down.
-  for (int tries = 0; tries < 4 && (gated || index_is_gone(shard)); ++tries) {
+  for (int tries = 0; tries < 4 && (gated() || index_is_gone(shard)); ++tries) {
     if (co_await view_is_current(shard)) co_return true;
   }
   co_return false;

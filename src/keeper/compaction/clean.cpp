@@ -23,7 +23,7 @@ bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k
   const Geometry& geometry = owner_.geometry();
   const uint64_t dead = state.garbage_bytes(geometry);
   const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
-  if (dead <= cost || state.damaged || (state.open && mood != Mood::kIdle)) return false;
+  if (dead <= cost || state.segment.damaged || (state.open && mood != Mood::kIdle)) return false;
   return has_room_to_narrow(state, k);
 }
 
@@ -40,7 +40,7 @@ bool Cleaner::has_room_to_narrow(const SegmentState& state, uint32_t k) const {
 bool Cleaner::due(Mood mood) {
   for (; walk_.current(segments_) == nullptr && !takers_.empty(); takers_.pop_back()) {
     SegmentState* taker = segments_.find(takers_.back());
-    if (taker != nullptr && taker->writer == nullptr) begin(*taker, true);
+    if (taker != nullptr && taker->writer == nullptr && !taker->given_up) begin(*taker, true);
   }
   if (walk_.current(segments_) != nullptr)
     return !crosses_ || !crossing_.rests() || mood == Mood::kShortOfMemory;
@@ -62,8 +62,8 @@ bool Cleaner::due(Mood mood) {
     const uint64_t dead = state.garbage_bytes(geometry);
     live += state.live_bytes;
     garbage += dead;
-    if (without_room_.contains(id) || state.writer != nullptr) continue;
-    if (state.segment.k < k && !state.damaged && readable(state.segment)) narrow = &state;
+    if (without_room_.contains(id) || state.writer != nullptr || state.given_up) continue;
+    if (state.segment.k < k && !state.segment.damaged && readable(state.segment)) narrow = &state;
     if (!is_worth_cleaning(state, mood, k)) continue;
     // What has lasted long will last longer, so its free space is worth more than a young segment's.
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
@@ -82,8 +82,8 @@ bool Cleaner::due(Mood mood) {
   // One that was written while servers were missing spends more on parity than it now must.
   if (victim == nullptr || garbage <= allowed) victim = narrow;
   const auto can_clean = [&](const SegmentState& state) {
-    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.damaged &&
-           readable(state.segment) && has_room_to_narrow(state, k);
+    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged &&
+           !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);
   };
   const bool may_cross = !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
   if (SegmentState* left_behind = may_cross ? crossing_.next(can_clean) : nullptr) {

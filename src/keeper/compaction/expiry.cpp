@@ -23,7 +23,7 @@ bool ExpirySweeper::due() {
     uint64_t expired = 0;
     for (auto part = state.expiring.begin(); part != state.expiring.end() && part->first <= wall_ms; ++part)
       expired += part->second;
-    if (expired == 0 || state.damaged) continue;
+    if (expired == 0 || state.segment.damaged) continue;
     if (expired * 100 >= state.filled_bytes(owner_.geometry()) * kWorthPercent) {
       chosen = &state;
       break;

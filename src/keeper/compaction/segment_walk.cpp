@@ -42,7 +42,7 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
       if (!std::ranges::all_of(state.segment.columns, reachable)) co_return Result::kUnreadable;
       owner_.log(Severity::kError,
                  "segment " + std::to_string(state.segment.id) + " is damaged beyond what parity can repair");
-      state.damaged = true;
+      state.segment.damaged = true;
       co_return Result::kDamaged;
     }
     if (is_record) {

@@ -26,7 +26,7 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
     const Record header = RecordCodec::peek(bytes.data());
     if (!live.intact()) return Result::kDamagedSlot;
     // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
-    if (live.version() != header.version) continue;
+    if (live.version() != header.version || (live.lost() && !in_log(owner_.geometry(), address))) continue;
     if (!live.full()) {
       if (!TESSERA_MUTANT(drop_tombstones)) moves.push_back({index, live});
       continue;
@@ -157,7 +157,7 @@ Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32
 }
 
 bool StripeWriter::can_append(const SegmentState& state) const {
-  return !state.doomed && !state.damaged && !state.moving &&
+  return !state.doomed && !state.given_up && !state.segment.damaged && !state.moving &&
          (state.writer == nullptr || state.writer == this) &&
          std::ranges::all_of(state.segment.columns, [&](const Column& column) {
            return owner_.if_up(column.member) != nullptr && is_eligible(owner_.view(), column.member);

@@ -74,8 +74,8 @@ std::vector<Voter> elect_voters(const View& view) {
   // were only paused, the group then still has a majority after m others have crashed.
   const uint64_t wanted = uint64_t{view.geometry().least_votes()} * kWholeVote;
   for (const Member* member : down) {
-    if (total_weight(weigh(chosen, least_racks)) + (kWholeVote / 2) > wanted || view.accepts_losses()) break;
-    chosen.push_back(member);
+    if (total_weight(weigh(chosen, least_racks)) + (kWholeVote / 2) > wanted) break;
+    if (!view.loss.lists_member(member->id)) chosen.push_back(member);
   }
   std::vector<Voter> voters = weigh(chosen, least_racks);
   // etcd makes up the rest, but is never a quorum by itself.
@@ -96,13 +96,15 @@ bool is_quorum(const View& view, const ClusterHealth& health,
   };
   const bool hears_any = std::ranges::any_of(
       view.members, [&](const Member& member) { return presence(member) != Presence::kMissing; });
+  // The view can take a loss up only once there is a quorum.
+  const auto offered = std::ranges::find(health.spec.losses, view.shard, &Loss::shard);
+  const Loss& loss = offered != health.spec.losses.end() ? *offered : view.loss;
   const auto missing = [&](uint32_t id) {
     const Member* member = view.member(id);
     if (member == nullptr || presence(*member) != Presence::kMissing) return false;
     // A firewall can refuse connections too, so a refusal counts only once the operator has accepted a loss.
-    const bool accepted = health.spec.losses_accepted > view.losses_accepted;
-    const bool switched_off = hears_any && health.spec.losses_switched_off > view.losses_accepted;
-    return !switched_off && !(accepted && health.refusing.contains(member->address));
+    const bool switched_off = loss.switched_off && hears_any;
+    return !loss.lists_member(id) || !(switched_off || health.refusing.contains(member->address));
   };
   // Clients count etcd's vote whatever happens. So before a shard is given up, the servers must outvote it.
   const bool counts_etcd = !health.doubted && !view.stranded;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keeper/compaction/fold_notes.h"
+#include "keeper/repair/losses.h"
 
 namespace tessera {
 namespace {
@@ -188,7 +189,7 @@ class LogTransfer {
   bool may_do_without(uint32_t unit) {
     if (found_ == nullptr) return true;  // The home stays, and its index knows them.
     TESSERA_PROBE("unreadable log in a replay");
-    found_->unreadable = !owner_.view().accepts_losses();
+    found_->unreadable = !may_give_up_log(owner_.view());
     if (found_->unreadable) return false;
     owner_.log(Severity::kWarning, "gave up a damaged part of its log, so some keys may have older values");
     table_[unit] = ChunkEntry(table_[unit]).unknown() ? Word{} : ChunkEntry(table_[unit]).as_patched().word();

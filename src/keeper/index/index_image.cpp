@@ -19,22 +19,44 @@ IndexImage::IndexImage(IndexShape from, IndexShape to, uint64_t seed)
 void IndexImage::add_lost(SlotAt seen) {
   const Slot slot = lost_[seen.index] = seen.slot.with_claims(0);
   const uint64_t bucket = seen.index / kBucketSlots;
+  uint64_t uncounted = slot.lost_keys();
   for (const auto& [from, to] : {std::pair(from_.main(), to_.main()), {from_.overflow(), to_.overflow()}}) {
     if (!from.holds(bucket)) continue;
     const uint64_t first = (bucket - from.first) * to.count / from.count;
     const uint64_t end = divide_up((bucket - from.first + 1) * to.count, from.count);
-    for (uint64_t each = first; each < end; ++each) add_lost_to(to.first + each, slot);
+    for (uint64_t each = first; each < end; ++each)
+      add_lost_to(to.first + each, slot, std::exchange(uncounted, 0));
   }
 }
 
-void IndexImage::add_lost_to(uint64_t bucket, Slot slot) {
+// Lost keys share slots. A larger index has as many of them in each bucket, so they would fill one of any
+// size.
+void IndexImage::add_lost_to(uint64_t bucket, Slot lost, uint64_t counted) {
   const auto room = std::span(slots_).subspan(bucket * kBucketSlots, kMostLostInABucket);
-  const auto place = std::ranges::find_if(room, [&](Slot other) { return !other.full() || other == slot; });
-  if (place != room.end()) {
-    *place = slot;
-  } else {
-    // With no fingerprint, one slot stands for any key of the bucket.
-    room.back() = Slot::of_lost(room.back().version(), std::nullopt, RecordAddress{0});
+  const auto like = [&](Slot slot, bool given_up) {
+    return given_up ? slot.as_given_up(slot.version()) : slot;
+  };
+  for (const uint32_t key : lost.lost_fingerprints()) {
+    const auto alike = [&](Slot slot) {
+      return slot.lost() && slot.tells_key() && slot.given_up() == lost.given_up();
+    };
+    auto place = std::ranges::find_if(room, [&](Slot slot) { return alike(slot) && slot.has_lost(key); });
+    if (place == room.end()) {
+      place = std::ranges::find_if(room, [&](Slot slot) {
+        return !slot.full() || (alike(slot) && slot.lost_fingerprints()[2] == slot.fingerprint());
+      });
+    }
+    if (place == room.end() || !lost.tells_key()) {
+      // With no fingerprint, one slot stands for any key of the bucket.
+      Slot& last = room.back();
+      last = like(Slot::of_lost(last.version(), std::nullopt, RecordAddress{0}),
+                  lost.given_up() && (!last.full() || last.given_up()));
+      return;
+    }
+    Slot::Fingerprints keys = place->full() ? place->lost_fingerprints() : Slot::Fingerprints{key, key, key};
+    if (std::ranges::count(keys, key) == 0) keys[keys[1] == keys[0] ? 1 : 2] = key;
+    const uint64_t count = (place->full() ? place->lost_keys() : 0) + std::exchange(counted, 0);
+    *place = like(Slot::of_several_lost(place->version(), keys, count), lost.given_up());
   }
 }
 

@@ -48,7 +48,7 @@ class IndexImage {
   void put(SlotIndex bucket, Slot slot, Origin origin);
   std::optional<SlotIndex> make_room(std::span<const SlotIndex> buckets, uint32_t most_free);
   void set(SlotIndex index, Slot slot);
-  void add_lost_to(uint64_t bucket, Slot slot);
+  void add_lost_to(uint64_t bucket, Slot lost, uint64_t counted);
   uint32_t free_slots(SlotIndex first) const;
 
   IndexShape from_;

@@ -10,6 +10,7 @@ namespace {
 using Progress = Rehash::Progress;
 
 constexpr Duration kBetweenOverflowChecks = 1s;
+constexpr uint64_t kFewLostIn = 64;  // Slots.
 constexpr uint64_t kOverflowSample = 1024;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
 constexpr double kCrowdedOverflow = 0.1;
@@ -33,21 +34,32 @@ bool Resizer::overflow_check_due() const {
          index.overflow().count * kBucketSlots >= kOverflowSample / 8;
 }
 
+// At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
+std::optional<IndexSizing::Wish> Resizer::find_wish() const {
+  const auto wish = sizing_.wish(owner_.view(), owner_.env().now());
+  const IndexShape index = owner_.layout().index();
+  if (!wish || segments_.totals().lost_slots * kFewLostIn <= index.slots()) return wish;
+  if (wish->slots < index.slots() || index.doubled_slots() > kMaxIndexSlots) return std::nullopt;
+  uint64_t slots = index.doubled_slots();
+  while (slots < wish->least_slots && slots <= kMaxIndexSlots / 2) slots = IndexShape(slots).doubled_slots();
+  return IndexSizing::Wish{slots, slots};
+}
+
 bool Resizer::due() {
   if (rehash_ && rehash_->outdated()) rehash_.reset();
   if (segments_.estimated()) sizing_.observe(owner_.env().now(), segments_.totals().keys);
   if (rehash_) return !rehash_->ready();
-  return may_begin() && (overflow_check_due() || sizing_.wish(owner_.view(), owner_.env().now()));
+  return may_begin() && (overflow_check_due() || find_wish());
 }
 
 Task<bool> Resizer::step() {
   if (!rehash_) {
-    const auto wish = sizing_.wish(owner_.view(), owner_.env().now());
+    const auto wish = find_wish();
     if (!wish) co_return co_await check_overflow();
     wish_ = *wish;
     co_await extents_.refresh();
     rehash_.emplace(owner_, segments_, extents_, affordable(wish_),
-                    segments_.totals().lost_keys > 0 || patience_ > 0s);
+                    segments_.totals().lost_slots > 0 || patience_ > 0s);
   }
   const Progress progress = co_await rehash_->step();
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.

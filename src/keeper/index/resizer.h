@@ -29,6 +29,7 @@ class Resizer {
 
  private:
   bool may_begin() const;
+  std::optional<IndexSizing::Wish> find_wish() const;
   bool overflow_check_due() const;
   Task<bool> check_overflow();
   Task<std::optional<double>> share_full(uint64_t first, uint64_t count);

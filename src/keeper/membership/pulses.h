@@ -44,6 +44,7 @@ class Pulses {
   // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
   std::map<std::string, uint64_t> restored_servers() const;
   // How far this machine's clock is ahead of the cluster's time.
+  int64_t cluster_ms() { return peers_.sender().cluster_ms(env_.now()); }
   Duration clock_error() { return peers_.sender().clock().own_error(); }
 
  private:

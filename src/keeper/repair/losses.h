@@ -1,4 +1,4 @@
-// Marks what can no longer be read as lost, and gives it up when an operator has said so.
+// Marks what can no longer be read as lost, and says what of a shard an operator has given up.
 #pragma once
 
 #include "keeper/compaction/stripe_writer.h"
@@ -20,6 +20,10 @@ Task<bool> write_off_chunks(ShardOwner& owner, SegmentTable& segments, const Chu
 // block in reach. Their keys answer "lost" already. It passes over any other slot, and any that has changed.
 Task<bool> write_off_records(ShardOwner& owner, SegmentTable& segments, std::map<SlotIndex, Slot> slots);
 
+// Whether the accepted loss covers what the shard is stranded for now.
+bool may_give_up_log(const View& view);
+bool may_give_up_index(const View& view);
+
 // The view of a stranded shard, changed so that it starts again with no keys, and awaits a restore.
 View give_up_index(View view);
 
@@ -27,10 +31,5 @@ View give_up_index(View view);
 // added or half erased, unseen by status and so never rebuilt. It needs no operator, because it loses
 // nothing.
 Task<bool> forget_unused(ShardOwner& owner, SegmentTable& segments, Extents& extents);
-
-// For a loss that was accepted: moves what can be read out of the segments that are lost or damaged, marks
-// the other slots that point there as lost, and frees those segments. Once every loss is settled, it empties
-// the lost slots.
-Task<bool> give_up_records(ShardOwner& owner, SegmentTable& segments, Extents& extents);
 
 }  // namespace tessera

@@ -55,7 +55,7 @@ bool Scrubber::due() {
     pass_->alarm = now;
     pass_->next_slot = pass_->next_log_unit = 0;
     const SegmentState* suspect = suspect_ ? segments_.find(*std::exchange(suspect_, {})) : nullptr;
-    if (suspect != nullptr && !suspect->damaged) {
+    if (suspect != nullptr && !suspect->segment.damaged) {
       pass_->total_segments += 1 - std::erase(pass_->segments, suspect->segment.id);
       pass_->segments.push_back(suspect->segment.id);
     }

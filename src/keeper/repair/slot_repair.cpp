@@ -10,6 +10,7 @@ Task<bool> matches_its_record(ShardOwner& owner, SegmentTable& segments, const C
   const Geometry& geometry = owner.geometry();
   const RecordAddress address = seen.slot.address();
   std::string bytes;
+  if (seen.slot.lost()) co_return false;
   if (in_log(geometry, address)) {
     bytes.resize(std::min(seen.slot.length(), geometry.log_bytes - address));
     Round round;

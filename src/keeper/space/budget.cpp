@@ -36,7 +36,7 @@ void Budget::weigh() {
   contents_ = {.keys = segments_.totals().keys, .live_bytes = segments_.totals().live_bytes};
   uint64_t reclaimable = 0;
   for (const auto& [id, state] : segments_.all()) {
-    const uint64_t garbage = state.damaged ? 0 : state.garbage_bytes(geometry);
+    const uint64_t garbage = state.segment.damaged ? 0 : state.garbage_bytes(geometry);
     contents_.stored_bytes +=
         (state.open ? state.filled_bytes(geometry) : state.segment.capacity(geometry)) - garbage;
     reclaimable += segments_.estimated() ? garbage : 0;

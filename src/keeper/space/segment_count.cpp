@@ -156,7 +156,11 @@ void SegmentTable::count(Slot slot, bool add, Census::Totals& totals, uint64_t S
   };
   const uint64_t length = slot.length();
   change(totals.keys, 1);
-  change(totals.lost_keys, slot.lost() ? 1 : 0);
+  if (slot.lost()) {
+    change(totals.lost_slots, 1);
+    change(totals.lost_keys, slot.lost_keys());
+    return;
+  }
   change(totals.live_bytes,
          length - std::min(length, kRecordHeaderBytes + (slot.expires() ? sizeof(int64_t) : 0)));
   if (in_log(owner_.geometry(), slot.address())) return;
@@ -168,7 +172,7 @@ void SegmentTable::describe(Report& report) const {
   const Geometry& geometry = owner_.geometry();
   report.counted = counted() ? 1 : 0;
   if (estimated_) {
-    report.keys = totals_.keys;
+    report.keys = totals_.keys - std::min(totals_.keys, totals_.lost_slots) + totals_.lost_keys;
     report.lost_keys = totals_.lost_keys;
     report.live_bytes = totals_.live_bytes;
   }
@@ -176,7 +180,7 @@ void SegmentTable::describe(Report& report) const {
     report.used_bytes += state.segment.stripes * state.segment.columns.size() * geometry.cell_bytes;
     report.allocated_bytes += state.segment.columns.size() * geometry.extent_bytes;
     report.garbage_bytes += estimated_ ? state.garbage_bytes(geometry) : 0;
-    report.damaged_segments += state.damaged ? 1 : 0;
+    report.damaged_segments += state.segment.damaged ? 1 : 0;
   }
 }
 

@@ -14,8 +14,8 @@ struct SegmentState {
   Time born;
   bool open = false;          // Stripes are still being added.
   bool doomed = false;        // Its records are being moved out, so none may be added.
+  bool given_up = false;      // The LossTaker is emptying it, and no other job may do so or free it.
   bool searched_for = false;  // It was unreadable, and the indexes have been searched for it.
-  bool damaged = false;       // A record in it is beyond repair, so it cannot be cleaned.
   bool moving = false;        // Its blocks are being copied, so no stripe may be added.
   // The StripeWriter that has added records to it and has yet to point their slots at them. They look dead.
   const void* writer = nullptr;

@@ -112,7 +112,11 @@ TEST(Election, RefusalsCountOnlyOnceALossIsAccepted) {
   const View view = view_of(2, 1, "...");
   ClusterHealth health{.refusing = {"s1", "s2"}};
   EXPECT_FALSE(suffices(view, 0b100, health));
-  health.spec.losses_accepted = 1;
+  health.spec.losses = {{.shard = ShardId{1}, .number = 1, .last_member = 3}};
+  EXPECT_FALSE(suffices(view, 0b100, health)) << "the loss is another shard's";
+  health.spec.losses = {{.number = 1, .last_member = 3, .present = {2, 3}}};
+  EXPECT_FALSE(suffices(view, 0b100, health)) << "one of the two was not listed";
+  health.spec.losses = {{.number = 1, .last_member = 3, .present = {3}}};
   EXPECT_TRUE(suffices(view, 0b100, health));
   health.refusing = {"s1"};
   EXPECT_FALSE(suffices(view, 0b100, health));

@@ -64,7 +64,7 @@ TEST(IndexImage, PutsALostSlotWhereverItsKeyWouldBeLookedFor) {
       image.add_lost({SlotIndex{index}, Slot::of_lost(SlotVersion{index}, key.second, RecordAddress{0})});
     for (const auto& [index, key] : lost) {
       ASSERT_TRUE(std::ranges::any_of(candidates(image, to, key.first), [&](Slot slot) {
-        return slot.lost() && (!slot.tells_key() || slot.fingerprint() == key.second);
+        return slot.lost() && (!slot.tells_key() || slot.has_lost(key.second));
       }));
     }
   }

@@ -99,7 +99,7 @@ void half_of_a_small_group_dies_and_no_key_is_lost(Stage& stage) {
   stage.world.run_for(1s);
   const ClusterStatus status = stage.run(stage.inspect());
   expect(status.shards[0].lacks_quorum && status.can_lose == 0, "status says that it waits, with its data");
-  stage.edit([](Spec& spec) { ++spec.losses_accepted; });
+  stage.accept_loss({});
   stage.until_failover();
 }
 

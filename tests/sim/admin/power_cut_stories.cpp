@@ -13,7 +13,7 @@ void restart(Process& process) {
 // Nothing that was written before counts any longer.
 void accept_the_loss(Stage& stage) {
   stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 10s);
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.accept_loss();
   stage.await("every shard serves", [&] {
     return std::ranges::all_of(stage.views(),
                                [](const auto& each) { return each.second.active && !each.second.stranded; });

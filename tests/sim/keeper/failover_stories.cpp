@@ -520,7 +520,7 @@ void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
   expect(stage.finish(stage.start(reader, {.key = "item0"})).status == TESSERA_LOST,
          "a lost key is reported as lost");
   for (ServerProcess* victim : victims) victim->start();
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.accept_loss();
   stage.await_whole();
   // A reader that is still finding the new view gives no absence, so it polls twice.
   for (int i = 0; i < 2; ++i) stage.finish(stage.start(reader, poll));

@@ -77,7 +77,7 @@ void a_home_goes_back_after_its_last_writer_has_left(Stage& stage) {
 
 // The rest of the story could read nothing, so the operator starts afresh.
 void give_up_and_forget(Stage& stage) {
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.accept_loss();
   stage.await_whole();
   stage.ledger.history.clear();
 }
@@ -153,17 +153,13 @@ void a_paused_server_has_not_gone_back(Stage& stage) {
 
 Servers copy_holders(Stage& stage) { return {&stage.home(), &stage.standby()}; }
 
-void accept_loss(Stage& stage) {
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
-}
-
 void given_up_servers_return(Stage& stage) {
   stage.must_reach("fenced");
   ClientProcess& idle = stage.client("sword");
   const Servers gone = copy_holders(stage);
   for (ServerProcess* server : gone) stage.hold(stage.keeper(), *server);
   stage.await("the shard is stranded", [&] { return stage.view().stranded; });
-  accept_loss(stage);
+  stage.accept_loss();
   stage.until_failover();
   stage.ledger.history.clear();
   stage.put(stage.client(), "sword", "new");
@@ -181,7 +177,7 @@ void a_client_is_cut_off_with_servers_that_are_given_up(Stage& stage) {
   ClientProcess& confined = stage.client("sword");
   for (ServerProcess* server : others) stage.hold(confined, *server);
   for (ServerProcess* server : gone) stage.hold(stage.keeper(), *server);
-  accept_loss(stage);
+  stage.accept_loss();
   stage.until_failover();
   stage.ledger.history.clear();
   stage.put(stage.client(), "sword", "new");
@@ -229,14 +225,14 @@ void most_of_a_group_is_given_up(Stage& stage) {
   stage.put_some();
   const uint64_t salt = stage.view().copies.front().salt;
   for (ServerProcess* server : copy_holders(stage)) server->lose_power();
-  accept_loss(stage);
+  stage.accept_loss();
   stage.world.run_for(5s);
   expect(stage.view().copies.at(0).salt == salt, "silent servers that could serve clients are not given up");
   const std::array added{&stage.add_server({}), &stage.add_server({})};
   stage.edit([&](Spec& spec) {
     for (const ServerProcess* server : added) spec.servers.push_back(server->role);
-    spec.losses_switched_off = spec.losses_accepted;
   });
+  stage.accept_loss({.no_backup = true, .switched_off = true});
   stage.until_failover();
   stage.ledger.history.clear();
   expect(stage.get(stage.client(), "item0").status == TESSERA_ABSENT, "the operator's word lets it go on");

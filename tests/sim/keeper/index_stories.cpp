@@ -201,8 +201,7 @@ void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
   expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status == TESSERA_LOST,
          "it is not called absent");
   stage.check_history();
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
-  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
+  stage.give_up_what_is_lost();
   stage.ledger.history.clear();
 }
 
@@ -227,8 +226,7 @@ void a_record_is_beyond_repair_when_the_index_must_grow(Stage& stage) {
   stage.until_failover();
   expect_lost();
   stage.check_history();
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
-  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == 1; });
+  stage.give_up_what_is_lost();
   stage.ledger.history.clear();
 }
 

@@ -67,9 +67,7 @@ void expect_lost(Stage& stage, const std::string& key) {
 
 void accept_losses(Stage& stage) {
   stage.check_history();
-  const uint64_t count = stage.view().losses_accepted + 1;
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
-  stage.await("the loss is accepted", [&] { return stage.view().losses_accepted == count; });
+  stage.give_up_what_is_lost();
   stage.ledger.history.clear();
 }
 
@@ -235,7 +233,7 @@ void expect_the_shard_to_wait_for_the_operator(Stage& stage) {
   expect_lost(stage, "sword");
   stage.check_history();
   expect(stage.run(stage.inspect()).shards.front().log_lost, "status names the shard");
-  stage.edit([](Spec& spec) { spec.losses_settled = ++spec.losses_accepted; });
+  stage.accept_loss();
   stage.await_whole();
   stage.ledger.history.clear();
   expect(stage.get(stage.client(), "sword").value == "blunt", "what was folded is kept");

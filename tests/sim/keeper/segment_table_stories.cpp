@@ -105,7 +105,7 @@ Task<StripeWriter::Result> clean_up_after_a_fold(StandIn& keeper) {
   while (!keeper.segments.counted()) co_await keeper.segments.count_more();
   for (auto& [id, state] : keeper.segments.all()) state.open = false;
   co_await keeper.pad_table(0);
-  for (const uint32_t id : keeper.padding) keeper.segments.find(id)->damaged = true;
+  for (const uint32_t id : keeper.padding) keeper.segments.find(id)->segment.damaged = true;
   Scratch scratch;
   Cleaner cleaner(keeper.owner, keeper.segments, keeper.extents, scratch);
   expect(cleaner.due(Cleaner::Mood::kShortOfMemory), "the segment is worth cleaning");
@@ -150,7 +150,7 @@ Task<bool> clean_into_the_last_entry(StandIn& keeper) {
   co_await keeper.pad_table(1);
   // They stand for segments that are all live.
   for (const uint32_t id : keeper.padding) {
-    keeper.segments.find(id)->damaged = true;
+    keeper.segments.find(id)->segment.damaged = true;
     keeper.segments.find(id)->live_bytes = keeper.owner.geometry().segment_bytes();
   }
   Scratch scratch;
@@ -199,7 +199,7 @@ Task<bool> clean_two_split_victims(StandIn& keeper) {
   expect(ids.size() == 2, "the story has two victims");
   co_await keeper.pad_table(1);
   for (const uint32_t id : keeper.padding) {
-    keeper.segments.find(id)->damaged = true;
+    keeper.segments.find(id)->segment.damaged = true;
     keeper.segments.find(id)->live_bytes = keeper.owner.geometry().segment_bytes();
   }
   Scratch scratch;

@@ -1,0 +1,19 @@
+#include "admin/accept_loss.h"
+
+namespace tessera {
+
+uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
+  const uint64_t number = ++spec.losses_accepted;
+  if (acceptance.no_backup) spec.losses_settled = number;
+  spec.losses_lapse_at_ms = listed.now_ms + (acceptance.lasts / 1ms);
+  spec.losses.clear();
+  for (const ShardStatus& shard : listed.shards) {
+    if (!shard.has_losses()) continue;
+    Loss& loss = spec.losses.emplace_back(shard.unreadable);
+    loss.number = number;
+    loss.switched_off = acceptance.switched_off;
+  }
+  return number;
+}
+
+}  // namespace tessera

@@ -1,0 +1,31 @@
+// What an operator has agreed to give up of one shard. It is just what `tessera accept-loss` listed.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tessera {
+
+struct Loss {
+  ShardId shard{};
+  uint64_t number = 0;  // The spec's count of accepted losses, with this one. 0 stands for no loss.
+  bool index = false;   // No copy of the index answered.
+  bool log = false;     // Part of the log was damaged on every copy that answered.
+  // The operator vouches that the silent servers are switched off. Without that, a shard waits while most of
+  // its group is silent, because those servers may still be serving clients.
+  bool switched_off = false;
+  // Every member up to the last was gone, but for those that were present.
+  uint32_t last_member = 0;
+  std::vector<uint32_t> present;
+  std::vector<uint32_t> damaged_segments;
+
+  bool lists_member(uint32_t id) const { return id <= last_member && std::ranges::count(present, id) == 0; }
+  bool lists_segment(uint32_t id) const { return std::ranges::count(damaged_segments, id) != 0; }
+  void fields(auto& io) {
+    io(shard, number, index, log, switched_off, last_member, present, damaged_segments);
+  }
+};
+
+}  // namespace tessera

@@ -1,0 +1,221 @@
+#include "sim/flips.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr int kItems = 60;
+constexpr Stage::Cast kWide{.k = 4, .servers = 7, .fold_age_ms = 200, .slots = 256};
+
+std::string item(int number) { return fmt::format("item{}", number); }
+
+// Stores the items, and returns three servers with blocks of one segment and no copy.
+std::vector<ServerProcess*> store_items(Stage& stage, ClientProcess& writer) {
+  for (int number = 0; number < kItems; ++number) stage.put(writer, item(number), std::string(10, 'v'));
+  stage.until_folded();
+  stage.world.run_for(2s);
+  const ShardImage image = stage.image();
+  const Segment segment = image.segments(stage.view().copies.front()).at(0);
+  std::vector<ServerProcess*> holders;
+  for (const Column& column : segment.columns) {
+    if (std::ranges::count(stage.view().copies, column.member, &Copy::member) == 0)
+      holders.push_back(image.server(column.member));
+  }
+  holders.resize(3);
+  return holders;
+}
+
+std::vector<ServerProcess*> store_items(Stage& stage) { return store_items(stage, stage.client()); }
+
+// Their memory goes at once, so that nothing is rebuilt in between.
+void lose_two(const std::vector<ServerProcess*>& holders) {
+  for (ServerProcess* holder : std::span(holders).first(2)) holder->kill();
+  for (ServerProcess* holder : std::span(holders).first(2)) holder->start();
+}
+
+std::set<int> items_that_answer(Stage& stage, tessera_status status) {
+  ClientProcess& client = stage.client();
+  std::vector<Stage::Pending> gets;
+  gets.reserve(kItems);
+  for (int number = 0; number < kItems; ++number) gets.push_back(stage.start(client, {.key = item(number)}));
+  std::set<int> items;
+  for (int number = 0; number < kItems; ++number) {
+    if (stage.finish(gets[number]).status == status) items.insert(number);
+  }
+  return items;
+}
+
+std::set<int> await_lost_items(Stage& stage) {
+  stage.world.run_for(2s);
+  std::set<int> lost = items_that_answer(stage, TESSERA_LOST);
+  expect(!lost.empty() && lost.size() < kItems,
+         fmt::format("some items are lost, and others are not: {}", lost.size()));
+  return lost;
+}
+
+void expect_exactly_absent(Stage& stage, const std::set<int>& lost) {
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled != 0; });
+  stage.await_whole();
+  stage.ledger.history.clear();
+  expect(items_that_answer(stage, TESSERA_ABSENT) == lost, "exactly the lost items are absent");
+  expect(items_that_answer(stage, TESSERA_OK).size() + lost.size() == kItems, "the others are readable");
+  stage.ledger.history.clear();
+}
+
+void a_third_holder_pauses_while_a_loss_is_given_up(Stage& stage) {
+  const auto holders = store_items(stage);
+  lose_two(holders);
+  const std::set<int> lost = await_lost_items(stage);
+  const ClusterStatus listed = stage.run(stage.inspect());
+  holders[2]->machine.pause();
+  stage.world.run_for(2s);
+  stage.edit([&](Spec& spec) { accept_listed_loss(listed, {.no_backup = true}, spec); });
+  stage.world.run_for(3s);
+  holders[2]->machine.resume();
+  expect_exactly_absent(stage, lost);
+}
+
+void the_copies_pause_while_a_loss_of_blocks_is_given_up(Stage& stage) {
+  lose_two(store_items(stage));
+  const std::set<int> lost = await_lost_items(stage);
+  const ClusterStatus listed = stage.run(stage.inspect());
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->machine.pause();
+  stage.edit([&](Spec& spec) { accept_listed_loss(listed, {.no_backup = true}, spec); });
+  stage.world.run_for(6s);
+  for (ServerProcess* server : copies) server->machine.resume();
+  expect_exactly_absent(stage, lost);
+}
+
+void an_acceptance_that_no_keeper_took_up_meets_a_later_outage(Stage& stage) {
+  const auto holders = store_items(stage);
+  const auto pause_two = [&](bool paused) {
+    for (ServerProcess* holder : std::span(holders).first(2))
+      paused ? holder->machine.pause() : holder->machine.resume();
+  };
+  stage.keeper().kill();
+  pause_two(true);
+  stage.accept_loss({.no_backup = true, .lasts = 3s});
+  pause_two(false);
+  stage.world.run_for(5s);
+  pause_two(true);
+  stage.add_keeper();
+  stage.world.run_for(10s);
+  pause_two(false);
+  stage.await_whole();
+  expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
+}
+
+// As after a move that was interrupted between the checkpoints and the live slots.
+void a_checkpoint_names_a_segment_that_is_given_up(Stage& stage) {
+  const auto holders = store_items(stage);
+  const uint32_t doomed = stage.image().segments(stage.view().copies.front()).at(0).id;
+  lose_two(holders);
+  const std::set<int> lost = await_lost_items(stage);
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  smith.leave();
+  stage.until_folded();
+  const ShardImage image = stage.image();
+  const std::vector<Slot> slots = image.slots(stage.view().copies.front());
+  const auto sword =
+      std::ranges::find(slots, KeyHash("sword", image.geometry.hash_seed).fingerprint(), &Slot::fingerprint);
+  const Word stray = sword->with_address(segment_address(image.geometry, {doomed, 0})).word() ^
+                     stage.view().copies.at(1).mask();
+  overwrite(stage, {1, image.layout.slot(static_cast<SlotIndex>(sword - slots.begin())), kWordBytes},
+            bytes_of(stray));
+  stage.accept_loss();
+  expect_exactly_absent(stage, lost);
+  stage.home().kill();
+  stage.until_failover();
+  stage.expect_value("sword", "sharp");
+  stage.ledger.history.clear();
+}
+
+void a_live_slot_has_a_flipped_bit_when_a_loss_is_accepted(Stage& stage) {
+  lose_two(store_items(stage));
+  const std::set<int> lost = await_lost_items(stage);
+  const ShardImage image = stage.image();
+  const std::vector<Slot> slots = image.slots(stage.view().copies.front());
+  int kept = 0;
+  while (lost.contains(kept)) ++kept;
+  const auto slot = std::ranges::find(slots, KeyHash(item(kept), image.geometry.hash_seed).fingerprint(),
+                                      &Slot::fingerprint);
+  flip_a_bit(stage, Stretch{0, image.layout.slot(static_cast<SlotIndex>(slot - slots.begin())), kWordBytes});
+  stage.accept_loss();
+  expect_exactly_absent(stage, lost);
+}
+
+void keepers_die_while_a_loss_is_given_up(Stage& stage) {
+  lose_two(store_items(stage));
+  const std::set<int> lost = await_lost_items(stage);
+  stage.accept_loss();
+  stage.await("a keeper has taken it up", [&] { return stage.view().accepts_losses(); });
+  for (int deaths = 0; deaths < 4 && stage.view().losses_settled == 0; ++deaths) {
+    stage.world.run_for(stage.world.dice.below(3000) * 1us);
+    const uint64_t term = stage.view().term;
+    stage.replace_keeper();
+    stage.await("the next keeper has the shard", [&] { return stage.view().term > term; });
+  }
+  expect_exactly_absent(stage, lost);
+  stage.home().kill();
+  stage.until_failover();
+  expect_exactly_absent(stage, lost);
+}
+
+// The writer still holds each key's next number, and the index grows meanwhile.
+void lost_keys_await_a_restore_while_others_are_added(Stage& stage) {
+  ClientProcess& writer = stage.client();
+  lose_two(store_items(stage, writer));
+  const std::set<int> lost = await_lost_items(stage);
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the loss is given up", [&] { return stage.view().losses_accepted == number; });
+  for (const int each : lost) {
+    expect(stage.finish(stage.start(writer, putting(item(each), "anew"))).status == TESSERA_LOST,
+           "a lost key takes no write, even from its last writer");
+  }
+  int refused = 0;
+  for (int key = 0; key < 400; ++key)
+    refused +=
+        stage.finish(stage.start(writer, putting(fmt::format("new{}", key), "v"))).status != TESSERA_OK;
+  expect(stage.view().rehashes > 0 && refused <= 2, "only a twin of a lost key is refused");
+  expect(items_that_answer(stage, TESSERA_LOST) == lost, "the same items are lost in the new index");
+  stage.await_status("each lost key counts once",
+                     [&](const ClusterStatus& status) { return status.total.lost_keys == lost.size(); });
+  stage.edit([&](Spec& spec) { spec.losses_settled = number; });
+  expect_exactly_absent(stage, lost);
+}
+
+}  // namespace
+
+std::vector<Story> loss_stories() {
+  return {
+      {"AThirdHolderPausesWhileALossIsGivenUp",
+       a_third_holder_pauses_while_a_loss_is_given_up,
+       kWide,
+       {"give_up_unlisted"}},
+      {"TheCopiesPauseWhileALossOfBlocksIsGivenUp",
+       the_copies_pause_while_a_loss_of_blocks_is_given_up,
+       kWide,
+       {"give_up_any_index"}},
+      {"AnAcceptanceThatNoKeeperTookUpMeetsALaterOutage",
+       an_acceptance_that_no_keeper_took_up_meets_a_later_outage,
+       kWide,
+       {"loss_never_lapses"}},
+      {"ACheckpointNamesASegmentThatIsGivenUp",
+       a_checkpoint_names_a_segment_that_is_given_up,
+       kWide,
+       {"loss_ignores_checkpoints"}},
+      {"ALiveSlotHasAFlippedBitWhenALossIsAccepted",
+       a_live_slot_has_a_flipped_bit_when_a_loss_is_accepted,
+       kWide,
+       {}},
+      {"KeepersDieWhileALossIsGivenUp", keepers_die_while_a_loss_is_given_up, kWide, {}},
+      {"LostKeysAwaitARestoreWhileOthersAreAdded",
+       lost_keys_await_a_restore_while_others_are_added,
+       kWide,
+       {}},
+  };
+}
+
+}  // namespace tessera::sim
