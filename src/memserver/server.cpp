@@ -9,6 +9,7 @@ Server::Server(Env& env, MutableBytes region, Secret secret, std::function<wire:
       region_(region),
       secret_(std::move(secret)),
       describe_(std::move(describe)),
+      machine_(env.machine_id()),
       incarnation_(std::max<uint64_t>(env.random(), 1)) {}
 
 Workspace& Server::add_workspace(size_t turn_bytes) {
@@ -65,6 +66,7 @@ wire::Welcome Server::facts_for(uint64_t connection) {
           .connection = connection,
           .region_bytes = region_.size(),
           .wall_ms = env_.wall_ms(),
+          .machine = machine_,
           .load = load};
 }
 

@@ -46,6 +46,7 @@ class Server {
   Region region_;
   const Secret secret_;
   const std::function<wire::Load()> describe_;
+  const uint64_t machine_;
   const uint64_t incarnation_;
   std::atomic<uint64_t> denied_ = 0;
   std::atomic<uint64_t> most_connections_ = UINT64_MAX;

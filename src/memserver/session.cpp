@@ -159,8 +159,9 @@ bool Session::start_verb(Turn& turn) {
   const bool well_formed = verb == Verb::kRead || verb == Verb::kWrite ||
                            (verb == Verb::kCut && length == 0) ||
                            (verb == Verb::kCas && length == kWordBytes && offset % kWordBytes == 0);
+  const bool reads_clock = verb == Verb::kRead && offset == wire::kClockAt && length == sizeof(int64_t);
   // 56 bits and 32 cannot overflow.
-  if (!well_formed || (verb != Verb::kCut && offset + length > region_.size())) {
+  if (!well_formed || (verb != Verb::kCut && !reads_clock && offset + length > region_.size())) {
     reply(turn, well_formed ? Reply::kOutOfRange : Reply::kMalformed);
     return false;
   }
@@ -175,6 +176,11 @@ bool Session::start_verb(Turn& turn) {
   pings_ = verb == Verb::kRead && length == 0 ? pings_ + 1 : 0;
   if (verb == Verb::kCut) return cut(turn, offset);
   if (verb == Verb::kCas) return compare_and_swap(turn, offset);
+  if (reads_clock) {
+    reply(turn, Reply::kOk);
+    turn.put(bytes_of(server_.env_.wall_ms()));
+    return true;
+  }
   run_ = {.writing = verb == Verb::kWrite, .offset = offset, .left = length};
   if (!run_.writing) reply(turn, Reply::kOk);
   return move_run(turn);

@@ -3,11 +3,13 @@
 #include <sys/eventfd.h>
 #include <sys/random.h>
 
+#include <charconv>
 #include <ctime>
 #include <mutex>
 #include <vector>
 
 #include "base/check.h"
+#include "net/socket.h"
 #include "net/tcp.h"
 
 namespace tessera::net {
@@ -85,6 +87,14 @@ Loop::~Loop() { state_->resolver.reset(); }
 Time Loop::now() { return Time(read_clock(CLOCK_BOOTTIME)); }
 
 int64_t Loop::wall_ms() { return read_clock(CLOCK_REALTIME) / 1ms; }
+
+uint64_t Loop::machine_id() {
+  const std::string boot = boot_id();
+  const Bytes last_digits = Bytes(boot).substr(boot.rfind('-') + 1);
+  uint64_t id = 0;
+  std::from_chars(last_digits.begin(), last_digits.end(), id, 16);
+  return id;
+}
 
 // Nothing is kept for a later call, because two clones of this process would then share it.
 uint64_t Loop::random() {

@@ -40,16 +40,19 @@ std::optional<End> end_of(int fd, int (*ask)(int, sockaddr*, socklen_t*)) {
 
 // Every machine and container has the same loopback addresses. This tells their networks apart.
 std::optional<std::string> name_of_this_network() {
-  std::array<char, 36> boot{};
-  const Descriptor file(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
+  std::string boot = boot_id();
   struct stat space{};
-  if (::read(file.get(), boot.data(), boot.size()) != std::ssize(boot) ||
-      ::stat("/proc/thread-self/ns/net", &space) < 0)
-    return std::nullopt;
-  return std::string(bytes_of(boot)).append(bytes_of(space.st_ino));
+  if (boot.empty() || ::stat("/proc/thread-self/ns/net", &space) < 0) return std::nullopt;
+  return boot.append(bytes_of(space.st_ino));
 }
 
 }  // namespace
+
+std::string boot_id() {
+  std::string id(36, '\0');
+  const Descriptor file(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
+  return ::read(file.get(), id.data(), id.size()) == std::ssize(id) ? id : "";
+}
 
 StreamError stream_error(int error_number) {
   if (error_number == EMFILE || error_number == ENFILE) return StreamError::kNoDescriptors;

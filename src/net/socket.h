@@ -39,6 +39,9 @@ class Socket final : public Channel, Transport {
   std::unique_ptr<Tls> tls_;
 };
 
+// Random for each start of this machine, and the same in all its containers. Empty if it cannot be read.
+std::string boot_id();
+
 StreamError stream_error(int error_number);
 
 }  // namespace tessera::net

@@ -118,6 +118,8 @@ class Env {
   virtual Time now() = 0;
   // Unix time. It may jump, and differs between machines.
   virtual int64_t wall_ms() = 0;
+  // The same for all processes that share a wall clock, or 0 if that is unknown.
+  virtual uint64_t machine_id() { return 0; }
   // Unpredictable in a real Env, because handshakes use it.
   virtual uint64_t random() = 0;
   // `address` is "host:port". Never blocks.

@@ -9,6 +9,7 @@ constexpr size_t kDirectReceiveBytes = 32 * kKiB;
 constexpr size_t kReplyBufferBytes = 255 * kKiB;
 // An owner that is slower than this may not turn its loop again until its next frame.
 constexpr Duration kPromptTurn = 2ms;
+constexpr Duration kBetweenClockReads = 500ms;
 
 // Most are one word, which needs no call.
 void copy_body(char* to, Bytes body) {
@@ -27,21 +28,32 @@ Link::Link(SendScheduler& sender, uint64_t incarnation)
 
 Link::Link(SendScheduler& sender, const std::string& address, uint64_t incarnation)
     : Link(sender, incarnation) {
-  address_ = address;
   fault_ = Fault::kNone;
   stream_ = sender.env.connect(address, *this);
   watch_silence();
 }
 
 Link::~Link() {
-  if (open()) sender_.clock_.remove(welcome().incarnation);
+  if (open()) leave_sender();
+}
+
+void Link::leave_sender() {
+  std::erase(sender_.open_links_, this);
+  sender_.clock_.disconnect(welcome().incarnation);
 }
 
 void SendScheduler::check_clocks() {
   next_clock_check_ = env.now() + kBetweenClockChecks;
-  for (const auto& [incarnation, reading] : clock_.readings())
-    clock_checks_.push_back(std::make_unique<Link>(*this, reading.address, incarnation));
-  end_of_clock_check_.after(silence);
+  for (Link* link : open_links_) link->read_clock();
+}
+
+void Link::read_clock() {
+  // A link that is still opening gets the time with its welcome, but that may take long.
+  if (failed() || clock_unanswered_ || (open() && sender_.env.now() < clock_asked_at_ + kBetweenClockReads))
+    return;
+  clock_unsent_ = clock_unanswered_ = true;
+  queue(wire::Verb::kRead, wire::kClockAt, sizeof(int64_t),
+        {.length = sizeof(int64_t), .ticket = kClockRead});
 }
 
 void Link::write(RegionOffset offset, Bytes bytes, const Buffer& owner) {
@@ -114,7 +126,7 @@ void Link::flush_within(Duration delay) {
 
 void Link::close(Fault fault) {
   if (failed()) return;
-  if (welcomed_) sender_.clock_.remove(welcome().incarnation);
+  if (welcomed_) leave_sender();
   fault_ = fault;
   if (is_local(fault)) sender_.local_fault_ = fault;
   verbs_answered_ = verbs_forgotten_ + next_reply_;
@@ -195,6 +207,7 @@ void Link::on_writable() {
 void Link::send() {
   if (out_.empty()) return;
   replies_owed_ = replies_.size();
+  if (std::exchange(clock_unsent_, false)) clock_asked_at_ = sender_.env.now();
   if (!silence_timer_.armed()) {
     watch_silence();
     owed_since_ = heard_at_;
@@ -317,6 +330,10 @@ inline void Link::count_received(size_t bytes) {
 [[gnu::always_inline]] inline void Link::finish_reply(const Buffer& buffer, Bytes body) {
   const Reply reply = replies_[next_reply_++];
   if (reply.ticket == kLastRead) return share_last_read(body);
+  if (reply.ticket == kClockRead) {
+    clock_unanswered_ = false;
+    return sender_.clock_.note(welcome().incarnation, clock_asked_at_, load<int64_t>(body.data()));
+  }
   if (reply.ticket != kNoTicket) reply.round->listener_->on_reply(reply.ticket, buffer, body);
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
   if (reply.round != nullptr) reply.round->answered();
@@ -332,7 +349,10 @@ void Link::shake_hands() {
   welcomed_ = true;
   ++sender_.connections_opened_;
   sender_.local_fault_ = Fault::kNone;
-  sender_.clock_.add(welcome().incarnation, address_, handshake_.asked_at(), welcome().wall_ms);
+  sender_.clock_.connect(welcome().incarnation, welcome().machine);
+  sender_.open_links_.push_back(this);
+  clock_asked_at_ = handshake_.asked_at();
+  sender_.clock_.note(welcome().incarnation, clock_asked_at_, welcome().wall_ms);
   silence_timer_.cancel();
   flush();
 }

@@ -56,7 +56,7 @@ class SendScheduler {
   Traffic traffic;
 
   // Returns the cluster's Unix time, in milliseconds, at an instant of the monotonic clock. That clock
-  // drifts, so an owner that keeps asking also has the servers' clocks read again every minute.
+  // drifts, so an owner that keeps asking also has the servers' clocks read again every few seconds.
   int64_t cluster_ms(Time at) {
     if (at > next_clock_check_) check_clocks();
     return clock_.unix_ms(at);
@@ -80,7 +80,7 @@ class SendScheduler {
   Signal failed{env};  // Notified when a link does.
 
  private:
-  static constexpr Duration kBetweenClockChecks = 1min;
+  static constexpr Duration kBetweenClockChecks = 10s;
   friend class Link;
   void add(Link& link);
   void answered(Link& link);
@@ -105,8 +105,7 @@ class SendScheduler {
   uint64_t connections_opened_ = 0;
   ClusterClock clock_{env};
   Time next_clock_check_ = env.now() + kBetweenClockChecks;
-  std::vector<std::unique_ptr<Link>> clock_checks_;  // Connections that are opened only to read a clock.
-  Timer end_of_clock_check_{env, [this] { clock_checks_.clear(); }};
+  std::vector<Link*> open_links_;
 };
 
 // A link never reconnects, because memory is owned in the name of one connection. Verbs that are queued
@@ -155,6 +154,9 @@ class Link final : StreamEvents, public ListHook {
   void write(RegionOffset offset, Bytes bytes, const Buffer& owner = {});
   void cas(RegionOffset offset, Word expected, Word desired);
 
+  // Has the server's clock read, ahead of the verbs that follow, unless that was done a moment ago.
+  void read_clock();
+
   // Sends what is queued at the end of this turn, or with another message but within `delay`.
   void flush() {
     if (!due_ && !failed()) sender_.add(*this);
@@ -175,6 +177,7 @@ class Link final : StreamEvents, public ListHook {
   };
   static constexpr uint32_t kNoTicket = ~uint32_t{0};
   static constexpr uint32_t kLastRead = kNoTicket - 1;  // The reply serves the first few of `last_reads_`.
+  static constexpr uint32_t kClockRead = kNoTicket - 2;
   // One round's part of the READ that ends a message.
   struct LastRead {
     Round* round;
@@ -205,6 +208,7 @@ class Link final : StreamEvents, public ListHook {
   void share_last_read(Bytes body);
   void on_readable() override;
   void on_writable() override;
+  void leave_sender();
   void shake_hands();
   void deliver(Bytes bytes);
   void count_received(size_t bytes);
@@ -215,7 +219,6 @@ class Link final : StreamEvents, public ListHook {
   void on_silence();
 
   SendScheduler& sender_;
-  std::string address_;
   bool welcomed_ = false;
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
@@ -239,6 +242,10 @@ class Link final : StreamEvents, public ListHook {
 
   uint64_t verbs_forgotten_ = 0;  // Answered, and no longer in `replies_`.
   uint64_t verbs_answered_ = 0;   // When the link failed.
+
+  Time clock_asked_at_;
+  bool clock_unsent_ = false;
+  bool clock_unanswered_ = false;
 
   Time heard_at_;
   Time owed_since_;

@@ -86,6 +86,7 @@ struct Welcome {
   uint64_t connection = 0;   // Counts up from 1.
   uint64_t region_bytes = 0;
   int64_t wall_ms = 0;     // The server's Unix time when it sent this.
+  uint64_t machine = 0;    // See Env::machine_id().
   uint64_t encrypted = 0;  // 1 if TLS follows.
   Load load;
   Mac mac{};
@@ -114,6 +115,10 @@ class Derivation {
 Mac digest_of(const Path& path);
 // Compares in constant time.
 bool same(const Mac& a, const Mac& b);
+
+// A READ of the 8 bytes at this offset, which lies beyond any region, gives the server's Unix time in
+// milliseconds.
+constexpr uint64_t kClockAt = (uint64_t{1} << 56) - 16;
 
 enum class Verb : uint8_t { kRead = 1, kWrite = 2, kCas = 3, kCut = 4 };
 

@@ -1,12 +1,12 @@
 #include "sim/client.h"
 
-#include "verbs/cluster_clock.h"
-
 namespace tessera::sim {
 namespace {
 
 // Wall clocks are read in whole milliseconds, and estimates are rounded again.
 constexpr int64_t kRoundingMs = 2;
+// A client whose own clock is wrong goes by the earliest time that the servers' answers allow.
+constexpr int64_t kLongestReadingMs = 1000;
 
 tessera_bytes raw_bytes(const std::string& text) { return {text.data(), text.size()}; }
 
@@ -18,7 +18,7 @@ tessera_bytes raw_bytes(const std::string& text) { return {text.data(), text.siz
 int64_t Ledger::earliest_clock_ms() const {
   Duration lost{0};
   for (const Machine& machine : network_.machines()) lost = std::max(lost, machine.clock_loss());
-  const int64_t slack_ms = std::min<int64_t>(most_wall_error_ms, ClusterClock::kMostUncertainty / 1ms);
+  const int64_t slack_ms = std::min<int64_t>(most_wall_error_ms, kLongestReadingMs);
   return network_.machines().front().wall_ms() - (lost / 1ms) - slack_ms - kRoundingMs;
 }
 

@@ -48,7 +48,7 @@ def connect(port):
     )
     proof = greeting[:8] + os.urandom(32) + hashlib.sha256(b"".join(ends) + network).digest() + bytes(8)
     link.sendall(proof + hmac.digest(secret, b"peer" + greeting[8:] + proof, "sha256"))
-    return link, struct.unpack_from("<3Q", take(link, 168))[2]
+    return link, struct.unpack_from("<3Q", take(link, 176))[2]
 
 
 isolate()

@@ -18,7 +18,7 @@ import time
 from lib.harness import CONTROL, Cluster, isolate, verdict
 
 isolate()
-GREETING, PROOF, WELCOME, READ, WRITE = 40, 112, 168, 1, 2
+GREETING, PROOF, WELCOME, READ, WRITE = 40, 112, 176, 1, 2
 VALUE = b"ann's login token " + os.urandom(8).hex().encode()
 
 

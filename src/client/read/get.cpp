@@ -8,7 +8,7 @@ namespace tessera {
 namespace {
 
 // The ticket of a READ of slots is the index of the first. No slot has this one.
-constexpr uint32_t kRecordTicket = ~uint32_t{0} - 2;
+constexpr uint32_t kRecordTicket = ~uint32_t{0} - 3;
 
 }  // namespace
 

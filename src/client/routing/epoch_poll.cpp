@@ -22,6 +22,8 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   const Moment sent = self->asking_ = self->cluster_.moment();
   ProgressWord progress;
   std::vector<Signs> signs(self->signs_.size());
+  // No request goes on without a recent poll, so none goes by an old reading of the time.
+  link.read_clock();
   Round round(patience);
   round.read(link, kProgressAt, mutable_bytes_of(progress));
   round.read(link, Directory::signs(ShardId{0}), mutable_bytes_in(signs));

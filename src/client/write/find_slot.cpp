@@ -22,9 +22,12 @@ void Write::look_up() {
   Shard::note_write(*route_);
   shard_->log().prepare();
   // A plan needs the cluster's time, which is known once the home and a standby have answered.
-  if (!cluster_.peers().sender().clock().has_median()) {
+  if (!cluster_.peers().sender().clock().is_known(job_.begin.time)) {
     Round& round = new_round();
-    for (const Replica& replica : route_->replicas) round.ping(replica.peer->link());
+    for (const Replica& replica : route_->replicas) {
+      replica.peer->link().read_clock();
+      round.ping(replica.peer->link());
+    }
     return await_unfenced(&Write::after_greeting);
   }
   if (awaits_abandoned_record()) return;

@@ -61,7 +61,7 @@ void Write::overwritten_if_confirmed() {
 
 void Write::overwritten() {
   TESSERA_PROBE("put overwritten");
-  const int64_t now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time);
+  const int64_t now_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time);
   for (Submission& request : requests_)
     request.result = {.tag = request.result.tag, .expires_at_ms = expiry_of(request, now_ms), .message = ""};
   end({});

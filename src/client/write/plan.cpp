@@ -183,7 +183,7 @@ void Planner::remember_id(const Submission& request) {
   } else if (request.has_id) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
     plan_.ids.push_back({request.id.low, request.id.high, true,
-                         static_cast<uint32_t>((given_.now_ms / 1000) + kRememberIdsSeconds)});
+                         static_cast<uint32_t>((given_.lives_from_ms / 1000) + kRememberIdsSeconds)});
   }
 }
 
@@ -198,7 +198,7 @@ Cause Planner::repeat(Submission& request) const {
 Cause Planner::mark(Submission& request) {
   if (version_.slot != 0) return {};
   if (!state_.present && given_.memory_full) return kFull;
-  if (!state_.present && marked_until_ms_ == 0) marked_until_ms_ = expiry_of(request, given_.now_ms);
+  if (!state_.present && marked_until_ms_ == 0) marked_until_ms_ = expiry_of(request, given_.lives_from_ms);
   changed_ = true;
   marks_.push_back(&request);
   return {};
@@ -218,7 +218,7 @@ Cause Planner::check_condition(const Submission& request) const {
 Cause Planner::evaluate(Submission& request, State& next) const {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
   next = state_;
-  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, given_.now_ms);
+  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, given_.lives_from_ms);
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
   if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= given_.now_ms)) next = {};
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request

@@ -25,6 +25,7 @@ struct PlanInput {
   // The cluster's time before any READ. A plan that finds its own value expired at once writes nothing, and
   // so takes effect at its READ.
   int64_t now_ms = 0;
+  int64_t lives_from_ms = 0;       // The latest that this time may be. Lifetimes are added to it.
   int64_t expired_through_ms = 0;  // For the current record. See HorizonRead.
   bool memory_full = false;
   uint64_t max_value_bytes = 0;

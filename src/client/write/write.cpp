@@ -365,6 +365,7 @@ void Write::plan(const Fetched* current, SlotAt seen) {
                      .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record)
                                                    : tessera_version{},
                      .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
+                     .lives_from_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
                      .expired_through_ms = horizon_.expired_through_ms(cluster_, seen_at),
                      .memory_full = shard_->full(),
                      .max_value_bytes = shard_->geometry().max_value_bytes,

@@ -49,12 +49,12 @@ void one_clock_is_wrong(Stage& stage) {
   expect_time_to_stand(stage, choose, error_ms);
 }
 
-// Returns a client whose estimate of the time is about half a second ahead of the others'.
+// Returns a client whose estimate of the time is about 40 ms ahead of the others'.
 ClientProcess& client_ahead(Stage& stage) {
   stage.ledger.clocks_drift = true;
   ClientProcess& client = stage.client("first");
   client.machine.set_clock_rate(1.05);
-  stage.world.run_for(10s);
+  stage.world.run_for(800ms);
   return client;
 }
 
@@ -62,7 +62,7 @@ void an_expired_key_stays_absent(Stage& stage) {
   stage.must_reach("expiry made final");
   ClientProcess& early = client_ahead(stage);
   ClientProcess& late = stage.client();
-  call(stage, late, expiring("lock", 300ms));
+  call(stage, late, expiring("lock", 25ms));
   expect(stage.get(early, "lock").status == TESSERA_ABSENT,
          "the key has expired for the client that is ahead");
   expect(stage.get(late, "lock").status == TESSERA_ABSENT, "and so for the other");
@@ -159,6 +159,34 @@ void a_value_lands_after_its_expiry(Stage& stage) {
   }
 }
 
+void expect_a_lock_to_last(Stage& stage, ClientProcess& rival) {
+  call(stage, stage.client(), expiring("lock", 1s));
+  expect(stage.get(rival, "lock").status == TESSERA_OK, "a key lives until its expiry");
+}
+
+void a_fast_clock_runs_for_long(Stage& stage) {
+  stage.ledger.clocks_drift = true;
+  ClientProcess& fast = stage.client("first");
+  fast.machine.set_clock_rate(1.05);
+  stage.world.run_for(50s);
+  expect_a_lock_to_last(stage, fast);
+}
+
+void the_question_for_the_time_is_late(Stage& stage) {
+  ClientProcess& ann = stage.add_client({.connect_timeout = 20s, .silence = 10s});
+  std::set<const Machine*> greeters;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes /*bytes*/) {
+    if (&to != &ann.machine || !greeters.insert(&from).second) return;
+    stage.network.block(to, from);
+    stage.world.after(5s, [&] { stage.network.unblock(to, from); });
+  };
+  ann.start();
+  stage.await("the client has opened", [&] { return ann.is_open(); });
+  stage.network.on_send = nullptr;
+  expect_a_lock_to_last(stage, ann);
+  stage.world.run_for(5s);
+}
+
 }  // namespace
 
 std::vector<Story> time_stories() {
@@ -170,6 +198,8 @@ std::vector<Story> time_stories() {
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
       {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
       {"AValueLandsAfterItsExpiry", a_value_lands_after_its_expiry, {}, {"expiry_at_begin"}},
+      {"AFastClockRunsForLong", a_fast_clock_runs_for_long, {}},
+      {"TheQuestionForTheTimeIsLate", the_question_for_the_time_is_late, {}},
   };
 }
 

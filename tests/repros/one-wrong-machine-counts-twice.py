@@ -1,0 +1,73 @@
+#!/usr/bin/env python3
+"""In a cluster of three machines, one machine's wrong clock changes no expiry, also for a client that runs
+on it.
+
+Promises: docs/promises.md §2 (most wall clocks are about right), docs/api.md ("One wrong clock therefore
+changes nothing") and the runbook's TesseraClockOff. src/verbs/cluster_clock.cpp:21 takes the lower
+median of the client's clock and those of the servers that are connected. A client, keeper or command
+that runs beside a server gives that machine two votes. At 2+1 that is two of four, and the lower median
+is then the clock that is behind: a lock for 5 minutes is acknowledged, and has expired already. With one
+other server down it is two of three, so a clock that is ahead wins too, and one get makes live keys
+absent for everybody.
+
+--control runs the commands on a machine with a right clock. The server's clock is still wrong.
+"""
+
+import subprocess
+import time
+
+from lib.byhand import ByHand
+from lib.harness import CONTROL, isolate, verdict
+
+# It shifts the wall clock of one process.
+SHIM = b"""#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += AHEAD;
+  return result;
+}"""
+
+
+class OneWrongMachine(ByHand):
+    def __init__(self, ahead):
+        super().__init__(servers=3, code="2+1", memory="512MiB")
+        self.ahead = ahead
+
+    def boot(self, node, members=None):
+        if node == "memd-0":
+            shim = self.dir / "shim.so"
+            words = ["cc", "-shared", "-fPIC", f"-DAHEAD={self.ahead}", "-xc", "-", "-o", shim]
+            subprocess.run(words, input=SHIM, check=True)
+            self.inside[node] = ("env", f"LD_PRELOAD={shim}")
+        super().boot(node, members)
+
+    def run_there(self, *words, **flags):
+        there = () if CONTROL else self.inside["memd-0"]
+        return subprocess.run([*there, *self.command(*words, **flags)], env=self.env, capture_output=True)
+
+
+isolate()
+with OneWrongMachine(-600) as cluster:
+    keys = [f"lock:{n}" for n in range(10)]
+    for key in keys:
+        cluster.run_there("put", key, "owner", if_absent=True, ttl="5m").check_returncode()
+    taken = sum(cluster.run("put", key, "rival", if_absent=True).returncode == 0 for key in keys)
+
+with OneWrongMachine(600) as cluster:
+    for key in keys:
+        cluster.run("put", key, "owner", ttl="5m").check_returncode()
+    cluster.kill("memd-2")
+    time.sleep(2)
+    assert all(cluster.run("get", key).stdout == b"owner" for key in keys)
+    for key in keys:
+        cluster.run_there("get", key)
+    gone = sum(cluster.run("get", key).returncode == 1 for key in keys)
+verdict(
+    not taken and not gone,
+    (
+        f"10 minutes behind, all servers up: a rival took {taken} of 10 fresh 5-minute locks. "
+        f"10 minutes ahead, one other server down: gets made {gone} of 10 live keys absent for all"
+    ),
+)
