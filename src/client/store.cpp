@@ -102,6 +102,7 @@ size_t Store::take(std::span<tessera_result> results) { return impl_->take(resul
 void Store::release_results() { impl_->release_results(); }
 bool Store::is_throttled() const { return impl_->engine_.is_throttled(); }
 std::shared_ptr<void> Store::detach_results() { return impl_->results_.detach_taken(); }
+bool Store::is_racing() const { return impl_->engine_.is_racing(); }
 bool Store::has_results() const { return !impl_->results_.empty(); }
 size_t Store::in_flight() const { return impl_->results_.in_flight(); }
 bool Store::wind_down() { return impl_->cluster_.hurry_progress(); }

@@ -39,6 +39,8 @@ class Store {
   bool has_results() const;
   // Whether the homes are so overloaded that even gets are refused.
   bool is_throttled() const;
+  // Whether a get keeps finding its record replaced and gone, because its two round trips are too far apart.
+  bool is_racing() const;
   size_t in_flight() const;
 
   // Hastens what a client owes before it exits: marking its last writes in the servers'

@@ -44,6 +44,7 @@ class Driver {
   Time now() { return loop_.now(); }
   int fd() const { return loop_.fd(); }
 
+  bool is_racing() const { return usable() && store_->is_racing(); }
   bool has_results() const { return !ended_.empty() || (usable() && store_->has_results()); }
   // Returns results, which last until release_results(), and takes their requests off `intake`. Tickets that
   // hold their results move to `lent`, which must be empty.

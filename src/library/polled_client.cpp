@@ -61,7 +61,8 @@ size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {
     heard_at_ = now = driver_->now();
     // A long reply arrives a socket buffer at a time, and a caller that polls once a tick would need a tick
     // for each part. So even a poll that may not wait goes on while bytes keep coming, within its budget.
-    if (left == 0ns && (!heard || now - polled_at_ >= budget_)) break;
+    // So it does for a get that can succeed only if its round trips follow each other closely.
+    if (left == 0ns && (!(heard || driver_->is_racing()) || now - polled_at_ >= budget_)) break;
   }
   return driver_->take(results, lent_, intake_);
 }

@@ -9,6 +9,8 @@ namespace {
 
 // The ticket of a READ of slots is the index of the first. No slot has this one.
 constexpr uint32_t kRecordTicket = ~uint32_t{0} - 3;
+// Once may be chance, as when a keeper has just moved the record.
+constexpr uint32_t kRacingAfter = 2;
 
 }  // namespace
 
@@ -172,7 +174,10 @@ void Get::check_record() {
 
 void Get::after_fetch(Fetch fetch) {
   if (fetch == Fetch::kFound) return judge_kept_record();
-  if (fetch == Fetch::kChanged) return resume();
+  if (fetch == Fetch::kChanged) {
+    if (++extras_->times_overtaken == kRacingAfter) engine_.count_racing_gets(1);
+    return resume();
+  }
   // That may be another key's record, so the other candidates are still worth a look.
   unreadable_ = true;
   next_candidate();
@@ -259,6 +264,7 @@ void Get::conclude_absent() {
 void Get::answer(const tessera_result& result, const Buffer& bytes) {
   report(result, bytes);
   if (extras_) release_memory();
+  if (extras_ && extras_->times_overtaken >= kRacingAfter) engine_.count_racing_gets(-1);
   engine_.retire(*this);
 }
 

@@ -40,6 +40,7 @@ class Get final : public Operation {
     std::vector<SlotAt> more_candidates;           // Further slots with the key's fingerprint.
     RecordRead read;                               // For a record that is not read in place.
     Fetched found;
+    uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
     uint64_t admitted_bytes = 0;
   };
 
