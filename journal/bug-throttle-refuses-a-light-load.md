@@ -11,3 +11,5 @@
 **Cost.** Under overload an accepted request can wait out a gap of up to 750 ms, where it used to be refused at once.
 
 **Tests.** The stories `AnOverloadedHomeIsGivenARest`, `ATickThatComesInAGapKeepsItsDeadline` and `AClientThatLacksAProcessorAcceptsLess`. They used to demand refusals, and now demand holds.
+
+**A second cause** showed in a test of the gateway. A link took the kernel's round trip for its quickest reply. Behind a relay that is nearly zero, so a link of 40 ms passed for a queue of 40 ms, and an idle cluster got gaps of 500 ms. The welcome now says whether the path is direct, and only then does the kernel's figure count. `Encrypting.TellsWhetherTheKernelSeesTheWholePath` and the script `steady-reads-wait-for-a-lull` cover it.

@@ -10,9 +10,10 @@ Verdict judge(const wire::Proof& proof, const wire::Nonce& server_nonce, const S
 
   Verdict verdict{.welcome = facts};
   const bool direct = !path.name.empty() && wire::same(proof.path, wire::digest_of(path));
-  verdict.welcome.encrypted = direct ? 0 : 1;
+  verdict.welcome.direct = direct ? 1 : 0;
+  verdict.welcome.encrypted = direct && proof.wants_encryption == 0 ? 0 : 1;
   verdict.welcome.mac = derived.welcome_mac(verdict.welcome);
-  if (!direct) verdict.traffic_key = derived.traffic_key();
+  if (verdict.welcome.encrypted != 0) verdict.traffic_key = derived.traffic_key();
   return verdict;
 }
 

@@ -23,8 +23,9 @@ std::optional<LinkFault> Handshake::advance(std::unique_ptr<Stream>& stream) {
 std::optional<LinkFault> Handshake::answer_greeting(Stream& stream) {
   if (greeting_.magic != wire::kMagic || greeting_.version != wire::kVersion) return LinkFault::kWrongVersion;
   for (uint64_t& part : proof_.nonce) part = env_.random();
-  if (const Path path = stream.path(Side::kCaller); may_go_plain(secret_.encryption, path))
-    proof_.path = wire::digest_of(path);
+  const Path path = stream.path(Side::kCaller);
+  proof_.path = wire::digest_of(path);
+  proof_.wants_encryption = may_go_plain(secret_.encryption, path) ? 0 : 1;
   proof_.mac = wire::Derivation(secret_.value, greeting_.nonce, proof_).proof_mac();
   const Bytes piece = bytes_of(proof_);
   // A new connection's buffer has room for these few bytes.

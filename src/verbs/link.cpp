@@ -340,12 +340,13 @@ inline void Link::count_received(size_t bytes) {
 }
 
 void Link::shake_hands() {
-  // A client that meets a server under overload would otherwise take its queue for distance.
-  if (const auto round_trip = stream_->network_round_trip())
-    quickest_reply_.note(sender_.env.now(), *round_trip);
   const std::optional<Fault> outcome = handshake_.advance(stream_);
   if (!outcome) return watch_silence();
   if (*outcome != Fault::kNone) return close(*outcome);
+  // A client that meets a server under overload would otherwise take its queue for distance. Behind a relay,
+  // though, the kernel knows only the distance to that.
+  if (const auto round_trip = stream_->network_round_trip(); round_trip && welcome().direct != 0)
+    quickest_reply_.note(sender_.env.now(), *round_trip);
   welcomed_ = true;
   ++sender_.connections_opened_;
   sender_.local_fault_ = Fault::kNone;

@@ -54,11 +54,12 @@ struct Proof {
   uint32_t magic = kMagic;
   uint32_t version = kVersion;
   Nonce nonce{};
-  // The digest of the connection's path, if the peer would do without encryption, and otherwise zeros.
+  // The digest of the connection's path.
   Mac path{};
   // 1 for a user's client, which is refused when the server is short of descriptors. Keepers and tools are
   // not.
-  uint64_t is_application = 0;
+  uint32_t is_application = 0;
+  uint32_t wants_encryption = 0;
   Mac mac{};
 };
 
@@ -87,7 +88,8 @@ struct Welcome {
   uint64_t region_bytes = 0;
   int64_t wall_ms = 0;     // The server's Unix time when it sent this.
   uint64_t machine = 0;    // See Env::machine_id().
-  uint64_t encrypted = 0;  // 1 if TLS follows.
+  uint32_t encrypted = 0;  // 1 if TLS follows.
+  uint32_t direct = 0;     // 1 if the server sees the same path.
   Load load;
   Mac mac{};
 };

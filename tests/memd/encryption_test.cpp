@@ -79,6 +79,12 @@ TEST_P(Encrypting, LeavesLoopbackPlainUnlessToldOtherwise) {
   EXPECT_EQ(direct.link().welcome().encrypted, GetParam() == Encryption::kAlways ? 1 : 0);
 }
 
+TEST_P(Encrypting, TellsWhetherTheKernelSeesTheWholePath) {
+  ASSERT_TRUE(direct.ping() && relayed.ping());
+  EXPECT_EQ(direct.link().welcome().direct, 1);
+  EXPECT_EQ(relayed.link().welcome().direct, 0);
+}
+
 TEST_P(Encrypting, WorksThroughARelayThatLearnsNothing) {
   std::string data;
   for (int i = 0; data.size() < 8 * kMiB; ++i) data += std::string(kValue) + std::to_string(i);
@@ -156,9 +162,8 @@ TEST(Handshake, OffersPlainTrafficBetweenMachinesOnlyOnATrustedNetwork) {
     const Secret secret = secret_with(setting);
     std::unique_ptr<Stream> stream = std::make_unique<NetworkStream>();
     Handshake(loop, secret, 0, false).advance(stream);
-    const wire::Mac offer = static_cast<NetworkStream&>(*stream).proof.path;
-    EXPECT_EQ(offer,
-              setting == Encryption::kTrustedNetwork ? wire::digest_of(stream->path({})) : wire::Mac{});
+    EXPECT_EQ(static_cast<NetworkStream&>(*stream).proof.wants_encryption,
+              setting == Encryption::kTrustedNetwork ? 0 : 1);
   }
 }
 
