@@ -38,7 +38,8 @@ int main(int count, char** words) {
   (void)client.get("warm-up");
   while (wall_ms() < expiry - 3000) (void)client.poll(), std::this_thread::sleep_for(16ms);
   const bool won = client.create("lock", "bo").status == TESSERA_OK;
-  printf("{\"won\": %d, \"early_ms\": %ld, \"ahead_ms\": %ld}", won, expiry - wall_ms(), client.time_ms() - wall_ms());
+  printf("{\"won\": %d, \"early_ms\": %ld, \"ahead_ms\": %ld}", won, expiry - wall_ms(),
+         client.time_ms() - wall_ms());
 }
 """
 

@@ -51,8 +51,8 @@ int main() {
       }
     }
   }
-  printf("{\"found\": %ld, \"failed\": %ld, \"longest_ms\": %ld, \"message\": \"%s\"}", found, failed, longest,
-         message.c_str());
+  printf("{\"found\": %ld, \"failed\": %ld, \"longest_ms\": %ld, \"message\": \"%s\"}", found, failed,
+         longest, message.c_str());
 }
 """
 

@@ -95,6 +95,11 @@ Verdict Cluster::explain() const {
     verdict = {problem.status, (problem.status == TESSERA_DENIED ? "" : "the cluster is down: ") + address +
                                    ": " + problem.message};
   }
+  // A server that has yet to answer may be in good health, whatever became of the others.
+  if (verdict.status != TESSERA_DENIED && !asking_.empty()) {
+    verdict.message =
+        "the cluster is down or overloaded: " + *asking_.begin() + ": no answer within connect_timeout_ms";
+  }
   return verdict;
 }
 

@@ -436,6 +436,23 @@ void a_client_polls_every_other_second(Stage& stage) {
   expect(stage.finish(put).status == TESSERA_OK, "its put is applied");
 }
 
+void the_servers_are_too_slow_for_an_open(Stage& stage) {
+  ServerProcess& dead = *stage.bystanders().front();
+  dead.kill();
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &dead) server.machine.pause();
+  }
+  Store store(stage.operator_thread, {.servers = {dead.machine.name, stage.home().machine.name},
+                                      .secret = kSecret,
+                                      .connect_timeout = 100ms});
+  const Verdict verdict = stage.run(store.open());
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &dead) server.machine.resume();
+  }
+  expect(verdict.message.ends_with(stage.home().machine.name + ": no answer within connect_timeout_ms"),
+         "the error names the server that was awaited, and not: " + verdict.message);
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -485,6 +502,7 @@ std::vector<Story> wait_stories() {
       {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
       {"AWriterDiesWithPriority", a_writer_dies_with_priority, {.fold_age_ms = 10}},
       {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
+      {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
   };
 }
 
