@@ -10,6 +10,6 @@ action.
 **Fix.** `update` is a get and a conditional write, so the library never calls Python. Before a refusal is reported, a write that cannot apply asks
 whether the request id is spent.
 
-**Cost.** An update takes one more round trip, and holds no claim while its function runs, so other writers can keep beating it.
+**Cost.** An update takes one more round trip. It also caused `python-update-starves`, which is fixed.
 
 **Test.** `test_a_signal_ends_an_update`. `tests/repros/python-signal-in-update.py` fails on `7f6d071` and passes now.

@@ -2,7 +2,7 @@
 
 import ctypes
 import functools
-from ctypes import POINTER, c_char_p, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 _LIBRARY = "libtessera.so.0"
@@ -10,7 +10,22 @@ _LIBRARY = "libtessera.so.0"
 GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN = range(7)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
+WRITE = 1
 LATENCY_BUCKETS = 32
+
+
+class Item(ctypes.Structure):
+    _fields_ = [
+        ("present", c_int),
+        ("value", c_void_p),
+        ("value_size", c_size_t),
+        ("expires_at_ms", c_int64),
+        ("slot", c_uint64),
+        ("number", c_uint64),
+    ]
+
+
+UpdateFunction = ctypes.CFUNCTYPE(c_int, c_void_p, POINTER(Item))
 
 
 class Request(ctypes.Structure):

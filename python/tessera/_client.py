@@ -9,12 +9,15 @@ from pathlib import Path
 from typing import Any, Self
 
 from . import _abi
+from ._in_line import UpdateInLine
 from ._results import Action, Entry, Error, Item, Status, Version, Write
 from ._session import Session
 
 Data = bytes | bytearray | memoryview | str
+UpdateFunction = Callable[[Item | None], Data | Action]
 
 _NO_VERSION = Version(0, 0)
+_CONFLICTS_BEFORE_WAITING_IN_LINE = 3
 
 
 def _encode(data: Data) -> bytes:
@@ -69,7 +72,7 @@ def _as_value(result: _abi.Result) -> bytes | None:
     return None if result.status else ctypes.string_at(result.value, result.value_size)
 
 
-def _item_in(raw: _abi.Result) -> Item:
+def _item_in(raw: _abi.Result | _abi.Item) -> Item:
     value = ctypes.string_at(raw.value, raw.value_size)
     return Item(value, Version(raw.slot, raw.number), _expiry(raw.expires_at_ms))
 
@@ -203,15 +206,14 @@ class Client:
             return None
         return math.inf if item.expires_at is None else max(item.expires_at - self._session.time(), 0.0)
 
-    def update(
-        self, key: Data, function: Callable[[Item | None], Data | Action], *, request_id: Data | None = None
-    ) -> Write:
+    def update(self, key: Data, function: UpdateFunction, *, request_id: Data | None = None) -> Write:
         """Reads, calls `function` for the new value, and writes, atomically. The expiry is kept.
 
         The function runs again after each conflict. If it raises, nothing is written.
         """
-        # The library does not call the function, because ctypes drops what a signal raises in a callback.
+        # Waiting in line takes a thread and a connection, so it first tries without.
         deadline, key = time.monotonic() + self._session.timeout, _encode(key)
+        conflicts = 0
         while True:
             item = self.get_item(key)
             try:
@@ -225,8 +227,11 @@ class Client:
                 return self._repeat_of(key, request_id) or refusal
             if write := self._write(_change(key, item, new, request_id)):
                 return write
-            if time.monotonic() >= deadline:
+            if (left := deadline - time.monotonic()) <= 0:
                 raise Error(Status.UNAVAILABLE, "other writers kept changing the key until the deadline")
+            if (conflicts := conflicts + 1) == _CONFLICTS_BEFORE_WAITING_IN_LINE:
+                if (ended := self._update_in_line(key, function, request_id, left)) is not None:
+                    return ended
 
     def scan(self, prefix: Data = b"", *, values: bool = False) -> Iterator[Entry]:
         """The keys that start with `prefix`, in no order. One that is always there comes at least once."""
@@ -240,6 +245,21 @@ class Client:
 
     def _write(self, request: _abi.Request) -> Write:
         return self._session.call([request], _as_write)[0]
+
+    def _update_in_line(
+        self, key: bytes, function: UpdateFunction, request_id: Data | None, timeout: float
+    ) -> Write | None:
+        def change(raw: _abi.Item) -> bytes | Action:
+            new = function(_item_in(raw) if raw.present else None)
+            return new if isinstance(new, Action) else _encode(new)
+
+        update = UpdateInLine(self._session.options, _request(_abi.UPDATE, key, request_id), timeout)
+        if (ended := update.run(change, _as_write)) is None:
+            return None
+        write, raised = ended
+        if raised and not write:
+            raise raised
+        return write
 
     def _repeat_of(self, key: bytes, request_id: Data | None) -> Write | None:
         """True if the id is spent, so that a function may have refused the result of its own order."""

@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 class Session:
     def __init__(self, options: _abi.Options) -> None:
-        self._options = options
+        self.options = options
         self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
         self.timeout = self._connections[0].timeout
         self._pid = os.getpid()
@@ -68,7 +68,7 @@ class Session:
                 if self._closed:
                     raise Error(Status.INVALID, "the client is closed")
                 if depth not in self._connections:
-                    self._connections[depth] = Connection(self._options)
+                    self._connections[depth] = Connection(self.options)
                 return action(self._connections[depth])
             finally:
                 self._depth = depth

@@ -5,10 +5,12 @@ import os
 import random
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -59,7 +61,7 @@ def soon(handler: Callable[[], object]) -> None:
 
 def test_structs_and_statuses_match_the_c_header() -> None:
     checks = [f"TESSERA_{status.name} == {status.value}" for status in Status]
-    for struct in (_abi.Request, _abi.Entry, _abi.Result, _abi.Options, _abi.Stats):
+    for struct in (_abi.Item, _abi.Request, _abi.Entry, _abi.Result, _abi.Options, _abi.Stats):
         name = f"tessera_{struct.__name__.lower()}"
         checks.append(f"sizeof({name}) == {ctypes.sizeof(struct)}")
         for field, *_ in struct._fields_:
@@ -153,6 +155,30 @@ def test_only_the_last_run_of_an_update_counts(client: Client) -> None:
     assert client.update("purse", buy, request_id="order").repeated
     assert client.update("purse", lambda _: Action.KEEP, request_id="order").repeated
     assert client.get("purse") == b"10" and 0 < (client.ttl("purse") or 0) <= 1001
+
+
+@pytest.mark.parametrize("end", [b"mine", Action.KEEP, Action.REMOVE, ValueError, KeyboardInterrupt])
+def test_an_update_that_keeps_losing_waits_in_line(client: Client, end: Any) -> None:
+    runs = []
+
+    def lose_three_times(item: Item | None) -> Any:
+        runs.append((item and item.value, any("tessera" in each.name for each in threading.enumerate())))
+        if len(runs) <= 3:
+            client.put("contested", str(len(runs)), ttl=1000)
+            return b"lost"
+        if isinstance(end, type):
+            raise end
+        return end
+
+    client.put("contested", "0")
+    if isinstance(end, type):
+        with pytest.raises(end):
+            client.update("contested", lose_three_times)
+    else:
+        assert client.update("contested", lose_three_times).applied == (end is not Action.KEEP)
+    assert runs[3] == (b"3", True)
+    assert client.get("contested") == {b"mine": b"mine", Action.REMOVE: None}.get(end, b"3")
+    assert client.ttl("contested") != math.inf
 
 
 def test_a_signal_ends_an_update(client: Client) -> None:
