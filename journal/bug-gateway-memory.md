@@ -17,6 +17,9 @@ the measurements.
 **What failed.** At first a read whose answer had no room was refused. Eight connections that each pipelined 100 values of 4 MiB then got one value
 each, and a test failed by chance when they got none.
 
+The pages that a client reads for a scan were also outside every limit, so 24 walks took 199 MiB under a limit of 128. A thread now reads pages of about 8,192
+keys at a time, and further walks take turns. That left 147 MiB in one run, whose excess was not traced.
+
 **Cost.** When half of the limit is in use, a command that needs over 64 KiB gets `UNAVAILABLE`. Values that are much larger than expected are fetched
 twice.
 

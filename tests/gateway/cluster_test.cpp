@@ -254,6 +254,25 @@ TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenSmallCommandsAskForMuch) {
   }
 }
 
+TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenManyConnectionsWalkTheKeys) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+    GTEST_SKIP() << "it adds memory of its own";
+  constexpr size_t kLimitMib = 128;
+  std::vector<std::string> mset = {"MSET"};
+  for (int i = 0; i < 16'000; ++i)
+    mset.push_back(std::to_string(i) + std::string(i % 2 == 0 ? 1000 : 0, 'k'));
+  const Process bounded(gateway_command() + Arguments{"--buffer-memory", std::to_string(kLimitMib) + "MiB",
+                                                      "--timeout-ms", "30000"});
+  wait_until_it_says(bounded, "listening on");
+  std::vector<RawClient> walkers;
+  for (int i = 0; i < 300; ++i)
+    walkers.emplace_back(std::stoi(port_of(bounded, "listening"))).call({"AUTH", kPassword});
+  ASSERT_EQ(walkers[0].call(mset), "+OK\r\n");
+  for (const RawClient& walker : walkers) walker.send("DBSIZE\r\n");
+  for (RawClient& walker : walkers) EXPECT_EQ(walker.reply(), ":8000\r\n");
+  EXPECT_LT(peak_mib_of(bounded), kLimitMib);
+}
+
 TEST_F(GatewayOnCluster, AnswersAndReportsAnOutageThatOutlastsItsTimeout) {
   RawClient redis = connect();
   ASSERT_EQ(redis("INCR n"), ":1\r\n");

@@ -1,6 +1,12 @@
 #include "gateway/execute/backend.h"
 
 namespace tessera::gateway {
+namespace {
+
+// The client holds over a kilobyte for each key of a page that it is reading, and counts none of that.
+constexpr size_t kMostScannedKeys = 8192;
+
+}  // namespace
 
 Backend::Backend(net::Loop& loop, Client client)
     : loop_(loop),
@@ -9,10 +15,14 @@ Backend::Backend(net::Loop& loop, Client client)
       watch_(loop.watch(client_.fd(), [this] { poll_.at_turn_end(); })) {}
 
 tessera_status Backend::submit(tessera_request& request, Waiter& waiter) {
+  const uint32_t scanned_keys = request.op == TESSERA_SCAN ? request.count : 0;
+  if (scanned_keys > 0 && scanned_keys_ >= kMostScannedKeys) return TESSERA_BUSY;
   request.size = sizeof request;
   request.tag = std::bit_cast<uint64_t>(&waiter);
   poll_.at_turn_end();
-  return client_.submit(request);
+  const tessera_status status = client_.submit(request);
+  if (status == TESSERA_OK) scanned_keys_ += waiter.scanned_keys_ = scanned_keys;
+  return status;
 }
 
 void Backend::poll() {
@@ -22,7 +32,14 @@ void Backend::poll() {
   if (!results.empty()) {
     for (const Place& place : line_) place.wake->soon();
   }
-  for (const tessera_result& result : results) std::bit_cast<Waiter*>(result.tag)->on_result(result);
+  // Room is made only afterwards, so that a walk's next page does not go before those in the line.
+  size_t scanned_keys = 0;
+  for (const tessera_result& result : results) {
+    Waiter& waiter = *std::bit_cast<Waiter*>(result.tag);
+    scanned_keys += waiter.scanned_keys_;
+    waiter.on_result(result);
+  }
+  scanned_keys_ -= scanned_keys;
   if (poll_.armed()) return;  // A waiter has submitted more.
   if (const auto due = client_.poll_due()) poll_.after(*due);
 }

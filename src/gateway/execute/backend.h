@@ -13,6 +13,10 @@ class Waiter {
 
  protected:
   ~Waiter() = default;
+
+ private:
+  friend class Backend;
+  uint32_t scanned_keys_ = 0;
 };
 
 class Backend {
@@ -42,6 +46,7 @@ class Backend {
   Client client_;
   Timer poll_;
   std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
+  size_t scanned_keys_ = 0;              // By the scans in flight.
   List<Place> line_;
   std::unique_ptr<net::Watch> watch_;
 };
