@@ -90,8 +90,8 @@ void Connection::on_readable() {
 // draws a reset.
 void Connection::on_end_of_input(bool owed) {
   end_of_input_ = true;
-  if (owed && client_waits_) resends_.abandon(now());
-  if (in_.empty()) return;
+  if (!owed) return;
+  if (client_waits_) resends_.abandon(now());
   doubted_at_ = socket_->sent_bytes();
   // No reply is on its way that could tell them apart, so a client that may have timed out gets refusals.
   if (client_waits_ && answered() && out_.empty()) shedding_ = true;
@@ -106,7 +106,10 @@ bool Connection::in_doubt_of_client() const {
 void Connection::check_client() {
   if (!socket_ || (reading_ && !end_of_input_)) return;
   if (socket_->is_reset()) return hang_up();
-  if (doubted_at_ && socket_->acknowledged_bytes() > *doubted_at_) doubted_at_.reset();
+  if (doubted_at_ && socket_->acknowledged_bytes() > *doubted_at_) {
+    doubted_at_.reset();
+    resends_.retract(now());
+  }
   if (doubted_at_) recheck_.after(kDoubtInterval);
 }
 
@@ -151,7 +154,7 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
-  if (end_of_input_) return true;
+  if (end_of_input_) return !in_doubt_of_client();
   if (!ended_at_) {
     ended_at_ = now();
     socket_->end_sending();
@@ -349,7 +352,7 @@ void Connection::control_reading() {
 
 void Connection::tend() {
   // The kernel takes more replies only when megabytes have gone, so a slow reader shows only in its queues.
-  const bool unread = socket_ && (!out_.empty() || ended_at_);
+  const bool unread = socket_ && (!out_.empty() || ended_at_ || doubted_at_);
   if (unread) {
     const uint64_t read = socket_->read_bytes();
     active_ |= std::exchange(read_by_client_, read) != read;

@@ -41,7 +41,7 @@ class Connection final : StreamEvents {
   Time now() const { return session_.channel.env().now(); }
   // Whether every command that has been taken has its reply.
   bool answered() const { return idle() && refused_ == 0; }
-  bool owes_client() const { return !answered() || !in_.empty() || !out_.empty(); }
+  bool owes_client() const { return !answered() || !out_.empty() || (!in_.empty() && !session_.quitting); }
   bool idle() const { return window_.empty() && !window_.in_mid_command() && jobs_.empty(); }
   bool output_full() const;
   void send();

@@ -38,6 +38,19 @@ TEST(Closing, AClientThatClosesItsSideAfterWaitingIsServedToo) {
   }
 }
 
+TEST(Closing, TheWritesOfAClientThatGotItsRepliesAreNotTakenForResends) {
+  const InProcess gateway({.timeout_ms = 1000});
+  for (const std::string rest : {"GET down:a\r\n", "QUIT\r\nPING\r\n"}) {
+    RawClient redis = gateway.connect();
+    redis.send("DEL n\r\nINCR n\r\n" + rest);
+    std::this_thread::sleep_for(300ms);
+    redis.close_own_side();
+    while (!redis.reply().empty()) continue;
+    ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 0; }));
+    EXPECT_EQ(gateway.connect()("DEL n"), integer(1)) << rest;
+  }
+}
+
 TEST(Closing, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {
   const InProcess gateway({.timeout_ms = 150});
   RawClient redis = gateway.connect();
