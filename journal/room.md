@@ -23,11 +23,8 @@ seven were reserve. The reserve for a full log now gives way there.
 | Also refuse while garbage overdraws the shard | A failover at 85% full refused puts. Writers now wait for cleaning instead. |
 | Refuse when the folded records reach the quota | A whole log more is accepted, which on small servers is a fifth of the shard. Deleting a fifth then freed nothing. |
 | Add the log, times the share of recent folds that was new data | Overwrites after a load were taken for new keys, and refused at 87%. With no margin, a new keeper also took a refusal back. |
-| **That, where the share falls at once, with a margin each way** | Chosen. |
-
-That rule is still a guess, and can be wrong for a moment. On servers of 176 MiB at 70% full, with the machine four times oversubscribed, `Space.TheMainJobWritesSeveralTimesTheMemory` once had 786 puts refused as full in the
-first second after its load. The likely cause is that overwrites filled the log before the starved keeper had folded any, so that they counted as new keys. Ten more runs did not repeat it, and it is not fixed.
-Folding the newest chunks once before a refusal begins would test the guess.
+| That, where the share falls at once, with a margin each way | Overwrites that filled the log of a starved keeper just after a load were refused at 70%. |
+| **Refuse by the folded records, and only hold writers back by that estimate** | Chosen. See `bug-full-by-estimate.md`. |
 
 `usable_bytes` used to be bytes of records, and was compared with bytes of keys and values. Puts of 8 bytes were refused at 31% of it. It is now the live bytes at which the rule above
 would refuse, with the growth of the index foreseen.

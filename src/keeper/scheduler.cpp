@@ -140,6 +140,8 @@ bool Scheduler::should_refuse_puts() {
   folder_.set_urgent(owner_.full() || move_waits_ || folder_.log_bytes() > budget_.spare_bytes());
   // A new keeper takes back no refusal before it knows the room.
   if (!budget_.knows_room()) return owner_.full();
+  // Deletes, which are all that a full shard takes, must not wait.
+  folder_.set_room(owner_.full() ? owner_.geometry().log_bytes : budget_.log_room());
   return budget_.full(folder_.log_bytes(), cleaning_is_stuck()) || resizer_.stuck();
 }
 

@@ -137,7 +137,9 @@ void LogFolder::pace_writers() {
   const double backlog =
       static_cast<double>(closed_bytes_) / static_cast<double>(closed_bytes_ + free_bytes() + 1);
   pacer_.observe(owner_.env().now(), backlog, std::exchange(folded_, false));
-  if (std::exchange(signs_.pace_us, pacer_.pace_us()) == pacer_.pace_us()) return;
+  const uint64_t pace_us =
+      log_bytes_ > room_ && closed_bytes_ > 0 ? LogSigns::kLongestPaceUs : pacer_.pace_us();
+  if (std::exchange(signs_.pace_us, pace_us) == pace_us) return;
   Link& link = owner_.link(owner_.home());
   link.write(owner_.directory().log_signs(owner_.shard()) + offsetof(LogSigns, pace_us),
              bytes_of(signs_.pace_us));

@@ -28,6 +28,8 @@ class LogFolder {
   int64_t take_growth() { return stripe_writer_.take_growth(); }
   // While this is set, records are not left to age, and the log is looked at often.
   void set_urgent(bool urgent) { urgent_ = urgent; }
+  // While the log holds more than this, writers wait for folding.
+  void set_room(uint64_t bytes) { room_ = bytes; }
   // Whether folds must log notes, and leave earlier ones in the log. No fold may be under way.
   void set_keeps_notes(bool keeps);
   // In chunks, open or closed, on one copy.
@@ -67,6 +69,7 @@ class LogFolder {
   std::map<uint64_t, Time> put_off_until_;  // By the nonce of a chunk that cannot be folded yet.
   uint64_t log_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
+  uint64_t room_ = ~uint64_t{0};
   bool urgent_ = false;
   bool keeps_notes_ = false;
   std::vector<SlotAt> to_note_;           // What the fold under way has saved in the checkpoints.

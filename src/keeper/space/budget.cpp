@@ -1,5 +1,6 @@
 #include "keeper/space/budget.h"
 
+#include "base/check.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -57,21 +58,30 @@ void Budget::note_fold(uint64_t log_bytes, int64_t grown_bytes) {
   const auto grown = static_cast<double>(grown_bytes);
   const auto log = static_cast<double>(log_bytes);
   const double weight = std::min(4 * log / static_cast<double>(owner_.geometry().log_bytes), 1.0);
-  // It rises gradually and falls at once, since a wrong guess must not refuse overwrites, or puts after
-  // deletes.
+  // It rises gradually and falls at once, since a wrong guess must not hold up overwrites, or refuse puts
+  // after deletes.
   const double latest = std::clamp(grown / log, 0.0, 1.0);
   growth_ = std::min(latest, growth_ + (weight * (latest - growth_)));
 }
 
+uint64_t Budget::log_room() const {
+  const uint64_t log_bytes = owner_.geometry().log_bytes;
+  // The estimate holds writers back only when it is well over the room.
+  const auto room = static_cast<double>(spare_bytes() + std::min(storable_ / 10, log_bytes / 4));
+  return room >= growth_ * static_cast<double>(log_bytes) ? log_bytes : static_cast<uint64_t>(room / growth_);
+}
+
 bool Budget::full(uint64_t log_bytes, bool cleaning_is_stuck) const {
-  // What the log will add is only an estimate. So it starts a refusal only when it is well over the room, and
-  // a refusal stands until there is some to spare.
-  const uint64_t quarter_log = owner_.geometry().log_bytes / 4;
+  // What the log will add is only an estimate, so it starts no refusal. One that stands lasts until there is
+  // room for that, and some to spare.
   const auto coming = static_cast<uint64_t>(growth_ * static_cast<double>(log_bytes));
-  const uint64_t needed = owner_.full() ? coming + std::min(storable_ / 64, quarter_log)
-                                        : coming - std::min({coming, storable_ / 10, quarter_log});
-  return needed >= spare_bytes() ||
-         (cleaning_is_stuck && segments_.weight() > std::max(allowed_, quota_) + 2);
+  const uint64_t needed =
+      owner_.full() ? coming + std::min(storable_ / 64, owner_.geometry().log_bytes / 4) : 0;
+  const bool full = needed >= spare_bytes() ||
+                    (log_bytes > log_room() && TESSERA_MUTANT(refuse_by_estimate)) ||
+                    (cleaning_is_stuck && segments_.weight() > std::max(allowed_, quota_) + 2);
+  if (full) TESSERA_PROBE("no room for puts");
+  return full;
 }
 
 void Budget::describe(Report& report) {

@@ -26,6 +26,8 @@ class Budget {
   uint64_t spare_bytes() const { return storable_ - std::min(storable_, contents_.stored_bytes); }
   // A fold has taken so much of the log, and added so much to the live records.
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
+  // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
+  uint64_t log_room() const;
   bool knows_room() const { return planned_ && segments_.estimated(); }
   // Whether to refuse puts, with so much still in the log. Garbage is no reason to, unless
   // `cleaning_is_stuck`.

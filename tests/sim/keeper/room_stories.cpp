@@ -43,6 +43,27 @@ void deletes_make_room_at_once(Stage& stage) {
   expect(stage.finish(stage.start(client, putting("new", "x"))).status == TESSERA_OK, "a put is taken again");
 }
 
+// All that the keeper has folded is new keys, while most of what waits in the log is overwrites.
+void overwrites_follow_a_load_while_the_keeper_is_starved(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const uint64_t usable =
+      stage
+          .await_status("status knows the room",
+                        [](const ClusterStatus& status) { return status.total.usable_bytes > 0; })
+          .total.usable_bytes;
+  const uint64_t keys = usable * 9 / 10 / (kValue.size() + 50);
+  for (uint64_t key = 0; key < keys - 18; ++key) stage.put(client, item(key), kValue);
+  stage.until_folded();
+  stage.keeper().machine.pause();
+  for (uint64_t key = keys - 18; key < keys + 35; ++key) stage.put(client, item(key % keys), kValue);
+  bool refuses = false;
+  const ProbeWatch watch([&](std::string_view name) { refuses = refuses || name == "no room for puts"; });
+  stage.keeper().machine.resume();
+  for (uint64_t key = 0; key < 100; ++key) stage.put(client, item(key % keys), kValue);
+  stage.until_folded();
+  expect(!refuses, "no overwrite is refused at nine tenths of the room");
+}
+
 // Without etcd the new standby never becomes complete, so the keeper cannot tell new keys from overwrites.
 template <size_t kCopy>
 void a_shard_fills_while_it_cannot_be_counted(Stage& stage) {
@@ -131,6 +152,10 @@ std::vector<Story> room_stories() {
        {}},
       {"AFullClusterLosesItsHome", a_full_cluster_loses_a_copy<0>, large_copies, {}},
       {"AFullClusterLosesItsStandby", a_full_cluster_loses_a_copy<1>, large_copies, {}},
+      {"OverwritesFollowALoadWhileTheKeeperIsStarved",
+       overwrites_follow_a_load_while_the_keeper_is_starved,
+       {.fold_age_ms = 200, .slots = 512, .log_bytes = 64 * kKiB, .max_segments = 16},
+       {"refuse_by_estimate"}},
       {"DeletesMakeRoomAtOnce", deletes_make_room_at_once, {}, {}},
       {"ANewGroupIsDeadBeforeItHoldsAnything",
        a_new_group_is_dead_before_it_holds_anything,
