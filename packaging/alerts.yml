@@ -35,6 +35,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Memory server {{ $labels.server }} does not answer."}
 
+      - alert: TesseraServerRestarting
+        expr: max by (job, server) (changes(tessera_server_run[1h])) > 2
+        labels: {severity: page}
+        annotations: {summary: "Memory server {{ $labels.server }} keeps restarting, and loses its data each time."}
+
       - alert: TesseraServerSlow
         expr: max by (job, server) (tessera_server_slow) == 1
         for: 20s

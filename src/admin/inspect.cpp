@@ -428,6 +428,7 @@ class Inspection {
       }
       server.round_trip = servers_.at(server.address).round_trip;
       const wire::Welcome& welcome = servers_.at(server.address).link->welcome();
+      server.incarnation = welcome.incarnation;
       server.load = welcome.load;
       if (const auto reading = clock.readings().find(welcome.incarnation); reading != clock.readings().end())
         server.clock_error = clock.error_of(reading->second);

@@ -31,6 +31,7 @@ struct ServerStatus {
   std::optional<std::string> objection;
   uint32_t homes = 0;
   uint32_t standbys = 0;
+  uint64_t incarnation = 0;
   uint64_t region_bytes = 0;
   uint64_t allocated_bytes = 0;
   Duration clock_error{0};  // How far its machine's clock is ahead of the cluster's time.

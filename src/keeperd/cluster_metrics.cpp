@@ -26,6 +26,8 @@ void add_server(metrics::Page& page, const ServerStatus& server) {
   gauge(page, "server_region_bytes", "The size of its memory.", server.region_bytes, labels);
   gauge(page, "server_allocated_bytes", "Its memory that shards have taken.", server.allocated_bytes, labels);
   if (!server.reachable) return;
+  gauge(page, "server_run", "A random number that changes when the server restarts.",
+        low_bits(server.incarnation, 32), labels);
   gauge(page, "server_clock_error_seconds", "How far its clock is ahead of the cluster's time.",
         std::chrono::duration<double>(server.clock_error).count(), labels);
   gauge(page, "server_round_trip_seconds", "How long it took to answer this keeper's READ.",

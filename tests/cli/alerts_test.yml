@@ -41,3 +41,10 @@ tests:
       - expr: 'group by (server) (count_over_time(ALERTS{alertstate="firing"}[5m]))'
         eval_time: 5m
         exp_samples: [{labels: '{server="late"}', value: 1}]
+  # A server that keeps restarting pages, even if no scrape ever finds it down.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_server_run{job="tessera",server="once"}', values: 7+0x9 3+0x20}
+      - {series: 'tessera_server_run{job="tessera",server="often"}', values: 7+0x9 3+0x5 9+0x5 1+0x8}
+    promql_expr_test:
+      - {expr: 'count by (server) (ALERTS{alertname="TesseraServerRestarting"})', eval_time: 30m, exp_samples: [{labels: '{server="often"}', value: 1}]}
