@@ -10,7 +10,6 @@
 #include <stdexcept>
 #include <system_error>
 
-#include "config/misspelling.h"
 #include "config/toml.h"
 #include "net/address.h"
 #include "net/service.h"
@@ -23,30 +22,6 @@ constexpr size_t kMaxFileBytes = 256 * kKiB;
 constexpr std::ptrdiff_t kMaxDots = 8192;
 constexpr size_t kMaxNameBytes = 255;
 constexpr int64_t kDayMs = 86'400'000;
-
-constexpr const char* kAtTop = "above the first table";
-constexpr const char* kInServer = "in a [[server]]";
-constexpr const char* kInClient = "in [client]";
-// Every key, and where it belongs.
-constexpr auto kKeys =
-    std::to_array<std::pair<std::string_view, const char*>>({{"secret_file", kAtTop},
-                                                             {"etcd", kAtTop},
-                                                             {"cluster_id", kAtTop},
-                                                             {"etcd_prefix", kAtTop},
-                                                             {"server", kAtTop},
-                                                             {"client", kAtTop},
-                                                             {"encryption", kAtTop},
-                                                             {"address", kInServer},
-                                                             {"rack", kInServer},
-                                                             {"group", kInServer},
-                                                             {"timeout_ms", kInClient},
-                                                             {"connect_timeout_ms", kInClient},
-                                                             {"silence_ms", kInClient},
-                                                             {"value_cache_bytes", kInClient},
-                                                             {"index_copy_bytes", kInClient},
-                                                             {"remembered_keys", kInClient},
-                                                             {"max_in_flight", kInClient},
-                                                             {"max_in_flight_bytes", kInClient}});
 
 bool is_control(char c) { return static_cast<unsigned char>(c) < 0x20 || c == 0x7f; }
 
@@ -70,15 +45,8 @@ struct Field {
     reject(node.source(), quote(key.str()) + " must be " + what);
   }
 
-  // All machines share the file, and some may run a later release. So a key is refused only if it looks like
-  // a mistake: one of ours that is misspelt, or in the wrong table.
-  void unknown(Config& config) const {
-    for (const auto& [known, place] : kKeys) {
-      if (resembles(key.str(), known))
-        reject(key.source(),
-               "unknown key " + quote(key.str()) + "; did you mean " + quote(known) + ", " + place + "?");
-    }
-    config.ignored_keys.push_back(quote(key.str()) + " on line " + std::to_string(key.source().begin.line));
+  [[noreturn]] void unknown(const std::string& known) const {
+    reject(key.source(), "unknown key " + quote(key.str()) + "; the keys here are " + known);
   }
 
   std::string text(size_t max_bytes = kMaxNameBytes) const {
@@ -132,12 +100,14 @@ void read_client(const Field& section, Config& config) {
     } else if (key == "max_in_flight_bytes") {
       client.max_in_flight_bytes = field.number<uint64_t>(8 * kMiB, 1024 * kGiB);
     } else {
-      field.unknown(config);
+      field.unknown(
+          "timeout_ms, connect_timeout_ms, silence_ms, value_cache_bytes, remembered_keys, max_in_flight and "
+          "max_in_flight_bytes");
     }
   }
 }
 
-ServerSpec read_server(const toml::table& table, Config& config) {
+ServerSpec read_server(const toml::table& table) {
   ServerSpec server;
   for (const auto& [key, node] : table) {
     const Field field{key, node};
@@ -148,7 +118,7 @@ ServerSpec read_server(const toml::table& table, Config& config) {
     } else if (key == "group") {
       server.group = field.number<uint32_t>(0, kMaxShards - 1);
     } else {
-      field.unknown(config);
+      field.unknown("address, rack and group (top-level keys go above the first [[server]])");
     }
   }
   if (server.address.empty()) reject(table.source(), "this [[server]] has no address");
@@ -158,7 +128,7 @@ ServerSpec read_server(const toml::table& table, Config& config) {
 void read_servers(const Field& section, Config& config) {
   if (!section.node.is_array_of_tables()) section.must_be("a list of tables, each written [[server]]");
   for (const toml::node& node : *section.node.as_array()) {
-    ServerSpec server = read_server(*node.as_table(), config);
+    ServerSpec server = read_server(*node.as_table());
     if (std::ranges::count(config.client.servers, server.address) != 0) {
       reject(node.source(), "server " + server.address + " is listed twice");
     }
@@ -219,7 +189,7 @@ Config read_config(const toml::table& file) {
     } else if (key == "client") {
       read_client(field, config);
     } else {
-      field.unknown(config);
+      field.unknown("secret_file, cluster_id, encryption, etcd, etcd_prefix, [[server]] and [client]");
     }
   }
   if (config.secret_file.empty()) throw std::runtime_error("secret_file is missing");

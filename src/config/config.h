@@ -19,8 +19,7 @@ struct Config {
   std::vector<ServerSpec> servers;  // The [[server]] tables, whose addresses are also in `client`.
   std::vector<std::string> etcd;    // Each "host:port" or a Unix socket. Clients need none.
   std::string etcd_prefix = "tessera/";
-  std::string secret_file;                // As the file spells it.
-  std::vector<std::string> ignored_keys;  // That this release does not know, each with its line.
+  std::string secret_file;  // As the file spells it.
 };
 
 // Reads the file and its secret. An empty path stands for $TESSERA_CONFIG. It never throws: on failure,

@@ -156,8 +156,6 @@ Config require_config() {
   std::string error;
   std::optional<Config> config = load_config("", error);
   if (!config) cli::fail(cli::kBadInput, error);
-  for (const std::string& key : config->ignored_keys)
-    std::cerr << "tessera: this release ignores the key " << key << " of the configuration file\n";
   return std::move(*config);
 }
 

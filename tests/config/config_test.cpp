@@ -79,16 +79,11 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
   EXPECT_EQ(error_of(""), "f.toml: secret_file is missing");
 }
 
-TEST(Config, IgnoresKeysOfALaterReleaseButNotMistakes) {
+TEST(Config, RefusesKeysThatItDoesNotKnowOrThatAreInTheWrongTable) {
   const std::string least = kLeast;
   std::string error;
-  const Config config =
-      parse_config("audit_log = 'x'\n" + least + "zone = 'b'\n[client]\nhedge_us = 5\n[tracing]\nrate = 1",
-                   "f", error)
-          .value_or(Config{});
-  EXPECT_EQ(config.ignored_keys.size(), 4) << error;
   for (const char* mistake :
-       {"encryption = 'always'", "adress = 'a:1'", "[client]\ntimeout = 1", "[clients]"})
+       {"encryption = 'always'", "adress = 'a:1'", "zone = 'b'", "[client]\ntimeout = 1", "[clients]"})
     EXPECT_FALSE(parse_config(least + mistake, "f", error)) << mistake;
 }
 
