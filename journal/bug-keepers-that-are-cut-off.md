@@ -8,8 +8,12 @@
 | `three-servers-one-link-down` | the same | At 2+1 on three servers, a keeper that reached one server kept half the shards. | The same margin. |
 
 **Fix.** A keeper is cut off when more than `m` servers of a group do not answer it, by silence, by refusal, or [to large packets](bug-large-packets-dropped.md). It then marks none down that another
-keeper hears. After a second it yields to any keeper that misses fewer, with no margin. The trial commit is as large as a real one, in both directions.
+keeper hears. After a second it yields to any keeper that misses fewer, with no margin. A keeper that misses `m` servers or fewer yields likewise, going by the pulses, and marks none of them down for silence meanwhile. It still acts at once on a lone refusal, and the keeper
+that takes over brings that server back. The trial commit is as large as a real one, in both directions.
+
+**A wrong step.** At first any other keeper's word counted. One that had no descriptors suspected nobody, so the healthy keeper yielded to it when a server died, in one simulated run of forty. A keeper
+that is short of descriptors, or has run for under a second, now gives no opinion.
 
 **Cost.** Each keeper's trial writes 7 KB to etcd's log every 5 s. When more than `m` servers die at once, a second keeper must agree even if they refuse connections.
 
-**Tests.** The stories `AFirewallRefusesOneKeeper` and `AKeepersLinkDropsLargePackets`, and each bug's script in `tests/repros`.
+**Tests.** The stories `AFirewallRefusesOneKeeper`, `OneKeeperIsCutOffFromTheHome` and `AKeepersLinkDropsLargePackets`, and each bug's script in `tests/repros`.

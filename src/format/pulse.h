@@ -34,6 +34,7 @@ struct Pulse {
   bool is_suspect(const std::string& address) const {
     return std::ranges::count(suspects, hash_of(address)) != 0;
   }
+  size_t count_suspects() const { return suspects.size() - std::ranges::count(suspects, 0U); }
   // A full list may have left some out.
   bool hears(const std::string& address) const { return suspects.back() == 0 && !is_suspect(address); }
 };

@@ -21,7 +21,7 @@ constexpr Duration kStuck = 3s;
 // They wait in a busy server's queue. Twice this still leaves time for a failover within 10 s.
 constexpr Duration kForLargePackets = 3s;
 // Giving up its shards ends a keeper's shortage, so it must not call them back at once.
-constexpr Duration kAfterShortage = 10s;
+constexpr Duration kAfterShortage = 3s;
 
 // A worker needs a descriptor for each server of its group, and a few for its loop. The rest of the keeper
 // watches every server in several ways, and serves etcd and the metrics.
@@ -118,7 +118,10 @@ class Keeper::Impl {
     follow(spec);
     most_workers_ = most_workers(spec, host_.descriptor_limit());
     const uint32_t blind_to = count_blind_spots(spec);
-    etcd_.announce({blind_to, pulses_->clock_error() / 1s, settings_.release});
+    if (board_.take_shortage() || prober_.lacks_descriptors()) short_until_ = env_.now() + kAfterShortage;
+    const bool can_tell = env_.now() >= short_until_ && pulses_->age() > pulses_->age_to_judge();
+    etcd_.announce(
+        {can_tell ? blind_to : Heartbeat::kCannotTell, pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), suspects);
@@ -164,8 +167,9 @@ class Keeper::Impl {
     const auto sees_better = [&](const Heartbeat& other) { return blind_to > other.blind_to; };
     std::optional<std::string> reason;
     is_blind_ = blind_(std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(), kToCatchUp);
-    if (is_blind_) reason = "it is cut off from servers that other keepers reach";
-    if (board_.take_shortage()) short_until_ = env_.now() + kAfterShortage;
+    const bool sees_less =
+        sees_less_(pulses_->another_sees_more(), clock_.now(), kToCatchUp + prober_.patience());
+    if (is_blind_ || sees_less) reason = "it is cut off from servers that other keepers reach";
     if (env_.now() < short_until_ ||
         most_workers_ < divide_up(spec.geometry.shards, 1 + pulses_->count_others()))
       reason = "it is short of file descriptors or threads (see ulimit)";
@@ -199,7 +203,9 @@ class Keeper::Impl {
                                  .doubted = etcd_.doubted(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : suspects_) {
-      if (blind_to != 0 && pulses_->another_hears(address)) {
+      // A lone refusal is nearly always a crash, whose failover must not wait.
+      const bool may_be_cut_off = blind_to != 0 || (!suspicion.refused && pulses_->another_sees_more());
+      if (may_be_cut_off && pulses_->another_hears(address)) {
         cluster_health.disputed.insert(address);
         continue;
       }
@@ -270,6 +276,7 @@ class Keeper::Impl {
   uint64_t most_workers_ = 0;
   uint32_t unattended_ = 0;  // Shards that fall to this keeper, and for which it could start no worker.
   Lasting blind_;
+  Lasting sees_less_;
   Lasting without_etcd_;
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;

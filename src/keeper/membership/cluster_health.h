@@ -17,7 +17,7 @@ struct ClusterHealth {
   Spec spec;
   std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
-  // They do not answer this keeper, which is cut off from much of their group. Another keeper reaches them.
+  // They do not answer this keeper, which may be cut off, since another keeper reaches them.
   std::set<std::string> disputed;
   // The servers that have come back from a snapshot, by address, with the life that each then began.
   std::map<std::string, uint64_t> restored;

@@ -44,7 +44,8 @@ Task<> EtcdWatch::keep_reading() {
     // For the keepers that never knew better.
     if (entries && spec_lost() && mark_ != kDoubted) co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
     // A keeper that is blind waits to hear whether the others are too.
-    const bool waits = !entries || !spec_ || heartbeat_.blind_to != 0;
+    const bool waits =
+        !entries || !spec_ || (heartbeat_.blind_to != 0 && heartbeat_.blind_to != Heartbeat::kCannotTell);
     co_await hurry_.wait_at_most(waits ? kWhileWaiting : kBetweenReads);
   }
 }

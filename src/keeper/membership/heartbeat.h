@@ -7,10 +7,12 @@
 namespace tessera {
 
 struct Heartbeat {
+  static constexpr uint32_t kCannotTell = ~uint32_t{0};
+
   // The most servers of one group that do not answer the keeper, if that is more than the group can lose, or
   // else 0. A keeper that is cut off so badly may share no server with the others, so this cannot go in its
   // pulse.
-  uint32_t blind_to = 0;
+  uint32_t blind_to = kCannotTell;
   int64_t clock_error_s = 0;  // How far its machine's clock is ahead of the cluster's time.
   std::string release;
 

@@ -41,6 +41,11 @@ void Prober::watch(const std::vector<std::string>& addresses, Duration silence) 
   if (tasks_.empty()) tasks_.spawn(run());
 }
 
+bool Prober::lacks_descriptors() const {
+  return std::ranges::any_of(
+      watches_, [](const auto& entry) { return entry.second.fault == LinkFault::kNoDescriptors; });
+}
+
 Task<> Prober::run() {
   for (;;) {
     const Duration before = clock_.now();

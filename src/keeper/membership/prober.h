@@ -34,6 +34,8 @@ class Prober {
   // `silence` is how long a server may leave a probe unanswered, while the other servers are quick.
   void watch(const std::vector<std::string>& addresses, Duration silence);
   const std::map<std::string, Suspicion>& suspects() const { return suspects_; }
+  // Whether it cannot judge some server, because it can open no connection.
+  bool lacks_descriptors() const;
   // That time, as stretched for the present state of the network.
   Duration patience() const { return patience_; }
 

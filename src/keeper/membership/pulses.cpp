@@ -180,8 +180,20 @@ bool Pulses::another_suspects(const std::string& address) const {
   return std::ranges::any_of(live(), [&](const Other* other) { return other->pulse.is_suspect(address); });
 }
 
+bool Pulses::can_judge(const Other& other) const {
+  return other.pulse.fitness != Fitness::kUnfit && other.pulse.age_ms * 1ms > age_to_judge();
+}
+
+bool Pulses::another_sees_more() const {
+  return std::ranges::any_of(live(), [&](const Other* other) {
+    return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
+           other->pulse.count_suspects() < mine_.count_suspects();
+  });
+}
+
 bool Pulses::another_hears(const std::string& address) const {
-  return std::ranges::any_of(live(), [&](const Other* other) { return other->pulse.hears(address); });
+  return std::ranges::any_of(
+      live(), [&](const Other* other) { return can_judge(*other) && other->pulse.hears(address); });
 }
 
 }  // namespace tessera

@@ -36,11 +36,15 @@ class Pulses {
   // The seats of the live keepers that are as fit as any, which may include this one's.
   std::set<uint32_t> fittest_seats() const;
   Duration age() const { return clock_.now(); }
+  // A younger keeper may suspect no server only because it has yet to wait for any.
+  Duration age_to_judge() const { return lifetime(); }
   // Whether a fit keeper was at work well before this one started.
   bool has_an_elder() const;
   size_t count_others() const { return live().size(); }
   bool another_suspects(const std::string& address) const;
   bool another_hears(const std::string& address) const;
+  // Whether a keeper that could take over has fewer suspects than this one.
+  bool another_sees_more() const;
   // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
   std::map<std::string, uint64_t> restored_servers() const;
   // How far this machine's clock is ahead of the cluster's time.
@@ -69,6 +73,7 @@ class Pulses {
   void hear(uint32_t seat, const Pulse& pulse);
   void choose_seat();
   std::vector<const Other*> live() const;
+  bool can_judge(const Other& other) const;
   Duration interval() const;
   Duration usual_interval() const { return patience_ * 3 / 5; }
   Duration lifetime() const { return (2 * patience_) + 200ms; }

@@ -321,8 +321,12 @@ void one_keeper_alone_suspects_a_server(Stage& stage) {
   const std::map<ShardId, View> settled = share_with_a_second_keeper(stage);
   stage.hold(*stage.bystanders().front(), stage.keeper());
   stage.world.run_for(4s);
-  for (const auto& [shard, view] : stage.views())
-    expect(view.term == settled.at(shard).term, "a keeper that disagrees is not taken for dead");
+  const std::string& healthy = stage.keepers.front().machine.name;
+  for (const auto& [shard, view] : stage.views()) {
+    const bool was_its_own = settled.at(shard).keeper.starts_with(healthy);
+    expect(view.keeper.starts_with(healthy) && (!was_its_own || view.term == settled.at(shard).term),
+           "a keeper that disagrees is not taken for dead, and gets the other's shard");
+  }
 }
 
 void keepers_note_a_server_through_a_slow_etcd(Stage& stage) {
@@ -330,9 +334,9 @@ void keepers_note_a_server_through_a_slow_etcd(Stage& stage) {
   stage.etcd.trouble.slowness = 550ms;
   const ServerProcess& server = *stage.bystanders().front();
   for (int round = 0; round < 8; ++round) {
-    stage.hold(server, stage.keeper());
+    for (const KeeperProcess& keeper : stage.keepers) stage.hold(server, keeper);
     stage.world.run_for(stage.world.dice.any_scale(5s, 7s));
-    stage.release(server, stage.keeper());
+    for (const KeeperProcess& keeper : stage.keepers) stage.release(server, keeper);
     stage.world.run_for(5s);
   }
   stage.etcd.trouble = {};

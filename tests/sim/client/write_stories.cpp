@@ -224,7 +224,7 @@ void drop_the_home_from_shard_1(Stage& stage) {
   const std::string home = stage.copy_servers(ShardId{0}).at(0);
   expect(stage.copy_servers(ShardId{1}).at(0) == home, "the story has one home for both shards");
   stage.keepers.front().machine.pause();
-  stage.hold(second, stage.home());
+  stage.network.reject(second.machine, stage.home().machine, true);
   stage.await("shard 1 has a new home", [&] {
     return stage.views().at(ShardId{1}).active && stage.copy_servers(ShardId{1}).at(0) != home;
   });

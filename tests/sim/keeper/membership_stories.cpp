@@ -238,6 +238,20 @@ void a_keepers_link_drops_large_packets(Stage& stage) {
   stage.on_view = nullptr;
 }
 
+void one_keeper_is_cut_off_from_the_home(Stage& stage) {
+  stage.put_some();
+  const KeeperProcess& cut_off = stage.keeper();
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(2s);
+  expect_every_server_to_stay_up(stage);
+  stage.hold(cut_off, stage.home());
+  stage.await(
+      "the other keeper has the shard", [&] { return stage.view().keeper.starts_with(spare.machine.name); },
+      4s);
+  stage.world.run_for(10s);
+  stage.on_view = nullptr;
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -263,6 +277,7 @@ std::vector<Story> membership_stories() {
       {"AKeeperKeepsRestarting", a_keeper_keeps_restarting, {.shards = 4}, {}},
       {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
+      {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
   };
 }
 
