@@ -7,6 +7,7 @@ namespace {
 
 // Of each clock, either way, while leases are in use.
 constexpr double kMostDrift = 0.05;
+constexpr size_t kSmallPacketBytes = 1500;
 
 }  // namespace
 
@@ -51,6 +52,35 @@ void Nemesis::stop() {
     machine.set_clock_rate(1);
     machine.set_wall_error(0);
   }
+}
+
+void Nemesis::disable_a_keeper() {
+  if (plan_.none() || cluster_.keepers.size() < 2) return;
+  KeeperProcess& keeper = dice_.among(cluster_.keepers);
+  switch (dice_.below(6)) {
+    case 0:
+      lasting_ = pause(keeper.machine);
+      return;
+    case 1:
+      lasting_ = block({&keeper.machine}, {&choose_server().machine, &choose_server().machine});
+      return;
+    case 2:
+      lasting_ = reject({&keeper.machine}, choose_server().machine);
+      return;
+    case 3:
+      lasting_ = block({&keeper.machine}, {&cluster_.etcd.machine()});
+      return;
+    case 4:
+      lasting_ = deny_descriptors(keeper.machine);
+      return;
+    default:
+      lasting_ = crash_again_and_again(keeper);
+  }
+}
+
+void Nemesis::take_out(ServerProcess& server) {
+  if (plan_.none() || !dice_.one_in(4)) return server.crash();
+  pause(server.machine);
 }
 
 void Nemesis::saw_probe(std::string_view name) {
@@ -151,6 +181,15 @@ Nemesis::Undo Nemesis::inflict(Fault fault, Machine* actor) {
       return nullptr;
     case kRestoreServer:
       return take_snapshot(choose_server());
+    case kReject:
+      return reject(dice_.one_in(2) ? keepers_and_some_clients() : std::vector{&choose_caller(actor)},
+                    choose_server().machine);
+    case kDropLargePackets:
+      return drop_large_packets(dice_.one_in(2) ? choose_server().machine : choose_caller(actor));
+    case kDenyDescriptors:
+      return deny_descriptors(choose_caller(actor));
+    case kCrashLoop:
+      return crash_again_and_again(choose(cluster_.keepers, actor));
     case kDrift:
       drift(choose_caller(actor));
       return nullptr;
@@ -250,14 +289,62 @@ Nemesis::Undo Nemesis::block(const std::vector<Machine*>& from, const std::vecto
   };
 }
 
-Nemesis::Undo Nemesis::hide_server() {
+std::vector<Machine*> Nemesis::keepers_and_some_clients() {
   std::vector<Machine*> callers;
   callers.reserve(cluster_.keepers.size() + cluster_.clients.size());
   for (const KeeperProcess& keeper : cluster_.keepers) callers.push_back(&keeper.machine);
   for (const ClientProcess& client : cluster_.clients) {
     if (dice_.one_in(3)) callers.push_back(&client.machine);
   }
-  return block(callers, {&choose_server().machine});
+  return callers;
+}
+
+Nemesis::Undo Nemesis::hide_server() { return block(keepers_and_some_clients(), {&choose_server().machine}); }
+
+Nemesis::Undo Nemesis::reject(const std::vector<Machine*>& callers, Machine& server) {
+  for (const Machine* caller : callers) {
+    world_.trace(Detail::kEvents, "reject {}>{}", caller->name, server.name);
+    cluster_.network.reject(*caller, server, true);
+  }
+  return [this, callers, &server] {
+    world_.trace(Detail::kEvents, "admit to {}", server.name);
+    for (const Machine* caller : callers) cluster_.network.reject(*caller, server, false);
+  };
+}
+
+Nemesis::Undo Nemesis::drop_large_packets(Machine& machine) {
+  world_.trace(Detail::kEvents, "{} drops large packets", machine.name);
+  cluster_.network.limit_packets(machine, kSmallPacketBytes);
+  return [this, &machine] {
+    world_.trace(Detail::kEvents, "{} passes large packets", machine.name);
+    cluster_.network.limit_packets(machine, 0);
+  };
+}
+
+Nemesis::Undo Nemesis::deny_descriptors(Machine& machine) {
+  world_.trace(Detail::kEvents, "{} has no descriptors", machine.name);
+  cluster_.network.deny_descriptors(machine, true);
+  return [this, &machine] {
+    world_.trace(Detail::kEvents, "{} has descriptors", machine.name);
+    cluster_.network.deny_descriptors(machine, false);
+  };
+}
+
+Nemesis::Undo Nemesis::crash_again_and_again(KeeperProcess& keeper) {
+  auto lasts = std::make_shared<char>();
+  restart_soon(keeper, lasts);
+  return [lasts]() mutable { lasts = nullptr; };
+}
+
+void Nemesis::restart_soon(KeeperProcess& keeper, const std::weak_ptr<void>& lasts) {
+  world_.after(dice_.between(100ms, 1500ms), [this, &keeper, lasts] {
+    if (lasts.expired()) return;
+    if (keeper.running()) {
+      keeper.kill();
+      keeper.start();
+    }
+    restart_soon(keeper, lasts);
+  });
 }
 
 Nemesis::Undo Nemesis::partition() {

@@ -17,6 +17,10 @@ class Nemesis {
 
   // Ends every fault, and starts no more.
   void stop();
+  // After stop(): inflicts a fault for good on one of several keepers. Service must go on beside it.
+  void disable_a_keeper();
+  // After stop(): does to this server what counts as a loss, for good.
+  void take_out(ServerProcess& server);
   uint64_t strikes() const { return strikes_; }
 
  private:
@@ -35,6 +39,12 @@ class Nemesis {
   Undo pause_keeper(KeeperProcess& keeper);
   Undo block(const std::vector<Machine*>& from, const std::vector<Machine*>& to);
   Undo hide_server();
+  Undo reject(const std::vector<Machine*>& callers, Machine& server);
+  Undo drop_large_packets(Machine& machine);
+  Undo deny_descriptors(Machine& machine);
+  Undo crash_again_and_again(KeeperProcess& keeper);
+  void restart_soon(KeeperProcess& keeper, const std::weak_ptr<void>& lasts);
+  std::vector<Machine*> keepers_and_some_clients();
   Undo partition();
   void drift(Machine& machine);
   void jump_wall_clock(Machine& machine);
@@ -53,6 +63,7 @@ class Nemesis {
   bool stopped_ = false;
   uint64_t strikes_ = 0;
   std::map<uint64_t, Undo> active_;
+  Undo lasting_;
   CrashBudget budget_;
 };
 

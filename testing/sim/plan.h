@@ -48,6 +48,10 @@ enum Fault : uint8_t {
   kDrift,
   kWallJump,
   kRestoreServer,
+  kReject,  // A firewall refuses connections to a live server.
+  kDropLargePackets,
+  kDenyDescriptors,
+  kCrashLoop,  // Of a keeper.
   kFaultKinds
 };
 

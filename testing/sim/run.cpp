@@ -35,7 +35,8 @@ class Run {
     try {
       storm(workload, nemesis);
       heal(workload, changes);
-      crash_what_it_can_lose();
+      nemesis.disable_a_keeper();
+      crash_what_it_can_lose(nemesis);
     } catch (const Violation&) {
       cluster_.check_history();  // A wrong answer says more than whatever followed from it.
       throw;
@@ -79,7 +80,7 @@ class Run {
     await_rest(cluster_);
   }
 
-  void crash_what_it_can_lose() {
+  void crash_what_it_can_lose(Nemesis& nemesis) {
     Dice& dice = cluster_.world.dice;
     std::vector<ServerProcess*> candidates;
     for (const std::string& address : cluster_.copy_servers(ShardId{0})) {
@@ -89,7 +90,7 @@ class Run {
       candidates.push_back(&dice.among(cluster_.servers));
     CrashBudget budget(cluster_);
     for (ServerProcess* candidate : candidates) {
-      for (ServerProcess* victim : budget.spend(*candidate)) victim->crash();
+      for (ServerProcess* victim : budget.spend(*candidate)) nemesis.take_out(*victim);
     }
     read_every_key();
   }
