@@ -18,6 +18,9 @@ namespace {
 constexpr Duration kToCatchUp = 1s;
 constexpr Duration kBetweenSignsOfLife = 1s;
 constexpr Duration kStuck = 3s;
+// A thread that computes, as in the replay of a long log, is given longer. Its successor would only start
+// again.
+constexpr Duration kStuckComputing = 2min;
 // They wait in a busy server's queue. Twice this still leaves time for a failover within 10 s.
 constexpr Duration kForLargePackets = 3s;
 // Giving up its shards ends a keeper's shortage, so it must not call them back at once.
@@ -95,6 +98,8 @@ class Keeper::Impl {
   struct Worker {
     std::atomic<bool> alive = true;  // Its thread sets this, and review() clears it.
     Lasting silent;
+    Lasting blocked;
+    Duration cpu_time{0};
     bool stuck = false;
     std::unique_ptr<KeeperHost::Running> running;
   };
@@ -174,7 +179,11 @@ class Keeper::Impl {
         most_workers_ < divide_up(spec.geometry.shards, 1 + pulses_->count_others()))
       reason = "it is short of file descriptors or threads (see ulimit)";
     for (auto& [shard, worker] : workers_) {
-      worker.stuck = worker.silent(!worker.alive.exchange(false), clock_.now(), kStuck);
+      const bool silent = !worker.alive.exchange(false);
+      const bool computes =
+          silent && std::exchange(worker.cpu_time, worker.running->cpu_time()) != worker.cpu_time;
+      const bool blocked = worker.blocked(silent && !computes, clock_.now(), kStuck);
+      worker.stuck = worker.silent(silent, clock_.now(), kStuckComputing) || blocked;
       if (worker.stuck) reason = "the thread of shard " + std::to_string(shard) + " is stuck";
     }
     if (std::exchange(unfit_because_, reason) != reason && reason)

@@ -20,6 +20,8 @@ class KeeperHost {
   class Running {
    public:
     virtual ~Running() = default;
+    // The processor time that its thread has used, if it has one of its own.
+    virtual Duration cpu_time() { return 0s; }
   };
   using Start = std::function<std::unique_ptr<Running>(Env&, Coordinator&)>;
 

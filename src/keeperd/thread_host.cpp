@@ -1,5 +1,6 @@
 #include "keeperd/thread_host.h"
 
+#include <pthread.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/base_sink.h>
 #include <sys/resource.h>
@@ -18,6 +19,13 @@ class WorkerThread final : public KeeperHost::Running {
   ~WorkerThread() override {
     loop_.post([this] { stopping_ = true; });
     thread_.join();
+  }
+
+  Duration cpu_time() override {
+    clockid_t clock{};
+    timespec used{};
+    if (pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) clock_gettime(clock, &used);
+    return (used.tv_sec * 1s) + (used.tv_nsec * 1ns);
   }
 
  private:

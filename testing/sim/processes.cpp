@@ -81,6 +81,8 @@ class KeeperProcess::Worker final : public Running {
     std::erase(process_.threads_, &thread_);
   }
 
+  Duration cpu_time() override { return process_.computes ? process_.machine.world.now() : 0s; }
+
  private:
   KeeperProcess& process_;
   Thread& thread_;

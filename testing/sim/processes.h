@@ -95,6 +95,7 @@ class KeeperProcess final : public Process, KeeperHost {
   bool wind_down() { return keeper_->wind_down(); }
   Keeper::Health health() const { return keeper_->health(); }
 
+  bool computes = false;          // Its workers use processor time, even while they are stalled.
   bool advises_recovery = false;  // Its log has said that etcd must be recovered.
 
  private:

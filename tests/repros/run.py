@@ -19,6 +19,7 @@ NEED_ROOT = {"local-stranger", "brief-loss-ends-waiting-request"}
 NEED_A_QUIET_MACHINE = {
     "full-after-failover",
     "large-shards",
+    "long-replay-never-ends",
     "many-clients-cannot-open",
     "many-writers",
     "move-stalls-other-shards",

@@ -252,6 +252,20 @@ void one_keeper_is_cut_off_from_the_home(Stage& stage) {
   stage.on_view = nullptr;
 }
 
+void a_worker_computes_for_a_long_time(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& busy = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(2s);
+  const uint64_t term = stage.view().term;
+  busy.computes = true;
+  stage.home().kill();
+  stage.until_probe("heir committed");
+  busy.last_worker().stall(8s);
+  stage.await("the failover ends", [&] { return stage.view().active; }, 9s);
+  expect(stage.view().term == term, "no other keeper starts it again");
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -278,6 +292,7 @@ std::vector<Story> membership_stories() {
       {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
+      {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
   };
 }
 
