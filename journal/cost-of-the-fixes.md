@@ -1,0 +1,15 @@
+# What the fixes of 0.2.0 cost the main job
+
+`tessera compare --cases main --only tessera --warmup 20 --seconds 15`, alternately on an otherwise idle machine with 32 AMD EPYC cores, over loopback and so without encryption.
+
+| commit | operations per CPU-second | p50 of gets, µs | p99 of gets and writes, ms | resident bytes for each stored |
+|---|---|---|---|---|
+| `7f6d071` | 181,149 | 795 | 2.3, 3.7 | 1.89 |
+| `6222821` | 193,464 | 909 | 2.2, 3.3 | 1.96 |
+| `7f6d071` | 174,766 | 868 | 2.4, 3.7 | 1.87 |
+| `6222821` | 184,468 | 958 | 2.5, 3.9 | 1.98 |
+| `7f6d071` | 161,815 | 934 | 2.4, 3.7 | 1.88 |
+| `6222821` | 167,834 | 1,065 | 2.5, 3.8 | 1.96 |
+
+The CPU time is the same within the spread. The median get takes 10 to 14% longer in each pair, and the servers have 4 to 6% more memory resident. The host held the last run up for 7.7 CPU-seconds.
+These figures are of all changes together. No fix was timed by itself.
