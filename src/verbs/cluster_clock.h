@@ -33,7 +33,7 @@ class ClusterClock {
     uint32_t connections = 0;
   };
 
-  explicit ClusterClock(Env& env) : env_(env), offset_{own_offset(), own_offset()} {}
+  explicit ClusterClock(Env& env) : env_(env) { offset_.least = offset_.most = own_offset(); }
 
   // These return the cluster's Unix time, in milliseconds, at an instant of the monotonic clock. They differ
   // only while some clock is wrong. Expiries are judged by the first, and lifetimes are added to the second,
