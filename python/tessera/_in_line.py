@@ -1,18 +1,38 @@
 """An update that waits in line for its key, and holds it while its function runs.
 
 For that the library must call Python, which is safe only on a thread that runs no signal handlers and ends
-before the interpreter does. So an executor's thread makes the request, and passes each item to the caller's.
+before the interpreter does. So another thread makes the request, and passes each item to the caller's.
+
+A signal's exception can strike the caller's thread between any two steps, and would leave a lock of
+`threading` or `concurrent.futures` held. So that thread uses only primitives that are written in C.
 """
 
+import _thread
+import atexit
 import ctypes
+import os
 import queue
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
 
 from . import _abi
 from ._connection import Connection
 from ._results import Action, Error, OutcomeUnknown, Status, Write
+
+_running: set["UpdateInLine"] = set()
+_exiting = False
+
+
+@atexit.register
+def _end_all() -> None:
+    global _exiting
+    _exiting = True
+    for update in list(_running):
+        update.give_up()
+        with update.busy:
+            pass
+
+
+os.register_at_fork(after_in_child=_running.clear)
 
 
 def _address_of(data: bytes) -> ctypes.c_void_p:
@@ -26,51 +46,59 @@ class UpdateInLine:
         self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
         self._value = b""  # The library reads it after the callback has returned.
         self._given_up = self._too_slow = False
+        self._outcome: Write | Error | None = None
+        self.busy = _thread.allocate_lock()
 
     def run(
         self, function: Callable[[_abi.Item], bytes | Action], decode: Callable[[_abi.Result], Write]
     ) -> tuple[Write, Exception | None] | None:
-        """Returns the answer and what the function raised, or None if the interpreter is shutting down."""
-        executor = ThreadPoolExecutor(1, "tessera-update")
+        """Returns the answer and what the function raised, or None if the request could not be made."""
+        raised = None
         try:
-            try:
-                ending = executor.submit(self._make_request, decode)
-            except RuntimeError:
-                return None
-            raised = self._serve(function, ending)
+            _thread.start_new_thread(self._work, (decode,))
+            while (item := self._items.get()) is not None:
+                try:
+                    change = Action.KEEP if raised else function(item)
+                except Exception as exception:
+                    raised, change = exception, Action.KEEP
+                self._changes.put(change)
         except Error as foreign:
             raise OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {foreign}") from foreign
         finally:
-            self._given_up = True
-            self._changes.put(Action.KEEP)
-            executor.shutdown(wait=False)
-        answers, failures = ending.result()
-        if failures:
-            raise failures[0]
-        if self._too_slow:
-            raise Error(Status.UNAVAILABLE, "the update function ran past the deadline")
-        return answers[0], raised
+            self.give_up()
+        if isinstance(self._outcome, Error):
+            raise self._outcome
+        return None if self._outcome is None else (self._outcome, raised)
 
-    def _serve(
-        self, function: Callable[[_abi.Item], bytes | Action], ending: Future[Any]
-    ) -> Exception | None:
-        ending.add_done_callback(lambda _: self._items.put(None))
-        raised = None
-        while (item := self._items.get()) is not None:
+    def give_up(self) -> None:
+        """Makes every further run of the function keep the key as it is."""
+        self._given_up = True
+        self._changes.put(Action.KEEP)
+
+    def _work(self, decode: Callable[[_abi.Result], Write]) -> None:
+        with self.busy:
+            _running.add(self)
             try:
-                change = Action.KEEP if raised else function(item)
-            except Exception as exception:
-                raised, change = exception, Action.KEEP
-            self._changes.put(change)
-        return raised
+                if not _exiting:
+                    self._make_request(decode)
+            finally:
+                _running.discard(self)
+                self._items.put(None)
 
-    def _make_request(self, decode: Callable[[_abi.Result], Write]) -> tuple[dict[int, Write], list[Error]]:
+    def _make_request(self, decode: Callable[[_abi.Result], Write]) -> None:
         callback = _abi.UpdateFunction(lambda _, item: self._ask(item.contents))
         self._request.update = ctypes.cast(callback, ctypes.c_void_p)
-        connection = Connection(self._options)
+        try:
+            connection = Connection(self._options)
+        except Error:
+            return
         try:
             connection.timeout = self._timeout
-            return connection.run([self._request], decode)
+            self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
+            answers, failures = connection.run([self._request], decode)
+            if not failures and not answers[0] and (self._too_slow or self._given_up):
+                failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
+            self._outcome = failures[0] if failures else answers[0]
         finally:
             connection.close()
 

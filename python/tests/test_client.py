@@ -5,7 +5,6 @@ import os
 import random
 import signal
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +13,7 @@ from typing import Any
 
 import pytest
 
-from tessera import Action, Client, Error, Item, OutcomeUnknown, Status, _abi
+from tessera import Action, Client, Error, Item, OutcomeUnknown, Status, _abi, _in_line
 
 
 def status_of(call: Callable[[], object]) -> Status:
@@ -162,7 +161,7 @@ def test_an_update_that_keeps_losing_waits_in_line(client: Client, end: Any) -> 
     runs = []
 
     def lose_three_times(item: Item | None) -> Any:
-        runs.append((item and item.value, any("tessera" in each.name for each in threading.enumerate())))
+        runs.append((item and item.value, bool(_in_line._running)))
         if len(runs) <= 3:
             client.put("contested", str(len(runs)), ttl=1000)
             return b"lost"

@@ -60,5 +60,7 @@ with Cluster(memory="256MiB") as cluster:
     as_nobody(lambda: Resp(6379)("FLUSHALL"))
     done["flushed the store"] = cluster.run("get", "inventory:ann").stdout != b"sword"
     done["deleted the cluster's records in etcd"] = not CONTROL and as_nobody(empty_etcd)
+    if not any(done.values()) and not empty_etcd():
+        sys.exit("the request to etcd does not work for its owner either")
 harms = [what for what, got_through in done.items() if got_through]
 verdict(not harms, f"the user nobody did {len(harms)} of {len(done)} things: {'; '.join(harms) or 'none'}")
