@@ -9,7 +9,7 @@
 **Fix.** No read joins while the first in the queue waits to be confirmed.
 
 **What failed.** The script still gave waits of 2 s. The client took the kernel's round trip to the script's relay for the length of the link, and so throttled
-an idle cluster.
+an idle cluster. With that mended in the client, the longest wait of five runs was 491 ms.
 
 **Cost.** A deep pipeline is confirmed in batches of at most 128 reads, where it was 256.
 
