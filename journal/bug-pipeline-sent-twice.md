@@ -6,7 +6,7 @@
 
 **Cause.** The gateway read only 256 KiB ahead of the commands that it ran.
 
-**Fix.** It reads ahead up to an eighth of `--buffer-memory`, and refuses the backlog if it cannot read for the timeout. It also recognises the writes
+**Fix.** It reads ahead up to an eighth of `--buffer-memory`, and refuses the backlog if it is stuck for the timeout. It also recognises the writes
 of a client that has timed out and sends them again. [Clients that send a pipeline again](gateway-resent-pipelines.md) has the options that were
 rejected.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Reading was turned off in the shortage, and nothing woke the connection when that ended.
 
-**Fix.** A connection that has stopped reading checks again on a timer. If it cannot read for the timeout, its backlog is refused.
+**Fix.** A connection that has stopped reading checks again on a timer. If it stays stuck for the timeout, its backlog is refused.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The gateway stopped reading and running commands. The clients were blocked in their sends, so no reply was read and no memory was freed.
 
-**Fix.** A connection that cannot read for the timeout has its backlog refused. Refusals are counted and not stored, so the client can finish sending.
+**Fix.** A connection that has had no room for commands or replies for the timeout has its backlog refused. Refusals are counted and not stored, so the client can finish sending.
 
 **Cost.** The rest of such a pipeline gets `UNAVAILABLE`.
 

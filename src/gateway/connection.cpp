@@ -189,7 +189,9 @@ void Connection::start_commands() {
     parser_.next();
     resolved_ = nullptr;
   }
-  if (started > 0) session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
+  if (started == 0) return;
+  session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
+  stuck_since_.reset();
 }
 
 bool Connection::take(const Parser::Step& step) {
@@ -325,8 +327,8 @@ void Connection::hang_up() {
   wake_.soon();
 }
 
-// A client that cannot finish sending would time out, and send its pipeline again. So a connection whose
-// backlog has no room and does not shrink has that backlog refused.
+// A client that reads no reply before it has sent its whole pipeline would wait for ever, once neither its
+// commands nor its replies have room. Its backlog is then refused.
 void Connection::control_reading() {
   const Settings& settings = session_.shared.settings;
   const bool short_of_memory = session_.memory.is_short() || input_full_;
@@ -340,9 +342,9 @@ void Connection::control_reading() {
   if (reading_ && !client_waits_ && !look_.armed() && (owes_client() || stopped_at_))
     look_.at(last_arrival_ + kShortestTimeout);
 
-  if (reading_ || end_of_input_ || !session_.authenticated) return paused_since_.reset();
-  paused_since_ = paused_since_.value_or(now());
-  if (!shedding() && now() - *paused_since_ >= settings.timeout()) {
+  if (reading_ || end_of_input_ || !session_.authenticated) return stuck_since_.reset();
+  if (!stuck_since_ || !output_full()) stuck_since_ = now();
+  if (!shedding() && now() - *stuck_since_ >= settings.timeout()) {
     shedding_ = true;
     wake_.soon();
   } else if (!recheck_.armed()) {

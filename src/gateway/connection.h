@@ -89,8 +89,8 @@ class Connection final : StreamEvents {
   // ended.
   std::optional<uint64_t> doubted_at_;
   std::optional<Time> stopped_at_;
-  std::optional<Time> ended_at_;      // When the gateway closed its sending side.
-  std::optional<Time> paused_since_;  // When it stopped reading.
+  std::optional<Time> ended_at_;     // When the gateway closed its sending side.
+  std::optional<Time> stuck_since_;  // Since when neither commands nor replies have had room.
   Scope jobs_;
 };
 

@@ -376,6 +376,15 @@ TEST(Limits, APipelineThatOutgrowsTheMemoryIsAppliedUpToSomePointAndRefusedAfter
   EXPECT_EQ(redis("INCR n"), integer(applied + 1));
 }
 
+TEST(Limits, ABacklogThatIsRunningIsNotRefused) {
+  const InProcess gateway({.buffer_bytes = 16 * kMiB, .timeout_ms = 200});
+  RawClient redis = gateway.connect();
+  // The first commands take 1.5 s, and those behind them are more than the gateway reads ahead.
+  const std::string rest = repeat(encode({"SET", "k", std::string(10'000, 'v')}), 1000);
+  redis.send(repeat("SET slow:a v\r\nSET b v\r\n", 15) + rest);
+  for (int i = 0; i < 1030; ++i) ASSERT_EQ(redis.reply(), kOk) << i;
+}
+
 TEST(Limits, ManyConnectionsTogetherStayWithinTheLimit) {
   constexpr size_t kLimit = 64 * kMiB;
   const InProcess gateway({.buffer_bytes = kLimit});
