@@ -8,9 +8,9 @@
 **Cause.** The store lets a change that leaves nothing to write take effect at its READ, and so judges expiry by the time before that READ. The
 gateway judged it again by a later time, and turned the write into nothing, so no CAS met the rival.
 
-**Fix.** The gateway removes a key only for a time that had passed before it asked the store, or for a duration that is not positive. It hands any
-other expiry to the store with the value.
+**Fix.** The gateway hands every expiry to the store with the value. Only a time or a duration that is not positive removes the key. Within a `MULTI`, later
+commands miss the key only if its time had passed before the store was asked.
 
 **Cost.** One more reading of the clock for each write.
 
-**Test.** `Cell.LeavesAnExpiryThatPassedAfterTheReadToTheStore` and `tests/repros/two-winners-of-set-nx.py`.
+**Test.** `Cell.LeavesAnExpiryThatHasPassedToTheStore` and `tests/repros/two-winners-of-set-nx.py`.

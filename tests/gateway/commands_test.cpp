@@ -80,16 +80,18 @@ TEST_F(Commands, ExpiryGoesByTheClustersClock) {
 }
 
 // The store may let a write that leaves nothing take effect at its read, which was before that expiry.
-TEST(Cell, LeavesAnExpiryThatPassedAfterTheReadToTheStore) {
-  for (const int present : {0, 1}) {
+// It may also go by an earlier clock.
+TEST(Cell, LeavesAnExpiryThatHasPassedToTheStore) {
+  for (const auto& [present, when_ms] : {std::pair{0, 2000}, {1, 2000}, {0, 500}, {1, 500}}) {
     tessera_item item{.present = present};
     Cell cell;
     cell.load(item, 1000, 3000);
     cell.point_at("first");
-    cell.expire_at(2000);
+    cell.expire_at(when_ms);
+    EXPECT_EQ(cell.present(), when_ms > 1000);
     EXPECT_EQ(cell.store(item), TESSERA_WRITE);
     EXPECT_EQ(view_of(item.value), "first");
-    EXPECT_EQ(item.expires_at_ms, 2000);
+    EXPECT_EQ(item.expires_at_ms, when_ms);
   }
 }
 

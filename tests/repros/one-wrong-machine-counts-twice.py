@@ -16,46 +16,24 @@ absent for everybody.
 import subprocess
 import time
 
-from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, verdict
-
-# It shifts the wall clock of one process.
-SHIM = b"""#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec* now) {
-  int result = syscall(SYS_clock_gettime, clock, now);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += AHEAD;
-  return result;
-}"""
+from lib.wrong_clock import OneWrongMachine
 
 
-class OneWrongMachine(ByHand):
-    def __init__(self, ahead):
-        super().__init__(servers=3, code="2+1", memory="512MiB")
-        self.ahead = ahead
-
-    def boot(self, node, members=None):
-        if node == "memd-0":
-            shim = self.dir / "shim.so"
-            words = ["cc", "-shared", "-fPIC", f"-DAHEAD={self.ahead}", "-xc", "-", "-o", shim]
-            subprocess.run(words, input=SHIM, check=True)
-            self.inside[node] = ("env", f"LD_PRELOAD={shim}")
-        super().boot(node, members)
-
+class WithCommands(OneWrongMachine):
     def run_there(self, *words, **flags):
         there = () if CONTROL else self.inside["memd-0"]
         return subprocess.run([*there, *self.command(*words, **flags)], env=self.env, capture_output=True)
 
 
 isolate()
-with OneWrongMachine(-600) as cluster:
+with WithCommands(-600) as cluster:
     keys = [f"lock:{n}" for n in range(10)]
     for key in keys:
         cluster.run_there("put", key, "owner", if_absent=True, ttl="5m").check_returncode()
     taken = sum(cluster.run("put", key, "rival", if_absent=True).returncode == 0 for key in keys)
 
-with OneWrongMachine(600) as cluster:
+with WithCommands(600) as cluster:
     for key in keys:
         cluster.run("put", key, "owner", ttl="5m").check_returncode()
     cluster.kill("memd-2")

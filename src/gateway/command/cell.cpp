@@ -9,10 +9,16 @@ void Cell::load(const tessera_item& item, int64_t asked_ms, int64_t now_ms) {
   expires_at_ms_ = present_ ? item.expires_at_ms : 0;
   asked_ms_ = asked_ms;
   now_ms_ = now_ms;
+  lapsed_.reset();
 }
 
 tessera_action Cell::store(tessera_item& item) const {
   if (!changed_) return TESSERA_KEEP;
+  if (lapsed_ && !present_) {
+    item.value = lapsed_->value;
+    item.expires_at_ms = lapsed_->expires_at_ms;
+    return TESSERA_WRITE;
+  }
   if (!present_ && was_present_) return TESSERA_REMOVE;
   if (!present_ && !was_set_) return TESSERA_KEEP;
   item.value = c_bytes(value_);
@@ -34,7 +40,10 @@ void Cell::assign(std::string value) {
 void Cell::expire_at(int64_t when_ms) {
   expires_at_ms_ = when_ms;
   changed_ = true;
-  if (when_ms <= asked_ms_) remove();
+  if (when_ms > asked_ms_) return;
+  const tessera_item lapsed{.value = c_bytes(value_), .expires_at_ms = when_ms};
+  remove();
+  lapsed_ = lapsed;
 }
 
 void Cell::persist() {
@@ -46,6 +55,7 @@ void Cell::remove() {
   present_ = false;
   changed_ = true;
   value_ = {};
+  lapsed_.reset();
   expires_at_ms_ = 0;
 }
 

@@ -2,6 +2,7 @@
 // atomic update and a transaction.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -27,8 +28,8 @@ class Cell {
   void point_at(Bytes value);
   void assign(std::string value);
 
-  // A time that had passed when the store was asked removes the key. The store judges any later one, because
-  // it may let a change that leaves nothing to write take effect at its read.
+  // A time that had passed when the store was asked hides the key from later commands. But only the store
+  // decides that a value has expired: it knows when the change takes effect, and which clocks to trust.
   void expire_at(int64_t when_ms);
   void persist();
   void remove();
@@ -41,6 +42,7 @@ class Cell {
   Bytes value_;
   int64_t expires_at_ms_ = 0;
   int64_t asked_ms_ = 0;
+  std::optional<tessera_item> lapsed_;  // The value and the expiry of a key that is hidden.
   int64_t now_ms_ = 0;
   std::string owned_;
 };
