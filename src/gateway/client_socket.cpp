@@ -8,6 +8,16 @@
 #include "gateway/peer.h"
 
 namespace tessera::gateway {
+namespace {
+
+tcp_info info_of(int socket) {
+  tcp_info info{.tcpi_state = TCP_CLOSE};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+}  // namespace
 
 Transfer ClientSocket::send(Output& out) {
   const Transfer sent = out.send_to(*stream_);
@@ -20,10 +30,15 @@ void ClientSocket::end_sending() {
   if (stream_->receive({}).error == StreamError::kNone) ended_ = ::shutdown(fd_, SHUT_WR) == 0;
 }
 
-bool ClientSocket::is_reset() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return ::getsockopt(fd_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_state == TCP_CLOSE;
+bool ClientSocket::is_reset() const { return info_of(fd_).tcpi_state == TCP_CLOSE; }
+
+// The kernel gives the ages of the last data and of the last acknowledgement. The end of the stream carries
+// one, and a reset does not.
+Duration ClientSocket::waited_before_leaving() const {
+  const tcp_info info = info_of(fd_);
+  if (info.tcpi_state == TCP_ESTABLISHED) return 0ns;
+  const int64_t left_ms_ago = info.tcpi_state == TCP_CLOSE ? 0 : info.tcpi_last_ack_recv;
+  return (info.tcpi_last_data_recv - left_ms_ago) * 1ms;
 }
 
 // The kernel counts the end of the stream as one byte, here and in the peer's queue.

@@ -72,6 +72,8 @@ void Connection::on_readable() {
   if (!session_.quitting) in_.commit(received.bytes);
   window_.note_arrival();
   if (received.bytes > 0) {
+    // While this thread was held up, the client may have timed out and sent these commands again.
+    if (!owed && looked_at >= last_arrival_ + kShortestTimeout && has_timed_out()) shedding_ = true;
     last_arrival_ = now();
     client_waits_ = false;
     if (!owed) resends_.start_pipeline();
@@ -91,11 +93,14 @@ void Connection::on_readable() {
 void Connection::on_end_of_input(bool owed) {
   end_of_input_ = true;
   if (!owed) return;
+  client_waits_ = client_waits_ || has_timed_out();
   if (client_waits_) resends_.abandon(now());
   doubted_at_ = socket_->sent_bytes();
   // No reply is on its way that could tell them apart, so a client that may have timed out gets refusals.
   if (client_waits_ && answered() && out_.empty()) shedding_ = true;
 }
+
+bool Connection::has_timed_out() const { return socket_->waited_before_leaving() >= kShortestTimeout; }
 
 // With no reply to try the client with, one command starts.
 bool Connection::in_doubt_of_client() const {

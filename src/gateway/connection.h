@@ -46,6 +46,7 @@ class Connection final : StreamEvents {
   bool output_full() const;
   void send();
   void on_end_of_input(bool owed);
+  bool has_timed_out() const;
   void check_client();
   bool in_doubt_of_client() const;
   void hang_up();

@@ -1,6 +1,7 @@
 // The `tessera gateway` program on a real cluster, with unmodified clients.
 #include <hiredis/hiredis.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <future>
@@ -302,6 +303,21 @@ TEST_F(GatewayOnCluster, KeepsDescriptorsForTheServers) {
   cluster.kill(home());
   EXPECT_TRUE(
       support::eventually([&] { return clients[0]("MSET a 1 b 1 c 1 d 1 e 1 f 1 g 1 h 1") == "+OK\r\n"; }));
+}
+
+TEST_F(GatewayOnCluster, RunsNoCommandWhoseClientTimedOutWhileTheGatewayWasPaused) {
+  {
+    const RawClient impatient = connect();
+    gateway.signal(SIGSTOP);
+    siginfo_t stopped{};
+    ASSERT_EQ(::waitid(P_PID, gateway.pid(), &stopped, WSTOPPED | WNOWAIT), 0);
+    impatient.send("INCR n\r\n");
+    std::this_thread::sleep_for(300ms);
+  }
+  gateway.signal(SIGCONT);
+  ASSERT_TRUE(support::eventually(
+      [&] { return http("/metrics").body.find("_connections 0\n") != std::string::npos; }));
+  EXPECT_EQ(connect()("INCR n"), ":1\r\n");
 }
 
 TEST_F(GatewayOnCluster, TellsSystemdThatItIsReadyAndStopsInOrder) {
