@@ -10,8 +10,8 @@
 of a client that has timed out and sends them again. [Clients that send a pipeline again](gateway-resent-pipelines.md) has the options that were
 rejected.
 
-**What failed.** A client that closed only its sending side, or sent more after `QUIT`, was at first taken for one that had timed out, and the next client's
-writes got `UNKNOWN`. The gateway now forgets the writes when a reply is acknowledged.
+**What failed.** A client that sent more after `QUIT` was at first taken for one that had timed out, and the next client's writes got `UNKNOWN`. Input that will
+never run no longer counts as unanswered.
 
 **Cost.** An innocent client that sends the same writes within 5 s of such a timeout gets `UNKNOWN`.
 

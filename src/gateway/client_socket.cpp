@@ -32,13 +32,13 @@ void ClientSocket::end_sending() {
 
 bool ClientSocket::is_reset() const { return info_of(fd_).tcpi_state == TCP_CLOSE; }
 
-// The kernel gives the ages of the last data and of the last acknowledgement. The end of the stream carries
-// one, and a reset does not.
+// The kernel gives the ages of the last data each way, and of the last acknowledgement. The end of the stream
+// carries one, and a reset does not. A reply draws one too, so only the silence after that counts.
 Duration ClientSocket::waited_before_leaving() const {
   const tcp_info info = info_of(fd_);
   if (info.tcpi_state == TCP_ESTABLISHED) return 0ns;
   const int64_t left_ms_ago = info.tcpi_state == TCP_CLOSE ? 0 : info.tcpi_last_ack_recv;
-  return (info.tcpi_last_data_recv - left_ms_ago) * 1ms;
+  return (std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent) - left_ms_ago) * 1ms;
 }
 
 // The kernel counts the end of the stream as one byte, here and in the peer's queue.

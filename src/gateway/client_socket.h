@@ -19,7 +19,7 @@ class ClientSocket {
 
   // A client that has closed its socket wholly answers any reply with a reset.
   bool is_reset() const;
-  // How long after its last bytes the client closed its side. Zero if it has not.
+  // For how long nothing had moved when the client closed its side. Zero if it has not.
   Duration waited_before_leaving() const;
   uint64_t sent_bytes() const { return sent_bytes_; }
   // Those that the client's machine has received.

@@ -87,17 +87,17 @@ void Connection::on_readable() {
   wake_.soon();
 }
 
-// A client that has closed only its sending side is served. One that has gone may have sent its commands
-// again, or newer ones, so no more of these may start. The two look alike until a reply is acknowledged or
-// draws a reset.
+// A client that has gone may have sent its commands again, or newer ones, so no more of these may start. One
+// that has closed only its sending side looks the same, until a reply is acknowledged or draws a reset. But a
+// proxy acknowledges for a client that has gone, so one that may have timed out is never trusted again.
 void Connection::on_end_of_input(bool owed) {
   end_of_input_ = true;
-  if (!owed) return;
-  client_waits_ = client_waits_ || has_timed_out();
-  if (client_waits_) resends_.abandon(now());
-  doubted_at_ = socket_->sent_bytes();
-  // No reply is on its way that could tell them apart, so a client that may have timed out gets refusals.
-  if (client_waits_ && answered() && out_.empty()) shedding_ = true;
+  if (owed && (client_waits_ || has_timed_out())) {
+    resends_.abandon(now());
+    shedding_ = true;
+  } else if (!in_.empty()) {
+    doubted_at_ = socket_->sent_bytes();
+  }
 }
 
 bool Connection::has_timed_out() const { return socket_->waited_before_leaving() >= kShortestTimeout; }
@@ -111,10 +111,7 @@ bool Connection::in_doubt_of_client() const {
 void Connection::check_client() {
   if (!socket_ || (reading_ && !end_of_input_)) return;
   if (socket_->is_reset()) return hang_up();
-  if (doubted_at_ && socket_->acknowledged_bytes() > *doubted_at_) {
-    doubted_at_.reset();
-    resends_.retract(now());
-  }
+  if (doubted_at_ && socket_->acknowledged_bytes() > *doubted_at_) doubted_at_.reset();
   if (doubted_at_) recheck_.after(kDoubtInterval);
 }
 
@@ -159,7 +156,7 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
-  if (end_of_input_) return !in_doubt_of_client();
+  if (end_of_input_) return true;
   if (!ended_at_) {
     ended_at_ = now();
     socket_->end_sending();

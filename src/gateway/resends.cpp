@@ -79,15 +79,8 @@ void Resends::start_pipeline() {
 
 void Resends::abandon(Time now) {
   // A client is better served by repeating writes such as SET than by an error.
-  if (accumulates_) {
-    abandoned_first_ = begun_.front();
-    abandoned_.add(std::exchange(begun_, {}), now);
-  }
+  if (accumulates_) abandoned_.add(std::exchange(begun_, {}), now);
   start_pipeline();
-}
-
-void Resends::retract(Time now) {
-  if (abandoned_first_) abandoned_.take(*std::exchange(abandoned_first_, {}), now);
 }
 
 }  // namespace tessera::gateway

@@ -9,7 +9,6 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
-#include <optional>
 #include <vector>
 
 #include "verbs/env.h"
@@ -63,8 +62,6 @@ class Resends {
   void start_pipeline();
   // The client has stopped waiting for its replies.
   void abandon(Time now);
-  // It has turned out to be there after all.
-  void retract(Time now);
 
   size_t held_bytes() const { return (begun_.capacity() + expected_.capacity()) * sizeof(uint64_t); }
 
@@ -72,7 +69,6 @@ class Resends {
   AbandonedTrails& abandoned_;
   Trail begun_;
   bool accumulates_ = false;
-  std::optional<uint64_t> abandoned_first_;  // Of the trail that it has left.
   Time expected_until_;
   Trail expected_;  // The rest of the trail that this connection is repeating, last write first.
 };

@@ -28,27 +28,34 @@ TEST(Closing, AClientThatClosesItsSideStillGetsItsReplies) {
   EXPECT_EQ(redis.reply(), "");
 }
 
-TEST(Closing, AClientThatClosesItsSideAfterWaitingIsServedToo) {
+// This is how a proxy passes on the end of a client that has timed out.
+TEST(Closing, AClientThatClosesItsSideAfterWaitingHasTheRestRefusedAndItsWritesRemembered) {
   const InProcess gateway;
   RawClient redis = gateway.connect();
-  redis.send(on_slow_keys("SET ", " v\r\n", 10));
-  for (int i = 0; i < 10; ++i) {
-    if (i == 3) redis.close_own_side();
-    EXPECT_EQ(redis.reply(), kOk) << i;
+  const std::string commands = "INCR slow:n\r\n" + on_slow_keys("INCR ", "\r\n", 100);
+  redis.send(commands);
+  for (int i = 0; i < 5; ++i) ASSERT_EQ(redis.reply(), integer(1));
+  redis.close_own_side();
+  int applied = 5;
+  for (int i = applied; i <= 100; ++i) {
+    const std::string reply = redis.reply();
+    ASSERT_THAT(reply, testing::AnyOf(integer(1), is_error("UNAVAILABLE")));
+    applied += reply == integer(1) ? 1 : 0;
   }
+  EXPECT_LT(applied, 100);
+  EXPECT_THAT(gateway.connect()("INCR slow:n"), is_error("UNKNOWN"));
 }
 
-TEST(Closing, TheWritesOfAClientThatGotItsRepliesAreNotTakenForResends) {
-  const InProcess gateway({.timeout_ms = 1000});
-  for (const std::string rest : {"GET down:a\r\n", "QUIT\r\nPING\r\n"}) {
+TEST(Closing, TheWritesOfAClientThatHasQuitAreNotTakenForResends) {
+  const InProcess gateway;
+  {
     RawClient redis = gateway.connect();
-    redis.send("DEL n\r\nINCR n\r\n" + rest);
-    std::this_thread::sleep_for(300ms);
-    redis.close_own_side();
+    redis.send("INCR n\r\nQUIT\r\nPING\r\n");
     while (!redis.reply().empty()) continue;
-    ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 0; }));
-    EXPECT_EQ(gateway.connect()("DEL n"), integer(1)) << rest;
+    std::this_thread::sleep_for(300ms);
   }
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("connections") == 0; }));
+  EXPECT_EQ(gateway.connect()("INCR n"), integer(2));
 }
 
 TEST(Closing, ACommandRunsToItsEndAfterTheClientHasClosedItsSide) {

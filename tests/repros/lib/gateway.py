@@ -1,5 +1,7 @@
 """What the scripts about the Redis gateway share."""
 
+import contextlib
+import socket
 import threading
 from pathlib import Path
 
@@ -34,3 +36,23 @@ def metric(port, name):
     return float(
         next(row for row in page.splitlines() if row.startswith(f"tessera_gateway_{name} ")).split()[1]
     )
+
+
+def copy(source, sink):
+    try:
+        while data := source.recv(65536):
+            sink.sendall(data)
+        sink.shutdown(socket.SHUT_WR)
+    except OSError:
+        for each in (source, sink):
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+            each.close()
+
+
+def proxy(listener, port):
+    while True:
+        near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+        for each in (near, far):
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        in_background(copy, near, far), in_background(copy, far, near)
