@@ -8,7 +8,7 @@ An independent test of the commands found all of these.
 | `long-dead-server-blocks-power-cut-recovery` | The same, for a server that had died long before. | Every server of the spec was a witness. | Only [voters](quorum-of-voters.md) are, and a server that is down loses its vote. |
 | `create-after-power-cut` | etcd was lost too, a keeper lived, and `create` refused the empty servers. | The keeper wrote the header of the cluster that it remembered to each of them. | `claim_server` asks etcd for the spec after it has found a server empty. A shard's first view is committed only beside its spec: without that, the script showed the keeper leaving views of the old cluster in etcd, which blocked the new one. `create` also clears the mark of doubt that such a keeper leaves. |
 | `recover-etcd-without-a-group` | etcd was lost with one group, and the other never had a keeper again. | `recover-etcd` gave up on a shard that no server knew. | It stores a stranded view for it, so its keys answer "lost" until `accept-loss`. |
-| `old-etcd-after-power-cut-strands-clients` | With an old copy of etcd, clients that had kept running never worked again. | The new views counted on from the copy's revision, and a client takes only a higher one. | A keeper that goes on without a quorum which remembers raises the revision to the time in milliseconds. |
+| `old-etcd-after-power-cut-strands-clients` | With an old copy of etcd, clients that had kept running never worked again. | The new views counted on from the copy's revision, and a client takes only a higher one. | A shard that is given up begins [a new era](bug-cut-off-server-undoes-restore.md), whose revisions come from the clock. |
 | `old-etcd-after-power-cut-blocks-keepers` | The same for keepers that had kept running. | A keeper refused a view that was older than the one it remembered. | The voters decide, and the keeper's memory only takes away etcd's vote in a small group. |
 | `old-etcd-after-power-cut-repeats-versions` | One version named two values, and stale conditional writes were applied. | A new index began at a number that the view counted up. | Each slot of a new index starts at a random version of 46 bits. |
 

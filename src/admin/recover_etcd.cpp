@@ -10,19 +10,11 @@ namespace {
 
 constexpr size_t kMostTries = 4;
 
-// A term or a serial above any that a keeper was given and has not yet told the servers of. That may be one
-// from an earlier recovery, which etcd has lost too, so only the clock can tell. If it is behind, keepers ask
-// for another recovery.
-uint64_t jump_above(uint64_t known, Env& env) {
-  constexpr uint64_t kJump = 1000;
-  return std::max(known + kJump, static_cast<uint64_t>(env.wall_ms()) * kJump);
-}
-
 // For a shard of which neither etcd nor any server knows. Its one copy and its one voter are on a member that
 // is gone, so its keys answer "lost" until an operator gives them up. A view without copies would make them
 // absent.
-void mark_as_vanished(View& view, int64_t cluster_ms) {
-  view.revision = cluster_ms;  // Above any that a client knows.
+void mark_as_vanished(View& view) {
+  view.revision = 1;
   view.epoch = view.replayed_epoch = Epoch{1};
   view.stranded = true;
   view.copies = {{.member = ++view.last_member, .complete = true}};
@@ -98,12 +90,14 @@ class Recovery {
         co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
             "; if such servers are dead for good, add --force";
       }
-      if (view.revision == 0) mark_as_vanished(view, cluster_.peers().sender().cluster_ms(env_.now()));
-      view.term = jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_);
+      if (view.revision == 0) mark_as_vanished(view);
+      view.term =
+          jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_.wall_ms());
       // The servers may have heard of a view that was never published, and that etcd has lost.
       view.generation =
-          Generation{jump_above(std::max(view.generation.number, witnesses.highest_generation()), env_)}.next(
-              env_.random());
+          Generation{
+              jump_above(std::max(view.generation.number, witnesses.highest_generation()), env_.wall_ms())}
+              .next(env_.random());
       // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
       Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
@@ -123,7 +117,7 @@ class Recovery {
     Spec spec = archive::decode<Spec>(value_of(*entries)).value_or(Spec{});
     if (spec.serial <= health_.spec.serial) spec = health_.spec;
     // A keeper may know a later spec than any server does, and would ignore the next edits.
-    spec.serial = jump_above(spec.serial, env_);
+    spec.serial = jump_above(spec.serial, env_.wall_ms());
     if (!co_await coordinator_.commit(kSpecKey, archive::encode(spec), value_of(*entries)))
       co_return coordinator_.last_error();
     co_return std::nullopt;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kBetweenComparisons = 5s;
 
+bool is_given_up(const View& view) { return view.copies.empty() && view.replayed_epoch != 0; }
+
 bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
 }
@@ -41,13 +43,16 @@ Task<bool> ShardTerm::claim() {
     complain("its view in etcd has another format version, or belongs to another cluster");
     co_return false;
   }
-  const Hearing hearing = co_await hear_servers(*view);
-  if (hearing == Hearing::kRefused) co_return false;
+  if (!co_await servers_allow(*view)) co_return false;
+  if (entries->empty()) {
+    const auto stored = co_await context_.coordinator.list(kSpecKey);
+    stored_spec_ = stored ? value_of(*stored) : "";
+    if (archive::decode<Spec>(stored_spec_).value_or(Spec{}).geometry.cluster_id != geometry_.cluster_id)
+      co_return false;
+  }
 
   const uint64_t inherited = view->revision;
-  // Clients may know later revisions than etcd does, and would ignore this history. There are far fewer
-  // commits than milliseconds, so the time is above them all.
-  if (hearing == Hearing::kForgotten) view->revision = std::max<uint64_t>(inherited, cluster_ms());
+  if (is_given_up(*view)) begin_era(*view, cluster_ms(), env().random());
   ++view->term;
   view->keeper = context_.settings.name;
   // The new term also voids any earlier commit that is still on its way to etcd.
@@ -74,7 +79,7 @@ Task<> ShardTerm::keep_comparing_with_etcd() {
 
 // Looks for signs that etcd has gone back. A takeover would meet them too, but could not tell them from the
 // work of a successor, and so could not call for a recovery.
-Task<ShardTerm::Hearing> ShardTerm::hear_servers(const View& view) {
+Task<bool> ShardTerm::servers_allow(const View& view) {
   const auto health = std::make_shared<ClusterHealth>(*context_.board.read());
   // This keeper may remember a later view.
   health->doubted = health->doubted || view.generation.number < view_.generation.number;
@@ -82,11 +87,14 @@ Task<ShardTerm::Hearing> ShardTerm::hear_servers(const View& view) {
   co_await witnesses.ask(env(), servers_.peers());
   if (!witnesses.contradict(view)) {
     // A keeper that could not announce its view would only take the shard from one that can.
-    if (view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())
-      co_return view.voters.empty() || witnesses.most_voters_remember() ? Hearing::kVouched
-                                                                        : Hearing::kForgotten;
-    complain("too few of its servers answer to be sure of its latest view");
-    co_return Hearing::kRefused;
+    if (!(view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())) {
+      complain("too few of its servers answer to be sure of its latest view");
+      co_return false;
+    }
+    // If the voters have restarted, the shard may have left them long ago, for servers that etcd has
+    // forgotten.
+    co_return view.voters.empty() || witnesses.most_voters_remember() ||
+        !co_await witnesses.know_a_later_spec(servers_.peers());
   }
   TESSERA_PROBE("servers are ahead of etcd");
   const auto mark = co_await context_.coordinator.list(kDoubtKey);
@@ -100,7 +108,7 @@ Task<ShardTerm::Hearing> ShardTerm::hear_servers(const View& view) {
     if (mark && value_of(*mark) != kDoubted)
       co_await context_.coordinator.commit(kDoubtKey, kDoubted, value_of(*mark));
   }
-  co_return Hearing::kRefused;
+  co_return false;
 }
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
@@ -115,7 +123,7 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
                                   .puts = {{view_key(shard_), encoded}}};
   // A first view of a cluster that etcd no longer holds would stand in the way of the next one that is
   // created.
-  if (stored_.empty()) commit.expects.push_back({kSpecKey, archive::encode(next.spec)});
+  if (stored_.empty()) commit.expects.push_back({kSpecKey, stored_spec_});
   if (!TESSERA_MUTANT(permit_unchecked))
     commit.expects.insert(commit.expects.end(), precondition.begin(), precondition.end());
   // A move that meets a fault goes on as a failover, which may have to wait for a server for good.
@@ -183,8 +191,10 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
     if (!planned_pause_) co_return CommitResult::kInterrupted;
   }
   check_succession(view_, next);
+  const bool gives_up = is_given_up(next) && !is_given_up(view_);
   const CommitResult stored = co_await store(std::move(next), std::move(precondition));
   if (stored != CommitResult::kDone) co_return stored;
+  if (gives_up) certain_ = false;  // The new era takes a new term.
   announced_ = spread_ = false;
   co_return co_await publish() ? CommitResult::kDone : CommitResult::kInterrupted;
 }

@@ -72,14 +72,8 @@ class ShardTerm final : public ShardOwner {
   void log(Severity severity, const std::string& line) const override;
 
  private:
-  enum class Hearing : uint8_t {
-    kRefused,
-    kVouched,
-    kForgotten,  // Those that could have known a later view have lost their memory, or were given up.
-  };
-
   Task<> keep_comparing_with_etcd();
-  Task<Hearing> hear_servers(const View& view);
+  Task<bool> servers_allow(const View& view);
   // Of the voters, counting those for which `counts` holds.
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool holds_quorum(const View& view);
@@ -95,6 +89,7 @@ class ShardTerm final : public ShardOwner {
   // Jobs that run beside one that commits may still refer to the copies of these. None runs at a survey.
   std::vector<View> superseded_;
   std::string stored_;                   // As etcd has it.
+  std::string stored_spec_;              // Likewise, while it has no view of the shard.
   std::optional<Pause> pause_;           // Likewise, once this term has written it.
   std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
   bool certain_ = false;

@@ -1,6 +1,7 @@
 #include "keeper/failover/held_servers.h"
 
 #include "base/check.h"
+#include "keeper/failover/witnesses.h"
 #include "keeper/membership/claim.h"
 #include "keeper/space/group.h"
 #include "keeper/space/placement.h"
@@ -252,7 +253,7 @@ bool HeldServers::is_superseded(OwnerWord owner, EpochWord published, PromiseWor
   const bool twin = owner.term == view_.term &&
                     !offered_.contains({link.welcome().incarnation, uint64_t{owner.connection}}) &&
                     !TESSERA_MUTANT(twin_terms);
-  const bool ahead = published.revision > inherited_revision_ || published.epoch > view_.epoch;
+  const bool ahead = published.revision > inherited_revision_ || age_of(published) > age_of(view_);
   return owner.term > view_.term || twin || (owner.term < view_.term && ahead) ||
          contradicts(promise, view_.generation);
 }

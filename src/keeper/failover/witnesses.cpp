@@ -5,6 +5,19 @@
 
 namespace tessera {
 
+uint64_t jump_above(uint64_t known, int64_t unix_ms) {
+  constexpr uint64_t kJump = 1000;
+  return std::max(known + kJump, static_cast<uint64_t>(unix_ms) * kJump);
+}
+
+void begin_era(View& view, int64_t unix_ms, uint64_t random) {
+  // An era for each 16 s keeps revisions within their 48 bits until the year 2100.
+  const uint64_t by_the_clock = std::clamp<int64_t>(unix_ms, 0, 4'100'000'000'000) / 16'000;
+  view.revision = std::max(by_the_clock, (view.revision >> kRevisionBitsInEra) + 1) << kRevisionBitsInEra;
+  view.term = jump_above(view.term, unix_ms);
+  view.generation = Generation{jump_above(view.generation.number, unix_ms)}.next(random);
+}
+
 bool Witnesses::is_new_shard() const { return view_.voters.empty() && !TESSERA_MUTANT(lay_out_twice); }
 
 Task<> Witnesses::ask(Env& env, Peers& peers) {
@@ -91,9 +104,19 @@ Task<bool> Witnesses::depose(Peers& peers, uint64_t term) const {
 bool Witnesses::contradict(const View& view) const {
   return std::ranges::any_of(heard_, [&](const auto& entry) {
     const Testimony& seen = entry.second;
-    return seen.published.revision > view.revision || seen.published.epoch > view.epoch ||
+    return seen.published.revision > view.revision || age_of(seen.published) > age_of(view) ||
            seen.owner.term > view.term || contradicts(seen.promise, view.generation);
   });
+}
+
+Task<bool> Witnesses::know_a_later_spec(Peers& peers) const {
+  const auto is_later = [&](const View& view) { return view.spec.serial > health_.spec.serial; };
+  for (const auto& [address, seen] : heard_) {
+    const std::shared_ptr<Link> link = peers.at(address).shared_link();
+    const auto found = co_await read_views(*link, {}, RegionHeader::of(view_.geometry()));
+    if (!found || std::ranges::any_of(found->views, is_later)) co_return true;
+  }
+  co_return false;
 }
 
 uint64_t Witnesses::highest_term() const {

@@ -11,9 +11,22 @@
 
 namespace tessera {
 
+// A shard that is given up begins a new era, whose number comes from the clock and is the high part of its
+// revisions. Servers and clients may remember an earlier history that etcd has forgotten, with any epochs.
+constexpr int kRevisionBitsInEra = 20;
+
 // Orders views, and the epoch words that stand for them. A keeper that went by an old copy of etcd may have
-// raised the revision, so the epoch counts first.
-std::pair<uint32_t, uint64_t> age_of(const auto& view) { return {view.epoch, uint64_t{view.revision}}; }
+// raised the revision, so within an era the epoch counts first.
+std::tuple<uint64_t, uint32_t, uint64_t> age_of(const auto& view) {
+  return {uint64_t{view.revision} >> kRevisionBitsInEra, view.epoch, uint64_t{view.revision}};
+}
+
+// A term, a generation or a serial above any that etcd has given out and lost. That may be one from an
+// earlier jump, so only the clock can tell. If it is behind, keepers ask for a recovery.
+uint64_t jump_above(uint64_t known, int64_t unix_ms);
+
+// Puts the view's revision, term and generation above those of every earlier history of its shard.
+void begin_era(View& view, int64_t unix_ms, uint64_t random);
 
 class Witnesses {
  public:
@@ -24,6 +37,8 @@ class Witnesses {
 
   // Whether some server has seen a later view or term than this one.
   bool contradict(const View& view) const;
+  // Whether some server has a view of any shard with a later spec than the keeper knows.
+  Task<bool> know_a_later_spec(Peers& peers) const;
   // Whether a later epoch would certainly have shown, or else nobody is left to wait for.
   bool leave_no_doubt() const;
   // For a shard that etcd does not know: whether a view of it would have shown.

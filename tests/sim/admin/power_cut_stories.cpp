@@ -89,6 +89,58 @@ void a_client_outlives_the_views_that_etcd_has_forgotten(Stage& stage) {
   expect(stage.get(client, "sword").value == "new", "the client that kept running serves again");
 }
 
+void a_server_returns_with_a_view_that_etcd_has_forgotten(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  for (int round = 0; round < 4; ++round) {
+    restart(stage.home());
+    stage.replace_keeper();
+    stage.until_failover();
+    stage.await_whole();
+  }
+  ServerProcess& survivor = *stage.bystanders().front();
+  survivor.machine.pause();
+  stage.keeper().kill();
+  stage.etcd.restore(backup);
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &survivor) restart(server);
+  }
+  stage.add_keeper();
+  accept_the_loss(stage);
+  stage.put(stage.client(), "sword", "new");
+  survivor.machine.resume();
+  stage.world.run_for(4s);
+  expect(!stage.keeper().health().problem, "the keeper asks for no recovery");
+  stage.recover_etcd();
+  stage.await_whole();
+  stage.expect_value("sword", "new");
+}
+
+// It looks like a power cut to that shard's keeper.
+void an_old_etcd_knows_only_servers_that_a_shard_has_left(Stage& stage) {
+  stage.put_some();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const size_t old_servers = stage.servers.size();
+  std::vector<ServerSpec> added(old_servers);
+  for (ServerSpec& server : added) server = stage.add_server({.group = 1}).role;
+  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
+  stage.await("a shard has left the group", [&] {
+    return std::ranges::any_of(stage.views(), [&](const auto& each) {
+      return each.second.member_at(stage.servers[0].role.address) == nullptr;
+    });
+  });
+  for (size_t index = 0; index < old_servers; ++index) {
+    stage.await_whole();
+    restart(stage.servers[index]);
+    stage.world.run_for(1s);
+  }
+  stage.await_whole();
+  stage.replace_keeper();
+  stage.etcd.restore(backup);
+  stage.world.run_for(5s);
+  for (const auto& [shard, view] : stage.views()) expect(!view.stranded, "no shard is reported as lost");
+  stage.recover_etcd();
+}
+
 }  // namespace
 
 std::vector<Story> power_cut_stories() {
@@ -99,6 +151,14 @@ std::vector<Story> power_cut_stories() {
       {"AClientOutlivesTheViewsThatEtcdHasForgotten",
        a_client_outlives_the_views_that_etcd_has_forgotten,
        {},
+       {}},
+      {"AServerReturnsWithAViewThatEtcdHasForgotten",
+       a_server_returns_with_a_view_that_etcd_has_forgotten,
+       {},
+       {}},
+      {"AnOldEtcdKnowsOnlyServersThatAShardHasLeft",
+       an_old_etcd_knows_only_servers_that_a_shard_has_left,
+       {.servers = 4, .shards = 2},
        {}},
   };
 }

@@ -1,0 +1,18 @@
+# `cut-off-server-undoes-restore`
+
+**Found by** an independent test of [the fixes for power cuts](bug-power-cuts.md).
+
+**How it showed.** Five of six servers lost power, the sixth was paused, and etcd came back from an old copy. After `accept-loss` and a restore the sixth woke. The keepers asked for `recover-etcd`, which
+stored that server's view, and every key was gone.
+
+**Cause.** The first fix raised only the revision. The epoch, the term and the generation counted on from the old copy, and views are ranked by epoch.
+
+**Fix.** A shard that is given up begins a new era. Its number comes from the clock, is the high part of the revision, and ranks before the epoch. The term and the generation jump too. Raising the epoch
+itself was dropped, because records hold only 18 bits of it, and cleaning is slower beyond those.
+
+The first fix also jumped too early, as soon as a keeper found its voters empty. With an old etcd, a shard that has moved away from servers which have since restarted looks just like that, and clients
+would have preferred its stranded view to the true one. Now only `accept-loss` leads to a jump, and a keeper does not go on while any server shows a later spec than etcd has.
+
+**Cost.** Giving up a shard takes one more commit. Clients that knew a later view than etcd get "unavailable", and not "lost", until the loss is accepted.
+
+**Tests.** The stories `AServerReturnsWithAViewThatEtcdHasForgotten` and `AnOldEtcdKnowsOnlyServersThatAShardHasLeft`, and `tests/repros/cut-off-server-undoes-restore.py`.
