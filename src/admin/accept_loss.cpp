@@ -2,6 +2,13 @@
 
 namespace tessera {
 
+void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec) {
+  spec.losses_lapse_at_ms = now_ms + (acceptance.lasts / 1ms);
+  spec.losses.clear();
+  for (ShardId shard{}; shard < spec.geometry.shards; ++shard)
+    spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
+}
+
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
   const uint64_t number = ++spec.losses_accepted;
   if (acceptance.no_backup) spec.losses_settled = number;

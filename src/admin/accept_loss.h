@@ -12,6 +12,10 @@ struct Acceptance {
   Duration lasts = 30s;
 };
 
+// Lets keepers go on without the silent servers for that long, and gives nothing up. After a power cut they
+// must do so before any server has a view, from which a status could list what is lost.
+void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec);
+
 // Returns the number of the loss.
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec);
 

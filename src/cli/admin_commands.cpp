@@ -151,6 +151,12 @@ void await_loss(const Options& options, const Config& config, const ClusterStatu
 void accept_loss(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
   // After a power cut the servers hold no cluster until the keepers have found them again.
+  if (options.yes && options.switched_off && admin.look().verdict.status == TESSERA_UNAVAILABLE) {
+    admin.edit([&](Spec& spec) {
+      vouch_for_silent_servers({}, admin.wall_ms(), spec);
+      return Failure();
+    });
+  }
   const ClusterStatus found =
       admin.until([](const ClusterStatus&) { return std::nullopt; }, options.waiting.patience(kBriefWait));
   admin.spec();  // Refuses a file whose servers and etcd belong to different clusters.

@@ -9,10 +9,17 @@
 namespace tessera {
 namespace {
 
-uint32_t group_of_home(const View& view) {
+// That is the home's, unless the whole of it is down.
+uint32_t voting_group(const View& view) {
   const Member* home = view.copies.empty() ? nullptr : view.member(view.copies.front().member);
   const ServerSpec* server = home != nullptr ? view.spec.find(home->address) : nullptr;
-  return server != nullptr ? server->group : view.spec.shard_groups[view.shard];
+  const auto is_up_there = [&](const Member& member) {
+    const ServerSpec* other = view.spec.find(member.address);
+    return member.up && other != nullptr && other->group == server->group;
+  };
+  return server != nullptr && std::ranges::any_of(view.members, is_up_there)
+             ? server->group
+             : view.spec.shard_groups[view.shard];
 }
 
 // Where the members are in so many racks, each rack has one vote.
@@ -28,65 +35,100 @@ std::vector<Voter> weigh(const std::vector<const Member*>& members, uint32_t lea
   return voters;
 }
 
-uint64_t total_weight(const std::vector<Voter>& voters) {
+uint32_t count_votes(const std::vector<Voter>& voters) {
   uint64_t total = 0;
   for (const Voter& voter : voters) total += voter.weight;
-  return total;
+  return (total + (kWholeVote / 2)) / kWholeVote;
 }
 
-// Whether m losses would leave these servers without a majority, even if they were all up. Racks are what
-// is lost if there are enough of them to hold the blocks of a stripe apart.
-bool is_small(const Spec& spec, const std::function<bool(const ServerSpec&)>& counts) {
+// The servers of the spec that may vote.
+struct Electorate {
+  bool has_racks = false;  // Enough to hold the blocks of a stripe apart, so that a rack is what may be lost.
+  bool small = false;      // m losses would leave them without a majority, even if they were all up.
+  size_t listed = 0;
+  std::vector<const Member*> up;
+  std::vector<const Member*> down;
+};
+
+Electorate find_electorate(const View& view) {
+  const uint32_t group = voting_group(view);
+  const auto stays = [&](const ServerSpec& server) { return server.group == group && !server.draining; };
+  // A group that is being drained as a whole keeps its votes until the home has left.
+  const bool leaves = std::ranges::none_of(view.spec.servers, stays);
+  const auto may_vote = [&](const ServerSpec& server) {
+    return leaves ? server.group == group : stays(server);
+  };
+  Electorate all;
   std::set<std::string_view> racks;
-  size_t servers = 0;
-  for (const ServerSpec& server : spec.servers) {
-    if (!counts(server)) continue;
+  for (const ServerSpec& server : view.spec.servers) {
+    if (!may_vote(server)) continue;
     racks.insert(server.rack.empty() ? server.address : server.rack);
-    ++servers;
+    ++all.listed;
   }
-  return servers > 0 &&
-         (racks.size() >= spec.geometry.columns() ? racks.size() : servers) < spec.geometry.least_votes();
+  all.has_racks = racks.size() >= view.geometry().columns();
+  all.small = (all.has_racks ? racks.size() : all.listed) < view.geometry().least_votes();
+  for (const Member& member : view.members) {
+    const ServerSpec* server = view.spec.find(member.address);
+    if (server != nullptr && may_vote(*server) && !view.is_displaced(member))
+      (member.up ? all.up : all.down).push_back(&member);
+  }
+  return all;
+}
+
+std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, uint32_t least_racks) {
+  // Servers that are down make up the least number of votes, unless the operator has given them up. If they
+  // were only paused, the group then still has a majority after m others have crashed.
+  const uint32_t least = view.geometry().least_votes();
+  std::vector<const Member*> chosen = all.up;
+  for (const Member* member : all.down) {
+    if (count_votes(weigh(chosen, least_racks)) >= least) break;
+    if (!view.loss.lists_member(member->id)) chosen.push_back(member);
+  }
+  std::vector<Voter> voters = weigh(chosen, least_racks);
+  // etcd makes up the rest, but is never a quorum by itself.
+  if (const uint32_t cast = count_votes(voters); all.small && cast > 1 && cast < least)
+    voters.push_back({kEtcdVoter, std::min(least - cast, cast - 1) * kWholeVote});
+  // When exactly half are out, the half with the home goes on.
+  for (Voter& voter : voters)
+    voter.weight += !view.copies.empty() && voter.member == view.copies.front().member ? kCastingVote : 0;
+  return voters;
+}
+
+int can_lose(const View& view, const std::vector<Voter>& voters,
+             const std::function<bool(uint32_t member)>& alive) {
+  std::map<std::string_view, uint64_t> weights;
+  for (const Voter& voter : voters) {
+    if (voter.member != kEtcdVoter && alive(voter.member))
+      weights[view.member(voter.member)->failure_domain()] += voter.weight;
+  }
+  const auto is_left = [&](uint32_t id) {
+    return alive(id) && weights.contains(view.member(id)->failure_domain());
+  };
+  int losses = -1;
+  for (; Tally(voters, is_left).is_quorum(); ++losses)
+    weights.erase(std::ranges::max_element(weights, {}, [](const auto& each) { return each.second; }));
+  return losses;
 }
 
 }  // namespace
 
 std::vector<Voter> elect_voters(const View& view) {
-  const uint32_t group = group_of_home(view);
-  const uint32_t m = view.geometry().m;
-  const auto stays = [&](const ServerSpec& server) { return server.group == group && !server.draining; };
-  std::vector<const Member*> chosen;
-  std::vector<const Member*> down;
-  for (const Member& member : view.members) {
-    const ServerSpec* server = view.spec.find(member.address);
-    if (server != nullptr && stays(*server) && !view.is_displaced(member))
-      (member.up ? chosen : down).push_back(&member);
-  }
+  const Geometry& geometry = view.geometry();
+  const Electorate all = find_electorate(view);
   // A keeper that knows of no voters hears all of the group but m. It must meet any quorum of the first ones.
-  const size_t listed = std::ranges::count_if(view.spec.servers, stays);
-  if (view.voters.empty() &&
-      (chosen.size() + m < listed || chosen.size() < std::min<size_t>(2 * size_t{m}, listed)))
+  if (view.voters.empty() && (all.up.size() + geometry.m < all.listed ||
+                              all.up.size() < std::min<size_t>(2 * size_t{geometry.m}, all.listed)))
     return {};
 
-  const bool small = is_small(view.spec, stays);
-  const uint32_t least_racks = small ? view.geometry().columns() : view.geometry().least_votes();
-
-  // Servers that are down make up the least number of votes, unless the operator has given them up. If they
-  // were only paused, the group then still has a majority after m others have crashed.
-  const uint64_t wanted = uint64_t{view.geometry().least_votes()} * kWholeVote;
-  for (const Member* member : down) {
-    if (total_weight(weigh(chosen, least_racks)) + (kWholeVote / 2) > wanted) break;
-    if (!view.loss.lists_member(member->id)) chosen.push_back(member);
-  }
-  std::vector<Voter> voters = weigh(chosen, least_racks);
-  // etcd makes up the rest, but is never a quorum by itself.
-  const auto cast = static_cast<uint32_t>((total_weight(voters) + (kWholeVote / 2)) / kWholeVote);
-  if (const uint32_t least = view.geometry().least_votes(); cast > 1 && cast < least && small)
-    voters.push_back({kEtcdVoter, std::min(least - cast, cast - 1) * kWholeVote});
-  // When exactly half are out, the half with the home goes on.
-  for (Voter& voter : voters)
-    voter.weight += !view.copies.empty() && voter.member == view.copies.front().member ? kCastingVote : 0;
-  const Tally up(voters, [&](uint32_t member) { return view.is_up(member); });
-  return up.is_quorum() ? voters : view.voters;
+  const auto is_up = [&](uint32_t member) { return view.is_up(member); };
+  std::vector<Voter> voters =
+      hand_out_votes(view, all, all.small ? geometry.columns() : geometry.least_votes());
+  // With few racks up, each server has a vote, so that more of them can go. But no rack that may be lost must
+  // become a majority that way.
+  if (std::vector<Voter> by_rack = hand_out_votes(view, all, 1);
+      all.has_racks && can_lose(view, by_rack, is_up) > can_lose(view, voters, is_up))
+    voters = std::move(by_rack);
+  return Tally(voters, is_up).is_quorum() ? voters : view.voters;
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,
@@ -94,8 +136,16 @@ bool is_quorum(const View& view, const ClusterHealth& health,
   const auto present = [&](uint32_t id) {
     return view.member(id) != nullptr && presence(*view.member(id)) == Presence::kPresent;
   };
-  const bool hears_any = std::ranges::any_of(
-      view.members, [&](const Member& member) { return presence(member) != Presence::kMissing; });
+  // A keeper that reaches nobody is cut off itself. Servers that were added in place of the dead are no
+  // members yet.
+  const bool hears_any =
+      std::ranges::any_of(view.members,
+                          [&](const Member& member) { return presence(member) != Presence::kMissing; }) ||
+      std::ranges::any_of(health.spec.servers, [&](const ServerSpec& server) {
+        return server.group == health.spec.shard_groups[view.shard] &&
+               view.member_at(server.address) == nullptr && !health.dead.contains(server.address) &&
+               !health.disputed.contains(server.address);
+      });
   // The view can take a loss up only once there is a quorum.
   const auto offered = std::ranges::find(health.spec.losses, view.shard, &Loss::shard);
   const Loss& loss = offered != health.spec.losses.end() ? *offered : view.loss;
@@ -123,18 +173,7 @@ bool is_quorum(const View& view, const ClusterHealth& health,
 }
 
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive) {
-  std::map<std::string_view, uint64_t> weights;
-  for (const Voter& voter : view.voters) {
-    if (voter.member != kEtcdVoter && alive(voter.member))
-      weights[view.member(voter.member)->failure_domain()] += voter.weight;
-  }
-  const auto is_left = [&](uint32_t id) {
-    return alive(id) && weights.contains(view.member(id)->failure_domain());
-  };
-  int losses = -1;
-  for (; Tally(view.voters, is_left).is_quorum(); ++losses)
-    weights.erase(std::ranges::max_element(weights, {}, [](const auto& each) { return each.second; }));
-  return losses;
+  return can_lose(view, view.voters, alive);
 }
 
 bool votes(const View& view, uint32_t member) {

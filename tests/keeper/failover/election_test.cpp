@@ -90,6 +90,29 @@ TEST(Election, CountsTheLossesThatLeaveAQuorum) {
   EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aaaabc"), all), 1);
 }
 
+TEST(Election, NoRackBecomesAMajorityWhenAnotherIsLost) {
+  for (View view : {view_of(3, 2, "bcdeaaaa"), view_of(2, 2, "bcdaaaa")}) {
+    view.members[2].up = false;
+    view.voters = elect_voters(view);
+    EXPECT_EQ(quorum_can_lose(view, [&](uint32_t member) { return view.is_up(member); }), 1);
+  }
+}
+
+TEST(Election, TheDeadLoseTheirVotesInAGroupThatIsDrained) {
+  View view = view_of(2, 1, "........");
+  for (size_t server = 0; server < 8; ++server) {
+    view.spec.servers[server].group = server < 5 ? 0 : 1;
+    view.spec.servers[server].draining = server < 5;
+  }
+  view.spec.shard_groups = {1};
+  view.members[3].up = view.members[4].up = false;
+  view.voters = elect_voters(view);
+  EXPECT_TRUE(suffices(view, 0b00000011));
+  for (size_t server = 0; server < 5; ++server) view.members[server].up = false;
+  view.voters = elect_voters(view);
+  EXPECT_TRUE(suffices(view, 0b01100000));
+}
+
 TEST(Election, AChangeOfVotersNeedsTheOldOnesToo) {
   View view = view_of(2, 1, ".......");
   for (Member& member : view.members) member.up = member.id <= 3;

@@ -11,9 +11,9 @@ void restart(Process& process) {
 }
 
 // Nothing that was written before counts any longer.
-void accept_the_loss(Stage& stage) {
+void accept_the_loss(Stage& stage, bool switched_off = false) {
   stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 10s);
-  stage.accept_loss();
+  stage.accept_loss({.no_backup = true, .switched_off = switched_off});
   stage.await("every shard serves", [&] {
     return std::ranges::all_of(stage.views(),
                                [](const auto& each) { return each.second.active && !each.second.stranded; });
@@ -141,6 +141,48 @@ void an_old_etcd_knows_only_servers_that_a_shard_has_left(Stage& stage) {
   stage.recover_etcd();
 }
 
+void every_server_is_replaced_at_a_new_address(Stage& stage) {
+  stage.put_some();
+  stage.keeper().kill();
+  for (ServerProcess& server : stage.servers) server.lose_power();
+  const std::array added{stage.add_server({}).role, stage.add_server({}).role, stage.add_server({}).role};
+  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
+  stage.add_keeper();
+  stage.world.run_for(5s);
+  expect(!stage.view().stranded, "no keeper goes on without the operator's word");
+  stage.edit([&](Spec& spec) { vouch_for_silent_servers({}, stage.operator_thread.wall_ms(), spec); });
+  accept_the_loss(stage, true);
+}
+
+void most_of_a_group_dies_while_it_is_drained(Stage& stage) {
+  stage.put_some();
+  const std::array added{stage.add_server({.group = 1}).role, stage.add_server({.group = 1}).role,
+                         stage.add_server({.group = 1}).role};
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->kill();
+  if (stage.world.dice.one_in(2)) stage.bystanders().front()->kill();
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = true;
+    spec.servers.insert(spec.servers.end(), added.begin(), added.end());
+  });
+  stage.world.run_for(2s);
+  const uint64_t salt = stage.view().copies.front().salt;
+  stage.edit([&](Spec& spec) {
+    const uint64_t number = spec.losses_settled = ++spec.losses_accepted;
+    spec.losses = {
+        {.number = number, .index = true, .switched_off = true, .last_member = stage.view().last_member}};
+    for (const ServerProcess& server : stage.servers) {
+      if (const Member* member = stage.view().member_at(server.role.address);
+          member != nullptr && server.running())
+        spec.losses[0].present.push_back(member->id);
+    }
+    spec.losses_lapse_at_ms = INT64_MAX;
+  });
+  stage.await(
+      "it starts afresh", [&] { return stage.view().active && stage.view().copies.front().salt != salt; },
+      10s);
+  stage.ledger.history.clear();
+}
+
 }  // namespace
 
 std::vector<Story> power_cut_stories() {
@@ -160,6 +202,8 @@ std::vector<Story> power_cut_stories() {
        an_old_etcd_knows_only_servers_that_a_shard_has_left,
        {.servers = 4, .shards = 2},
        {}},
+      {"EveryServerIsReplacedAtANewAddress", every_server_is_replaced_at_a_new_address, {.servers = 3}, {}},
+      {"MostOfAGroupDiesWhileItIsDrained", most_of_a_group_dies_while_it_is_drained, {.servers = 3}, {}},
   };
 }
 
