@@ -14,6 +14,9 @@ that takes over brings that server back. The trial commit is as large as a real 
 **A wrong step.** At first any other keeper's word counted. One that had no descriptors suspected nobody, so the healthy keeper yielded to it when a server died, in one simulated run of forty. A keeper
 that is short of descriptors, or has run for under a second, now gives no opinion.
 
+An independent test of this fix found that as `rack-and-crashing-keeper`, and also `rack-with-keeper`: when a rack died with a keeper in it, the live keeper yielded to the dead one's key in etcd, and service took 7.9 s.
+A key now counts only once its keeper has answered the other's report of trouble. The story is `ARackDiesWithAKeeper`.
+
 **Cost.** Each keeper's trial writes 7 KB to etcd's log every 5 s. When more than `m` servers die at once, a second keeper must agree even if they refuse connections.
 
 **Tests.** The stories `AFirewallRefusesOneKeeper`, `OneKeeperIsCutOffFromTheHome` and `AKeepersLinkDropsLargePackets`, and each bug's script in `tests/repros`.

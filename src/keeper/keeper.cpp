@@ -125,8 +125,8 @@ class Keeper::Impl {
     const uint32_t blind_to = count_blind_spots(spec);
     if (board_.take_shortage() || prober_.lacks_descriptors()) short_until_ = env_.now() + kAfterShortage;
     const bool can_tell = env_.now() >= short_until_ && pulses_->age() > pulses_->age_to_judge();
-    etcd_.announce(
-        {can_tell ? blind_to : Heartbeat::kCannotTell, pulses_->clock_error() / 1s, settings_.release});
+    etcd_.announce({can_tell ? blind_to : Heartbeat::kCannotTell, most_blind_spots_of_others(),
+                    pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), suspects);
@@ -168,8 +168,18 @@ class Keeper::Impl {
     return most > spec.geometry.m ? most : 0;
   }
 
+  uint32_t most_blind_spots_of_others() const {
+    uint32_t most = 0;
+    for (const Heartbeat& other : etcd_.other_keepers()) {
+      if (other.blind_to != Heartbeat::kCannotTell) most = std::max(most, other.blind_to);
+    }
+    return most;
+  }
+
   Fitness judge_fitness(const Spec& spec, uint32_t blind_to) {
-    const auto sees_better = [&](const Heartbeat& other) { return blind_to > other.blind_to; };
+    const auto sees_better = [&](const Heartbeat& other) {
+      return blind_to > other.blind_to && other.answers >= blind_to;
+    };
     std::optional<std::string> reason;
     is_blind_ = blind_(std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(), kToCatchUp);
     const bool sees_less =

@@ -13,11 +13,14 @@ struct Heartbeat {
   // else 0. A keeper that is cut off so badly may share no server with the others, so this cannot go in its
   // pulse.
   uint32_t blind_to = kCannotTell;
+  // The highest such count that it has read of another keeper. A dead keeper's key lasts for seconds, so this
+  // shows that it has been alive since that keeper's trouble began.
+  uint32_t answers = 0;
   int64_t clock_error_s = 0;  // How far its machine's clock is ahead of the cluster's time.
   std::string release;
 
   friend bool operator==(const Heartbeat&, const Heartbeat&) = default;
-  void fields(auto& io) { io(blind_to, clock_error_s, release); }
+  void fields(auto& io) { io(blind_to, answers, clock_error_s, release); }
 };
 
 }  // namespace tessera

@@ -266,6 +266,25 @@ void a_worker_computes_for_a_long_time(Stage& stage) {
   expect(stage.view().term == term, "no other keeper starts it again");
 }
 
+// etcd has no leader for a while, and the new one renews the dead keeper's lease.
+void a_rack_dies_with_a_keeper(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& doomed = stage.add_keeper();
+  stage.world.run_for(3s);
+  const uint64_t failovers = stage.failovers();
+  doomed.lose_power();
+  for (const std::string rack = stage.home().domain(); ServerProcess & server : stage.servers) {
+    if (server.domain() == rack) server.lose_power();
+  }
+  stage.etcd.machine().pause();
+  stage.world.run_for(2500ms);
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  stage.await(
+      "it fails over once etcd is back", [&] { return stage.failovers() > failovers && stage.view().active; },
+      1500ms);
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -293,6 +312,7 @@ std::vector<Story> membership_stories() {
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
+      {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
   };
 }
 
