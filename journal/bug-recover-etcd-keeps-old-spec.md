@@ -12,6 +12,6 @@ only servers that are not draining.
 **Fix.** No command edits an etcd that is marked as having lost data, or whose spec is older than one that the servers show. The mark alone is not enough, since it takes a running keeper. At equal
 serials the recovery takes the servers' spec.
 
-**Cost.** Each edit first reads the views from a server.
+**Cost.** Each edit first reads the views from the file's servers, and waits a second if one is silent.
 
 **Tests.** The story `ACommandMeetsAnOldCopyOfEtcd`, and `tests/repros/recover-etcd-keeps-old-spec.py`.

@@ -34,7 +34,7 @@ Task<Verdict> Operator::read(Spec& spec) {
 Task<Verdict> Operator::edit(SpecEdit change) {
   Spec spec;
   if (Verdict verdict = co_await read(spec); verdict.status != TESSERA_OK) co_return verdict;
-  if (Verdict verdict = co_await refuse_an_old_etcd(env_, coordinator_, settings_);
+  if (Verdict verdict = co_await refuse_an_old_etcd(env_, coordinator_, settings_, spec.geometry);
       verdict.status != TESSERA_OK)
     co_return verdict;
   uint64_t written = 0;

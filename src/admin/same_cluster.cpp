@@ -1,8 +1,7 @@
 #include "admin/same_cluster.h"
 
-#include "admin/admin.h"
-#include "client/routing/cluster.h"
 #include "format/directory.h"
+#include "keeper/membership/later_spec.h"
 #include "remote/peers.h"
 
 namespace tessera {
@@ -26,19 +25,6 @@ Task<> ask(Peer& peer, RegionHeader expected, Poll& poll) {
   poll.changed.notify();
 }
 
-// Zero if no server has a view.
-Task<uint64_t> highest_serial(Env& env, ClientSettings settings) {
-  Cluster cluster(env, std::move(settings));
-  const bool is_open = (co_await cluster.open()).status == TESSERA_OK;
-  uint64_t serial = 0;
-  for (ShardId number{}; is_open && number < cluster.geometry().shards; ++number) {
-    if (const Shard* shard = cluster.shard(number)) serial = std::max(serial, shard->view().spec.serial);
-  }
-  // A link must not be destroyed from inside its own event.
-  co_await sleep_for(env, 0ns);
-  co_return serial;
-}
-
 }  // namespace
 
 Task<Kinship> compare_with_servers(Env& env, ClientSettings settings, Spec spec) {
@@ -55,15 +41,15 @@ Task<Kinship> compare_with_servers(Env& env, ClientSettings settings, Spec spec)
   co_return std::ranges::any_of(settings.servers, listed) ? Kinship::kSameCluster : Kinship::kUnknown;
 }
 
-Task<Verdict> refuse_an_old_etcd(Env& env, Coordinator& coordinator, ClientSettings settings) {
-  // The servers first, since a sound etcd may be edited meanwhile.
-  const uint64_t shown = co_await highest_serial(env, std::move(settings));
-  Spec spec;
-  if (Verdict verdict = co_await read_spec(coordinator, spec); verdict.status != TESSERA_OK)
-    co_return verdict;
+Task<Verdict> refuse_an_old_etcd(Env& env, Coordinator& coordinator, ClientSettings settings,
+                                 Geometry geometry) {
+  Peers peers(env, settings.secret, settings.silence);
+  const auto is_behind = co_await know_a_later_spec(peers, {settings.servers.begin(), settings.servers.end()},
+                                                    geometry, coordinator);
+  if (!is_behind) co_return Verdict{TESSERA_UNAVAILABLE, coordinator.last_error()};
   const auto mark = co_await coordinator.list(kDoubtKey);
   if (!mark) co_return Verdict{TESSERA_UNAVAILABLE, coordinator.last_error()};
-  if (spec.serial >= shown && value_of(*mark) != kDoubted) co_return Verdict{};
+  if (!*is_behind && value_of(*mark) != kDoubted) co_return Verdict{};
   co_return Verdict{TESSERA_INVALID,
                     "nothing was changed, because etcd has lost data; run `tessera recover-etcd` first"};
 }

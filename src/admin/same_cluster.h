@@ -21,7 +21,8 @@ Task<Kinship> compare_with_servers(Env& env, ClientSettings settings, Spec spec)
 
 // Refuses an etcd that is marked as having lost data, or whose spec is older than one that the servers show.
 // An edit would give the old spec the serial of the true one, or a higher one, and keepers would follow it.
-Task<Verdict> refuse_an_old_etcd(Env& env, Coordinator& coordinator, ClientSettings settings);
+Task<Verdict> refuse_an_old_etcd(Env& env, Coordinator& coordinator, ClientSettings settings,
+                                 Geometry geometry);
 
 // Says what is wrong with the configuration file.
 std::string describe(Kinship kinship);

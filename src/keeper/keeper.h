@@ -43,6 +43,8 @@ struct KeeperSettings {
   std::string name;  // Shown to operators. The keeper adds a random suffix.
   Secret secret;
   std::string release;
+  // Those of the configuration file as it is now, which may list servers that an old copy of etcd lacks.
+  std::function<std::vector<std::string>()> listed_servers;
 };
 
 class Keeper {

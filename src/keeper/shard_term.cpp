@@ -5,6 +5,7 @@
 #include "keeper/failover/view_rules.h"
 #include "keeper/failover/witnesses.h"
 #include "keeper/membership/follow_spec.h"
+#include "keeper/membership/later_spec.h"
 
 namespace tessera {
 namespace {
@@ -91,24 +92,39 @@ Task<bool> ShardTerm::servers_allow(const View& view) {
       complain("too few of its servers answer to be sure of its latest view");
       co_return false;
     }
-    // If the voters have restarted, the shard may have left them long ago, for servers that etcd has
-    // forgotten.
-    co_return view.voters.empty() || witnesses.most_voters_remember() ||
-        !co_await witnesses.know_a_later_spec(servers_.peers());
+    co_return view.voters.empty() || witnesses.most_voters_remember() || co_await etcd_has_the_latest_spec();
   }
   TESSERA_PROBE("servers are ahead of etcd");
   const auto mark = co_await context_.coordinator.list(kDoubtKey);
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await context_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
-  if (entries && latest && witnesses.contradict(*latest)) {
-    // With the term, so that it is said again after a recovery that fell short.
-    complain("the servers hold a newer view than etcd (term " + std::to_string(latest->term) +
-             "), which must have lost data; run `tessera recover-etcd`");
-    if (mark && value_of(*mark) != kDoubted)
-      co_await context_.coordinator.commit(kDoubtKey, kDoubted, value_of(*mark));
-  }
+  // With the term, so that it is said again after a recovery that fell short.
+  if (mark && entries && latest && witnesses.contradict(*latest))
+    co_await raise_doubt("view (after term " + std::to_string(latest->term) + ")", value_of(*mark));
   co_return false;
+}
+
+// Voters that have restarted look as after a power cut. But the shard may have left them long ago, for
+// servers that etcd has forgotten.
+Task<bool> ShardTerm::etcd_has_the_latest_spec() {
+  const auto health = context_.board.read();
+  const std::vector<std::string> listed = context_.settings.listed_servers();
+  std::set<std::string> addresses(listed.begin(), listed.end());
+  for (const ServerSpec& server : health->spec.servers) addresses.insert(server.address);
+  for (const std::string& address : health->dead) addresses.erase(address);
+  const auto mark = co_await context_.coordinator.list(kDoubtKey);
+  const auto is_behind =
+      co_await know_a_later_spec(servers_.peers(), std::move(addresses), geometry_, context_.coordinator);
+  if (is_behind == true && mark) co_await raise_doubt("spec", value_of(*mark));
+  co_return is_behind == false;
+}
+
+// `mark` must have been read before the reason was. See kDoubtKey.
+Task<> ShardTerm::raise_doubt(std::string newer, std::string mark) {
+  complain("the servers hold a newer " + newer +
+           " than etcd, which must have lost data; run `tessera recover-etcd`");
+  if (mark != kDoubted) co_await context_.coordinator.commit(kDoubtKey, kDoubted, std::move(mark));
 }
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {

@@ -74,6 +74,8 @@ class ShardTerm final : public ShardOwner {
  private:
   Task<> keep_comparing_with_etcd();
   Task<bool> servers_allow(const View& view);
+  Task<bool> etcd_has_the_latest_spec();
+  Task<> raise_doubt(std::string newer, std::string mark);
   // Of the voters, counting those for which `counts` holds.
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool holds_quorum(const View& view);

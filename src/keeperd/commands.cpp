@@ -103,7 +103,8 @@ Task<bool> rest(Env& env) {
 void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int signals, const Config& config,
                            const Options& options) {
   ThreadHost host(coordinator.session());
-  Keeper keeper(loop, coordinator, host, {options.name, config.client.secret, TESSERA_VERSION});
+  Keeper keeper(loop, coordinator, host,
+                {options.name, config.client.secret, TESSERA_VERSION, config.client.reread_servers});
   const auto slow_servers = host.spawn([&](Env& env, Coordinator& its_coordinator) {
     return watch_for_slow_servers(env, its_coordinator, host, keeper.board(), config.client);
   });

@@ -94,7 +94,7 @@ void KeeperProcess::build() {
   threads_ = {&thread()};
   coordinator_ = etcd_.connect(thread());
   keeper_.emplace(thread(), *coordinator_, static_cast<KeeperHost&>(*this),
-                  KeeperSettings{machine.name, kSecret});
+                  KeeperSettings{machine.name, kSecret, "", [this] { return listed_servers; }});
 }
 
 void KeeperProcess::destroy() {

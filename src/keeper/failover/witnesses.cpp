@@ -109,16 +109,6 @@ bool Witnesses::contradict(const View& view) const {
   });
 }
 
-Task<bool> Witnesses::know_a_later_spec(Peers& peers) const {
-  const auto is_later = [&](const View& view) { return view.spec.serial > health_.spec.serial; };
-  for (const auto& [address, seen] : heard_) {
-    const std::shared_ptr<Link> link = peers.at(address).shared_link();
-    const auto found = co_await read_views(*link, {}, RegionHeader::of(view_.geometry()));
-    if (!found || std::ranges::any_of(found->views, is_later)) co_return true;
-  }
-  co_return false;
-}
-
 uint64_t Witnesses::highest_term() const {
   uint64_t term = 0;
   for (const auto& [address, seen] : heard_) term = std::max<uint64_t>(term, seen.owner.term);

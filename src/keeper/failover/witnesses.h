@@ -37,8 +37,6 @@ class Witnesses {
 
   // Whether some server has seen a later view or term than this one.
   bool contradict(const View& view) const;
-  // Whether some server has a view of any shard with a later spec than the keeper knows.
-  Task<bool> know_a_later_spec(Peers& peers) const;
   // Whether a later epoch would certainly have shown, or else nobody is left to wait for.
   bool leave_no_doubt() const;
   // For a shard that etcd does not know: whether a view of it would have shown.

@@ -122,11 +122,15 @@ void an_old_etcd_knows_only_servers_that_a_shard_has_left(Stage& stage) {
   const size_t old_servers = stage.servers.size();
   std::vector<ServerSpec> added(old_servers);
   for (ServerSpec& server : added) server = stage.add_server({.group = 1}).role;
-  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
-  stage.await("a shard has left the group", [&] {
-    return std::ranges::any_of(stage.views(), [&](const auto& each) {
-      return each.second.member_at(stage.servers[0].role.address) == nullptr;
-    });
+  const bool all_leave = stage.world.dice.one_in(2);
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = all_leave;
+    spec.servers.insert(spec.servers.end(), added.begin(), added.end());
+  });
+  stage.await("the shards have moved", [&] {
+    return (all_leave ? 2 : 1) == std::ranges::count_if(stage.views(), [&](const auto& each) {
+             return each.second.member_at(stage.servers[0].role.address) == nullptr;
+           });
   });
   for (size_t index = 0; index < old_servers; ++index) {
     stage.await_whole();
@@ -135,6 +139,7 @@ void an_old_etcd_knows_only_servers_that_a_shard_has_left(Stage& stage) {
   }
   stage.await_whole();
   stage.replace_keeper();
+  if (all_leave) stage.keeper().listed_servers = {added.front().address};
   stage.etcd.restore(backup);
   stage.world.run_for(5s);
   for (const auto& [shard, view] : stage.views()) expect(!view.stranded, "no shard is reported as lost");
