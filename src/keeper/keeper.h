@@ -45,6 +45,7 @@ struct KeeperSettings {
   std::string release;
   // Those of the configuration file as it is now, which may list servers that an old copy of etcd lacks.
   std::function<std::vector<std::string>()> listed_servers;
+  uint32_t writers_per_home = 256;  // With more, it raises the cluster's `homes`. 0 never does.
 };
 
 class Keeper {

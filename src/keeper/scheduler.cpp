@@ -44,6 +44,7 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
        [this] { return poll_or_fold(); }},
       {kIndex, [this] { return if_so(checkpointer_.copy_due()); }, [this] { return copy_index(); }},
       {kIndex, [this] { return if_so(resizer_.due()); }, [this] { return resizer_.step(); }},
+      {kIndex, [this] { return if_so(spreader_.due()); }, [this] { return spreader_.spread(); }},
       {kIndex, [this] { return segments_.count_due(); }, [this] { return segments_.count_more(); }},
       {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},
       {kSegments, [this] { return if_so(expiry_sweeper_.due()); },
@@ -163,6 +164,7 @@ Task<bool> Scheduler::poll_or_fold() {
     polled_at_ms_ = began_at_ms;
     queue_report();
     answer_call(folder_.call());
+    spreader_.count_writers(folder_.chunk_table());
   }
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();

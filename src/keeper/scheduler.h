@@ -14,6 +14,7 @@
 #include "keeper/shard_term.h"
 #include "keeper/space/budget.h"
 #include "keeper/space/rebuild.h"
+#include "keeper/space/spreader.h"
 
 namespace tessera {
 
@@ -73,6 +74,7 @@ class Scheduler {
   Checkpointer checkpointer_;
   Resizer resizer_;
   LogFolder folder_;
+  Spreader spreader_{owner_};
   Cleaner cleaner_;
   Rebuilder rebuilder_;
   ExpirySweeper expiry_sweeper_;

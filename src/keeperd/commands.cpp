@@ -27,6 +27,7 @@ struct Options {
   // The alerts need it, so set it in production. It is off because its port asks for no login. See
   // journal/switches.md.
   std::string metrics;
+  uint32_t writers_per_home = KeeperSettings{}.writers_per_home;
 };
 
 std::string host_name() {
@@ -104,7 +105,8 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
                            const Options& options) {
   ThreadHost host(coordinator.session());
   Keeper keeper(loop, coordinator, host,
-                {options.name, config.client.secret, TESSERA_VERSION, config.client.reread_servers});
+                {options.name, config.client.secret, TESSERA_VERSION, config.client.reread_servers,
+                 options.writers_per_home});
   const auto slow_servers = host.spawn([&](Env& env, Coordinator& its_coordinator) {
     return watch_for_slow_servers(env, its_coordinator, host, keeper.board(), config.client);
   });
@@ -182,8 +184,10 @@ void add_commands(CLI::App& app) {
       });
   command.add_option("--metrics", options->metrics, "Serve /metrics and /health there")
       ->type_name("HOST:PORT");
-  // Units that were written for 0.1.0 may pass it. It has no effect, and the help leaves it out.
-  command.add_option("--writers-per-home")->group("");
+  command
+      .add_option("--writers-per-home", options->writers_per_home,
+                  "Raise `homes` when more clients than this write for each home; 0 never does")
+      ->capture_default_str();
   command.callback([options] { run(*options); });
 }
 

@@ -93,8 +93,9 @@ class KeeperProcess::Worker final : public Running {
 void KeeperProcess::build() {
   threads_ = {&thread()};
   coordinator_ = etcd_.connect(thread());
-  keeper_.emplace(thread(), *coordinator_, static_cast<KeeperHost&>(*this),
-                  KeeperSettings{machine.name, kSecret, "", [this] { return listed_servers; }});
+  keeper_.emplace(
+      thread(), *coordinator_, static_cast<KeeperHost&>(*this),
+      KeeperSettings{machine.name, kSecret, "", [this] { return listed_servers; }, writers_per_home});
 }
 
 void KeeperProcess::destroy() {

@@ -95,9 +95,10 @@ class KeeperProcess final : public Process, KeeperHost {
   bool wind_down() { return keeper_->wind_down(); }
   Keeper::Health health() const { return keeper_->health(); }
 
-  std::vector<std::string> listed_servers;  // In its configuration file.
-  bool computes = false;                    // Its workers use processor time, even while they are stalled.
-  bool advises_recovery = false;            // Its log has said that etcd must be recovered.
+  std::vector<std::string> listed_servers;                        // In its configuration file.
+  uint32_t writers_per_home = KeeperSettings{}.writers_per_home;  // From its next start.
+  bool computes = false;          // Its workers use processor time, even while they are stalled.
+  bool advises_recovery = false;  // Its log has said that etcd must be recovered.
 
  private:
   class Worker;

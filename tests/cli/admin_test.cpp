@@ -37,7 +37,6 @@ TEST(Admin, CreatesAClusterOfProcessesThatWereStartedByHand) {
   EXPECT_THAT(tessera({"create", "--config", file, "--code", "2+4"}), ends_with(2, "needs from 6"));
   EXPECT_THAT(tessera(create), ends_with(0, "once a `tessera keeper` runs"));
   EXPECT_EQ(tessera(create).code, 2);
-  // With a flag that only release 0.1.0 obeyed.
   Process keeper({program("tessera"), "keeper", "--config", file, "--writers-per-home", "0"});
   ASSERT_THAT(tessera({"wait", "--config", file, "--timeout-s", "60"}), succeeds());
 

@@ -18,6 +18,7 @@ class LogFolder {
   Task<bool> poll();
   // The home's call word, as the last poll saw it.
   Word call() const { return call_; }
+  const ChunkTable& chunk_table() const { return home().table; }
   Time next_poll() const { return next_poll_; }
 
   // Whether chunks have waited long enough, or the log is filling.

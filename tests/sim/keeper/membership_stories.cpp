@@ -285,6 +285,30 @@ void a_rack_dies_with_a_keeper(Stage& stage) {
       1500ms);
 }
 
+void many_writers_spread_the_homes(Stage& stage) {
+  stage.keeper().writers_per_home = 3;
+  stage.keeper().kill();
+  stage.keeper().start();
+  std::vector<ClientProcess*> writers;
+  const auto write_for_a_while = [&](size_t count) {
+    while (writers.size() < count) writers.push_back(&stage.client());
+    for (int round = 0; round < 200; ++round) {
+      for (size_t i = 0; i < count; ++i)
+        stage.put(*writers[i], fmt::format("k{}.{}", i, round % 10), std::to_string(round));
+      stage.world.run_for(150ms);
+    }
+  };
+  write_for_a_while(3);
+  expect(stage.count_homes() == 1, "a few writers leave the shards on one home");
+  write_for_a_while(5);
+  expect(stage.count_homes() == 2, "more writers get a second home, and no third when the move cuts them");
+  write_for_a_while(13);
+  expect(stage.count_homes() == 4 && stage.view().spec.tuning.homes == 4,
+         "there are at most as many as shards");
+  write_for_a_while(1);
+  expect(stage.count_homes() == 4, "the shards stay when the writers leave");
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -313,6 +337,10 @@ std::vector<Story> membership_stories() {
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
       {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
+      {"ManyWritersSpreadTheHomes",
+       many_writers_spread_the_homes,
+       {.slots = 256, .log_unit_bytes = 128, .shards = 4},
+       {}},
   };
 }
 
