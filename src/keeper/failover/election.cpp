@@ -72,6 +72,10 @@ Electorate find_electorate(const View& view) {
     if (server != nullptr && may_vote(*server) && !view.is_displaced(member))
       (member.up ? all.up : all.down).push_back(&member);
   }
+  // One that has just gone down is the likeliest to return.
+  std::ranges::sort(all.down, {}, [&](const Member* member) {
+    return std::pair(std::ranges::count(view.voters, member->id, &Voter::member) == 0, member->id);
+  });
   return all;
 }
 

@@ -113,6 +113,15 @@ TEST(Election, TheDeadLoseTheirVotesInAGroupThatIsDrained) {
   EXPECT_TRUE(suffices(view, 0b01100000));
 }
 
+TEST(Election, AServerThatIsLongDeadTakesNoVoteFromOneThatHasJustGoneDown) {
+  View view = view_of(2, 1, "....");
+  for (const size_t server : {1, 3}) {
+    view.members[server].up = false;
+    view.voters = elect_voters(view);
+  }
+  EXPECT_TRUE(suffices(view, 0b1001));
+}
+
 TEST(Election, AChangeOfVotersNeedsTheOldOnesToo) {
   View view = view_of(2, 1, ".......");
   for (Member& member : view.members) member.up = member.id <= 3;
