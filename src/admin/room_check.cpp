@@ -40,12 +40,7 @@ int racks_to_spare(View view) {
                   view.voters.empty() ? INT_MAX : std::max(quorum_can_lose(view, up), 0));
 }
 
-std::string too_much(uint32_t group, uint64_t stored_bytes, uint64_t storable) {
-  return "group " + std::to_string(group) + " would have room for " + std::to_string(storable / kMiB) +
-         " MiB of each shard, and a shard would take " + std::to_string(divide_up(stored_bytes, kMiB)) +
-         " MiB; add servers or delete data first";
-}
-
+// Whether a server of the group takes data under one spec, and not under the other.
 bool loses_a_server(const Spec& before, const Spec& after, uint32_t group) {
   return std::ranges::any_of(before.servers, [&](const ServerSpec& server) {
     const ServerSpec* then = after.find(server.address);
@@ -76,49 +71,46 @@ std::optional<std::string> find_lack_of_room(const Spec& spec) {
 
 std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec changed) {
   assign_shards(changed);
-  std::map<uint32_t, const ShardStatus*> largest;  // Of each group that the change makes tighter.
+  // The largest of the shards that would go from one group to another, or stay in it.
+  std::map<std::pair<uint32_t, uint32_t>, const ShardStatus*> largest;
   for (const ShardStatus& shard : status.shards) {
-    const uint32_t group = changed.shard_groups[shard.shard];
-    if (group != shard.group || loses_a_server(status.spec, changed, group)) largest[group] = &shard;
+    const ShardStatus*& chosen = largest[{shard.group, changed.shard_groups[shard.shard]}];
+    if (chosen == nullptr || shard.stored_bytes > chosen->stored_bytes) chosen = &shard;
   }
-  for (auto& [group, chosen] : largest) {
-    for (const ShardStatus& shard : status.shards) {
-      if (changed.shard_groups[shard.shard] == group && shard.stored_bytes > chosen->stored_bytes)
-        chosen = &shard;
-    }
-    const View view = foresee(changed, chosen->shard, &status);
-    const size_t up = group_of(view).servers.size();
-    if (up < changed.geometry.least_servers()) {
-      return "group " + std::to_string(group) + " would have " + std::to_string(up) +
-             " servers up, and its code needs " + std::to_string(changed.geometry.least_servers());
-    }
-    const uint64_t storable = storable_in(view, chosen->report.keys);
-    if (chosen->stored_bytes >= storable) return too_much(group, chosen->stored_bytes, storable);
-  }
-  std::set<std::pair<uint32_t, uint32_t>> moves;  // From one group to another, or to the same.
-  for (const ShardStatus& shard : status.shards) {
-    const uint32_t group = changed.shard_groups[shard.shard];
-    if (!largest.contains(group) || !moves.emplace(shard.group, group).second) continue;
-    const int before = racks_to_spare(foresee(status.spec, shard.shard, &status));
-    const int after = racks_to_spare(foresee(changed, shard.shard, &status));
-    if (after >= before) continue;
-    return "group " + std::to_string(group) + " would survive the loss of " + std::to_string(after) +
-           " racks, and its data survives " + std::to_string(before) +
-           " now; add servers in other racks first";
+  for (const auto& [groups, shard] : largest) {
+    const View view = foresee(changed, shard->shard, &status);
+    // Such a group takes no shards in for now, and one more server can only help it.
+    if (group_of(view).servers.size() < changed.geometry.least_servers()) continue;
+    const uint64_t storable = storable_in(view, shard->report.keys);
+    if (shard->stored_bytes < storable ||
+        storable >= storable_in(foresee(status.spec, shard->shard, &status), shard->report.keys))
+      continue;
+    return "group " + std::to_string(groups.second) + " would have room for " + std::to_string(storable / kMiB) +
+           " MiB of each shard, and a shard would take " + std::to_string(divide_up(shard->stored_bytes, kMiB)) +
+           " MiB; add servers, evenly over its racks, or delete data first";
   }
   return std::nullopt;
 }
 
-std::optional<std::string> find_lack_of_room(const ClusterStatus& status, const DataSize& total) {
-  const uint64_t shards = status.shards.size();
-  std::set<uint32_t> groups;
+std::optional<std::string> find_weakness(const ClusterStatus& status, Spec changed) {
+  assign_shards(changed);
+  std::set<std::pair<uint32_t, uint32_t>> seen;
   for (const ShardStatus& shard : status.shards) {
-    if (!groups.insert(shard.group).second) continue;
-    const uint64_t storable = storable_in(foresee(status.spec, shard.shard, &status), total.keys / shards);
-    if (total.stored_bytes / shards > storable)
-      return too_much(shard.group, total.stored_bytes / shards, storable);
+    const uint32_t group = changed.shard_groups[shard.shard];
+    if (group == shard.group && !loses_a_server(status.spec, changed, group)) continue;
+    if (!seen.emplace(shard.group, group).second) continue;
+    const View view = foresee(changed, shard.shard, &status);
+    if (const size_t up = group_of(view).servers.size(); up < changed.geometry.least_servers()) {
+      return "group " + std::to_string(group) + " would have " + std::to_string(up) +
+             " servers up, and its code needs " + std::to_string(changed.geometry.least_servers());
+    }
+    const int before = racks_to_spare(foresee(status.spec, shard.shard, &status));
+    if (const int after = racks_to_spare(view); after < before) {
+      return "group " + std::to_string(group) + " would survive the loss of " + std::to_string(after) +
+             " racks, and its data survives " + std::to_string(before) + " now; add servers in other racks first";
+    }
   }
-  return std::nullopt;
+  return find_lack_of_room(status, std::move(changed));
 }
 
 }  // namespace tessera

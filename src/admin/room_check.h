@@ -1,4 +1,4 @@
-// The questions about room that commands ask before they act. The answers come from keeper/space/room.h,
+// The questions about room and protection that commands ask before they act. The answers come from keeper/space/room.h,
 // which keepers go by too.
 #pragma once
 
@@ -10,12 +10,12 @@ namespace tessera {
 // Why a new cluster would have no room for data, if so. Each server of the spec must state its memory.
 std::optional<std::string> find_lack_of_room(const Spec& spec);
 
-// Why the cluster could not carry out a change of its spec, if so. A group that is to lose servers or to gain
-// shards must have enough servers up, room for what its shards hold now, and racks that protect them as well
-// as now.
+// Why a change of the spec would leave a shard less room than it has, and too little for what it holds, if
+// so. Even a further server can do that, as the only one in a rack that every segment then needs.
 std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec changed);
 
-// Why the cluster could not hold that much in all, if so, as a restore needs to know.
-std::optional<std::string> find_lack_of_room(const ClusterStatus& status, const DataSize& total);
+// That, or why a group that is to lose servers or to gain shards would have too few servers up, or racks that
+// protect its data less well than now.
+std::optional<std::string> find_weakness(const ClusterStatus& status, Spec changed);
 
 }  // namespace tessera

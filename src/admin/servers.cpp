@@ -37,11 +37,12 @@ Task<Verdict> carry_out(Operator& admin, SpecEdit change, Addresses addresses, S
   co_return verdict.status != TESSERA_OK ? verdict : last.verdict;
 }
 
-// Refuses an edit that the cluster has no room for. A fault of the spec itself is left to edit_spec().
-SpecEdit if_there_is_room(ClusterStatus status, SpecEdit change) {
-  return [status = std::move(status), change = std::move(change)](Spec& spec) -> Failure {
+// Refuses an edit in which `check` finds a lack. A fault of the spec itself is left to edit_spec().
+using Check = Failure (*)(const ClusterStatus&, Spec);
+SpecEdit checked(Check check, ClusterStatus status, SpecEdit change) {
+  return [check, status = std::move(status), change = std::move(change)](Spec& spec) -> Failure {
     if (Failure failure = change(spec)) return failure;
-    return find_fault(spec) ? std::nullopt : find_lack_of_room(status, spec);
+    return find_fault(spec) ? std::nullopt : check(status, spec);
   };
 }
 
@@ -135,7 +136,7 @@ Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std:
   if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK) {
     // Such a shard takes up no edit until its servers return or are given up, which may need these.
     if (std::ranges::any_of(now.shards, &ShardStatus::lacks_quorum)) patience.waits = false;
-    change = if_there_is_room(std::move(now), std::move(change));
+    change = checked(find_weakness, std::move(now), std::move(change));
   }
   co_return co_await carry_out(admin, std::move(change), addresses, step, std::move(patience), confirmed);
 }
@@ -150,7 +151,7 @@ Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patie
     if (!server->holds_data) return Step{};
     ClusterStatus undrained = status;
     set_draining({address}, false, undrained.spec);
-    const Failure lack = find_lack_of_room(undrained, status.spec);
+    const Failure lack = find_weakness(undrained, status.spec);
     if (!lack) feasible_at = admin.env().now();
     if (lack && admin.env().now() - feasible_at > kHopeless)
       return undone("the drain of " + address + " cannot finish: " + *lack +
@@ -163,7 +164,7 @@ Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patie
   ClusterStatus now = co_await look_at_room(admin);
   if (now.verdict.status != TESSERA_OK) co_return now.verdict;
   const SpecEdit change = [&](Spec& spec) { return set_draining(addresses, true, spec); };
-  co_return co_await carry_out(admin, if_there_is_room(std::move(now), change), addresses, step,
+  co_return co_await carry_out(admin, checked(find_weakness, std::move(now), change), addresses, step,
                                std::move(patience));
 }
 
@@ -171,9 +172,10 @@ Task<Verdict> undo_drain(Operator& admin, Addresses addresses, Patience patience
   const auto step = [](const ClusterStatus&, const std::string& address, const ServerStatus* server) {
     return server == nullptr || server->draining ? undone(address + " was drained again meanwhile") : Step{};
   };
-  co_return co_await carry_out(
-      admin, [&](Spec& spec) { return set_draining(addresses, false, spec); }, addresses, step,
-      std::move(patience));
+  SpecEdit change = [&](Spec& spec) { return set_draining(addresses, false, spec); };
+  if (ClusterStatus now = co_await look_at_room(admin); now.verdict.status == TESSERA_OK)
+    change = checked(find_lack_of_room, std::move(now), std::move(change));
+  co_return co_await carry_out(admin, std::move(change), addresses, step, std::move(patience));
 }
 
 Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience patience) {
@@ -202,7 +204,7 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
     return server->draining ? Step{"the keepers are moving the last data off " + address}
                             : undone(address + " was added again meanwhile");
   };
-  co_return co_await carry_out(admin, change, addresses, step, std::move(patience));
+  co_return co_await carry_out(admin, checked(find_lack_of_room, status, change), addresses, step, std::move(patience));
 }
 
 }  // namespace tessera

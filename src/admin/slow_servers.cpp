@@ -91,7 +91,8 @@ class SlowServerWatch final : public KeeperHost::Running {
     if (is_slow(kGlanceBytes, *glance) && co_await proves_slow(server, health)) {
       record.slow_at = env_.now();
       if (!server.slow) record.probation = std::min(2 * record.probation, kLongestProbation);
-      if (!server.slow || !server.draining) co_await mark(server, true);
+      // A group that has lost another server since may need this one again.
+      if (!server.slow || !server.draining || !health.dead.empty()) co_await mark(server, true);
     } else if (server.slow && env_.now() - record.slow_at >= record.probation) {
       co_await mark(server, false);
     }
@@ -134,7 +135,9 @@ class SlowServerWatch final : public KeeperHost::Running {
   // A slow server is reported in any case, and drained if its group can do without it.
   Task<> mark(const ServerSpec& server, bool slow) {
     Operator admin(env_, coordinator_, settings_);
-    const ClusterStatus status = slow ? co_await admin.look() : ClusterStatus{};
+    ClusterStatus status = slow ? co_await admin.look() : ClusterStatus{};
+    // The drain is weighed against having the server, also once it has begun.
+    for (ServerSpec& listed : status.spec.servers) listed.draining = listed.draining && listed.address != server.address;
     bool drains = false;
     const Verdict verdict = co_await admin.edit([&](Spec& spec) -> Failure {
       // A higher serial on an old copy of the spec would hide that etcd has gone back.
@@ -145,7 +148,7 @@ class SlowServerWatch final : public KeeperHost::Running {
       const std::pair before(listed->slow, listed->draining);
       listed->slow = listed->draining = slow;
       if (slow &&
-          (status.verdict.status != TESSERA_OK || find_fault(spec) || find_lack_of_room(status, spec)))
+          (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
         listed->draining = false;
       drains = listed->draining;
       return std::pair(slow, drains) == before ? Failure("nothing changes") : std::nullopt;

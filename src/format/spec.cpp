@@ -8,6 +8,7 @@
 #include "format/chunk.h"
 #include "format/record.h"
 #include "format/segment.h"
+#include "format/view.h"
 #include "tessera/tessera.h"
 
 namespace tessera {
@@ -22,6 +23,17 @@ std::map<uint32_t, uint32_t> group_sizes(const Spec& spec) {
     if (!server.draining) ++sizes[server.group];
   }
   return sizes;
+}
+
+// A view lists the servers of two groups while its shard moves, and each twice after they have all restarted.
+size_t most_member_bytes(const Spec& spec) {
+  std::map<uint32_t, size_t> by_group;
+  size_t most = 0;
+  for (const ServerSpec& server : spec.servers) {
+    const Member member{.address = server.address, .rack = server.rack};
+    most = std::max(most, by_group[server.group] += archive::encode(member).size() + sizeof(Voter));
+  }
+  return 2 * most;
 }
 
 std::optional<std::string> find_geometry_fault(const Geometry& g) {
@@ -163,7 +175,8 @@ std::optional<std::string> find_fault(const Spec& spec) {
   }
   if (sizes.size() > g.shards)
     return "there are more groups than the cluster's " + std::to_string(g.shards) + " shards";
-  if (archive::encode(spec).size() > g.view_bytes / 2)
+  // The last quarter is left to the copies, which list their extents.
+  if (archive::encode(spec).size() + most_member_bytes(spec) > g.view_bytes / 4 * 3)
     return "too many servers, or names too long, to fit a view";
 
   const Tuning& t = spec.tuning;

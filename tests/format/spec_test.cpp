@@ -3,6 +3,7 @@
 
 #include "format/archive.h"
 #include "format/layout.h"
+#include "format/view.h"
 #include "format/samples.h"
 
 namespace tessera {
@@ -32,6 +33,22 @@ TEST(Geometry, ALargeGroupGetsFewShardsAndLogsForSecondsOfItsWrites) {
   const Geometry fleet = plan_geometry(8, 1, 40, 4, 229 * kGiB);
   EXPECT_EQ(fleet.shards, 32U);
   EXPECT_EQ(fleet.log_bytes, kGiB);
+}
+
+TEST(Spec, IsRefusedUnlessTheViewOfAShardBetweenTwoGroupsFits) {
+  for (size_t name_bytes = 5; name_bytes < 260; name_bytes += 5) {
+    View view;
+    view.spec.geometry = plan_geometry(4, 1, 128, 2, kGiB);
+    for (uint32_t i = 0; i < 128; ++i) {
+      const std::string address = std::to_string(i) + std::string(name_bytes, 'x');
+      view.spec.servers.push_back({.address = address, .group = i % 2});
+      view.members.push_back({.address = address});
+      view.voters.emplace_back();
+    }
+    assign_shards(view.spec);
+    const bool leaves_room_for_copies = publishable(view).size() < view.geometry().view_bytes / 5 * 4;
+    EXPECT_TRUE(find_fault(view.spec) ? name_bytes > 100 : leaves_room_for_copies) << name_bytes;
+  }
 }
 
 TEST(CopyLayout, BucketsStayInTheirAreaAndInOneExtentUpToTheLargestIndex) {

@@ -159,7 +159,7 @@ ClusterStatus status_of(const View& view, uint64_t percent) {
   ClusterStatus status{.geometry = view.geometry(), .spec = view.spec};
   for (const Member& member : view.members)
     status.servers.push_back(
-        {.address = member.address, .reachable = true, .region_bytes = member.region_bytes});
+        {.address = member.address, .rack = member.rack, .reachable = member.up, .region_bytes = member.region_bytes});
   const uint64_t stored_bytes = storable_bytes(view.geometry(), room_of(view).quota()) * percent / 100;
   for (ShardId shard{}; shard < view.geometry().shards; ++shard)
     status.shards.push_back({.shard = shard, .stored_bytes = stored_bytes});
@@ -176,7 +176,35 @@ TEST(RoomCheck, ADrainNeedsRoomAndServers) {
 
   ClusterStatus two_dead = status_of(view, 1);
   two_dead.servers[0].reachable = two_dead.servers[1].reachable = false;
-  EXPECT_TRUE(find_lack_of_room(two_dead, drained));
+  EXPECT_TRUE(find_weakness(two_dead, drained));
+}
+
+TEST(RoomCheck, ALoneServerInARackThatEverySegmentWouldNeedIsRefused) {
+  const View view = view_of(4, 1, std::vector<uint64_t>(12, 1024), "aaabbbcccddd");
+  Spec grown = view.spec;
+  grown.servers.push_back({.address = "new", .rack = "e", .memory_bytes = kGiB});
+  EXPECT_TRUE(find_weakness(status_of(view, 60), grown));
+  EXPECT_FALSE(find_weakness(status_of(view, 20), grown));
+  grown.servers.back().rack = "a";
+  EXPECT_FALSE(find_weakness(status_of(view, 120), grown));
+}
+
+TEST(RoomCheck, ADeadServerStaysListedIfTheRestCouldNotKeepRoomForALoss) {
+  const View view = without(view_of(4, 1, std::vector<uint64_t>(6, 1024)), 6);
+  Spec removed = view.spec;
+  removed.servers.pop_back();
+  EXPECT_TRUE(find_lack_of_room(status_of(view, 90), removed));
+  EXPECT_FALSE(find_lack_of_room(status_of(view, 50), removed));
+}
+
+TEST(Room, TheFirstServersBackInARackLeaveTheQuotaOfTheWholeGroup) {
+  const View whole = view_of(4, 1, std::vector<uint64_t>(20, 1024), "aaaabbbbccccddddeeee");
+  View view = whole;
+  for (uint32_t member = 20; member > 16; --member) {
+    view = without(view, member);
+    EXPECT_GE(room_of(view).quota(), room_of(whole).quota()) << member;
+    if (member > 17) EXPECT_LE(room_of(view).quota(), room_of(whole).quota() * 11 / 10) << member;
+  }
 }
 
 TEST(RoomCheck, GroupsGetShardsByTheirMemory) {
@@ -189,12 +217,10 @@ TEST(RoomCheck, GroupsGetShardsByTheirMemory) {
   EXPECT_EQ(std::ranges::count(grown.shard_groups, 1U), view.geometry().shards / 4);
 }
 
-TEST(RoomCheck, ANewClusterAndARestoreNeedRoom) {
+TEST(RoomCheck, ANewClusterNeedsRoom) {
   const View view = view_of(4, 1, std::vector<uint64_t>(6, 256));
   EXPECT_FALSE(find_lack_of_room(view.spec));
   EXPECT_TRUE(find_lack_of_room(view_of(4, 1, std::vector<uint64_t>(6, 64)).spec));
-  EXPECT_FALSE(find_lack_of_room(status_of(view, 0), DataSize{.keys = 1000, .stored_bytes = 100 * kMiB}));
-  EXPECT_TRUE(find_lack_of_room(status_of(view, 0), DataSize{.keys = 1000, .stored_bytes = kGiB}));
 }
 
 }  // namespace

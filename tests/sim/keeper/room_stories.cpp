@@ -34,6 +34,30 @@ void a_full_cluster_loses_a_copy(Stage& stage) {
                      [](const ClusterStatus& now) { return now.serving && !now.moving; });
 }
 
+void a_failover_finds_no_room(Stage& stage) {
+  stage.put_some();
+  const Geometry& geometry = stage.view().geometry();
+  const ExtentEntry taken(ShardId{7}, ExtentEntry::Use::kBlock, 0);
+  const auto replace_entries = [&, servers = stage.bystanders()](ExtentEntry from, ExtentEntry to) {
+    for (ServerProcess* server : servers) {
+      for (uint32_t extent = 0; extent < server->region().size() / geometry.extent_bytes; ++extent) {
+        char* entry = &server->region()[Directory(geometry).extent_entry(extent)];
+        if (load<Word>(entry) == from.word()) store(entry, to.word());
+      }
+    }
+  };
+  replace_entries({}, taken);
+  stage.world.run_for(2s);
+  const uint64_t revision = stage.view().revision;
+  stage.standby().kill();
+  stage.world.run_for(10s);
+  expect(stage.copy_servers(ShardId{0}).size() == 2 && !stage.view().is_up(stage.view().copies.back().member),
+         "the story leaves no room for another standby");
+  expect(stage.view().revision <= revision + 4, "the keeper waits for room, and commits nothing meanwhile");
+  replace_entries(taken, {});
+  stage.await_whole();
+}
+
 void deletes_make_room_at_once(Stage& stage) {
   ClientProcess& client = stage.client();
   const uint64_t keys = fill_until_refused(stage, client);
@@ -156,6 +180,7 @@ std::vector<Story> room_stories() {
        overwrites_follow_a_load_while_the_keeper_is_starved,
        {.fold_age_ms = 200, .slots = 512, .log_bytes = 64 * kKiB, .max_segments = 16},
        {"refuse_by_estimate"}},
+      {"AFailoverFindsNoRoom", a_failover_finds_no_room, {}, {}},
       {"DeletesMakeRoomAtOnce", deletes_make_room_at_once, {}, {}},
       {"ANewGroupIsDeadBeforeItHoldsAnything",
        a_new_group_is_dead_before_it_holds_anything,
