@@ -111,7 +111,7 @@ struct LogSigns {
 
 // What clients ask of the keeper, in the call word. The bits above a call hold its argument. A reader names
 // the segment that it found damaged.
-enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub, kScrubSegment };
+enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub, kScrubSegment, kRoomToRestore };
 
 struct OwnerWord {
   uint64_t term = 0;

@@ -358,6 +358,7 @@ void Write::remember_published(SlotAt published, SlotAt base, bool claimed) {
 void Write::plan(const Fetched* current, SlotAt seen) {
   lost_a_request_ = false;
   planned_as_full_ = shard_->full();
+  if (planned_as_full_ && cluster_.settings().restores) shard_->call_keeper(*route_, Call::kRoomToRestore);
   const bool judges_expiry = seen.slot.expires() && !TESSERA_MUTANT(expiry_at_begin);
   const Time seen_at = judges_expiry ? cluster_.env().now() : job_.begin.time;
   plan_ = make_plan(requests_,

@@ -47,6 +47,9 @@ void Budget::weigh() {
   const Room& room = room_for(contents_.keys);
   quota_ = quota_for(contents_.keys);
   storable_ = storable_bytes(geometry, quota_);
+  // Room is kept for a whole log, and writers leave the log's last quarter free.
+  if (owner_.env().now() < lends_until_)
+    storable_ += std::min(geometry.log_bytes, room.lendable() * geometry.segment_bytes()) / 4;
   const bool can_be_ready = contents_.stored_bytes < storable_bytes(geometry, room.quota_if_ready()) / 10 * 9;
   soft_quota_ = can_be_ready ? std::min(quota_, room.quota_if_ready()) : quota_;
   allowed_ = soft_quota_ + std::min(room.lendable(), reclaimable / 4 * 3 / geometry.segment_bytes());
