@@ -63,7 +63,7 @@ class Inspection {
     for (const View& view : views_) reads.spawn(read_shard(view));
     co_await reads.join();
 
-    overtaken_ = sum_of_revisions() != first_revisions;
+    overtaken_ = overtaken_ || sum_of_revisions() != first_revisions;
 
     const FailoverRoom room(spec_, views_, free_extents());
     for (const View& view : views_) judge_shard(view, room);
@@ -75,7 +75,7 @@ class Inspection {
   }
 
   // Whether a view changed meanwhile, so that the readings may not fit together.
-  bool overtaken() const { return overtaken_ || !outdated_.empty(); }
+  bool overtaken() const { return overtaken_; }
 
  private:
   // Ends the wait for a server after the usual silence, unless the latest views have it as up.
@@ -253,7 +253,10 @@ class Inspection {
       EpochWord latest;
       Round behind;
       behind.read(*server->link, Directory(status_.geometry).signs(view.shard), mutable_bytes_of(latest));
-      if (co_await behind && latest.revision > view.revision) outdated_.insert(view.shard);
+      const bool has_changed = co_await behind && latest.revision > view.revision;
+      overtaken_ = overtaken_ || has_changed;
+      // A copy's memory goes to other uses only in a later epoch.
+      if (has_changed && latest.epoch != view.epoch) outdated_.insert(view.shard);
       if (TESSERA_MUTANT(home_table_first) && segments_[view.shard]) break;
     }
   }
@@ -266,6 +269,22 @@ class Inspection {
     return least;
   }
 
+  // Notes whether the shard is unseen, and whether it is short.
+  void note_gaps(const View& view, const IsAlive& alive) {
+    // Only a quorum is sure to know of the latest view. A group that the shard has left keeps an old one.
+    if (view.revision == 0 ||
+        (!Tally(view.voters, alive, false).is_quorum() && !TESSERA_MUTANT(believe_old_view)))
+      unseen_.insert(view.shard);
+    const auto protects = [&](const Copy& copy) { return copy.complete && alive(copy.member); };
+    const auto lacks_a_block = [&](const Segment& segment) {
+      return !std::ranges::all_of(segment.columns, alive, &Column::member);
+    };
+    const auto& segments = segments_[view.shard];
+    if (std::cmp_less_equal(std::ranges::count_if(view.copies, protects), status_.geometry.m) ||
+        (segments && std::ranges::any_of(*segments, lacks_a_block)))
+      short_.insert(view.shard);
+  }
+
   void judge_shard(const View& view, const FailoverRoom& room) {
     ShardStatus& shard = status_.shards[view.shard];
     const IsAlive alive = [&](uint32_t member) {
@@ -274,20 +293,16 @@ class Inspection {
     // Such a server is no loss, but nothing counts on it for protection.
     const IsAlive only_cut_off = [&](uint32_t member) { return is_silent_only_here(view, member); };
     const IsAlive exists = [&](uint32_t member) { return alive(member) || only_cut_off(member); };
+    const auto must_be_left = [&](uint32_t member) {
+      return view.is_up(member) && !is_eligible(view, member);
+    };
     shard.shard = view.shard;
     shard.group = spec_.shard_groups[view.shard];
     shard.epoch = view.epoch;
     shard.keeper = view.keeper;
     shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, exists) < 0;
     shard.serving = view.active && !shard.lacks_quorum;
-    // Only a quorum is sure to have heard of the latest view. A group that the shard has left keeps an old
-    // one.
-    if (view.revision == 0 ||
-        (!Tally(view.voters, alive, false).is_quorum() && !TESSERA_MUTANT(believe_old_view)))
-      unseen_.insert(view.shard);
-    const auto protects = [&](const Copy& copy) { return copy.complete && alive(copy.member); };
-    if (std::cmp_less_equal(std::ranges::count_if(view.copies, protects), status_.geometry.m))
-      short_.insert(view.shard);
+    note_gaps(view, alive);
     shard.moving = view.spec.serial != spec_.serial || view.copies.size() > status_.geometry.m + 1 ||
                    shard.report.to_move_bytes > 0;
     for (const Copy& copy : view.copies) {
@@ -298,7 +313,7 @@ class Inspection {
           shard.serving &&
           (only_cut_off(copy.member) ||
            (alive(copy.member) && reading_of(view, copy.member)->epochs[view.shard].epoch == view.epoch));
-      shard.moving = shard.moving || (view.is_up(copy.member) && !is_eligible(view, copy.member));
+      shard.moving = shard.moving || must_be_left(copy.member);
     }
     shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, exists) < 0;
     shard.awaits_restore = view.awaits_restore();
@@ -317,11 +332,9 @@ class Inspection {
     for (const Segment& segment : segments_[view.shard].value_or(std::vector<Segment>())) {
       shard.stored_bytes += segment.stripes * segment.stripe_bytes(status_.geometry);
       if (segment_can_lose(view, segment, exists) < 0) lost.insert(segment.id);
-      if (!std::ranges::all_of(segment.columns, alive, &Column::member)) short_.insert(view.shard);
       if (segment.damaged && !lost.contains(segment.id) && !shard.unreadable.lists_segment(segment.id))
         shard.unreadable.damaged_segments.push_back(segment.id);
-      for (const Column& column : segment.columns)
-        shard.moving = shard.moving || (view.is_up(column.member) && !is_eligible(view, column.member));
+      shard.moving = shard.moving || std::ranges::any_of(segment.columns, must_be_left, &Column::member);
     }
     shard.lost_segments = lost.size();
     shard.index_slots = view.index_slots;
@@ -478,7 +491,7 @@ class Inspection {
   Cluster cluster_;
   ClusterStatus status_;
   bool overtaken_ = false;
-  std::set<ShardId> outdated_;   // Shards whose view was replaced as their tables were read.
+  std::set<ShardId> outdated_;   // Shards whose epoch ended as their tables were read.
   std::set<ShardId> unseen_;     // Shards that may have a later view than was read, on other servers.
   std::set<ShardId> short_;      // Shards that lack a copy or a block.
   std::set<ShardId> half_read_;  // Shards with a copy that went silent before its table was read.
