@@ -85,8 +85,9 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     if (shard->stored_bytes < storable ||
         storable >= storable_in(foresee(status.spec, shard->shard, &status), shard->report.keys))
       continue;
-    return "group " + std::to_string(groups.second) + " would have room for " + std::to_string(storable / kMiB) +
-           " MiB of each shard, and a shard would take " + std::to_string(divide_up(shard->stored_bytes, kMiB)) +
+    return "group " + std::to_string(groups.second) + " would have room for " +
+           std::to_string(storable / kMiB) + " MiB of each shard, and a shard would take " +
+           std::to_string(divide_up(shard->stored_bytes, kMiB)) +
            " MiB; add servers, evenly over its racks, or delete data first";
   }
   return std::nullopt;
@@ -107,7 +108,8 @@ std::optional<std::string> find_weakness(const ClusterStatus& status, Spec chang
     const int before = racks_to_spare(foresee(status.spec, shard.shard, &status));
     if (const int after = racks_to_spare(view); after < before) {
       return "group " + std::to_string(group) + " would survive the loss of " + std::to_string(after) +
-             " racks, and its data survives " + std::to_string(before) + " now; add servers in other racks first";
+             " racks, and its data survives " + std::to_string(before) +
+             " now; add servers in other racks first";
     }
   }
   return find_lack_of_room(status, std::move(changed));

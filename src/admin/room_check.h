@@ -1,5 +1,5 @@
-// The questions about room and protection that commands ask before they act. The answers come from keeper/space/room.h,
-// which keepers go by too.
+// The questions about room and protection that commands ask before they act. The answers come from
+// keeper/space/room.h, which keepers go by too.
 #pragma once
 
 #include "admin/inspect.h"

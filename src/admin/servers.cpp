@@ -204,7 +204,8 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
     return server->draining ? Step{"the keepers are moving the last data off " + address}
                             : undone(address + " was added again meanwhile");
   };
-  co_return co_await carry_out(admin, checked(find_lack_of_room, status, change), addresses, step, std::move(patience));
+  co_return co_await carry_out(admin, checked(find_lack_of_room, status, change), addresses, step,
+                               std::move(patience));
 }
 
 }  // namespace tessera

@@ -137,7 +137,8 @@ class SlowServerWatch final : public KeeperHost::Running {
     Operator admin(env_, coordinator_, settings_);
     ClusterStatus status = slow ? co_await admin.look() : ClusterStatus{};
     // The drain is weighed against having the server, also once it has begun.
-    for (ServerSpec& listed : status.spec.servers) listed.draining = listed.draining && listed.address != server.address;
+    for (ServerSpec& listed : status.spec.servers)
+      listed.draining = listed.draining && listed.address != server.address;
     bool drains = false;
     const Verdict verdict = co_await admin.edit([&](Spec& spec) -> Failure {
       // A higher serial on an old copy of the spec would hide that etcd has gone back.
@@ -147,8 +148,7 @@ class SlowServerWatch final : public KeeperHost::Running {
         return "an operator is taking it out";
       const std::pair before(listed->slow, listed->draining);
       listed->slow = listed->draining = slow;
-      if (slow &&
-          (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
+      if (slow && (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
         listed->draining = false;
       drains = listed->draining;
       return std::pair(slow, drains) == before ? Failure("nothing changes") : std::nullopt;

@@ -3,8 +3,8 @@
 
 #include "format/archive.h"
 #include "format/layout.h"
-#include "format/view.h"
 #include "format/samples.h"
+#include "format/view.h"
 
 namespace tessera {
 namespace {

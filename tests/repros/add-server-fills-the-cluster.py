@@ -15,8 +15,6 @@ from lib.harness import CONTROL, Cluster, isolate, until, verdict
 from lib.membership import census, summary, tally
 
 
-
-
 isolate()
 SIZE = 16_000
 with Cluster(servers=12, racks=4, memory="192MiB", shards=2, fold_age_ms=200) as cluster:
@@ -34,4 +32,7 @@ with Cluster(servers=12, racks=4, memory="192MiB", shards=2, fold_age_ms=200) as
     print(summary(cluster, 3))
     print(cluster.run("put", "k0", "x").stderr.decode().strip())
     letters = census(cluster, "put", "k", 1000, SIZE)
-verdict(set(letters) == {"="}, f"puts over existing keys afterwards: {tally(letters)}".replace("unavailable", "refused"))
+verdict(
+    set(letters) == {"="},
+    f"puts over existing keys afterwards: {tally(letters)}".replace("unavailable", "refused"),
+)

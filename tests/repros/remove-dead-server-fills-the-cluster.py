@@ -15,8 +15,6 @@ from lib.harness import CONTROL, Cluster, isolate, until, verdict
 from lib.membership import census, holders_of_blocks, summary, tally
 
 
-
-
 isolate()
 SIZE = 16_000
 with Cluster(servers=6, memory="384MiB", shards=2, fold_age_ms=200) as cluster:

@@ -15,8 +15,6 @@ from lib.harness import CONTROL, Cluster, isolate, until, verdict
 from lib.membership import census, start_again, summary, tally
 
 
-
-
 isolate()
 SIZE = 16_000
 with Cluster(servers=20, racks=5, memory="192MiB", shards=2, fold_age_ms=200) as cluster:

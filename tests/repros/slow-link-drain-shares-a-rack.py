@@ -16,9 +16,6 @@ from lib.harness import CONTROL, Cluster, isolate, verdict
 from lib.membership import census, must, summary, tally
 
 
-
-
-
 def tc(line):
     subprocess.run(["tc", *line.split()], check=True)
 

@@ -14,9 +14,6 @@ from lib.harness import CONTROL, Cluster, isolate, until, verdict
 from lib.membership import census, summary, tally
 
 
-
-
-
 def tc(line):
     subprocess.run(["tc", *line.split()], check=True)
 
@@ -27,12 +24,17 @@ with Cluster(servers=6, memory="256MiB", fold_age_ms=200) as cluster:
     census(cluster, "put", "k", KEYS, SIZE)
     time.sleep(2)
     slow, first, second, *_ = cluster.by_duty()
+    port = slow.split(":")[1]
     if not CONTROL:
         tc("qdisc add dev lo root handle 1: htb")
         tc("class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 65536")
         for side in "sport", "dport":
-            tc(f"filter add dev lo parent 1: protocol ip u32 match ip {side} {slow.split(':')[1]} 0xffff flowid 1:1")
-        until(lambda: any(s["draining"] and not s["holds_data"] for s in cluster.status()["servers"]), 40, "a drain")
+            tc(f"filter add dev lo parent 1: protocol ip u32 match ip {side} {port} 0xffff flowid 1:1")
+        until(
+            lambda: any(s["draining"] and not s["holds_data"] for s in cluster.status()["servers"]),
+            40,
+            "a drain",
+        )
     cluster.signal(cluster.node_at(first))
     time.sleep(40)
     print(cluster.run("status").stdout.decode())

@@ -28,7 +28,8 @@ class Budget {
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
   // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
   uint64_t log_room() const;
-  // Takes a little more for a few seconds. The cluster that was backed up may have overshot its room, and its keys fell to other shards.
+  // Takes a little more for a few seconds. The cluster that was backed up may have overshot its room, and its
+  // keys fell to other shards.
   void lend_to_restore() { lends_until_ = owner_.env().now() + 3s; }
   bool knows_room() const { return planned_ && segments_.estimated(); }
   // Whether to refuse puts, with so much still in the log. Garbage is no reason to, unless

@@ -158,8 +158,10 @@ TEST(Room, UsableBytesAreThoseAtWhichTheShardIsFull) {
 ClusterStatus status_of(const View& view, uint64_t percent) {
   ClusterStatus status{.geometry = view.geometry(), .spec = view.spec};
   for (const Member& member : view.members)
-    status.servers.push_back(
-        {.address = member.address, .rack = member.rack, .reachable = member.up, .region_bytes = member.region_bytes});
+    status.servers.push_back({.address = member.address,
+                              .rack = member.rack,
+                              .reachable = member.up,
+                              .region_bytes = member.region_bytes});
   const uint64_t stored_bytes = storable_bytes(view.geometry(), room_of(view).quota()) * percent / 100;
   for (ShardId shard{}; shard < view.geometry().shards; ++shard)
     status.shards.push_back({.shard = shard, .stored_bytes = stored_bytes});

@@ -70,7 +70,8 @@ void a_restore_may_go_a_little_past_full(Stage& stage) {
   expect(keys > first + 5, "a restore gets room that others do not");
   stage.world.run_for(5s);
   ClientProcess& client = stage.client();
-  expect(stage.finish(stage.start(client, putting("new", "x"))).status == TESSERA_FULL, "others are still refused");
+  expect(stage.finish(stage.start(client, putting("new", "x"))).status == TESSERA_FULL,
+         "others are still refused");
   stage.home().kill();
   stage.until_failover();
   for (uint64_t key = 0; key < keys; ++key) stage.remove(client, item(key));
@@ -200,7 +201,10 @@ std::vector<Story> room_stories() {
        {.fold_age_ms = 200, .slots = 512, .log_bytes = 64 * kKiB, .max_segments = 16},
        {"refuse_by_estimate"}},
       {"AFailoverFindsNoRoom", a_failover_finds_no_room, {}, {}},
-      {"ARestoreMayGoALittlePastFull", a_restore_may_go_a_little_past_full, {.slots = 512, .log_bytes = 64 * kKiB}, {}},
+      {"ARestoreMayGoALittlePastFull",
+       a_restore_may_go_a_little_past_full,
+       {.slots = 512, .log_bytes = 64 * kKiB},
+       {}},
       {"DeletesMakeRoomAtOnce", deletes_make_room_at_once, {}, {}},
       {"ANewGroupIsDeadBeforeItHoldsAnything",
        a_new_group_is_dead_before_it_holds_anything,
