@@ -29,9 +29,35 @@ std::optional<Contradiction> find_borrowed_version(std::span<const Operation> op
   return {};
 }
 
+// A put gets the all-zero version only if a concurrent write has replaced its value, or that has expired at
+// once.
+std::optional<Contradiction> find_lone_put_replaced(std::span<const Operation> operations) {
+  std::vector<Time> starts;
+  std::vector<Time> ends;
+  for (const Operation& write : operations) {
+    if (write.op == TESSERA_GET || write.op == TESSERA_SCAN) continue;
+    starts.push_back(write.start);
+    ends.push_back(write.status == TESSERA_UNKNOWN ? kNever : write.end);
+  }
+  std::ranges::sort(starts);
+  std::ranges::sort(ends);
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const Operation& put = operations[index];
+    if (put.client == 0 || put.op != TESSERA_PUT || put.status != TESSERA_OK || put.repeated ||
+        !put.result.version.none() || put.expiry != TESSERA_EXPIRY_DEFAULT)
+      continue;
+    const auto begun = std::ranges::upper_bound(starts, put.end) - starts.begin();
+    const auto over = std::ranges::lower_bound(ends, put.start) - ends.begin();
+    if (begun - over < 2)
+      return Contradiction{"a put was told that it had been replaced, and had no rival", {index}};
+  }
+  return {};
+}
+
 std::optional<Contradiction> find_contradiction(std::span<const Operation> operations, const Limits& limits) {
   try {
     if (auto contradiction = find_borrowed_version(operations)) return contradiction;
+    if (auto contradiction = find_lone_put_replaced(operations)) return contradiction;
     const Problem problem = reduce(operations);
     if (auto contradiction = find_stale_read(problem)) return contradiction;
     const uint64_t budget = limits.steps + kStepsPerOperation * operations.size();

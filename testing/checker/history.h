@@ -50,7 +50,8 @@ struct Item {
 // One request on one key. Until `answer` is called it is in flight, which counts as unknown.
 struct Operation {
   // `earliest_clock_ms` is at most what any wall clock of the cluster shows from now on. 0 claims nothing.
-  // A `client` other than 0 also has the order of its overlapping writes to each key checked.
+  // A `client` other than 0 also has the order of its overlapping writes to each key checked, and the
+  // all-zero versions of its puts.
   static Operation sent(const tessera_request& request, uint64_t client, Time now,
                         int64_t earliest_clock_ms = 0);
 

@@ -139,6 +139,12 @@ class Generator {
     return perform(key_, o, {1, static_cast<uint64_t>(++versions_)});
   }
 
+  bool has_a_rival(size_t index) const {
+    const auto is_rival = [&](size_t other) { return other != index && is_write(history_[other]); };
+    return std::ranges::any_of(clients_,
+                               [&](const Client& each) { return std::ranges::any_of(each.sent, is_rival); });
+  }
+
   void apply(Client& client) {
     if (client.sent.empty()) return;
     const size_t index = client.sent.front();
@@ -158,7 +164,7 @@ class Generator {
     }
     if (!unknown) {
       o = take_effect(o);
-      if (o.op == TESSERA_PUT && below(8) == 0) o.result.version = {};
+      if (o.op == TESSERA_PUT && below(8) == 0 && has_a_rival(index)) o.result.version = {};
     } else if (const uint64_t fate = below(3); fate == 0) {
       take_effect(o);
     } else if (fate == 1 && is_write(o) && o.op != TESSERA_UPDATE) {
@@ -317,7 +323,15 @@ void disturb(std::vector<Operation>& history, uint64_t seed) {
 }
 
 bool is_linearizable_by_brute_force(const std::vector<Operation>& history) {
-  return BruteForce(history).extend({}, 0);
+  const auto is_replaced_by_nothing = [&](const Operation& put) {
+    const auto overlaps = [&](const Operation& other) {
+      return &other != &put && is_write(other) && other.start <= put.end &&
+             (other.end >= put.start || other.status == TESSERA_UNKNOWN);
+    };
+    return put.op == TESSERA_PUT && put.status == TESSERA_OK && !put.repeated && put.result.version.none() &&
+           put.expiry == TESSERA_EXPIRY_DEFAULT && std::ranges::none_of(history, overlaps);
+  };
+  return std::ranges::none_of(history, is_replaced_by_nothing) && BruteForce(history).extend({}, 0);
 }
 
 }  // namespace tessera::checker

@@ -383,6 +383,14 @@ TEST_F(Planted, AnUnknownIncrementOutlivesItsClientsRefusedDelete) {
   EXPECT_THAT(verdict(), HasSubstr("no order"));
 }
 
+TEST_F(Planted, ALonePutIsToldThatItWasReplaced) {
+  put(10, item(1, 0)).client = 1;
+  Operation& rival = put(12, item(2, 2));
+  ASSERT_EQ(verdict(), "");
+  rival.start = 16;
+  EXPECT_THAT(verdict(), HasSubstr("had no rival"));
+}
+
 TEST_F(Planted, GivingUpIsAFailure) {
   for (int64_t delta = 2; delta < 60; delta += 2) increment(10, TESSERA_UNKNOWN).delta = delta;
   get(20, item(101, 1));
