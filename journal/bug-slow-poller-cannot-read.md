@@ -1,4 +1,4 @@
-# `slow-poller-cannot-read`
+# `slow-poller-cannot-read` and `busy-poller-cannot-read`
 
 **Found by** an independent test of the core.
 
@@ -8,6 +8,8 @@
 
 **Fix.** Once a get has been overtaken twice, a poll that may not wait goes on for its budget of 2 ms, so that both round trips fit into one poll. Giving the reader priority was rejected, because it would stop the key's writer for several of the reader's ticks.
 
+The first version went on only while no result was ready, and a second test found that a game with other requests always has one. A poll now goes on regardless, at most once in 20 ms.
+
 **Cost.** A poll takes up to 2 ms in that case. A slow poller whose network's round trip is longer than that gains nothing, and should use `io_thread`.
 
-**Tests.** The script.
+**Tests.** Both scripts.

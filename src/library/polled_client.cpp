@@ -49,10 +49,18 @@ void PolledClient::start_submitted() {
   }
 }
 
+// Some get can succeed only if its round trips follow each other closely. That may take a tenth of the time.
+void PolledClient::race() {
+  if (polled_at_ < raced_at_ + (10 * budget_)) return;
+  raced_at_ = polled_at_;
+  while (driver_->is_racing() && driver_->now() - polled_at_ < budget_) driver_->turn(0ns);
+}
+
 size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {
   release_results();
   // What has been submitted since the last poll leaves before anything is waited for.
   start_submitted();
+  if (driver_->is_racing()) race();
   const Time deadline = wait ? polled_at_ + *wait : Time::max();
   for (Time now = polled_at_; !driver_->has_results();) {
     Limit left = wait ? Limit(std::max(deadline - now, 0ns)) : std::nullopt;
@@ -61,8 +69,7 @@ size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {
     heard_at_ = now = driver_->now();
     // A long reply arrives a socket buffer at a time, and a caller that polls once a tick would need a tick
     // for each part. So even a poll that may not wait goes on while bytes keep coming, within its budget.
-    // So it does for a get that can succeed only if its round trips follow each other closely.
-    if (left == 0ns && (!(heard || driver_->is_racing()) || now - polled_at_ >= budget_)) break;
+    if (left == 0ns && (!heard || now - polled_at_ >= budget_)) break;
   }
   return driver_->take(results, lent_, intake_);
 }

@@ -24,6 +24,7 @@ class PolledClient final : public tessera_client {
  private:
   void release_results();
   void start_submitted();
+  void race();
 
   std::unique_ptr<Driver> driver_;
   Intake intake_;
@@ -33,6 +34,7 @@ class PolledClient final : public tessera_client {
   Duration budget_;
   bool spins_;
   Time polled_at_;
+  Time raced_at_;
   Time heard_at_;  // When the sockets were last read.
 };
 
