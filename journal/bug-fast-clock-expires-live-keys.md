@@ -10,6 +10,6 @@
 
 More frequent handshakes were the other way to fresh readings. They would have cost a fleet thousands of connections a second.
 
-**Cost.** A busy client adds a READ of 8 bytes to two messages a second for each server. While only two servers answer, and one of them has a wrong clock and shares the client's machine, keys can expire late.
+**Cost.** A busy client adds a READ of 8 bytes to two messages a second for each server. A client that shares a server's machine, and opens while only that server and one other answer, cannot tell which of two clocks is wrong. Keys can then expire late.
 
 **Tests.** The stories `AFastClockRunsForLong` and `TheQuestionForTheTimeIsLate`, `WrongMachine.*`, and the four scripts.

@@ -52,6 +52,8 @@ class Store {
   tessera_stats stats() const;
   // The cluster's Unix time, by which keys expire.
   int64_t time_ms();
+  // The latest that this time may be, to which a caller can add a lifetime.
+  int64_t latest_time_ms();
 
  private:
   class Impl;

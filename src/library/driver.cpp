@@ -174,7 +174,7 @@ tessera_stats Driver::stats() const {
 
 int64_t Driver::time_ms() {
   int64_t time = loop_.wall_ms();
-  if (usable() && open_state_.status == TESSERA_OK) guarded([&] { time = store_->time_ms(); });
+  if (usable() && open_state_.status == TESSERA_OK) guarded([&] { time = store_->latest_time_ms(); });
   return time;
 }
 

@@ -58,7 +58,15 @@ void ClusterClock::take_median() {
   if (least.size() % 2 == 0 && !has_voted) vote({own, own});
   std::ranges::sort(least);
   std::ranges::sort(most);
-  offset_ = {least[(least.size() - 1) / 2], most[most.size() / 2]};
+  size_t earlier = (least.size() - 1) / 2;
+  size_t later = least.size() / 2;
+  // A tie that follows the loss of a server goes to the side that had the majority.
+  if (had_majority_) {
+    const auto distance = [&](size_t side) { return std::chrono::abs(least[side] - offset_.least); };
+    earlier = later = distance(earlier) <= distance(later) ? earlier : later;
+  }
+  had_majority_ = earlier == later;
+  offset_ = {least[earlier], most[later]};
 }
 
 }  // namespace tessera

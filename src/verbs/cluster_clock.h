@@ -65,6 +65,7 @@ class ClusterClock {
   Env& env_;
   std::map<uint64_t, Reading> readings_;
   Time known_since_ = Time::min();  // When the second newest reading was asked for.
+  bool had_majority_ = false;       // Some earlier median was no tie.
   Range offset_;
 };
 

@@ -37,6 +37,15 @@ TEST_P(WrongMachine, HasOneVoteForItsClientAndItsServer) {
   EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
 }
 
+TEST_P(WrongMachine, WinsNoTieAfterItHasBeenOutvoted) {
+  ClusterClock clock(*this);
+  for (const uint64_t machine : {kThisMachine, uint64_t{1}, uint64_t{2}}) hear(clock, machine);
+  clock.disconnect(2);
+  hear(clock, 1);
+  EXPECT_EQ(clock.unix_ms(now()), kTrueMs - 1);
+  EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(, WrongMachine, testing::Values(kErrorMs, -kErrorMs));
 
 }  // namespace
