@@ -359,13 +359,13 @@ void a_keeper_is_heard_by_etcd_but_gets_no_replies(Stage& stage) {
 void a_waiting_get_meets_a_brief_loss(Stage& stage) {
   ClientProcess& ann = stage.client("sword");
   const std::array copies{&stage.home(), &stage.standby()};
-  stage.hold(ann, *copies[0]);
+  stage.network.reject(ann.machine, copies[0]->machine, true);
   const auto get = stage.start(ann, {.key = "sword", .timeout = 20s});
-  stage.world.run_for(5s);
+  stage.world.run_for(4s);
   for (ServerProcess* server : copies) server->machine.pause();
-  stage.release(ann, *copies[0]);
   stage.await("the shard is stranded", [&] { return stage.view().stranded; });
-  stage.world.run_for(1500ms);
+  stage.world.run_for(2s);
+  stage.network.reject(ann.machine, copies[0]->machine, false);
   for (ServerProcess* server : copies) server->machine.resume();
   expect(stage.finish(get).status == TESSERA_OK, "a get rides out a brief loss, however long it has waited");
 }
