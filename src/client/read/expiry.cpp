@@ -8,8 +8,11 @@
 namespace tessera {
 
 int64_t HorizonRead::expired_through_ms(Cluster& cluster, Time seen_at) const {
-  const int64_t now_ms = cluster.peers().sender().cluster_ms(seen_at);
-  return TESSERA_MUTANT(no_horizon) ? now_ms : std::max(now_ms, horizon_ms(word_, now_ms));
+  SendScheduler& sender = cluster.peers().sender();
+  const int64_t now_ms = sender.cluster_ms(seen_at);
+  // Another client may be sure of a time that this one only thinks possible.
+  const int64_t horizon = horizon_ms(word_, sender.clock().latest_unix_ms(seen_at));
+  return TESSERA_MUTANT(no_horizon) ? now_ms : std::max(now_ms, horizon);
 }
 
 Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen,
@@ -21,7 +24,8 @@ Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route>
     std::vector<Link*> links;
     for (const Replica& replica : route->replicas)
       links.push_back(kept.emplace_back(replica.peer->shared_link()).get());
-    if (!co_await raise_horizon(links, to_ms, now_ms)) co_return Fetch::kTrouble;
+    const int64_t latest_ms = shard.cluster().peers().sender().clock().latest_unix_ms(job.begin.time);
+    if (!co_await raise_horizon(links, to_ms, latest_ms)) co_return Fetch::kTrouble;
     // If the epoch still stands behind the raise, any later failover carries the horizon to its new copies.
     if (!co_await shard.confirm(route, shard.cluster().moment(), Shard::Trust::kExact))
       co_return Fetch::kTrouble;
