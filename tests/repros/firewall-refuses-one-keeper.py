@@ -10,8 +10,7 @@ silently, and the keeper then hands its shards to the other.
 A refusal needs no second opinion (src/keeper/keeper.cpp:172), and is not counted as a blind spot
 (:133). So the keeper marks a shard's home and standby down, commits the shard as stranded, still calls
 itself fit, and keeps the shard for as long as the rule stands. Clients that reach both servers then
-answer "lost" (src/client/read/outage.cpp, is_hopeless). This settles the lead "six false answers of
-lost" in known-bugs.md.
+answer "lost" (src/client/read/outage.cpp, is_hopeless).
 """
 
 import subprocess
