@@ -99,7 +99,10 @@ void scrub(const Options& options) {
 // The address of a voter that may still be serving clients, in a shard that has too few of the others.
 std::optional<std::string> awaited_voter(const ClusterStatus& status) {
   for (const View& view : status.views) {
-    if (!status.shards[view.shard].lacks_quorum) continue;
+    const ShardStatus& shard = status.shards[view.shard];
+    const auto is_present = [&](uint32_t member) { return !shard.unreadable.lists_member(member); };
+    // As for keepers, etcd's vote does not count towards giving up an index or a log.
+    if (Tally(view.voters, is_present, !shard.index_lost && !shard.log_lost).is_quorum()) continue;
     for (const Voter& voter : view.voters) {
       const Member* member = view.member(voter.member);
       const ServerStatus* server = member != nullptr ? status.find(member->address) : nullptr;

@@ -49,6 +49,12 @@ with Racked(groups="0000", spares=4, code="2+1", shards=2) as cluster:
         cluster.tell("accept-loss", yes=True, timeout_s=15)
     print(summary(cluster, 6))
     after = census(cluster, "get", "k", KEYS, SIZE, 4000)
+    # If there were two histories, a client would take that of whichever server answers first.
+    creates = 0
+    for servers in cluster.servers, cluster.spares:
+        cluster.list_servers(servers)
+        creates += cluster.run("put", "sword", "mine", if_absent=True).returncode == 0
 verdict(
-    set(meanwhile + after) == {"="}, f"on the old etcd: {tally(meanwhile)}; once recovered: {tally(after)}"
+    set(meanwhile + after) == {"="} and creates == 1,
+    f"on the old etcd: {tally(meanwhile)}; once recovered: {tally(after)}; creates of one key: {creates}",
 )
