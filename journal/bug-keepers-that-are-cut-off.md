@@ -17,6 +17,9 @@ that is short of descriptors, or has run for under a second, now gives no opinio
 An independent test of this fix found that as `rack-and-crashing-keeper`, and also `rack-with-keeper`: when a rack died with a keeper in it, the live keeper yielded to the dead one's key in etcd, and service took 7.9 s.
 A key now counts only once its keeper has answered the other's report of trouble. The story is `ARackDiesWithAKeeper`.
 
+The same test found `one-link-overloads-a-keeper`: a keeper that missed one server yielded to one whose descriptors were enough only for its own share, and shards went unattended. A pulse now says how many shards
+its keeper can take. Nobody yields for servers that it misses, or waits as a newcomer, unless the others can take all. The story is `NoKeeperHasRoomForAllShards`.
+
 **Cost.** Each keeper's trial writes 7 KB to etcd's log every 5 s. When more than `m` servers die at once, a second keeper must agree even if they refuse connections.
 
 **Tests.** The stories `AFirewallRefusesOneKeeper`, `OneKeeperIsCutOffFromTheHome` and `AKeepersLinkDropsLargePackets`, and each bug's script in `tests/repros`.

@@ -24,8 +24,9 @@ struct Pulse {
   uint64_t keeper = 0;     // Random, for each run of a keeper. An unused seat is all zeros.
   int64_t sent_at_ms = 0;  // In the cluster's time. It rises with every pulse.
   Fitness fitness = Fitness::kUnfit;
-  uint32_t age_ms = 0;  // For how long it has known its cluster. It stops at the largest value.
-  std::array<uint32_t, 8> suspects{};  // Hashes of the addresses that do not answer it. The rest are 0.
+  uint32_t age_ms = 0;       // For how long it has known its cluster. It stops at the largest value.
+  uint32_t most_shards = 0;  // That its descriptors allow.
+  std::array<uint32_t, 7> suspects{};  // Hashes of the addresses that do not answer it. The rest are 0.
   uint64_t check = 0;                  // A hash of the other fields, because a READ may tear.
 
   static uint32_t hash_of(const std::string& address) { return XXH32(address.data(), address.size(), 0) | 1; }

@@ -129,7 +129,8 @@ class Keeper::Impl {
                     pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
-    pulses_->tell(judge_fitness(spec, blind_to), suspects);
+    pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
+                  suspects);
     post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem()) share_shards(spec);
@@ -181,7 +182,9 @@ class Keeper::Impl {
       return blind_to > other.blind_to && other.answers >= blind_to;
     };
     std::optional<std::string> reason;
-    is_blind_ = blind_(std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(), kToCatchUp);
+    const bool is_needed = pulses_->count_others() > 0 && !pulses_->others_can_take_all(Fitness::kUnfit);
+    is_blind_ = blind_(!is_needed && std::ranges::any_of(etcd_.other_keepers(), sees_better), clock_.now(),
+                       kToCatchUp);
     const bool sees_less =
         sees_less_(pulses_->another_sees_more(), clock_.now(), kToCatchUp + prober_.patience());
     if (is_blind_ || sees_less) reason = "it is cut off from servers that other keepers reach";

@@ -97,6 +97,7 @@ class KeeperProcess final : public Process, KeeperHost {
 
   std::vector<std::string> listed_servers;                        // In its configuration file.
   uint32_t writers_per_home = KeeperSettings{}.writers_per_home;  // From its next start.
+  uint64_t descriptors = ~uint64_t{0};                            // The limit that it is told of.
   bool computes = false;          // Its workers use processor time, even while they are stalled.
   bool advises_recovery = false;  // Its log has said that etcd must be recovered.
 
@@ -106,6 +107,7 @@ class KeeperProcess final : public Process, KeeperHost {
   void build() override;
   void destroy() override;
   std::unique_ptr<Running> spawn(Start start) override;
+  uint64_t descriptor_limit() const override { return descriptors; }
   void log(Severity severity, const std::string& line) override;
 
   Etcd& etcd_;

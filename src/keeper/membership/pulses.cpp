@@ -37,7 +37,8 @@ void Pulses::use_servers(const std::vector<ServerSpec>& servers, Duration patien
   if (tasks_.empty()) tasks_.spawn(run());
 }
 
-void Pulses::tell(Fitness fitness, const std::set<std::string>& suspects) {
+void Pulses::tell(Fitness fitness, uint32_t most_shards, const std::set<std::string>& suspects) {
+  mine_.most_shards = most_shards;
   decltype(Pulse::suspects) hashes{};
   auto address = suspects.begin();
   for (size_t i = 0; i < std::min(hashes.size(), suspects.size()); ++i)
@@ -170,10 +171,21 @@ std::map<std::string, uint64_t> Pulses::restored_servers() const {
   return lives;
 }
 
+bool Pulses::others_can_take_all(Fitness least_fitness) const {
+  uint32_t fit = 0;
+  uint32_t least = geometry_.shards;
+  for (const Other* other : live()) {
+    if (other->pulse.fitness < least_fitness) continue;
+    ++fit;
+    least = std::min(least, other->pulse.most_shards);
+  }
+  return fit * least >= geometry_.shards;
+}
+
 bool Pulses::has_an_elder() const {
-  return std::ranges::any_of(live(), [&](const Other* other) {
-    return other->pulse.fitness == Fitness::kFit && other->pulse.age_ms * 1ms > age() + kSameAge;
-  });
+  return others_can_take_all() && std::ranges::any_of(live(), [&](const Other* other) {
+           return other->pulse.fitness == Fitness::kFit && other->pulse.age_ms * 1ms > age() + kSameAge;
+         });
 }
 
 bool Pulses::another_suspects(const std::string& address) const {
@@ -185,10 +197,10 @@ bool Pulses::can_judge(const Other& other) const {
 }
 
 bool Pulses::another_sees_more() const {
-  return std::ranges::any_of(live(), [&](const Other* other) {
-    return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
-           other->pulse.count_suspects() < mine_.count_suspects();
-  });
+  return others_can_take_all() && std::ranges::any_of(live(), [&](const Other* other) {
+           return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
+                  other->pulse.count_suspects() < mine_.count_suspects();
+         });
 }
 
 bool Pulses::another_hears(const std::string& address) const {

@@ -27,7 +27,7 @@ class Pulses {
   // `patience` is how long a server may be silent, and the pace of pulses follows from it.
   void use_servers(const std::vector<ServerSpec>& servers, Duration patience);
   // Sets what this keeper's pulse says. A change is sent at once.
-  void tell(Fitness fitness, const std::set<std::string>& suspects);
+  void tell(Fitness fitness, uint32_t most_shards, const std::set<std::string>& suspects);
   // Reads the other pulses often, for as long as a second opinion is awaited.
   void hurry(bool hurries);
 
@@ -38,12 +38,14 @@ class Pulses {
   Duration age() const { return clock_.now(); }
   // A younger keeper may suspect no server only because it has yet to wait for any.
   Duration age_to_judge() const { return lifetime(); }
-  // Whether a fit keeper was at work well before this one started.
+  // Whether a fit keeper was at work well before this one started, and the others can do without this one.
   bool has_an_elder() const;
   size_t count_others() const { return live().size(); }
+  // Whether the other live keepers that are at least so fit have the descriptors for every shard.
+  bool others_can_take_all(Fitness least_fitness = Fitness::kFit) const;
   bool another_suspects(const std::string& address) const;
   bool another_hears(const std::string& address) const;
-  // Whether a keeper that could take over has fewer suspects than this one.
+  // Whether a fit keeper has fewer suspects than this one, and the others can do without this one.
   bool another_sees_more() const;
   // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
   std::map<std::string, uint64_t> restored_servers() const;

@@ -309,6 +309,21 @@ void many_writers_spread_the_homes(Stage& stage) {
   expect(stage.count_homes() == 4, "the shards stay when the writers leave");
 }
 
+void no_keeper_has_room_for_all_shards(Stage& stage) {
+  stage.put_some();
+  stage.world.run_for(3s);
+  stage.add_keeper();
+  for (KeeperProcess& keeper : stage.keepers) keeper.descriptors = 115;  // Enough for two shards.
+  stage.await("the new keeper does not wait", [&] { return count_shards(stage).size() == 2; }, 3s);
+  stage.world.run_for(3s);
+  stage.hold(stage.keeper(), *stage.bystanders().back());
+  stage.world.run_for(5s);
+  stage.home().kill();
+  stage.world.run_for(5s);
+  for (const KeeperProcess& keeper : stage.keepers)
+    expect(keeper.health().shards == 2 && !keeper.health().problem, "each keeper goes on with its own");
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -341,6 +356,7 @@ std::vector<Story> membership_stories() {
        many_writers_spread_the_homes,
        {.slots = 256, .log_unit_bytes = 128, .shards = 4},
        {}},
+      {"NoKeeperHasRoomForAllShards", no_keeper_has_room_for_all_shards, {.shards = 4}, {}},
   };
 }
 
