@@ -11,7 +11,7 @@ etcd has, or for a stranded shard. It then needs `m+1` servers, which meet every
 
 **What cannot be closed.** Take two runs of 2+2 on servers A, B, C and D. In the first, A and B lose power. In the second the network splits, A and B go on with a keeper, and then
 etcd is put back to a copy from before the split. A new keeper that reaches C, D and etcd reads the same bytes in both runs. It must fail over in the first, so it does in the second, and the
-shard has two histories. So `etcd-old-copy` remains for these groups alone. Refusing the shape closed it, but left users of 0.1.0 with no way to upgrade on their machines.
+shard has two histories. So `etcd-old-copy` remains for these groups alone, as `etcd-old-copy-splits-a-small-group`, whose script is expected to fail. Refusing the shape closed it, but left users of 0.1.0 with no way to upgrade on their machines.
 
 **Tests.** `Election.ASmallGroupOutlastsItsLossesUnlessEtcdIsDoubtedOrTheShardIsStranded`, and the stories `HalfOfAGroupOf2mDiesWithItsKeeper` and
 `AKeeperOfAGroupOf2mRemembersWhatEtcdHasForgotten`. Random runs draw such groups, and never give them an old copy of etcd.
