@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "admin/ok_to_stop.h"
+
 namespace tessera::sim {
 
 std::vector<ShardId> CrashBudget::shards_hurt_by(const std::vector<ServerProcess*>& victims) const {
@@ -43,7 +45,24 @@ std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
   if (std::ranges::any_of(charges(), spent)) return {};
   for (uint32_t* crashes : charges()) ++*crashes;
   ++changes_;
+  ++crashes_;
   return victims;
+}
+
+Task<bool> CrashBudget::spend_if_cleared(ServerProcess& server) {
+  const uint64_t crashes = crashes_;
+  const uint64_t incarnation = server.incarnation();
+  const ClusterStatus status = co_await cluster_.inspect();
+  const ServerStatus* seen = status.find(server.role.address);
+  if (seen == nullptr) co_return false;
+  const ControlStatus control = co_await inspect_control(*cluster_.coordinator, status);
+  if (find_objection(status, control, *seen) || crashes != crashes_ || !server.running() ||
+      server.incarnation() != incarnation)
+    co_return false;
+  for (const ShardId shard : shards_hurt_by({&server})) debts_[shard].least = cluster_.layout.spec.geometry.m;
+  ++changes_;
+  ++crashes_;
+  co_return true;
 }
 
 void CrashBudget::note(const View& view) {

@@ -207,7 +207,9 @@ Nemesis::Undo Nemesis::crash(Process& process) {
 }
 
 Nemesis::Undo Nemesis::crash_servers() {
-  const std::vector<ServerProcess*> victims = budget_.spend(choose_server());
+  ServerProcess& chosen = choose_server();
+  const std::vector<ServerProcess*> victims = budget_.spend(chosen);
+  if (victims.empty() && !asks_to_stop_) cluster_.spawn(restart_if_cleared(chosen));
   if (victims.empty()) return nullptr;
   for (ServerProcess* server : victims) server->crash();
   // A dead server's address may go to another of its group, as a pod's does.
@@ -221,6 +223,17 @@ Nemesis::Undo Nemesis::crash_servers() {
     cluster_.network.redirect(victims.front()->role.address, nullptr);
     for (ServerProcess* server : victims) server->start();
   };
+}
+
+// An operator does whatever `ok-to-stop` allows, in the middle of the other faults.
+Task<> Nemesis::restart_if_cleared(ServerProcess& server) {
+  asks_to_stop_ = true;
+  const bool cleared = co_await budget_.spend_if_cleared(server);
+  asks_to_stop_ = false;
+  if (!cleared || stopped_) co_return;
+  world_.trace(Detail::kEvents, "operator: {} is ok to stop", server.machine.name);
+  server.kill();
+  server.start();
 }
 
 // The restore counts as a crash. It is left out if it would fall in the window that the protocol allows,

@@ -33,6 +33,7 @@ class Nemesis {
   void undo(uint64_t strike);
 
   Undo crash_servers();
+  Task<> restart_if_cleared(ServerProcess& server);
   Undo take_snapshot(ServerProcess& server);
   Undo crash(Process& process);
   Undo pause(Machine& machine);
@@ -61,6 +62,7 @@ class Nemesis {
   FaultPlan plan_;
   uint64_t probe_salt_;
   bool stopped_ = false;
+  bool asks_to_stop_ = false;
   uint64_t strikes_ = 0;
   std::map<uint64_t, Undo> active_;
   Undo lasting_;
