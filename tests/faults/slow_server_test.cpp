@@ -31,5 +31,26 @@ TEST(SlowServer, IsReportedAndDrainedAndThenTakenBack) {
   story.expect_promises_kept();
 }
 
+TEST(SlowServer, IsUsedAgainWhenItsGroupLosesAnother) {
+  Story story;
+  story.store_in_stripes();
+  const std::string victim = story.testbed.roles().home;
+  const auto await = [&](const std::function<bool(const json& status, const json& server)>& done) {
+    story.cluster.wait_for([&](const json& status) {
+      return std::ranges::any_of(status.at("servers"), [&](const json& server) {
+        return server.at("slow") == true && done(status, server);
+      });
+    });
+  };
+  story.network.add({.nodes = {victim}, .peers = story.testbed.keeper_pids(), .delay = 40ms});
+  await([](const json&, const json& server) { return server.at("holds_data") == false; });
+  story.cluster.kill(story.testbed.roles().home);
+  await([](const json& status, const json& server) {
+    return server.at("draining") == false && status.at("whole") == true;
+  });
+  story.network.heal();
+  story.expect_stored_keys_intact();
+}
+
 }  // namespace
 }  // namespace tessera::faults
