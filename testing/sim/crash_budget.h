@@ -16,7 +16,8 @@ class CrashBudget {
 
   // The servers that may now crash together: this one, maybe with others of its rack. Or none.
   std::vector<ServerProcess*> spend(ServerProcess& server);
-  // Whether `ok-to-stop` clears this server, whatever has crashed before. Stopping it then spends all that is left.
+  // Whether `ok-to-stop` clears this server, whatever has crashed before. Stopping it then spends all that is
+  // left.
   Task<bool> spend_if_cleared(ServerProcess& server);
   void note(const View& view);
   Task<> renew_if_whole();

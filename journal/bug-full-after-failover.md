@@ -1,0 +1,11 @@
+# `full-after-failover`
+
+**Found by** an earlier independent test. A cluster that was 85% full and was being overwritten refused puts as full after one server's crash.
+
+**Cause.** A shard refused puts whenever its segments, garbage included, overdrew its quota, as they do when cleaning falls behind in a failover.
+
+**Fix.** Only live records count towards a refusal. While garbage overdraws the shard, folding waits for cleaning, and writers wait for the log. `bug-full-by-estimate.md` has a second way to the same false answer.
+
+**Cost.** Writers are slowed where they used to be refused.
+
+**Test.** The script, which needs 24 cores.

@@ -1,0 +1,11 @@
+# `move-stalls-other-shards`
+
+**Found by** an earlier independent test. While shards moved to further homes as planned, writes to the other shards stalled.
+
+**Cause.** A client has one connection to a server for all its shards. A move cuts the connections that own chunks in its shard's log, which left the same clients' chunks open in the neighbours' logs until a keeper timed them out.
+
+**Fix.** A client closes the chunks of a failed connection itself, over a new one and after cutting the old one (`ReplicaSet::swap_after_cut`). Shards also take turns to move (`MovePermit`).
+
+**Cost.** A planned move takes a second or two for each shard.
+
+**Tests.** The stories `AClientClosesTheChunkOfABrokenConnection` and `ShardsTakeTurnsToMove`, and the script.
