@@ -9,3 +9,5 @@
 **Cost.** Writers are slowed where they used to be refused.
 
 **Test.** The script, which needs 24 cores.
+
+The script has passed once, on a busy machine. It aims at a race, so it stays among the expected failures until it has passed five times.

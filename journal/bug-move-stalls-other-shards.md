@@ -9,3 +9,5 @@
 **Cost.** A planned move takes a second or two for each shard.
 
 **Tests.** The stories `AClientClosesTheChunkOfABrokenConnection` and `ShardsTakeTurnsToMove`, and the script.
+
+The script has passed once, on a busy machine. It aims at a race, so it stays among the expected failures until it has passed five times.
