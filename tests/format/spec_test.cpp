@@ -46,9 +46,17 @@ TEST(Spec, IsRefusedUnlessTheViewOfAShardBetweenTwoGroupsFits) {
       view.voters.emplace_back();
     }
     assign_shards(view.spec);
-    const bool leaves_room_for_copies = publishable(view).size() < view.geometry().view_bytes / 5 * 4;
+    const bool leaves_room_for_copies = publishable(view).size() < view.geometry().view_bytes / 10 * 9;
     EXPECT_TRUE(find_fault(view.spec) ? name_bytes > 100 : leaves_room_for_copies) << name_bytes;
   }
+}
+
+TEST(Spec, TakesOneLargeGroupWithTheLongestNames) {
+  Spec spec{.geometry = plan_geometry(4, 1, 60, 1, kGiB)};
+  for (int i = 10; i < 70; ++i)
+    spec.servers.push_back({.address = std::to_string(i) + std::string(253, 'x')});
+  assign_shards(spec);
+  EXPECT_EQ(find_fault(spec), std::nullopt);
 }
 
 TEST(CopyLayout, BucketsStayInTheirAreaAndInOneExtentUpToTheLargestIndex) {
