@@ -8,6 +8,9 @@
 
 **Fix.** The holder writes its own round trip into the word, and the others wait eight of those. A holder whose turn was taken from it asks for twice as long.
 
+The script still failed once in CI. A writer that first wanted the word while another had it never filled its round trip in, and so asked for no time at all, until its deadline.
+It now states it whenever it has none yet, or its round trips have grown to four times what it stated. Two slow writers of one key beside a quick one can still take over 5 s (`slow-link-waits`).
+
 **Cost.** A client with a tick of 250 ms or more can hold a contended key for 2 s if it dies.
 
-**Tests.** The story `AWriterDiesWithPriority`, and both scripts.
+**Tests.** The stories `AWriterDiesWithPriority` and `ASlowWriterMeetsAHolder` (45 of 50 seeds fail without the second fix), and both scripts.

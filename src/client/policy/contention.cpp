@@ -106,7 +106,6 @@ bool Contention::press(const Route& route) {
   if (losses_ == 0 || has_priority()) return false;
   const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;
-  const bool asked_before = asked_.has_value();
   if (!asked_)
     asked_ = {
         .key = key_, .since_ms = static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), .ticket = ticket()};
@@ -118,16 +117,18 @@ bool Contention::press(const Route& route) {
   TESSERA_PROBE("priority asked for");
   const bool follows = passed_on && priority.key == key_ && !priority_is_stale();
   follows_another_ = follows ? std::optional<Duration>(priority.round_trip_ms * 1ms) : std::nullopt;
-  if (place() != asked_at_ && asked_before) withdraw(route);
+  const Duration round_trip =
+      std::max(shard_.priorities().round_trip(), route.home().peer->link().round_trip(env.now()));
+  // It is 0 until the word has been sent. An earlier request may yet show in the word, and could not be
+  // withdrawn once this one differs from it.
+  const Duration stated = asked_->round_trip_ms * 1ms;
+  const bool too_short = std::exchange(had_priority_, false) || round_trip >= 4 * stated;
+  if (stated > 0ns && (too_short || place() != asked_at_)) withdraw(route);
   asked_at_ = place();
   asked_->ticket = ticket();
-  // An earlier request may yet show in the word, and could not be withdrawn if this one differed from it. But
-  // one whose turn was taken from it has asked for too little time.
-  if (!asked_before || std::exchange(had_priority_, false)) {
-    const Duration round_trip =
-        std::max<Duration>({shard_.priorities().round_trip(), route.home().peer->link().round_trip(env.now()),
-                            2 * asked_->round_trip_ms * 1ms});
-    asked_->round_trip_ms = static_cast<uint32_t>(std::min<int64_t>((round_trip / 1ms) + 1, 250));
+  if (too_short) {
+    asked_->round_trip_ms =
+        static_cast<uint32_t>(std::min<int64_t>((std::max(round_trip, 2 * stated) / 1ms) + 1, 250));
   }
   shard_.priorities().swap(route, asked_at_, priority, *asked_);
   return true;

@@ -423,6 +423,32 @@ void a_writer_dies_with_priority(Stage& stage) {
     expect(take_a_turn() < 250ms, "a dead writer holds a key for a few of its own round trips");
 }
 
+// It first wants priority while another writer has it.
+void a_slow_writer_meets_a_holder(Stage& stage) {
+  ClientProcess& quick = stage.client();
+  ClientProcess& holder = stage.open_client({}, 200ms);
+  ClientProcess& game = stage.open_client({}, 200ms);
+  stage.finish(stage.start(game, putting("warm", "x")));
+  Stage::Pending busy;
+  const auto play = [&] {
+    if (!busy || busy->has_value()) busy = stage.start(quick, incrementing("score"));
+    stage.world.run_for(16ms);
+  };
+  bool asked = false;
+  const ProbeWatch watch([&](std::string_view name) {
+    asked = asked || (name == "priority asked for" && &Thread::current()->machine() == &holder.machine);
+  });
+  for (Stage::Pending held; holder.running();) {
+    if (!held || held->has_value()) held = stage.start(holder, incrementing("score"));
+    play();
+    if (asked) holder.kill();
+  }
+  const auto slow = stage.start(game, incrementing("score"));
+  while (!slow->has_value()) play();
+  expect(stage.finish(slow).status == TESSERA_OK, "a slow writer gets its turn");
+  stage.finish(busy);
+}
+
 void a_client_polls_every_other_second(Stage& stage) {
   ClientProcess& ann = stage.client();
   const ProbeWatch watch([](std::string_view name) {
@@ -505,6 +531,7 @@ std::vector<Story> wait_stories() {
       {"ShortDeadlinesFollowEachOther", short_deadlines_follow_each_other, {}},
       {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
       {"AWriterDiesWithPriority", a_writer_dies_with_priority, {.fold_age_ms = 10}},
+      {"ASlowWriterMeetsAHolder", a_slow_writer_meets_a_holder, {}},
       {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
       {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
   };
