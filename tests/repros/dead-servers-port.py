@@ -58,15 +58,16 @@ with Cluster(memory="256MiB") as cluster:
     cluster.signal(cluster.node_at(dead))
     time.sleep(0.5)
     done = []
-    with contextlib.suppress(OSError), socket.create_connection(endpoint(live), timeout=5) as link:
+    with socket.create_connection(endpoint(live), timeout=5) as link:
         greeting = take(link, GREETING)
         link.sendall(greeting[:8] + os.urandom(PROOF - 8) if CONTROL else proof_from_a_caller(greeting))
         admission, _, _, region = struct.unpack_from("<4Q", take(link, WELCOME))
-        if admission == 0:
-            if any(
-                VALUE in verb(link, READ, at, min(9 << 20, region - at)) for at in range(0, region, 8 << 20)
-            ):
+        # A relayed proof is admitted, but only to TLS, so the server hangs up on a plain verb.
+        with contextlib.suppress(ConnectionError):
+            places = range(0, region, 8 << 20) if admission == 0 else []
+            if any(VALUE in verb(link, READ, at, min(9 << 20, region - at)) for at in places):
                 done.append("read a stored value")
-            verb(link, WRITE, region - 16, 16, verb(link, READ, region - 16, 16))
-            done.append("had a write accepted")
+            if places:
+                verb(link, WRITE, region - 16, 16, verb(link, READ, region - 16, 16))
+                done.append("had a write accepted")
 verdict(not done, f"without the secret it did {len(done)} of 2 things: {'; '.join(done) or 'none'}")

@@ -25,15 +25,18 @@ int main(int, char** argv) {
   constexpr int kKeys = 5;
   const bool control = argv[1][0] == '1';
   int revived = 0;
-  for (int n = 0; n < kKeys; ++n) {
+  // On a busy machine a write can get through in its first poll. Another key is then tried.
+  for (int n = 0, tried = 0; tried < kKeys; ++n) {
+    if (n == 100) return 2;
     const std::string key = "offer:" + std::to_string(n);
     tessera::Client seller, admin, reader;
     if (reader.put(key, "old").status) return 2;
-    if (seller.submit(Request::put(key, "brief").expire_after(100ms)) || !seller.poll().empty()) return 2;
+    if (seller.submit(Request::put(key, "brief").expire_after(100ms)) || !seller.poll().empty()) continue;
     if (admin.submit(Request::change_expiry(key).never_expire()) || (!control && !admin.poll().empty()))
-      return 2;
+      continue;
     std::this_thread::sleep_for(300ms);
-    if (reader.get(key).value != "old") return 2;
+    if (reader.get(key).value != "old") continue;
+    ++tried;
     std::this_thread::sleep_for(100ms);
     if (seller.poll(tessera::Client::kWhileInFlight)[0].status) return 2;
     (void)admin.poll(tessera::Client::kWhileInFlight);
