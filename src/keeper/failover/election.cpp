@@ -127,10 +127,10 @@ std::vector<Voter> elect_voters(const View& view) {
   const auto is_up = [&](uint32_t member) { return view.is_up(member); };
   std::vector<Voter> voters =
       hand_out_votes(view, all, all.small ? geometry.columns() : geometry.least_votes());
-  // With few racks up, each server has a vote, so that more of them can go. But no rack that may be lost must
-  // become a majority that way.
+  // With so few racks up that the votes could outlast the loss of none, each server has one, so that more of
+  // them can go. Otherwise racks keep theirs, since one that is down may return.
   if (std::vector<Voter> by_rack = hand_out_votes(view, all, 1);
-      all.has_racks && can_lose(view, by_rack, is_up) > can_lose(view, voters, is_up))
+      all.has_racks && can_lose(view, by_rack, is_up) >= std::max(can_lose(view, voters, is_up), 1))
     voters = std::move(by_rack);
   return Tally(voters, is_up).is_quorum() ? voters : view.voters;
 }

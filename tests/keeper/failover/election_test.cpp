@@ -122,6 +122,13 @@ TEST(Election, AServerThatIsLongDeadTakesNoVoteFromOneThatHasJustGoneDown) {
   EXPECT_TRUE(suffices(view, 0b1001));
 }
 
+TEST(Election, ARackThatReturnsMakesAQuorumAfterTwoOthersAreLost) {
+  View view = view_of(2, 2, "aabcde");
+  view.members[2].up = false;
+  view.voters = elect_voters(view);
+  EXPECT_TRUE(suffices(view, 0b110100));
+}
+
 TEST(Election, AChangeOfVotersNeedsTheOldOnesToo) {
   View view = view_of(2, 1, ".......");
   for (Member& member : view.members) member.up = member.id <= 3;
