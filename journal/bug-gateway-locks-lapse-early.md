@@ -11,6 +11,6 @@ lags by up to a millisecond, because clocks are read in whole ones.
 **Fix.** `tessera_time_ms` gives the later clock. So that a clock which is ahead then deletes nothing, the gateway leaves every expiry to the store. A time to
 live is reported a millisecond short.
 
-**Cost.** While clocks tie, `TTL` may be too short, and a later command of a `MULTI` may miss a key to which an earlier one gave an absolute time.
+**Cost.** While clocks tie, `TTL` may be too short. The fix also caused [tied-clock-resets-a-counter](bug-tied-clock-resets-a-counter.md).
 
 **Test.** `Cell.LeavesAnExpiryThatHasPassedToTheStore` and `tests/repros/gateway-locks-lapse-early.py`.

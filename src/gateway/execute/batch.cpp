@@ -44,7 +44,8 @@ Task<> Batch::execute() {
 }
 
 tessera_request Batch::request() {
-  if (writes_) asked_ms_ = session_->channel.time_ms();
+  // Where clocks tie, the cluster's time is the later one, which alone must not hide a key.
+  if (writes_) asked_ms_ = std::min(session_->channel.time_ms(), session_->channel.env().wall_ms());
   tessera_request request = Request::get(*key_);
   if ((writes_ || watched_) && !make_blind(request)) request = Request::update(*key_, &Batch::update, this);
   op_ = request.op;
@@ -54,7 +55,7 @@ tessera_request Batch::request() {
 bool Batch::make_blind(tessera_request& request) const {
   if (form_ != Form::kLone || calls_[0].command->blind == nullptr) return false;
   try {
-    return calls_[0].command->blind(calls_[0].args, asked_ms_, request);
+    return calls_[0].command->blind(calls_[0].args, session_->channel.time_ms(), request);
   } catch (const Refusal&) {
     return false;  // The command meets it again when it runs, and replies.
   }

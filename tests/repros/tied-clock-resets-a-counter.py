@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""A write that follows an EXPIREAT of five minutes from now sees the key's value, also while one wrong clock
+ties with a right one.
+
+Of three servers, one has a clock that is ten minutes ahead, and another is down. A gateway with a right clock
+starts then. A client sends EXPIREAT and INCRBY on a counter of 100, with and without MULTI.
+
+--control leaves every server up.
+"""
+
+import time
+
+from lib.harness import CONTROL, Resp, isolate, until, verdict
+from lib.wrong_clock import OneWrongMachine
+
+isolate()
+with OneWrongMachine(600) as cluster:
+    if not CONTROL:
+        cluster.kill("memd-2")
+    time.sleep(3)
+    store = Resp(cluster.gateway(threads=1))
+    until(lambda: store("MSET", "a", 100, "b", 100, "c", 100) == "OK", 15, "writes work")
+    later = int(time.time()) + 300
+    print("one by one:", store("EXPIREAT", "a", later), store("INCRBY", "a", 5))
+    print("pipelined:", store.all([("EXPIREAT", "b", later), ("INCRBY", "b", 5)]))
+    print("MULTI:", store.all([("MULTI",), ("EXPIREAT", "c", later), ("INCRBY", "c", 5), ("EXEC",)]))
+    found = [(store("GET", key), store("EXPIRETIME", key)) for key in "abc"]
+verdict(found == [(b"105", later)] * 3, f"three counters of 100, plus 5, with their expiry times: {found}")
