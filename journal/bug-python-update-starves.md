@@ -11,6 +11,6 @@ which runs no signal handlers, and for which an `atexit` function waits. Each it
 
 **What failed.** The first version used `ThreadPoolExecutor`, which caused `python-signal-hangs-exit`.
 
-**Cost.** Such an update starts a thread and opens a connection. If it cannot open one, it keeps to conditional writes.
+**Cost.** Such an update starts a thread. If it cannot, it keeps to conditional writes.
 
 **Test.** `test_an_update_that_keeps_losing_waits_in_line`, and `tests/repros/python-update-starves.py`.

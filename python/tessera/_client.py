@@ -211,7 +211,7 @@ class Client:
 
         The function runs again after each conflict. If it raises, nothing is written.
         """
-        # Waiting in line takes a thread and a connection, so it first tries without.
+        # Waiting in line takes a thread, so it first tries without.
         deadline, key = time.monotonic() + self._session.timeout, _encode(key)
         conflicts = 0
         while True:
@@ -253,8 +253,9 @@ class Client:
             new = function(_item_in(raw) if raw.present else None)
             return new if isinstance(new, Action) else _encode(new)
 
-        update = UpdateInLine(self._session.options, _request(_abi.UPDATE, key, request_id), timeout)
-        if (ended := update.run(change, _as_write)) is None:
+        request = _request(_abi.UPDATE, key, request_id)
+        ended = self._session.use(lambda mine: UpdateInLine(mine, request, timeout).run(change, _as_write))
+        if ended is None:
             return None
         write, raised = ended
         if raised and not write:

@@ -3,6 +3,7 @@
 import ctypes
 import math
 import os
+import threading
 import time
 import weakref
 from collections.abc import Callable, Sequence
@@ -44,15 +45,18 @@ class Connection:
         self.close.atexit = False  # A daemon thread may still be inside a call.
         self._results = (_abi.Result * _BATCH_RESULTS)()
         self._next_tag = 0
+        # Its user holds this. The thread of an update that was interrupted may outlast the call.
+        self.in_use = threading.RLock()
         stats = _abi.Stats(ctypes.sizeof(_abi.Stats))
         self._library.tessera_get_stats(self._handle, stats)
         self.timeout: float = stats.timeout_ms / 1000
 
     def time(self) -> float:
-        return float(self._library.tessera_time_ms(self._handle) / 1000)
+        with self.in_use:
+            return float(self._library.tessera_time_ms(self._handle) / 1000)
 
     def run(
-        self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]
+        self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T], timeout: float
     ) -> tuple[dict[int, T], list[Error]]:
         """Returns the answers, by the index of their requests, and the failures.
 
@@ -69,7 +73,7 @@ class Connection:
             wait_us, pause_at = 0, min(submitted + _SUBMITS_BETWEEN_POLLS, count)
             while submitted < pause_at:
                 requests[submitted].tag = first_tag + submitted
-                left = progress_at + self.timeout - time.monotonic() if held_back else self.timeout
+                left = progress_at + timeout - time.monotonic() if held_back else timeout
                 refusal = self._submit(requests[submitted], left)
                 if refusal and refusal.status == Status.BUSY:
                     held_back, wait_us = True, _RETRY_US

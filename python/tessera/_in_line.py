@@ -2,6 +2,7 @@
 
 For that the library must call Python, which is safe only on a thread that runs no signal handlers and ends
 before the interpreter does. So another thread makes the request, and passes each item to the caller's.
+It uses the caller's own connection, which keeps the order of that client's writes.
 
 A signal's exception can strike the caller's thread between any two steps, and would leave a lock of
 `threading` or `concurrent.futures` held. So that thread uses only primitives that are written in C.
@@ -28,7 +29,7 @@ def _end_all() -> None:
     _exiting = True
     for update in list(_running):
         update.give_up()
-        with update.busy:
+        with update.connection.in_use:
             pass
 
 
@@ -40,14 +41,13 @@ def _address_of(data: bytes) -> ctypes.c_void_p:
 
 
 class UpdateInLine:
-    def __init__(self, options: _abi.Options, request: _abi.Request, timeout: float) -> None:
-        self._options, self._request, self._timeout = options, request, timeout
+    def __init__(self, connection: Connection, request: _abi.Request, timeout: float) -> None:
+        self.connection, self._request, self._timeout = connection, request, timeout
         self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
         self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
         self._value = b""  # The library reads it after the callback has returned.
         self._given_up = self._too_slow = False
         self._outcome: Write | Error | None = None
-        self.busy = _thread.allocate_lock()
 
     def run(
         self, function: Callable[[_abi.Item], bytes | Action], decode: Callable[[_abi.Result], Write]
@@ -55,7 +55,12 @@ class UpdateInLine:
         """Returns the answer and what the function raised, or None if the request could not be made."""
         raised = None
         try:
-            _thread.start_new_thread(self._work, (decode,))
+            try:
+                _thread.start_new_thread(self._work, (decode,))
+            except RuntimeError as failure:
+                if "thread" not in str(failure):  # Then it is a signal handler's.
+                    raise
+                return None
             while (item := self._items.get()) is not None:
                 try:
                     change = Action.KEEP if raised else function(item)
@@ -76,10 +81,10 @@ class UpdateInLine:
         self._changes.put(Action.KEEP)
 
     def _work(self, decode: Callable[[_abi.Result], Write]) -> None:
-        with self.busy:
+        with self.connection.in_use:
             _running.add(self)
             try:
-                if not _exiting:
+                if not _exiting and not self._given_up:
                     self._make_request(decode)
             finally:
                 _running.discard(self)
@@ -88,19 +93,11 @@ class UpdateInLine:
     def _make_request(self, decode: Callable[[_abi.Result], Write]) -> None:
         callback = _abi.UpdateFunction(lambda _, item: self._ask(item.contents))
         self._request.update = ctypes.cast(callback, ctypes.c_void_p)
-        try:
-            connection = Connection(self._options)
-        except Error:
-            return
-        try:
-            connection.timeout = self._timeout
-            self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
-            answers, failures = connection.run([self._request], decode)
-            if not failures and not answers[0] and (self._too_slow or self._given_up):
-                failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
-            self._outcome = failures[0] if failures else answers[0]
-        finally:
-            connection.close()
+        self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
+        answers, failures = self.connection.run([self._request], decode, self._timeout)
+        if not failures and not answers[0] and (self._too_slow or self._given_up):
+            failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
+        self._outcome = failures[0] if failures else answers[0]
 
     def _ask(self, item: _abi.Item) -> int:
         """Nothing may leave this by an exception, after which ctypes would return any action."""

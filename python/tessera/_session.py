@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 class Session:
     def __init__(self, options: _abi.Options) -> None:
-        self.options = options
+        self._options = options
         self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
         self.timeout = self._connections[0].timeout
         self._pid = os.getpid()
@@ -36,7 +36,7 @@ class Session:
 
     def time(self) -> float:
         """The cluster's Unix time."""
-        return self._use(Connection.time)
+        return self.use(Connection.time)
 
     def call(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
@@ -44,11 +44,12 @@ class Session:
 
         def run(connection: Connection) -> tuple[dict[int, T], list[Error]]:
             nonlocal begun
-            begun = True
-            return connection.run(requests, decode)
+            with connection.in_use:
+                begun = True
+                return connection.run(requests, decode, self.timeout)
 
         try:
-            answers, failures = self._use(run)
+            answers, failures = self.use(run)
             if not failures:
                 return [answers[index] for index in range(len(requests))]
         except Error as raised:
@@ -58,7 +59,8 @@ class Session:
             raise
         raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
 
-    def _use(self, action: Callable[[Connection], T]) -> T:
+    def use(self, action: Callable[[Connection], T]) -> T:
+        """Lends the caller its connection."""
         if os.getpid() != self._pid:
             raise Error(Status.INVALID, "a client cannot be used after fork: open another")
         with self._lock:
@@ -68,7 +70,7 @@ class Session:
                 if self._closed:
                     raise Error(Status.INVALID, "the client is closed")
                 if depth not in self._connections:
-                    self._connections[depth] = Connection(self.options)
+                    self._connections[depth] = Connection(self._options)
                 return action(self._connections[depth])
             finally:
                 self._depth = depth
@@ -77,4 +79,5 @@ class Session:
     def _close_if_due(self) -> None:
         if self._closed and self._depth == 0:
             for connection in self._connections.values():
-                connection.close()
+                with connection.in_use:
+                    connection.close()
