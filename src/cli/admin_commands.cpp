@@ -90,6 +90,10 @@ void scrub(const Options& options) {
     repairs += total - (same_keeper ? std::min(total, before.shards[i].report.repairs) : 0);
   }
   std::cout << "Scrubbed, with " << count_text(repairs, "repair") << ".\n";
+  for (const ServerStatus& server : after->servers) {
+    if (!server.reachable && server.holds_data)
+      std::cout << "Not read: the blocks on " + server.address + ", which does not answer.\n";
+  }
   if (const std::string losses = losses_text(*after); !losses.empty()) {
     std::cout << "Beyond repair:\n" << losses;
     throw CLI::RuntimeError(kNotApplied);

@@ -254,6 +254,13 @@ Bytes RecordCodec::peek_key(Bytes start) {
   return start.substr(kRecordHeaderBytes, load<Header>(start.data()).fields.key_length);
 }
 
+bool RecordCodec::may_start(Bytes start, uint64_t hash_seed) {
+  if (start.size() < kRecordHeaderBytes) return false;
+  const Fields fields = load<Header>(start.data()).fields;
+  return fields.key_length <= kMaxKeyBytes && fields.size >= kRecordHeaderBytes + fields.key_length &&
+         with_check(fields, KeyHash(peek_key(start), hash_seed).tag()).check == fields.check;
+}
+
 bool RecordCodec::starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash hash) {
   return starts_well(start, sighting.slot, hash.tag()) && peek_key(start) == key &&
          (!sighting.slot.annotated() || TESSERA_MUTANT(trust_header));

@@ -145,6 +145,8 @@ class RecordCodec {
   static Slot peek_slot(const char* header, uint32_t fingerprint, RecordAddress address);
   // As much of the key as these first bytes hold, unchecked.
   static Bytes peek_key(Bytes start);
+  // Whether these bytes start with a header and a key that agree. One in some thousands of others pass too.
+  static bool may_start(Bytes start, uint64_t hash_seed);
   // Whether these first bytes of a record show `key` at the sighted version, and it is not annotated.
   static bool starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash hash);
   // The hash of the key in these first bytes of a record, if they are the sighted version's and show no

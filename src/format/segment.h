@@ -34,8 +34,7 @@ struct Segment {
 
   uint64_t stripe_bytes(const Geometry& geometry) const { return k * geometry.cell_bytes; }
   uint64_t capacity(const Geometry& geometry) const { return k * geometry.extent_bytes; }
-  // The sets of columns, as bits, to do without in turn when a record is damaged. Pairs come last: a rebuild
-  // passes damage on to the column that it makes.
+  // The sets of columns, as bits, to do without in turn when a record is damaged. Pairs come last.
   std::vector<uint32_t> suspects() const;
   // Whether it has k columns on members for which `is_there` holds.
   bool decodable(auto is_there) const {

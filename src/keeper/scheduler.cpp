@@ -51,7 +51,7 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
        [this] { return expiry_sweeper_.reap_more(); }},
       {kSegments | kIndex, [this] { return if_so(scrubber_.due()); }, [this] { return scrub(); }},
       {kSegments | kIndex, [this] { return loss_due(); }, [this] { return take_loss(); }},
-      {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuilder_.move_more(); }},
+      {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuild(); }},
   };
 }
 
@@ -195,6 +195,12 @@ Task<bool> Scheduler::clean() {
 Time Scheduler::rebuilding_due() {
   if (!may_move_records() && checkpointer_.has_slots_to_copy()) return Time::max();
   return rebuilder_.due(folder_.log_bytes() > owner_.geometry().log_bytes / 2);
+}
+
+Task<bool> Scheduler::rebuild() {
+  const bool finished = co_await rebuilder_.move_more();
+  for (const uint32_t segment : rebuilder_.take_suspects()) scrubber_.hurry(segment);
+  co_return finished;
 }
 
 Task<bool> Scheduler::copy_index() {

@@ -54,6 +54,7 @@ class Scheduler {
   bool cleaning_due();
   Task<bool> clean();
   Time rebuilding_due();
+  Task<bool> rebuild();
   Task<bool> copy_index();
   Task<bool> scrub();
   Time loss_due();

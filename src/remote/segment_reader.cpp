@@ -6,6 +6,43 @@
 #include "base/check.h"
 
 namespace tessera {
+namespace {
+
+constexpr size_t kMostDoubtfulStripes = 64;
+// For trying one reading of each stripe with another of the next: the bytes that may be checked in all, and
+// before other work gets a turn.
+constexpr uint64_t kMostTriedBytes = 4 * kGiB;
+constexpr uint64_t kTriedBytesPerTurn = 32 * kMiB;
+constexpr uint64_t kLeastBytesPerTry = 64 * kKiB;
+
+// The ways in which a stripe's part of a range has been read, where they differ.
+struct Readings {
+  struct Reading {
+    std::string bytes;
+    int votes = 0;
+  };
+
+  void add(Bytes bytes, int votes) {
+    auto same = std::ranges::find(all, bytes, &Reading::bytes);
+    (same != all.end() ? *same : all.emplace_back(std::string(bytes))).votes += votes;
+  }
+
+  std::vector<Reading> all;
+  size_t tried = 0;
+};
+using Doubts = std::map<uint64_t, Readings>;  // By where that part starts in the range.
+
+// Goes on to the next choice of readings, as a counter does, with the first stripe as its lowest digit.
+bool choose_next(Doubts& doubts, MutableBytes into) {
+  for (auto& [at, readings] : doubts) {
+    readings.tried = (readings.tried + 1) % readings.all.size();
+    std::ranges::copy(readings.all[readings.tried].bytes, &into[at]);
+    if (readings.tried != 0) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 bool SegmentReader::start(Round& round, const Segment& segment, uint64_t offset, MutableBytes into) {
   boost::container::small_vector<std::pair<Link*, CellPiece>, 2> reads;
@@ -34,6 +71,75 @@ Task<bool> SegmentReader::read(const Segment& segment, uint64_t offset, MutableB
                 [&](CellPiece piece) { pieces.spawn(read_piece(segment, piece, into, avoid, good)); });
   co_await pieces.join();
   co_return good;
+}
+
+Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, MutableBytes into) {
+  Round round;
+  if (start(round, segment, offset, into)) co_return co_await round;
+  Links links{};
+  uint32_t sources = 0;
+  for (uint32_t column = 0; column < segment.k; ++column) {
+    sources = choose_sources(segment, column, 0, links);
+    if (sources != 1U << column) break;
+  }
+  if (std::cmp_not_equal(std::popcount(sources), segment.k)) co_return false;
+
+  const uint64_t length = into.size() / segment.k;
+  const Buffer room((segment.k + 1) * length);
+  boost::container::static_vector<char*, kMaxColumns> from;
+  for (uint32_t source = 0; source < segment.columns.size(); ++source) {
+    if ((sources >> source & 1) == 0) continue;
+    from.push_back(room.data() + (from.size() * length));
+    round.read(*links[source], address(segment.columns[source], offset / segment.k), {from.back(), length});
+  }
+  if (!co_await round) co_return false;
+  TESSERA_PROBE("decoded from parity");
+  for (uint32_t column = 0, next_source = 0; column < segment.k; ++column) {
+    const bool was_read = (sources >> column & 1) != 0;
+    char* const bytes = was_read ? from[next_source++] : room.data() + (segment.k * length);
+    if (!was_read) code(segment).decode(column, sources, {from.data(), from.size()}, {bytes, length});
+    for (uint64_t at = 0; at < length; at += geometry_.cell_bytes)
+      std::copy_n(bytes + at, geometry_.cell_bytes,
+                  &into[(at * segment.k) + (column * geometry_.cell_bytes)]);
+  }
+  co_return true;
+}
+
+Task<bool> SegmentReader::read_around_damage(const Segment& segment, uint64_t offset, MutableBytes into,
+                                             std::function<bool()> passes) {
+  if (!co_await read(segment, offset, into)) co_return false;
+  if (passes()) co_return true;
+  const std::string plain(bytes_in(into));
+  const uint64_t stripe_bytes = segment.stripe_bytes(geometry_);
+  Doubts doubts;
+  int readings = 1;
+  for (const uint32_t without : segment.suspects()) {
+    if (!co_await read(segment, offset, into, without)) continue;
+    if (passes()) co_return true;
+    for (uint64_t at = 0, end = 0; at < into.size(); at = end) {
+      end = std::min<uint64_t>(round_up(offset + at + 1, stripe_bytes) - offset, into.size());
+      const Bytes usual = Bytes(plain).substr(at, end - at);
+      const Bytes other = bytes_in(into).substr(at, end - at);
+      if (!doubts.contains(at) && (other == usual || doubts.size() >= kMostDoubtfulStripes)) continue;
+      if (!doubts.contains(at)) doubts[at].add(usual, readings);
+      doubts[at].add(other, 1);
+    }
+    ++readings;
+  }
+  if (doubts.size() < 2 || TESSERA_MUTANT(one_suspect_for_all_stripes)) co_return false;
+
+  // With a parity to spare, the right reading is the one on which most agree.
+  std::ranges::copy(plain, into.begin());
+  for (auto& [at, stripe] : doubts) {
+    std::swap(stripe.all.front(), *std::ranges::max_element(stripe.all, {}, &Readings::Reading::votes));
+    std::ranges::copy(stripe.all.front().bytes, &into[at]);
+  }
+  const uint64_t cost = std::max<uint64_t>(into.size(), kLeastBytesPerTry);
+  for (uint64_t tried = cost; !passes(); tried += cost) {
+    if (tried > kMostTriedBytes || !choose_next(doubts, into)) co_return false;
+    if (tried % kTriedBytesPerTurn < cost) co_await sleep_for(env_, 1ns);
+  }
+  co_return true;
 }
 
 Task<> SegmentReader::read_piece(const Segment& segment, CellPiece piece, MutableBytes into, uint32_t avoid,

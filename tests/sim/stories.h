@@ -28,6 +28,8 @@ std::vector<Story> failover_stories();
 std::vector<Story> repair_stories();
 // Losses beyond what the code covers, which an operator accepts.
 std::vector<Story> loss_stories();
+// Damage in stripes, which rebuilds and scrubs meet.
+std::vector<Story> damage_stories();
 // Requests that wait: behind a silent server, or for one key on a slow link and after a fault.
 std::vector<Story> wait_stories();
 // Wrong clocks, keys that expire, and requests that are repeated.

@@ -70,15 +70,13 @@ Task<Search> search(Shard& shard, const Route& route, SlotAt seen, bool thorough
   shard.refresh_if_degraded(place.id);
   if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
   if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
-  for (const uint32_t without : thorough ? segment.suspects() : std::vector<uint32_t>()) {
-    if (co_await shard.segments().read(segment, place.offset, bytes.writable(), without) &&
-        accept(shard, seen, bytes, Place::kStripe, fetched)) {
-      TESSERA_PROBE("read around a damaged block");
-      report_damage(shard, route, seen.slot);
-      co_return Search::kFound;
-    }
-  }
-  co_return Search::kWrongBytes;
+  const auto passes = [&] { return accept(shard, seen, bytes, Place::kStripe, fetched); };
+  if (!thorough ||
+      !co_await shard.segments().read_around_damage(segment, place.offset, bytes.writable(), passes))
+    co_return Search::kWrongBytes;
+  TESSERA_PROBE("read around a damaged block");
+  report_damage(shard, route, seen.slot);
+  co_return Search::kFound;
 }
 
 bool too_many_lost(const Shard& shard, Slot slot) {

@@ -38,12 +38,11 @@ bool Cleaner::has_room_to_narrow(const SegmentState& state, uint32_t k) const {
 }
 
 bool Cleaner::due(Mood mood) {
-  for (; walk_.current(segments_) == nullptr && !takers_.empty(); takers_.pop_back()) {
+  for (; walk_.current() == nullptr && !takers_.empty(); takers_.pop_back()) {
     SegmentState* taker = segments_.find(takers_.back());
     if (taker != nullptr && taker->writer == nullptr && !taker->given_up) begin(*taker, true);
   }
-  if (walk_.current(segments_) != nullptr)
-    return !crosses_ || !crossing_.rests() || mood == Mood::kShortOfMemory;
+  if (walk_.current() != nullptr) return !crosses_ || !crossing_.rests() || mood == Mood::kShortOfMemory;
   if (!segments_.estimated()) return false;
   const Geometry& geometry = owner_.geometry();
   const Time now = owner_.env().now();
@@ -125,7 +124,7 @@ void Cleaner::choose_donor() {
 }
 
 Task<StripeWriter::Result> Cleaner::clean_more() {
-  SegmentState& victim = *walk_.current(segments_);
+  SegmentState& victim = *walk_.current();
   if (taking_back_) {
     co_await take_back_more(victim);
     co_return StripeWriter::Result::kNoRoom;

@@ -23,7 +23,7 @@ class Cleaner {
         extents_(extents),
         scratch_(scratch),
         stripe_writer_(owner, segments, extents, &Report::cleaned_bytes),
-        walk_(owner, kPartBytes),
+        walk_(owner, segments, kPartBytes),
         crossing_(owner, segments) {}
 
   enum class Mood : uint8_t { kBusy, kIdle, kShortOfMemory };

@@ -15,7 +15,7 @@ constexpr int64_t kCheckAgainMs = 3000;
 
 bool ExpirySweeper::due() {
   if (keys_.size() > kMostWaiting) return false;
-  if (walk_.current(segments_) != nullptr) return true;
+  if (walk_.current() != nullptr) return true;
   const int64_t wall_ms = owner_.cluster_ms();
   const bool any_will_do = owner_.env().now() >= next_light_walk_;
   SegmentState* chosen = nullptr;
@@ -41,7 +41,7 @@ bool ExpirySweeper::due() {
 }
 
 Task<bool> ExpirySweeper::reap_more() {
-  SegmentState& state = *walk_.current(segments_);
+  SegmentState& state = *walk_.current();
   std::vector<Candidate> records;
   std::vector<SlotAt> slots;
   const bool read = co_await walk_.read_more(state, scratch_, records) == SegmentWalk::Result::kRead &&

@@ -11,7 +11,7 @@ namespace tessera {
 class ExpirySweeper {
  public:
   ExpirySweeper(ShardOwner& owner, SegmentTable& segments, Scratch& scratch)
-      : owner_(owner), segments_(segments), scratch_(scratch), walk_(owner) {}
+      : owner_(owner), segments_(segments), scratch_(scratch), walk_(owner, segments) {}
 
   bool due();
   Task<bool> reap_more();

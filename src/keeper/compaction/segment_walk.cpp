@@ -1,91 +1,188 @@
 #include "keeper/compaction/segment_walk.h"
 
+#include "base/check.h"
 #include "format/guard.h"
 
-#include "base/check.h"
-
 namespace tessera {
+namespace {
 
-uint64_t SegmentWalk::measure(const Segment& segment, Bytes part, uint64_t offset, bool& is_record) const {
-  const Bytes rest = part.substr(offset - start_);
-  is_record = load<uint64_t>(rest.data()) != owner_.codec().padding_mark(offset);
-  if (!is_record) return round_up(offset + 1, segment.stripe_bytes(owner_.geometry())) - offset;
-  const auto record = owner_.codec().decode(rest, RecordCodec::Place::kStripe);
-  return record ? record->stored_size() : 0;
+// Each takes several round trips.
+constexpr int kRepairsPerRead = 16;
+
+uint64_t largest_record(const Geometry& geometry) { return largest_guarded_frame(geometry); }
+
+}  // namespace
+
+void SegmentWalk::begin(uint32_t id) {
+  id_ = id;
+  begun_at_ = owner_.env().now();
+  next_ = 0;
+  searching_ = repaired_ = false;
+  checked_.clear();
+  unsound_.clear();
 }
 
-MutableBytes SegmentWalk::checked_stripes(const Segment& segment) const {
+MutableBytes SegmentWalk::passed_stripes(const Segment& segment) const {
   return part_.first(next_ - (next_ % segment.stripe_bytes(owner_.geometry())) - start_);
 }
 
 Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& scratch,
                                                  std::vector<Candidate>& records) {
-  const Geometry& geometry = owner_.geometry();
-  const uint64_t filled = state.filled_bytes(geometry);
-  const uint64_t first = next_;
-  records.clear();
-  start_ = first - (first % state.segment.stripe_bytes(geometry));
-  // The first record must lie whole in the part, so that only damage can keep it from being read.
-  const uint64_t reach = std::max(part_bytes_, largest_guarded_frame(geometry));
-  const uint64_t end = std::min(filled, round_up(first + reach, state.segment.stripe_bytes(geometry)));
-  part_ = scratch.resize(end - start_);
-  if (!co_await owner_.reader().read(state.segment, start_, part_)) co_return Result::kUnreadable;
-
-  std::vector<std::string> alternatives;
-  while (next_ < end) {
-    bool is_record = false;
-    const uint64_t size = measure(state.segment, bytes_in(part_), next_, is_record);
-    if (size == 0) {
-      if (next_ > first && end < filled) break;
-      if (co_await repair(state.segment, alternatives)) continue;
-      const auto reachable = [&](const Column& column) { return owner_.if_up(column.member) != nullptr; };
-      if (!std::ranges::all_of(state.segment.columns, reachable)) co_return Result::kUnreadable;
-      owner_.log(Severity::kError,
-                 "segment " + std::to_string(state.segment.id) + " is damaged beyond what parity can repair");
-      state.segment.damaged = true;
-      co_return Result::kDamaged;
-    }
-    if (is_record) {
-      records.push_back({bytes_in(part_).substr(next_ - start_, size),
-                         segment_address(geometry, {state.segment.id, next_})});
-    }
-    next_ += size;
+  const Result result = co_await advance(state.segment, scratch, records, true);
+  if (result == Result::kUnreadable) co_return result;
+  const bool damaged = !unsound_.empty() || (state.segment.damaged && !finished(state));
+  if (std::exchange(state.segment.damaged, damaged) == damaged) co_return result;
+  if (damaged) {
+    owner_.log(Severity::kError,
+               "segment " + std::to_string(state.segment.id) + " is damaged beyond what parity can repair");
   }
-  co_return Result::kRead;
+  // If this fails, the whole table is written again.
+  co_await segments_.save(state.segment.id);
+  co_return result;
 }
 
-// Does without each suspect in turn, until the record at `next_` passes.
-Task<bool> SegmentWalk::repair(const Segment& segment, std::vector<std::string>& alternatives) {
-  size_t tried = 0;
-  for (const uint32_t without : segment.suspects()) {
-    // Those for single columns are kept for the next damaged record. Pairs are too many.
-    if (tried == segment.k) alternatives.resize(tried);
-    if (tried == alternatives.size()) {
-      std::string& fresh = alternatives.emplace_back(part_.size(), 0);
-      if (!co_await owner_.reader().read(segment, start_, fresh, without)) fresh.clear();
-    }
-    const std::string& decoded = alternatives[tried];
-    tried = std::min<size_t>(tried + 1, segment.k);
-    bool is_record = false;
-    const uint64_t size = decoded.empty() ? 0 : measure(segment, decoded, next_, is_record);
-    if (size == 0) continue;
+Task<SegmentWalk::Result> SegmentWalk::look_at_more(const Segment& segment, Scratch& scratch) {
+  std::vector<Candidate> records;
+  co_return co_await advance(segment, scratch, records, false);
+}
 
-    TESSERA_PROBE("record repaired from parity");
-    const Bytes good = Bytes(decoded).substr(next_ - start_, size);
-    std::ranges::copy(good, &part_[next_ - start_]);
-    Round round;
-    for_each_cell(owner_.geometry(), segment, next_, size, [&](CellPiece piece) {
-      const Column& column = segment.columns[piece.column];
-      Link* link = (without >> piece.column & 1) != 0 ? owner_.if_up(column.member) : nullptr;
-      if (link == nullptr) return;
-      round.write(*link, owner_.reader().address(column, piece.extent_offset),
-                  good.substr(piece.range_offset, piece.length));
-    });
-    repaired_ = true;
-    owner_.count(&Report::repairs);
-    co_return co_await round;
+Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch,
+                                               std::vector<Candidate>& records, bool writes) {
+  const Geometry& geometry = owner_.geometry();
+  const uint64_t stripe_bytes = segment.stripe_bytes(geometry);
+  const uint64_t first = next_;
+  const bool was_searching = searching_;
+  const auto interrupted = [&] {
+    next_ = first;
+    searching_ = was_searching;
+    return Result::kUnreadable;
+  };
+  const auto out_of_reach = [&](const Column& column) {
+    const Link* link = owner_.if_up(column.member);
+    return owner_.view().is_up(column.member) && (link == nullptr || link->failed());
+  };
+  records.clear();
+  if (!co_await read_part(segment, scratch)) co_return Result::kUnreadable;
+  const uint64_t end = start_ + part_.size();
+  const bool is_last = end == segment.stripes * stripe_bytes;
+
+  Result result = Result::kRead;
+  for (int repairs = 0; next_ < end && repairs < kRepairsPerRead;) {
+    uint64_t size = measure(segment, rest_from(next_), next_);
+    if (size == 0 && !is_last && next_ > first && may_end_past_part()) break;
+    if (size == 0 && (!searching_ || seems_to_start_record())) {
+      ++repairs;
+      const std::string good = co_await recover(segment);
+      if (next_ + good.size() > end) break;
+      // A read that failed for a passing reason proves no damage.
+      if (good.empty() ? std::ranges::any_of(segment.columns, out_of_reach) || owner_.disturbed()
+                       : !co_await mend(segment, good, writes))
+        co_return interrupted();
+      size = good.size();
+    }
+    searching_ = size == 0;
+    if (searching_) {
+      result = Result::kDamaged;
+      unsound_.insert(next_ / stripe_bytes);
+    } else if (!is_padding(rest_from(next_), next_)) {
+      records.push_back({rest_from(next_).substr(0, size), segment_address(geometry, {segment.id, next_})});
+    }
+    next_ += searching_ ? kRecordAlignment : size;
   }
-  co_return false;
+  checked_ = rest_from(next_ - (next_ % stripe_bytes)).substr(0, next_ % stripe_bytes);
+  co_return result;
+}
+
+// The first record must lie whole in the part, so that only damage can keep it from being read.
+Task<bool> SegmentWalk::read_part(const Segment& segment, Scratch& scratch) {
+  const uint64_t stripe_bytes = segment.stripe_bytes(owner_.geometry());
+  const uint64_t filled = segment.stripes * stripe_bytes;
+  const uint64_t largest = largest_record(owner_.geometry());
+  start_ = next_ - (next_ % stripe_bytes);
+  for (const uint64_t reach : {part_bytes_, largest}) {
+    const uint64_t end = std::min(filled, round_up(next_ + reach, stripe_bytes));
+    part_ = scratch.resize(end - start_);
+    if (!co_await owner_.reader().read_stripes(segment, start_, part_)) co_return false;
+    std::ranges::copy(checked_, part_.begin());
+    if (end == filled || reach >= largest || measure(segment, rest_from(next_), next_) != 0) break;
+  }
+  co_return true;
+}
+
+bool SegmentWalk::is_padding(Bytes rest, uint64_t offset) const {
+  return load<uint64_t>(rest.data()) == owner_.codec().padding_mark(offset);
+}
+
+uint64_t SegmentWalk::measure(const Segment& segment, Bytes rest, uint64_t offset) const {
+  if (is_padding(rest, offset)) {
+    // Its zeros take part in the parity, and so in whatever is decoded from that.
+    const Bytes padding =
+        rest.substr(0, round_up(offset + 1, segment.stripe_bytes(owner_.geometry())) - offset);
+    return padding.find_first_not_of('\0', sizeof(uint64_t)) == Bytes::npos ? padding.size() : 0;
+  }
+  // Behind damage, most places are no record's start, and a checksum for each would take too long.
+  if (searching_ && !claimed_size(rest)) return 0;
+  const auto record = owner_.codec().decode(rest, RecordCodec::Place::kStripe);
+  return record ? record->stored_size() : 0;
+}
+
+std::optional<uint64_t> SegmentWalk::claimed_size(Bytes rest) const {
+  if (!RecordCodec::may_start(rest, owner_.geometry().hash_seed)) return std::nullopt;
+  const uint64_t size = round_up(RecordCodec::peek_size(rest.data()), kRecordAlignment);
+  return size <= largest_record(owner_.geometry()) ? std::optional(size) : std::nullopt;
+}
+
+bool SegmentWalk::may_end_past_part() const {
+  const Bytes rest = rest_from(next_);
+  return rest.size() < kRecordHeaderBytes + kMaxKeyBytes || claimed_size(rest).value_or(0) > rest.size();
+}
+
+// A header's check is short, so what follows the record must agree.
+bool SegmentWalk::seems_to_start_record() const {
+  const Bytes rest = rest_from(next_);
+  if (is_padding(rest, next_)) return true;
+  const auto size = claimed_size(rest);
+  if (!size || *size >= rest.size()) return size == rest.size();
+  return is_padding(rest.substr(*size), next_ + *size) || claimed_size(rest.substr(*size));
+}
+
+// Yields the right bytes of the record or the padding at `next_`, or none.
+Task<std::string> SegmentWalk::recover(const Segment& segment) {
+  const uint64_t stripe_bytes = segment.stripe_bytes(owner_.geometry());
+  const uint64_t to_stripes_end = round_up(next_ + 1, stripe_bytes) - next_;
+  std::string bytes;
+  const auto as_padding = [&] {
+    bytes = bytes_of(owner_.codec().padding_mark(next_));
+    bytes.resize(to_stripes_end);
+    return bytes;
+  };
+  if (is_padding(rest_from(next_), next_)) co_return as_padding();
+  const uint64_t likely = claimed_size(rest_from(next_)).value_or(to_stripes_end + stripe_bytes);
+  for (const uint64_t wanted : {likely, largest_record(owner_.geometry())}) {
+    const uint64_t reach = std::min(wanted, (segment.stripes * stripe_bytes) - next_);
+    if (reach <= bytes.size()) break;
+    bytes.resize(reach);
+    const auto passes = [&] { return is_padding(bytes, next_) || measure(segment, bytes, next_) != 0; };
+    if (!co_await owner_.reader().read_around_damage(segment, next_, bytes, passes)) continue;
+    co_return is_padding(bytes, next_) ? as_padding() : bytes.substr(0, measure(segment, bytes, next_));
+  }
+  co_return "";
+}
+
+Task<bool> SegmentWalk::mend(const Segment& segment, Bytes good, bool writes) {
+  TESSERA_PROBE("record repaired from parity");
+  Round round;
+  for_each_cell(owner_.geometry(), segment, next_, good.size(), [&](CellPiece piece) {
+    const Column& column = segment.columns[piece.column];
+    const Bytes right = good.substr(piece.range_offset, piece.length);
+    Link* link = writes ? owner_.if_up(column.member) : nullptr;
+    if (link != nullptr && !rest_from(next_ + piece.range_offset).starts_with(right))
+      round.write(*link, owner_.reader().address(column, piece.extent_offset), right);
+  });
+  std::ranges::copy(good, &part_[next_ - start_]);
+  repaired_ = true;
+  if (writes) owner_.count(&Report::repairs);
+  co_return co_await round;
 }
 
 }  // namespace tessera

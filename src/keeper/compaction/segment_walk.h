@@ -1,4 +1,5 @@
-// Reads a segment's records, a part at a time, and repairs from parity any that fail their checksum.
+// Reads a segment's records, a part at a time, and repairs from parity any that fail their checksum. It
+// passes over those that are beyond repair.
 #pragma once
 
 #include "keeper/compaction/stripe_writer.h"
@@ -7,43 +8,57 @@ namespace tessera {
 
 class SegmentWalk {
  public:
+  // kDamaged is like kRead, but some bytes were passed over. After kUnreadable the walk is where it was.
   enum class Result : uint8_t { kRead, kUnreadable, kDamaged };
 
-  explicit SegmentWalk(ShardOwner& owner, uint64_t part_bytes = 4 * kMiB)
-      : owner_(owner), part_bytes_(part_bytes) {}
+  SegmentWalk(ShardOwner& owner, SegmentTable& segments, uint64_t part_bytes = 4 * kMiB)
+      : owner_(owner), segments_(segments), part_bytes_(part_bytes) {}
 
-  void begin(uint32_t id) {
-    id_ = id;
-    begun_at_ = owner_.env().now();
-    next_ = 0;
-    repaired_ = false;
-  }
+  void begin(uint32_t id);
   void end() { id_.reset(); }
   // The segment that is being walked, if it still exists.
-  SegmentState* current(SegmentTable& segments) const {
-    return id_ ? segments.find_as_of(begun_at_, *id_) : nullptr;
-  }
+  SegmentState* current() const { return id_ ? segments_.find_as_of(begun_at_, *id_) : nullptr; }
   bool finished(const SegmentState& state) const { return next_ >= state.filled_bytes(owner_.geometry()); }
 
-  // Reads on into `scratch`. After kDamaged it has marked the segment.
+  // Reads on into `scratch`, writes its repairs to the servers, and keeps the segment's mark of damage up to
+  // date. Nothing may erase the segment meanwhile.
   Task<Result> read_more(SegmentState& state, Scratch& scratch, std::vector<Candidate>& records);
-  // The stripes whose last record that read has checked, and where they start in the segment.
-  MutableBytes checked_stripes(const Segment& segment) const;
-  uint64_t checked_from() const { return start_; }
+  // The same for a segment that may be erased meanwhile. It repairs only the bytes in `scratch`.
+  Task<Result> look_at_more(const Segment& segment, Scratch& scratch);
+
+  // The stripes that the last read has come to the end of, and where they start in the segment.
+  MutableBytes passed_stripes(const Segment& segment) const;
+  uint64_t passed_from() const { return start_; }
+  // Whether every byte of such a stripe has passed a check.
+  bool is_sound(uint64_t stripe) const { return !unsound_.contains(stripe); }
   bool has_repaired() const { return repaired_; }
+  bool has_met_damage() const { return repaired_ || !unsound_.empty(); }
 
  private:
-  // The size of the record or the padding at `offset`, or 0 if there is neither.
-  uint64_t measure(const Segment& segment, Bytes part, uint64_t offset, bool& is_record) const;
-  Task<bool> repair(const Segment& segment, std::vector<std::string>& alternatives);
+  Task<Result> advance(Segment segment, Scratch& scratch, std::vector<Candidate>& records, bool writes);
+  Task<bool> read_part(const Segment& segment, Scratch& scratch);
+  Bytes rest_from(uint64_t offset) const { return bytes_in(part_).substr(offset - start_); }
+  bool is_padding(Bytes rest, uint64_t offset) const;
+  // The size of the record or the padding at `offset`, with which `rest` starts, or 0 if there is neither.
+  uint64_t measure(const Segment& segment, Bytes rest, uint64_t offset) const;
+  // The size that the header at the start of `rest` claims, if it passes its own check.
+  std::optional<uint64_t> claimed_size(Bytes rest) const;
+  bool may_end_past_part() const;
+  bool seems_to_start_record() const;
+  Task<std::string> recover(const Segment& segment);
+  Task<bool> mend(const Segment& segment, Bytes good, bool writes);
 
   ShardOwner& owner_;
+  SegmentTable& segments_;
   uint64_t part_bytes_;
   std::optional<uint32_t> id_;
   Time begun_at_;
   uint64_t next_ = 0;
+  bool searching_ = false;  // For the next record, behind damage.
+  std::string checked_;     // What lies before `next_` in its stripe.
   uint64_t start_ = 0;
   MutableBytes part_;
+  std::set<uint64_t> unsound_;
   bool repaired_ = false;
 };
 

@@ -54,10 +54,11 @@ bool Scrubber::due() {
     alarmed_ = false;
     pass_->alarm = now;
     pass_->next_slot = pass_->next_log_unit = 0;
-    const SegmentState* suspect = suspect_ ? segments_.find(*std::exchange(suspect_, {})) : nullptr;
-    if (suspect != nullptr && !suspect->segment.damaged) {
-      pass_->total_segments += 1 - std::erase(pass_->segments, suspect->segment.id);
-      pass_->segments.push_back(suspect->segment.id);
+    for (const uint32_t id : std::exchange(suspects_, {})) {
+      const SegmentState* suspect = segments_.find(id);
+      if (suspect == nullptr || suspect->segment.damaged) continue;
+      pass_->total_segments += 1 - std::erase(pass_->segments, id);
+      pass_->segments.push_back(id);
     }
   }
   // Writing the table and the view again repairs them.
@@ -75,9 +76,9 @@ Task<bool> Scrubber::scrub_more() {
   // Alarms may take a tenth of the time.
   if (const auto began = std::exchange(pass_->alarm, std::nullopt))
     next_alarm_ = *began + std::max(kBetweenAlarms, 10 * (now - *began));
-  for (; walk_.current(segments_) == nullptr && !pass_->segments.empty(); pass_->segments.pop_back())
+  for (; walk_.current() == nullptr && !pass_->segments.empty(); pass_->segments.pop_back())
     walk_.begin(pass_->segments.back());
-  if (SegmentState* state = walk_.current(segments_)) co_return co_await scrub_segment(*state);
+  if (SegmentState* state = walk_.current()) co_return co_await scrub_segment(*state);
   co_return co_await end_pass();
 }
 
@@ -158,18 +159,29 @@ Task<bool> Scrubber::scrub_logs() {
   co_return true;
 }
 
+// The walk has gone past stripes whose parity has not been checked.
+bool Scrubber::start_again(const SegmentState& state) {
+  walk_.begin(state.segment.id);
+  return false;
+}
+
 // The walk repairs the records. Parity is then computed from them, and written where it differs.
 Task<bool> Scrubber::scrub_segment(SegmentState& state) {
   const Geometry& geometry = owner_.geometry();
   std::vector<Candidate> records;
   const auto result = co_await walk_.read_more(state, scratch_, records);
   pass_->repaired |= walk_.has_repaired();
-  if (result != SegmentWalk::Result::kRead || walk_.finished(state)) walk_.end();
-  if (result != SegmentWalk::Result::kRead) co_return true;
+  if (result == SegmentWalk::Result::kUnreadable) {
+    // Status lists a segment that has too few columns. Any other must be tried again.
+    if (owner_.view().can_decode(state.segment)) co_return false;
+    walk_.end();
+    co_return true;
+  }
+  if (walk_.finished(state)) walk_.end();
 
-  const MutableBytes data = walk_.checked_stripes(state.segment);
+  const MutableBytes data = walk_.passed_stripes(state.segment);
   const uint64_t stripes = data.size() / state.segment.stripe_bytes(geometry);
-  const uint64_t first = walk_.checked_from() / state.segment.k;
+  const uint64_t first = walk_.passed_from() / state.segment.k;
   std::string stored(stripes * geometry.cell_bytes, 0);
   std::string parity(geometry.m * stored.size(), 0);
   for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
@@ -184,9 +196,11 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
     if (link == nullptr) continue;
     Round reading;
     reading.read(*link, owner_.reader().address(column, first), stored);
-    if (!co_await reading) co_return false;
+    if (!co_await reading) co_return start_again(state);
     Round writing;
     for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+      // Its parity may yet repair it, once a server has returned.
+      if (!walk_.is_sound((first / geometry.cell_bytes) + stripe)) continue;
       const Bytes right =
           Bytes(parity).substr(((stripe * geometry.m) + row) * geometry.cell_bytes, geometry.cell_bytes);
       if (right == Bytes(stored).substr(stripe * geometry.cell_bytes, geometry.cell_bytes)) continue;
@@ -194,7 +208,7 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
       writing.write(*link, owner_.reader().address(column, first + (stripe * geometry.cell_bytes)), right);
       count_repair();
     }
-    if (!co_await writing) co_return false;
+    if (!co_await writing) co_return start_again(state);
   }
   co_return true;
 }

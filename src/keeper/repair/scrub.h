@@ -13,12 +13,12 @@ namespace tessera {
 class Scrubber {
  public:
   Scrubber(ShardOwner& owner, SegmentTable& segments, Scratch& scratch)
-      : owner_(owner), segments_(segments), scratch_(scratch), walk_(owner) {}
+      : owner_(owner), segments_(segments), scratch_(scratch), walk_(owner, segments) {}
 
   // A client or another job has met damage.
   void hurry(std::optional<uint32_t> segment = std::nullopt) {
     alarmed_ = true;
-    if (segment) suspect_ = segment;
+    if (segment) suspects_.insert(*segment);
   }
   bool due();
   Task<bool> scrub_more();
@@ -47,6 +47,7 @@ class Scrubber {
   void count_repair();
   Task<bool> scrub_slots();
   Task<bool> scrub_logs();
+  bool start_again(const SegmentState& state);
   Task<bool> scrub_segment(SegmentState& state);
 
   ShardOwner& owner_;
@@ -56,7 +57,7 @@ class Scrubber {
   std::optional<Pass> pass_;
   uint64_t percent_ = 0;
   bool alarmed_ = false;
-  std::optional<uint32_t> suspect_;  // The segment that an alarm named.
+  std::set<uint32_t> suspects_;  // The segments that alarms have named.
   bool needs_new_home_ = false;
   Duration rest_{};  // Between passes over the segments that alarms begin.
   Time next_alarmed_segments_;

@@ -34,16 +34,14 @@ Task<bool> salvage(ShardOwner& owner, const Segment& segment, SlotAt seen, std::
   const uint64_t offset = segment_place(owner.geometry(), seen.slot.address()).offset;
   bytes.resize(
       std::min(round_up(seen.slot.length(), kRecordAlignment), owner.geometry().segment_bytes() - offset));
-  std::vector<uint32_t> tries = segment.suspects();
-  tries.insert(tries.begin(), 0);
-  for (const uint32_t without : tries) {
-    if (!co_await owner.reader().read(segment, offset, bytes, without)) continue;
-    const auto record = owner.codec().decode(bytes, RecordCodec::Place::kStripe);
-    if (!record || record->version != seen.slot.version()) continue;
-    bytes.resize(record->stored_size());
-    co_return true;
-  }
-  co_return false;
+  std::optional<Record> record;
+  const auto passes = [&] {
+    record = owner.codec().decode(bytes, RecordCodec::Place::kStripe);
+    return record && record->version == seen.slot.version();
+  };
+  if (!co_await owner.reader().read_around_damage(segment, offset, bytes, passes) || !record) co_return false;
+  bytes.resize(record->stored_size());
+  co_return true;
 }
 
 Task<bool> repair_slot(ShardOwner& owner, SegmentTable& segments, const Copy& copy, SlotAt& seen,

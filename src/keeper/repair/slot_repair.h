@@ -15,7 +15,7 @@ inline SlotVersion version_above(SlotVersion version, SlotIndex index) {
   return SlotVersion{std::min<uint64_t>(above, kMaxVersion)};
 }
 
-// The record of a slot that points into this segment, read without each column in turn if need be.
+// The record of a slot that points into this segment, read around any damage.
 Task<bool> salvage(ShardOwner& owner, const Segment& segment, SlotAt seen, std::string& bytes);
 
 // For a replay into `copy`. Replaces a damaged slot with one that, together with the log, is up to date. If

@@ -12,6 +12,8 @@ constexpr uint64_t kStepBytes = 4 * kMiB;
 // A step that took longer was held up, and did not keep folding from the servers all that time.
 constexpr Duration kLongestStep = 250ms;
 
+uint64_t part_bytes(const Geometry& geometry) { return std::min(kPartBytes, geometry.extent_bytes / 8); }
+
 // Whether a block may go to a more crowded rack. It must not while a better one is merely full or down.
 bool keeps_protection(const View& view, Segment segment, uint32_t column, uint32_t target) {
   const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
@@ -83,13 +85,15 @@ void Rebuilder::plan() {
         free[*target] -= std::min(free[*target], shards);
         if (!lost && extents_.excess_blocks(place.member) <= leaving[place.member]++)
           free[place.member] += shards;
+        const int64_t spare = std::ranges::count_if(planned.columns, up) - planned.k;
         place.member = *target;
-        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes});
+        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes, spare});
       }
     }
   }
-  std::ranges::sort(queue_, {},
-                    [](const Block& block) { return std::tuple(block.lost, block.segment, block.column); });
+  std::ranges::sort(queue_, {}, [](const Block& block) {
+    return std::tuple(block.lost, -block.spare, block.segment, block.column);
+  });
 }
 
 uint64_t Rebuilder::bytes_to_move() const {
@@ -114,26 +118,28 @@ Task<bool> Rebuilder::move_more() {
   step_limit_ = std::min({kStepBytes, 4 * owner_.geometry().extent_bytes, rate > 0 ? rate / 32 : kStepBytes});
   step_bytes_ = 0;
   step_began_ = owner_.env().now();
-  const uint64_t room_bytes = kPartsAtOnce * std::min(kPartBytes, owner_.geometry().extent_bytes / 8);
-  const MutableBytes room = scratch_.resize(transfers_.size() * room_bytes);
   bool good = true;
   TaskGroup workers(owner_.env());
-  for (size_t i = 0; i < transfers_.size(); ++i)
-    workers.spawn(work(transfers_[i], room.subspan(i * room_bytes, room_bytes), good));
+  for (size_t i = 0; i < transfers_.size(); ++i) workers.spawn(work(transfers_[i], scratches_[i], good));
   co_await workers.join();
   step_ended_ = owner_.env().now();
   co_return good;
 }
 
-Task<> Rebuilder::work(std::optional<Transfer>& transfer, MutableBytes room, bool& good) {
+Task<> Rebuilder::work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good) {
   while (good && step_bytes_ < step_limit_) {
     if (!transfer && !co_await begin(transfer)) co_return;
     if (!transfer) continue;
-    const uint64_t part_bytes = room.size() / kPartsAtOnce;
-    TaskGroup parts(owner_.env());
-    for (uint64_t part = 0; part < kPartsAtOnce; ++part)
-      parts.spawn(copy_parts(*transfer, room.subspan(part * part_bytes, part_bytes)));
-    co_await parts.join();
+    if (transfer->walk) {
+      co_await rebuild_parts(*transfer, scratch);
+    } else {
+      const uint64_t bytes = part_bytes(owner_.geometry());
+      const MutableBytes room = scratch.resize(kPartsAtOnce * bytes);
+      TaskGroup parts(owner_.env());
+      for (uint64_t part = 0; part < kPartsAtOnce; ++part)
+        parts.spawn(copy_parts(*transfer, room.subspan(part * bytes, bytes)));
+      co_await parts.join();
+    }
     if (transfer->good && transfer->next < transfer->block.bytes) co_return;
     if (!co_await end(transfer)) good = false;
   }
@@ -162,28 +168,68 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
     co_await sleep_for(owner_.env(), 1ms);
   if (state != nullptr) transfer->source = state->segment;
   transfer->block.bytes = transfer->source.stripes * owner_.geometry().cell_bytes;
+  if (state != nullptr && !owner_.view().is_up(state->segment.columns[block.column].member) &&
+      !TESSERA_MUTANT(rebuild_unchecked)) {
+    transfer->walk = std::make_unique<SegmentWalk>(
+        owner_, segments_, kPartsAtOnce * part_bytes(owner_.geometry()) * state->segment.k);
+  }
   co_return true;
 }
 
-// Each takes the next part when its last is written, so some read while others decode and write.
+// Whether this step has more to do for the transfer.
+bool Rebuilder::is_wanted(Transfer& transfer) {
+  // A segment that has been cleaned meanwhile needs its block no longer.
+  if (segments_.find_as_of(transfer.began, transfer.block.segment) == nullptr)
+    transfer.next = transfer.block.bytes;
+  return transfer.good && transfer.next < transfer.block.bytes && step_bytes_ < step_limit_;
+}
+
+// Each takes the next part when its last is written, so some read while others write. A plain copy spreads no
+// damage, so nothing is checked, and nothing is decoded.
 Task<> Rebuilder::copy_parts(Transfer& transfer, MutableBytes room) {
   const Block& block = transfer.block;
-  while (transfer.good && transfer.next < block.bytes && step_bytes_ < step_limit_) {
-    // A segment that has been cleaned meanwhile needs its block no longer.
-    if (segments_.find_as_of(transfer.began, block.segment) == nullptr) {
-      transfer.next = block.bytes;
-      co_return;
-    }
+  const uint32_t others = TESSERA_MUTANT(rebuild_unchecked) ? 0 : ~(1U << block.column);
+  while (is_wanted(transfer)) {
     const MutableBytes part = room.first(std::min(room.size(), block.bytes - transfer.next));
     const uint64_t offset = std::exchange(transfer.next, transfer.next + part.size());
     step_bytes_ += part.size();
-    // If the block's server is lost, this decodes the part from k other columns.
-    const bool read = co_await owner_.reader().read_column(transfer.source, block.column, offset, part);
-    Link* link = read ? owner_.if_up(transfer.target.member) : nullptr;
-    Round round;
-    if (link != nullptr) round.write(*link, owner_.reader().address(transfer.target, offset), bytes_in(part));
-    if (link == nullptr || !co_await round) transfer.good = false;
+    if (!co_await owner_.reader().read_column(transfer.source, block.column, offset, part, others))
+      transfer.good = false;
+    if (transfer.good) co_await write_part(transfer, offset, bytes_in(part));
   }
+}
+
+// A lost block is made from records that have passed their checksums. Decoded without that, it would take on
+// any damage of the others. Stripes that are beyond repair stay as they are, so that the rest is protected.
+Task<> Rebuilder::rebuild_parts(Transfer& transfer, Scratch& scratch) {
+  const Geometry& geometry = owner_.geometry();
+  const Segment& segment = transfer.source;
+  std::string parity(geometry.m * geometry.cell_bytes, 0);
+  std::string part;
+  while (is_wanted(transfer)) {
+    transfer.good =
+        co_await transfer.walk->look_at_more(segment, scratch) != SegmentWalk::Result::kUnreadable;
+    if (!transfer.good) co_return;
+    const MutableBytes stripes = transfer.walk->passed_stripes(segment);
+    const uint32_t column = transfer.block.column;
+    part.clear();
+    for (uint64_t at = 0; at < stripes.size(); at += segment.stripe_bytes(geometry)) {
+      part.append(column < segment.k ? &stripes[at + (column * geometry.cell_bytes)]
+                                     : owner_.reader().code(segment).encode_stripe(
+                                           geometry.cell_bytes, &stripes[at], parity.data())[column],
+                  geometry.cell_bytes);
+    }
+    step_bytes_ += std::max<uint64_t>(part.size(), geometry.cell_bytes);
+    co_await write_part(transfer, std::exchange(transfer.next, transfer.next + part.size()), part);
+  }
+}
+
+Task<> Rebuilder::write_part(Transfer& transfer, uint64_t offset, Bytes part) {
+  Link* link = owner_.if_up(transfer.target.member);
+  Round round;
+  if (link != nullptr && !part.empty())
+    round.write(*link, owner_.reader().address(transfer.target, offset), part);
+  if (link == nullptr || !co_await round) transfer.good = false;
 }
 
 Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
@@ -202,6 +248,7 @@ Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
   }
 
   TESSERA_PROBE("block moved");
+  if (ended.walk && ended.walk->has_met_damage()) suspects_.insert(ended.block.segment);
   Column& column = state->segment.columns[ended.block.column];
   if (owner_.view().is_up(column.member)) extents_.ask_for_sweep();
   column = ended.target;

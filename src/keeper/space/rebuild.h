@@ -3,6 +3,7 @@
 // changes, so the index is not touched.
 #pragma once
 
+#include "keeper/compaction/segment_walk.h"
 #include "keeper/space/extents.h"
 #include "keeper/space/placement.h"
 
@@ -20,6 +21,8 @@ class Rebuilder {
   Time due(bool gives_way) const;
   // Copies a few MiB. A block may take many steps.
   Task<bool> move_more();
+  // The segments in which it has met damage since the last call. It leaves their repair to a scrub.
+  std::set<uint32_t> take_suspects() { return std::exchange(suspects_, {}); }
 
  private:
   struct Block {
@@ -27,6 +30,7 @@ class Rebuilder {
     uint32_t column;
     bool lost;
     uint64_t bytes;
+    int64_t spare = 0;  // How many more blocks its segment can lose until this one is rebuilt.
   };
   // A block on its way to a new extent.
   // NOLINTNEXTLINE(bugprone-exception-escape): moving a Segment never allocates.
@@ -37,25 +41,30 @@ class Rebuilder {
     Column target;
     uint64_t next = 0;  // The parts before this are written, once a step has ended.
     bool good = true;
+    std::unique_ptr<SegmentWalk> walk;  // For a block that is lost.
   };
   using Free = std::map<uint32_t, uint64_t>;
 
   // `leaving` is how many blocks are already planned to leave the column's server.
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles, uint64_t leaving = 0) const;
-  Task<> work(std::optional<Transfer>& transfer, MutableBytes room, bool& good);
+  Task<> work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good);
   Task<bool> begin(std::optional<Transfer>& transfer);
   Task<> copy_parts(Transfer& transfer, MutableBytes room);
+  Task<> rebuild_parts(Transfer& transfer, Scratch& scratch);
+  bool is_wanted(Transfer& transfer);
+  Task<> write_part(Transfer& transfer, uint64_t offset, Bytes part);
   Task<bool> end(std::optional<Transfer>& transfer);
 
   ShardOwner& owner_;
   SegmentTable& segments_;
   Extents& extents_;
-  Scratch scratch_;
   std::vector<uint32_t> foreigners_;  // As of the last plan, which each new view renews.
   std::vector<Block> queue_;          // The most urgent last.
   // One is copied while the other takes its extent or is entered in the tables.
   std::array<std::optional<Transfer>, 2> transfers_;
+  std::array<Scratch, 2> scratches_;
+  std::set<uint32_t> suspects_;
   Time planned_at_;
   uint64_t step_limit_ = 0;  // In bytes.
   uint64_t step_bytes_ = 0;  // Of the step that is under way, or of the last.

@@ -205,7 +205,7 @@ Task<bool> clean_two_split_victims(StandIn& keeper) {
   Scratch scratch;
   StripeWriter writer(keeper.owner, keeper.segments, keeper.extents, &Report::cleaned_bytes);
   for (const uint32_t id : ids) {
-    SegmentWalk walk(keeper.owner);
+    SegmentWalk walk(keeper.owner, keeper.segments);
     walk.begin(id);
     std::vector<Candidate> records;
     co_await walk.read_more(*keeper.segments.find(id), scratch, records);
@@ -273,11 +273,11 @@ Task<> give_id_to_narrower_segment(StandIn& keeper, uint32_t id) {
 Task<bool> walk_on_after_an_id_is_reused(StandIn& keeper) {
   co_await keeper.take_over();
   co_await keeper.pad_table(1);
-  SegmentWalk walk(keeper.owner);
+  SegmentWalk walk(keeper.owner, keeper.segments);
   walk.begin(keeper.padding.front());
-  expect(walk.current(keeper.segments) != nullptr, "the story walks a segment");
+  expect(walk.current() != nullptr, "the story walks a segment");
   co_await give_id_to_narrower_segment(keeper, keeper.padding.front());
-  const bool walks_on = walk.current(keeper.segments) != nullptr;
+  const bool walks_on = walk.current() != nullptr;
   co_await keeper.unpad_table();
   co_return walks_on;
 }

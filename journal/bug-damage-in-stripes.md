@@ -1,0 +1,18 @@
+# Decoded bytes were trusted
+
+| bug | found by | how it showed | cause | test |
+|---|---|---|---|---|
+| `rebuild-spreads-damage` | a public report of another system, replayed here | At 4+2, crashes one at a time lost a key that had one flipped bit. | A rebuild decoded from `k` blocks and checked nothing. | The story `TheOtherBlocksOfADamagedStripeAreLostOneByOne` |
+| `damage-in-two-stripes` | the same | A large value was lost to one flipped bit in each of two stripes. | A repair left out the same column in all of a record's stripes. | `TwoStripesOfOneRecordAreDamagedInDifferentColumns` |
+| `scrub-stops-at-damage` | the same | Repairable damage behind a hopeless record stayed. | The walk ended at that record. | `RepairableDamageLiesBehindAHopelessRecord` |
+| `scrub-passes-unread-data` | the same | A scrub exited with 0 while keys answered "lost". | With a server out, a record that failed counted as out of reach, and the segment as done. | `AScrubMeetsDamageWhileAServerIsOut` |
+| `keeper-restart-forgets-damage` | an independent test of the commands | After a keeper's restart, status said "whole". | The mark was only in the keeper's memory. | `RepairableDamageLiesBehindAHopelessRecord` |
+
+**Fix.** Clients and keepers share one routine, `SegmentReader::read_around_damage`. It first leaves out the same columns everywhere, and then tries each stripe's differing readings with each other's.
+The walk passes over a hopeless record to the next header that passes its check, and marks the segment in the segment table. A later walk that finds it sound clears the mark.
+A rebuild makes the lost block from what the walk has checked, padding included, and leaves the damaged source to a scrub that it asks for. It takes the weakest segments first.
+
+**Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.
+
+**Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB. A rebuild does not wait for a paused server whose block could have repaired a stripe,
+because the rest of the segment would stay unprotected meanwhile. That takes a flip and a further fault in one stripe, beyond what the code covers.

@@ -1,0 +1,123 @@
+#include "sim/flips.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+const std::string kValue(200, 'v');
+
+// Returns the segment, which holds the items in their order.
+Segment store_items(Stage& stage, int count) {
+  ClientProcess& writer = stage.client();
+  for (int number = 0; number < count; ++number) stage.put(writer, fmt::format("item{}", number), kValue);
+  writer.leave();
+  stage.until_folded();
+  stage.world.run_for(2s);
+  return stage.image().segments(stage.view().copies.front()).at(0);
+}
+
+char& byte_of(Stage& stage, const Segment& segment, uint32_t column, uint64_t stripe) {
+  return stage.image().column(segment, column)[(stripe * stage.view().geometry().cell_bytes) + 40];
+}
+
+void crash_and_restart(Stage& stage, uint32_t member) {
+  ServerProcess& server = *stage.image().server(member);
+  server.kill();
+  stage.await("its loss is noticed", [&] { return !stage.view().is_up(member); });
+  stage.await_whole();
+  server.start();
+}
+
+ClusterStatus scrub(Stage& stage) {
+  uint64_t number = 0;
+  stage.edit([&](Spec& spec) { number = ++spec.scrubs_requested; });
+  stage.await("the scrub has ended", [&] { return stage.view().scrubs_done >= number; });
+  return stage.run(stage.inspect());
+}
+
+bool lists_damage(const ClusterStatus& status) {
+  return !status.shards.front().unreadable.damaged_segments.empty();
+}
+
+void the_other_blocks_of_a_damaged_stripe_are_lost_one_by_one(Stage& stage) {
+  const Segment segment = store_items(stage, 4);
+  flip_a_bit(stage, byte_of(stage, segment, 0, 0));
+  for (const uint32_t column : {1, 2, 3}) crash_and_restart(stage, segment.columns[column].member);
+  for (int number = 0; number < 4; ++number) stage.expect_value(fmt::format("item{}", number), kValue);
+  expect(!lists_damage(scrub(stage)), "nothing is beyond repair");
+}
+
+void two_stripes_of_one_record_are_damaged_in_different_columns(Stage& stage) {
+  const Segment segment = store_items(stage, 1);
+  const char first = byte_of(stage, segment, 1, 0);
+  const char second = byte_of(stage, segment, 0, 1);
+  flip_a_bit(stage, byte_of(stage, segment, 1, 0));
+  flip_a_bit(stage, byte_of(stage, segment, 0, 1));
+  stage.expect_value("item0", kValue);
+  scrub(stage);
+  expect(byte_of(stage, segment, 1, 0) == first && byte_of(stage, segment, 0, 1) == second,
+         "both are repaired");
+}
+
+void repairable_damage_lies_behind_a_hopeless_record(Stage& stage) {
+  const Segment segment = store_items(stage, 8);
+  // The first record's header, and the parity that would give it back.
+  for (const uint32_t column : {0, 2})
+    std::ranges::fill(stage.image().column(segment, column).first(32), 'x');
+  const char right = byte_of(stage, segment, 1, 8);
+  flip_a_bit(stage, byte_of(stage, segment, 1, 8));
+  expect(lists_damage(scrub(stage)), "the scrub reports the first");
+  expect(byte_of(stage, segment, 1, 8) == right, "and repairs the second");
+
+  const uint64_t term = stage.view().term;
+  stage.replace_keeper();
+  stage.await("the next keeper has the shard", [&] { return stage.view().term > term; });
+  stage.world.run_for(2s);
+  expect(lists_damage(stage.run(stage.inspect())), "the next keeper remembers the damage");
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+  int kept = 0;
+  for (int number = 0; number < 8; ++number)
+    kept += stage.get(stage.client(), fmt::format("item{}", number)).value == kValue ? 1 : 0;
+  expect(kept == 7, "only the hopeless record is given up");
+  stage.ledger.history.clear();
+}
+
+// The group has no server to spare, so the block stays away until its server wakes.
+void a_scrub_meets_damage_while_a_server_is_out(Stage& stage) {
+  const Segment segment = store_items(stage, 4);
+  flip_a_bit(stage, byte_of(stage, segment, 0, 0));
+  const uint32_t member = segment.columns[1].member;
+  Machine& machine = stage.image().server(member)->machine;
+  machine.pause();
+  stage.await("it is down", [&] { return !stage.view().is_up(member) && stage.view().active; });
+  expect(lists_damage(scrub(stage)), "the scrub says what it could not read");
+  machine.resume();
+  stage.await_whole();
+  expect(!lists_damage(scrub(stage)), "the next one repairs it");
+}
+
+}  // namespace
+
+std::vector<Story> damage_stories() {
+  return {
+      {"TheOtherBlocksOfADamagedStripeAreLostOneByOne",
+       the_other_blocks_of_a_damaged_stripe_are_lost_one_by_one,
+       {.m = 2, .servers = 7, .fold_age_ms = 200},
+       {"rebuild_unchecked"}},
+      {"TwoStripesOfOneRecordAreDamagedInDifferentColumns",
+       two_stripes_of_one_record_are_damaged_in_different_columns,
+       {.fold_age_ms = 200},
+       {"one_suspect_for_all_stripes"}},
+      {"RepairableDamageLiesBehindAHopelessRecord",
+       repairable_damage_lies_behind_a_hopeless_record,
+       {.fold_age_ms = 200},
+       {}},
+      {"AScrubMeetsDamageWhileAServerIsOut",
+       a_scrub_meets_damage_while_a_server_is_out,
+       {.k = 4, .fold_age_ms = 200},
+       {}},
+  };
+}
+
+}  // namespace tessera::sim
