@@ -7,6 +7,7 @@ namespace {
 
 // Servers that are silent may only be paused. Their loss is reported once it has lasted this long.
 constexpr Duration kLostAfter = 3s;
+constexpr Duration kRollCallTime = 1s;
 
 // Whether the member's process has ended, and its memory with it.
 bool has_ended(Shard& shard, uint32_t id) {
@@ -42,10 +43,12 @@ bool record_is_gone(Shard& shard, Slot slot) {
 }
 
 Task<bool> is_gone(Shard& shard) {
-  // The view may change between two tries.
+  // Servers that the shard has left keep a view from before the restore, so one server's word is not enough.
   const auto gated = [&] { return shard.view().awaits_restore() && !shard.cluster().settings().restores; };
+  if (gated() && !shard.view().stranded)
+    co_return co_await shard.view_is_latest(shard.cluster().env().now() + kRollCallTime) && gated();
   // Some of the members that it draws are down.
-  for (int tries = 0; tries < 4 && (gated() || index_is_gone(shard)); ++tries) {
+  for (int tries = 0; tries < 4 && index_is_gone(shard); ++tries) {
     if (co_await view_is_current(shard)) co_return true;
   }
   co_return false;

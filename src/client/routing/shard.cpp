@@ -92,6 +92,15 @@ Task<> Shard::call_the_roll(Time deadline) {
   }
 }
 
+Task<bool> Shard::view_is_latest(Time deadline) {
+  const Moment begin = cluster_.moment();
+  const auto agreed = [&] { return covers(roll_call_.agreed(), begin, {}); };
+  roll_call_.ask(begin, {}, {});
+  while (!agreed() && roll_call_.is_asking(begin, {}) && cluster_.env().now() < deadline)
+    co_await cluster_.polled().wait_at_most(deadline - cluster_.env().now());
+  co_return agreed();
+}
+
 bool Shard::needs_new_view() const { return !route_ || route_->servers->is_refused(); }
 
 void Shard::keep_looking() {

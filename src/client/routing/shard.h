@@ -36,6 +36,8 @@ class Shard final : SegmentReader::Members {
   const std::shared_ptr<Route>& latest_route() const { return route_; }
   // Waits until most of the shard's voters have answered, or until no more will.
   Task<> call_the_roll(Time deadline);
+  // Whether a quorum of its voters, asked now, shows no later view.
+  Task<bool> view_is_latest(Time deadline);
   // For a request that has met trouble on `tried`, or found no route. It waits longer after each setback.
   Task<> await_retry(const Route* tried, uint32_t& setbacks);
   bool view_is_behind() const { return heard_revision_ > view_.revision; }

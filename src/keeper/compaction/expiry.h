@@ -27,8 +27,10 @@ class ExpirySweeper {
   struct Key {
     std::string name;
     bool pending;
+    uint64_t record_bytes;
   };
   std::deque<Key> keys_;
+  uint64_t waiting_bytes_ = 0;  // Of their records.
   std::optional<Store> client_;
   // Beside the worker's own loop, because the deletes need it to go on folding.
   Scope deleting_;

@@ -7,13 +7,22 @@ namespace {
 
 // More would leave a bucket no room for keys.
 constexpr uint32_t kMostLostInABucket = kBucketSlots / 2;
+constexpr uint64_t kSlotsLaidOutAtOnce = 2 << 20;
 
 }  // namespace
 
-IndexImage::IndexImage(IndexShape from, IndexShape to, uint64_t seed)
-    : from_(from), to_(to), seed_(seed), origins_(to.slots()), moved_to_(from.slots(), kNowhere) {
+IndexImage::IndexImage(IndexShape from, IndexShape to, uint64_t seed) : from_(from), to_(to), seed_(seed) {
   slots_.reserve(to.slots());
-  for (SlotIndex index{}; index < to.slots(); ++index) slots_.push_back(fresh_slot(seed, index));
+  origins_.reserve(to.slots());
+  moved_to_.reserve(from.slots());
+  lay_out_more();
+}
+
+void IndexImage::lay_out_more() {
+  origins_.resize(std::min(to_.slots(), origins_.size() + kSlotsLaidOutAtOnce));
+  while (slots_.size() < origins_.size())
+    slots_.push_back(fresh_slot(seed_, static_cast<SlotIndex>(slots_.size())));
+  moved_to_.resize(std::min(from_.slots(), moved_to_.size() + kSlotsLaidOutAtOnce), kNowhere);
 }
 
 void IndexImage::add_lost(SlotAt seen) {

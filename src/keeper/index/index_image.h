@@ -14,6 +14,10 @@ class IndexImage {
  public:
   // `seed` gives the versions of the empty slots.
   IndexImage(IndexShape from, IndexShape to, uint64_t seed);
+  // A large one takes several steps to fill with empty slots, so that a failover need not wait for all of
+  // them. Nothing else may be called until then.
+  bool is_laid_out() const { return slots_.size() == to_.slots() && moved_to_.size() == from_.slots(); }
+  void lay_out_more();
 
   // Nothing says which key a lost slot held, so it goes to every bucket where that key would now be looked
   // for. Those buckets must have room, so all the lost slots come before any key.

@@ -49,6 +49,11 @@ Task<Progress> Rehash::take_memory() {
 }
 
 Task<Progress> Rehash::walk_index() {
+  if (!image_->is_laid_out()) {
+    image_->lay_out_more();
+    co_await sleep_for(owner_.env(), 1ns);
+    co_return Progress::kGoesOn;
+  }
   IndexWalk walk(owner_, next_slot_, std::min(kSlotsPerStep, owner_.geometry().extent_bytes / kWordBytes));
   if (!co_await walk.read(owner_.home())) co_return Progress::kInterrupted;
   Progress progress = Progress::kGoesOn;

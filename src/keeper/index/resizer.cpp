@@ -10,6 +10,7 @@ namespace {
 using Progress = Rehash::Progress;
 
 constexpr Duration kBetweenOverflowChecks = 1s;
+constexpr Duration kLeastPatience = 100ms;
 constexpr uint64_t kFewLostIn = 64;  // Slots.
 constexpr uint64_t kOverflowSample = 1024;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
@@ -46,6 +47,13 @@ std::optional<IndexSizing::Wish> Resizer::find_wish() const {
 }
 
 bool Resizer::due() {
+  // Servers may have returned or been added, or a loss may have been given up.
+  const auto in_reach = [&](const Member& member) { return owner_.if_up(member.id) != nullptr; };
+  const Circumstances now(owner_.view().revision, std::ranges::count_if(owner_.view().members, in_reach));
+  if (std::exchange(circumstances_, now) != now) {
+    patience_ = std::min(patience_, kLeastPatience);
+    retry_at_ = std::min(retry_at_, owner_.env().now());
+  }
   if (rehash_ && rehash_->outdated()) rehash_.reset();
   if (segments_.estimated()) sizing_.observe(owner_.env().now(), segments_.totals().keys);
   if (rehash_) return !rehash_->ready();
@@ -118,7 +126,7 @@ void Resizer::give_up(Progress why) {
   inserts_wait_ =
       std::exchange(asked_in_epoch_, Epoch{}) == owner_.view().epoch && why == Progress::kNoMemory;
   // An attempt that meets damage may first have read most of the keys.
-  patience_ = why == Progress::kNoMemory ? 1s : std::clamp<Duration>(2 * patience_, 100ms, 60s);
+  patience_ = why == Progress::kNoMemory ? 1s : std::clamp<Duration>(2 * patience_, kLeastPatience, 60s);
   retry_at_ = owner_.env().now() + patience_;
 }
 

@@ -47,6 +47,8 @@ class Resizer {
   bool inserts_wait_ = false;
   Duration patience_{};  // Between failed attempts.
   Time retry_at_;
+  using Circumstances = std::pair<uint64_t, int64_t>;  // The view's revision, and the members in reach.
+  Circumstances circumstances_;
   Time next_overflow_check_;
 };
 

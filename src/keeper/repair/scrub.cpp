@@ -11,6 +11,8 @@ constexpr Duration kLeisure = 100ms;
 // Damage that cannot be repaired raises the alarm again and again.
 constexpr Duration kBetweenAlarms = 5s;
 constexpr Duration kLongestRest = 1h;
+// Each save is a new view, which clients must fetch, and which keeps a status from vouching for the shard.
+constexpr int64_t kBetweenSavesMs = 600'000;
 constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
 
 }  // namespace
@@ -25,7 +27,8 @@ bool Scrubber::routine_pass_due() {
   const int64_t offset_ms = (interval_ms * view.shard / view.geometry().shards) -
                             static_cast<int64_t>(view.geometry().cluster_id % interval_ms);
   const auto period = [&](int64_t time_ms) { return (time_ms + offset_ms) / interval_ms; };
-  return period(owner_.cluster_ms()) > period(view.scrubbed_at_ms != 0 ? view.scrubbed_at_ms : joined_at_ms);
+  const int64_t last_ms = std::max(view.scrubbed_at_ms, scrubbed_at_ms_);
+  return period(owner_.cluster_ms()) > period(last_ms != 0 ? last_ms : joined_at_ms);
 }
 
 void Scrubber::begin_pass(bool with_segments) {
@@ -85,12 +88,14 @@ Task<bool> Scrubber::scrub_more() {
 Task<bool> Scrubber::end_pass() {
   if (pass_->has_segments) {
     // Without etcd the time is not saved, and a later pass makes up for it.
-    if (pass_->requested || owner_.certain()) {
+    const bool worth_saving = pass_->began_at_ms - owner_.view().scrubbed_at_ms >= kBetweenSavesMs;
+    if (pass_->requested || (owner_.certain() && worth_saving)) {
       View next = owner_.view();
       next.scrubs_done = std::max(next.scrubs_done, pass_->answers);
       next.scrubbed_at_ms = pass_->began_at_ms;
       if (!co_await owner_.commit(std::move(next))) co_return false;
     }
+    scrubbed_at_ms_ = pass_->began_at_ms;
     // A pass that has repaired nothing will do no better the next time.
     rest_ = pass_->repaired ? 0s : std::clamp(2 * rest_, kBetweenAlarms, kLongestRest);
     next_alarmed_segments_ = owner_.env().now() + rest_;

@@ -56,6 +56,7 @@ class Scrubber {
   SegmentWalk walk_;
   std::optional<Pass> pass_;
   uint64_t percent_ = 0;
+  int64_t scrubbed_at_ms_ = 0;  // As in the view, which may be behind.
   bool alarmed_ = false;
   std::set<uint32_t> suspects_;  // The segments that alarms have named.
   bool needs_new_home_ = false;

@@ -70,6 +70,15 @@ TEST(IndexImage, PutsALostSlotWhereverItsKeyWouldBeLookedFor) {
   }
 }
 
+TEST(IndexImage, IsLaidOutInStepsIfItIsLarge) {
+  const IndexShape to(5'000'000);
+  IndexImage image(IndexShape(4'000'000), to, 7);
+  EXPECT_FALSE(image.is_laid_out());
+  while (!image.is_laid_out()) image.lay_out_more();
+  ASSERT_EQ(image.slots().size(), to.slots());
+  EXPECT_EQ(image.slots().back(), fresh_slot(7, SlotIndex{4'999'999}));
+}
+
 TEST(IndexImage, LeavesTheOverflowAreaEmptyWhenKeysComeInTheOrderOfTheirOldBuckets) {
   constexpr uint32_t kKeys = 1'000'000;
   const IndexShape from(kKeys);

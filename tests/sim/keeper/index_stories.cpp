@@ -243,11 +243,11 @@ void a_segment_is_out_of_reach_when_the_index_must_grow(Stage& stage) {
   expect(paused.size() > 1, "the story has made a segment unreadable");
   stage.world.run_for(1s);
   ask_for_growth(stage);
-  stage.world.run_for(2s);
+  stage.world.run_for(30s);
   expect(stage.view().rehashes == 0, "the resize waits for the servers");
   for (ServerProcess* server : paused) server->machine.resume();
+  stage.await("the index grows soon after their return", [&] { return stage.view().rehashes != 0; }, 5s);
   stage.await_whole();
-  rehash(stage);
 }
 
 void set_slot(Stage& stage, SlotIndex index, Slot slot) {

@@ -108,6 +108,30 @@ void folding_goes_on_beside_a_slow_rebuild(Stage& stage) {
   stage.await_whole();
 }
 
+Request short_lived(std::string key, Duration life) {
+  Request request = putting(std::move(key), std::string(300, 'v'));
+  request.expiry = TESSERA_EXPIRY_AFTER;
+  request.expiry_ms = life / 1ms;
+  return request;
+}
+
+// The new keeper knows only that something in each segment expires, while newer segments are due all the
+// time.
+void keys_of_an_earlier_keeper_expire_beside_a_stream_of_others(Stage& stage) {
+  constexpr uint64_t kInherited = 150;
+  ClientProcess& client = stage.client();
+  for (uint64_t number = 0; number < kInherited; ++number)
+    stage.finish(stage.start(client, short_lived(item(number), 15s)));
+  stage.until_folded();
+  stage.replace_keeper();
+  const Duration end = stage.world.now() + 20s;
+  for (uint64_t number = kInherited; stage.world.now() < end; ++number) {
+    stage.finish(stage.start(client, short_lived(item(kInherited + (number % 20)), 300ms)));
+    stage.world.run_for(50ms);
+  }
+  expect(stage.run(stage.inspect()).total.keys < kInherited / 4, "the inherited keys have been freed");
+}
+
 }  // namespace
 
 std::vector<Story> scheduler_stories() {
@@ -126,6 +150,10 @@ std::vector<Story> scheduler_stories() {
       {"TheHeirFoldsAndCrashesWithTheKeeper",
        the_heir_folds_and_crashes_and_the_paused_home_wakes<true>,
        kRoomy,
+       {}},
+      {"KeysOfAnEarlierKeeperExpireBesideAStreamOfOthers",
+       keys_of_an_earlier_keeper_expire_beside_a_stream_of_others,
+       {.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 512},
        {}},
       {"ANewKeeperTakesUpTheCensus", a_new_keeper_takes_up_the_census, {}, {}},
       {"FoldingGoesOnBesideASlowRebuild",
