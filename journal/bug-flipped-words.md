@@ -4,7 +4,7 @@
 |---|---|---|---|---|
 | `two-flipped-bits` | an earlier independent test | Two flipped bits in a slot gave a false "absent", and then a key that existed twice. | The slot has a CRC-8, which notices any two flipped bits and any change within one byte. | `tests/format/two_flips_test.cpp` |
 | `one-bit-applies-twice` | a review | A writer read only the start of a record, and trusted its "has ids" flag. One flipped bit applied a request id twice. | The slot repeats that flag, and the header has a check of its own. | The story with the mutant `trust_header` |
-| `scheduled-scrubs-never-run` | a review | The timer started again at each new term, so keepers that restart daily never scrubbed. | The time of the last scrub is in the view. It is saved at most every ten minutes, because with a short interval the views changed too often for status ever to say "whole". | Its script |
+| `scheduled-scrubs-never-run` | a review | The timer started again at each new term, so keepers that restart daily never scrubbed. | The time of the last scrub is in the view. It is saved at most every ten minutes, because with a short interval the views changed too often for status ever to say "whole". | The story `ScrubsRunAlthoughKeepersKeepChanging` |
 
 These changed the memory's format.
 
@@ -12,5 +12,5 @@ These changed the memory's format.
 any two flipped bits in a frame are repaired. Three kinds of wider damage remain, which `docs/formats.md` lists under "Damage that goes unnoticed":
 
 - Damage that covers the end of a log's last frame leaves the same bytes as a write that was torn, so no reading of that copy can tell them apart.
-- A slot is one word of 128 bits, and has room for only 8 bits of check. So 1 in 256 of wide changes passes.
+- A slot is one word of 128 bits, and has room for only 8 bits of check. So 1 in 256 of wide changes passes. `tests/repros/damage-that-undoes-a-write.py` shows one.
 - A chunk's entry is one word too.

@@ -10,3 +10,11 @@
 | It limited the pace of a rebuild that it meant to speed up. | It lifts the limit. |
 
 Only the first has a test, which is the script `add-server-waits-for-lost-shard`.
+# `runbook-steps`
+
+**Found by** an earlier independent test, which followed the runbook. It left out `add-server` after a loss and a cold start on new addresses. It started a keeper without `--metrics`,
+which the alerts need. And it said to raise `--rebuild-mib-per-s`, although the default of 0 is no limit, so that slowed the rebuild.
+
+**Fix.** The runbook now has those steps, and says to lift the limit.
+
+**Test.** `Admin.TheRunbookBringsBackWhatTwoDeadServersHeld` runs the steps after a loss. Nothing tests the text of the others.

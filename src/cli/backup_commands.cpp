@@ -107,6 +107,11 @@ void run_restore(const Flags& flags) {
                     failure.what(), tally.written.load(), keys,
                     flags.overwrite ? "--overwrite" : "--keep-existing"));
   }
+  // Its keys may be among those that have been written.
+  if (await_open_loss(config) > loss) {
+    throw Failure(TESSERA_UNAVAILABLE,
+                  "a loss was accepted while the restore ran. Run it again with --keep-existing");
+  }
   if (admin) settle(*admin, loss);
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(), speed(file.file_bytes(), started));

@@ -1,6 +1,7 @@
 """Flips bits of stored values in the memory servers of a cluster of one shard. Call isolate() first."""
 
 import os
+import sys
 import time
 
 from lib.harness import until
@@ -53,3 +54,27 @@ def holders(cluster):
         for s in status["servers"]
         if s["reachable"] and s["holds_data"] and s["address"] not in busy
     ]
+
+
+def index_entries(cluster):
+    """Stores "sword" as "sold to ann". Returns its home's memory, and where its slot may be there."""
+    home = Holder(cluster, cluster.home())
+
+    def words_changed_by(*puts):
+        old = os.pread(home.memory, 256 << 20, home.base)
+        for key, value in puts:
+            cluster.run("put", key, value).check_returncode()
+        new = os.pread(home.memory, len(old), home.base)
+        pages = (at for at in range(0, len(old), 4096) if old[at : at + 4096] != new[at : at + 4096])
+        words = (at for page in pages for at in range(page, page + 4096, 16))
+        return {home.base + at for at in words if old[at : at + 16] != new[at : at + 16]}
+
+    # The slot is whatever changes at each put of the key, and not at puts of others.
+    words_changed_by(("sword", "unsold")), settle(cluster)
+    noise = words_changed_by(*((f"other:{n}", n) for n in range(32)))
+    values = "offered", "reserved", "paid", "sold to ann"
+    entries = set.intersection(*(words_changed_by(("sword", value)) for value in values)) - noise
+    if not entries:
+        sys.exit("found no index entry of the key")
+    settle(cluster)
+    return home.memory, entries
