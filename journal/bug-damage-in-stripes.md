@@ -12,6 +12,9 @@
 The walk passes over a hopeless record to the next header that passes its check, and marks the segment in the segment table. A later walk that finds it sound clears the mark.
 A rebuild makes the lost block from what the walk has checked, padding included, and leaves the damaged source to a scrub that it asks for. It takes the weakest segments first.
 
+**A first try failed.** It took the zeros that align a record on trust. A rebuild then decoded wrong ones from a damaged block, which spoiled that place in a second block. One seed in 150 of
+`AnyRunOfOneBlockIsWipedAndServersCrashInTurn` showed it.
+
 **Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.
 
 **Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB. A rebuild does not wait for a paused server whose block could have repaired a stripe,

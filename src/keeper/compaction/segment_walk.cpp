@@ -68,7 +68,7 @@ Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch
 
   Result result = Result::kRead;
   for (int repairs = 0; next_ < end && repairs < kRepairsPerRead;) {
-    uint64_t size = measure(segment, rest_from(next_), next_);
+    uint64_t size = measure(segment);
     if (size == 0 && !is_last && next_ > first && may_end_past_part()) break;
     if (size == 0 && (!searching_ || seems_to_start_record())) {
       ++repairs;
@@ -104,7 +104,7 @@ Task<bool> SegmentWalk::read_part(const Segment& segment, Scratch& scratch) {
     part_ = scratch.resize(end - start_);
     if (!co_await owner_.reader().read_stripes(segment, start_, part_)) co_return false;
     std::ranges::copy(checked_, part_.begin());
-    if (end == filled || reach >= largest || measure(segment, rest_from(next_), next_) != 0) break;
+    if (end == filled || reach >= largest || measure(segment) != 0) break;
   }
   co_return true;
 }
@@ -113,17 +113,19 @@ bool SegmentWalk::is_padding(Bytes rest, uint64_t offset) const {
   return load<uint64_t>(rest.data()) == owner_.codec().padding_mark(offset);
 }
 
-uint64_t SegmentWalk::measure(const Segment& segment, Bytes rest, uint64_t offset) const {
-  if (is_padding(rest, offset)) {
-    // Its zeros take part in the parity, and so in whatever is decoded from that.
-    const Bytes padding =
-        rest.substr(0, round_up(offset + 1, segment.stripe_bytes(owner_.geometry())) - offset);
-    return padding.find_first_not_of('\0', sizeof(uint64_t)) == Bytes::npos ? padding.size() : 0;
-  }
+SegmentWalk::Item SegmentWalk::parse(const Segment& segment, Bytes rest, uint64_t offset) const {
+  if (is_padding(rest, offset))
+    return {sizeof(uint64_t), round_up(offset + 1, segment.stripe_bytes(owner_.geometry())) - offset};
   // Behind damage, most places are no record's start, and a checksum for each would take too long.
-  if (searching_ && !claimed_size(rest)) return 0;
+  if (searching_ && !claimed_size(rest)) return {};
   const auto record = owner_.codec().decode(rest, RecordCodec::Place::kStripe);
-  return record ? record->stored_size() : 0;
+  return record ? Item{record->size(), record->stored_size()} : Item{};
+}
+
+uint64_t SegmentWalk::measure(const Segment& segment) const {
+  const Item item = parse(segment, rest_from(next_), next_);
+  const Bytes zeros = rest_from(next_).substr(item.checked, item.size - item.checked);
+  return zeros.find_first_not_of('\0') == Bytes::npos ? item.size : 0;
 }
 
 std::optional<uint64_t> SegmentWalk::claimed_size(Bytes rest) const {
@@ -149,24 +151,19 @@ bool SegmentWalk::seems_to_start_record() const {
 // Yields the right bytes of the record or the padding at `next_`, or none.
 Task<std::string> SegmentWalk::recover(const Segment& segment) {
   const uint64_t stripe_bytes = segment.stripe_bytes(owner_.geometry());
-  const uint64_t to_stripes_end = round_up(next_ + 1, stripe_bytes) - next_;
-  std::string bytes;
-  const auto as_padding = [&] {
-    bytes = bytes_of(owner_.codec().padding_mark(next_));
-    bytes.resize(to_stripes_end);
-    return bytes;
-  };
-  if (is_padding(rest_from(next_), next_)) co_return as_padding();
-  const uint64_t likely = claimed_size(rest_from(next_)).value_or(to_stripes_end + stripe_bytes);
+  Item item = parse(segment, rest_from(next_), next_);
+  std::string bytes(rest_from(next_).substr(0, item.checked));
+  const auto passes = [&] { return (item = parse(segment, bytes, next_)).size != 0; };
+  const uint64_t likely = claimed_size(rest_from(next_)).value_or(2 * stripe_bytes);
   for (const uint64_t wanted : {likely, largest_record(owner_.geometry())}) {
     const uint64_t reach = std::min(wanted, (segment.stripes * stripe_bytes) - next_);
-    if (reach <= bytes.size()) break;
+    if (item.size != 0 || reach <= bytes.size()) break;
     bytes.resize(reach);
-    const auto passes = [&] { return is_padding(bytes, next_) || measure(segment, bytes, next_) != 0; };
-    if (!co_await owner_.reader().read_around_damage(segment, next_, bytes, passes)) continue;
-    co_return is_padding(bytes, next_) ? as_padding() : bytes.substr(0, measure(segment, bytes, next_));
+    co_await owner_.reader().read_around_damage(segment, next_, bytes, passes);
   }
-  co_return "";
+  bytes.resize(item.checked);
+  bytes.resize(item.size);
+  co_return bytes;
 }
 
 Task<bool> SegmentWalk::mend(const Segment& segment, Bytes good, bool writes) {

@@ -35,12 +35,21 @@ class SegmentWalk {
   bool has_met_damage() const { return repaired_ || !unsound_.empty(); }
 
  private:
+  // A record, or the padding of a stripe. Either ends in zeros that no checksum covers. They take part in the
+  // parity, and so in whatever is decoded from that, and so they too must be right.
+  struct Item {
+    uint64_t checked = 0;
+    uint64_t size = 0;
+  };
+
   Task<Result> advance(Segment segment, Scratch& scratch, std::vector<Candidate>& records, bool writes);
   Task<bool> read_part(const Segment& segment, Scratch& scratch);
   Bytes rest_from(uint64_t offset) const { return bytes_in(part_).substr(offset - start_); }
   bool is_padding(Bytes rest, uint64_t offset) const;
-  // The size of the record or the padding at `offset`, with which `rest` starts, or 0 if there is neither.
-  uint64_t measure(const Segment& segment, Bytes rest, uint64_t offset) const;
+  // What `rest` starts with, which lies at `offset`. Its size is 0 if nothing there passes a check.
+  Item parse(const Segment& segment, Bytes rest, uint64_t offset) const;
+  // The size of the item at `next_`, or 0 unless all of it is right.
+  uint64_t measure(const Segment& segment) const;
   // The size that the header at the start of `rest` claims, if it passes its own check.
   std::optional<uint64_t> claimed_size(Bytes rest) const;
   bool may_end_past_part() const;

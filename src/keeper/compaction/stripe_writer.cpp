@@ -294,7 +294,9 @@ void StripeWriter::pack(SegmentState& state, std::span<Move> moves, uint64_t str
   uint64_t offset = 0;
   for (Move& move : moves) {
     if (move.bytes.empty()) continue;
-    append(&data_[offset], move.bytes);
+    // No checksum covers the zeros behind a record, so they are not copied.
+    const Bytes record = move.bytes.substr(0, RecordCodec::peek_size(move.bytes.data()));
+    std::fill_n(append(&data_[offset], record), move.bytes.size() - record.size(), 0);
     if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
     if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
     move.new_address = segment_address(geometry, {state.segment.id, start + offset});

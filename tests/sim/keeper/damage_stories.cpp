@@ -97,6 +97,72 @@ void a_scrub_meets_damage_while_a_server_is_out(Stage& stage) {
   expect(!lists_damage(scrub(stage)), "the next one repairs it");
 }
 
+using Values = std::map<std::string, std::string>;
+
+Values store_values_of_any_size(Stage& stage) {
+  Values values;
+  ClientProcess& writer = stage.client();
+  for (int number = 0; number < 50; ++number) {
+    const std::string key = fmt::format("item{}", number);
+    values[key] = std::string(stage.world.dice.between(1, 600), static_cast<char>('a' + (number % 26)));
+    stage.put(writer, key, values[key]);
+  }
+  writer.leave();
+  stage.until_folded();
+  stage.world.run_for(2s);
+  return values;
+}
+
+// A run of any length, in so many columns of each segment.
+void wipe_blocks(Stage& stage, uint32_t columns) {
+  const ShardImage image = stage.image();
+  for (const Segment& segment : image.segments(stage.view().copies.front())) {
+    const uint64_t filled = segment.stripes * image.geometry.cell_bytes;
+    const uint64_t first = stage.world.dice.below(filled);
+    const uint64_t length =
+        stage.world.dice.between(1, std::min(filled - first, stage.world.dice.pick({8UL, filled})));
+    const uint64_t column = stage.world.dice.below(segment.columns.size());
+    for (uint32_t each = 0; each < columns; ++each) {
+      for (char& byte :
+           image.column(segment, (column + each) % segment.columns.size()).subspan(first, length))
+        byte = static_cast<char>(byte ^ stage.world.dice.between(1, 255));
+    }
+  }
+}
+
+void any_run_of_one_block_is_wiped_and_servers_crash_in_turn(Stage& stage) {
+  const Values values = store_values_of_any_size(stage);
+  wipe_blocks(stage, 1);
+  for (int crashes = 0; crashes < 4; ++crashes) {
+    std::vector<Member> members = stage.view().members;
+    std::erase_if(members, [](const Member& member) { return !member.up; });
+    crash_and_restart(stage, members[stage.world.dice.below(members.size())].id);
+    stage.await_whole();
+  }
+  expect(!lists_damage(scrub(stage)), "nothing is beyond repair");
+  for (const auto& [key, value] : values) stage.expect_value(key, value);
+}
+
+void any_run_of_two_blocks_is_wiped_and_the_loss_is_accepted(Stage& stage) {
+  const Values values = store_values_of_any_size(stage);
+  wipe_blocks(stage, 2);
+  const bool listed = lists_damage(scrub(stage));
+  ClientProcess& reader = stage.client();
+  std::map<std::string, Stage::Pending> before;
+  for (const auto& [key, value] : values) before[key] = stage.start(reader, {.key = key});
+  for (const auto& [key, get] : before)
+    expect(stage.finish(get).status == TESSERA_OK || listed, "a scrub reports whatever is unreadable");
+  stage.check_history();
+  if (listed) stage.give_up_what_is_lost();
+  for (const auto& [key, get] : before) {
+    stage.ledger.history.clear();
+    expect(stage.get(reader, key).value == stage.finish(get).value,
+           "exactly the unreadable keys are given up");
+  }
+  stage.ledger.history.clear();
+  expect(!lists_damage(scrub(stage)), "no damage is left");
+}
+
 }  // namespace
 
 std::vector<Story> damage_stories() {
@@ -112,6 +178,14 @@ std::vector<Story> damage_stories() {
       {"RepairableDamageLiesBehindAHopelessRecord",
        repairable_damage_lies_behind_a_hopeless_record,
        {.fold_age_ms = 200},
+       {}},
+      {"AnyRunOfOneBlockIsWipedAndServersCrashInTurn",
+       any_run_of_one_block_is_wiped_and_servers_crash_in_turn,
+       {.k = 3, .m = 2, .servers = 8, .fold_age_ms = 200, .slots = 256},
+       {}},
+      {"AnyRunOfTwoBlocksIsWipedAndTheLossIsAccepted",
+       any_run_of_two_blocks_is_wiped_and_the_loss_is_accepted,
+       {.k = 3, .fold_age_ms = 200, .slots = 256},
        {}},
       {"AScrubMeetsDamageWhileAServerIsOut",
        a_scrub_meets_damage_while_a_server_is_out,
