@@ -15,10 +15,10 @@ import os
 import signal
 import sys
 import time
-from membership import must, start_again
 
 from lib.damage import holders, settle
 from lib.harness import CONTROL, Cluster, Resp, isolate, value_of, verdict
+from lib.membership import must, start_again
 
 isolate()
 EXTENT = 2 << 20
