@@ -53,6 +53,7 @@ bool Scrubber::due() {
   if (!whole && !alarmed) return pass_ && (pass_->requested || pass_->alarm || now >= next_step_);
 
   if (whole || !pass_) begin_pass(whole || now >= next_alarmed_segments_);
+  if (whole) pass_->routine = !requested;
   if (alarmed) {
     alarmed_ = false;
     pass_->alarm = now;
@@ -88,7 +89,8 @@ Task<bool> Scrubber::scrub_more() {
 Task<bool> Scrubber::end_pass() {
   if (pass_->has_segments) {
     // Without etcd the time is not saved, and a later pass makes up for it.
-    const bool worth_saving = pass_->began_at_ms - owner_.view().scrubbed_at_ms >= kBetweenSavesMs;
+    const bool worth_saving =
+        !pass_->routine || pass_->began_at_ms - owner_.view().scrubbed_at_ms >= kBetweenSavesMs;
     if (pass_->requested || (owner_.certain() && worth_saving)) {
       View next = owner_.view();
       next.scrubs_done = std::max(next.scrubs_done, pass_->answers);

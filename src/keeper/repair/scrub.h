@@ -30,6 +30,7 @@ class Scrubber {
   struct Pass {
     uint64_t answers = 0;  // The request that was the latest when it began.
     bool requested = false;
+    bool routine = false;  // The schedule began it.
     std::optional<Time>
         alarm;  // When the present reading of the indexes and logs began, if an alarm began it.
     bool has_segments = false;  // Otherwise it only answers an alarm, and does not count as a scrub.
