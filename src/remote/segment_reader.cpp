@@ -82,7 +82,7 @@ Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, 
     sources = choose_sources(segment, column, 0, links);
     if (sources != 1U << column) break;
   }
-  if (std::cmp_not_equal(std::popcount(sources), segment.k)) co_return false;
+  if (segment.k == 0 || std::cmp_not_equal(std::popcount(sources), segment.k)) co_return false;
 
   const uint64_t length = into.size() / segment.k;
   const Buffer room((segment.k + 1) * length);

@@ -6,8 +6,8 @@
 namespace tessera {
 namespace {
 
-// Each takes several round trips.
-constexpr int kRepairsPerRead = 16;
+// Each repair takes several round trips, so a read ends early after this long.
+constexpr Duration kRepairTime = 50ms;
 
 uint64_t largest_record(const Geometry& geometry) { return largest_guarded_frame(geometry); }
 
@@ -67,11 +67,11 @@ Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch
   const bool is_last = end == segment.stripes * stripe_bytes;
 
   Result result = Result::kRead;
-  for (int repairs = 0; next_ < end && repairs < kRepairsPerRead;) {
+  const Time until = owner_.env().now() + kRepairTime;
+  for (bool in_time = true; next_ < end && in_time;) {
     uint64_t size = measure(segment);
     if (size == 0 && !is_last && next_ > first && may_end_past_part()) break;
     if (size == 0 && (!searching_ || seems_to_start_record())) {
-      ++repairs;
       const std::string good = co_await recover(segment);
       if (next_ + good.size() > end) break;
       // A read that failed for a passing reason proves no damage.
@@ -79,6 +79,7 @@ Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch
                        : !co_await mend(segment, good, writes))
         co_return interrupted();
       size = good.size();
+      in_time = owner_.env().now() < until;
     }
     searching_ = size == 0;
     if (searching_) {
@@ -150,15 +151,18 @@ bool SegmentWalk::seems_to_start_record() const {
 
 // Yields the right bytes of the record or the padding at `next_`, or none.
 Task<std::string> SegmentWalk::recover(const Segment& segment) {
-  const uint64_t stripe_bytes = segment.stripe_bytes(owner_.geometry());
+  const uint64_t left = (segment.stripes * segment.stripe_bytes(owner_.geometry())) - next_;
   Item item = parse(segment, rest_from(next_), next_);
   std::string bytes(rest_from(next_).substr(0, item.checked));
-  const auto passes = [&] { return (item = parse(segment, bytes, next_)).size != 0; };
-  const uint64_t likely = claimed_size(rest_from(next_)).value_or(2 * stripe_bytes);
-  for (const uint64_t wanted : {likely, largest_record(owner_.geometry())}) {
-    const uint64_t reach = std::min(wanted, (segment.stripes * stripe_bytes) - next_);
-    if (item.size != 0 || reach <= bytes.size()) break;
-    bytes.resize(reach);
+  // Damage may have hit the size, so each reading of the header can ask for more.
+  uint64_t wanted = std::max(claimed_size(rest_from(next_)).value_or(0), kRecordHeaderBytes + kMaxKeyBytes);
+  const auto passes = [&] {
+    wanted = std::max(wanted, claimed_size(bytes).value_or(0));
+    item = parse(segment, bytes, next_);
+    return item.size != 0;
+  };
+  while (item.size == 0 && bytes.size() < std::min(wanted, left)) {
+    bytes.resize(std::min(wanted, left));
     co_await owner_.reader().read_around_damage(segment, next_, bytes, passes);
   }
   bytes.resize(item.checked);
