@@ -25,6 +25,12 @@
 - Slots stay lost, and take no write, until a restore has finished or the operator passes `--no-backup`. A fold marks a record that no log has intact as lost too.
 - The view's `restart_version` rises before any slot's version comes near it.
 
+**Two holes in that fix,** which a further independent test found:
+
+- `lapsed-no-backup-stays-armed`. `--no-backup` raised a counter that never lapsed, so a command that had failed still made the waiting keys of an earlier loss absent.
+  The flag is now part of each shard's list, and lapses with it. The story is `TheWordThatThereIsNoBackupLapses`.
+- `awaiting-restore-with-nothing-lost`. A loss that cost no key raised the alert for a restore for good. Such a loss now settles by itself. The story is `PausedHoldersWakeBeforeTheirKeysAreGivenUp`.
+
 **Cost.** The spec and the view changed. Giving up waits while an unlisted server of a hopeless segment is out, and needs a second pass over the index to empty the slots.
 
 **Left as it was.** Giving up a damaged part of a log takes the keys that were last written there back to older values. Nothing names those keys, and the command says so before it acts.

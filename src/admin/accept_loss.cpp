@@ -11,7 +11,6 @@ void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec
 
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
   const uint64_t number = ++spec.losses_accepted;
-  if (acceptance.no_backup) spec.losses_settled = number;
   spec.losses_lapse_at_ms = listed.now_ms + (acceptance.lasts / 1ms);
   spec.losses.clear();
   for (const ShardStatus& shard : listed.shards) {
@@ -19,6 +18,7 @@ uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& accep
     Loss& loss = spec.losses.emplace_back(shard.unreadable);
     loss.number = number;
     loss.switched_off = acceptance.switched_off;
+    loss.no_backup = acceptance.no_backup;
   }
   return number;
 }

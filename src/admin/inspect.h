@@ -70,7 +70,9 @@ struct ShardStatus {
     return index_lost || log_lost || lost_segments != 0 || !unreadable.damaged_segments.empty() ||
            lacks_quorum;
   }
-  bool has_losses() const { return has_new_losses() || awaits_restore || report.lost_keys != 0; }
+  bool has_losses() const {
+    return has_new_losses() || awaits_restore || losses_settled < losses_accepted || report.lost_keys != 0;
+  }
 };
 
 struct ClusterStatus {

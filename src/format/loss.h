@@ -16,6 +16,7 @@ struct Loss {
   // The operator vouches that the silent servers are switched off. Without that, a shard waits while most of
   // its group is silent, because those servers may still be serving clients.
   bool switched_off = false;
+  bool no_backup = false;  // No restore will follow, for this loss or for an earlier one.
   // Every member up to the last was gone, but for those that were present.
   uint32_t last_member = 0;
   std::vector<uint32_t> present;
@@ -24,7 +25,7 @@ struct Loss {
   bool lists_member(uint32_t id) const { return id <= last_member && std::ranges::count(present, id) == 0; }
   bool lists_segment(uint32_t id) const { return std::ranges::count(damaged_segments, id) != 0; }
   void fields(auto& io) {
-    io(shard, number, index, log, switched_off, last_member, present, damaged_segments);
+    io(shard, number, index, log, switched_off, no_backup, last_member, present, damaged_segments);
   }
 };
 

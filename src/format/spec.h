@@ -90,7 +90,7 @@ struct Spec {
   uint64_t scrubs_requested = 0;       // Raise it to start a scrub.
   uint64_t losses_accepted = 0;        // How often an operator has accepted a loss.
   // Keys that were given up answer "lost" until this count has caught up with that one. The end of a restore
-  // raises it, and so does an operator who has no backup. Those that are still lost then become absent.
+  // raises it. Those that are still lost then become absent.
   uint64_t losses_settled = 0;
   // What the last of them gave up, for each shard that it listed. A keeper takes its shard's into the view,
   // but only before this Unix time, so that it cannot apply to a later outage. A view's spec has none.

@@ -42,6 +42,7 @@ void View::follow(Spec next) {
     if (accepted.shard == shard && accepted.number > std::max(loss.number, losses_accepted))
       loss = std::move(accepted);
   }
+  if (loss.no_backup) losses_without_backup = loss.number;
   spec = std::move(next);
 }
 

@@ -85,11 +85,12 @@ struct View {
   bool index_churns = false;  // Deletes and inserts have crowded its buckets before, so it is kept emptier.
   // Where a slot starts again if its version is unknown. It rises each time, so that no version repeats.
   SlotVersion restart_version{uint64_t{1} << 47};
-  Loss loss;                     // The accepted one that it has yet to finish giving up, if any.
-  uint64_t losses_accepted = 0;  // The number of the last that it has given up,
-  uint64_t losses_settled = 0;   // and of the last whose keys have become absent.
-  uint64_t scrubs_done = 0;      // It answers the spec's count.
-  int64_t scrubbed_at_ms = 0;    // When the last whole scrub began, in Unix time.
+  Loss loss;                           // The accepted one that it has yet to finish giving up, if any.
+  uint64_t losses_accepted = 0;        // The number of the last that it has given up,
+  uint64_t losses_settled = 0;         // and of the last whose keys have become absent.
+  uint64_t losses_without_backup = 0;  // The number of the last that it took up with Loss::no_backup.
+  uint64_t scrubs_done = 0;            // It answers the spec's count.
+  int64_t scrubbed_at_ms = 0;          // When the last whole scrub began, in Unix time.
   // The count of the last accepted loss that could have hit any key: that of the index, or of part of the
   // log.
   uint64_t blind_loss = 0;
@@ -129,11 +130,12 @@ struct View {
   // Whether the operator has accepted a loss that this shard has yet to act on.
   bool accepts_losses() const { return loss.number != 0; }
   void finish_loss() { losses_accepted = std::exchange(loss, {}).number; }
+  uint64_t losses_to_settle() const { return std::max(spec.losses_settled, losses_without_backup); }
   bool settles_losses() const {
-    return !accepts_losses() && losses_settled < losses_accepted && losses_accepted <= spec.losses_settled;
+    return !accepts_losses() && losses_settled < losses_accepted && losses_accepted <= losses_to_settle();
   }
   // Whether every key answers "lost", because nothing says which ones the shard has given up.
-  bool awaits_restore() const { return blind_loss > spec.losses_settled; }
+  bool awaits_restore() const { return blind_loss > losses_to_settle(); }
   // Replaces the spec, remembers the addresses that it no longer has, and takes up a new loss.
   void follow(Spec next);
   bool once_had(const std::string& address) const;
@@ -142,7 +144,7 @@ struct View {
     io(shard, revision, term, keeper, epoch, active, must_replay, replayed_epoch, fenced_epoch, stranded,
        unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
-    io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, loss);
+    io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
   }
 };
 

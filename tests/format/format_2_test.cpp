@@ -149,7 +149,7 @@ TEST(Format2, Views) {
                   .index_epoch = Epoch{6},
                   .index_churns = true,
                   .restart_version = SlotVersion{11},
-                  .loss = {ShardId{5}, 2, true, false, true, 6, {5}, {7}},
+                  .loss = {ShardId{5}, 2, true, false, true, false, 6, {5}, {7}},
                   .losses_accepted = 1,
                   .scrubs_done = 4,
                   .last_member = 6,

@@ -174,6 +174,7 @@ Task<StripeWriter::Result> LossTaker::replace_slots(uint64_t count,
     if (!seen.slot.intact()) co_return Result::kDamagedSlot;
     const Slot next = replacement(seen, unreadable);
     if (is_in_pass(next)) co_return Result::kInterrupted;
+    pass_->leaves_given_up = pass_->leaves_given_up || next.given_up();
     if (next == seen.slot) continue;
     changes.push_back({seen.index, next});
     highest = std::max(highest, next.version());
@@ -250,7 +251,8 @@ Task<bool> LossTaker::end_pass() {
   if (pass.leaves_some) co_return true;
   View next = owner_.view();
   if (pass.loss != 0) next.finish_loss();
-  if (pass.loss == 0) next.losses_settled = next.losses_accepted;
+  // A loss that has cost no key needs no restore.
+  if (!pass.leaves_given_up && !next.awaits_restore()) next.losses_settled = next.losses_accepted;
   co_return co_await owner_.commit(std::move(next));
 }
 

@@ -29,7 +29,8 @@ class LossTaker {
     Epoch epoch{};
     uint64_t loss = 0;  // 0 if it settles one.
     std::set<uint32_t> segments;
-    bool leaves_some = false;  // Other hopeless segments are left for a later pass.
+    bool leaves_some = false;      // Other hopeless segments are left for a later pass.
+    bool leaves_given_up = false;  // Some slot awaits a restore.
     uint64_t next_slot = 0;
     uint64_t changed_slots = 0;
   };

@@ -186,6 +186,34 @@ void lost_keys_await_a_restore_while_others_are_added(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+void the_word_that_there_is_no_backup_lapses(Stage& stage) {
+  lose_two(store_items(stage));
+  const std::set<int> lost = await_lost_items(stage);
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the loss is given up", [&] { return stage.view().losses_accepted == number; });
+  stage.keeper().kill();
+  stage.accept_loss({.no_backup = true, .lasts = 3s});
+  stage.world.run_for(5s);
+  stage.add_keeper();
+  stage.world.run_for(15s);
+  expect(items_that_answer(stage, TESSERA_LOST) == lost, "the keys still await a restore");
+  stage.accept_loss();
+  expect_exactly_absent(stage, lost);
+}
+
+void paused_holders_wake_before_their_keys_are_given_up(Stage& stage) {
+  const auto holders = store_items(stage);
+  for (ServerProcess* holder : std::span(holders).first(2)) holder->machine.pause();
+  stage.world.run_for(2s);
+  const ClusterStatus listed = stage.run(stage.inspect());
+  for (ServerProcess* holder : std::span(holders).first(2)) holder->machine.resume();
+  stage.await_whole();
+  stage.edit([&](Spec& spec) { accept_listed_loss(listed, {}, spec); });
+  stage.await("the keeper has acted", [&] { return stage.view().losses_accepted != 0; });
+  expect(stage.view().losses_settled == stage.view().losses_accepted, "nothing awaits a restore");
+  expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
+}
+
 }  // namespace
 
 std::vector<Story> loss_stories() {
@@ -208,6 +236,11 @@ std::vector<Story> loss_stories() {
        {"loss_ignores_checkpoints"}},
       {"ALiveSlotHasAFlippedBitWhenALossIsAccepted",
        a_live_slot_has_a_flipped_bit_when_a_loss_is_accepted,
+       kWide,
+       {}},
+      {"TheWordThatThereIsNoBackupLapses", the_word_that_there_is_no_backup_lapses, kWide, {}},
+      {"PausedHoldersWakeBeforeTheirKeysAreGivenUp",
+       paused_holders_wake_before_their_keys_are_given_up,
        kWide,
        {}},
       {"KeepersDieWhileALossIsGivenUp", keepers_die_while_a_loss_is_given_up, kWide, {}},
