@@ -15,6 +15,13 @@ A rebuild makes the lost block from what the walk has checked, padding included,
 **A first try failed.** It took the zeros that align a record on trust. A rebuild then decoded wrong ones from a damaged block, which spoiled that place in a second block. One seed in 150 of
 `AnyRunOfOneBlockIsWipedAndServersCrashInTurn` showed it.
 
+**Two more,** which an independent test of this fix found:
+
+- `scrub-skips-a-block-while-one-is-down`. At 4+2 with a block missing, the walk read both parities and decoded a block that was up, so it missed that one's damage. It now reads every block of data that it can.
+  The story is `AScrubReadsEveryBlockThatIsLeft`.
+- `damage-slows-the-rebuild`. The walk read its whole part again after every 16 repairs, so one wiped block cost 20 GB of traffic. It now goes on for 50 ms, and a repair reads only as far as its record can reach.
+  Each damaged record still takes a few round trips of its own. Only its script tests this.
+
 **Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.
 
 **Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB. A rebuild does not wait for a paused server whose block could have repaired a stripe,

@@ -76,11 +76,13 @@ Task<bool> SegmentReader::read(const Segment& segment, uint64_t offset, MutableB
 Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, MutableBytes into) {
   Round round;
   if (start(round, segment, offset, into)) co_return co_await round;
+  // Every column of data that can be read is, or a check of these bytes would miss its damage.
   Links links{};
   uint32_t sources = 0;
-  for (uint32_t column = 0; column < segment.k; ++column) {
-    sources = choose_sources(segment, column, 0, links);
-    if (sources != 1U << column) break;
+  for (uint32_t column = 0;
+       column < segment.columns.size() && std::cmp_less(std::popcount(sources), segment.k); ++column) {
+    links[column] = members_.if_up(segment.columns[column].member);
+    if (links[column] != nullptr && !links[column]->failed()) sources |= 1U << column;
   }
   if (segment.k == 0 || std::cmp_not_equal(std::popcount(sources), segment.k)) co_return false;
 

@@ -97,6 +97,20 @@ void a_scrub_meets_damage_while_a_server_is_out(Stage& stage) {
   expect(!lists_damage(scrub(stage)), "the next one repairs it");
 }
 
+void a_scrub_reads_every_block_that_is_left(Stage& stage) {
+  const Segment segment = store_items(stage, 4);
+  const char right = byte_of(stage, segment, 0, 0);
+  flip_a_bit(stage, byte_of(stage, segment, 0, 0));
+  const uint32_t member = segment.columns[1].member;
+  Machine& machine = stage.image().server(member)->machine;
+  machine.pause();
+  stage.await("it is down", [&] { return !stage.view().is_up(member) && stage.view().active; });
+  scrub(stage);
+  expect(byte_of(stage, segment, 0, 0) == right, "the block before the missing one is repaired");
+  machine.resume();
+  stage.await_whole();
+}
+
 using Values = std::map<std::string, std::string>;
 
 Values store_values_of_any_size(Stage& stage) {
@@ -186,6 +200,10 @@ std::vector<Story> damage_stories() {
       {"AnyRunOfTwoBlocksIsWipedAndTheLossIsAccepted",
        any_run_of_two_blocks_is_wiped_and_the_loss_is_accepted,
        {.k = 3, .fold_age_ms = 200, .slots = 256},
+       {}},
+      {"AScrubReadsEveryBlockThatIsLeft",
+       a_scrub_reads_every_block_that_is_left,
+       {.k = 3, .m = 2, .fold_age_ms = 200},
        {}},
       {"AScrubMeetsDamageWhileAServerIsOut",
        a_scrub_meets_damage_while_a_server_is_out,
