@@ -111,11 +111,6 @@ Group group_of(const View& view) {
     const Member* member = view.member_at(server.address);
     if (member == nullptr || !member->up) {
       ++group.missing;
-      group.absent.push_back(
-          {.member = ~place,
-           .domain = domains.emplace(server.rack.empty() ? server.address : server.rack, place).first->second,
-           .place = place,
-           .extents = extents_in(view.geometry(), server.memory_bytes)});
       continue;
     }
     group.servers.push_back({.member = member->id,

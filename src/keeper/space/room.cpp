@@ -139,16 +139,6 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
         std::min(fits_after_loss_, share_that_fits(geometry, rest, tenants, extents_of(next, tenants)));
   }
   ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept);
-
-  // The last servers of a rack cannot take a block of every segment. While several are out, the others may
-  // share racks for as much as the whole group could keep apart again.
-  if (missing_ <= 1) return;
-  Group whole{.servers = group.servers, .places = group.places};
-  whole.servers.insert(whole.servers.end(), group.absent.begin(), group.absent.end());
-  Group rackless = group;
-  for (Group::Server& server : rackless.servers) server.domain = server.place;
-  bare_.fits = std::max(bare_.fits, std::min(Room(geometry, whole, tenants).share(),
-                                             share_that_fits(geometry, rackless, tenants, bare_.kept)));
 }
 
 // On the smallest servers a full log is most of a shard's share. Puts are refused before the log has

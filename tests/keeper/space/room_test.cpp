@@ -199,14 +199,9 @@ TEST(RoomCheck, ADeadServerStaysListedIfTheRestCouldNotKeepRoomForALoss) {
   EXPECT_FALSE(find_lack_of_room(status_of(view, 50), removed));
 }
 
-TEST(Room, TheFirstServersBackInARackLeaveTheQuotaOfTheWholeGroup) {
+TEST(Room, ARackWithServersOutBoundsTheQuota) {
   const View whole = view_of(4, 1, std::vector<uint64_t>(20, 1024), "aaaabbbbccccddddeeee");
-  View view = whole;
-  for (uint32_t member = 20; member > 16; --member) {
-    view = without(view, member);
-    EXPECT_GE(room_of(view).quota(), room_of(whole).quota()) << member;
-    if (member > 17) EXPECT_LE(room_of(view).quota(), room_of(whole).quota() * 11 / 10) << member;
-  }
+  EXPECT_LT(room_of(without(without(whole, 20), 19)).quota(), room_of(whole).quota() * 8 / 10);
 }
 
 TEST(RoomCheck, GroupsGetShardsByTheirMemory) {
