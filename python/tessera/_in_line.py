@@ -10,6 +10,7 @@ A signal's exception can strike the caller's thread between any two steps, and w
 
 import _thread
 import atexit
+import contextlib
 import ctypes
 import os
 import queue
@@ -29,8 +30,7 @@ def _end_all() -> None:
     _exiting = True
     for update in list(_running):
         update.give_up()
-        with update.connection.in_use:
-            pass
+        update.wait()
 
 
 os.register_at_fork(after_in_child=_running.clear)
@@ -42,10 +42,11 @@ def _address_of(data: bytes) -> ctypes.c_void_p:
 
 class UpdateInLine:
     def __init__(self, connection: Connection, request: _abi.Request, timeout: float) -> None:
-        self.connection, self._request, self._timeout = connection, request, timeout
+        self._connection, self._request, self._timeout = connection, request, timeout
         self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
         self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
         self._value = b""  # The library reads it after the callback has returned.
+        self._ends: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._given_up = self._too_slow = False
         self._outcome: Write | Error | None = None
 
@@ -53,10 +54,14 @@ class UpdateInLine:
         self, function: Callable[[_abi.Item], bytes | Action], decode: Callable[[_abi.Result], Write]
     ) -> tuple[Write, Exception | None] | None:
         """Returns the answer and what the function raised, or None if the request could not be made."""
-        raised = None
+        raised, started = None, False
         try:
+            # CPython can crash if a thread starts while it shuts down, so the exit must know of it before.
+            _running.add(self)
+            if _exiting:
+                return None
             try:
-                _thread.start_new_thread(self._work, (decode,))
+                started = bool(_thread.start_new_thread(self._work, (decode,)))
             except RuntimeError as failure:
                 if "thread" not in str(failure):  # Then it is a signal handler's.
                     raise
@@ -71,6 +76,8 @@ class UpdateInLine:
             raise OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {foreign}") from foreign
         finally:
             self.give_up()
+            if not started:
+                self._end()
         if isinstance(self._outcome, Error):
             raise self._outcome
         return None if self._outcome is None else (self._outcome, raised)
@@ -80,21 +87,28 @@ class UpdateInLine:
         self._given_up = True
         self._changes.put(Action.KEEP)
 
+    def wait(self) -> None:
+        with contextlib.suppress(queue.Empty):
+            self._ends.get(timeout=2 * self._timeout + 1)
+
+    def _end(self) -> None:
+        _running.discard(self)
+        self._items.put(None)
+        self._ends.put(None)
+
     def _work(self, decode: Callable[[_abi.Result], Write]) -> None:
-        with self.connection.in_use:
-            _running.add(self)
+        with self._connection.in_use:
             try:
                 if not _exiting and not self._given_up:
                     self._make_request(decode)
             finally:
-                _running.discard(self)
-                self._items.put(None)
+                self._end()
 
     def _make_request(self, decode: Callable[[_abi.Result], Write]) -> None:
         callback = _abi.UpdateFunction(lambda _, item: self._ask(item.contents))
         self._request.update = ctypes.cast(callback, ctypes.c_void_p)
         self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
-        answers, failures = self.connection.run([self._request], decode, self._timeout)
+        answers, failures = self._connection.run([self._request], decode, self._timeout)
         if not failures and not answers[0] and (self._too_slow or self._given_up):
             failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
         self._outcome = failures[0] if failures else answers[0]

@@ -1,0 +1,14 @@
+# python-exit-crashes-in-update
+
+**Found by.** An independent test of the fix for `python-signal-hangs-exit`, which caused it.
+
+**How it showed.** 35 of 1,029 programs whose daemon threads updated a contended key died of SIGSEGV at exit.
+
+**Cause.** An update could start its thread while the interpreter was shutting down, which CPython 3.11 does not survive.
+
+**Fix.** An update registers itself before it starts its thread, and starts none once the `atexit` function has begun. That function waits for every
+registered update.
+
+**Cost.** None that was measured.
+
+**Test.** `tests/repros/python-exit-crashes-in-update.py`.
