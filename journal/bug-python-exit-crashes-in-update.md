@@ -12,3 +12,5 @@ registered update.
 **Cost.** None that was measured.
 
 **Test.** `tests/repros/python-exit-crashes-in-update.py`.
+
+The script passed with 1,226 exits. That proves little, because the rate without the fix fell to 1 in 1,954 when the machine was less busy.

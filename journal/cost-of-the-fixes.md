@@ -13,3 +13,12 @@
 
 The CPU time is the same within the spread. The median get takes 10 to 14% longer in each pair, and the servers have 4 to 6% more memory resident. The host held the last run up for 7.7 CPU-seconds.
 These figures are of all changes together. No fix was timed by itself.
+
+## A killed home
+
+`tessera measure failover --keys 6000000 --memory 3GiB -- --prefault`, in the same way. No operation failed. The time of the rebuild itself was not kept.
+
+| commit | longest wait, ms | p99 of gets, ms | p99 of writes, ms |
+|---|---|---|---|
+| `7f6d071` | 194, 188, 193 | 7.3, 6.2, 6.4 | 12.6, 11.9, 11.4 |
+| `6877f86` | 174, 213, 169 | 4.6, 9.0, 4.4 | 7.0, 11.3, 7.0 |

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A 2+2 group of five servers becomes whole again after a loss with nobody's help, and then survives two more.
+"""A 2+2 group of five servers becomes whole again after a loss with nobody's help, and then
+survives two more.
 
 Promises C6, C2 and B5. In the control the operator removes the dead server first. The dead server
 keeps its vote until then, and the four that are left get none of etcd's. A group that never had the spare
