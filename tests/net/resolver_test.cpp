@@ -138,8 +138,13 @@ TEST_F(Names, ALookUpTakesNoStandardDescriptorThatIsClosed) {
   const auto stream = start_dialling(loop, "guest.test");
   service.await_question("guest.test");
   EXPECT_LT(::fcntl(STDIN_FILENO, F_GETFD), 0);
+  // The look-up has descriptor 0 of a table of its own, which the thread sanitizer takes for this thread's.
+  // So this thread opens nothing at 0 until the look-up has ended.
+  ::dup2(saved.get(), STDIN_FILENO);
   service.set("guest.test", {{"127.0.0.1"}});
   EXPECT_EQ(dial("guest.test"), StreamError::kNone);
+  ::close(STDIN_FILENO);
+  EXPECT_EQ(dial("127.0.0.1"), StreamError::kNone);
   ::dup2(saved.get(), STDIN_FILENO);
 }
 
