@@ -1,1 +1,1 @@
-tessera_tests(checker tessera_checker)
+tessera_tests(checker tessera_checker tessera_rig)

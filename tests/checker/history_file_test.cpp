@@ -1,20 +1,19 @@
 #include "checker/history_file.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <sstream>
 
 #include "checker/model.h"
+#include "rig/process.h"
 
 namespace tessera::checker {
 namespace {
 
 class HistoryFile : public testing::Test {
  protected:
-  ~HistoryFile() override { std::filesystem::remove(path_); }
-
-  std::filesystem::path path_ = testing::TempDir() + "history-" + std::to_string(getpid());
+  rig::TempDir dir_;
+  std::filesystem::path path_ = dir_.path() / "history";
 };
 
 TEST_F(HistoryFile, KeepsEveryOperation) {
