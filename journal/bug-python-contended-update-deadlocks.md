@@ -2,13 +2,18 @@
 
 **Found by.** An independent test of Python's `update`.
 
-**How it showed.** An update whose function waits for another thread's call on the same client hangs for ever, once it has met three conflicts.
-`7f6d071` hangs too.
+**How it showed.** An update whose function waited for another thread's call on the same client hung for ever, once it had met three conflicts.
+`7f6d071` hangs too. A review added that a write made by such a function went through a second connection, and so had no order with the client's
+earlier unknown writes.
 
-**Cause.** While an update waits in line, its function runs under the lock by which threads take turns.
+**Cause.** While an update waited in line, its function ran under the lock by which threads took turns. The library is inside its callback at that
+time, so the connection really is not free.
 
-**Fix.** None yet. It was found too late to try one.
+**Fix.** Each connection has its own lock, and the function holds none. While it runs, reads go through a spare connection. Writes stay on the one
+connection: the update answers its callback with KEEP, at once for the function's own write and after 0.1 s for another thread's call, and then starts
+again.
 
-**Cost.** None.
+**Cost.** A function that writes through its client gains nothing from waiting in line, so on a very busy key its update can reach the deadline. Speed
+was not measured.
 
-**Test.** `tests/repros/python-contended-update-deadlocks.py`, which is expected to fail.
+**Test.** `test_a_function_in_line_may_wait_for_the_client` and `tests/repros/python-contended-update-deadlocks.py`.

@@ -229,7 +229,7 @@ class Client:
                 return write
             if (left := deadline - time.monotonic()) <= 0:
                 raise Error(Status.UNAVAILABLE, "other writers kept changing the key until the deadline")
-            if (conflicts := conflicts + 1) == _CONFLICTS_BEFORE_WAITING_IN_LINE:
+            if (conflicts := conflicts + 1) % _CONFLICTS_BEFORE_WAITING_IN_LINE == 0:
                 if (ended := self._update_in_line(key, function, request_id, left)) is not None:
                     return ended
 
@@ -254,7 +254,7 @@ class Client:
             return new if isinstance(new, Action) else _encode(new)
 
         request = _request(_abi.UPDATE, key, request_id)
-        ended = self._session.use(lambda mine: UpdateInLine(mine, request, timeout).run(change, _as_write))
+        ended = UpdateInLine(self._session, request, timeout).run(change, _as_write)
         if ended is None:
             return None
         write, raised = ended

@@ -45,15 +45,29 @@ class Connection:
         self.close.atexit = False  # A daemon thread may still be inside a call.
         self._results = (_abi.Result * _BATCH_RESULTS)()
         self._next_tag = 0
-        # Its user holds this. The thread of an update that was interrupted may outlast the call.
-        self.in_use = threading.RLock()
+        self._in_use = threading.RLock()
+        self.waiting: set[object] = set()  # One token for each call that waits for its turn.
+        # While an update that holds the connection waits for its function: what ends that, by thread.
+        self.parked: dict[int, Callable[[], None]] = {}
         stats = _abi.Stats(ctypes.sizeof(_abi.Stats))
         self._library.tessera_get_stats(self._handle, stats)
         self.timeout: float = stats.timeout_ms / 1000
 
+    def use(self, action: Callable[["Connection"], T]) -> T:
+        """Runs the action once the connection is free."""
+        token = object()
+        try:
+            self.waiting.add(token)
+            if let_go := self.parked.get(threading.get_ident()):
+                let_go()
+            with self._in_use:
+                self.waiting.discard(token)
+                return action(self)
+        finally:
+            self.waiting.discard(token)
+
     def time(self) -> float:
-        with self.in_use:
-            return float(self._library.tessera_time_ms(self._handle) / 1000)
+        return float(self._library.tessera_time_ms(self._handle) / 1000)
 
     def run(
         self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T], timeout: float

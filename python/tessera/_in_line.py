@@ -2,7 +2,8 @@
 
 For that the library must call Python, which is safe only on a thread that runs no signal handlers and ends
 before the interpreter does. So another thread makes the request, and passes each item to the caller's.
-It uses the caller's own connection, which keeps the order of that client's writes.
+It uses the caller's own connection, which keeps the order of that client's writes. The function may
+be waiting for whoever wants that connection next, so the update then lets go of its key, and starts again.
 
 A signal's exception can strike the caller's thread between any two steps, and would leave a lock of
 `threading` or `concurrent.futures` held. So that thread uses only primitives that are written in C.
@@ -14,11 +15,15 @@ import contextlib
 import ctypes
 import os
 import queue
+import time
 from collections.abc import Callable
 
 from . import _abi
 from ._connection import Connection
 from ._results import Action, Error, OutcomeUnknown, Status, Write
+from ._session import Session
+
+_PATIENCE_S = 0.1  # How long a function may hold up another thread's call.
 
 _running: set["UpdateInLine"] = set()
 _exiting = False
@@ -41,19 +46,20 @@ def _address_of(data: bytes) -> ctypes.c_void_p:
 
 
 class UpdateInLine:
-    def __init__(self, connection: Connection, request: _abi.Request, timeout: float) -> None:
-        self._connection, self._request, self._timeout = connection, request, timeout
+    def __init__(self, session: Session, request: _abi.Request, timeout: float) -> None:
+        self._lend, self._request, self._timeout = session.lender(), request, timeout
+        self._caller = _thread.get_ident()
         self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
         self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
         self._value = b""  # The library reads it after the callback has returned.
         self._ends: queue.SimpleQueue[None] = queue.SimpleQueue()
-        self._given_up = self._too_slow = False
+        self._given_up = self._too_slow = self._has_let_go = False
         self._outcome: Write | Error | None = None
 
     def run(
         self, function: Callable[[_abi.Item], bytes | Action], decode: Callable[[_abi.Result], Write]
     ) -> tuple[Write, Exception | None] | None:
-        """Returns the answer and what the function raised, or None if the request could not be made."""
+        """Returns the answer and what the function raised, or None if the update has to start again."""
         raised, started = None, False
         try:
             # CPython can crash if a thread starts while it shuts down, so the exit must know of it before.
@@ -80,7 +86,9 @@ class UpdateInLine:
                 self._end()
         if isinstance(self._outcome, Error):
             raise self._outcome
-        return None if self._outcome is None else (self._outcome, raised)
+        if self._outcome is None or (self._has_let_go and not self._outcome and not raised):
+            return None
+        return self._outcome, raised
 
     def give_up(self) -> None:
         """Makes every further run of the function keep the key as it is."""
@@ -96,33 +104,40 @@ class UpdateInLine:
         self._items.put(None)
         self._ends.put(None)
 
-    def _work(self, decode: Callable[[_abi.Result], Write]) -> None:
-        with self._connection.in_use:
-            try:
-                if not _exiting and not self._given_up:
-                    self._make_request(decode)
-            finally:
-                self._end()
+    def _let_go(self) -> None:
+        self._has_let_go = True
+        self._changes.put(Action.KEEP)
 
-    def _make_request(self, decode: Callable[[_abi.Result], Write]) -> None:
-        callback = _abi.UpdateFunction(lambda _, item: self._ask(item.contents))
+    def _work(self, decode: Callable[[_abi.Result], Write]) -> None:
+        try:
+            self._lend(lambda connection: self._make_request(connection, decode))
+        except Error as refusal:
+            self._outcome = refusal
+        finally:
+            self._end()
+
+    def _make_request(self, connection: Connection, decode: Callable[[_abi.Result], Write]) -> None:
+        if _exiting or self._given_up:
+            return
+        callback = _abi.UpdateFunction(lambda _, item: self._ask(connection, item.contents))
         self._request.update = ctypes.cast(callback, ctypes.c_void_p)
         self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
-        answers, failures = self._connection.run([self._request], decode, self._timeout)
+        answers, failures = connection.run([self._request], decode, self._timeout)
         if not failures and not answers[0] and (self._too_slow or self._given_up):
             failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
         self._outcome = failures[0] if failures else answers[0]
 
-    def _ask(self, item: _abi.Item) -> int:
+    def _ask(self, connection: Connection, item: _abi.Item) -> int:
         """Nothing may leave this by an exception, after which ctypes would return any action."""
         try:
-            if self._given_up or self._too_slow:
+            if self._given_up or self._too_slow or self._has_let_go:
                 return Action.KEEP.value
             # The caller may still be reading its copy when this has given up on it.
             copy, shown = _abi.Item.from_buffer_copy(item), ctypes.string_at(item.value, item.value_size)
             copy.owner, copy.value = shown, _address_of(shown)
+            connection.parked[self._caller] = self._let_go
             self._items.put(copy)
-            change = self._changes.get(timeout=self._timeout)
+            change = self._await_change(connection)
             if isinstance(change, Action):
                 return change.value
             self._value = change
@@ -131,3 +146,16 @@ class UpdateInLine:
         except (queue.Empty, MemoryError):
             self._too_slow = True
             return Action.KEEP.value
+        finally:
+            connection.parked.clear()
+
+    def _await_change(self, connection: Connection) -> bytes | Action:
+        deadline = time.monotonic() + self._timeout
+        while True:
+            try:
+                return self._changes.get(timeout=_PATIENCE_S)
+            except queue.Empty:
+                if time.monotonic() > deadline:
+                    raise
+                if connection.waiting:
+                    self._let_go()

@@ -1,7 +1,7 @@
 """Lets threads and signal handlers share a client.
 
 Python runs a signal handler between any two steps of a call, even while that is reading a poll's results. So
-a call from inside another has a connection of its own.
+a call from inside another has a connection of its own. All other writes share one, which keeps their order.
 """
 
 import os
@@ -16,68 +16,85 @@ from ._results import Error, OutcomeUnknown, Status
 T = TypeVar("T")
 
 
+_FOR_READS = -1  # The connection that serves reads while an update's function holds up their own.
+
+
+class _Depth(threading.local):
+    calls = 0  # How many calls this thread is inside.
+
+
 class Session:
     def __init__(self, options: _abi.Options) -> None:
         self._options = options
         self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
         self.timeout = self._connections[0].timeout
         self._pid = os.getpid()
-        self._lock = threading.RLock()
-        self._depth = 0
+        self._depth = _Depth()
         self._closed = False
 
     def close(self) -> None:
         """From a signal handler, this lets the interrupted call end first."""
-        if os.getpid() != self._pid:  # The lock may be held by a thread that the child does not have.
+        if os.getpid() != self._pid:  # A connection may be held by a thread that the child does not have.
             return
-        with self._lock:
-            self._closed = True
-            self._close_if_due()
+        self._closed = True
+        if self._depth.calls == 0:
+            for connection in list(self._connections.values()):
+                connection.use(lambda free: free.close())
 
     def time(self) -> float:
         """The cluster's Unix time."""
-        return self.use(Connection.time)
+        return self._use(Connection.time, self._depth.calls, writes=False)
 
     def call(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
-        begun = False
+        begun, writes = False, any(request.op not in (_abi.GET, _abi.SCAN) for request in requests)
 
         def run(connection: Connection) -> tuple[dict[int, T], list[Error]]:
             nonlocal begun
-            with connection.in_use:
-                begun = True
-                return connection.run(requests, decode, self.timeout)
+            begun = True
+            return connection.run(requests, decode, self.timeout)
 
         try:
-            answers, failures = self.use(run)
+            answers, failures = self._use(run, self._depth.calls, writes)
             if not failures:
                 return [answers[index] for index in range(len(requests))]
         except Error as raised:
             # It is a signal handler's, and would tell this call's caller that nothing was written.
-            if begun and any(request.op not in (_abi.GET, _abi.SCAN) for request in requests):
+            if begun and writes:
                 raise OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {raised}") from raised
             raise
         raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
 
-    def use(self, action: Callable[[Connection], T]) -> T:
-        """Lends the caller its connection."""
+    def lender(self) -> Callable[[Callable[[Connection], None]], None]:
+        """Returns what lends another thread the connection that the caller would write through."""
+        depth = self._depth.calls
+        return lambda action: self._use(action, depth, writes=True)
+
+    def _use(self, action: Callable[[Connection], T], depth: int, writes: bool) -> T:
+        def if_open(connection: Connection) -> T:
+            self._check_open()
+            return action(connection)
+
+        before = self._depth.calls
+        try:
+            self._depth.calls = depth + 1
+            self._check_open()
+            connection = self._connection(depth)
+            if connection.parked and not writes and depth == 0:
+                connection = self._connection(_FOR_READS)
+            return connection.use(if_open)
+        finally:
+            self._depth.calls = before
+            if self._closed and depth == 0:
+                self.close()
+
+    def _check_open(self) -> None:
         if os.getpid() != self._pid:
             raise Error(Status.INVALID, "a client cannot be used after fork: open another")
-        with self._lock:
-            depth = self._depth
-            try:
-                self._depth = depth + 1
-                if self._closed:
-                    raise Error(Status.INVALID, "the client is closed")
-                if depth not in self._connections:
-                    self._connections[depth] = Connection(self._options)
-                return action(self._connections[depth])
-            finally:
-                self._depth = depth
-                self._close_if_due()
+        if self._closed:
+            raise Error(Status.INVALID, "the client is closed")
 
-    def _close_if_due(self) -> None:
-        if self._closed and self._depth == 0:
-            for connection in self._connections.values():
-                with connection.in_use:
-                    connection.close()
+    def _connection(self, number: int) -> Connection:
+        return self._connections.get(number) or self._connections.setdefault(
+            number, Connection(self._options)
+        )

@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 
 from tessera import Action, Client, Error, Item, OutcomeUnknown, Status, _abi, _in_line
+from tessera._connection import Connection
 
 
 def status_of(call: Callable[[], object]) -> Status:
@@ -178,6 +179,39 @@ def test_an_update_that_keeps_losing_waits_in_line(client: Client, end: Any) -> 
     assert runs[3] == (b"3", True)
     assert client.get("contested") == {b"mine": b"mine", Action.REMOVE: None}.get(end, b"3")
     assert client.ttl("contested") != math.inf
+
+
+@pytest.mark.parametrize("writes", [False, True])
+@pytest.mark.parametrize("by_another_thread", [False, True])
+def test_a_function_in_line_may_wait_for_the_client(
+    config: Path, monkeypatch: pytest.MonkeyPatch, writes: bool, by_another_thread: bool
+) -> None:
+    writers, runs, run = set(), [], Connection.run
+
+    def recording(connection: Connection, requests: list[_abi.Request], *rest: Any) -> Any:
+        if requests[0].op != _abi.GET:
+            writers.add(connection)
+        return run(connection, requests, *rest)
+
+    def buy(_: Item | None) -> bytes:
+        runs.append(bool(_in_line._running))
+        if len(runs) <= 3:
+            client.increment("wallet", 1)
+        elif by_another_thread:
+            pool.submit(look_up_price).result(timeout=30)
+        else:
+            look_up_price()
+        return b"paid"
+
+    def look_up_price() -> object:
+        return client.put("price", "10") if writes else client.get("price")
+
+    monkeypatch.setattr(Connection, "run", recording)
+    with Client(config) as client, ThreadPoolExecutor(1) as pool:
+        client.put("wallet", "0")
+        assert client.update("wallet", buy) and client.get("wallet") == b"paid"
+    assert runs == [False, False, False, True] + [False] * writes
+    assert len(writers) == 1, "writes through two connections have no order"
 
 
 def test_a_signal_ends_an_update(client: Client) -> None:
