@@ -75,17 +75,6 @@ struct PriorityWord {
 };
 constexpr uint32_t kPriorityWords = 32;  // Of a shard.
 
-// A request that transactions keep waiting asks younger ones to keep off a key. Only progress rests on it.
-// See client/transaction/wait_list.h.
-struct WaiterWord {
-  static constexpr int kKeyBits = 48;
-
-  uint64_t priority = 0;
-  uint64_t key : kKeyBits = 0;
-  uint64_t beats : 16 = 0;  // Its owner raises this to show that it is alive.
-};
-constexpr uint32_t kWaiterWords = 64;  // Of a shard.
-
 // What a client reads behind its other verbs.
 struct Signs {
   EpochWord epoch;
@@ -174,7 +163,6 @@ class Directory {
   RegionOffset report(ShardId shard) const { return owner(shard) + kWordBytes; }
   RegionOffset log_signs(ShardId shard) const { return priorities(shard) - sizeof(LogSigns); }
   RegionOffset priorities(ShardId shard) const { return promise(shard) + kPrioritiesAt; }
-  RegionOffset waiters(ShardId shard) const { return promise(shard) + kWaitersAt; }
   RegionOffset view(ShardId shard, uint16_t side) const {
     return promise(shard) + kViewAt + (side % 2 * view_bytes_);
   }
@@ -190,8 +178,7 @@ class Directory {
 
  private:
   static constexpr uint64_t kPrioritiesAt = 512;
-  static constexpr uint64_t kWaitersAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
-  static constexpr uint64_t kViewAt = kWaitersAt + (kWaiterWords * kWordBytes);
+  static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
   static_assert((3 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
 
   uint32_t shards_;

@@ -15,13 +15,7 @@ constexpr uint64_t kBlind = 2;
 constexpr uint64_t kGhost = 4;
 constexpr uint64_t kHasExpiry = 8;
 constexpr uint64_t kHasIds = 16;
-constexpr uint64_t kHasExtras = 32;
-constexpr uint64_t kPending = 64;
-
-// Few records have these, so a byte behind them says which are there.
-constexpr uint8_t kHasType = 1;
-constexpr uint8_t kHasKeptVersion = 2;
-constexpr uint8_t kHasGuard = 4;
+constexpr uint64_t kHasKeptVersion = 32;
 
 constexpr uint64_t kInStripe = 0x5bd1e9955bd1e995;
 
@@ -56,33 +50,21 @@ bool starts_well(Bytes start, Slot slot, uint32_t key_tag) {
          start.size() >= kRecordHeaderBytes + fields.key_length;
 }
 
-uint8_t extras_of(const Record& record) {
-  return (record.type != 0 ? kHasType : 0) | (record.kept_version != Word{} ? kHasKeptVersion : 0) |
-         (record.guard.empty() ? 0 : kHasGuard);
-}
-
 uint64_t flags_of(const Record& record) {
   return (record.tombstone ? kTombstone : 0) | (record.blind ? kBlind : 0) | (record.ghost ? kGhost : 0) |
          (record.expires_at_ms != 0 ? kHasExpiry : 0) | (record.request_ids.empty() ? 0 : kHasIds) |
-         (extras_of(record) != 0 ? kHasExtras : 0) | (record.pending ? kPending : 0);
+         (record.kept_version != Word{} ? kHasKeptVersion : 0);
 }
 
 SlotFlags slot_flags(uint64_t flags) {
   return {.blind = (flags & kBlind) != 0,
           .expires = (flags & kHasExpiry) != 0,
-          .annotated = (flags & (kHasIds | kHasExtras)) != 0,
-          .pending = (flags & kPending) != 0};
+          .annotated = (flags & (kHasIds | kHasKeptVersion)) != 0};
 }
 
 // Writes the fields that follow the value, and returns their end.
 char* append_options(char* end, const Record& record) {
-  if (const uint8_t extras = extras_of(record); extras != 0) {
-    if ((extras & kHasGuard) != 0)
-      end = append(append(end, record.guard), bytes_of(static_cast<uint32_t>(record.guard.size())));
-    if ((extras & kHasKeptVersion) != 0) end = append(end, bytes_of(record.kept_version));
-    if ((extras & kHasType) != 0) end = append(end, bytes_of(record.type));
-    end = append(end, bytes_of(extras));
-  }
+  if (record.kept_version != Word{}) end = append(end, bytes_of(record.kept_version));
   if (record.expires_at_ms != 0) end = append(end, bytes_of(record.expires_at_ms));
   if (!record.request_ids.empty()) {
     const auto count = static_cast<uint32_t>(record.request_ids.size() / sizeof(RequestId));
@@ -107,11 +89,8 @@ bool take_options(uint64_t flags, Record& record) {
   };
   if ((flags & kHasIds) != 0) record.request_ids = take_bytes(take(uint32_t{0}) * sizeof(RequestId));
   if ((flags & kHasExpiry) != 0) record.expires_at_ms = take(int64_t{0});
-  const uint8_t extras = (flags & kHasExtras) != 0 ? take(uint8_t{0}) : 0;
-  if ((extras & kHasType) != 0) record.type = take(uint8_t{0});
-  if ((extras & kHasKeptVersion) != 0) record.kept_version = take(Word{});
-  if ((extras & kHasGuard) != 0) record.guard = take_bytes(take(uint32_t{0}));
-  return fits && flags == flags_of(record) && extras == extras_of(record);
+  if ((flags & kHasKeptVersion) != 0) record.kept_version = take(Word{});
+  return fits && flags == flags_of(record);
 }
 
 uint32_t crc32c(Bytes bytes, uint32_t start) {
@@ -126,9 +105,7 @@ uint32_t FrameTrailer::crc_of(Bytes piece, uint64_t nonce, uint64_t offset) {
 }
 
 uint64_t Record::size() const {
-  const uint64_t extras = (guard.empty() ? 0 : guard.size() + sizeof(uint32_t)) +
-                          (kept_version != Word{} ? sizeof kept_version : 0) + (type != 0 ? sizeof type : 0);
-  return kRecordHeaderBytes + key.size() + value.size() + (extras != 0 ? extras + sizeof(uint8_t) : 0) +
+  return kRecordHeaderBytes + key.size() + value.size() + (kept_version != Word{} ? sizeof kept_version : 0) +
          (expires_at_ms != 0 ? sizeof expires_at_ms : 0) +
          (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t));
 }
@@ -139,7 +116,7 @@ Slot Record::to_slot(uint32_t fingerprint, RecordAddress address) const {
 }
 
 uint64_t largest_frame(uint64_t max_value_bytes, uint64_t max_request_ids) {
-  const Record with_options{.type = 1, .expires_at_ms = 1, .kept_version = {1, 1}};
+  const Record with_options{.expires_at_ms = 1, .kept_version = {1, 1}};
   const uint64_t ids = (max_request_ids * sizeof(RequestId)) + sizeof(uint32_t);
   return frame_bytes(with_options.size() + kMaxKeyBytes + max_value_bytes + ids);
 }
@@ -212,8 +189,7 @@ Record RecordCodec::peek(const char* header) {
           .place = static_cast<uint32_t>(fields.place),
           .tombstone = (fields.flags & kTombstone) != 0,
           .blind = (fields.flags & kBlind) != 0,
-          .ghost = (fields.flags & kGhost) != 0,
-          .pending = (fields.flags & kPending) != 0};
+          .ghost = (fields.flags & kGhost) != 0};
 }
 
 Record RecordCodec::peek_logged(const char* header) {
@@ -244,7 +220,7 @@ std::optional<Record> RecordCodec::decode(Bytes bytes, Place place) const {
   Record record = peek(bytes.data());
   record.key = bytes.substr(kRecordHeaderBytes, fields.key_length);
   record.value = bytes.substr(kRecordHeaderBytes + fields.key_length);
-  if ((fields.flags & (kHasExpiry | kHasIds | kHasExtras)) != 0 && !take_options(fields.flags, record))
+  if ((fields.flags & (kHasExpiry | kHasIds | kHasKeptVersion)) != 0 && !take_options(fields.flags, record))
     return std::nullopt;
   return record;
 }

@@ -4,8 +4,7 @@
 //   checksum 64
 //   check 8 | version 48 | flags 7 | size 24 | key length 11 | gap 7 | epoch 18 | place 5
 //   key, value, and then whichever of these it has:
-//   guard and its length 32 | kept version 128 | type 8 | which of those three 8 | expiry 64 |
-//   request ids 128 each and their count 32
+//   kept version 128 | expiry 64 | request ids 128 each and their count 32
 //
 // A record does not name its slot, because keys move when the index is resized. In the log it lies in a
 // frame, which does:
@@ -31,8 +30,8 @@ constexpr uint64_t kFrameMarkBytes = 8;
 constexpr uint64_t kFrameHeadBytes = kFrameMarkBytes + 8;
 constexpr uint64_t kFrameKeyAt = kFrameHeadBytes + kRecordHeaderBytes;
 constexpr uint64_t kMaxKeyBytes = 1024;
-// Enough for two values of the largest size, as a transaction's intent holds, and their annotations.
-constexpr uint64_t kMaxRecordBytes = 9 * kMiB;
+// Enough for a value of the largest size, with its key and its annotations.
+constexpr uint64_t kMaxRecordBytes = 5 * kMiB;
 
 struct FrameTrailer {
   uint64_t seal;  // Shows that a frame ends here, whatever has become of its header.
@@ -92,19 +91,14 @@ struct Record {
   bool blind = false;
   bool ghost =
       false;  // The key is absent, but has request ids or a mark. Its value is the mark's expiry, if any.
-  bool pending = false;       // A transaction has unfinished work in the guard.
-  uint8_t type = 0;           // Of the value. 0 is a string, and the store treats all types alike.
   int64_t expires_at_ms = 0;  // 0 is never.
   Bytes key;
   Bytes value;
   Bytes request_ids;
   Word kept_version;  // The version that users see, if it is not this record's own. Zero is none.
-  Bytes guard;        // Belongs to transactions. Nothing here looks inside it.
 
   // Whether a write that replaces this record must read all of it first.
-  bool annotated() const {
-    return !request_ids.empty() || type != 0 || kept_version != Word{} || !guard.empty();
-  }
+  bool annotated() const { return !request_ids.empty() || kept_version != Word{}; }
   uint64_t size() const;
   uint64_t stored_size() const { return round_up(size(), kRecordAlignment); }
   bool expired(int64_t wall_ms) const { return expires_at_ms != 0 && expires_at_ms <= wall_ms; }

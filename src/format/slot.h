@@ -1,7 +1,7 @@
 // One entry of a shard's index: a single word, so that one CAS changes all of it. Widths are in bits.
 //
 //   low    check 8 | version 48 | claims 6 | full 1 | blind 1
-//   high   fingerprint 15 | address 36 | length class 10 | expires 1 | annotated 1 | pending 1
+//   high   fingerprint 15 | address 36 | length class 10 | expires 1 | annotated 1 | unused 1
 //
 // In place of everything behind the fingerprint, an empty slot says which delete emptied it:
 //
@@ -59,8 +59,7 @@ constexpr SlotVersion version_before(SlotVersion version, uint64_t gap) {
 struct SlotFlags {
   bool blind = false;      // The record came from a plain put.
   bool expires = false;    // It has an expiry.
-  bool annotated = false;  // It has request ids, a type, a kept version or a guard.
-  bool pending = false;    // A transaction has unfinished work in its guard.
+  bool annotated = false;  // It has request ids or a kept version.
 };
 
 class Slot {
@@ -73,7 +72,7 @@ class Slot {
     return checked((version << 8) | kFull | (flags.blind ? kBlind : 0),
                    fingerprint | (address / kRecordAlignment << kAddressAt) |
                        (length_class(size) << kLengthAt) | (flags.expires ? kExpires : 0) |
-                       (flags.annotated ? kAnnotated : 0) | (flags.pending ? kPending : 0));
+                       (flags.annotated ? kAnnotated : 0));
   }
   static Slot of_tombstone(SlotVersion version, SlotVersion replaced, RecordEpoch epoch) {
     return empty(version, epoch | (gap_between(replaced, version) << kRecordEpochBits));
@@ -128,7 +127,6 @@ class Slot {
   bool blind() const { return (word_.low & kBlind) != 0; }
   bool expires() const { return full() && (word_.high & kExpires) != 0; }
   bool annotated() const { return full() && (word_.high & kAnnotated) != 0; }
-  bool pending() const { return full() && (word_.high & kPending) != 0; }
   // Of the key that it holds, or that it is claimed for.
   uint32_t fingerprint() const { return static_cast<uint32_t>(low_bits(word_.high, kAddressAt)); }
   // The version that the latest claim may publish. With no claims, the one that the last writer may.
@@ -170,7 +168,6 @@ class Slot {
   static constexpr int kLengthAt = 51;
   static constexpr uint64_t kExpires = uint64_t{1} << 61;
   static constexpr uint64_t kAnnotated = uint64_t{1} << 62;
-  static constexpr uint64_t kPending = uint64_t{1} << 63;
   static constexpr int kDeletionBits = kRecordEpochBits + 7;
 
   static constexpr uint64_t kLostWithKey = 1;

@@ -47,9 +47,8 @@ TEST(Format2, Words) {
   expect_sample("full-slot", bytes_of(Slot::of_record(SlotVersion{1234}, 0x5432, RecordAddress{0x12345678},
                                                       70'000, {.blind = true})
                                           .with_claims(5)));
-  expect_sample("expiring-slot",
-                bytes_of(Slot::of_record(SlotVersion{2}, 1, RecordAddress{8}, 40,
-                                         {.expires = true, .annotated = true, .pending = true})));
+  expect_sample("expiring-slot", bytes_of(Slot::of_record(SlotVersion{2}, 1, RecordAddress{8}, 40,
+                                                          {.expires = true, .annotated = true})));
   expect_sample("empty-slot",
                 bytes_of(Slot::of_tombstone(SlotVersion{1234}, SlotVersion{1230}, RecordEpoch{13})));
   const ChunkEntry chunk = ChunkEntry::opened(0xabcdef01234, 3, 77);
@@ -59,7 +58,6 @@ TEST(Format2, Words) {
   expect_sample("region-header", bytes_of(RegionHeader::of(kGeometry)));
   expect_sample("signs", bytes_of(Signs{{.epoch = Epoch{1}, .full = 1, .revision = 2}}));
   expect_sample("priority", bytes_of(PriorityWord{.key = 3, .since_ms = 4, .ticket = 5}));
-  expect_sample("waiter", bytes_of(WaiterWord{.priority = 3, .key = 4, .beats = 5}));
   expect_sample("owner", bytes_of(OwnerWord{.term = 6, .connection = 7}));
   expect_sample("mask", bytes_of(Copy{.salt = 99}.mask()));
 }
@@ -99,14 +97,11 @@ TEST(Format2, Records) {
                                            .epoch = RecordEpoch{13},
                                            .place = 17,
                                            .blind = true,
-                                           .pending = true,
-                                           .type = 3,
                                            .expires_at_ms = 1'800'000'000'000,
                                            .key = "player:42",
                                            .value = "gold=7",
                                            .request_ids = bytes_of(id),
-                                           .kept_version = {8, 9},
-                                           .guard = "guard"});
+                                           .kept_version = {8, 9}});
   RecordCodec::mark_frame(frame.writable(), 0xabcdef01234, 0);
   const std::string chunk = expect_sample("frame", frame.bytes());
   EXPECT_EQ(RecordCodec::frame_size(chunk, 0xabcdef01234, 0), chunk.size());

@@ -11,7 +11,7 @@ using Place = RecordCodec::Place;
 
 auto fields_of(const Record& r) {
   return std::tuple(r.version, r.replaced, r.epoch, r.place, r.tombstone, r.blind, r.ghost, r.expires_at_ms,
-                    r.key, r.value, r.request_ids, r.pending, r.type, r.kept_version, r.guard);
+                    r.key, r.value, r.request_ids, r.kept_version);
 }
 
 Bytes record_in(const Buffer& frame) { return record_of_frame(frame.bytes()); }
@@ -35,14 +35,11 @@ TEST(Record, DecodesToWhatWasEncoded) {
                         .tombstone = random.below(2) == 0,
                         .blind = random.below(2) == 0,
                         .ghost = random.below(2) == 0,
-                        .pending = random.below(2) == 0,
-                        .type = static_cast<uint8_t>(largest ? 255 : random_bits(random, 8)),
                         .expires_at_ms = largest ? INT64_MAX : static_cast<int64_t>(random_bits(random, 3)),
                         .key = some(largest ? kMaxKeyBytes : random_bits(random, 10)),
                         .value = some(largest ? bytes.size() : random_bits(random, 16)),
                         .request_ids = some(sizeof(RequestId) * (largest ? 4096 : random_bits(random, 2))),
-                        .kept_version = {largest ? 1 : random_bits(random, 2), random_bits(random, 1)},
-                        .guard = some(largest ? 0 : random_bits(random, 4))};
+                        .kept_version = {largest ? 1 : random_bits(random, 2), random_bits(random, 1)}};
     const Buffer frame = codec.encode_frame(record);
     ASSERT_EQ(frame.size(), largest ? largest_frame(bytes.size(), 4096) : frame_bytes(record.stored_size()));
     const Record logged = RecordCodec::peek_logged(record_in(frame).data());
@@ -69,31 +66,18 @@ TEST(Record, AFrameIsTheSameWhetherOrNotItsDraftFits) {
   }
 }
 
-TEST(Record, HoldsTwoValuesOfTheLargestSize) {
-  const RecordCodec codec(5, ShardId{3});
-  const std::string value(TESSERA_MAX_VALUE_BYTES, 'v');
-  std::string guard = "g";
-  Record record{.version = SlotVersion{1}, .key = "key", .value = value, .guard = guard};
-  guard.resize(guard.size() + kMaxRecordBytes - record.size(), 'g');
-  record.guard = guard;
-  const Buffer frame = codec.encode_frame(record);
-  EXPECT_TRUE(fields_of(codec.decode(record_in(frame), Place::kLog).value_or(Record{})) == fields_of(record));
-  EXPECT_GE(record.to_slot(0, RecordAddress{0}).length(), kMaxRecordBytes);
-}
-
 TEST(Record, ItsSlotSaysWhetherAWriterMustReadIt) {
   const RecordCodec codec(5, ShardId{3});
   const KeyHash hash("key", 5);
   const RequestId id{.low = 1};
-  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.type = 1},
-                        Record{.kept_version = {1, 2}}, Record{.pending = true, .guard = "g"}}) {
+  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.kept_version = {1, 2}}}) {
     const bool plain = record.size() == kRecordHeaderBytes;
     record.version = SlotVersion{1};
     record.key_tag = hash.tag();
     record.key = "key";
     const Buffer frame = codec.encode_frame(record);
     const Slot slot = record.to_slot(hash.fingerprint(), RecordAddress{8});
-    EXPECT_EQ(std::pair(slot.annotated(), slot.pending()), std::pair(!plain, record.pending));
+    EXPECT_EQ(slot.annotated(), !plain);
     EXPECT_EQ(RecordCodec::peek_slot(record_in(frame).data(), hash.fingerprint(), RecordAddress{8}), slot);
     EXPECT_EQ(RecordCodec::starts_plain(record_in(frame), {SlotIndex{0}, slot}, "key", hash), plain);
   }

@@ -20,14 +20,13 @@ TEST(Slot, KeepsEachFieldWhateverTheOthersHold) {
     const bool blind = random.below(2) == 0;
     const bool expires = random.below(2) == 0;
     const bool annotated = random.below(2) == 0;
-    const bool pending = random.below(2) == 0;
     const Slot first = Slot::of_record(version, fingerprint, RecordAddress{random_bits(random, 39)}, size,
-                                       {blind, expires, annotated, pending});
+                                       {blind, expires, annotated});
     const Slot slot = first.with_claims(claims).with_address(address);
     ASSERT_TRUE(slot.intact() && slot.full());
     ASSERT_EQ(std::tuple(slot.version(), slot.fingerprint(), slot.address(), slot.length(), slot.claims(),
-                         slot.blind(), slot.expires(), slot.annotated(), slot.pending()),
-              std::tuple(version, fingerprint, address, size, claims, blind, expires, annotated, pending));
+                         slot.blind(), slot.expires(), slot.annotated()),
+              std::tuple(version, fingerprint, address, size, claims, blind, expires, annotated));
     ASSERT_EQ(slot.granted_number(), version + 1 + claims);
     ASSERT_EQ(slot.with_claims(0).with_address(first.address()), first);
   }
@@ -56,7 +55,7 @@ TEST(Slot, AnEmptyOneRemembersItsDeleteThroughAClaim) {
               std::tuple(version, replaced, epoch));
     ASSERT_EQ(claimed.granted_number(), version + 2 + kEmptySlotJump);
     ASSERT_EQ(claimed.with_claims(0), empty);
-    ASSERT_TRUE(empty.plainly_empty() && !empty.expires() && !empty.annotated() && !empty.pending());
+    ASSERT_TRUE(empty.plainly_empty() && !empty.expires() && !empty.annotated());
   }
 }
 

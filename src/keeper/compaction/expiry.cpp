@@ -59,13 +59,13 @@ Task<bool> ExpirySweeper::reap_more() {
   }
   bool any = false;
   for (size_t i = 0; i < records.size(); ++i) {
-    if (!(slots[i].slot.expires() || slots[i].slot.pending()) ||
+    if (!slots[i].slot.expires() ||
         slots[i].slot.version() != RecordCodec::peek(records[i].bytes.data()).version)
       continue;
     const auto record = owner_.codec().decode(records[i].bytes, RecordCodec::Place::kStripe);
     if (!record) continue;
-    if (record->pending || record->expired(wall_ms)) {
-      keys_.emplace_back(std::string(record->key), record->pending, records[i].bytes.size());
+    if (record->expired(wall_ms)) {
+      keys_.emplace_back(std::string(record->key), records[i].bytes.size());
       waiting_bytes_ += records[i].bytes.size();
       any = true;
     } else if (record->expires_at_ms != 0) {
@@ -101,15 +101,13 @@ Task<> ExpirySweeper::delete_keys() {
   while (!keys_.empty() || client_->in_flight() > 0) {
     for (; !keys_.empty() && client_->in_flight() < kAtOnce && bytes_in_flight < kBytesAtOnce;
          keys_.pop_front()) {
-      // Any write clears an expired record away, and this one can change nothing else. A get of a pending
-      // record makes the client finish what a transaction has left there.
-      const auto& [key, pending, bytes] = keys_.front();
-      const tessera_status accepted =
-          client_->submit({.size = sizeof(tessera_request),
-                           .op = pending ? TESSERA_GET : TESSERA_DELETE,
-                           .tag = bytes,
-                           .key = {key.data(), key.size()},
-                           .condition = pending ? TESSERA_ALWAYS : TESSERA_IF_ABSENT});
+      // Any write clears an expired record away, and this one can change nothing else.
+      const auto& [key, bytes] = keys_.front();
+      const tessera_status accepted = client_->submit({.size = sizeof(tessera_request),
+                                                       .op = TESSERA_DELETE,
+                                                       .tag = bytes,
+                                                       .key = {key.data(), key.size()},
+                                                       .condition = TESSERA_IF_ABSENT});
       if (accepted == TESSERA_BUSY) break;
       waiting_bytes_ -= bytes;
       if (accepted == TESSERA_OK) bytes_in_flight += bytes;

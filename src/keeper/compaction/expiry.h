@@ -26,7 +26,6 @@ class ExpirySweeper {
   Time next_light_walk_;
   struct Key {
     std::string name;
-    bool pending;
     uint64_t record_bytes;
   };
   std::deque<Key> keys_;

@@ -1,7 +1,7 @@
 #include "keeper/compaction/segment_walk.h"
 
 #include "base/check.h"
-#include "format/guard.h"
+#include "format/record.h"
 
 namespace tessera {
 namespace {
@@ -9,7 +9,9 @@ namespace {
 // Each repair takes several round trips, so a read ends early after this long.
 constexpr Duration kRepairTime = 50ms;
 
-uint64_t largest_record(const Geometry& geometry) { return largest_guarded_frame(geometry); }
+uint64_t largest_record(const Geometry& geometry) {
+  return largest_frame(geometry.max_value_bytes, geometry.max_request_ids);
+}
 
 }  // namespace
 

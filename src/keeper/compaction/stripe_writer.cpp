@@ -1,7 +1,5 @@
 #include "keeper/compaction/stripe_writer.h"
 
-#include "format/guard.h"
-
 #include "base/invariant.h"
 #include "keeper/space/placement.h"
 
@@ -42,15 +40,12 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
     const bool from_log = in_log(owner_.geometry(), address);
     if (from_log && live.address() != address && !TESSERA_MUTANT(fold_by_number)) continue;
     Move move{index, live, bytes, 0, from_log, address};
-    if (move.from_log || live.expires() || live.pending()) {
+    if (move.from_log || live.expires()) {
       const auto record = owner_.codec().decode(
           bytes, move.from_log ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe);
       if (!record && live.address() == address) result = Result::kDamagedRecord;
       if (!record) continue;
-      // The sweeper's get of a pending record finishes what its transaction has left. The wait for that
-      // must not begin again at each cleaning.
-      move.expires_at_ms = record->pending ? owner_.cluster_ms() + (move.from_log ? kAbandonedAfterMs : 0)
-                                           : record->expires_at_ms;
+      move.expires_at_ms = record->expires_at_ms;
     }
     moves.push_back(move);
   }

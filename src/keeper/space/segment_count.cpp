@@ -117,8 +117,7 @@ Task<bool> SegmentTable::count_more() {
   for (const auto [index, slot] : walk.slots()) {
     count(slot, true, recounted_, &SegmentState::recounted_bytes);
     // When it expires is only in the record, so have the segment read.
-    if (!slot.full() || !(slot.expires() || slot.pending()) || in_log(owner_.geometry(), slot.address()))
-      continue;
+    if (!slot.expires() || in_log(owner_.geometry(), slot.address())) continue;
     SegmentState* state = find(segment_place(owner_.geometry(), slot.address()).id);
     if (state != nullptr && state->expiring.empty() && !state->being_swept) state->expiring[0] = 1;
   }
