@@ -73,6 +73,16 @@ std::optional<Expiry> expiry_of(const Operation& write) {
   return Expiry{.at_ms = std::max<int64_t>(earliest, 1), .or_later = true};
 }
 
+// A write that is answered with no version still tells its expiry, which readers of its value must see too.
+// Only one that has expired at once may tell none.
+Expiry answered_expiry(const Operation& write, Expiry asked, uint32_t index) {
+  const int64_t told_ms = write.result.expires_at_ms;
+  if (told_ms <= 1 && asked.at_ms != 0 && asked.at_ms <= write.clock_to_ms) return asked;
+  if (asked.or_later ? told_ms < asked.at_ms : told_ms != asked.at_ms)
+    throw Contradiction{"a write answered with an expiry that it did not ask for", {index}};
+  return {.at_ms = told_ms};
+}
+
 void end_by(Step& step, Time end, uint32_t operation) {
   if (end >= step.end) return;
   step.end = end;
@@ -296,6 +306,8 @@ class Reducer {
       rule->needed_version = id;
     }
     rule->shown_value = write.result.value;
+    if (write.client != 0 && write.result.version.none() && rule->expiry)
+      rule->expiry = answered_expiry(write, *rule->expiry, index);
     Step& step = add_write(index, *rule);
     if (rule->effect == Effect::kRemove || write.result.version.none()) return;
 

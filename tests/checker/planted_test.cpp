@@ -391,6 +391,20 @@ TEST_F(Planted, ALonePutIsToldThatItWasReplaced) {
   EXPECT_THAT(verdict(), HasSubstr("had no rival"));
 }
 
+TEST_F(Planted, AReplacedPutAnswersWithAnotherExpiry) {
+  Operation& replaced = put(10, item(1, 0, 1010));
+  replaced.client = 1;
+  replaced.expiry = TESSERA_EXPIRY_AFTER;
+  replaced.expiry_ms = 1000;
+  get(11, item(1, 1, 1010));
+  put(12, item(2, 2));
+  ASSERT_EQ(verdict(), "");
+  replaced.result.expires_at_ms = 1011;
+  EXPECT_THAT(verdict(), HasSubstr("no order"));
+  replaced.result.expires_at_ms = 0;
+  EXPECT_THAT(verdict(), HasSubstr("an expiry that it did not ask for"));
+}
+
 TEST_F(Planted, GivingUpIsAFailure) {
   for (int64_t delta = 2; delta < 60; delta += 2) increment(10, TESSERA_UNKNOWN).delta = delta;
   get(20, item(101, 1));

@@ -20,15 +20,13 @@ bool Write::has_first_sight(SlotIndex index) const {
           TESSERA_MUTANT(ow_across_epochs));
 }
 
-// Whether `seen_` shows a plain put that was published after this one began.
+// Whether `seen_` shows a plain put that was published after this one began. That may be this one's own.
 bool Write::saw_newer_put() {
   if (!all_blind(requests_) || shard_->full()) return false;
   if (!has_first_sight(seen_.index)) {
     first_ = {seen_, route_};
     return false;
   }
-  const auto has_own_number = [&](const auto& attempt) { return attempt.first == seen_.slot.version(); };
-  if (std::ranges::any_of(attempts_, has_own_number) && !TESSERA_MUTANT(ow_by_itself)) return false;
   const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
   return seen_.slot.version() > first_->seen.slot.version() && own_record_settled &&
          may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
@@ -62,8 +60,11 @@ void Write::overwritten_if_confirmed() {
 void Write::overwritten() {
   TESSERA_PROBE("put overwritten");
   const int64_t now_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time);
-  for (Submission& request : requests_)
+  for (Submission& request : requests_) {
+    // Readers may have seen the expiry in a logged record, and the estimate of the time has moved since.
+    if (logged_ && request.result.status == TESSERA_OK && !TESSERA_MUTANT(ow_new_expiry)) continue;
     request.result = {.tag = request.result.tag, .expires_at_ms = expiry_of(request, now_ms), .message = ""};
+  }
   end({});
 }
 
@@ -84,6 +85,11 @@ bool Write::missed_every_log() const {
          (logged_->may_hold == kHomeCopy && cut_on != 0 && (cut_on & kHomeCopy) == 0);
 }
 
+// Whether a replay, or a publish that went unanswered, may have applied this write's record.
+bool Write::is_in_doubt() const {
+  return logged_ && (route_->replayed_epoch > logged_->epoch || logged_->unanswered) && !missed_every_log();
+}
+
 // Whether `newest`, which is above the version that this write logged on, was certainly published after the
 // write began. It was if it is of a later epoch, and a cut that preceded all of those had yet to come.
 bool Write::began_before(const Record& newest) const {
@@ -93,8 +99,7 @@ bool Write::began_before(const Record& newest) const {
 // A rehash carries over only what was published, and no later replay looks at older frames. So the record's
 // fate is decided, though it may not be known.
 void Write::follow_rehash() {
-  const bool replayed = route_->replayed_epoch > logged_->epoch;
-  if ((!replayed && !logged_->unanswered) || missed_every_log() || TESSERA_MUTANT(doubt_ignores_rehash)) {
+  if (!is_in_doubt() || TESSERA_MUTANT(doubt_ignores_rehash)) {
     forget_record();
     return resume();
   }
@@ -122,10 +127,8 @@ void Write::find_moved_slot() {
 // Learns the fate of the logged record, now that its slot has changed or its log has been replayed.
 void Write::settle_doubt() {
   const Slot slot = seen_.slot;
-  const bool replayed = route_->replayed_epoch > logged_->epoch;
   // A replay that left the version alone did not find the record, and erased it from the other logs.
-  if (slot.version() == logged_->built_on || (!replayed && !logged_->unanswered) || missed_every_log())
-    return start_over();
+  if (slot.version() == logged_->built_on || !is_in_doubt()) return start_over();
   TESSERA_PROBE("write in doubt");
   if (slot.full()) return detour(fetch(*shard_, route_, job_, seen_, current_), &Write::after_newest_fetched);
   compare_with_newest(
@@ -153,9 +156,12 @@ void Write::compare_with_newest(const Record& newest) {
                                route_->epoch - logged_->epoch < kRecordEpochs &&
                                newest.epoch == in_record(logged_->epoch);
   if (newest.replaced < logged_->number || predates_replay) return start_over();
-  if (slot.full() && slot.blind() && newest.key == key_ && all_blind(requests_) && !shard_->full() &&
-      began_before(newest))
-    return overwritten();
+  // A concurrent put makes the fate irrelevant. The answer then names no version, because a number that a
+  // replay did not find may have gone to another write.
+  if (slot.full() && slot.blind() && newest.key == key_ && all_blind(requests_) && !shard_->full()) {
+    if (began_before(newest)) return overwritten();
+    if (saw_newer_put()) return overwritten_if_confirmed();
+  }
 
   // Later writes hide whether the record was applied.
   TESSERA_PROBE("doubt hidden by later writes");

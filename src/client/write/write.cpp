@@ -45,7 +45,8 @@ void Write::see(SlotAt seen) {
   seen_ = seen;
   if (job_.abandoned || route_ != shard_->route(job_.begin)) return resume();
   if (!seen_.slot.intact()) return damaged(kDamagedIndex);
-  saw_newer_put() ? check_overwritten() : decide();
+  // A put that may have been applied looks for its own version first.
+  saw_newer_put() && (!is_in_doubt() || TESSERA_MUTANT(ow_by_itself)) ? check_overwritten() : decide();
 }
 
 void Write::decide() {

@@ -128,6 +128,7 @@ class Write final : public Commit {
   bool has_first_sight(SlotIndex index) const;
   CopySet cut_at_ending() const;
   bool missed_every_log() const;
+  bool is_in_doubt() const;
   bool began_before(const Record& newest) const;
 
   // outbid.cpp

@@ -93,6 +93,42 @@ void an_overwritten_put_expires(Stage& stage) {
   expect(stage.finish(put).expires_at_ms == login.expiry_ms, "the answer has the put's own expiry");
 }
 
+// A replay applies Ann's put, and Bo reads and replaces it while she is paused. Returns her answer, and what
+// he read.
+std::pair<Answer, Answer> replace_a_replayed_put(Stage& stage, ClientProcess& ann) {
+  ClientProcess& bo = stage.client("bo");
+  Request login = putting("session", "ann");
+  login.expiry = TESSERA_EXPIRY_AFTER;
+  login.expiry_ms = 3'600'000;
+  const auto put = stage.start(ann, login);
+  stage.until_probe("logged");
+  stage.home().kill();
+  ann.machine.pause();
+  stage.until_failover();
+  const Answer read = stage.get(bo, "session");
+  expect(read.value == "ann", "the story's put is applied by the replay");
+  stage.put(bo, "session", "bo");
+  // Her estimate of the cluster's time moves.
+  stage.ledger.clocks_drift = true;
+  ann.machine.set_clock_rate(1.04);
+  stage.world.run_for(3s);
+  ann.machine.resume();
+  return {stage.finish(put), read};
+}
+
+void a_put_is_read_and_replaced(Stage& stage) {
+  stage.must_reach("put overwritten");
+  stage.put(stage.client(), "session", "0");
+  // The checker compares the expiry in her answer with the one that he read.
+  expect(replace_a_replayed_put(stage, stage.client("ann")).first.status == TESSERA_OK, "the put is applied");
+}
+
+void an_owners_put_is_read_and_replaced(Stage& stage) {
+  const auto [answer, read] = replace_a_replayed_put(stage, stage.client("session"));
+  expect(answer.version.number == read.version.number && answer.expires_at_ms == read.expires_at_ms,
+         "the answer has the version and the expiry that were stored");
+}
+
 }  // namespace
 
 std::vector<Story> doubt_stories() {
@@ -111,6 +147,8 @@ std::vector<Story> doubt_stories() {
        {"forget_abandoned"}},
       {"AReplayAppliesALonePut", a_replay_applies_a_lone_put, {}, {"ow_by_itself"}},
       {"AnOverwrittenPutExpires", an_overwritten_put_expires, {}},
+      {"APutIsReadAndReplaced", a_put_is_read_and_replaced, {}, {"ow_new_expiry"}},
+      {"AnOwnersPutIsReadAndReplaced", an_owners_put_is_read_and_replaced, {}},
   };
 }
 
