@@ -20,6 +20,19 @@ uint64_t forks = 0;
 // wrong replies.
 bool inherited(const tessera_client* client) { return client->forks_at_open != forks; }
 
+// A cancelled thread is unwound from its next system call that can wait. No request would survive that, so
+// each call that makes one puts the cancellation off until it has returned.
+class NoCancellation {
+ public:
+  NoCancellation() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  NoCancellation(const NoCancellation&) = delete;
+  NoCancellation& operator=(const NoCancellation&) = delete;
+  ~NoCancellation() { pthread_setcancelstate(before_, &before_); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 tessera_client::Limit limit_of(int64_t microseconds) {
   // Beyond a century a deadline would overflow.
   if (microseconds < 0) return std::nullopt;
@@ -63,6 +76,7 @@ extern "C" {
 
 tessera_status tessera_open(const tessera_options* options, tessera_client** client, char* error,
                             size_t error_size) {
+  const library::NoCancellation whole;
   const auto end = [&](tessera_status status, const char* message) {
     if (error != nullptr && error_size > 0) std::snprintf(error, error_size, "%s", message);
     return status;
@@ -82,10 +96,12 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
 }
 
 void tessera_close(tessera_client* client) {
+  const library::NoCancellation whole;
   if (client != nullptr && !inherited(client)) delete client;
 }
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
+  const library::NoCancellation whole;
   if (inherited(client)) return TESSERA_INVALID;
   try {
     return client->submit(*request);
@@ -99,6 +115,7 @@ const char* tessera_last_error(const tessera_client* client) {
 }
 
 size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity, int64_t timeout_us) {
+  const library::NoCancellation whole;
   return inherited(client) ? 0 : client->poll({results, capacity}, library::limit_of(timeout_us));
 }
 

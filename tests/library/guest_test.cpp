@@ -31,6 +31,20 @@ TEST_F(Guest, TheIoThreadTakesNoSignal) {
     EXPECT_EQ(sigismember(&blocked, signal), 1);
 }
 
+TEST_F(Guest, NoCallActsOnACancellation) {
+  for (const bool io_thread : {false, true}) {
+    tessera_status put = TESSERA_INVALID;
+    int state = PTHREAD_CANCEL_DISABLE;
+    std::thread([&] {
+      pthread_cancel(pthread_self());
+      put = open({.io_thread = io_thread}).put("k", "v").status;
+      pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
+    }).join();
+    EXPECT_EQ(put, TESSERA_OK);
+    EXPECT_EQ(state, PTHREAD_CANCEL_ENABLE);
+  }
+}
+
 TEST_F(Guest, NoCallWaitsForAnUpdateFunctionOnTheIoThread) {
   struct Gate {
     std::latch entered{1};

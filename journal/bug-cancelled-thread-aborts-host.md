@@ -1,0 +1,15 @@
+# cancelled-thread-aborts-host
+
+**Found by.** A review, which listed it as untried.
+
+**How it showed.** A program that called `pthread_cancel` on a thread inside a put ended with SIGABRT. The script passes on `7f6d071`, so later work caused it.
+
+**Cause.** The C library unwinds a cancelled thread from its next wait, and the library waits in `noexcept` functions.
+
+**Fix.** Opening, closing, submitting and polling turn cancellation off while they run, and put its state back.
+
+**Not done.** Letting the thread unwind, as `7f6d071` did, would leave the I/O thread with an update function whose stack is gone.
+
+**Cost.** Each submit and poll changes a word of the thread twice, with no system call. A cancellation waits for the call to return.
+
+**Test.** `Guest.NoCallActsOnACancellation` and `tests/repros/cancelled-thread-aborts-host.py`.
