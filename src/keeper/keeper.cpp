@@ -89,7 +89,8 @@ class Keeper::Impl {
                   .problem = etcd_.problem()};
     if (!etcd_.spec() && !health.problem) health.problem = "etcd holds no cluster";
     if (etcd_.doubted()) health.problem = "etcd has lost data; run `tessera recover-etcd`";
-    if (unattended_ > 0) health.problem = "it has too few file descriptors or threads for all its shards";
+    if (unattended_ > 0 || below_its_share_)
+      health.problem = "it has too few file descriptors or threads for its share of the shards (see ulimit)";
     if (unfit_because_) health.problem = unfit_because_;
     return health;
   }
@@ -122,6 +123,7 @@ class Keeper::Impl {
     clock_.tick(kToCatchUp / 2);
     follow(spec);
     most_workers_ = most_workers(spec, host_.descriptor_limit());
+    below_its_share_ = most_workers_ < spec.geometry.shards / (1 + pulses_->count_others());
     const uint32_t blind_to = count_blind_spots(spec);
     if (board_.take_shortage() || prober_.lacks_descriptors()) short_until_ = env_.now() + kAfterShortage;
     const bool can_tell = env_.now() >= short_until_ && pulses_->age() > pulses_->age_to_judge();
@@ -188,9 +190,7 @@ class Keeper::Impl {
     const bool sees_less =
         sees_less_(pulses_->another_sees_more(), clock_.now(), kToCatchUp + prober_.patience());
     if (is_blind_ || sees_less) reason = "it is cut off from servers that other keepers reach";
-    if (env_.now() < short_until_ ||
-        most_workers_ < divide_up(spec.geometry.shards, 1 + pulses_->count_others()))
-      reason = "it is short of file descriptors or threads (see ulimit)";
+    if (env_.now() < short_until_) reason = "it is short of file descriptors or threads (see ulimit)";
     for (auto& [shard, worker] : workers_) {
       const bool silent = !worker.alive.exchange(false);
       const bool computes =
@@ -296,13 +296,14 @@ class Keeper::Impl {
   Time woke_at_;
   Time short_until_;
   uint64_t most_workers_ = 0;
+  bool below_its_share_ = false;
   uint32_t unattended_ = 0;  // Shards that fall to this keeper, and for which it could start no worker.
   Lasting blind_;
   Lasting sees_less_;
   Lasting without_etcd_;
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;
-  std::pair<std::optional<uint32_t>, std::set<uint32_t>> shared_among_;  // This keeper's seat, and all seats.
+  std::pair<std::optional<uint32_t>, Seats> shared_among_;  // This keeper's seat, and all seats.
   std::map<ShardId, Worker> workers_;
 };
 

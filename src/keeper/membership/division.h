@@ -2,15 +2,18 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <map>
 #include <vector>
 
 namespace tessera {
 
+using Seats = std::map<uint32_t, uint32_t>;  // For each, the most shards that its keeper can take.
+
 // Returns, for each shard, the seat of the keeper that should have it. `seats` must not be empty.
 //
 // The shares differ by one shard at most. When one keeper of a full row of seats dies, only its own shards
-// move, and when a keeper takes an empty seat, only the shards that it gets move.
-std::vector<uint32_t> divide_shards(uint32_t shards, const std::set<uint32_t>& seats);
+// move, and when a keeper takes an empty seat, only the shards that it gets move. What a keeper cannot take
+// goes to those that can, and stays its own if there are none.
+std::vector<uint32_t> divide_shards(uint32_t shards, const Seats& seats);
 
 }  // namespace tessera

@@ -156,10 +156,11 @@ std::optional<uint32_t> Pulses::seat() const {
   return clock_.now() - seated_at_ >= kStartingSpread + (2 * kInAHurry) ? seat_ : std::nullopt;
 }
 
-std::set<uint32_t> Pulses::fittest_seats() const {
-  std::map<Fitness, std::set<uint32_t>> seats{{Fitness::kUnfit, {}}};
-  if (seat_) seats[mine_.fitness].insert(*seat_);
-  for (const Other* other : live()) seats[other->pulse.fitness].insert(other->seat);
+Seats Pulses::fittest_seats() const {
+  std::map<Fitness, Seats> seats{{Fitness::kUnfit, {}}};
+  if (seat_) seats[mine_.fitness].emplace(*seat_, mine_.most_shards);
+  for (const Other* other : live())
+    seats[other->pulse.fitness].emplace(other->seat, other->pulse.most_shards);
   return seats.rbegin()->second;
 }
 
@@ -172,14 +173,11 @@ std::map<std::string, uint64_t> Pulses::restored_servers() const {
 }
 
 bool Pulses::others_can_take_all(Fitness least_fitness) const {
-  uint32_t fit = 0;
-  uint32_t least = geometry_.shards;
+  uint64_t shards = 0;
   for (const Other* other : live()) {
-    if (other->pulse.fitness < least_fitness) continue;
-    ++fit;
-    least = std::min(least, other->pulse.most_shards);
+    if (other->pulse.fitness >= least_fitness) shards += other->pulse.most_shards;
   }
-  return fit * least >= geometry_.shards;
+  return shards >= geometry_.shards;
 }
 
 bool Pulses::has_an_elder() const {

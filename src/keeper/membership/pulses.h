@@ -14,6 +14,7 @@
 #include "format/spec.h"
 #include "keeper/coordinator.h"
 #include "keeper/membership/awake_clock.h"
+#include "keeper/membership/division.h"
 #include "remote/peers.h"
 
 namespace tessera {
@@ -34,7 +35,7 @@ class Pulses {
   // This keeper's seat, once it has had it for long enough that the others know.
   std::optional<uint32_t> seat() const;
   // The seats of the live keepers that are as fit as any, which may include this one's.
-  std::set<uint32_t> fittest_seats() const;
+  Seats fittest_seats() const;
   Duration age() const { return clock_.now(); }
   // A younger keeper may suspect no server only because it has yet to wait for any.
   Duration age_to_judge() const { return lifetime(); }

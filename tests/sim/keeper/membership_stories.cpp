@@ -324,6 +324,17 @@ void no_keeper_has_room_for_all_shards(Stage& stage) {
     expect(keeper.health().shards == 2 && !keeper.health().problem, "each keeper goes on with its own");
 }
 
+void keepers_have_unequal_limits(Stage& stage) {
+  stage.put_some();
+  stage.keeper().descriptors = 124;      // Enough for three shards,
+  stage.add_keeper().descriptors = 106;  // and for one.
+  stage.world.run_for(10s);
+  stage.home().kill();
+  stage.await_status("every shard has a keeper that fails it over", &ClusterStatus::whole, 10s);
+  expect(stage.keepers.front().health().shards == 3, "one keeper takes what the other cannot");
+  expect(stage.keeper().health().problem.has_value(), "the other says that it is short of descriptors");
+}
+
 }  // namespace
 
 std::vector<Story> membership_stories() {
@@ -333,6 +344,7 @@ std::vector<Story> membership_stories() {
        the_home_a_keeper_and_etcds_leader_go_together,
        {.shards = 2},
        {}},
+      {"KeepersHaveUnequalLimits", keepers_have_unequal_limits, {.shards = 4}, {}},
       {"ConnectionsStallOneAtATime", connections_stall_one_at_a_time, {}, {"one_probe"}},
       {"AWorkersThreadIsStuck", a_workers_thread_is_stuck, {}, {}},
       {"AFailoverCannotReachAServerThatIsUp", a_failover_cannot_reach_a_server_that_is_up, {}, {}},
