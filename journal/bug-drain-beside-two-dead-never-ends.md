@@ -8,6 +8,6 @@
 
 **Fix.** That rule was undone.
 
-**Cost.** `returning-server-fills-the-cluster` is open again.
+**Cost.** `returning-server-fills-the-cluster` needed [another fix](bug-returning-server-fills-the-cluster.md).
 
-**Test.** `tests/repros/drain-beside-two-dead-never-ends.py`.
+**Tests.** `RoomCheck.ADrainBesideDeadServersNeedsRoomInItsRack`, and `tests/repros/drain-beside-two-dead-never-ends.py`.

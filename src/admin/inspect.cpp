@@ -345,7 +345,8 @@ class Inspection {
       shard.can_lose = std::max(shard.can_lose, 0);
     if (shard.can_lose > 0)
       shard.can_lose = std::min({shard.can_lose, next_segment_can_lose(view, alive),
-                                 room.can_lose(view.shard), std::max(quorum_can_lose(view, alive), 0)});
+                                 std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
+                                 std::max(quorum_can_lose(view, alive), 0)});
     // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
     const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
     // The view itself must survive too, should etcd not.

@@ -26,18 +26,19 @@ View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
   return view;
 }
 
-uint64_t storable_in(const View& view, uint64_t keys) {
+uint64_t storable_in(const View& view, uint64_t keys, bool for_moves = false) {
   Tenants tenants = tenants_of(view, {});
   tenants.copy_extents = copy_extents_for(view, keys);
-  return storable_bytes(view.geometry(), Room(view.geometry(), group_of(view), tenants).quota());
+  const Room room(view.geometry(), group_of(view), tenants);
+  return storable_bytes(view.geometry(), for_moves ? room.quota_for_moves() : room.quota());
 }
 
 // How many racks the group of such a view could lose.
 int racks_to_spare(View view) {
   const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
   view.voters = elect_voters(view);
-  return std::min(next_segment_can_lose(view, up),
-                  view.voters.empty() ? INT_MAX : std::max(quorum_can_lose(view, up), 0));
+  return std::min({next_segment_can_lose(view, up), std::max(service_can_lose(view, up), 0),
+                   view.voters.empty() ? INT_MAX : std::max(quorum_can_lose(view, up), 0)});
 }
 
 // Whether a server of the group takes data under one spec, and not under the other.
@@ -81,14 +82,17 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     const View view = foresee(changed, shard->shard, &status);
     // Such a group takes no shards in for now, and one more server can only help it.
     if (group_of(view).servers.size() < changed.geometry.least_servers()) continue;
-    const uint64_t storable = storable_in(view, shard->report.keys);
-    if (shard->stored_bytes < storable ||
-        storable >= storable_in(foresee(status.spec, shard->shard, &status), shard->report.keys))
-      continue;
-    return "group " + std::to_string(groups.second) + " would have room for " +
-           std::to_string(storable / kMiB) + " MiB of each shard, and a shard would take " +
-           std::to_string(divide_up(shard->stored_bytes, kMiB)) +
-           " MiB; add servers, evenly over its racks, or delete data first";
+    const View before = foresee(status.spec, shard->shard, &status);
+    const bool moves_blocks = group_of(view).servers.size() < group_of(before).servers.size();
+    for (const bool for_moves : {moves_blocks, false}) {
+      const uint64_t storable = storable_in(view, shard->report.keys, for_moves);
+      if (shard->stored_bytes < storable || storable >= storable_in(before, shard->report.keys, for_moves))
+        continue;
+      return "group " + std::to_string(groups.second) + " would have room for " +
+             std::to_string(storable / kMiB) + " MiB of each shard, and a shard would take " +
+             std::to_string(divide_up(shard->stored_bytes, kMiB)) +
+             " MiB; add servers, evenly over its racks, or delete data first";
+    }
   }
   return std::nullopt;
 }
@@ -105,11 +109,19 @@ std::optional<std::string> find_weakness(const ClusterStatus& status, Spec chang
       return "group " + std::to_string(group) + " would have " + std::to_string(up) +
              " servers up, and its code needs " + std::to_string(changed.geometry.least_servers());
     }
-    const int before = racks_to_spare(foresee(status.spec, shard.shard, &status));
-    if (const int after = racks_to_spare(view); after < before) {
-      return "group " + std::to_string(group) + " would survive the loss of " + std::to_string(after) +
-             " racks, and its data survives " + std::to_string(before) +
-             " now; add servers in other racks first";
+    // Servers that are down may return, and the change would then have cost a rack after all.
+    for (const bool all_up : {false, true}) {
+      const auto spare = [&](const Spec& spec) {
+        View then = foresee(spec, shard.shard, &status);
+        for (Member& member : then.members) member.up = member.up || all_up;
+        return racks_to_spare(std::move(then));
+      };
+      if (spare(changed) >= spare(status.spec)) continue;
+      return "group " + std::to_string(group) + " would survive the loss of " +
+             std::to_string(spare(changed)) + " racks, and its data survives " +
+             std::to_string(spare(status.spec)) +
+             (all_up ? " with every server up; remove those that are dead, or" : " now;") +
+             " add servers in other racks first";
     }
   }
   return find_lack_of_room(status, std::move(changed));

@@ -1,6 +1,5 @@
 #include "sim/changes.h"
 
-#include <set>
 #include "keeper/failover/election.h"
 
 namespace tessera::sim {
@@ -84,14 +83,6 @@ Task<> Changes::drain() {
   const auto leaves = [&](const auto& server) {
     return whole_group ? server.group == chosen.group : server.address == chosen.address;
   };
-  // A server of its own rack takes the place of one that the group might not do without.
-  std::set<std::string> domains;
-  for (const ServerSpec& server : spec_.servers) {
-    if (server.group == chosen.group && !leaves(server))
-      domains.insert(cluster_.server(server.address).domain());
-  }
-  if (!whole_group && domains.size() < spec_.geometry.least_servers()) co_await add_servers(chosen.group, 1);
-
   world_.trace(Detail::kEvents, "operator: drain {}{}", whole_group ? "the group of " : "", chosen.address);
   Addresses leaving;
   for (const ServerSpec& server : spec_.servers) {
@@ -104,10 +95,18 @@ Task<> Changes::drain() {
     if (world_.shows(Detail::kEvents))
       world_.trace(Detail::kEvents, "operator: {}\n{}", awaited, describe(status));
   };
+  bool has_added = false;
   for (bool removed = false; !removed; co_await sleep_for(cluster_.operator_thread, 100ms)) {
     Operator admin = new_operator();
     // An operator who does not wait leaves it to remove-server to notice that the servers are not empty yet.
-    note("drain", co_await drain_servers(admin, leaving, {.waits = !dice_.one_in(3), .progress = progress}));
+    const Verdict drained =
+        co_await drain_servers(admin, leaving, {.waits = !dice_.one_in(3), .progress = progress});
+    note("drain", drained);
+    // Only a refusal makes the operator add a server, in a rack of its own.
+    if (drained.status == TESSERA_INVALID && !whole_group && !std::exchange(has_added, true))
+      co_await add_servers(chosen.group, 1);
+    // To remove a server that is down, and was not drained, is to say that it is dead for good.
+    if (drained.status != TESSERA_OK && !has_added && !whole_group) continue;
     removed = note("remove-server", co_await remove_servers(admin, leaving, {.progress = progress}));
     // The removal may have been stored by a try whose reply was lost.
     if (!removed) removed = co_await are_gone(leaving);

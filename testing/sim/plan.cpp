@@ -10,10 +10,10 @@ namespace {
 
 // ---- What any seed may get ----
 
-std::vector<ServerSpec> draw_servers(Dice& dice, const Geometry& geometry) {
+std::vector<ServerSpec> draw_servers(Dice& dice, const Geometry& geometry, uint32_t rack_odds = 6) {
   std::vector<ServerSpec> servers;
   const uint32_t groups = geometry.shards > 1 && dice.one_in(4) ? 2 : 1;
-  const bool has_racks = dice.one_in(6);
+  const bool has_racks = dice.one_in(rack_odds);
   for (uint32_t group = 0; group < groups; ++group) {
     const uint32_t domains = geometry.least_servers() + dice.pick({0U, 1U, 1U, 2U});
     for (uint32_t domain = 0; domain < domains; ++domain) {
@@ -188,6 +188,7 @@ void bend_failovers(Plan& plan, Dice& dice) {
 }
 
 void bend_changes(Plan& plan, Dice& dice) {
+  plan.layout.spec.servers = draw_servers(dice, plan.layout.spec.geometry, 2);
   plan.faults.changes.resize(dice.between(1, 4));
   for (Change& change : plan.faults.changes) change = static_cast<Change>(dice.below(kChangeKinds));
 }

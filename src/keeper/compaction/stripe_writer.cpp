@@ -236,7 +236,7 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves) {
     if (state == nullptr && !segments_.in_sync()) co_return Result::kInterrupted;
     if (state == nullptr) {
       Move& move = moves.front();
-      const uint32_t k = k_for(geometry, group_of(owner_.view()).servers.size());
+      const uint32_t k = widest_k(owner_.view(), extents_.free_extents());
       if (!move.from_log || move.bytes.size() <= k * geometry.extent_bytes) co_return Result::kNoRoom;
       TESSERA_PROBE("record left in the log");
       left_in_log_.push_back(move.old_address);

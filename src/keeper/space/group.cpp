@@ -95,6 +95,26 @@ std::vector<uint32_t> members_of_other_groups(const View& view) {
   return members;
 }
 
+uint32_t k_for(const Geometry& geometry, size_t servers) {
+  return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
+}
+
+uint32_t columns_of_a_rack(const Geometry& geometry, std::span<const Group::Server> servers) {
+  const uint32_t columns = columns_apart(geometry, servers, geometry.columns());
+  uint32_t of_a_rack = 1;
+  while (columns_apart(geometry, servers, of_a_rack) < columns) ++of_a_rack;
+  return of_a_rack;
+}
+
+uint32_t columns_apart(const Geometry& geometry, std::span<const Group::Server> servers, uint32_t of_a_rack) {
+  const uint32_t widest = k_for(geometry, servers.size()) + geometry.m;
+  std::map<uint32_t, uint32_t> racks;
+  for (const Group::Server& server : servers) racks[server.domain] += divide_up(widest, servers.size());
+  uint32_t columns = 0;
+  for (const auto& [domain, count] : racks) columns += std::min(count, of_a_rack);
+  return std::min(columns, widest);
+}
+
 uint64_t extents_in(const Geometry& geometry, uint64_t region_bytes) {
   const uint64_t all = region_bytes / geometry.extent_bytes;
   return all - std::min(all, Directory(geometry).first_extent(geometry.extent_bytes, region_bytes));

@@ -35,6 +35,15 @@ std::vector<uint32_t> members_of_other_groups(const View& view);
 // The eligible members.
 Group group_of(const View& view);
 
+// The `k` of a segment that has a server for each column.
+uint32_t k_for(const Geometry& geometry, size_t servers);
+
+// The most columns of one segment that a rack must take, for the segment to be as wide as these servers
+// allow.
+uint32_t columns_of_a_rack(const Geometry& geometry, std::span<const Group::Server> servers);
+// How many columns of one segment these servers can take, with no more than `of_a_rack` in a rack.
+uint32_t columns_apart(const Geometry& geometry, std::span<const Group::Server> servers, uint32_t of_a_rack);
+
 // How many extents a server with that much memory can hand out.
 uint64_t extents_in(const Geometry& geometry, uint64_t region_bytes);
 

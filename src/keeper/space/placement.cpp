@@ -6,6 +6,21 @@
 #include "format/layout.h"
 
 namespace tessera {
+namespace {
+
+// How many of the domains can go, the largest first, with `needed` of what they have still left.
+int losses_that_leave(uint32_t needed, const std::map<std::string_view, int>& by_domain) {
+  int spare = -static_cast<int>(needed);
+  std::vector<int> sizes;
+  sizes.reserve(by_domain.size());
+  for (const auto& [domain, size] : by_domain) spare += sizes.emplace_back(size);
+  std::ranges::sort(sizes, std::greater());
+  int losses = -1;
+  for (size_t next = 0; spare >= 0; spare -= sizes[next++]) ++losses;
+  return losses;
+}
+
+}  // namespace
 
 uint32_t shards_in_group(const View& view) {
   return std::max<uint32_t>(std::ranges::count(view.spec.shard_groups, working_group(view)), 1);
@@ -89,13 +104,17 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
   return best && std::ranges::any_of(view.members, better_but_out_of_reach) ? std::nullopt : best;
 }
 
-uint32_t k_for(const Geometry& geometry, size_t servers) {
-  return static_cast<uint32_t>(std::clamp<size_t>(servers, geometry.m + 1, geometry.columns())) - geometry.m;
-}
-
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents) {
-  const auto has_room = [&](const auto& entry) { return entry.second > 0 && is_eligible(view, entry.first); };
-  return k_for(view.geometry(), std::ranges::count_if(free_extents, has_room));
+  const Geometry& geometry = view.geometry();
+  Group group = group_of(view);
+  const uint32_t of_a_rack = columns_of_a_rack(geometry, group.servers);
+  std::erase_if(group.servers, [&](const Group::Server& server) {
+    const auto free = free_extents.find(server.member);
+    return free == free_extents.end() || free->second == 0;
+  });
+  const bool keeps_apart = of_a_rack <= geometry.m && !TESSERA_MUTANT(share_full_rack);
+  return k_for(geometry,
+               keeps_apart ? columns_apart(geometry, group.servers, of_a_rack) : group.servers.size());
 }
 
 std::optional<Segment> place_segment(const View& view, uint32_t k,
@@ -143,26 +162,28 @@ int index_can_lose(const View& view, const IsAlive& alive) {
 
 int segment_can_lose(const View& view, const Segment& segment, const IsAlive& alive) {
   std::map<std::string_view, int> by_domain;
-  int spare = -static_cast<int>(segment.k);
   for (const Column& column : segment.columns) {
-    if (!alive(column.member)) continue;
-    ++by_domain[view.member(column.member)->failure_domain()];
-    ++spare;
+    if (alive(column.member)) ++by_domain[view.member(column.member)->failure_domain()];
   }
-  std::vector<int> sizes;
-  sizes.reserve(by_domain.size());
-  for (const auto& [domain, size] : by_domain) sizes.push_back(size);
-  std::ranges::sort(sizes, std::greater());
-  int losses = -1;
-  for (size_t next = 0; spare >= 0; spare -= sizes[next++]) ++losses;
-  return losses;
+  return losses_that_leave(segment.k, by_domain);
 }
 
 int next_segment_can_lose(const View& view, const IsAlive& alive) {
   std::map<uint32_t, uint64_t> free;
   for (const Member& member : view.members) free[member.id] = alive(member.id) ? kMaxColumns : 0;
-  const auto segment = place_segment(view, widest_k(view, free), free);
+  // Keepers will count the others out, and not take them for full.
+  const auto takes_blocks = [&](uint32_t member) { return alive(member) && is_eligible(view, member); };
+  const uint32_t k = k_for(view.geometry(), std::ranges::count_if(view.members, takes_blocks, &Member::id));
+  const auto segment = place_segment(view, k, free);
   return segment ? segment_can_lose(view, *segment, alive) : 0;
+}
+
+int service_can_lose(const View& view, const IsAlive& alive) {
+  std::map<std::string_view, int> by_domain;
+  for (const Member& member : view.members) {
+    if (alive(member.id) && is_eligible(view, member.id)) ++by_domain[member.failure_domain()];
+  }
+  return losses_that_leave(2, by_domain);
 }
 
 int planned_can_lose(View view) {

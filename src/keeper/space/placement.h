@@ -50,9 +50,9 @@ std::optional<uint32_t> pick_member(const View& view, std::span<const Column> ot
                                     const std::map<uint32_t, uint64_t>& free_extents,
                                     std::span<const uint32_t> suited);
 
-// The largest k that gives each column of a new segment a server of its own.
+// The largest k that gives each column of a new segment a server of its own. In a group that can lose a rack,
+// one that is full makes the segment narrower, and no other rack takes its column.
 uint32_t widest_k(const View& view, const std::map<uint32_t, uint64_t>& free_extents);
-uint32_t k_for(const Geometry& geometry, size_t servers);
 
 // Chooses the members of a new segment, and counts its extents off. Columns share a server only if there
 // are too few servers, never because the others are full.
@@ -71,5 +71,7 @@ int next_segment_can_lose(const View& view, const IsAlive& alive);
 // And for one that was placed with every member up. A planned move waits rather than leave less protection
 // than both this and what it found.
 int planned_can_lose(View view);
+// How many may be lost and still leave two servers, for a home and a standby.
+int service_can_lose(const View& view, const IsAlive& alive);
 
 }  // namespace tessera

@@ -47,36 +47,39 @@ Group without(Group group, auto is_lost) {
   return group;
 }
 
+using Servers = std::span<const Group::Server>;
+
 // The data columns of the segments that fit if each is as wide as these servers allow. A server takes one
-// column of a segment at most, and a rack as few as it can.
-uint64_t data_columns_that_fit(const Geometry& geometry, std::span<const Group::Server> servers,
+// column of a segment at most, and a rack `of_a_rack`.
+uint64_t data_columns_that_fit(const Geometry& geometry, Servers servers, uint32_t of_a_rack,
                                uint64_t most_segments) {
-  if (servers.empty()) return 0;
-  const uint32_t k = k_for(geometry, servers.size());
-  const uint64_t columns = k + geometry.m;
+  const uint64_t columns = columns_apart(geometry, servers, of_a_rack);
+  if (columns <= geometry.m) return 0;
   const uint64_t of_a_server = divide_up(columns, servers.size());
-  const auto blocks = [&](uint64_t segments, uint64_t of_a_rack, auto room_of) {
+  for (uint64_t segments = most_segments;;) {
     std::map<uint32_t, uint64_t> racks;
     for (const Group::Server& server : servers)
-      racks[server.domain] += std::min(room_of(server), segments * of_a_server);
-    uint64_t sum = 0;
-    for (const auto& [domain, count] : racks) sum += std::min(count, segments * of_a_rack);
-    return sum;
-  };
-  uint64_t of_a_rack = 1;
-  while (blocks(1, of_a_rack, [&](const Group::Server&) { return columns; }) < columns) ++of_a_rack;
-
-  for (uint64_t segments = most_segments;;) {
-    const uint64_t fit = blocks(segments, of_a_rack, std::mem_fn(&Group::Server::extents)) / columns;
-    if (fit >= segments) return segments * k;
-    segments = fit;
+      racks[server.domain] += std::min(server.extents, segments * of_a_server);
+    uint64_t blocks = 0;
+    for (const auto& [domain, count] : racks) blocks += std::min(count, segments * of_a_rack);
+    if (blocks / columns >= segments) return segments * (columns - geometry.m);
+    segments = blocks / columns;
   }
 }
 
+// Returns how many servers are left.
+size_t drop_smallest_rack(std::vector<Group::Server>& servers) {
+  std::map<uint32_t, uint64_t> racks;
+  for (const Group::Server& server : servers) racks[server.domain] += server.extents;
+  const auto smallest = std::ranges::min_element(racks, {}, [](const auto& rack) { return rack.second; });
+  std::erase_if(servers, [&](const Group::Server& server) { return server.domain == smallest->first; });
+  return servers.size();
+}
+
 // Segments become narrower once a small server is full, so a group never holds less than it would without
-// its smallest servers.
+// its smallest servers. The same goes for its smallest racks, if `past_full_racks`.
 uint64_t share_that_fits(const Geometry& geometry, const Group& group, const Tenants& tenants,
-                         const Room::Kept& kept) {
+                         const Room::Kept& kept, bool past_full_racks = false) {
   std::vector<Group::Server> servers = group.servers;
   std::ranges::sort(servers, std::greater(), &Group::Server::extents);
   std::vector<size_t> counts{servers.size()};
@@ -87,12 +90,16 @@ uint64_t share_that_fits(const Geometry& geometry, const Group& group, const Ten
     if (const auto found = kept.find(server.member); found != kept.end())
       server.extents = less(server.extents, found->second);
   }
+  const uint32_t of_a_rack = columns_of_a_rack(geometry, servers);
   const uint64_t shards = std::max<uint64_t>(tenants.ordinals.size(), 1);
   uint64_t most = 0;
-  for (const size_t count : counts) {
-    most = std::max(most, data_columns_that_fit(geometry, std::span(servers).first(count),
-                                                shards * geometry.max_segments));
-  }
+  // A group that can lose a rack must stay able to. In any other, the racks that are left take more columns.
+  const auto try_with = [&](Servers some) {
+    const uint32_t limit = of_a_rack <= geometry.m ? of_a_rack : columns_of_a_rack(geometry, some);
+    most = std::max(most, data_columns_that_fit(geometry, some, limit, shards * geometry.max_segments));
+  };
+  for (const size_t count : counts) try_with(Servers(servers).first(count));
+  while (past_full_racks && drop_smallest_rack(servers) > geometry.m) try_with(servers);
   return most / geometry.k / shards;
 }
 
@@ -139,6 +146,7 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
         std::min(fits_after_loss_, share_that_fits(geometry, rest, tenants, extents_of(next, tenants)));
   }
   ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept);
+  fits_past_full_racks_ = missing_ > 1 ? share_that_fits(geometry, group, tenants, bare_.kept, true) : 0;
 }
 
 // On the smallest servers a full log is most of a shard's share. Puts are refused before the log has
@@ -150,12 +158,19 @@ uint64_t Room::reserve(uint64_t fits) const {
 // A loss spends the room that was kept for it.
 uint64_t Room::share() const { return missing_ == 0 ? std::min(ready_.fits, fits_after_loss_) : bare_.fits; }
 
+// No room was kept for further losses, so the shard goes on with whatever there is. The reserve gives way
+// too: a log that cannot be folded only waits.
+uint64_t Room::quota_after_losses(uint64_t fits, uint64_t further_columns) const {
+  return less(fits + (further_columns / k_),
+              std::clamp<uint64_t>(fits / 2, 2, log_segments_ + kWorkingSegments));
+}
+
 uint64_t Room::quota(uint64_t further_columns) const {
-  if (missing_ <= 1) return less(share(), reserve(share()));
-  // No room was kept for further losses, so the shard goes on with whatever there is. The reserve gives way
-  // too: a log that cannot be folded only waits.
-  return less(bare_.fits + (further_columns / k_),
-              std::clamp<uint64_t>(bare_.fits / 2, 2, log_segments_ + kWorkingSegments));
+  return missing_ <= 1 ? quota_for_moves() : quota_after_losses(fits_past_full_racks_, further_columns);
+}
+
+uint64_t Room::quota_for_moves() const {
+  return missing_ <= 1 ? less(share(), reserve(share())) : quota_after_losses(bare_.fits, 0);
 }
 
 uint64_t Room::quota_if_ready() const { return less(ready_.fits, reserve(ready_.fits)); }

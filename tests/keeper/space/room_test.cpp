@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <climits>
+
 #include "admin/room_check.h"
 #include "format/layout.h"
 #include "keeper/space/failover_room.h"
@@ -47,6 +49,7 @@ struct Filled {
     const Geometry& geometry = view.geometry();
     const Room room = room_of(view);
     std::map<uint32_t, uint64_t> for_blocks;
+    const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
     for (const Member& member : view.members) {
       free[member.address] = extents_in(geometry, member.region_bytes);
       const auto kept = room.kept(room.quota()).find(member.id);
@@ -65,6 +68,7 @@ struct Filled {
       const View& of_shard = views[turn % views.size()];
       const auto segment = place_segment(of_shard, widest_k(of_shard, for_blocks), for_blocks);
       if (!segment) throw std::runtime_error("a segment within the quota has no place");
+      can_lose = std::min(can_lose, segment_can_lose(view, *segment, up));
       for (const Column& column : segment->columns) take(view, column.member, 1);
       columns += segment->k;
     }
@@ -78,6 +82,7 @@ struct Filled {
 
   std::vector<View> views;
   std::map<std::string, uint64_t> free;
+  int can_lose = INT_MAX;  // The racks that every segment survives.
 };
 
 struct Shape {
@@ -98,6 +103,7 @@ class EveryShape : public testing::TestWithParam<Shape> {
 TEST_P(EveryShape, HoldsItsQuotaAndCanThenFailAnyServerOver) {
   ASSERT_GT(room_of(view_).quota(), 0U);
   const Filled filled(view_);
+  EXPECT_EQ(filled.can_lose, GetParam().m);
   const FailoverRoom room(view_.spec, filled.views, filled.free);
   for (const Member& member : view_.members)
     EXPECT_TRUE(room.suffices_without(member.address)) << member.address;
@@ -122,6 +128,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Shape{"TwoSizes", 4, 1, {1024, 1024, 1024, 1024, 4096, 4096, 4096}},
                     Shape{"OneIsHuge", 4, 1, {2048, 2048, 2048, 2048, 2048, 8192}},
                     Shape{"Racks", 4, 1, std::vector<uint64_t>(12, 1024), "aabbccddeeff"},
+                    Shape{"SmallRack", 2, 1, {1024, 1024, 1024, 1024, 1024, 1024, 768}, "aaabbbc"},
                     Shape{"UnevenRacks", 2, 1, std::vector<uint64_t>(7, 1024), "aaaabcd"}),
     [](const auto& info) { return info.param.name; });
 
@@ -199,9 +206,31 @@ TEST(RoomCheck, ADeadServerStaysListedIfTheRestCouldNotKeepRoomForALoss) {
   EXPECT_FALSE(find_lack_of_room(status_of(view, 50), removed));
 }
 
-TEST(Room, ARackWithServersOutBoundsTheQuota) {
-  const View whole = view_of(4, 1, std::vector<uint64_t>(20, 1024), "aaaabbbbccccddddeeee");
-  EXPECT_LT(room_of(without(without(whole, 20), 19)).quota(), room_of(whole).quota() * 8 / 10);
+TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
+  // The code, the racks, and how many of them each segment must survive.
+  for (const auto& [k, m, racks, can_lose] :
+       {std::tuple(4, 1, "aaaabbbbccccddddeeee", 1), std::tuple(2, 1, "aaaaabbbbbccccc", 1),
+        std::tuple(2, 2, "aaaabbbbccccdddd", 2), std::tuple(4, 2, "aaaaaabbbbbbcccccc", 1),
+        std::tuple(4, 1, "aaaaaabbbbbbcccccc", 0)}) {
+    const std::string_view names = racks;
+    const View whole = view_of(k, m, std::vector<uint64_t>(names.size(), 1024), names);
+    View view = without(whole, names.size());
+    for (uint32_t member = names.size() - 1; names[member - 2] == names.back(); --member) {
+      view = without(view, member);
+      SCOPED_TRACE(std::string(names) + " up to " + std::to_string(member - 1));
+      EXPECT_GE(room_of(view).quota(), room_of(whole).quota() / 2);
+      const int possible = next_segment_can_lose(view, [&](uint32_t id) { return view.is_up(id); });
+      EXPECT_GE(Filled(view).can_lose, std::min(can_lose, possible));
+    }
+  }
+}
+
+TEST(RoomCheck, ADrainBesideDeadServersNeedsRoomInItsRack) {
+  const View view = without(without(view_of(2, 1, std::vector<uint64_t>(12, 1024), "aaaabbbbcccc"), 12), 11);
+  Spec drained = view.spec;
+  drained.servers[9].draining = true;
+  EXPECT_TRUE(find_weakness(status_of(view, 70), drained));
+  EXPECT_FALSE(find_weakness(status_of(view, 20), drained));
 }
 
 TEST(RoomCheck, GroupsGetShardsByTheirMemory) {

@@ -40,6 +40,15 @@ std::vector<std::set<uint32_t>> groups_of_segments(Stage& stage) {
   return all;
 }
 
+void expect_a_rack_for_each_block(Stage& stage, const std::string& promise) {
+  const View& view = stage.view();
+  for (const Segment& segment : stage.image().segments(view.copies.front())) {
+    std::set<std::string> racks;
+    for (const Column& column : segment.columns) racks.insert(view.member(column.member)->rack);
+    expect(racks.size() == segment.columns.size(), promise);
+  }
+}
+
 void a_server_of_each_group_crashes_while_segments_cross(Stage& stage) {
   store_a_few_segments(stage);
   move_to_a_new_group(stage);
@@ -83,6 +92,30 @@ void the_only_server_of_a_rack_is_drained(Stage& stage) {
   expect(stage.await_whole().can_lose == 1, "a rack can still be lost");
 }
 
+void the_only_server_of_a_rack_is_drained_while_another_rack_is_out(Stage& stage) {
+  store_a_few_segments(stage);
+  stage.servers[4].kill();
+  stage.world.run_for(2s);
+  const Verdict verdict = drain(stage, stage.servers[3]);
+  stage.servers[4].start();
+  expect(verdict.status == TESSERA_INVALID, "a drain is refused if it would cost a rack once all are back");
+  stage.await_whole();
+}
+
+// At 1+1 two racks hold the blocks apart, but one server cannot be both a home and its standby.
+void a_drain_would_leave_one_server_beside_a_rack(Stage& stage) {
+  store_a_few_segments(stage);
+  expect(drain(stage, stage.servers[3]).status == TESSERA_INVALID, "the drain is refused");
+  stage.edit([&](Spec& spec) { spec.servers[3].draining = true; });
+  const ClusterStatus status =
+      stage.await_status("a drain that is forced ends", [&](const ClusterStatus& now) {
+        return now.serving && !now.moving && !now.find(stage.servers[3].role.address)->holds_data;
+      });
+  expect(status.can_lose == 0 && !status.whole, "status says that a rack cannot be lost");
+  stage.edit([&](Spec& spec) { spec.servers[3].draining = false; });
+  stage.await_whole();
+}
+
 void a_rack_is_out_while_a_server_is_drained(Stage& stage) {
   store_a_few_segments(stage);
   ServerProcess& leaving = stage.servers[2];
@@ -92,16 +125,30 @@ void a_rack_is_out_while_a_server_is_drained(Stage& stage) {
   stage.await_whole();
   stage.edit([&](Spec& spec) { spec.servers[2].draining = true; });
   stage.world.run_for(3s);
-  const View& view = stage.view();
-  for (const Segment& segment : stage.image().segments(view.copies.front())) {
-    std::set<std::string> racks;
-    for (const Column& column : segment.columns) racks.insert(view.member(column.member)->rack);
-    expect(racks.size() == segment.columns.size(), "blocks wait for a rack of their own");
-  }
+  expect_a_rack_for_each_block(stage, "blocks wait for a rack of their own");
   spare.start();
   stage.await_status("the drain ends", [&](const ClusterStatus& status) {
     return !status.find(leaving.role.address)->holds_data;
   });
+}
+
+void one_server_is_left_of_a_rack(Stage& stage) {
+  for (const size_t server : {7, 8}) {
+    stage.servers[server].kill();
+    stage.world.run_for(2s);
+    stage.await_whole();
+  }
+  ClientProcess& client = stage.client();
+  const std::string value(550, 'v');
+  uint64_t keys = 0;
+  while (stage.finish(stage.start(client, putting(std::to_string(keys), value))).status == TESSERA_OK) ++keys;
+  stage.until_folded();
+  expect(keys * value.size() > 2 * stage.layout.region_bytes,
+         "that server does not bound what the group holds");
+  expect_a_rack_for_each_block(stage, "a put gives up no rack");
+  stage.await_whole();
+  for (const size_t server : {0, 1, 2}) stage.servers[server].kill();
+  stage.until_failover();
 }
 
 }  // namespace
@@ -120,10 +167,22 @@ std::vector<Story> protection_stories() {
        the_only_server_of_a_rack_is_drained,
        {.servers = 4, .fold_age_ms = 10, .racks = "aabc"},
        {}},
+      {"TheOnlyServerOfARackIsDrainedWhileAnotherRackIsOut",
+       the_only_server_of_a_rack_is_drained_while_another_rack_is_out,
+       {.fold_age_ms = 10, .racks = "aaabc"},
+       {}},
+      {"ADrainWouldLeaveOneServerBesideARack",
+       a_drain_would_leave_one_server_beside_a_rack,
+       {.k = 1, .servers = 4, .fold_age_ms = 10, .racks = "aabc"},
+       {}},
       {"ARackIsOutWhileAServerIsDrained",
        a_rack_is_out_while_a_server_is_drained,
        {.fold_age_ms = 10, .racks = "aabcd"},
        {"drain_into_rack"}},
+      {"OneServerIsLeftOfARack",
+       one_server_is_left_of_a_rack,
+       {.servers = 9, .fold_age_ms = 200, .slots = 4096, .racks = "aaabbbccc", .max_segments = 512},
+       {"share_full_rack"}},
   };
 }
 
