@@ -10,7 +10,7 @@ took writes that never reached the cluster.
 **Fix.** Nobody acts on a view until most of the group has heard of it, and a client uses a view only within 2 s of most of the group's showing no newer one. [A quorum of servers behind every
 view](quorum-of-voters.md) has the design, and the options that failed.
 
-**What stays open.** A group of at most `2m` servers or racks must fail over without a majority, so [an old copy of etcd can still split it](bug-small-groups-do-not-fail-over.md). And silent servers that are
+**What stays open.** A group of at most `2m` servers or racks must fail over without a majority, which takes [another rule](bug-etcd-old-copy-splits-a-small-group.md). Silent servers that are
 themselves a quorum can be given up only on the operator's word that they are switched off. A client that reaches only those sees the same as when keepers and etcd are down, and gets must work then.
 
 **Cost.** A shard waits while most of its group is out at once. Each commit takes one more round trip, and a client that was idle for 2 s pays one.

@@ -9,9 +9,8 @@
 **Fix.** There etcd holds the votes that are missing to `2m+1`. A keeper does not count them while etcd is marked as doubted, while it remembers a later view than
 etcd has, or for a stranded shard. It then needs `m+1` servers, which meet every quorum, so servers that were given up cannot serve a client either.
 
-**What cannot be closed.** Take two runs of 2+2 on servers A, B, C and D. In the first, A and B lose power. In the second the network splits, A and B go on with a keeper, and then
-etcd is put back to a copy from before the split. A new keeper that reaches C, D and etcd reads the same bytes in both runs. It must fail over in the first, so it does in the second, and the
-shard has two histories. So `etcd-old-copy` remains for these groups alone, as `etcd-old-copy-splits-a-small-group`, whose script is expected to fail. Refusing the shape closed it, but left users of 0.1.0 with no way to upgrade on their machines.
+An old copy of etcd could then cast those votes a second time, which is [a bug of its own](bug-etcd-old-copy-splits-a-small-group.md). Refusing the shape closed that, but left users of 0.1.0 with no way to
+upgrade on their machines.
 
 **Tests.** `Election.ASmallGroupOutlastsItsLossesUnlessEtcdIsDoubtedOrTheShardIsStranded`, and the stories `HalfOfAGroupOf2mDiesWithItsKeeper` and
-`AKeeperOfAGroupOf2mRemembersWhatEtcdHasForgotten`. Random runs draw such groups, and never give them an old copy of etcd.
+`AKeeperOfAGroupOf2mRemembersWhatEtcdHasForgotten`. Random runs draw such groups.

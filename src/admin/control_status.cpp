@@ -2,6 +2,7 @@
 
 #include "admin/same_cluster.h"
 #include "format/archive.h"
+#include "keeper/failover/election.h"
 
 namespace tessera {
 namespace {
@@ -21,6 +22,7 @@ std::optional<std::string> ControlStatus::obstacle() const {
   if (etcd_error) return "a failover needs etcd (" + *etcd_error + ")";
   if (doubted) return "etcd has lost data; run `tessera recover-etcd`";
   if (keepers.empty()) return "no keeper is running";
+  if (lost_its_vote) return kEtcdHasLostItsVote;
   return std::nullopt;
 }
 
@@ -43,6 +45,11 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   const auto views = co_await coordinator.list(kViewPrefix);
   if (!views) status.etcd_error = coordinator.last_error();
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
+  if (std::ranges::none_of(shown.views, [](const View& view) { return votes(view, kEtcdVoter); }))
+    co_return status;
+  const std::vector<EtcdRun> runs = co_await coordinator.find_runs();
+  status.lost_its_vote =
+      std::ranges::any_of(shown.views, [&](const View& view) { return etcd_has_lost_its_vote(view, runs); });
   co_return status;
 }
 

@@ -353,7 +353,8 @@ class Inspection {
     const auto told = [&](const Copy& copy) {
       return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
     };
-    shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
+    shard.whole = shard.serving && view.former_voters.empty() &&
+                  Tally(view.voters, alive, !view.etcd_runs.empty()).is_unanimous() &&
                   !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
                   std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);

@@ -23,6 +23,12 @@ void mark_as_vanished(View& view) {
   view.losses_settled = view.spec.losses_settled;
 }
 
+// A keeper may have committed one view to an old copy of etcd before it found that it could not announce it.
+bool is_as_new(const View& stored, const View& published) {
+  return stored.revision != 0 && age_of(stored) >= age_of(published) &&
+         !contradicts(std::bit_cast<PromiseWord>(published.generation.promise()), stored.generation);
+}
+
 // What etcd has is kept if it is as new, so this does no harm to a cluster that is well.
 class Recovery {
  public:
@@ -31,6 +37,8 @@ class Recovery {
 
   Task<Failure> run() {
     if (!co_await read_mark()) co_return coordinator_.last_error();
+    // Before the servers are asked, since their answers vouch for no etcd that starts later.
+    runs_ = co_await coordinator_.find_runs();
     if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
       co_return verdict.message;
     co_await cluster_.ask_everyone();
@@ -70,7 +78,7 @@ class Recovery {
       const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
       if (stored.revision != 0 && stored.geometry().cluster_id != published.geometry().cluster_id)
         co_return "etcd holds another cluster under this prefix";
-      View view = stored.revision != 0 && age_of(stored) >= age_of(published) ? stored : published;
+      View view = is_as_new(stored, published) ? stored : published;
 
       Witnesses witnesses(view, health_);
       co_await witnesses.ask(env_, cluster_.peers());
@@ -100,6 +108,11 @@ class Recovery {
               .next(env_.random());
       // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
+      view.etcd_writes = writes_of(*entries) + 1;
+      if (votes(view, kEtcdVoter)) {
+        view.etcd_runs = with_runs(view.etcd_runs, runs_);
+        if (!view.former_voters.empty()) view.former_etcd_runs = view.etcd_runs;
+      }
       Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
                                       .puts = {{view_key(view.shard), archive::encode(view)}}};
       record_pause(view, false, std::nullopt, commit);
@@ -128,6 +141,7 @@ class Recovery {
   Cluster cluster_;
   bool force_;
   std::string mark_;
+  std::vector<EtcdRun> runs_;
   ClusterHealth health_;
 };
 

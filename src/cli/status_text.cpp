@@ -88,6 +88,7 @@ std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras
   if (control.doubted)
     return "A FAILOVER MAY WAIT (etcd has lost data; run `tessera recover-etcd`); " + reports;
   if (control.keepers.empty()) return "NONE IS RUNNING; " + reports;
+  if (const auto obstacle = control.obstacle()) return "A FAILOVER MAY WAIT (" + *obstacle + "); " + reports;
   std::set<std::string> releases;
   for (const KeeperStatus& keeper : control.keepers) releases.insert(keeper.heartbeat.release);
   return fmt::format("{} running, of release {}; {}", control.keepers.size(), fmt::join(releases, " and "),

@@ -45,7 +45,8 @@ std::vector<EtcdCoordinator::Stored> EtcdCoordinator::parse_range(const json& ra
     const std::string lease = pair.value("lease", "0");
     found.push_back({{etcd::from_base64(pair.at("key")).substr(prefix_.size()), lease == "0" ? "" : lease},
                      etcd::from_base64(pair.value("value", "")),
-                     integer(pair, "mod_revision")});
+                     integer(pair, "mod_revision"),
+                     static_cast<uint64_t>(integer(pair, "version"))});
   }
   return found;
 }
@@ -66,9 +67,9 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
     announced_.sealed.clear();
 
   std::vector<Entry> entries;
-  for (const auto& [place, sealed, revision] : *found) {
+  for (const auto& [place, sealed, revision, writes] : *found) {
     if (auto value = etcd::unseal(secret_, place, sealed)) {
-      entries.push_back({place.key, std::move(*value), revision});
+      entries.push_back({place.key, std::move(*value), revision, writes});
     } else if (place.key == prefix || place.key == kSpecKey) {
       // Leaving this one out would say that the cluster or the view does not exist.
       was_denied_ = true;
@@ -79,6 +80,24 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
     }
   }
   co_return entries;
+}
+
+Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std::string key,
+                                                                             std::vector<EtcdRun> enough) {
+  const json request = {{"key", name_of(key)}};
+  const auto answers = co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough));
+  std::vector<Reading> readings;
+  try {
+    for (const auto& [run, range] : answers) {
+      Entry entry{key};
+      for (const auto& [place, sealed, revision, writes] : parse_range(range))
+        entry = {key, etcd::unseal(secret_, place, sealed).value_or(""), revision, writes};
+      readings.push_back({run, std::move(entry)});
+    }
+  } catch (const std::exception& problem) {
+    last_error_ = std::string("etcd's answer makes no sense: ") + problem.what();
+  }
+  co_return readings;
 }
 
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {

@@ -15,6 +15,7 @@ class EtcdCoordinator final : public Coordinator {
       : EtcdCoordinator(loop, std::make_shared<etcd::Session>(config)) {}
 
   Task<std::optional<std::vector<Entry>>> list(std::string prefix) override;
+  Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough) override;
   Task<bool> transact(Transaction transaction) override;
   Task<bool> could_commit() override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;
@@ -32,6 +33,7 @@ class EtcdCoordinator final : public Coordinator {
     etcd::Place place;
     std::string sealed;
     int64_t revision = 0;
+    uint64_t writes = 0;
   };
   struct Announcement {
     etcd::Place place;

@@ -24,6 +24,7 @@ class HttpClient::Exchange {
   Exchange(std::string json, Done when_done) : done(std::move(when_done)), request_(std::move(json)) {
     set(CURLOPT_POSTFIELDS, request_.data());
     set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request_.size()));
+    if (request_.empty()) set(CURLOPT_HTTPGET, 1L);
     set(CURLOPT_WRITEFUNCTION, &Exchange::receive);
     set(CURLOPT_WRITEDATA, this);
     set(CURLOPT_ERRORBUFFER, error_.data());
@@ -95,7 +96,7 @@ HttpClient::~HttpClient() {
   curl_multi_cleanup(multi_);
 }
 
-HttpClient::Request HttpClient::post(size_t member, const std::string& path, std::string json, Done done) {
+HttpClient::Request HttpClient::send(size_t member, const std::string& path, std::string json, Done done) {
   const Target& target = targets_.at(member);
   auto exchange = std::make_shared<Exchange>(std::move(json), std::move(done));
   exchange->set(CURLOPT_URL, (target.url + path).c_str());

@@ -1,5 +1,5 @@
-// HTTP POSTs to etcd's members. One thread runs libcurl for the whole process, so all the shards of a keeper
-// share its connections, and no event loop waits for a name lookup.
+// HTTP requests to etcd's members. One thread runs libcurl for the whole process, so all the shards of a
+// keeper share its connections, and no event loop waits for a name lookup.
 #pragma once
 
 #include <curl/curl.h>
@@ -29,9 +29,9 @@ class HttpClient {
   explicit HttpClient(const Config& config);
   ~HttpClient();
 
-  // Posts JSON to the member with that place in Config::etcd. Any thread may call it. `done` is called on the
-  // client's thread.
-  Request post(size_t member, const std::string& path, std::string json, Done done);
+  // Posts JSON to the member with that place in Config::etcd, or sends a GET if there is none. Any thread may
+  // call it. `done` is called on the client's thread.
+  Request send(size_t member, const std::string& path, std::string json, Done done);
 
  private:
   struct Target {

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <charconv>
+#include <cmath>
 #include <deque>
 
 namespace tessera::etcd {
@@ -30,6 +32,18 @@ Answer parse(const HttpReply& reply) {
   const std::string text =
       json(reply.body.substr(0, 120)).dump(-1, ' ', true, json::error_handler_t::replace);
   return {.error = "the answer (HTTP " + std::to_string(reply.status) + ") is not etcd's: " + text};
+}
+
+// Returns the run that a member's metrics show. Nothing in its API would do: a restore can leave the ids of
+// the cluster and the member, the raft term and the leases as they were.
+Answer parse_run(const HttpReply& reply) {
+  constexpr std::string_view kMetric = "\nprocess_start_time_seconds ";
+  const size_t at = reply.body.find(kMetric);
+  double seconds = 0;
+  if (reply.status == 200 && at != std::string::npos)
+    std::from_chars(reply.body.data() + at + kMetric.size(), reply.body.data() + reply.body.size(), seconds);
+  return seconds > 0 ? Answer{.body = std::llround(seconds * 1000)}
+                     : Answer{.error = "it shows no start time"};
 }
 
 std::string cluster_id_of(const json& body) {
@@ -65,22 +79,28 @@ class Session::Race {
     size_t member = 0;
     Answer answer;
   };
+  using Parser = Answer (*)(const HttpReply&);
 
-  Race(Session& session, net::Loop& loop, std::string path, std::string request)
-      : session_(session), loop_(loop), path_(std::move(path)), request_(std::move(request)) {}
+  Race(Session& session, net::Loop& loop, std::string path, std::string request, Parser parser = parse)
+      : session_(session),
+        loop_(loop),
+        path_(std::move(path)),
+        request_(std::move(request)),
+        parser_(parser) {}
 
   void send_to(size_t member) {
     problems_.try_emplace(member, "no answer");
     ++unanswered_;
-    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member](HttpReply reply) {
-      loop.post([inbox, member, reply = std::move(reply)] {
+    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member,
+                          parser = parser_](HttpReply reply) {
+      loop.post([inbox, member, parser, reply = std::move(reply)] {
         if (const auto open = inbox.lock()) {
-          open->arrivals.push_back({member, parse(reply)});
+          open->arrivals.push_back({member, parser(reply)});
           open->arrived.notify();
         }
       });
     };
-    requests_.push_back(session_.http_.post(member, path_, request_, deliver));
+    requests_.push_back(session_.http_.send(member, path_, request_, deliver));
   }
 
   // Returns nothing if no reply comes by then.
@@ -114,6 +134,7 @@ class Session::Race {
   net::Loop& loop_;
   const std::string path_;
   const std::string request_;
+  const Parser parser_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(Signal(loop_));
   std::map<size_t, std::string> problems_;
   size_t unanswered_ = 0;
@@ -156,6 +177,39 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
     next_send = Time();
   }
   co_return Answer{.error = members.empty() ? "etcd has just been replaced" : race.problems()};
+}
+
+Task<Session::Answers> Session::call_each(net::Loop& loop, std::string path, json request,
+                                          std::vector<EtcdRun> enough) {
+  if (members_to_try().empty()) std::ignore = co_await take_census(loop);
+  const std::vector<size_t> members = members_to_try();
+  Poll poll{.ended = Signal(loop), .asking = members.size()};
+  const Answers& answers = poll.answers;
+  Scope asks;
+  for (const size_t member : members) asks.spawn(call_member(loop, member, path, request.dump(), poll));
+  const auto is_enough = [&](const auto& answer) { return std::ranges::count(enough, answer.first) != 0; };
+  for (Time deadline = loop.now() + kCallLimit;
+       poll.asking > 0 && loop.now() < deadline && std::ranges::none_of(answers, is_enough);) {
+    co_await poll.ended.wait_at_most(deadline - loop.now());
+    if (!answers.empty()) deadline = std::min(deadline, loop.now() + kCensusGrace);
+  }
+  co_return answers;
+}
+
+Task<> Session::call_member(net::Loop& loop, size_t member, std::string path, std::string request,
+                            Poll& poll) {
+  const Time deadline = loop.now() + kCallLimit;
+  Race asking(*this, loop, std::move(path), std::move(request));
+  asking.send_to(member);
+  auto answered = co_await asking.next(deadline);
+  if (answered && answered->answer.error.empty()) {
+    Race identifying(*this, loop, "/metrics", "", parse_run);
+    identifying.send_to(member);
+    if (const auto run = co_await identifying.next(deadline); run && run->answer.error.empty())
+      poll.answers.emplace_back(run->answer.body.get<EtcdRun>(), std::move(answered->answer.body));
+  }
+  --poll.asking;
+  poll.ended.notify();
 }
 
 // Returns nothing while a census is due.

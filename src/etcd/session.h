@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "etcd/http_client.h"
+#include "format/voters.h"
 #include "net/loop.h"
 
 namespace tessera::etcd {
@@ -31,10 +32,23 @@ class Session {
   // misbehaving. The request must therefore be safe to apply twice.
   Task<Answer> call(net::Loop& loop, std::string path, nlohmann::json request);
 
+  // Sends the request to every member, and asks each that answers which run it is in. See
+  // Coordinator::read_on_each_member().
+  using Answers = std::vector<std::pair<EtcdRun, nlohmann::json>>;
+  Task<Answers> call_each(net::Loop& loop, std::string path, nlohmann::json request,
+                          std::vector<EtcdRun> enough);
+
   const Config& config() const { return config_; }
 
  private:
   class Race;
+  struct Poll {
+    Signal ended;
+    size_t asking = 0;
+    Answers answers;
+  };
+
+  Task<> call_member(net::Loop& loop, size_t member, std::string path, std::string request, Poll& poll);
 
   // Yields the first answer of these members that comes from the etcd in use.
   Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members);

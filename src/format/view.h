@@ -100,6 +100,11 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
+  // Any one of these casts etcd's vote among the voters, and among the former voters.
+  std::vector<EtcdRun> etcd_runs;
+  std::vector<EtcdRun> former_etcd_runs;
+  uint64_t etcd_writes =
+      0;  // Of its key, with this one. etcd counts otherwise if the view was put back there.
   // Hashes of the last few addresses that have left the spec. Old configuration files still list them.
   std::vector<uint32_t> former_addresses;
   std::vector<Copy> copies;  // The home, then the standbys.
@@ -145,6 +150,7 @@ struct View {
        unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
     io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
+    io(etcd_runs, former_etcd_runs, etcd_writes);
   }
 };
 

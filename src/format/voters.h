@@ -5,7 +5,9 @@
 // view has been replaced.
 //
 // A group of at most 2m servers has no majority left after m losses. There etcd holds the missing votes, so
-// two quorums may share nothing but etcd, and such a group relies on etcd's not going back unnoticed.
+// two quorums may share nothing but etcd, and an old copy of etcd must not cast them again. No process of
+// etcd outlasts a restore, so the votes belong to the processes that the view names. Naming another is a
+// change of voters, which takes one of those or a majority of the servers.
 #pragma once
 
 #include <cstdint>
@@ -21,6 +23,9 @@ constexpr uint32_t kWholeVote = 720720;
 constexpr uint32_t kCastingVote = 1;
 // Stands for etcd. No member has this id.
 constexpr uint32_t kEtcdVoter = 0;
+
+// One run of a member of etcd, known by the Unix time in milliseconds at which its process started.
+using EtcdRun = int64_t;
 
 struct Voter {
   uint32_t member = 0;

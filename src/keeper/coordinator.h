@@ -1,10 +1,12 @@
 // What keepers need of etcd. etcd/ implements it over HTTP, and the simulator with a seed.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "format/voters.h"
 #include "verbs/env.h"
 
 namespace tessera {
@@ -18,6 +20,11 @@ class Coordinator {
     std::string key;
     std::string value;
     int64_t revision = 0;  // Of its last change.
+    uint64_t writes = 0;   // Since it was created.
+  };
+  struct Reading {
+    EtcdRun run = 0;
+    Entry entry;  // Its value is empty if the key is absent.
   };
 
   struct Pair {
@@ -37,6 +44,18 @@ class Coordinator {
 
   // A linearizable read, in key order. Empty on failure.
   virtual Task<std::optional<std::vector<Entry>>> list(std::string prefix) = 0;
+
+  // A linearizable read of one key through each member of etcd. A reading names the run that its member was
+  // in just afterwards, so a run that is known from before has served it. Members that are late are left out,
+  // as are all others once one of `enough` has answered.
+  virtual Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough) = 0;
+  // The runs of the members that work now.
+  Task<std::vector<EtcdRun>> find_runs() {
+    std::vector<EtcdRun> runs;
+    for (const Reading& reading : co_await read_on_each_member("trial", {})) runs.push_back(reading.run);
+    std::ranges::sort(runs);
+    co_return runs;
+  }
 
   // Makes all the changes at once, if every key holds what is expected. False if one did not, or if the
   // outcome is unknown. Revisions would not do: an etcd that has gone back gives them out a second time.
@@ -60,6 +79,10 @@ class Coordinator {
 // What a list() of one key found, as commit() expects it.
 inline std::string value_of(const std::vector<Coordinator::Entry>& entries) {
   return entries.empty() ? std::string() : entries.front().value;
+}
+
+inline uint64_t writes_of(const std::vector<Coordinator::Entry>& entries) {
+  return entries.empty() ? 0 : entries.front().writes;
 }
 
 // The keys. One list() of kControlPrefix returns the spec and the live keepers.

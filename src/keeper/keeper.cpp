@@ -223,6 +223,7 @@ class Keeper::Impl {
                                  .in_touch = !etcd_.problem(),
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
+                                 .etcd_runs = etcd_.runs(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.

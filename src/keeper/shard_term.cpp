@@ -44,6 +44,10 @@ Task<bool> ShardTerm::claim() {
     complain("its view in etcd has another format version, or belongs to another cluster");
     co_return false;
   }
+  // A view that was put back into a running etcd is as suspect as one from a restored etcd.
+  if (view->etcd_writes != writes_of(*entries) && !TESSERA_MUTANT(put_back_view_votes))
+    view->etcd_runs = view->former_etcd_runs = {};
+  view->etcd_writes = writes_of(*entries);
   if (!co_await servers_allow(*view)) co_return false;
   if (entries->empty()) {
     const auto stored = co_await context_.coordinator.list(kSpecKey);
@@ -72,9 +76,10 @@ Task<> ShardTerm::keep_comparing_with_etcd() {
     if (!certain_ || !context_.board.read()->in_touch) continue;
     const uint64_t committed = view_.revision;
     const auto entries = co_await context_.coordinator.list(view_key(shard_));
+    if (!entries) continue;
+    const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
     // The next claim finds out what the servers say.
-    if (entries && archive::decode<View>(value_of(*entries)).value_or(View{}).revision < committed)
-      certain_ = false;
+    if (stored.revision < committed || stored.etcd_writes != writes_of(*entries)) certain_ = false;
   }
 }
 
@@ -90,6 +95,7 @@ Task<bool> ShardTerm::servers_allow(const View& view) {
     // A keeper that could not announce its view would only take the shard from one that can.
     if (!(view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())) {
       complain("too few of its servers answer to be sure of its latest view");
+      if (etcd_has_lost_its_vote(view, health->etcd_runs)) complain(kEtcdHasLostItsVote);
       co_return false;
     }
     co_return view.voters.empty() || witnesses.most_voters_remember() || co_await etcd_has_the_latest_spec();
@@ -129,6 +135,7 @@ Task<> ShardTerm::raise_doubt(std::string newer, std::string mark) {
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
   ++next.revision;
+  ++next.etcd_writes;
   if (publishable(next).size() > geometry_.view_bytes) {
     complain("its view no longer fits the servers' directories");
     co_return CommitResult::kInterrupted;
@@ -168,24 +175,25 @@ Task<bool> ShardTerm::lost_permit(MovePermit::Precondition precondition) {
   co_return (entries && value_of(*entries) == stored_);
 }
 
-bool ShardTerm::has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const {
-  return is_quorum(view, *context_.board.read(), [&](const Member& member) {
+bool ShardTerm::has_quorum(const View& view, const ClusterHealth& health,
+                           const std::function<bool(const Member&)>& counts) const {
+  return is_quorum(view, health, [&](const Member& member) {
     return counts(member)                 ? Presence::kPresent
            : servers_.is_replaced(member) ? Presence::kReplaced
                                           : Presence::kMissing;
   });
 }
 
-bool ShardTerm::holds_quorum(const View& view) {
-  if (has_quorum(view, [this](const Member& member) { return servers_.link_to(member) != nullptr; }))
-    return true;
+bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
+  if (has_quorum(view, health, std::bind_front(&ShardTerm::is_held, this))) return true;
   TESSERA_PROBE("no quorum of voters");
   complain("too few of its servers answer, so its view cannot change; it waits for most of its group");
+  if (etcd_has_lost_its_vote(view, health.etcd_runs)) complain(kEtcdHasLostItsVote);
   return false;
 }
 
 bool ShardTerm::voters_are_due() const {
-  return spread_ && (!view_.former_voters.empty() || elect_voters(view_) != view_.voters);
+  return spread_ && !has_due_voters(view_, context_.board.read()->etcd_runs);
 }
 
 Task<bool> ShardTerm::commit(View next) {
@@ -196,12 +204,11 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
   if (!certain_ || deposed() || !context_.board.read()->in_touch || !co_await announce())
     co_return CommitResult::kInterrupted;
   next.generation = view_.generation.next(env().random());
-  next.voters = view_.voters;
-  next.former_voters = spread_ ? std::vector<Voter>() : view_.former_voters;
-  if (std::vector<Voter> elected = elect_voters(next); next.former_voters.empty() && elected != next.voters)
-    next.former_voters = std::exchange(next.voters, std::move(elected));
+  next.etcd_writes = view_.etcd_writes;
+  pass_on_votes(view_, spread_, context_.board.read()->etcd_runs, next);
   // A view that cannot be announced would only hold up the next.
-  if (next.voters.empty() || !holds_quorum(next)) co_return CommitResult::kInterrupted;
+  if (next.voters.empty()) co_return CommitResult::kInterrupted;
+  if (!holds_quorum(next, co_await with_etcds_vote(next))) co_return CommitResult::kInterrupted;
   if (view_.active && !next.active && !next.stranded && !next.copies.empty() && has_every_copy(next)) {
     planned_pause_ = context_.board.begin_pause();
     if (!planned_pause_) co_return CommitResult::kInterrupted;
@@ -215,10 +222,29 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
   co_return co_await publish() ? CommitResult::kDone : CommitResult::kInterrupted;
 }
 
+// Returns the board's health, but with only those runs of etcd that have the present view now, if this quorum
+// needs any. etcd may have been restored since the board was posted.
+Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
+  ClusterHealth health = *context_.board.read();
+  const auto is_held = std::bind_front(&ShardTerm::is_held, this);
+  if (!has_quorum(view, health, is_held) || TESSERA_MUTANT(runs_as_last_seen)) co_return health;
+  health.etcd_runs.clear();
+  if (has_quorum(view, health, is_held)) co_return health;
+  const uint64_t asked_about = view_.revision;
+  const auto readings = co_await context_.coordinator.read_on_each_member(
+      view_key(shard_), view.former_etcd_runs.empty() ? view.etcd_runs : view.former_etcd_runs);
+  for (const auto& [run, entry] : readings) {
+    if (view_.revision == asked_about && entry.value == stored_ && entry.writes == view_.etcd_writes)
+      health.etcd_runs.push_back(run);
+  }
+  co_return health;
+}
+
 // Whoever takes over a quorum later finds this generation on one of them.
 Task<bool> ShardTerm::announce() {
   if (announced_) co_return true;
-  if (deposed() || !holds_quorum(view_)) co_return false;
+  const ClusterHealth health = co_await with_etcds_vote(view_);
+  if (deposed() || !holds_quorum(view_, health)) co_return false;
   const Word promise = view_.generation.promise();
   Round round;
   for (const Member& member : view_.members) {
@@ -226,7 +252,7 @@ Task<bool> ShardTerm::announce() {
       round.write(*link, directory_.promise(shard_), bytes_of(promise));
   }
   co_await round;
-  co_return announced_ = holds_quorum(view_);
+  co_return announced_ = holds_quorum(view_, health);
 }
 
 void ShardTerm::set_full(bool full) {
@@ -263,8 +289,8 @@ Task<bool> ShardTerm::publish() {
     }
   }
   co_await round;
-  spread_ =
-      spread_ || has_quorum(view_, [this](const Member& member) { return if_up(member.id) != nullptr; });
+  spread_ = spread_ || has_quorum(view_, *context_.board.read(),
+                                  [this](const Member& member) { return if_up(member.id) != nullptr; });
   // Any other member is told when it is next taken over.
   published_ = std::ranges::all_of(
       view_.copies, [&](const Copy& copy) { return !view_.is_up(copy.member) || reaches(copy); });

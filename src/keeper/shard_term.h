@@ -77,8 +77,11 @@ class ShardTerm final : public ShardOwner {
   Task<bool> etcd_has_the_latest_spec();
   Task<> raise_doubt(std::string newer, std::string mark);
   // Of the voters, counting those for which `counts` holds.
-  bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
-  bool holds_quorum(const View& view);
+  bool has_quorum(const View& view, const ClusterHealth& health,
+                  const std::function<bool(const Member&)>& counts) const;
+  bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
+  bool holds_quorum(const View& view, const ClusterHealth& health);
+  Task<ClusterHealth> with_etcds_vote(const View& view);
   Task<bool> announce();
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
   Task<bool> lost_permit(MovePermit::Precondition precondition);

@@ -1,6 +1,6 @@
 #include "sim/changes.h"
 
-#include "keeper/failover/election.h"
+#include <set>
 
 namespace tessera::sim {
 namespace {
@@ -173,12 +173,7 @@ Task<> Changes::scrub() {
 }
 
 Task<> Changes::lose_etcd() {
-  // An old copy would cast etcd's vote a second time, which no rule can prevent. See format/voters.h.
-  const auto gives_etcd_a_vote = [](const auto& item) {
-    return item.first.starts_with(kViewPrefix) &&
-           votes(archive::decode<View>(item.second.value).value(), kEtcdVoter);
-  };
-  const bool has_backup = dice_.one_in(2) && std::ranges::none_of(backup_.items, gives_etcd_a_vote);
+  const bool has_backup = dice_.one_in(2);
   world_.trace(Detail::kEvents, "etcd {}", has_backup ? "is restored from an old copy" : "loses its disk");
   cluster_.etcd.restore(has_backup ? backup_ : Etcd::Disk());
   co_await sleep_for(cluster_.operator_thread, dice_.any_scale(5ms, 3s));

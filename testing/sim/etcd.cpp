@@ -23,6 +23,15 @@ class Etcd::Client final : public Coordinator {
         [&etcd = etcd_, prefix = std::move(prefix)] { return etcd.list(prefix); });
   }
 
+  Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> /*enough*/) override {
+    const std::function<std::optional<Reading>()> read = [&etcd = etcd_, key] {
+      const std::vector<Entry> found = etcd.list(key);
+      return Reading{etcd.run_, found.empty() ? Entry{key} : found.front()};
+    };
+    const auto reading = co_await call(read);
+    co_return reading ? std::vector{*reading} : std::vector<Reading>();
+  }
+
   Task<bool> transact(Transaction transaction) override {
     return answered(call<bool>([&etcd = etcd_, transaction = std::move(transaction)] {
       return !etcd.trouble.full && etcd.transact(transaction) ? std::optional(true) : std::nullopt;
@@ -106,7 +115,7 @@ std::vector<Coordinator::Entry> Etcd::list(const std::string& prefix) {
       machine_.world.trace(Detail::kEvents, "etcd: the lease of {} lapses", at->first);
       at = disk_.items.erase(at);
     } else {
-      entries.push_back({at->first, item.value, item.revision});
+      entries.push_back({at->first, item.value, item.revision, item.writes});
       ++at;
     }
   }
@@ -125,8 +134,10 @@ bool Etcd::transact(const Coordinator::Transaction& transaction) {
     if ((found == disk_.items.end() ? Bytes() : found->second.value) != expected) return false;
   }
   ++disk_.revision;
-  for (const auto& [key, value] : transaction.puts)
-    disk_.items[key] = {value, disk_.revision, machine_.world.now()};
+  for (const auto& [key, value] : transaction.puts) {
+    Item& item = disk_.items[key];
+    item = {value, disk_.revision, machine_.world.now(), {}, {}, item.writes + 1};
+  }
   for (const std::string& key : transaction.erases) disk_.items.erase(key);
   if (on_commit) {
     for (const auto& [key, value] : transaction.puts) on_commit(key, value);

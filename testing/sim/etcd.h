@@ -16,6 +16,7 @@ class Etcd {
     Duration committed_at{};
     Duration ttl{};  // Zero: it has no lease.
     Duration lapses_at{};
+    uint64_t writes = 0;
   };
   struct Disk {
     std::map<std::string, Item> items;
@@ -39,6 +40,12 @@ class Etcd {
   const Disk& disk() const { return disk_; }
   // As a new process, which requests on their way to the old one never reach.
   void restore(Disk copy) {
+    revert(std::move(copy));
+    ++run_;
+  }
+  void restart() { restore(disk_); }
+  // As the same process, from a snapshot of its machine's memory.
+  void revert(Disk copy) {
     disk_ = std::move(copy);
     ++restores_;
   }
@@ -59,6 +66,7 @@ class Etcd {
   Machine& machine_;
   Disk disk_;
   uint32_t restores_ = 0;
+  EtcdRun run_ = 1;
 };
 
 }  // namespace tessera::sim

@@ -63,6 +63,37 @@ TEST_F(Etcd, MakesAllOfATransactionsChangesOrNone) {
   EXPECT_EQ(contents(), "k/10=b k/2=d k/3=e ");
 }
 
+TEST_F(Etcd, TellsEachMembersRunAndHowOftenAKeyWasWritten) {
+  start(3);
+  ASSERT_TRUE(loop.run(etcd->commit("k", "first", "")));
+  ASSERT_TRUE(loop.run(etcd->commit("k", "second", "first")));
+  EXPECT_EQ(writes_of(list("k")), 2);
+  std::vector<Coordinator::Reading> readings;
+  ASSERT_TRUE(
+      eventually([&] { return (readings = loop.run(etcd->read_on_each_member("k", {}))).size() == 3; }));
+  for (const auto& [run, entry] : readings) {
+    EXPECT_EQ(entry.value, "second");
+    EXPECT_EQ(entry.writes, 2);
+  }
+  // A member without a quorum may be out of date.
+  members[0].signal(SIGKILL);
+  members[1].signal(SIGKILL);
+  EXPECT_TRUE(eventually([&] { return loop.run(etcd->find_runs()).empty(); }));
+}
+
+TEST_F(Etcd, IsInAnotherRunOnceItHasRestarted) {
+  start(1);
+  const std::vector<EtcdRun> first = loop.run(etcd->find_runs());
+  ASSERT_EQ(first.size(), 1);
+  EXPECT_EQ(loop.run(etcd->find_runs()), first);
+  members[0].signal(SIGKILL);
+  members[0].wait();
+  members.emplace_back(commands[0]);
+  std::vector<EtcdRun> second;
+  ASSERT_TRUE(eventually([&] { return !(second = loop.run(etcd->find_runs())).empty(); }));
+  EXPECT_NE(second, first);
+}
+
 // The simulator's etcd checks the same limits.
 TEST_F(Etcd, RefusesMoreThan128ChangesAndTwoOfOneKey) {
   start(1);

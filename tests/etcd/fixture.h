@@ -34,7 +34,7 @@ class Etcd : public ::testing::Test {
                                  "--initial-advertise-peer-urls=" + peers[i],
                                  "--initial-cluster=" + cluster};
       command.insert(command.end(), flags.begin(), flags.end());
-      members.emplace_back(command);
+      members.emplace_back(commands.emplace_back(command));
     }
   }
 
@@ -57,6 +57,7 @@ class Etcd : public ::testing::Test {
   support::TempDir dir;
   local::PortPicker ports;
   std::deque<support::Process> members;
+  std::vector<support::Arguments> commands;  // That started them.
   Config config;
   net::Loop loop;
   std::optional<EtcdCoordinator> etcd;

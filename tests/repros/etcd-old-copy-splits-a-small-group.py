@@ -3,8 +3,7 @@
 four servers.
 
 The home and one other server go on with the keepers. New keepers then reach only the two standbys. In the
-control etcd keeps its disk. journal/bug-small-groups-do-not-fail-over.md shows why no rule can prevent this
-in a group that must fail over with half of its servers.
+control etcd keeps its disk.
 """
 
 import os

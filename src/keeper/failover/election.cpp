@@ -9,6 +9,9 @@
 namespace tessera {
 namespace {
 
+// etcd is meant to have at most seven members.
+constexpr size_t kMostEtcdRuns = 8;
+
 // That is the home's, unless the whole of it is down.
 uint32_t voting_group(const View& view) {
   const Member* home = view.copies.empty() ? nullptr : view.member(view.copies.front().member);
@@ -83,15 +86,25 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, uint3
   // Servers that are down make up the least number of votes, unless the operator has given them up. If they
   // were only paused, the group then still has a majority after m others have crashed.
   const uint32_t least = view.geometry().least_votes();
+  // etcd makes up the rest, but is never a quorum by itself.
+  const auto with_etcd = [&](std::vector<Voter> voters) {
+    if (const uint32_t cast = count_votes(voters); all.small && cast > 1 && cast < least)
+      voters.push_back({kEtcdVoter, std::min(least - cast, cast - 1) * kWholeVote});
+    return voters;
+  };
   std::vector<const Member*> chosen = all.up;
   for (const Member* member : all.down) {
     if (count_votes(weigh(chosen, least_racks)) >= least) break;
     if (!view.loss.lists_member(member->id)) chosen.push_back(member);
   }
+  // Where they would outweigh those that are up, every quorum would need etcd, and none would be left once it
+  // had restarted.
+  const auto is_up = [&](uint32_t member) { return view.is_up(member); };
   std::vector<Voter> voters = weigh(chosen, least_racks);
-  // etcd makes up the rest, but is never a quorum by itself.
-  if (const uint32_t cast = count_votes(voters); all.small && cast > 1 && cast < least)
-    voters.push_back({kEtcdVoter, std::min(least - cast, cast - 1) * kWholeVote});
+  if (std::vector<Voter> of_those_up = weigh(all.up, least_racks);
+      all.small && count_votes(of_those_up) > 1 && !Tally(with_etcd(voters), is_up, false).is_quorum())
+    voters = std::move(of_those_up);
+  voters = with_etcd(std::move(voters));
   // When exactly half are out, the half with the home goes on.
   for (Voter& voter : voters)
     voter.weight += !view.copies.empty() && voter.member == view.copies.front().member ? kCastingVote : 0;
@@ -114,6 +127,19 @@ int can_lose(const View& view, const std::vector<Voter>& voters,
   return losses;
 }
 
+bool has_etcd(const std::vector<Voter>& voters) {
+  return std::ranges::count(voters, kEtcdVoter, &Voter::member) != 0;
+}
+
+bool casts_vote(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
+  return std::ranges::find_first_of(runs, named) != runs.end() || TESSERA_MUTANT(any_etcd_votes);
+}
+
+std::vector<EtcdRun> elect_runs(const View& view, const std::vector<Voter>& voters,
+                                std::span<const EtcdRun> runs) {
+  return has_etcd(voters) ? with_runs(view.etcd_runs, runs) : std::vector<EtcdRun>();
+}
+
 }  // namespace
 
 std::vector<Voter> elect_voters(const View& view) {
@@ -133,6 +159,37 @@ std::vector<Voter> elect_voters(const View& view) {
       all.has_racks && can_lose(view, by_rack, is_up) >= std::max(can_lose(view, voters, is_up), 1))
     voters = std::move(by_rack);
   return Tally(voters, is_up).is_quorum() ? voters : view.voters;
+}
+
+std::vector<EtcdRun> with_runs(std::vector<EtcdRun> named, std::span<const EtcdRun> runs) {
+  const auto has_ended = [&](EtcdRun run) { return std::ranges::count(runs, run) == 0; };
+  for (const EtcdRun run : runs) {
+    if (std::ranges::count(named, run) != 0) continue;
+    const auto ended = std::ranges::find_if(named, has_ended);
+    if (named.size() >= kMostEtcdRuns && ended != named.end()) named.erase(ended);
+    named.push_back(run);
+  }
+  return named;
+}
+
+bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
+  return (has_etcd(view.voters) && !casts_vote(runs, view.etcd_runs)) ||
+         (has_etcd(view.former_voters) && !casts_vote(runs, view.former_etcd_runs));
+}
+
+bool has_due_voters(const View& view, std::span<const EtcdRun> runs) {
+  return view.former_voters.empty() && elect_voters(view) == view.voters &&
+         elect_runs(view, view.voters, runs) == view.etcd_runs;
+}
+
+void pass_on_votes(const View& before, bool spread, std::span<const EtcdRun> runs, View& next) {
+  next.voters = before.voters;
+  next.etcd_runs = before.etcd_runs;
+  next.former_voters = spread ? std::vector<Voter>() : before.former_voters;
+  next.former_etcd_runs = spread ? std::vector<EtcdRun>() : before.former_etcd_runs;
+  if (!next.former_voters.empty() || has_due_voters(next, runs)) return;
+  next.former_voters = std::exchange(next.voters, elect_voters(next));
+  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next, next.voters, runs));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,
@@ -168,11 +225,12 @@ bool is_quorum(const View& view, const ClusterHealth& health,
     return std::ranges::none_of(voters, present, &Voter::member) &&
            Tally(voters, std::not_fn(missing), false).is_quorum();
   };
-  const auto suffice = [&](const std::vector<Voter>& voters) {
-    return Tally(voters, present, counts_etcd).is_quorum() ||
+  const auto suffice = [&](const std::vector<Voter>& voters, const std::vector<EtcdRun>& named) {
+    return Tally(voters, present, counts_etcd && casts_vote(health.etcd_runs, named)).is_quorum() ||
            Tally(voters, std::not_fn(missing)).is_unanimous() || were_wiped(voters);
   };
-  return (suffice(view.voters) && (suffice(view.former_voters) || TESSERA_MUTANT(no_former_voters))) ||
+  return (suffice(view.voters, view.etcd_runs) &&
+          (suffice(view.former_voters, view.former_etcd_runs) || TESSERA_MUTANT(no_former_voters))) ||
          TESSERA_MUTANT(no_quorum);
 }
 

@@ -15,6 +15,22 @@ namespace tessera {
 // say.
 std::vector<Voter> elect_voters(const View& view);
 
+// Whether the view has the voters that suit it and no others, given the runs that etcd is in.
+bool has_due_voters(const View& view, std::span<const EtcdRun> runs);
+
+// Gives `next` the voters with which it may follow `before`. A change of voters begins only when the last has
+// ended, which takes a quorum's showing `before`: it must have `spread`.
+void pass_on_votes(const View& before, bool spread, std::span<const EtcdRun> runs, View& next);
+
+// Returns `named` with these runs too. Only the last few that have ended are kept.
+std::vector<EtcdRun> with_runs(std::vector<EtcdRun> named, std::span<const EtcdRun> runs);
+
+// Whether etcd has a vote in this view that none of these runs can cast.
+bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs);
+constexpr const char* kEtcdHasLostItsVote =
+    "etcd has restarted or hides its /metrics, so half of a small group is no quorum; if its other half is "
+    "dead for good, run `tessera recover-etcd --force`";
+
 // How many more servers or racks, whichever they are, can be lost with a quorum left. It is -1 if the voters
 // that are alive are no quorum now.
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive);
@@ -30,7 +46,7 @@ enum class Presence : uint8_t {
 
 // Whether the members that are present let a keeper act on this view. They must be a quorum of its voters and
 // of its former voters, unless all the others are known to be gone for good, or none is present and most are
-// gone.
+// gone. etcd is present in the runs that `health` has.
 bool is_quorum(const View& view, const ClusterHealth& health,
                const std::function<Presence(const Member&)>& presence);
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "format/spec.h"
+#include "format/voters.h"
 #include "verbs/env.h"
 
 namespace tessera {
@@ -24,7 +25,8 @@ struct ClusterHealth {
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.
   bool in_touch = false;  // With etcd.
   bool etcd_has_spec = false;
-  bool doubted = false;  // etcd is known to have gone back, and has yet to be recovered.
+  bool doubted = false;            // etcd is known to have gone back, and has yet to be recovered.
+  std::vector<EtcdRun> etcd_runs;  // As they last answered.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
 };

@@ -11,6 +11,8 @@ constexpr Duration kHeartbeatTtl = 4s;
 constexpr Duration kBetweenHeartbeats = 1500ms;
 // Each costs etcd a write to its disk.
 constexpr Duration kBetweenTrialCommits = 5s;
+// Each has every member list its metrics, which are about 150 KB.
+constexpr Duration kBetweenLooksForRuns = 5s;
 
 }  // namespace
 
@@ -22,10 +24,12 @@ EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::
       name_(std::move(name)),
       heartbeat_(std::move(heartbeat)),
       changed_(std::move(changed)),
-      hurry_(env) {
+      hurry_(env),
+      returned_(env) {
   tasks_.spawn(keep_reading());
   tasks_.spawn(keep_announcing());
   tasks_.spawn(keep_trying_commits());
+  tasks_.spawn(keep_finding_runs());
 }
 
 void EtcdWatch::announce(const Heartbeat& heartbeat) {
@@ -39,6 +43,7 @@ Task<> EtcdWatch::keep_reading() {
     if (entries) {
       learn(*entries);
       read_at_ = began;
+      if (read_problem_) returned_.notify();
     }
     note(read_problem_, entries.has_value());
     // For the keepers that never knew better.
@@ -69,6 +74,15 @@ Task<> EtcdWatch::keep_trying_commits() {
   }
 }
 
+Task<> EtcdWatch::keep_finding_runs() {
+  for (;;) {
+    std::vector<EtcdRun> runs = co_await coordinator_.find_runs();
+    const bool found = !runs.empty();
+    if (found && std::exchange(runs_, runs) != runs) changed_();
+    co_await returned_.wait_at_most(found ? kBetweenLooksForRuns : kBetweenReads);
+  }
+}
+
 void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
   problem_of_call = worked ? std::nullopt : std::optional(coordinator_.last_error());
   const std::optional<std::string> why = problem();
@@ -84,7 +98,7 @@ void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
   others_.clear();
   const uint64_t serial_before = std::exchange(stored_serial_, 0);
   const bool marked_before = std::exchange(mark_, "") == kDoubted;
-  for (const auto& [key, value, revision] : entries) {
+  for (const auto& [key, value, revision, writes] : entries) {
     if (key == kSpecKey) {
       learn_spec(value);
     } else if (key == kDoubtKey) {

@@ -30,12 +30,15 @@ class EtcdWatch {
   bool has_spec() const { return stored_serial_ != 0; }
   // Whether etcd is known to have gone back, and has yet to be recovered.
   bool doubted() const { return mark_ == kDoubted || spec_lost(); }
+  // Of the members, as they last answered.
+  const std::vector<EtcdRun>& runs() const { return runs_; }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }
 
  private:
   Task<> keep_reading();
   Task<> keep_announcing();
   Task<> keep_trying_commits();
+  Task<> keep_finding_runs();
   void note(std::optional<std::string>& problem, bool worked);
   void learn(const std::vector<Coordinator::Entry>& entries);
   void learn_spec(const std::string& value);
@@ -48,6 +51,7 @@ class EtcdWatch {
   Heartbeat heartbeat_;
   std::function<void()> changed_;
   Signal hurry_;
+  Signal returned_;  // etcd answers again.
   Time read_at_;
 
   std::optional<std::string> read_problem_ = "etcd has yet to answer";
@@ -57,6 +61,7 @@ class EtcdWatch {
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.
   std::string mark_;            // What kDoubtKey holds.
   std::vector<Heartbeat> others_;
+  std::vector<EtcdRun> runs_;
   Scope tasks_;
 };
 

@@ -4,33 +4,10 @@
 
 #include <bit>
 
+#include "keeper/failover/election_fixture.h"
+
 namespace tessera {
 namespace {
-
-// One server for each letter, which names its rack. A dot stands for no rack. Member 1 is the home.
-View view_of(uint32_t k, uint32_t m, std::string_view racks) {
-  View view;
-  view.spec.geometry = {.k = k, .m = m, .shards = 1};
-  view.spec.shard_groups = {0};
-  for (const char rack : racks) {
-    const std::string address = "s" + std::to_string(++view.last_member);
-    view.spec.servers.push_back({.address = address, .rack = rack == '.' ? "" : std::string(1, rack)});
-    view.members.push_back(
-        {.id = view.last_member, .address = address, .up = true, .rack = view.spec.servers.back().rack});
-  }
-  view.copies = {{.member = 1}, {.member = 2}};
-  view.voters = elect_voters(view);
-  return view;
-}
-
-// Bit i of `present` stands for member i + 1.
-bool suffices(const View& view, uint32_t present, const ClusterHealth& health = {}) {
-  return is_quorum(view, health, [&](const Member& member) {
-    return (present >> (member.id - 1) & 1) != 0 ? Presence::kPresent : Presence::kMissing;
-  });
-}
-
-uint32_t everyone(const View& view) { return (1U << view.members.size()) - 1; }
 
 int racks_among(const View& view, uint32_t servers) {
   std::set<std::string> racks;
@@ -59,9 +36,40 @@ TEST(Election, ASmallGroupOutlastsItsLossesUnlessEtcdIsDoubtedOrTheShardIsStrand
       const uint32_t left = everyone(view) & ~lost;
       if (std::cmp_less_equal(racks_among(view, lost), view.geometry().m))
         ASSERT_TRUE(suffices(view, left)) << lost;
-      ASSERT_FALSE(suffices(view, left, {.doubted = true}) && suffices(view, lost)) << lost;
+      ASSERT_FALSE(suffices(view, left, {.doubted = true, .etcd_runs = kFirstRun}) && suffices(view, lost))
+          << lost;
+      ASSERT_FALSE(suffices(view, left, {.etcd_runs = {2}}) && suffices(view, lost)) << lost;
       ASSERT_FALSE(suffices(stranded, left) && suffices(view, lost)) << lost;
     }
+  }
+}
+
+TEST(Election, ANewRunOfEtcdGetsItsVoteFromAnOldOneOrFromMostServers) {
+  const View before = view_of(2, 2, "....");
+  const std::vector<EtcdRun> restarted{2};
+  ASSERT_FALSE(has_due_voters(before, restarted));
+  View joint = before;
+  pass_on_votes(before, true, restarted, joint);
+  EXPECT_FALSE(suffices(joint, 0b0011, {.etcd_runs = restarted}));
+  EXPECT_TRUE(suffices(joint, 0b0111, {.etcd_runs = restarted}));
+  EXPECT_TRUE(suffices(joint, 0b0011, {.etcd_runs = {1, 2}}));
+  View after = joint;
+  pass_on_votes(joint, true, restarted, after);
+  EXPECT_TRUE(has_due_voters(after, restarted));
+  EXPECT_TRUE(suffices(after, 0b1100, {.etcd_runs = restarted}));
+}
+
+TEST(Election, ALongLivedMemberOfEtcdKeepsItsVoteWhileAnotherKeepsRestarting) {
+  std::vector<EtcdRun> named;
+  for (EtcdRun run = 2; run < 100; ++run) named = with_runs(named, std::vector<EtcdRun>{1, run});
+  EXPECT_EQ(named, (std::vector<EtcdRun>{1, 93, 94, 95, 96, 97, 98, 99}));
+}
+
+TEST(Election, TheHalfOfASmallGroupThatHasGoneOnNeedsEtcdsVoteNoMore) {
+  for (View view : {view_of(2, 2, "...."), view_of(1, 1, "aabb"), view_of(2, 2, "abcd")}) {
+    view.members[2].up = view.members[3].up = false;
+    view.voters = elect_voters(view);
+    EXPECT_TRUE(suffices(view, 0b0011, {.etcd_runs = {2}}));
   }
 }
 

@@ -1,4 +1,5 @@
 #include "admin/admin.h"
+#include "admin/control_status.h"
 #include "admin/operator.h"
 #include "keeper/space/placement.h"
 #include "sim/stories.h"
@@ -636,9 +637,84 @@ void a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten(Stage& stage) {
   const Etcd::Disk backup = stage.etcd.disk();
   const Servers left_behind{&stage.standby(0), &stage.standby(1)};
   go_on_with(stage, {&stage.home(), stage.bystanders().front()});
-  stage.etcd.restore(backup);
+  stage.etcd.revert(backup);
   confine(stage, stage.keeper(), left_behind);
   expect_no_second_history(stage);
+}
+
+// Returns etcd as it was before, and the servers that know nothing of what has happened since.
+std::pair<Etcd::Disk, Servers> let_half_go_on(Stage& stage) {
+  stage.client("sword").leave();
+  const std::pair before(stage.etcd.disk(), Servers{&stage.standby(0), &stage.standby(1)});
+  go_on_with(stage, {&stage.home(), stage.bystanders().front()});
+  return before;
+}
+
+void an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m(Stage& stage) {
+  const auto [backup, left_behind] = let_half_go_on(stage);
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  stage.etcd.restore(backup);
+  expect_no_second_history(stage);
+}
+
+// The keeper has seen etcd's former run a moment before it meets the restored one.
+void etcd_is_restored_between_two_looks_of_a_keeper(Stage& stage) {
+  const auto [backup, left_behind] = let_half_go_on(stage);
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  stage.world.run_for(2s);
+  stage.etcd.restore(backup);
+  stage.world.run_for(8s);
+  const auto generation_in = [](const Etcd::Disk& disk) {
+    return archive::decode<View>(disk.items.at(view_key(ShardId{0})).value).value().generation.number;
+  };
+  expect(generation_in(stage.etcd.disk()) == generation_in(backup),
+         "no keeper goes on from the restored view");
+  stage.replace_keeper();
+  stage.recover_etcd();
+}
+
+void an_old_view_is_put_back_into_a_running_etcd(Stage& stage) {
+  const auto [backup, left_behind] = let_half_go_on(stage);
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  const std::string key = view_key(ShardId{0});
+  Etcd::Disk disk = stage.etcd.disk();
+  disk.items.at(key).value = backup.items.at(key).value;
+  ++disk.items.at(key).writes;
+  stage.etcd.revert(disk);
+  expect_no_second_history(stage);
+}
+
+void etcd_restarts_before_and_after_half_of_a_group_of_2m_dies(Stage& stage) {
+  stage.put_some();
+  stage.etcd.restart();
+  stage.await("the new run has the vote",
+              [&] { return stage.view().etcd_runs.size() == 2 && stage.view().former_voters.empty(); });
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
+  stage.until_failover();
+  stage.await("the dead have no votes", [&] { return stage.view().former_voters.empty(); });
+  stage.etcd.restart();
+  stage.replace_keeper();
+  const uint64_t term = stage.view().term;
+  stage.await("a new keeper has the shard", [&] { return stage.view().term > term; });
+  stage.put(stage.client(), "sword", "sharp");
+}
+
+void etcd_restarts_as_half_of_a_group_of_2m_dies(Stage& stage) {
+  stage.put_some();
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
+  stage.etcd.restart();
+  stage.world.run_for(6s);
+  const ClusterStatus status = stage.run(stage.inspect());
+  const ControlStatus control = stage.run(inspect_control(*stage.coordinator, status));
+  expect(!status.serving && control.lost_its_vote, "the shard waits, and status says why");
+  const Failure failure =
+      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true));
+  expect(!failure, "the operator vouches for etcd");
+  stage.until_failover();
+  stage.put(stage.client(), "sword", "sharp");
 }
 
 void a_firewall_hides_a_failover_from_a_recovery(Stage& stage) {
@@ -797,6 +873,26 @@ std::vector<Story> etcd_stories() {
        {}},
       {"AKeeperOfAGroupOf2mRemembersWhatEtcdHasForgotten",
        a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten,
+       {.m = 2, .servers = 4},
+       {}},
+      {"AnOldCopyOfEtcdMeetsTheOtherHalfOfAGroupOf2m",
+       an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m,
+       {.m = 2, .servers = 4},
+       {"any_etcd_votes"}},
+      {"EtcdIsRestoredBetweenTwoLooksOfAKeeper",
+       etcd_is_restored_between_two_looks_of_a_keeper,
+       {.m = 2, .servers = 4},
+       {"runs_as_last_seen"}},
+      {"AnOldViewIsPutBackIntoARunningEtcd",
+       an_old_view_is_put_back_into_a_running_etcd,
+       {.m = 2, .servers = 4},
+       {"put_back_view_votes"}},
+      {"EtcdRestartsBeforeAndAfterHalfOfAGroupOf2mDies",
+       etcd_restarts_before_and_after_half_of_a_group_of_2m_dies,
+       {.m = 2, .servers = 4},
+       {}},
+      {"EtcdRestartsAsHalfOfAGroupOf2mDies",
+       etcd_restarts_as_half_of_a_group_of_2m_dies,
        {.m = 2, .servers = 4},
        {}},
       {"AFirewallHidesAFailoverFromARecovery", a_firewall_hides_a_failover_from_a_recovery, {}, {}},

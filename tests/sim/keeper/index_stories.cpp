@@ -192,8 +192,11 @@ void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {
   stage.until_folded();
   const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
   const uint64_t index = std::ranges::find_if(slots, &Slot::full) - slots.begin();
-  for (const size_t copy : {1, 0})
-    wipe(stage, {copy, stage.image().layout.slot(static_cast<SlotIndex>(index)), kWordBytes});
+  // One wipe in 256 leaves a slot that passes its check.
+  for (const size_t copy : {1, 0}) {
+    while (stage.image().slots(stage.view().copies[copy])[index].intact())
+      wipe(stage, {copy, stage.image().layout.slot(static_cast<SlotIndex>(index)), kWordBytes});
+  }
   stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
   stage.await_status("the key is lost",
                      [](const ClusterStatus& status) { return status.whole && status.total.lost_keys == 1; });

@@ -61,6 +61,14 @@ void a_failover_finds_no_room(Stage& stage) {
 void a_restore_may_go_a_little_past_full(Stage& stage) {
   uint64_t keys = fill_until_refused(stage, stage.client());
   stage.world.run_for(10s);
+  // What was in the log when puts were refused may have used up the room that a restore is lent.
+  const Report filled = stage.await_whole().total;
+  expect(filled.usable_bytes > 0, "status knows the room");
+  ClientProcess& trimmer = stage.client();
+  for (const uint64_t fit = divide_up(keys * filled.usable_bytes, filled.live_bytes); keys > fit;)
+    stage.remove(trimmer, item(--keys));
+  stage.world.run_for(10s);
+  expect(stage.finish(stage.start(trimmer, putting("new", "x"))).status == TESSERA_FULL, "it is still full");
   ClientProcess& restorer = stage.open_client({.restores = true});
   const uint64_t first = keys;
   for (int refusals = 0; refusals < 20; stage.world.run_for(50ms)) {

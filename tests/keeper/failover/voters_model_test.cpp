@@ -1,0 +1,185 @@
+// Searches every way in which keepers can commit and announce a few views while etcd is restored from old
+// copies, with the election's own code.
+//
+// A keeper may pause at any step, so any view that was ever committed may be announced at any later time, to
+// any set of servers. An announcement is one step here. One that falls short of a quorum is left out, and so
+// are terms, since both can only stop a keeper.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "format/archive.h"
+#include "keeper/failover/election_fixture.h"
+
+namespace tessera {
+namespace {
+
+struct Rules {
+  size_t commits = 3;
+  size_t restores = 1;
+  // Each of these takes one rule out, or adds a fault that no rule covers.
+  bool without_former_voters = false;
+  bool names_runs_at_once = false;
+  bool restore_keeps_the_run = false;
+};
+
+class Model {
+ public:
+  Model(View first, Rules rules) : rules_(rules) { views_.push_back({std::move(first)}); }
+
+  // Whether two views that are neither ancestor nor descendant of each other can both be acted on.
+  bool can_split() {
+    std::deque<State> queue{{.heard = std::vector<int>(views_[0].view.members.size()), .etcds = {{0, 1}}}};
+    std::set<State> seen;
+    const auto reach = [&](State state) {
+      if (seen.insert(state).second) queue.push_back(std::move(state));
+    };
+    for (; !queue.empty() && !split_; queue.pop_front()) {
+      for (const int view : queue.front().unannounced) announce(queue.front(), view, reach);
+      for (size_t etcd = 0; etcd < queue.front().etcds.size(); ++etcd) {
+        commit(queue.front(), etcd, reach);
+        restore(queue.front(), etcd, reach);
+      }
+    }
+    return split_;
+  }
+
+ private:
+  struct Node {
+    View view;
+    int parent = -1;
+  };
+  struct Etcd {
+    int view = 0;
+    EtcdRun run = 0;
+
+    friend auto operator<=>(const Etcd&, const Etcd&) = default;
+  };
+  struct State {
+    std::vector<int> heard;   // By each server: the view that was last announced to it.
+    std::vector<Etcd> etcds;  // One that was restored from another may run beside it.
+    std::set<int> unannounced;
+    int latest = 0;  // That was announced.
+    size_t commits = 0;
+
+    friend auto operator<=>(const State&, const State&) = default;
+  };
+
+  bool descends(int view, int from) const {
+    return view == from || (view > 0 && descends(views_[view].parent, from));
+  }
+
+  // The sets of servers to which the view can be announced now, and that are a quorum but only just.
+  std::vector<uint32_t> quorums(const State& state, int id) {
+    ClusterHealth health;
+    for (const Etcd& etcd : state.etcds) {
+      if (etcd.view == id) health.etcd_runs.push_back(etcd.run);
+    }
+    const auto [known, is_new] = quorums_.try_emplace({id, health.etcd_runs});
+    const View& view = views_[id].view;
+    for (uint32_t set = 0; is_new && set <= everyone(view); ++set) {
+      const auto is_within = [&](uint32_t other) { return (other & ~set) == 0; };
+      if (std::ranges::none_of(known->second, is_within) && suffices(view, set, health))
+        known->second.push_back(set);
+    }
+    std::vector<uint32_t> sets = known->second;
+    for (size_t server = 0; server < state.heard.size(); ++server) {
+      const Word promise = views_[state.heard[server]].view.generation.promise();
+      if (contradicts(std::bit_cast<PromiseWord>(promise), view.generation))
+        std::erase_if(sets, [&](uint32_t set) { return (set >> server & 1) != 0; });
+    }
+    return sets;
+  }
+
+  void announce(const State& state, int view, const auto& reach) {
+    for (const uint32_t set : quorums(state, view)) {
+      split_ = split_ || !descends(view, state.latest);
+      State next = state;
+      for (size_t server = 0; server < next.heard.size(); ++server) {
+        if ((set >> server & 1) != 0) next.heard[server] = view;
+      }
+      next.unannounced.erase(view);
+      next.latest = view;
+      reach(std::move(next));
+    }
+  }
+
+  // Keepers may take any servers for down. Views that different etcds have taken differ in their stamps.
+  const std::set<int>& successors(int parent, size_t etcd, EtcdRun run) {
+    const auto [known, is_new] = successors_.try_emplace({parent, etcd, run});
+    const View before = is_new ? views_[parent].view : View();
+    std::map<std::string, View> distinct;
+    for (uint32_t up = 1; is_new && up <= everyone(before); ++up) {
+      for (const bool spread : {false, true}) {
+        View next = before;
+        for (Member& member : next.members) member.up = (up >> (member.id - 1) & 1) != 0;
+        pass_on_votes(before, spread, std::vector{run}, next);
+        if (rules_.without_former_voters) next.former_voters.clear();
+        if (rules_.names_runs_at_once) next.former_etcd_runs = next.etcd_runs;
+        next.members = before.members;
+        distinct.emplace(archive::encode(next), next);
+      }
+    }
+    for (auto& [bytes, view] : distinct) {
+      view.generation = before.generation.next(views_.size());
+      known->second.insert(static_cast<int>(views_.size()));
+      views_.push_back({std::move(view), parent});
+    }
+    return known->second;
+  }
+
+  // It follows a view that some keeper has announced, however long ago.
+  void commit(const State& state, size_t etcd, const auto& reach) {
+    const auto [before, run] = state.etcds[etcd];
+    if (state.commits == rules_.commits || state.unannounced.contains(before)) return;
+    for (const int view : successors(before, etcd, run)) {
+      State next = state;
+      next.etcds[etcd].view = view;
+      next.unannounced.insert(view);
+      ++next.commits;
+      reach(std::move(next));
+    }
+  }
+
+  void restore(const State& state, size_t etcd, const auto& reach) {
+    if (state.etcds.size() > rules_.restores) return;
+    const EtcdRun run = rules_.restore_keeps_the_run ? state.etcds[etcd].run : std::ssize(state.etcds) + 1;
+    for (int view = state.etcds[etcd].view; view >= 0; view = views_[view].parent) {
+      State next = state;
+      next.etcds.push_back({view, run});
+      reach(std::move(next));
+    }
+  }
+
+  const Rules rules_;
+  std::deque<Node> views_;
+  std::map<std::pair<int, std::vector<EtcdRun>>, std::vector<uint32_t>> quorums_;
+  std::map<std::tuple<int, size_t, EtcdRun>, std::set<int>> successors_;
+  bool split_ = false;
+};
+
+TEST(VotersModel, NoOldCopyOfEtcdGivesAShardTwoHistories) {
+  for (const auto& [view, rules] :
+       std::vector<std::pair<View, Rules>>{{view_of(2, 1, "..."), {.commits = 5, .restores = 2}},
+                                           {view_of(2, 1, "aabc"), {}},
+                                           {view_of(2, 1, "....."), {.commits = 2}},
+                                           {view_of(2, 2, "...."), {}},
+                                           {view_of(1, 1, "aabb"), {}},
+                                           {view_of(2, 2, "aabcd"), {.commits = 2}}}) {
+    EXPECT_FALSE(Model(view, rules).can_split())
+        << view.members.size() << " servers at m = " << view.geometry().m;
+  }
+}
+
+TEST(VotersModel, FindsTheSplitWhenARuleIsTakenOut) {
+  EXPECT_TRUE(Model(view_of(2, 1, "....."), {.without_former_voters = true}).can_split());
+  EXPECT_TRUE(Model(view_of(2, 2, "...."), {.names_runs_at_once = true}).can_split());
+}
+
+TEST(VotersModel, OnlyASmallGroupReliesOnARestoreStartingANewRun) {
+  EXPECT_TRUE(Model(view_of(2, 2, "...."), {.restore_keeps_the_run = true}).can_split());
+  EXPECT_FALSE(Model(view_of(2, 2, "....."), {.restore_keeps_the_run = true}).can_split());
+}
+
+}  // namespace
+}  // namespace tessera
