@@ -104,14 +104,22 @@ void keys_are_deleted_and_folded_during_a_rehash(Stage& stage) {
   put_keys(stage, 0, 40);
   stage.until_folded();
   ask_for_growth(stage);
-  stage.until_probe("rehash copies keys");
-  for (int k = 0; k < 40 && stage.view().rehashes == 0; ++k) {
-    ClientProcess& client = stage.client();
-    stage.remove(client, key(k));
-    client.leave();
+  // The index is copied in 24 steps. The keeper is held at half of them, so that the deletes are folded
+  // first.
+  for (int step = 0; step < 6; ++step) stage.until_probe("rehash copies keys");
+  stage.keeper().machine.pause();
+  ClientProcess& client = stage.client();
+  for (int k = 0; k < 40; ++k) stage.remove(client, key(k));
+  client.leave();
+  for (int step = 0; step < 12; ++step) {
+    stage.keeper().machine.resume();
+    stage.until_probe("rehash copies keys");
+    stage.keeper().machine.pause();
+    stage.world.run_for(20ms);
   }
+  stage.keeper().machine.resume();
   until_rehashed(stage);
-  stage.expect_value(key(0), "");
+  for (int k = 0; k < 40; ++k) stage.expect_value(key(k), "");
 }
 
 // The log's frames name slots of the old index, and so do the folded records' headers.
