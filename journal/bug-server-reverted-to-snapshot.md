@@ -12,3 +12,6 @@
 **Cost.** Keepers and writing clients raise the counts four times a second, and a client compares them before it uses a connection.
 
 **Tests.** The story `AHomeGoesBackToASnapshot` and those beside it, the simulator's random restores, and `tests/repros/server-reverted-to-snapshot.py`.
+
+The script first took its snapshot with `fork`. Once servers had threads, the copy crashed as it resumed, so the script passed for the wrong reason. The kernel's log showed that.
+It now saves the server's memory through `/proc`, writes it back, ends the connections, and checks that the server lives. That fails on `7f6d071`, and passes with the fix.

@@ -4,9 +4,10 @@ old value, and "whole" is true.
 """
 
 import contextlib
+import ctypes
 import os
 import signal
-import subprocess
+import socket
 import sys
 import time
 from pathlib import Path
@@ -15,60 +16,66 @@ from lib.byhand import ByHand
 from lib.harness import CONTROL, Resp, isolate, until, verdict
 
 isolate()
-# On SIGUSR1 the server leaves a frozen copy of itself, with the same memory and port, and connections that
-# are gone.
-SHIM = b"""#define _GNU_SOURCE
-#include <signal.h>
-#include <stdlib.h>
-#include <sys/epoll.h>
-#include <sys/socket.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-static volatile sig_atomic_t asked;
-static struct epoll_event watched[4096];
-static void ask(int signal) { asked = 1; }
-__attribute__((constructor)) static void start(void) { signal(SIGUSR1, ask); }
-int epoll_ctl(int poller, int operation, int fd, struct epoll_event* event) {
-  watched[fd] = operation == EPOLL_CTL_DEL ? (struct epoll_event){0} : *event;
-  return syscall(SYS_epoll_ctl, poller, operation, fd, event);
-}
-int epoll_pwait2(int poller, struct epoll_event* events, int most, const struct timespec* limit,
-                 const sigset_t* mask) {
-  if (asked && (asked = 0, fork() == 0)) {
-    dup2(epoll_create1(0), poller);
-    for (int fd = 3, listens, pair[2]; fd < 4096; ++fd) {
-      if (!getsockopt(fd, SOL_SOCKET, SO_ACCEPTCONN, &listens, &(socklen_t){sizeof listens}) && !listens)
-        socketpair(AF_UNIX, SOCK_STREAM, 0, pair), dup2(pair[0], fd), close(pair[0]), close(pair[1]);
-      if (watched[fd].events) syscall(SYS_epoll_ctl, poller, EPOLL_CTL_ADD, fd, &watched[fd]);
-    }
-    raise(SIGSTOP);
-  }
-  return syscall(SYS_epoll_pwait2, poller, events, most, limit, mask, 8);
-}"""
+PIDFD_GETFD, PIECE = 438, 1 << 20
+
+
+def freeze(pid):
+    os.kill(pid, signal.SIGSTOP)
+    threads = list(Path(f"/proc/{pid}/task").glob("*/stat"))
+    until(lambda: all(") T " in thread.read_text() for thread in threads), 10, "the server to stop")
+
+
+def pieces_in_use(pid):
+    """Where the server's memory, which is its largest mapping, has pages. It is all zeros elsewhere."""
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    spans = [[int(end, 16) for end in line.split()[0].split("-")] for line in lines]
+    start, end = max(spans, key=lambda span: span[1] - span[0])
+    assert end - start >= 1 << 30
+    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pages:
+        return [
+            at
+            for at in range(start, end - PIECE + 1, PIECE)
+            if max(os.pread(pages.fileno(), PIECE // 512, at // 512)[7::8]) >= 0x40  # Present, or swapped.
+        ]
+
+
+def end_connections(pid):
+    """Also throws away what they have received."""
+    process = os.pidfd_open(pid)
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        if os.readlink(link).startswith("socket:"):
+            with socket.socket(
+                fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(link.name), 0)
+            ) as end:
+                if not end.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                    with contextlib.suppress(OSError):  # The peer has hung up.
+                        end.shutdown(socket.SHUT_RDWR)
+                    with contextlib.suppress(OSError):
+                        while end.recv(PIECE, socket.MSG_DONTWAIT):
+                            pass
 
 
 class Virtual(ByHand):
-    def boot(self, node):
-        if not (shim := self.dir / "shim.so").exists():
-            subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=SHIM, check=True)
-        self.inside[node] = ("env", f"LD_PRELOAD={shim}") if node in self.servers else ()
-        super().boot(node)
-
     @contextlib.contextmanager
     def reverted(self, address, seconds):
-        """Takes a snapshot, and afterwards goes back to it, which takes that long. The control only
-        pauses.
+        """Takes a snapshot, and afterwards goes back to it, which takes that long. The server then has its
+        old memory, the same incarnation and port, and no connections. The control keeps its memory.
         """
         pid = self.pids[node := self.node_at(address)]
-        os.kill(pid, signal.SIGUSR1)
-        snapshot = int(until(Path(f"/proc/{pid}/task/{pid}/children").read_text, 5, "the snapshot"))
+        memory = os.open(f"/proc/{pid}/mem", os.O_RDWR)
+        freeze(pid)
+        snapshot = {at: os.pread(memory, PIECE, at) for at in pieces_in_use(pid)}
+        os.kill(pid, signal.SIGCONT)
+        self.wait_whole()
         yield
         time.sleep(3)
-        os.kill(pid, signal.SIGSTOP), time.sleep(seconds)
-        if CONTROL:
-            os.kill(snapshot, signal.SIGKILL), os.kill(pid, signal.SIGCONT)
-        else:
-            self.kill(node), os.kill(snapshot, signal.SIGCONT)
+        freeze(pid), time.sleep(seconds)
+        for at in [] if CONTROL else pieces_in_use(pid):
+            assert os.pwrite(memory, snapshot.get(at, bytes(PIECE)), at) == PIECE
+        end_connections(pid)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.5)
+        assert self.processes[node].poll() is None, "the server did not survive its restore"
 
 
 # A home, at once.
