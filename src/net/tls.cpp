@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/buffer.h"
+#include "net/openssl_use.h"
 
 namespace tessera::net {
 namespace {
@@ -101,9 +102,13 @@ struct Tls::Callbacks {
   }
 };
 
-void Tls::Free::operator()(ssl_st* ssl) const { SSL_free(ssl); }
+void Tls::Free::operator()(ssl_st* ssl) const {
+  const OpenSslUse use;
+  SSL_free(ssl);
+}
 
-bool Tls::open() {
+bool Tls::open(Side side) {
+  const OpenSslUse use;
   static const Callbacks::Shared kShared = Callbacks::make_shared();
   ssl_.reset(SSL_new(kShared.context));
   BIO* bio = ssl_ ? BIO_new(kShared.method) : nullptr;
@@ -114,22 +119,21 @@ bool Tls::open() {
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_.get(), bio, bio);
   SSL_set_app_data(ssl_.get(), this);
-  return true;
-}
-
-Tls::Tls(Transport& transport, Side side, Bytes key, uint64_t records_per_key)
-    : transport_(transport), key_(key), records_per_key_(records_per_key) {
-  if (!open()) return;
   if (side == Side::kCallee) {
     SSL_set_accept_state(ssl_.get());
-    return;
+    return true;
   }
   // OpenSSL's generator lives in this process, so clones of it would otherwise pick the same key share.
   RAND_poll();
   // No certificate is trusted, so a server that shows one in place of the key is refused.
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(ssl_.get());
-  decrypt({});
+  return true;
+}
+
+Tls::Tls(Transport& transport, Side side, Bytes key, uint64_t records_per_key)
+    : transport_(transport), key_(key), records_per_key_(records_per_key) {
+  if (open(side) && side == Side::kCaller) decrypt({});
 }
 
 Tls::~Tls() = default;
@@ -190,6 +194,7 @@ size_t Tls::encrypt_some(std::span<const Bytes>& pieces, size_t& taken_of_first)
     record = {gathered.data(), end};
   }
   if (record.empty()) return 0;
+  const OpenSslUse use;
   if (++records_ % records_per_key_ == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   size_t written = 0;
   if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &written) != 1) fail();
@@ -223,6 +228,7 @@ Transfer Tls::receive(MutableBytes into) {
 
 // Goes on until `into` is full or the input is used up.
 size_t Tls::decrypt(MutableBytes into) {
+  const OpenSslUse use;
   ERR_clear_error();  // Another user of OpenSSL may have left one on this thread.
   size_t got = 0;
   int result = 1;

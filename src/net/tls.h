@@ -49,7 +49,7 @@ class Tls {
     void operator()(ssl_st* ssl) const;
   };
 
-  bool open();
+  bool open(Side side);
   size_t encrypt_some(std::span<const Bytes>& pieces, size_t& taken_of_first);
   size_t decrypt(MutableBytes into);
   void transmit(Bytes bytes);

@@ -9,15 +9,15 @@ namespace {
 
 const unsigned char* raw(Bytes bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
 
-void start_sodium() {
-  static const int kResult = sodium_init();
-  TESSERA_CHECK(kResult >= 0, "libsodium cannot start");
-}
+// It starts as the program is loaded, so no fork can find it half started.
+const int kSodiumStart = sodium_init();
+
+void need_sodium() { TESSERA_CHECK(kSodiumStart >= 0, "libsodium cannot start"); }
 
 }  // namespace
 
 Mac Derivation::derive(Bytes label, Bytes more) const {
-  start_sodium();
+  need_sodium();
   crypto_auth_hmacsha256_state state;
   crypto_auth_hmacsha256_init(&state, raw(secret_), secret_.size());
   for (const Bytes part :
@@ -33,7 +33,7 @@ Mac Derivation::welcome_mac(const Welcome& welcome) const {
 }
 
 Mac digest_of(const Path& path) {
-  start_sodium();
+  need_sodium();
   Mac digest;
   crypto_hash_sha256(digest.data(), raw(path.name), path.name.size());
   return digest;

@@ -1,6 +1,9 @@
 #include "net/tls.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <thread>
 
 #include "base/random.h"
 
@@ -115,6 +118,24 @@ TEST(Tls, BreaksAtAChangedOrRepeatedRecordAndKeepsWhatCameBefore) {
     EXPECT_EQ(callee.received, repeat ? "firstsecond" : "first");
   }
 }
+
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)  // Their own locks are inherited.
+TEST(Tls, AForkedChildInheritsNoLockOfAnotherThreadsHandshake) {
+  const std::jthread rival([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) const End caller(Side::kCaller, kKey, 1);
+  });
+  for (int round = 0; round < 500; ++round) {
+    const pid_t child = ::fork();
+    if (child == 0) {
+      ::alarm(30);
+      ::_exit(End(Side::kCaller, kKey, 2).tls.has_unsent() ? 0 : 1);
+    }
+    int status = -1;
+    ::waitpid(child, &status, 0);
+    ASSERT_EQ(status, 0) << "in round " << round;
+  }
+}
+#endif
 
 }  // namespace
 }  // namespace tessera::net
