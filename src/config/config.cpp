@@ -236,6 +236,8 @@ namespace {
 
 std::vector<std::string> servers_in(const std::string& path) {
   try {
+    // This runs amid requests. A pipe has given what it had, and would block.
+    if (!std::filesystem::is_regular_file(path)) return {};
     std::string ignored;
     return parse_config(read_file(path), path, ignored).value_or(Config{}).client.servers;
   } catch (const std::exception&) {

@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <future>
+#include <thread>
 
 #include "support/process.h"
 
@@ -17,6 +22,22 @@ std::string error_of(const std::string& text) {
   std::string error;
   EXPECT_FALSE(parse_config(text, "f.toml", error));
   return error;
+}
+
+TEST(Config, APipeIsReadOnlyOnce) {
+  const support::TempDir dir;
+  const std::filesystem::path pipe = dir.path() / "c.toml";
+  support::write_file(dir.path() / "s", "open sesame");
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  const auto hand_over = [&] { std::ofstream(pipe) << kLeast; };
+  const std::jthread once(hand_over);
+  std::string error;
+  const Config config = load_config(pipe, error).value_or(Config{});
+  ASSERT_THAT(config.client.servers, ElementsAre("a:1")) << error;
+
+  auto again = std::async(std::launch::async, config.client.reread_servers);
+  if (again.wait_for(10s) == std::future_status::timeout) hand_over();
+  EXPECT_THAT(again.get(), ElementsAre());
 }
 
 TEST(Config, ReadsEveryKeyAndTheSecretBesideTheFile) {
