@@ -58,7 +58,9 @@ class ClusterClock {
   void note(uint64_t incarnation, Time asked, int64_t wall_ms);
 
  private:
-  Duration own_offset() const { return (env_.wall_ms() * 1ms) - env_.now().time_since_epoch(); }
+  Duration own_offset() const {
+    return env_.offset_of([this] { return env_.wall_ms(); });
+  }
   void count_readings();
   void take_median();
 

@@ -125,6 +125,23 @@ class Env {
   // `address` is "host:port". Never blocks.
   virtual std::unique_ptr<Stream> connect(const std::string& address, StreamEvents& events) = 0;
 
+  // How far a clock in whole milliseconds is ahead of now(). A reading is repeated if the thread lost its
+  // processor in between, since the pause would pass for a difference of the clocks.
+  template <class Clock>
+  Duration offset_of(Clock clock_ms) {
+    Duration offset{};
+    Duration least_doubt = Duration::max();
+    for (int tries = 0; tries < 8 && least_doubt > 100us; ++tries) {
+      const Time before = now();
+      const Duration shown = clock_ms() * 1ms;
+      if (const Duration doubt = now() - before; doubt < least_doubt) {
+        least_doubt = doubt;
+        offset = shown - before.time_since_epoch();
+      }
+    }
+    return offset;
+  }
+
   // An implementation's turn delivers stream events, then calls run_timers(), and then may sleep until
   // next_timer(). Time{} means that one is due already.
   void run_timers();

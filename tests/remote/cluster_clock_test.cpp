@@ -46,6 +46,37 @@ TEST_P(WrongMachine, WinsNoTieAfterItHasBeenOutvoted) {
   EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
 }
 
+// Its thread loses the processor for 50 ms, just before or just after it next reads the wall clock.
+class BusyMachine : public WrongMachine {
+ public:
+  Time now() override { return Time(elapsed_); }
+  int64_t wall_ms() override {
+    const Duration pause = std::exchange(pause_, 0ms);
+    elapsed_ += pause;
+    return kTrueMs + ((elapsed_ - (GetParam() == 0 ? pause : 0ms)) / 1ms);
+  }
+
+ protected:
+  Duration elapsed_ = 1s;
+  Duration pause_{};
+};
+
+TEST_P(BusyMachine, TakesNoPauseForAnErrorOfItsClock) {
+  ClusterClock clock(*this);
+  for (const uint64_t machine : {1, 2, 3}) {
+    clock.connect(machine, machine);
+    const int64_t shown = wall_ms();
+    const Time asked = now() - 100ms;
+    elapsed_ += 100ms;
+    pause_ = 50ms;
+    clock.note(machine, asked, shown);
+    pause_ = 0ms;
+  }
+  EXPECT_EQ(clock.unix_ms(now()), wall_ms());
+  EXPECT_EQ(clock.latest_unix_ms(now()), wall_ms());
+}
+
+INSTANTIATE_TEST_SUITE_P(, BusyMachine, testing::Values(0, 1));
 INSTANTIATE_TEST_SUITE_P(, WrongMachine, testing::Values(kErrorMs, -kErrorMs));
 
 }  // namespace
