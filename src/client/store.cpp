@@ -90,6 +90,10 @@ class Store::Impl {
   Engine engine_{cluster_, results_};
 };
 
+size_t Sharding::shard_of(tessera_bytes key) const {
+  return static_cast<size_t>(KeyHash(bytes(key), hash_seed).shard(shards));
+}
+
 Store::Store(Env& env, ClientSettings settings) : impl_(std::make_unique<Impl>(env, std::move(settings))) {}
 Store::~Store() = default;
 
@@ -98,6 +102,9 @@ tessera_status Store::submit(const tessera_request& request, uint64_t tag) {
   return impl_->submit(request, tag);
 }
 const char* Store::last_error() const { return impl_->error_.c_str(); }
+Sharding Store::sharding() const {
+  return {impl_->cluster_.geometry().hash_seed, impl_->cluster_.geometry().shards};
+}
 size_t Store::take(std::span<tessera_result> results) { return impl_->take(results); }
 void Store::release_results() { impl_->release_results(); }
 bool Store::is_throttled() const { return impl_->engine_.is_throttled(); }

@@ -16,6 +16,14 @@ struct Verdict {
   std::string message;
 };
 
+// Says which shard has a key. Any thread may use a copy.
+struct Sharding {
+  uint64_t hash_seed = 0;
+  uint32_t shards = 1;
+
+  size_t shard_of(tessera_bytes key) const;
+};
+
 class Store {
  public:
   Store(Env& env, ClientSettings settings);
@@ -29,6 +37,7 @@ class Store {
   // The same, with another tag for its result.
   tessera_status submit(const tessera_request& request, uint64_t tag);
   const char* last_error() const;
+  Sharding sharding() const;
 
   // Returns finished results, and frees those of the previous call.
   size_t take(std::span<tessera_result> results);

@@ -1,5 +1,6 @@
 #include "library/driver.h"
 
+#include <algorithm>
 #include <array>
 
 namespace tessera::library {
@@ -20,8 +21,9 @@ Driver::~Driver() {
   reopen_timer_.cancel();
   opening_.reset();
   if (!usable() || open_state_.status != TESSERA_OK) return;
+  // Any further work might call an update's function, whose context may have gone.
+  if (std::ranges::any_of(running_, &Ticket::calls_back)) return;
   guarded([&] {
-    // A request in flight might call a function whose context has gone.
     const Time deadline = loop_.now() + kLongestClose;
     while (running_.empty() && store_->wind_down() && loop_.now() < deadline)
       loop_.turn(deadline - loop_.now());
@@ -78,18 +80,19 @@ void Driver::adopt(Tickets& tickets) noexcept {
     (tickets.front().writes() ? waiting_writes_ : waiting_reads_).move_here(tickets.front());
 }
 
-void Driver::feed(Tickets& waiting) {
+BusyShards Driver::feed(Tickets& waiting) {
   const Time now = loop_.now();
-  bool blocked = open_state_.status != TESSERA_OK;
+  const bool is_open = open_state_.status == TESSERA_OK;
+  BusyShards busy = is_open ? BusyShards(store_->sharding()) : BusyShards();
   for (auto next = waiting.begin(); next != waiting.end();) {
     Ticket& ticket = *next++;
     Cause refusal = open_state_;
     if (ticket.deadline() <= now) {
       refusal = kNeverStarted;
-    } else if (!blocked) {
+    } else if (is_open && !busy.has(ticket.key())) {
       const tessera_status status = store_->submit(ticket.request(now), ticket.store_tag());
       refusal = {status, store_->last_error()};
-      blocked = status == TESSERA_BUSY;
+      if (status == TESSERA_BUSY) busy.add(ticket.key());
     } else if (refusal.status != TESSERA_DENIED && refusal.status != TESSERA_INVALID) {
       continue;
     }
@@ -102,6 +105,7 @@ void Driver::feed(Tickets& waiting) {
       ended_.move_here(ticket);
     }
   }
+  return busy;
 }
 
 void Driver::run_timers() noexcept {
@@ -109,7 +113,7 @@ void Driver::run_timers() noexcept {
   guarded([&] {
     if (holds_requests()) {
       feed(waiting_reads_);
-      feed(waiting_writes_);
+      busy_with_writes_ = feed(waiting_writes_);
       holds_requests() ? feed_timer_.after(kFeedInterval) : feed_timer_.cancel();
     }
     loop_.run_timers();
@@ -151,12 +155,16 @@ void Driver::release_results() noexcept {
   if (usable()) store_->release_results();
 }
 
-Tickets& Driver::keep_results() noexcept {
+Tickets& Driver::keep_results(uint64_t room) noexcept {
   std::array<tessera_result, 64> results;
-  while (usable() && store_->has_results()) {
-    for (const tessera_result& result : std::span(results).first(store_->take(results))) {
-      Ticket::of(result).keep_result(result);
-      ended_.move_here(Ticket::of(result));
+  for (uint64_t kept = 0; kept < room && usable() && store_->has_results();) {
+    const size_t most = std::clamp<uint64_t>((room - kept) / TESSERA_MAX_VALUE_BYTES, 1, results.size());
+    for (const tessera_result& result :
+         std::span(results).first(store_->take(std::span(results).first(most)))) {
+      Ticket& ticket = Ticket::of(result);
+      ticket.keep_result(result);
+      kept += ticket.result_bytes();
+      ended_.move_here(ticket);
     }
   }
   release_results();

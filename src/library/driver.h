@@ -4,11 +4,30 @@
 // driver discards the whole store, ends the requests that it held, and opens a new one in the background.
 #pragma once
 
+#include <bitset>
+
 #include "client/store.h"
 #include "library/intake.h"
 #include "net/loop.h"
 
 namespace tessera::library {
+
+// The shards for which the store has refused a request as busy. Later ones wait behind it, to keep their
+// order.
+class BusyShards {
+ public:
+  BusyShards() = default;
+  explicit BusyShards(Sharding sharding) : sharding_(sharding) {}
+
+  void add(tessera_bytes key) { busy_.set(bit_of(key)); }
+  bool has(tessera_bytes key) const { return busy_.any() && busy_[bit_of(key)]; }
+
+ private:
+  size_t bit_of(tessera_bytes key) const { return sharding_.shard_of(key) % busy_.size(); }
+
+  Sharding sharding_;
+  std::bitset<4096> busy_;
+};
 
 class Driver {
  public:
@@ -27,8 +46,8 @@ class Driver {
   Cause open_state() const { return open_state_; }
   // Whether submit() may be called. Otherwise a request must wait behind those that were adopted.
   bool takes_requests() const { return open_state_.status == TESSERA_OK && !holds_requests(); }
-  // Whether the store has refused an adopted write as busy, which now waits for it.
-  bool holds_back_writes() const { return !waiting_writes_.empty(); }
+  // Where the store has refused an adopted write, which now waits for it.
+  BusyShards holds_back_writes() const { return waiting_writes_.empty() ? BusyShards() : busy_with_writes_; }
 
   // Passes the request straight to the store, and takes the ticket if that accepts it.
   Cause submit(const tessera_request& request, std::unique_ptr<Ticket>& ticket) noexcept;
@@ -52,11 +71,15 @@ class Driver {
   void release_results() noexcept;
   // Hands over what the results that the store has lent point at. Throws std::bad_alloc.
   std::shared_ptr<void> detach_results() { return store_ ? store_->detach_results() : nullptr; }
-  // Copies every result into its ticket. Later calls of take() return them, unless they are moved from here.
-  Tickets& keep_results() noexcept;
+  // Copies results into their tickets, until they take `room` bytes or more, and returns all that have ended.
+  // The others stay in the store, where they count against its limit.
+  Tickets& keep_results(uint64_t room) noexcept;
 
   tessera_stats stats() const;
   int64_t time_ms();
+  Duration time_ahead() {
+    return loop_.offset_of([this] { return time_ms(); });
+  }
 
  private:
   bool usable() const { return store_.has_value() && !broken_; }
@@ -66,7 +89,7 @@ class Driver {
   void discard_store() noexcept;
   void start_opening();
   Task<> open();
-  void feed(Tickets& waiting);
+  BusyShards feed(Tickets& waiting);
 
   ClientSettings settings_;
   net::Loop loop_;
@@ -75,7 +98,8 @@ class Driver {
   Verdict verdict_;
   Cause open_state_ = kConnecting;
   Tickets waiting_reads_;
-  Tickets waiting_writes_;  // They reach the store in this order.
+  Tickets waiting_writes_;  // Those of one shard reach the store in this order.
+  BusyShards busy_with_writes_;
   Tickets running_;
   Tickets ended_;
   // Requests that failed before they reached the store, which counts the others.

@@ -20,6 +20,12 @@ void await_readable(int one, int other, std::optional<Duration> limit) {
   ppoll(wanted.data(), wanted.size(), limit ? &timeout : nullptr, nullptr);
 }
 
+uint64_t result_bytes_of(const Tickets& tickets) {
+  uint64_t bytes = 0;
+  for (const Ticket& ticket : tickets) bytes += ticket.result_bytes();
+  return bytes;
+}
+
 }  // namespace
 
 ThreadedClient::Flag::Flag() : event_(net::or_throw(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
@@ -31,8 +37,12 @@ void ThreadedClient::Flag::set(bool value) {
 }
 
 ThreadedClient::ThreadedClient(std::unique_ptr<Driver> driver, const ClientSettings& settings, bool spins)
-    : driver_(std::move(driver)), intake_(settings), spins_(spins) {
-  publish(driver_->keep_results());
+    // As much again may be lent to the caller.
+    : most_ended_bytes_(divide_up(settings.max_in_flight_bytes, 2)),
+      driver_(std::move(driver)),
+      intake_(settings),
+      spins_(spins) {
+  publish(room_for_results());
   thread_ = net::start_guest_thread("tessera-io", [this] { serve(); });
 }
 
@@ -48,36 +58,45 @@ ThreadedClient::~ThreadedClient() {
 void ThreadedClient::serve() {
   for (;;) {
     Tickets submitted;
+    uint64_t room = 0;
     {
       const std::scoped_lock lock(mutex_);
       if (stopping_) return;
       submitted.move_here(submitted_);
       has_work_.set(false);
+      room = room_for_results();
     }
     driver_->adopt(submitted);
     driver_->turn(0ns);
-    publish(driver_->keep_results());
+    publish(room);
     await_readable(driver_->fd(), has_work_.fd(), driver_->until_due());
   }
 }
 
-void ThreadedClient::publish(Tickets& ended) {
+void ThreadedClient::publish(uint64_t room) {
+  Tickets& ended = driver_->keep_results(room);
+  const uint64_t bytes = result_bytes_of(ended);
   const tessera_stats stats = driver_->stats();
-  const Duration ahead = (driver_->time_ms() * 1ms) - driver_->now().time_since_epoch();
+  const Duration ahead = driver_->time_ahead();
   const std::scoped_lock lock(mutex_);
   ended_.move_here(ended);
+  ended_bytes_ += bytes;
+  if (room_for_results() > 0 && driver_->has_results()) has_work_.set(true);
   has_results_.set(!ended_.empty());
-  holds_back_writes_ = driver_->open_state().status == TESSERA_OK && driver_->holds_back_writes();
+  holds_back_writes_ = driver_->holds_back_writes();
   stats_ = stats;
   cluster_time_ahead_ = ahead;
 }
 
 tessera_status ThreadedClient::submit(const tessera_request& request) {
-  if (is_write(request.op) && holds_back_writes_) return error.set(kWritesWait);
   Tickets accepted;
   const tessera_status status = intake_.accept(request, driver_->now(), accepted, error);
   if (status != TESSERA_OK) return status;
   const std::scoped_lock lock(mutex_);
+  if (is_write(request.op) && holds_back_writes_.has(request.key)) {
+    intake_.remove(accepted.front());
+    return error.set(kWritesWait);
+  }
   submitted_.move_here(accepted);
   has_work_.set(true);
   return TESSERA_OK;
@@ -92,6 +111,8 @@ size_t ThreadedClient::poll(std::span<tessera_result> results, Limit wait) {
     if (const std::scoped_lock lock(mutex_); !ended_.empty() || left == 0ns) {
       const size_t count = ended_.lend(results, lent_);
       has_results_.set(!ended_.empty());
+      if (room_for_results() == 0) has_work_.set(true);
+      ended_bytes_ -= result_bytes_of(lent_);
       for (const Ticket& ticket : lent_) intake_.remove(ticket);
       return count;
     }

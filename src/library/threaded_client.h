@@ -2,7 +2,6 @@
 // so no call waits for the other thread's work, not even for a slow update function.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <thread>
 
@@ -43,7 +42,10 @@ class ThreadedClient final : public tessera_client {
   };
 
   void serve();
-  void publish(Tickets& ended);
+  void publish(uint64_t room);
+  uint64_t room_for_results() const { return most_ended_bytes_ - std::min(ended_bytes_, most_ended_bytes_); }
+
+  const uint64_t most_ended_bytes_;
 
   // The I/O thread's.
   std::unique_ptr<Driver> driver_;
@@ -61,7 +63,8 @@ class ThreadedClient final : public tessera_client {
   Flag has_work_;
   Flag has_results_;
   bool stopping_ = false;
-  std::atomic<bool> holds_back_writes_ = false;
+  uint64_t ended_bytes_ = 0;
+  BusyShards holds_back_writes_;
   tessera_stats stats_{};
   Duration cluster_time_ahead_{};  // Of the driver's clock, which any thread may read.
 

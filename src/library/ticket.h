@@ -22,7 +22,8 @@ struct Parcel {
 
 class Ticket : public ListHook, public Pooled {
  public:
-  explicit Ticket(const tessera_request& request) : tag_(request.tag), writes_(is_write(request.op)) {}
+  explicit Ticket(const tessera_request& request)
+      : tag_(request.tag), writes_(is_write(request.op)), calls_back_(request.op == TESSERA_UPDATE) {}
 
   // The store knows a request by its ticket's address.
   uint64_t store_tag() { return reinterpret_cast<uint64_t>(this); }
@@ -32,11 +33,13 @@ class Ticket : public ListHook, public Pooled {
 
   uint64_t tag() const { return tag_; }
   bool writes() const { return writes_; }
+  bool calls_back() const { return calls_back_; }
   uint64_t request_bytes() const { return request_bytes_; }
 
   // For a request that the store cannot take yet. It must have been checked.
   void keep_request(const tessera_request& request, Time deadline);
   Time deadline() const { return parcel_->deadline; }
+  tessera_bytes key() const { return parcel_->request.key; }
   // The kept request, with the time that it has left.
   const tessera_request& request(Time now);
   void drop_request() { parcel_.reset(); }
@@ -47,10 +50,12 @@ class Ticket : public ListHook, public Pooled {
   // Ends a request that the store may have begun to carry out.
   void lose(Cause cause) noexcept { fail({writes_ ? TESSERA_UNKNOWN : TESSERA_UNAVAILABLE, cause.message}); }
   tessera_result result() const;
+  uint64_t result_bytes() const { return parcel_ ? parcel_->bytes.size() : 0; }
 
  private:
   uint64_t tag_;
   bool writes_;
+  bool calls_back_;
   uint32_t request_bytes_ = 0;
   Cause cause_;  // The result, unless there is a parcel.
   std::unique_ptr<Parcel> parcel_;

@@ -45,6 +45,25 @@ TEST_F(Guest, NoCallActsOnACancellation) {
   }
 }
 
+TEST_F(Guest, ClosingCallsNoUpdateFunction) {
+  int calls = 0;
+  const tessera_update_fn count = [](void* context, tessera_item* /*item*/) {
+    ++*static_cast<int*>(context);
+    return TESSERA_WRITE;
+  };
+  {
+    Client closing = open();
+    ASSERT_THAT(closing.put("match", "new"), is_ok());
+    on_each_server(&support::LocalCluster::stop);
+    ASSERT_EQ(closing.submit(Request::update("match", count, &calls)), TESSERA_OK);
+    closing.poll();
+    on_each_server(&support::LocalCluster::cont);
+    calls = 0;
+    std::this_thread::sleep_for(1200ms);  // Until the timer that looks for the answer is overdue.
+  }
+  EXPECT_EQ(calls, 0);
+}
+
 TEST_F(Guest, NoCallWaitsForAnUpdateFunctionOnTheIoThread) {
   struct Gate {
     std::latch entered{1};
@@ -102,6 +121,21 @@ TEST_F(Guest, AClientInThreadStorageGivesItsMemoryBack) {
   EXPECT_LT(resident_mib() - before, 20);
 }
 #endif
+
+TEST_F(Guest, TheIoThreadCopiesNoMoreAnswersThanItsLimitHolds) {
+  const std::string value = random_bytes(1 << 20, 1);
+  ASSERT_THAT(client.put("k", value), is_ok());
+  Client threaded = open({.io_thread = true, .max_in_flight_mib = 8});
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(threaded.submit(Request::get("k")), TESSERA_OK);
+  for (size_t answered = 0; answered < 100;) {
+    std::this_thread::sleep_for(20ms);  // Time to copy too much.
+    const auto results = threaded.poll(Client::kWhileInFlight);
+    ASSERT_FALSE(results.empty());
+    ASSERT_LE(results.size(), 8);
+    for (const tessera_result& result : results) EXPECT_EQ(result.value.size, value.size());
+    answered += results.size();
+  }
+}
 
 TEST_F(Guest, MultiGetTakesKeysThatAreMadeOneAtATime) {
   const auto keys =
