@@ -8,8 +8,8 @@
 a client that sends and leaves at once.
 
 **Fix.** It asks the kernel, through `TCP_INFO`, how long after its last bytes the client closed. If that is 100 ms or more, commands that have not begun are
-refused, and those that have are remembered. One case remains: a write that was in flight when the pause began, whose resend another thread reads before the
-first connection's end has been seen.
+refused, and those that have are remembered. A write that was in flight when the pause began needed
+[a further fix](bug-long-pipeline-resent-in-a-stall.md).
 
 **Cost.** One system call for a read that comes 100 ms or more after the connection's last.
 

@@ -32,19 +32,32 @@ void ClientSocket::end_sending() {
 
 bool ClientSocket::is_reset() const { return info_of(fd_).tcpi_state == TCP_CLOSE; }
 
-// The kernel gives the ages of the last data each way, and of the last acknowledgement. The end of the stream
-// carries one, and a reset does not. A reply draws one too, so only the silence after that counts.
-Duration ClientSocket::waited_before_leaving() const {
+// The kernel gives the age of the last acknowledgement. The end of the stream carries one, and a reset does
+// not.
+ClientSocket::State ClientSocket::state() const {
   const tcp_info info = info_of(fd_);
-  if (info.tcpi_state == TCP_ESTABLISHED) return 0ns;
-  const int64_t left_ms_ago = info.tcpi_state == TCP_CLOSE ? 0 : info.tcpi_last_ack_recv;
-  return (std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent) - left_ms_ago) * 1ms;
+  int unread = 0;
+  ::ioctl(fd_, SIOCINQ, &unread);
+  const bool reset = info.tcpi_state == TCP_CLOSE;
+  const uint64_t transmitted = sent_and_not_in(SIOCOUTQNSD);
+  const uint64_t acknowledged = acknowledged_bytes();
+  return {.closed = reset || info.tcpi_state == TCP_CLOSE_WAIT,
+          .reset = reset,
+          .backed_up = acknowledged == transmitted && transmitted < sent_bytes_,
+          .unread_bytes = static_cast<size_t>(unread),
+          .transmitted_bytes = transmitted,
+          .acknowledged_bytes = acknowledged,
+          .since_received = info.tcpi_last_data_recv * 1ms,
+          .since_sent = info.tcpi_last_data_sent * 1ms,
+          .since_closed = reset ? 0ms : info.tcpi_last_ack_recv * 1ms};
 }
 
+uint64_t ClientSocket::acknowledged_bytes() const { return sent_and_not_in(SIOCOUTQ); }
+
 // The kernel counts the end of the stream as one byte, here and in the peer's queue.
-uint64_t ClientSocket::acknowledged_bytes() const {
+uint64_t ClientSocket::sent_and_not_in(unsigned long queue) const {
   int waiting = 0;
-  ::ioctl(fd_, SIOCOUTQ, &waiting);
+  ::ioctl(fd_, queue, &waiting);
   return sent_bytes_ - std::clamp<int64_t>(waiting - (ended_ ? 1 : 0), 0, static_cast<int64_t>(sent_bytes_));
 }
 

@@ -8,6 +8,18 @@ namespace tessera::gateway {
 
 class ClientSocket {
  public:
+  struct State {
+    bool closed = false;  // The client has closed at least its sending side.
+    bool reset = false;
+    bool backed_up = false;  // The client's buffer is full of replies, so its close would be a reset.
+    size_t unread_bytes = 0;
+    uint64_t transmitted_bytes = 0;  // Those that have left this machine.
+    uint64_t acknowledged_bytes = 0;
+    Duration since_received{0};
+    Duration since_sent{0};
+    Duration since_closed{0};  // It is too short if a reply has been acknowledged since.
+  };
+
   ClientSocket(net::Loop& loop, net::Descriptor socket, StreamEvents& events)
       : fd_(socket.get()), stream_(loop.adopt(std::move(socket), events)) {}
 
@@ -19,8 +31,7 @@ class ClientSocket {
 
   // A client that has closed its socket wholly answers any reply with a reset.
   bool is_reset() const;
-  // For how long nothing had moved when the client closed its side. Zero if it has not.
-  Duration waited_before_leaving() const;
+  State state() const;
   uint64_t sent_bytes() const { return sent_bytes_; }
   // Those that the client's machine has received.
   uint64_t acknowledged_bytes() const;
@@ -28,6 +39,8 @@ class ClientSocket {
   uint64_t read_bytes() const;
 
  private:
+  uint64_t sent_and_not_in(unsigned long queue) const;
+
   const int fd_;
   std::unique_ptr<Stream> stream_;
   uint64_t sent_bytes_ = 0;

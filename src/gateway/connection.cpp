@@ -18,12 +18,9 @@ constexpr size_t kBacklogShare = 8;
 constexpr size_t kSendBytes = 64 * kKiB;
 constexpr Duration kLinger = 1ms;
 
-// A client that closes its side sooner than this after its last command has not timed out, and one that
-// has paused for this long is not in the middle of a pipeline.
-constexpr Duration kShortestTimeout = 100ms;
-
 // How often the kernel is asked for what no event tells of.
 constexpr Duration kDoubtInterval = 2ms;
+constexpr Duration kFollowInterval = 25ms;
 constexpr Duration kCloseInterval = 50ms;
 // A command that meets a closed socket draws a reset, and the client then drops the replies that it has not
 // taken up. So a socket stays open until nothing has moved for this long, or the client closes it.
@@ -49,21 +46,28 @@ bool is_http(Bytes first_word) { return is(first_word, "post") || is(first_word,
 }  // namespace
 
 Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
-                       std::function<void()> on_end)
+                       const Time& caught_up_at, std::function<void()> on_end)
     : session_(backend, shared, id),
+      caught_up_at_(caught_up_at),
+      created_at_(loop.now()),
       on_end_(std::move(on_end)),
       wake_(loop, [this] { pump(); }),
       recheck_(loop, [this] { wake_.soon(); }),
-      look_(loop, [this] { look_at_client(); }),
+      look_(loop, [this] { see_if_client_waits(); }),
+      follow_(loop,
+              [this] {
+                look_if_due(now());
+                wake_.soon();
+              }),
       linger_(loop, [this] { on_writable(); }),
       window_(session_, wake_),
-      resends_(shared.abandoned),
+      resends_(shared.open, shared.abandoned),
       read_bytes_(kLeastReadBytes),
       socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)) {}
 
 void Connection::on_readable() {
-  const bool owed = owes_client();
   const Time looked_at = now();
+  look_if_due(looked_at);
   std::array<char, kLeastReadBytes> dropped;
   const MutableBytes room = session_.quitting ? MutableBytes(dropped) : in_.room(read_bytes_);
   input_full_ = room.empty();
@@ -72,35 +76,54 @@ void Connection::on_readable() {
   if (!session_.quitting) in_.commit(received.bytes);
   window_.note_arrival();
   if (received.bytes > 0) {
-    // While this thread was held up, the client may have timed out and sent these commands again.
-    if (!owed && looked_at >= last_arrival_ + kShortestTimeout && has_timed_out()) shedding_ = true;
+    if (!presence_.under_way()) resends_.end_pipeline();
+    presence_.note_arrival(looked_at);
     last_arrival_ = now();
     client_waits_ = false;
-    if (!owed) resends_.start_pipeline();
     active_ |= !session_.quitting;
   } else if (received.error == StreamError::kNone && looked_at >= last_arrival_ + kShortestTimeout) {
     client_waits_ = true;
   }
   socket_drained_ = received.bytes < room.size();
   if (!socket_drained_ && session_.authenticated) read_bytes_ = std::min(2 * read_bytes_, kMostReadBytes);
-  if (received.error != StreamError::kNone) on_end_of_input(owed);
+  if (received.error != StreamError::kNone) on_end_of_input();
   wake_.soon();
 }
 
 // A client that has gone may have sent its commands again, or newer ones, so no more of these may start. One
-// that has closed only its sending side looks the same, until a reply is acknowledged or draws a reset. But a
-// proxy acknowledges for a client that has gone, so one that may have timed out is never trusted again.
-void Connection::on_end_of_input(bool owed) {
+// that has closed only its sending side looks the same, until a reply is acknowledged or draws a reset.
+void Connection::on_end_of_input() {
   end_of_input_ = true;
-  if (owed && (client_waits_ || has_timed_out())) {
-    resends_.abandon(now());
-    shedding_ = true;
-  } else if (!in_.empty()) {
-    doubted_at_ = socket_->sent_bytes();
-  }
+  if (!presence_.closed()) look_at_client(now());
+  if (!presence_.timed_out() && !in_.empty()) doubted_at_ = socket_->sent_bytes();
 }
 
-bool Connection::has_timed_out() const { return socket_->waited_before_leaving() >= kShortestTimeout; }
+void Connection::look_at_client(Time at) {
+  // A socket that is new has not been watched, so the loop vouches for nothing about it.
+  const Time watched_until = caught_up_at_ >= created_at_ ? caught_up_at_ : Time();
+  presence_.look(socket_->state(), {owes_client(), client_waits_, in_.size(), last_arrival_, watched_until},
+                 at);
+  presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_at(), at);
+}
+
+// This thread may have been held up at any point, so it asks before each read, write and reply.
+void Connection::look_if_due(Time at) {
+  const bool followed = resends_.is_open() || presence_.in_doubt();
+  if (socket_ && presence_.needs_look(at, followed ? kDoubtInterval : kFollowInterval)) look_at_client(at);
+}
+
+// Other connections may be waiting to hear of this client.
+void Connection::follow_client() {
+  if (out_.empty() && !presence_.in_doubt() && !presence_.closed_late())
+    resends_.note_replies(window_.unanswered_writes() + (jobs_.empty() ? 0 : 1));
+  if (!owes_client() && (!presence_.in_doubt() || presence_.closed())) {
+    presence_.end_pipeline(last_sent_);
+    if (presence_.closed_late()) resends_.abandon(now());
+    if (!resends_.is_open() || session_.quitting || !presence_.may_miss_reply(now())) resends_.end_pipeline();
+  }
+  if (socket_ && !follow_.armed() && (resends_.is_open() || presence_.in_doubt() || !reading_))
+    follow_.after(kFollowInterval);
+}
 
 // With no reply to try the client with, one command starts.
 bool Connection::in_doubt_of_client() const {
@@ -117,7 +140,7 @@ void Connection::check_client() {
 
 // The time at which the end of the input is read proves nothing, because this thread may have been held up.
 // So the connection must be seen to be open after the client has waited.
-void Connection::look_at_client() {
+void Connection::see_if_client_waits() {
   if (!end_of_input_ && socket_drained_ && (owes_client() || stopped_at_)) on_readable();
 }
 
@@ -141,10 +164,13 @@ void Connection::pump() {
   }
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
+  follow_client();
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
             resends_.held_bytes());
 
-  if (may_close()) std::exchange(on_end_, {})();
+  if (!may_close()) return;
+  if (presence_.closed_late()) resends_.abandon(now());
+  std::exchange(on_end_, {})();
 }
 
 bool Connection::may_close() {
@@ -184,7 +210,9 @@ void Connection::start_commands() {
       starved_ = true;
       break;
     }
+    presence_.note_command();
     if (!(refusing ? shed(step) : take(step))) break;
+    held_since_.reset();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     in_.drop(step.bytes);
     input_full_ = false;
@@ -251,10 +279,44 @@ bool Connection::dispatch(Args words) {
   // The command is copied when it starts, or else each of its keys is in turn.
   const size_t bytes = queued || command.join == Join::kNone ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), words);
-  const bool repeat = resends_.is_repeat(fingerprint, last_arrival_);
+  if (fingerprint.writes && !may_write(fingerprint)) return false;
+  held_since_.reset();
+  AbandonedTrails& abandoned = session_.shared.abandoned;
+  const bool remembered = fingerprint.writes && abandoned.has(fingerprint.hash, last_arrival_);
+  if (remembered && !answered()) return false;
+  const bool repeat = remembered && abandoned.claim(fingerprint.hash, last_arrival_);
+  if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
-  if (taken || window_.in_mid_command()) resends_.note(fingerprint);
+  if (taken || window_.in_mid_command()) resends_.note(fingerprint, repeat);
   return taken;
+}
+
+// Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at
+// afterwards. So either the look finds that the client may have gone, or the resend finds the trail.
+bool Connection::may_write(const Fingerprint& write) {
+  if (resends_.may_repeat_open_trail(write, presence_.read_at())) return hold_write();
+  const bool opens = !resends_.is_open() && (write.accumulates || presence_.in_doubt());
+  if (opens || resends_.is_open()) resends_.announce(write, presence_.seen_at());
+  const Time at = now();
+  opens&& presence_.needs_look(at, 0ns) ? look_at_client(at) : look_if_due(at);
+  if (!presence_.timed_out()) {
+    if (!presence_.in_doubt()) return true;
+    const bool will_learn = (reading_ && !presence_.closed()) || !answered() || !out_.empty() ||
+                            presence_.is_probing(socket_->sent_bytes());
+    if (will_learn) return hold_write();
+    // Only a reply can tell now, and a write that is safe to repeat may provide it.
+    if (!write.accumulates) return true;
+  }
+  shedding_ = true;
+  wake_.soon();
+  return false;
+}
+
+bool Connection::hold_write() {
+  held_since_ = held_since_.value_or(now());
+  if (now() - *held_since_ >= session_.shared.settings.timeout()) shedding_ = true;
+  recheck_.after(kDoubtInterval);
+  return false;
 }
 
 bool Connection::start(const Command& command, Args words, bool queued) {
@@ -312,16 +374,18 @@ void Connection::send() {
   linger_.cancel();
   if (!socket_) out_.clear();
   if (out_.empty() || socket_full_) return;
+  last_sent_ = now();
+  look_if_due(last_sent_);
   const Transfer sent = socket_->send(out_);
   active_ |= sent.bytes > 0;
-  last_sent_ = now();
   socket_full_ = !out_.empty();
   if (sent.error != StreamError::kNone) hang_up();
 }
 
 void Connection::hang_up() {
   socket_.reset();
-  if (!std::exchange(end_of_input_, true)) resends_.abandon(now());
+  end_of_input_ = true;
+  !presence_.closed() || presence_.closed_late() ? resends_.abandon(now()) : resends_.end_pipeline();
   session_.quitting = session_.ending = true;
   doubted_at_.reset();
   refused_ = 0;

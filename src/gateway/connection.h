@@ -3,6 +3,8 @@
 
 #include "gateway/client_socket.h"
 #include "gateway/execute/window.h"
+#include "gateway/presence.h"
+#include "gateway/resends.h"
 #include "gateway/resp/buffer.h"
 #include "gateway/resp/parser.h"
 #include "gateway/session.h"
@@ -11,9 +13,10 @@ namespace tessera::gateway {
 
 class Connection final : StreamEvents {
  public:
+  // `caught_up_at` is kept at a time by which the loop has delivered all events.
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
   Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
-             std::function<void()> on_end);
+             const Time& caught_up_at, std::function<void()> on_end);
 
   // To be called about once a second.
   void tend();
@@ -24,19 +27,26 @@ class Connection final : StreamEvents {
   void on_readable() override;
   void on_writable() override;
 
-  void look_at_client();
+  void see_if_client_waits();
+  void look_at_client(Time at);
+  void look_if_due(Time at);
+  void follow_client();
   void pump();
   void start_commands();
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
   bool dispatch(Args words);
+  bool may_write(const Fingerprint& write);
+  bool hold_write();
   bool start(const Command& command, Args words, bool queued);
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, Args words = {});
   void note_refused(Bytes error, Args words);
   bool shed(const Parser::Step& step);
   // Whether commands are refused until the connection has caught up with its client.
-  bool shedding() const { return shedding_ || session_.ending || session_.channel.shedding(); }
+  bool shedding() const {
+    return shedding_ || presence_.timed_out() || session_.ending || session_.channel.shedding();
+  }
   void control_shedding();
   Time now() const { return session_.channel.env().now(); }
   // Whether every command that has been taken has its reply.
@@ -45,8 +55,7 @@ class Connection final : StreamEvents {
   bool idle() const { return window_.empty() && !window_.in_mid_command() && jobs_.empty(); }
   bool output_full() const;
   void send();
-  void on_end_of_input(bool owed);
-  bool has_timed_out() const;
+  void on_end_of_input();
   void check_client();
   bool in_doubt_of_client() const;
   void hang_up();
@@ -54,13 +63,17 @@ class Connection final : StreamEvents {
   bool may_close();
 
   Session session_;
+  const Time& caught_up_at_;
+  const Time created_at_;
   std::function<void()> on_end_;
   Timer wake_;
   Timer recheck_;  // For rules that depend on time alone.
   Timer look_;
+  Timer follow_;
   Timer linger_;
   Window window_;
   Resends resends_;
+  Presence presence_;
   uint64_t refused_ = 0;  // Commands that were shed and have no reply yet. Counting them needs no memory.
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
@@ -89,6 +102,7 @@ class Connection final : StreamEvents {
   // While it is unknown whether the client has gone, this has the bytes that were sent before its input
   // ended.
   std::optional<uint64_t> doubted_at_;
+  std::optional<Time> held_since_;  // Since when the next write has waited for news of a client.
   std::optional<Time> stopped_at_;
   std::optional<Time> ended_at_;     // When the gateway closed its sending side.
   std::optional<Time> stuck_since_;  // Since when neither commands nor replies have had room.

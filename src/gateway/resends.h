@@ -1,17 +1,16 @@
 // Keeps a client that has timed out from applying its writes twice.
 //
-// Such a client closes its connection, and sends the same commands on another. The gateway remembers the
-// writes that the first connection had begun. A connection that repeats them, in their order, has them
-// answered as UNKNOWN and not applied. That answer is true of any write, so a mistaken match costs an error
-// and loses nothing.
+// Such a client closes its connection, and sends commands again on another: its whole pipeline, or those that
+// had no reply. The gateway remembers the writes that the first connection had begun. A write that repeats
+// one is answered as UNKNOWN and not applied. That answer is true of any write, so a mistaken match costs an
+// error and loses nothing.
+//
+// The repeat may come before the first connection's end has been seen. So a connection announces the writes
+// with which a resend would start, and another that sends one of them waits until that client has been seen
+// again.
 #pragma once
 
-#include <atomic>
-#include <deque>
-#include <mutex>
-#include <vector>
-
-#include "verbs/env.h"
+#include "gateway/trails.h"
 
 namespace tessera::gateway {
 
@@ -26,51 +25,47 @@ struct Fingerprint {
   bool accumulates = false;  // Applying it twice is not the same as applying it once.
 };
 
-// The hashes of some writes, in their order.
-using Trail = std::vector<uint64_t>;
-
-// The trails of all connections that were abandoned lately. Any thread may use it.
-class AbandonedTrails {
- public:
-  void add(Trail trail, Time now);
-  // Removes a trail that starts with this hash. The result is empty if there is none.
-  Trail take(uint64_t first, Time now);
-
- private:
-  struct Entry {
-    Trail trail;
-    Time abandoned_at;
-  };
-
-  void drop_oldest();
-
-  std::mutex mutex_;
-  std::deque<Entry> entries_;
-  std::atomic<size_t> hashes_ = 0;
-};
-
 // One connection's part.
 class Resends {
  public:
-  explicit Resends(AbandonedTrails& abandoned) : abandoned_(abandoned) {}
+  Resends(OpenTrails& open, AbandonedTrails& abandoned) : open_(open), abandoned_(abandoned) {}
+  Resends(const Resends&) = delete;
+  Resends& operator=(const Resends&) = delete;
+  ~Resends() { end_pipeline(); }
 
-  // Whether the connection's next write repeats one that another connection has begun.
-  bool is_repeat(const Fingerprint& write, Time now);
+  // Whether a write whose pipeline was read at this time must wait for news of another client.
+  bool may_repeat_open_trail(const Fingerprint& write, Time read_at);
+  // The write is about to begin.
+  void announce(const Fingerprint& write, Time seen_at);
+  bool is_open() const { return first_.has_value(); }
   // The write has begun, or has been answered as a repeat.
-  void note(const Fingerprint& write);
-  // Every command so far has had its reply, so what arrives now is a new pipeline.
-  void start_pipeline();
+  void note(const Fingerprint& write, bool repeat);
+  // All writes but the last `waiting` have had their replies sent, to a client that seems to be there.
+  void note_replies(size_t waiting);
+  void note_seen(Time at, Time now);
+  // Every command so far has had its reply.
+  void end_pipeline();
   // The client has stopped waiting for its replies.
   void abandon(Time now);
 
-  size_t held_bytes() const { return (begun_.capacity() + expected_.capacity()) * sizeof(uint64_t); }
+  size_t held_bytes() const { return begun_.capacity() * sizeof(uint64_t); }
 
  private:
+  using Announcement = std::optional<OpenTrails::Entry>;
+
+  void publish(Announcement& held, Announcement fresh);
+  void announce_unanswered(uint64_t hash);
+
+  OpenTrails& open_;
   AbandonedTrails& abandoned_;
+  Announcement first_;
+  Announcement first_unanswered_;  // Nothing if it is the same as `first_`.
   Trail begun_;
   bool accumulates_ = false;
-  Time expected_until_;
-  Trail expected_;  // The rest of the trail that this connection is repeating, last write first.
+  size_t replied_ = 0;  // These count writes from the trail's start.
+  size_t received_ = 0;
+  size_t replied_at_mark_ = 0;
+  Time marked_at_;
 };
 
 }  // namespace tessera::gateway

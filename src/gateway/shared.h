@@ -5,7 +5,7 @@
 #include <string>
 
 #include "gateway/memory.h"
-#include "gateway/resends.h"
+#include "gateway/trails.h"
 #include "verbs/env.h"
 
 namespace tessera::gateway {
@@ -32,6 +32,7 @@ struct Settings {
 struct Shared {
   const Settings settings;
   uint16_t port = 0;
+  OpenTrails open;
   AbandonedTrails abandoned;
 
   std::atomic<uint64_t> connections = 0;

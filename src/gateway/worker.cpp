@@ -8,6 +8,8 @@ namespace {
 // Only read, so it does not matter whether anyone uses it.
 constexpr Bytes kProbeKey = "tessera:gateway:health";
 constexpr Duration kTrimInterval = 10ms;
+// A thread that slept for longer could not tell that from being held up.
+constexpr Duration kLongestTurn = 20ms;
 
 }  // namespace
 
@@ -20,7 +22,7 @@ void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
   loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
-    connections_.try_emplace(id, loop_, std::move(*held), *backend_, shared_, id, [this, id] {
+    connections_.try_emplace(id, loop_, std::move(*held), *backend_, shared_, id, caught_up_at_, [this, id] {
       --load_;
       --shared_.connections;
       connections_.erase(id);
@@ -54,9 +56,12 @@ void Worker::run(Client client) {
     chores.spawn(tend(backend));
     chores.spawn(probe(backend));
     Time next_trim;
+    Time now = loop_.now();
     while (!stopping_ || !connections_.empty()) {
-      loop_.turn();
-      if (const Time now = loop_.now(); now >= next_trim) {
+      loop_.turn(kLongestTurn);
+      if (!loop_.is_behind()) caught_up_at_ = now;
+      now = loop_.now();
+      if (now >= next_trim) {
         trim_heap(shared_.settings.buffer_bytes / 8 * 5);
         next_trim = now + kTrimInterval;
       }

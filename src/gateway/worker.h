@@ -34,6 +34,7 @@ class Worker {
   net::Loop loop_;
   Backend* backend_ = nullptr;
   std::map<uint64_t, Connection> connections_;
+  Time caught_up_at_;  // Every event that had come by then has been delivered.
   bool stopping_ = false;
   std::atomic<size_t> load_ = 0;
 

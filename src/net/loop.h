@@ -50,6 +50,9 @@ class Loop final : public Env {
   // the timers. Returns whether there were events.
   bool turn(std::optional<Duration> limit = std::nullopt);
 
+  // Whether the last turn may have left some events for the next.
+  bool is_behind() const;
+
   // Turns until the task ends.
   template <class T>
   T run(Task<T> task) {

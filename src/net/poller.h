@@ -43,6 +43,7 @@ class Poller {
   bool deliver(std::optional<Duration> limit);
   // Lets on_ready learn that a function that it called has destroyed the handler.
   bool handler_has_left() const { return batch_[current_].data.ptr == nullptr; }
+  bool was_full() const { return count_ == batch_.size(); }
   int fd() const { return epoll_.get(); }
 
  private:

@@ -308,9 +308,7 @@ TEST_F(GatewayOnCluster, KeepsDescriptorsForTheServers) {
 TEST_F(GatewayOnCluster, RunsNoCommandWhoseClientTimedOutWhileTheGatewayWasPaused) {
   {
     const RawClient impatient = connect();
-    gateway.signal(SIGSTOP);
-    siginfo_t stopped{};
-    ASSERT_EQ(::waitid(P_PID, gateway.pid(), &stopped, WSTOPPED | WNOWAIT), 0);
+    pause_gateway();
     impatient.send("INCR n\r\n");
     std::this_thread::sleep_for(300ms);
   }
@@ -318,6 +316,23 @@ TEST_F(GatewayOnCluster, RunsNoCommandWhoseClientTimedOutWhileTheGatewayWasPause
   ASSERT_TRUE(support::eventually(
       [&] { return http("/metrics").body.find("_connections 0\n") != std::string::npos; }));
   EXPECT_EQ(connect()("INCR n"), ":1\r\n");
+}
+
+TEST_F(GatewayOnCluster, AppliesOnceALargeWriteThatWasSentAgainWhileTheGatewayWasPaused) {
+  const std::string append = encode({"APPEND", "k", std::string(300'000, 'x')});
+  std::optional<RawClient> impatient = connect();
+  RawClient patient = connect();
+  pause_gateway();
+  const std::string_view unsent = patient.send_until_stuck(append);
+  ASSERT_TRUE(impatient->send_until_stuck(append).empty());
+  std::this_thread::sleep_for(1s);
+  impatient.reset();
+  gateway.signal(SIGCONT);
+  patient.send(unsent);
+  EXPECT_EQ(patient.reply(), ":300000\r\n");
+  ASSERT_TRUE(support::eventually(
+      [&] { return http("/metrics").body.find("_connections 1\n") != std::string::npos; }));
+  EXPECT_EQ(patient("STRLEN k"), ":300000\r\n");
 }
 
 TEST_F(GatewayOnCluster, TellsSystemdThatItIsReadyAndStopsInOrder) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <httplib.h>
+#include <sys/wait.h>
 
 #include "gateway/raw_client.h"
 #include "support/local_cluster.h"
@@ -55,6 +56,12 @@ class GatewayOnCluster : public testing::Test {
     RawClient redis(std::stoi(port()));
     redis.call({"AUTH", kPassword});
     return redis;
+  }
+
+  void pause_gateway() {
+    gateway.signal(SIGSTOP);
+    siginfo_t stopped{};
+    ASSERT_EQ(::waitid(P_PID, gateway.pid(), &stopped, WSTOPPED | WNOWAIT), 0);
   }
 
   httplib::Response http(const std::string& path) const {

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <array>
 
@@ -32,6 +33,14 @@ void RawClient::send(std::string_view bytes) const {
     bytes.remove_prefix(net::or_throw(
         static_cast<int>(::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL)), "send"));
   }
+}
+
+std::string_view RawClient::send_until_stuck(std::string_view bytes) const {
+  for (pollfd room{socket_.get(), POLLOUT}; !bytes.empty() && ::poll(&room, 1, 300) > 0;) {
+    const auto sent = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    bytes.remove_prefix(net::or_throw(static_cast<int>(sent), "send"));
+  }
+  return bytes;
 }
 
 void RawClient::send_and_close_own_side(std::string_view bytes) const {

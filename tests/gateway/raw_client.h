@@ -16,6 +16,8 @@ class RawClient {
   explicit RawClient(uint16_t port);
 
   void send(std::string_view bytes) const;
+  // Sends until nothing has moved for 300 ms. Returns what is left.
+  std::string_view send_until_stuck(std::string_view bytes) const;
   // The end leaves in the same packet as the last bytes.
   void send_and_close_own_side(std::string_view bytes) const;
   void close_own_side() const;

@@ -4,6 +4,7 @@
 //   down:   every request times out      doubt:  writes are applied and end as unknown
 //   full:   writes find no room          slow:   requests take 100 ms
 //   lost:   every request ends as lost, at its timeout
+//   held:   requests wait until the key "release" exists
 //   fickle: a get that checks a version times out
 #include <sys/eventfd.h>
 
@@ -58,6 +59,11 @@ struct Data {
   void write(const std::string& key, std::string value, int64_t expires_at_ms) {
     marks.erase(key);
     keys[key] = {std::move(value), expires_at_ms, ++versions};
+  }
+
+  bool holds(const Pending& pending) {
+    const std::scoped_lock lock(mutex);
+    return pending.touches("held:") && !keys.contains("release");
   }
 
   tessera_version mark(const std::string& key) {
@@ -174,6 +180,10 @@ size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capa
   size_t count = 0;
   while (count < capacity && tessera_poll_due_us(client) == 0) {
     auto next = client->pending.extract(client->pending.begin());
+    if (client->data->holds(next.mapped())) {
+      client->pending.emplace(Clock::now() + 1ms, std::move(next.mapped()));
+      continue;
+    }
     results[count++] = client->data->run(client->returned.emplace_back(std::move(next.mapped())));
   }
   return count;

@@ -6,8 +6,8 @@ docs/gateway.md: "The gateway notices a client that leaves after waiting 100 ms 
 next connection gets UNKNOWN for the writes that had begun. The pipeline is one INCRBY and 30 MB of SETs, the
 gateway has --buffer-memory 128MiB, and the cluster stalls for 0.9 s. The client's timeout is 0.5 s.
 
-The gateway has stopped reading (gateway/connection.cpp, control_reading), so the client's close waits behind
-unsent bytes, and no reply has left that could draw a reset. The resend is taken for new.
+The gateway has stopped reading, so the client's close waits behind unsent bytes, and no reply has left that
+could draw a reset.
 
 In the control the pipeline has 3 MB.
 """
@@ -18,7 +18,7 @@ import socket
 import threading
 import time
 
-from lib.gateway import encode
+from lib.gateway import encode, pause
 from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
 
 isolate()
@@ -30,8 +30,7 @@ with Cluster(memory="256MiB", shards=2) as cluster:
     for key in "abcd":
         assert Resp(port)("SET", key, 0) == "OK"
         pipeline = encode("INCRBY", key, 100) + rest
-        for pid in nodes:
-            os.kill(pid, signal.SIGSTOP)
+        pause(*nodes)
         threading.Timer(0.9, lambda: [os.kill(pid, signal.SIGCONT) for pid in nodes]).start()
         for timeout in 0.5, 10:
             with socket.create_connection(("127.0.0.1", port), timeout) as client:

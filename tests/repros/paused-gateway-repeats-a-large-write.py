@@ -2,11 +2,8 @@
 """A command whose client timed out while the gateway was paused is not applied beside its resend, also if it
 is larger than the gateway's socket buffer.
 
-This is paused-gateway-applies-twice with an APPEND of 300 KB. No write is in flight when the pause begins, so
-it is not the case that docs/gateway.md and the journal leave open.
-
-The client's close waits behind the rest of its bytes, and arrives together with them after the pause. So
-ClientSocket::waited_before_leaving (gateway/client_socket.cpp:37) gives 0, as for one that left at once.
+This is paused-gateway-applies-twice with an APPEND of 300 KB. The client's close waits behind the rest of its
+bytes, and arrives together with them after the pause, as that of a client that left at once does.
 
 In the control the APPEND has 3 KB.
 """

@@ -11,7 +11,7 @@ import signal
 import socket
 import time
 
-from lib.gateway import encode, in_background, proxy
+from lib.gateway import encode, in_background, pause, proxy
 from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
 
 isolate()
@@ -20,8 +20,7 @@ isolate()
 def gold_after_one_credit(key, port, paused):
     first = Resp(port)
     first("SET", key, 0)
-    for pid in paused:
-        os.kill(pid, signal.SIGSTOP)
+    pause(*paused)
     first.socket.sendall(encode("INCRBY", key, 50))
     time.sleep(0.5)
     first.replies.close(), first.socket.close()

@@ -12,7 +12,7 @@ import signal
 import socket
 import time
 
-from lib.gateway import encode, in_background, proxy
+from lib.gateway import encode, in_background, pause, proxy
 from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
 
 isolate()
@@ -24,8 +24,7 @@ def credits_applied_twice(prefix, port, paused):
     pipeline = b"".join(encode("INCRBY", key, 50) for key in keys)
     first = Resp(port)
     first.all(("SET", key, 0) for key in keys)
-    for pid in paused:
-        os.kill(pid, signal.SIGSTOP)
+    pause(*paused)
     first.socket.sendall(pipeline)
     time.sleep(0.5)
     first.replies.close(), first.socket.close()

@@ -91,6 +91,7 @@ class Window {
   bool in_mid_batch() const { return !queue_.empty() && queue_.front()->arrival == retired_arrival_; }
 
   bool empty() const { return queue_.empty(); }
+  size_t unanswered_writes() const { return writes_; }
   // Of the commands. Each batch has a charge for its replies.
   size_t held_bytes() const { return command_bytes_; }
 
@@ -110,6 +111,7 @@ class Window {
   Operations queue_;
   size_t next_arg_ = 0;  // Of a command that is partly started.
   JoinedReply joined_;
+  size_t writes_ = 0;  // Commands, however many keys each has.
   size_t running_ = 0;
   size_t fetching_ = 0;
   size_t put_off_ = 0;

@@ -1,9 +1,13 @@
 """What the scripts about the Redis gateway share."""
 
 import contextlib
+import os
+import signal
 import socket
 import threading
 from pathlib import Path
+
+from lib.harness import until
 
 
 def encode(*words):
@@ -15,6 +19,14 @@ def in_background(function, *args):
     thread = threading.Thread(target=function, args=args, daemon=True)
     thread.start()
     return thread
+
+
+def pause(*pids):
+    """On a busy machine a process's threads go on serving for a while after the signal has been sent."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    threads = [stat for pid in pids for stat in Path(f"/proc/{pid}/task").glob("*/stat")]
+    until(lambda: all(") T " in stat.read_text() for stat in threads), 10, "the processes have stopped")
 
 
 def peak_mib(process):

@@ -1,0 +1,89 @@
+#include "gateway/presence.h"
+
+namespace tessera::gateway {
+namespace {
+
+// Fewer bytes than this fit any socket's buffer, so nothing waits behind them.
+constexpr size_t kSurelyFits = 16 * kKiB;
+// A proxy acknowledges a reply before it learns that its client has gone.
+constexpr Duration kResetFollowsWithin = 100ms;
+
+// A client that has timed out needs a moment to close its socket.
+constexpr Duration kClosesWithin = 250ms;
+
+}  // namespace
+
+void Presence::end_pipeline(Time answered_at) {
+  if (std::exchange(under_way_, false) && answered_at >= began_at_ + kShortestTimeout)
+    may_miss_until_ = answered_at + kClosesWithin;
+}
+
+void Presence::note_arrival(Time at) {
+  if (under_way_) return;
+  read_at_ = at;
+  may_miss_until_ = {};
+  // A look just before the read knows better, because the bytes may have lain in the socket.
+  if (looked_at_ < at && !in_doubt_ && !closed()) begin(at);
+}
+
+void Presence::begin(Time at) {
+  began_at_ = at;
+  seen_at_ = at + kShortestTimeout;
+  probe_.reset();
+}
+
+void Presence::look(const ClientSocket::State& socket, const Input& input, Time now) {
+  looked_at_ = now;
+  // The kernel gives only the age of the last bytes. If this thread was held up, others may be far older.
+  const Duration unwatched = std::min(socket.since_sent, now - input.watched_until);
+  const Duration lain = std::max(socket.since_received, unwatched >= kShortestTimeout ? unwatched : 0ns);
+  if (!under_way_ && !in_doubt_ && !closed() && socket.unread_bytes > 0) begin(now - lain);
+  if (socket.closed) {
+    if (!closed()) note_close(socket, input, lain, now);
+  } else if (socket.backed_up || (socket.unread_bytes == 0 && now >= input.last_arrival + kShortestTimeout)) {
+    return note_seen(now, now);
+  } else if (!in_doubt_) {
+    if (socket.unread_bytes + input.backlog < kSurelyFits) return note_seen(now, now);
+    const Duration still = std::min({lain, socket.since_sent, now - trusted_at_});
+    in_doubt_ = socket.unread_bytes >= kSurelyFits && still >= kShortestTimeout;
+    if (in_doubt_) probe_.reset();
+  }
+  follow_probe(socket, now);
+}
+
+void Presence::note_close(const ClientSocket::State& socket, const Input& input, Duration lain, Time now) {
+  closed_at_ = now - socket.since_closed;
+  probe_.reset();
+  const bool unread = socket.unread_bytes > 0;
+  // A client may time out while it is still sending, so its last bytes count only if nothing has begun.
+  const Duration asked =
+      under_way_ ? std::max(now - began_at_, socket.since_received) : socket.since_received;
+  const bool waited = std::min(asked, socket.since_sent) - socket.since_closed >= kShortestTimeout;
+  timed_out_ = in_doubt_ || ((input.owed || unread) && waited) || (input.owed && input.waiting && !unread);
+  in_doubt_ = !under_way_ && unread && lain >= kShortestTimeout;
+  // A close with a reply unread is a reset, and one before the reply leaves it unacknowledged.
+  const bool missed = socket.reset || socket.acknowledged_bytes < socket.transmitted_bytes;
+  const bool late =
+      under_way_ ? *closed_at_ >= began_at_ + kShortestTimeout : missed && may_miss_until_ != Time();
+  seen_at_ = timed_out_ || in_doubt_ || late ? std::min(seen_at_, *closed_at_) : Time::max();
+}
+
+void Presence::follow_probe(const ClientSocket::State& socket, Time now) {
+  if (socket.reset) return;
+  if (probe_ && probe_->acknowledged_at && now >= *probe_->acknowledged_at + kResetFollowsWithin)
+    note_seen(probe_->at, now);
+  if (!probe_ || probe_->behind_bytes == socket.transmitted_bytes) {
+    probe_ = {now, socket.transmitted_bytes};
+  } else if (!probe_->acknowledged_at && socket.acknowledged_bytes > probe_->behind_bytes) {
+    probe_->acknowledged_at = now;
+  }
+}
+
+// One that is there after its close has closed only its sending side.
+void Presence::note_seen(Time at, Time now) {
+  seen_at_ = closed() ? Time::max() : std::max(seen_at_, at);
+  if (std::exchange(in_doubt_, false)) trusted_at_ = now;
+  probe_.reset();
+}
+
+}  // namespace tessera::gateway

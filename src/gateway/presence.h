@@ -1,0 +1,85 @@
+// Whether a connection's client is still there, or may have timed out and sent its commands again.
+//
+// A close travels behind the bytes that the client has yet to send. So an open socket proves that the client
+// is there only if it has nothing left to send. Otherwise the proof is a reply that is acknowledged and draws
+// no reset.
+#pragma once
+
+#include <optional>
+
+#include "gateway/client_socket.h"
+
+namespace tessera::gateway {
+
+// No client times out sooner, and one that has paused for this long is not in the middle of a pipeline.
+constexpr Duration kShortestTimeout = 100ms;
+
+class Presence {
+ public:
+  // What the connection knows of its client.
+  struct Input {
+    bool owed = false;     // Something that has been read has no reply yet.
+    bool waiting = false;  // The socket was open and empty well after the last arrival.
+    size_t backlog = 0;    // Bytes that have been read and have not begun.
+    Time last_arrival;
+    Time watched_until;  // What had come by then has woken the connection.
+  };
+
+  // Bytes have come from a read that began at this time.
+  void note_arrival(Time at);
+  // A whole command has been read, so later bytes join its pipeline.
+  void note_command() { under_way_ = true; }
+  // Every command has had its reply.
+  void end_pipeline(Time answered_at);
+  bool under_way() const { return under_way_; }
+  // Whether the last pipeline's replies were so late that the client may be giving up as they arrive.
+  bool may_miss_reply(Time now) const { return !closed() && now < may_miss_until_; }
+
+  // Whether the client may have timed out since the last look, if that was at least `interval` ago.
+  bool needs_look(Time now, Duration interval) const {
+    return !timed_out_ && now >= seen_at_ && now >= looked_at_ + interval;
+  }
+  void look(const ClientSocket::State& socket, const Input& input, Time now);
+
+  // When the pipeline's first command was read.
+  Time read_at() const { return read_at_; }
+  // The client had not timed out by this time.
+  Time seen_at() const { return seen_at_; }
+  bool closed() const { return closed_at_.has_value(); }
+  // It closed its side after it had waited for a reply. A proxy acknowledges for a client that has gone, so
+  // this is final.
+  bool timed_out() const { return timed_out_; }
+  // It closed its side late enough to have timed out, and has not been seen since.
+  bool closed_late() const { return closed() && seen_at_ != Time::max(); }
+  // Its bytes have lain unread for so long that it may have timed out, with its close behind them.
+  bool in_doubt() const { return in_doubt_; }
+  // Whether replies that have left will settle that.
+  bool is_probing(uint64_t sent_bytes) const { return probe_ && sent_bytes > probe_->behind_bytes; }
+
+ private:
+  // A client that acknowledges more than `behind_bytes`, and sends no reset, was there at `at`.
+  struct Probe {
+    Time at;
+    uint64_t behind_bytes = 0;
+    std::optional<Time> acknowledged_at;
+  };
+
+  void begin(Time at);
+  void note_close(const ClientSocket::State& socket, const Input& input, Duration lain, Time now);
+  void follow_probe(const ClientSocket::State& socket, Time now);
+  void note_seen(Time at, Time now);
+
+  bool under_way_ = false;
+  bool timed_out_ = false;
+  bool in_doubt_ = false;
+  Time read_at_;
+  Time began_at_;  // When the pipeline's first command reached this machine.
+  Time seen_at_;
+  Time looked_at_;
+  Time may_miss_until_;
+  Time trusted_at_;  // When the last doubt ended.
+  std::optional<Time> closed_at_;
+  std::optional<Probe> probe_;
+};
+
+}  // namespace tessera::gateway

@@ -1,0 +1,76 @@
+// The writes that some client may send again, as all of a gateway's threads share them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "verbs/env.h"
+
+namespace tessera::gateway {
+
+// The hashes of a connection's writes, in their order.
+using Trail = std::vector<uint64_t>;
+constexpr size_t kMaxTrailWrites = size_t{1} << 20;
+
+// The writes of connections that were abandoned lately. Each can be claimed once, by any connection. If
+// another client claims one, it is told UNKNOWN and the resend runs in its place, which comes to the same.
+class AbandonedTrails {
+ public:
+  // The client has had the replies to the first `received` writes. It repeats those only with its whole
+  // pipeline, so each can be claimed only after the one before it.
+  void add(Trail trail, size_t received, Time now);
+  bool has(uint64_t hash, Time now);
+  bool claim(uint64_t hash, Time now);
+
+ private:
+  struct Entry {
+    Trail trail;
+    size_t received = 0;
+    size_t offered = 0;  // Of the received ones.
+    Time abandoned_at;
+  };
+  using Key = std::pair<uint64_t, uint64_t>;  // A hash, and the number of its entry.
+
+  void offer_next(uint64_t number);
+  void drop_stale(Time now);
+
+  std::mutex mutex_;
+  std::deque<Entry> entries_;
+  uint64_t first_number_ = 0;
+  std::multiset<Key> offers_;
+  std::set<Key> leads_;  // Offers that have a received write behind them.
+  std::atomic<size_t> hashes_ = 0;
+};
+
+// The writes with which a resend would start, for the connections that have not been abandoned.
+class OpenTrails {
+ public:
+  struct Entry {
+    uint64_t hash = 0;
+    Time seen_at;  // Its client had not timed out by then.
+
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  // The fresh entry is there before the old one goes.
+  void replace(const std::optional<Entry>& old, const std::optional<Entry>& fresh);
+  // Whether the client of such a write may have timed out before `time`.
+  bool has_unseen(uint64_t hash, Time time);
+
+ private:
+  struct alignas(64) Part {
+    std::mutex mutex;
+    std::multiset<Entry> entries;
+  };
+
+  Part& part_of(uint64_t hash) { return parts_[hash % parts_.size()]; }
+
+  std::array<Part, 61> parts_;
+};
+
+}  // namespace tessera::gateway
