@@ -31,7 +31,10 @@ void Process::crash() {
 }
 
 void ServerProcess::build() {
-  server_.emplace(thread(), region(), kSecret, [this] { return wire::Load{.host = host()}; });
+  server_.emplace(thread(), region(), kSecret, [this, started = machine.world.now()] {
+    return wire::Load{.host = host(),
+                      .uptime_ns = static_cast<uint64_t>((machine.world.now() - started) / 1ns)};
+  });
   start_host();
 }
 

@@ -83,7 +83,7 @@ class ServerProcess final : public Process {
   std::optional<memserver::StreamHost> host_;
 };
 
-class KeeperProcess final : public Process, KeeperHost {
+class KeeperProcess final : public Process, public KeeperHost {
  public:
   KeeperProcess(Machine& its_machine, Etcd& etcd) : Process(its_machine), etcd_(etcd) {}
 
@@ -93,6 +93,7 @@ class KeeperProcess final : public Process, KeeperHost {
   // The thread of the worker that was started last.
   Thread& last_worker() { return *threads_.back(); }
   bool wind_down() { return keeper_->wind_down(); }
+  const HealthBoard& board() const { return keeper_->board(); }
   Keeper::Health health() const { return keeper_->health(); }
 
   std::vector<std::string> listed_servers;                        // In its configuration file.

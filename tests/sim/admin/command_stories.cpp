@@ -1,5 +1,6 @@
 #include "admin/control_status.h"
 #include "admin/servers.h"
+#include "admin/slow_servers.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -113,6 +114,24 @@ void status_names_a_server_whose_clock_is_off(Stage& stage) {
   }
 }
 
+// Each large message of the watching machine takes 100 ms to reach them.
+void the_first_two_servers_are_slow(Stage& stage) {
+  stage.put_some();
+  const auto watch = watch_for_slow_servers(stage.operator_thread, *stage.coordinator, stage.keeper(),
+                                            stage.keeper().board(), stage.with_addresses());
+  const auto count_slow = [&] { return std::ranges::count_if(stage.view().spec.servers, &ServerSpec::slow); };
+  stage.network.on_send = [&stage](const Machine& from, const Machine& to, Bytes bytes) {
+    const bool is_slow = &to == &stage.servers[0].machine || &to == &stage.servers[1].machine;
+    if (!is_slow || &from != &stage.operator_thread.machine() || bytes.size() < 16 * kKiB) return;
+    stage.network.block(from, to);
+    stage.world.after(100ms, [&] { stage.network.unblock(from, to); });
+  };
+  stage.await("two servers are reported", [&] { return count_slow() >= 2; }, 30s);
+  stage.network.on_send = nullptr;
+  const auto& servers = stage.view().spec.servers;
+  expect(servers[0].slow && servers[1].slow && count_slow() == 2, "they are those two");
+}
+
 }  // namespace
 
 std::vector<Story> command_stories() {
@@ -134,6 +153,7 @@ std::vector<Story> command_stories() {
        a_server_dies_while_another_is_drained,
        {.servers = 4, .fold_age_ms = 10},
        {}},
+      {"TheFirstTwoServersAreSlow", the_first_two_servers_are_slow, {.servers = 6}, {}},
       {"ACommandFindsAnotherClusterInEtcd", a_command_finds_another_cluster_in_etcd, {}, {}},
   };
 }
