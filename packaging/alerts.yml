@@ -93,7 +93,7 @@ groups:
 
       - alert: TesseraMemoryHigh
         expr: max by (job) (tessera_shard_live_bytes / (tessera_shard_usable_bytes > 0)) > 0.75
-        for: 10m
+        for: 20s
         labels: {severity: ticket}
         annotations: {summary: Data takes more than three quarters of the usable memory.}
 

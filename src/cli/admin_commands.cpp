@@ -28,6 +28,9 @@ struct Options {
 
 void create(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
+  if (admin.config().client.cluster_id != 0)
+    fail(kBadInput,
+         "a new cluster gets a new id, so take `cluster_id` out of every configuration file first");
   const Spec spec = options.shape.plan(admin.config().servers, admin.measure(admin.config().client.servers));
   admin.create(spec);
   std::cout << fmt::format("Created a cluster of {} at {}+{}, with {}.\n",

@@ -114,7 +114,7 @@ void SpecOptions::add_to(CLI::App& command) {
   command
       .add_option_function<uint32_t>(
           "--lease-ms", [this](uint32_t value) { lease_ms_ = value; },
-          "The read lease; 0 trusts no clock (default: 100)")
+          "The read lease; 0 asks the standbys on every get (default: 100)")
       ->check(CLI::Range(0, 2000).description(""));
   tuning_.add_to(command);
 }

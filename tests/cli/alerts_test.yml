@@ -48,3 +48,23 @@ tests:
       - {series: 'tessera_server_run{job="tessera",server="often"}', values: 7+0x9 3+0x5 9+0x5 1+0x8}
     promql_expr_test:
       - {expr: 'count by (server) (ALERTS{alertname="TesseraServerRestarting"})', eval_time: 30m, exp_samples: [{labels: '{server="often"}', value: 1}]}
+  # A server is busy only if all its threads are, and for longer than one scrape.
+  - interval: 15s
+    input_series:
+      - {series: 'tessera_server_threads{job="tessera",server="busy"}', values: 2+0x20}
+      - {series: 'tessera_server_cpu_seconds_total{job="tessera",server="busy"}', values: 0+29x20}
+      - {series: 'tessera_server_threads{job="tessera",server="half"}', values: 2+0x20}
+      - {series: 'tessera_server_cpu_seconds_total{job="tessera",server="half"}', values: 0+15x20}
+      - {series: 'tessera_server_threads{job="tessera",server="once"}', values: 2+0x20}
+      - {series: 'tessera_server_cpu_seconds_total{job="tessera",server="once"}', values: 0+0x9 30+0x10}
+    promql_expr_test:
+      - expr: 'group by (alertname, server) (count_over_time(ALERTS{alertstate="firing"}[5m]))'
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="TesseraServerBusy",server="busy"}', value: 1}]
+  # A cluster that fills within minutes is reported before it is full.
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_shard_usable_bytes{job="tessera",shard="0"}', values: 100+0x10}
+      - {series: 'tessera_shard_live_bytes{job="tessera",shard="0"}', values: 0+10x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TesseraMemoryHigh",alertstate="firing"})', eval_time: 9m, exp_samples: [{labels: '{}', value: 1}]}
