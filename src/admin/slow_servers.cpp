@@ -7,7 +7,7 @@
 namespace tessera {
 namespace {
 
-// A link is slow if it carries less than this each way, and the link to another server carries eight times
+// A link is slow if it carries less than this each way, and that to a typical server carries eight times
 // more.
 constexpr double kLeastBytesPerSecond = 20e6;
 constexpr int kFasterOther = 8;
@@ -59,6 +59,7 @@ class SlowServerWatch final : public KeeperHost::Running {
  private:
   struct Record {
     std::shared_ptr<Link> measured_on;
+    Duration glance{0};  // How long the last one took.
     Time slow_at;
     Duration probation = kFirstProbation / 2;
   };
@@ -88,6 +89,7 @@ class SlowServerWatch final : public KeeperHost::Running {
     Record& record = records_[server.address];
     const auto glance = co_await time_transfer(env_, record.measured_on, kGlanceBytes);
     if (!glance) co_return;
+    record.glance = *glance;
     if (is_slow(kGlanceBytes, *glance) && co_await proves_slow(server, health)) {
       record.slow_at = env_.now();
       if (!server.slow) record.probation = std::min(2 * record.probation, kLongestProbation);
@@ -98,12 +100,24 @@ class SlowServerWatch final : public KeeperHost::Running {
     }
   }
 
+  // The median of the others. The quickest could be on this keeper's machine, and make all the rest look
+  // slow.
+  const ServerSpec* typical_other(const ServerSpec& server, const ClusterHealth& health) {
+    std::vector<const ServerSpec*> others;
+    for (const ServerSpec& other : health.spec.servers) {
+      if (other.address != server.address && !other.slow && !other.draining &&
+          !health.dead.contains(other.address))
+        others.push_back(&other);
+    }
+    std::ranges::sort(others, {}, [&](const ServerSpec* other) {
+      return std::pair(records_[other->address].glance, other);
+    });
+    return others.empty() ? nullptr : others[(others.size() - 1) / 2];
+  }
+
   Task<bool> proves_slow(const ServerSpec& server, const ClusterHealth& health) {
-    const auto is_reference = [&](const ServerSpec& other) {
-      return other.address != server.address && !other.slow && !health.dead.contains(other.address);
-    };
-    const auto reference = std::ranges::find_if(health.spec.servers, is_reference);
-    if (reference == health.spec.servers.end()) co_return false;
+    const ServerSpec* reference = typical_other(server, health);
+    if (reference == nullptr) co_return false;
     const auto before = co_await read_load(server.address);
     for (int trial = 0; trial < kTrials; ++trial) {
       const auto took = co_await time_transfer(env_, peers_.at(server.address).shared_link(), kTrialBytes);
