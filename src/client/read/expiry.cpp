@@ -6,6 +6,12 @@
 #include "remote/expiry_horizon.h"
 
 namespace tessera {
+namespace {
+
+constexpr Duration kFirstPause = 250us;
+constexpr Duration kLongestPause = 15ms;
+
+}  // namespace
 
 int64_t HorizonRead::expired_through_ms(Cluster& cluster, Time seen_at) const {
   SendScheduler& sender = cluster.peers().sender();
@@ -33,20 +39,24 @@ Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route>
   }
 
   // A writer reads the horizon behind its claim. So one that has not claimed yet will find the key expired.
-  Word word;
-  HomeRound round(shard, *route);
-  round.read_slot(seen.index, word);
-  if (!co_await round) co_return Fetch::kTrouble;
-  const Slot slot = route->loaded(word);
-  if (!slot.intact() || slot.version() != seen.slot.version()) co_return Fetch::kChanged;
-  if (slot.claims() == 0 || TESSERA_MUTANT(expire_under_claim)) {
-    TESSERA_PROBE("expiry made final");
-    co_return Fetch::kFound;
+  for (Duration pause = kFirstPause; !job.abandoned; pause = std::min(2 * pause, kLongestPause)) {
+    Word word;
+    HomeRound round(shard, *route);
+    round.read_slot(seen.index, word);
+    if (!co_await round) break;
+    const Slot slot = route->loaded(word);
+    if (!slot.intact() || slot.version() != seen.slot.version()) co_return Fetch::kChanged;
+    if (slot.claims() == 0 || TESSERA_MUTANT(expire_under_claim)) {
+      TESSERA_PROBE("expiry made final");
+      co_return Fetch::kFound;
+    }
+    // The claim's holder may be extending the key's life, so only a write can settle which of the two came
+    // first. A scan that started its page again instead would keep meeting other such keys.
+    TESSERA_PROBE("expired key deleted");
+    engine.tidy(expired.record.key);
+    co_await sleep_for(shard.cluster().env(), pause);
+    if (route != shard.latest_route()) break;
   }
-  // The claim's holder may be extending the key's life, so only a write can settle which of the two came
-  // first.
-  TESSERA_PROBE("expired key deleted");
-  engine.tidy(expired.record.key);
   co_return Fetch::kTrouble;
 }
 

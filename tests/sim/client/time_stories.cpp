@@ -159,6 +159,26 @@ void a_value_lands_after_its_expiry(Stage& stage) {
   }
 }
 
+// A key with a dead writer's claim expires every tenth of a second, and a page takes longer than that.
+void a_scan_meets_expired_keys_with_claims(Stage& stage) {
+  stage.must_reach("expired key deleted");
+  ClientProcess& owner = stage.client();
+  for (int n = 0; n < 50; ++n) {
+    const std::string key = fmt::format("cooldown{}", n);
+    call(stage, owner, expiring(key, 1s + (n * 100ms)));
+    ClientProcess& game = stage.client();
+    stage.start(game, putting(key, "again"));
+    stage.until_probe("logged");
+    stage.hold(game, stage.home());
+    game.kill();
+  }
+  ClientProcess& scanner = stage.client("first");
+  stage.world.run_for(1s);
+  stage.network.weather.latency = 15ms;
+  expect(call(stage, scanner, {.op = TESSERA_SCAN, .page_keys = 64, .timeout = 3s}).status == TESSERA_OK,
+         "a scan waits only for the keys that it has met");
+}
+
 void expect_a_lock_to_last(Stage& stage, ClientProcess& rival) {
   call(stage, stage.client(), expiring("lock", 1s));
   expect(stage.get(rival, "lock").status == TESSERA_OK, "a key lives until its expiry");
@@ -198,6 +218,7 @@ std::vector<Story> time_stories() {
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
       {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
       {"AValueLandsAfterItsExpiry", a_value_lands_after_its_expiry, {}, {"expiry_at_begin"}},
+      {"AScanMeetsExpiredKeysWithClaims", a_scan_meets_expired_keys_with_claims, {.slots = 256, .log_bytes = 128 * kKiB}, {}},
       {"AFastClockRunsForLong", a_fast_clock_runs_for_long, {}},
       {"TheQuestionForTheTimeIsLate", the_question_for_the_time_is_late, {}},
   };
