@@ -3,10 +3,36 @@
 #include <vector>
 
 namespace tessera {
+namespace {
+
+// Clocks that are this close are as good as each other.
+constexpr Duration kAgreement = 100ms;
+// For servers that could settle a dispute.
+constexpr Duration kLongestWait = 500ms;
+
+// The servers of a machine share its one vote.
+struct Vote {
+  ClusterClock::Range offset;
+  double weight;
+};
+
+// Returns the offset at which the votes, taken in this order, first weigh more than `needed`.
+ClusterClock::Range bound(std::vector<Vote> votes, double needed, auto order) {
+  constexpr double kRounding = 1e-9;
+  ClusterClock::Range found;
+  for (const auto end : {&ClusterClock::Range::least, &ClusterClock::Range::most}) {
+    std::ranges::sort(votes, order, [end](const Vote& vote) { return vote.offset.*end; });
+    auto vote = votes.begin();
+    for (double weight = vote->weight; weight < needed + kRounding; weight += vote->weight) ++vote;
+    found.*end = vote->offset.*end;
+  }
+  return found;
+}
+
+}  // namespace
 
 void ClusterClock::connect(uint64_t incarnation, uint64_t machine) {
-  const Reading unread{
-      {Duration::min(), Duration::max()}, Time::min(), machine != 0 && machine == env_.machine_id()};
+  const Reading unread{{Duration::min(), Duration::max()}, Time::min(), machine};
   ++readings_.try_emplace(incarnation, unread).first->second.connections;
 }
 
@@ -38,35 +64,62 @@ void ClusterClock::count_readings() {
   }
 }
 
+void ClusterClock::expect(std::set<uint64_t> incarnations) {
+  // A majority of the first few that happened to answer was none.
+  if (expected_.empty()) last_majority_.reset();
+  expected_ = std::move(incarnations);
+  if (known_since_ != Time::min()) take_median();
+}
+
 void ClusterClock::take_median() {
   const Duration own = own_offset();
-  std::vector<Duration> least;
-  std::vector<Duration> most;
-  const auto vote = [&](Range range) {
-    least.push_back(range.least);
-    most.push_back(range.most);
-  };
+  std::map<uint64_t, std::vector<Range>> machines;
+  size_t unheard = expected_.size();
   bool has_voted = false;
   for (const auto& [server, reading] : readings_) {
     if (reading.asked_at < known_since_ - kReadingLasts) continue;
     // A server whose reading fits this machine's clock votes for that clock. So where the clocks are right, a
     // slow network makes the time no less exact.
-    vote(reading.offset.nearest_to(own) == own ? Range{own, own} : reading.offset);
-    has_voted = has_voted || reading.is_local;
+    machines[reading.machine != 0 ? reading.machine : server].push_back(
+        reading.offset.nearest_to(own) == own ? Range{own, own} : reading.offset);
+    has_voted = has_voted || (reading.machine != 0 && reading.machine == env_.machine_id());
+    unheard -= expected_.count(server);
   }
-  // This machine only breaks a tie, and not if one of the servers has already voted with its clock.
-  if (least.size() % 2 == 0 && !has_voted) vote({own, own});
-  std::ranges::sort(least);
-  std::ranges::sort(most);
-  size_t earlier = (least.size() - 1) / 2;
-  size_t later = least.size() / 2;
-  // A tie that follows the loss of a server goes to the side that had the majority.
-  if (had_majority_) {
-    const auto distance = [&](size_t side) { return std::chrono::abs(least[side] - offset_.least); };
-    earlier = later = distance(earlier) <= distance(later) ? earlier : later;
+  std::vector<Vote> votes;
+  for (const auto& [machine, offsets] : machines) {
+    for (const Range offset : offsets) votes.push_back({offset, 1.0 / static_cast<double>(offsets.size())});
   }
-  had_majority_ = earlier == later;
-  offset_ = {least[earlier], most[later]};
+  size_t heard = machines.size();
+  size_t seats = heard + unheard;
+  // This machine breaks a tie or stands in for a silent server, unless a server has voted with its clock.
+  if (!has_voted && (seats % 2 == 0 || unheard > 0)) {
+    votes.push_back({{own, own}, 1});
+    ++heard;
+    seats += 1 - (seats % 2);
+  }
+
+  // Most clocks are right, so the true time lies between one that most have reached and one that most have
+  // not passed. If too few have been heard for that, any one machine may be the right one.
+  const double needed = static_cast<double>(std::min(seats, (2 * heard) - 1)) / 2;
+  const Range earlier = bound(votes, needed, std::greater());
+  const Range later = bound(votes, needed, std::less());
+  const bool agreed = later.least <= earlier.most + kAgreement;
+  if (!agreed && last_majority_) {
+    // A dispute that follows the loss of a server goes to the side that had the majority.
+    const auto distance = [&](const Vote& vote) {
+      const bool possible = vote.offset.least >= earlier.least && vote.offset.least <= later.least;
+      return possible ? std::chrono::abs(vote.offset.least - *last_majority_) : Duration::max();
+    };
+    offset_ = std::ranges::min(votes, {}, distance).offset;
+    return;
+  }
+  offset_ = {earlier.least, later.most};
+  if (agreed && 2 * heard > seats) last_majority_ = offset_.least;
+  if (agreed || unheard == 0) {
+    awaits_until_.reset();
+  } else if (!awaits_until_) {
+    awaits_until_ = env_.now() + kLongestWait;
+  }
 }
 
 }  // namespace tessera

@@ -1,12 +1,14 @@
 // The cluster's time, by which keys expire and request ids are forgotten.
 //
 // Each memory server tells its wall clock when a connection is set up, and in a word that anyone may READ.
-// The cluster's time is the median of the clocks that have been read lately, so no single machine can move
-// it. Between two readings it advances with this machine's monotonic clock.
+// The cluster's time is the median of the machines' clocks, so no minority can move it, even by answering
+// first. Between two readings it advances with this machine's monotonic clock.
 #pragma once
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
 
 #include "verbs/env.h"
 
@@ -29,7 +31,7 @@ class ClusterClock {
   struct Reading {
     Range offset;
     Time asked_at;
-    bool is_local = false;  // The server runs on this machine, and so has its clock.
+    uint64_t machine = 0;  // Servers on one machine have one clock. It is 0 if unknown.
     uint32_t connections = 0;
   };
 
@@ -42,6 +44,8 @@ class ClusterClock {
   int64_t latest_unix_ms(Time at) const { return (at.time_since_epoch() + offset_.most) / 1ms; }
   // Whether two servers' readings still counted at that instant. A shard that serves has two servers.
   bool is_known(Time at) const { return at < known_since_ + kReadingLasts; }
+  // Whether those two are far apart, and it is worth waiting for servers that have yet to answer.
+  bool awaits_readings() const { return awaits_until_ && env_.now() < *awaits_until_; }
   // Returns how far a server's clock is ahead of the cluster's time.
   Duration error_of(const Reading& reading) const {
     return reading.offset.nearest_to(offset_.least) - offset_.least;
@@ -50,6 +54,8 @@ class ClusterClock {
   // The readings of the connected servers, by incarnation.
   const std::map<uint64_t, Reading>& readings() const { return readings_; }
 
+  // These servers have a say, and one that has no recent reading may have any time.
+  void expect(std::set<uint64_t> incarnations);
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
   void connect(uint64_t incarnation, uint64_t machine);
@@ -67,7 +73,9 @@ class ClusterClock {
   Env& env_;
   std::map<uint64_t, Reading> readings_;
   Time known_since_ = Time::min();  // When the second newest reading was asked for.
-  bool had_majority_ = false;       // Some earlier median was no tie.
+  std::set<uint64_t> expected_;
+  std::optional<Duration> last_majority_;  // The offset on which most machines last agreed.
+  std::optional<Time> awaits_until_;
   Range offset_;
 };
 

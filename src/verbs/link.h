@@ -62,6 +62,7 @@ class SendScheduler {
     return clock_.unix_ms(at);
   }
   const ClusterClock& clock() const { return clock_; }
+  ClusterClock& clock() { return clock_; }
   // How many connections have opened. A copy of this process must open new ones before it can do anything.
   uint64_t connections_opened() const { return connections_opened_; }
   // The fault of this machine that stopped a connection, if none has opened since. Otherwise, kNone.

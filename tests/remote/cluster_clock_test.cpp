@@ -46,6 +46,23 @@ TEST_P(WrongMachine, WinsNoTieAfterItHasBeenOutvoted) {
   EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
 }
 
+TEST_P(WrongMachine, HasOneVoteForAllItsServers) {
+  ClusterClock clock(*this);
+  clock.expect({1, 2, 10, 11, 12});
+  for (const uint64_t server : {10, 11, 12}) {
+    clock.connect(server, kThisMachine);
+    clock.note(server, now(), wall_ms());
+  }
+  hear(clock, 1);
+  EXPECT_TRUE(clock.awaits_readings());
+  EXPECT_LE(clock.unix_ms(now()), kTrueMs) << "a key would expire early";
+  EXPECT_GE(clock.latest_unix_ms(now()), kTrueMs) << "a lifetime would be short";
+  hear(clock, 2);
+  EXPECT_FALSE(clock.awaits_readings());
+  EXPECT_EQ(clock.unix_ms(now()), kTrueMs - 1);
+  EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
+}
+
 // Its thread loses the processor for 50 ms, just before or just after it next reads the wall clock.
 class BusyMachine : public WrongMachine {
  public:

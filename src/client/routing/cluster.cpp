@@ -203,6 +203,17 @@ Task<> Cluster::hang_up_if_it_stalls(std::shared_ptr<Peer> peer) {
   if (peer->current()->quiet_since(env_.now() - (kStalled / 2))) peer->hang_up();
 }
 
+void Cluster::expect_clocks() {
+  std::set<uint64_t> incarnations;
+  for (const auto& shard : shards_) {
+    if (!shard || !shard->has_called_the_roll() || TESSERA_MUTANT(first_clocks_decide)) continue;
+    for (const Voter& voter : shard->view().voters) {
+      if (const Member* member = shard->view().member(voter.member)) incarnations.insert(member->incarnation);
+    }
+  }
+  peers_.sender().clock().expect(std::move(incarnations));
+}
+
 std::shared_ptr<EpochPoll> Cluster::poll_of(const Member& member) {
   std::weak_ptr<EpochPoll>& shared = polls_[{member.address, member.incarnation, member.life}];
   auto poll = shared.lock();

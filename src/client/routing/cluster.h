@@ -30,6 +30,9 @@ class Cluster {
   // Hangs up on a server that a shard holds to be down, unless it answers and is the home of another.
   void drop(const std::shared_ptr<Peer>& peer, const Shard& from);
 
+  // Tells the clock whose readings to expect: those of the voters of the shards that are in use.
+  void expect_clocks();
+
   // What shards share. Each lasts for as long as somebody holds it.
   std::shared_ptr<EpochPoll> poll_of(const Member& member);
   std::shared_ptr<ReplicaSet> replica_set_of(const View& view);

@@ -11,6 +11,7 @@ void RollCall::note_new_view() {
       seats.push_back({voter.member, cluster_.poll_of(*member)});
   }
   seats_ = std::move(seats);
+  if (called_) cluster_.expect_clocks();
 }
 
 std::optional<uint64_t> RollCall::revision_on(const Seat& seat) const {
@@ -38,6 +39,7 @@ Moment RollCall::agreed() {
 }
 
 void RollCall::ask(Moment begin, Duration age, Duration patience) {
+  if (!std::exchange(called_, true)) cluster_.expect_clocks();
   for (const Seat& seat : seats_) {
     if (!covers(seat.poll->sent(), begin, age)) seat.poll->ask(begin, age, patience);
   }
@@ -45,6 +47,10 @@ void RollCall::ask(Moment begin, Duration age, Duration patience) {
 
 bool RollCall::is_asking(Moment begin, Duration age) const {
   return std::ranges::any_of(seats_, [&](const Seat& seat) { return seat.poll->is_asking(begin, age); });
+}
+
+bool RollCall::awaits_clocks(Moment begin) const {
+  return cluster_.peers().sender().clock().awaits_readings() && is_asking(begin, kViewLease);
 }
 
 const std::string* RollCall::informant() const {

@@ -207,6 +207,30 @@ void the_question_for_the_time_is_late(Stage& stage) {
   stage.world.run_for(5s);
 }
 
+// Two of five clocks are wrong. A new client hears those and one more, and the others late or not at all.
+void the_wrong_clocks_answer_first(Stage& stage) {
+  const int64_t error_ms = stage.world.dice.pick({600'000, -600'000});
+  const Duration delay = stage.world.dice.pick<Duration>({250ms, 3s});
+  ClientProcess& ann = stage.client();
+  call(stage, ann, expiring("lock", 5min));
+  const std::vector<ServerProcess*> others = stage.bystanders();
+  stage.ledger.most_wall_error_ms = std::abs(error_ms);
+  for (ServerProcess* wrong : {&stage.home(), others[0]}) wrong->machine.set_wall_error(error_ms);
+
+  ClientProcess& bo = stage.add_client({});
+  for (ServerProcess* late : {others[1], others[2]}) {
+    stage.hold(*late, bo);
+    stage.world.after(delay, [&stage, &bo, late] { stage.release(*late, bo); });
+  }
+  bo.start();
+  stage.await("the client has opened", [&] { return bo.is_open(); });
+  expect(stage.get(bo, "lock").status == TESSERA_OK, "the lock has not expired");
+  const int64_t life_ms = call(stage, bo, expiring("login", 5min)).expires_at_ms - bo.machine.wall_ms();
+  expect(life_ms > 299'000, "a lifetime is never short");
+  expect(life_ms < 301'000 || delay > 1s, "a short wait for the other clocks makes it exact");
+  stage.world.run_for(delay);
+}
+
 }  // namespace
 
 std::vector<Story> time_stories() {
@@ -218,9 +242,13 @@ std::vector<Story> time_stories() {
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
       {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
       {"AValueLandsAfterItsExpiry", a_value_lands_after_its_expiry, {}, {"expiry_at_begin"}},
-      {"AScanMeetsExpiredKeysWithClaims", a_scan_meets_expired_keys_with_claims, {.slots = 256, .log_bytes = 128 * kKiB}, {}},
+      {"AScanMeetsExpiredKeysWithClaims",
+       a_scan_meets_expired_keys_with_claims,
+       {.slots = 256, .log_bytes = 128 * kKiB},
+       {}},
       {"AFastClockRunsForLong", a_fast_clock_runs_for_long, {}},
       {"TheQuestionForTheTimeIsLate", the_question_for_the_time_is_late, {}},
+      {"TheWrongClocksAnswerFirst", the_wrong_clocks_answer_first, {}, {"first_clocks_decide"}},
   };
 }
 
