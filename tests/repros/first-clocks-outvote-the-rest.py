@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """While most clocks are right, no key expires early, in whatever order the servers answer a new client.
 
-promises.md §2 ("Most wall clocks are about right. Their median decides") and api.md ("One wrong clock therefore
-changes nothing"). `ClusterClock::take_median` (src/verbs/cluster_clock.cpp) takes the median of the servers that have
-answered so far, with a vote for each process and not for each machine, and a request goes ahead once a quorum has
-answered. So a minority of wrong clocks wins if the others are 0.25 s late. One get then writes that time to the horizon
-(src/client/read/expiry.cpp), and every key with under 10 minutes to live is absent for everybody, new ones too.
-The control has the same clocks, and no server is late.
+promises.md §2 ("Most wall clocks are about right. Their median decides") and api.md ("One wrong clock
+therefore changes nothing"). `ClusterClock::take_median` (src/verbs/cluster_clock.cpp) takes the median of
+the servers that have answered so far, with a vote for each process and not for each machine, and a
+request goes ahead once a quorum has answered. So a minority of wrong clocks wins if the others are 0.25 s
+late. One get then writes that time to the horizon (src/client/read/expiry.cpp), and every key with under
+10 minutes to live is absent for everybody, new ones too. The control has the same clocks, and no server
+is late.
 """
 
 import signal

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 """KEYS and a backup end promptly while games keep setting short-lived keys again after they have expired.
 
-Promise 4 (there is no fault here) and docs/backup.md ("both run while the cluster serves"). A page fails as a whole if any one of
-its keys has expired and has a writer's claim on it (finalize_expiry gives kTrouble; settle and read_page in
-src/client/read/scan.cpp), and each new try meets other such keys.
-120 game loops at 20 ticks a second take cooldowns of 300 ms with "put if absent". In the control they put the same keys as
-often, with a life of 60 s.
+Promise 4 (there is no fault here) and docs/backup.md ("both run while the cluster serves"). A page failed
+as a whole if any one of its keys has expired and has a writer's claim on it (finalize_expiry gives
+kTrouble; settle and read_page in src/client/read/scan.cpp), and each new try meets other such keys. 120
+game loops at 20 ticks a second take cooldowns of 300 ms with "put if absent". In the control they put the
+same keys as often, with a life of 60 s.
 """
 
 import subprocess
@@ -28,7 +28,8 @@ int main(int, char** words) {
         for (int i = 0; i < 4; ++i) {  // Each player's turn comes twice a second.
           const std::string key = "cooldown:" + std::to_string(game) + ":" + std::to_string(n++ % 40);
           auto put = tessera::Request::put(key, "1");
-          (void)client.submit(control ? put.expire_after(60s).if_present() : put.if_absent().expire_after(300ms));
+          (void)client.submit(control ? put.expire_after(60s).if_present()
+                                      : put.if_absent().expire_after(300ms));
           if (control && n <= 40) (void)client.submit(tessera::Request::put(key, "1"));
         }
         while (!client.poll().empty()) continue;
