@@ -66,8 +66,9 @@ struct SocketHost::Connection {
 
   // Linux answers bytes for a closed socket with a reset, and drops the replies that it has yet to deliver.
   // So the socket stays until the peer closes it, or keepalive finds the peer gone.
-  Outcome linger(memserver::Workspace& workspace) const {
-    ::shutdown(socket.fd(), SHUT_WR);
+  Outcome linger(memserver::Workspace& workspace) {
+    // Each call raises an event on the socket, and so brings another turn.
+    if (!std::exchange(is_shut_down, true)) ::shutdown(socket.fd(), SHUT_WR);
     const ssize_t discarded = ::recv(socket.fd(), workspace.input.data(), workspace.turn_bytes, 0);
     if (discarded > 0) return Outcome::kRequeue;
     return discarded < 0 && errno == EAGAIN ? Outcome::kWait : Outcome::kClose;
@@ -78,6 +79,7 @@ struct SocketHost::Connection {
   Session session;
   Session::Next next = Session::Next::kNothing;
   std::optional<Time> unfinished_at;
+  bool is_shut_down = false;
 };
 
 // An event names a descriptor and not an object, because it may reach a thread after its connection has

@@ -120,6 +120,19 @@ TEST_P(Host, TellsAPeerOfItsCutAlthoughItHasSentMore) {
   EXPECT_TRUE(victim.link().cut_before(place + 2));
 }
 
+TEST_P(Host, RestsWhileAPeerThatWasCutStaysConnected) {
+  net::Loop keepers_loop;
+  net::Loop own;
+  Caller keeper(keepers_loop, address, secret);
+  Caller victim(own, address, secret);
+  ASSERT_TRUE(victim.ping());
+  ASSERT_TRUE(
+      keeper.round([&](Round& cut, Link& link) { cut.cut(link, victim.link().welcome().connection); }));
+  const std::clock_t before = std::clock();
+  std::this_thread::sleep_for(1s);
+  EXPECT_LT(std::clock() - before, CLOCKS_PER_SEC / 10) << "processor time of the server's threads";
+}
+
 TEST_P(Host, IsNotTakenForSilentByAPeerThatWasBusy) {
   net::Loop own;
   Caller observer(own, address, secret);
