@@ -84,6 +84,10 @@ typedef struct tessera_item {
   /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
    * with it. */
   tessera_version version;
+  /* The cluster's time as this attempt began, from fresh readings of the servers' clocks. The two differ only
+   * while some clock is wrong. Take an expiry as passed by the first, and add a life to the second. */
+  int64_t earliest_ms;
+  int64_t latest_ms;
 } tessera_item;
 
 /* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs

@@ -258,7 +258,9 @@ Cause Planner::change(Submission& request, State& next) const {
       tessera_item item{.present = state_.present ? 1 : 0,
                         .value = {state_.value.data(), state_.value.size()},
                         .expires_at_ms = state_.expires_at_ms,
-                        .version = version_};
+                        .version = version_,
+                        .earliest_ms = given_.now_ms,
+                        .latest_ms = given_.lives_from_ms};
       const tessera_action action = request.update(request.update_context, &item);
       if (action == TESSERA_REMOVE) {
         next.present = false;
