@@ -98,6 +98,12 @@ TEST_F(Commands, ALifeCountsFromTheStoresTimeAndNotFromAnOldReading) {
   }
 }
 
+TEST_F(Commands, AWalkThatStartsAgainCountsAndListsEachKeyOnce) {
+  redis("MSET a 1 growing 1");
+  EXPECT_EQ(redis("KEYS *"), encode({"a", "growing"}));
+  EXPECT_EQ(redis("DBSIZE"), integer(2));
+}
+
 // The store may let a write that leaves nothing take effect at its read, which was before that expiry.
 // It may also go by an earlier clock.
 TEST(Cell, LeavesAnExpiryThatHasPassedToTheStore) {

@@ -125,6 +125,9 @@ struct Data {
       result.version = mark(pending.key);
     } else if (pending.request.op == TESSERA_SCAN) {
       scan(pending);
+      // While the key "growing" exists, a scan has a second page, which starts again.
+      result.repeated = pending.request.cursor != 0 ? 1 : 0;
+      result.cursor = pending.request.cursor == 0 && keys.contains("growing") ? 1 : 0;
       result.entries = pending.entries.data();
       result.entry_count = pending.entries.size();
     } else if (const auto found = keys.find(pending.key); found == keys.end()) {

@@ -169,6 +169,7 @@ Task<bool> Scan::fill_page() {
   const auto given = std::bit_cast<Cursor>(request_->page->cursor);
   Cursor cursor{.shard = shard_number(), .rehashes = route_->rehashes};
   uint64_t next = given.rehashes == cursor.rehashes || TESSERA_MUTANT(scan_ignores_rehash) ? given.slot : 0;
+  const bool restarts = next != given.slot;
   // The request may end while the page is read, and its bytes with it.
   const std::string prefix(request_->key());
   const Wish wish{prefix, request_->page->count, request_->page->with_values};
@@ -189,6 +190,8 @@ Task<bool> Scan::fill_page() {
   cursor.slot = next;
   if (next >= route_->layout.slots()) cursor = {.shard = (shard_number() + 1) % shard_->geometry().shards};
   request.result.cursor = std::bit_cast<uint64_t>(cursor);
+  request.result.counter = shard_number();
+  request.result.repeated = restarts ? 1 : 0;
   request.result.entries = page.entries.data();
   request.result.entry_count = page.entries.size();
   co_return true;
