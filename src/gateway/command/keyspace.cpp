@@ -15,6 +15,7 @@ namespace {
 // COUNT is a hint. Honouring the usual 10 would take thousands of calls to cross even an empty index.
 constexpr uint32_t kLeastPageKeys = 256;
 constexpr uint32_t kMaxPageKeys = 4096;
+constexpr uint32_t kWalkedPageKeys = 1024;
 constexpr size_t kMaxPatternBytes = 1024;
 constexpr size_t kBytesPerListedKey = 64;  // In a hash set.
 
@@ -97,7 +98,7 @@ class Walk {
       co_return false;
     }
     page_ =
-        co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kMaxPageKeys));
+        co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kWalkedPageKeys));
     if (failed(page_->status)) error_ = error_for(*page_);
     co_return !failed(page_->status);
   }
