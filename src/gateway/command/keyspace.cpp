@@ -97,8 +97,8 @@ class Walk {
       error_ = error_for({.status = TESSERA_UNAVAILABLE, .message = "the connection is ending"});
       co_return false;
     }
-    page_ =
-        co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kWalkedPageKeys));
+    page_ = co_await session_.channel.ask(
+        Request::scan(prefix_, page_ ? page_->cursor : 0).count(kWalkedPageKeys));
     if (failed(page_->status)) error_ = error_for(*page_);
     co_return !failed(page_->status);
   }
