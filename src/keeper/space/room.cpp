@@ -145,8 +145,7 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
     fits_after_loss_ =
         std::min(fits_after_loss_, share_that_fits(geometry, rest, tenants, extents_of(next, tenants)));
   }
-  ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept);
-  fits_past_full_racks_ = missing_ > 1 ? share_that_fits(geometry, group, tenants, bare_.kept, true) : 0;
+  ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept, missing_ > 1);
 }
 
 // On the smallest servers a full log is most of a shard's share. Puts are refused before the log has
@@ -166,7 +165,8 @@ uint64_t Room::quota_after_losses(uint64_t fits, uint64_t further_columns) const
 }
 
 uint64_t Room::quota(uint64_t further_columns) const {
-  return missing_ <= 1 ? quota_for_moves() : quota_after_losses(fits_past_full_racks_, further_columns);
+  return missing_ <= 1 ? quota_for_moves()
+                       : quota_after_losses(std::max(bare_.fits, ready_.fits), further_columns);
 }
 
 uint64_t Room::quota_for_moves() const {

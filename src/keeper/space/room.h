@@ -63,7 +63,6 @@ class Room {
   Division bare_;   // The copies where they belong.
   Division ready_;  // Those, the ones that would replace them after any one loss, and one for a planned move.
   uint64_t fits_after_loss_ = 0;
-  uint64_t fits_past_full_racks_ = 0;
   uint64_t log_segments_;
   uint32_t k_;
   uint32_t missing_;

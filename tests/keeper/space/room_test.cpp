@@ -220,7 +220,11 @@ TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
       SCOPED_TRACE(std::string(names) + " up to " + std::to_string(member - 1));
       EXPECT_GE(room_of(view).quota(), room_of(whole).quota() / 2);
       const int possible = next_segment_can_lose(view, [&](uint32_t id) { return view.is_up(id); });
-      EXPECT_GE(Filled(view).can_lose, std::min(can_lose, possible));
+      const Filled filled(view);
+      EXPECT_GE(filled.can_lose, std::min(can_lose, possible));
+      // What narrow segments add to the quota is not taken from the room for a failover.
+      const Room room = room_of(view);
+      if (room.quota() > room.quota_for_moves()) EXPECT_EQ(room.kept(room.quota()), room.kept(0));
     }
   }
 }
