@@ -226,6 +226,8 @@ Cause Planner::evaluate(Submission& request, State& next) const {
   if (next.present && given_.memory_full &&
       (!state_.present || request.op == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
+  // A value that has already expired stores nothing but its request id, which would still take a record.
+  if (!state_.present && given_.memory_full && request.has_id) return kFull;
   return {};
 }
 
