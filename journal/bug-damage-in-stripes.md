@@ -10,7 +10,7 @@
 
 **Fix.** Clients and keepers share one routine, `SegmentReader::read_around_damage`. It first leaves out the same columns everywhere, and then tries each stripe's differing readings with each other's.
 The walk passes over a hopeless record to the next header that passes its check, and marks the segment in the segment table. A later walk that finds it sound clears the mark.
-A rebuild makes the lost block from what the walk has checked, padding included, and leaves the damaged source to a scrub that it asks for. It takes the weakest segments first.
+A rebuild makes the lost block from what the walk has checked, padding included, and leaves the damaged source to a scrub that it asks for. It takes the weakest segments first, as the story `TheWeakestSegmentsAreRebuiltFirst` shows.
 
 **A first try failed.** It took the zeros that align a record on trust. A rebuild then decoded wrong ones from a damaged block, which spoiled that place in a second block. One seed in 150 of
 `AnyRunOfOneBlockIsWipedAndServersCrashInTurn` showed it.

@@ -92,7 +92,8 @@ void Rebuilder::plan() {
     }
   }
   std::ranges::sort(queue_, {}, [](const Block& block) {
-    return std::tuple(block.lost, -block.spare, block.segment, block.column);
+    return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare, block.segment,
+                      block.column);
   });
 }
 

@@ -111,6 +111,25 @@ void a_scrub_reads_every_block_that_is_left(Stage& stage) {
   stage.await_whole();
 }
 
+// Two blocks are rebuilt at a time, so a few short ones of other segments may go beside the last of those.
+void the_weakest_segments_are_rebuilt_first(Stage& stage) {
+  const Segment first = store_items(stage, 500);
+  const auto count_lacking = [&](int64_t blocks) {
+    const ShardImage image = stage.image();
+    const auto is_gone = [&](const Column& column) { return image.server(column.member) == nullptr; };
+    return std::ranges::count_if(image.segments(stage.view().copies.front()), [&](const Segment& segment) {
+      return std::ranges::count_if(segment.columns, is_gone) == blocks;
+    });
+  };
+  stage.keeper().kill();
+  for (const uint32_t column : {0, 1}) stage.image().server(first.columns[column].member)->kill();
+  const int64_t whole = count_lacking(0);
+  expect(count_lacking(1) + count_lacking(2) > 6, "the story has segments that can wait");
+  stage.add_keeper();
+  stage.await("each segment can lose a block", [&] { return count_lacking(2) == 0; });
+  expect(count_lacking(0) <= whole + 3, "the segments that could lose a block have waited");
+}
+
 using Values = std::map<std::string, std::string>;
 
 Values store_values_of_any_size(Stage& stage) {
@@ -201,6 +220,10 @@ std::vector<Story> damage_stories() {
        any_run_of_two_blocks_is_wiped_and_the_loss_is_accepted,
        {.k = 3, .fold_age_ms = 200, .slots = 256},
        {}},
+      {"TheWeakestSegmentsAreRebuiltFirst",
+       the_weakest_segments_are_rebuilt_first,
+       {.m = 2, .servers = 7, .fold_age_ms = 200, .slots = 1024},
+       {"rebuild_in_any_order"}},
       {"AScrubReadsEveryBlockThatIsLeft",
        a_scrub_reads_every_block_that_is_left,
        {.k = 3, .m = 2, .fold_age_ms = 200},
