@@ -322,8 +322,7 @@ class Inspection {
     shard.losses_settled = view.losses_settled;
     shard.log_lost = view.stranded && view.unreadable_logs != 0;
     shard.unreadable = {.shard = view.shard,
-                        .index = shard.index_lost,
-                        .log = shard.log_lost,
+                        .index = shard.index_lost || shard.log_lost,
                         .last_member = view.revision != 0 ? view.last_member : ~0U};
     for (const Member& member : view.members) {
       if (exists(member.id)) shard.unreadable.present.push_back(member.id);

@@ -182,8 +182,7 @@ std::string losses_text(const ClusterStatus& status) {
       text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);
     } else if (shard.log_lost) {
       text += fmt::format(
-          "shard {}: all its keys, because its log is damaged. Giving that part up "
-          "returns the keys in it to older values\n",
+          "shard {}: all its keys, because its log is damaged, and nothing says whose writes were there\n",
           shard.shard);
     } else if (shard.awaits_restore) {
       text += fmt::format("shard {}: all its keys, until a restore has finished\n", shard.shard);

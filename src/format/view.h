@@ -91,8 +91,7 @@ struct View {
   uint64_t losses_without_backup = 0;  // The number of the last that it took up with Loss::no_backup.
   uint64_t scrubs_done = 0;            // It answers the spec's count.
   int64_t scrubbed_at_ms = 0;          // When the last whole scrub began, in Unix time.
-  // The count of the last accepted loss that could have hit any key: that of the index, or of part of the
-  // log.
+  // The count of the last accepted loss that took the index, and so could have hit any key.
   uint64_t blind_loss = 0;
   uint32_t last_member = 0;
 

@@ -174,7 +174,6 @@ class Failover {
   View view_with_new_copies() const {
     View next = fenced_;
     next.copies = copies(true);
-    if (next.unreadable_logs != 0 && next.loss.log) next.blind_loss = next.loss.number;
     next.unreadable_logs = 0;
 
     // A dropped server may only be paused, and a real crash may come before the new standby is complete.

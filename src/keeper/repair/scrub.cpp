@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keeper/log_io.h"
+#include "keeper/repair/slot_repair.h"
 
 namespace tessera {
 namespace {
@@ -14,6 +15,12 @@ constexpr Duration kLongestRest = 1h;
 // Each save is a new view, which clients must fetch, and which keeps a status from vouching for the shard.
 constexpr int64_t kBetweenSavesMs = 600'000;
 constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
+
+// Whether a checkpoint may hold `saved` while the live slot is `live`, with no move interrupted. A record is
+// in the checkpoints before its slot leaves the log.
+bool may_lag(const Geometry& geometry, Slot saved, Slot live) {
+  return saved == live || (saved.version() < live.version() && !segment_of(geometry, live));
+}
 
 }  // namespace
 
@@ -112,6 +119,20 @@ void Scrubber::count_repair() {
   owner_.count(&Report::repairs);
 }
 
+// Some damage passes a slot's check, and then only the records can tell which copy has it. An interrupted
+// move leaves two slots that are both right.
+Task<Scrubber::Damaged> Scrubber::ask_records(const Copy& standby, SlotAt live, Slot saved) {
+  const bool is_ahead = saved.version() > live.slot.version();
+  if (!live.slot.full() || live.slot.lost() || saved.lost() || TESSERA_MUTANT(scrub_trusts_checks))
+    co_return is_ahead ? Damaged::kSaved : Damaged::kNeither;
+  const bool live_is_right = co_await matches_its_record(owner_, segments_, owner_.home(), live);
+  const bool saved_is_right =
+      !saved.full() || co_await matches_its_record(owner_, segments_, standby, {live.index, saved});
+  if (owner_.disturbed()) co_return Damaged::kNeither;
+  if (saved_is_right && !live_is_right) co_return Damaged::kLive;
+  co_return is_ahead || (live_is_right && !saved_is_right) ? Damaged::kSaved : Damaged::kNeither;
+}
+
 Task<bool> Scrubber::scrub_slots() {
   IndexWalk live(owner_, pass_->next_slot);
   IndexWalk checkpoint(owner_, pass_->next_slot);
@@ -123,12 +144,18 @@ Task<bool> Scrubber::scrub_slots() {
     for (size_t i = 0; i < live.slots().size(); ++i) {
       const auto [index, now] = live.slots()[i];
       const Slot then = checkpoint.slots()[i].slot;
-      if (!now.intact()) {
+      Damaged damaged = !now.intact() ? Damaged::kLive : !then.intact() ? Damaged::kSaved : Damaged::kNeither;
+      if (damaged == Damaged::kNeither && !may_lag(owner_.geometry(), then, now.with_claims(0)))
+        damaged = co_await ask_records(standby, {index, now.with_claims(0)}, then);
+      if (damaged == Damaged::kLive) {
         TESSERA_PROBE("live slot damaged");
+        // Clients and repairs go by the check.
+        if (now.intact() && !co_await swap_live_slot(owner_, {index, now}, Slot(now.word() ^ Word{1, 0})))
+          co_return false;
         needs_new_home_ = true;
         if (!then.intact()) owner_.damaged_slots().insert(index);
         if (then.intact()) count_repair();
-      } else if (!then.intact() || then.version() > now.version()) {
+      } else if (damaged == Damaged::kSaved) {
         TESSERA_PROBE("checkpoint slot repaired");
         write_slot(round, owner_, owner_.link(standby), standby, index, now.with_claims(0));
         count_repair();
