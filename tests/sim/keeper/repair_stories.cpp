@@ -574,6 +574,20 @@ void one_is_paused_in_a_cluster_that_is_nearly_full(Stage& stage) {
   stage.await_whole();
 }
 
+void a_bit_flips_in_a_live_slot_whose_server_is_full(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  stage.until_folded();
+  const Geometry geometry = stage.view().geometry();
+  const Directory directory(geometry);
+  const MutableBytes region = stage.home().region();
+  for (auto extent = directory.first_extent(geometry.extent_bytes, region.size()); extent < region.size() / geometry.extent_bytes; ++extent) {
+    char* const entry = &region[directory.extent_entry(extent)];
+    if (load<ExtentEntry>(entry).free()) store(entry, ExtentEntry(ShardId{1}, ExtentEntry::Use::kBlock, 0));
+  }
+  flip_a_bit(stage, slot_of_sword(stage, 0));
+  stage.expect_value("sword", kSharp);
+}
+
 // Two thirds of what it takes is more than the three servers that are left could hold in narrow segments.
 void two_are_paused_in_a_cluster_that_is_two_thirds_full(Stage& stage) {
   stage.must_reach("narrow segment");
@@ -673,6 +687,7 @@ std::vector<Story> repair_stories() {
        one_is_paused_in_a_cluster_that_is_nearly_full,
        {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
        {}},
+      {"ABitFlipsInALiveSlotWhoseServerIsFull", a_bit_flips_in_a_live_slot_whose_server_is_full, kSlow, {}},
       {"TwoArePausedInAClusterThatIsTwoThirdsFull",
        two_are_paused_in_a_cluster_that_is_two_thirds_full,
        {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
