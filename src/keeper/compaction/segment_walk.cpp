@@ -184,8 +184,12 @@ Task<bool> SegmentWalk::mend(const Segment& segment, Bytes good, bool writes) {
   });
   std::ranges::copy(good, &part_[next_ - start_]);
   repaired_ = true;
-  if (writes) owner_.count(&Report::repairs);
-  co_return co_await round;
+  const bool written = co_await round;
+  if (writes) {
+    owner_.count(&Report::repairs);
+    current()->mended = true;
+  }
+  co_return written;
 }
 
 }  // namespace tessera

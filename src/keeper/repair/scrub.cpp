@@ -193,7 +193,7 @@ Task<bool> Scrubber::scrub_logs() {
   co_return true;
 }
 
-// The walk has gone past stripes whose parity has not been checked.
+// The walk has gone past stripes that may still be damaged.
 bool Scrubber::start_again(const SegmentState& state) {
   walk_.begin(state.segment.id);
   return false;
@@ -202,6 +202,7 @@ bool Scrubber::start_again(const SegmentState& state) {
 // The walk repairs the records. Parity is then computed from them, and written where it differs.
 Task<bool> Scrubber::scrub_segment(SegmentState& state) {
   const Geometry& geometry = owner_.geometry();
+  const auto columns = state.segment.columns;
   std::vector<Candidate> records;
   const auto result = co_await walk_.read_more(state, scratch_, records);
   pass_->repaired |= walk_.has_repaired();
@@ -225,13 +226,14 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
                        &parity[stripe * geometry.m * geometry.cell_bytes]);
   }
   for (uint32_t row = 0; row < geometry.m; ++row) {
-    const Column& column = state.segment.columns[state.segment.k + row];
+    const Column& column = columns[state.segment.k + row];
     Link* link = owner_.if_up(column.member);
     if (link == nullptr) continue;
     Round reading;
     reading.read(*link, owner_.reader().address(column, first), stored);
     if (!co_await reading) co_return start_again(state);
     Round writing;
+    bool mends = false;
     for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
       // Its parity may yet repair it, once a server has returned.
       if (!walk_.is_sound((first / geometry.cell_bytes) + stripe)) continue;
@@ -240,11 +242,15 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
       if (right == Bytes(stored).substr(stripe * geometry.cell_bytes, geometry.cell_bytes)) continue;
       TESSERA_PROBE("parity repaired");
       writing.write(*link, owner_.reader().address(column, first + (stripe * geometry.cell_bytes)), right);
+      mends = true;
       count_repair();
     }
-    if (!co_await writing) co_return start_again(state);
+    const bool written = co_await writing;
+    state.mended = state.mended || mends;
+    if (!written) co_return start_again(state);
   }
-  co_return true;
+  // A block that has moved meanwhile was repaired where it no longer lies.
+  co_return state.segment.columns == columns || !state.mended || start_again(state);
 }
 
 }  // namespace tessera

@@ -161,6 +161,7 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
   if (!member) co_return true;
 
   state->moving = true;
+  state->mended = false;
   transfer = Transfer{.block = block, .began = planned_at_, .target = {*member}};
   transfer->good = co_await extents_.take_block(transfer->target);
   if (transfer->good) extents_.hold(transfer->target);
@@ -239,12 +240,14 @@ Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
   extents_.let_go(ended.target);
   SegmentState* state = segments_.find_as_of(ended.began, ended.block.segment);
   if (state != nullptr) state->moving = false;
+  // A plain copy may have taken the damage along before it was repaired.
+  const bool outdated = state != nullptr && state->mended && !ended.walk;
   // The view may have changed between two steps.
-  const bool arrived = ended.good && is_eligible(owner_.view(), ended.target.member);
+  const bool arrived = ended.good && !outdated && is_eligible(owner_.view(), ended.target.member);
   if (state == nullptr || !arrived) {
     extents_.ask_for_sweep();
     // The block is not at fault, and need not wait for the next plan.
-    if (state != nullptr && owner_.disturbed()) queue_.push_back(ended.block);
+    if (state != nullptr && (outdated || owner_.disturbed())) queue_.push_back(ended.block);
     co_return ended.good;
   }
 

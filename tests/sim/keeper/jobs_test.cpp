@@ -85,6 +85,40 @@ TEST_F(Jobs, ARebuildRestoresTheBlockOfALostServer) {
   EXPECT_EQ(folded_value(slot), std::string(300, 's'));
 }
 
+TEST_F(Jobs, ABlockThatIsRepairedWhileItMovesIsCopiedAgain) {
+  const SlotAt sword = put("sword", "sharp");
+  fold_all();
+  const Segment& segment = segments.all().begin()->second.segment;
+  const Column source = segment.columns[0];
+  const MutableBytes region = cluster.servers.at(source.member - 1).region();
+  region[bytes_in(region).find("swordsharp", source.extent * owner.geometry().extent_bytes) + 5] = 'S';
+  View next = owner.view();
+  next.spec.servers.at(source.member - 1).draining = true;
+  ASSERT_TRUE(cluster.run(owner.commit(next)));
+
+  Rebuilder rebuilder(owner, segments, extents);
+  rebuilder.plan();
+  bool stepped = false;
+  cluster.spawn([](Rebuilder& each, bool& done) -> Task<> { done = co_await each.move_more(); }(rebuilder, stepped));
+  const auto has_copy = [&](ServerProcess& server) {
+    return server.region().data() != region.data() && bytes_in(server.region()).find("swordSharp") != Bytes::npos;
+  };
+  cluster.await("the damage is copied", [&] { return std::ranges::any_of(cluster.servers, has_copy); });
+  Machine& target = std::ranges::find_if(cluster.servers, has_copy)->machine;
+  cluster.network.block(target, cluster.operator_thread.machine());
+  SegmentWalk walk(owner, segments);
+  std::vector<Candidate> records;
+  walk.begin(segment.id);
+  ASSERT_EQ(cluster.run(walk.read_more(*walk.current(), scratch, records)), SegmentWalk::Result::kRead);
+  ASSERT_TRUE(walk.has_repaired() && segment.columns[0] == source);
+  cluster.network.unblock(target, cluster.operator_thread.machine());
+  cluster.await("the step has ended", [&] { return stepped; });
+  while (rebuilder.bytes_to_move() > 0) ASSERT_TRUE(cluster.run(rebuilder.move_more()));
+
+  EXPECT_NE(segment.columns[0].member, source.member);
+  EXPECT_EQ(folded_value(live_slot(sword.index)), "sharp");
+}
+
 TEST_F(Jobs, CleaningFreesASegmentOfGarbageAndKeepsItsLiveRecord) {
   const SlotAt sword = put("sword", "sharp");
   // A segment holds 8 KiB, so these fill the first and go on into the next.
