@@ -57,6 +57,14 @@ TEST_F(Jobs, AFoldThatCannotReachTheCheckpointLeavesTheRecordInTheLog) {
   EXPECT_FALSE(ChunkEntry(table.front()).free());
 }
 
+TEST_F(Jobs, AFoldTakesTheDeathOfAHolderForNoLackOfRoom) {
+  put("sword", "sharp");
+  ASSERT_TRUE(cluster.run(folder.poll()));
+  for (const size_t server : {2, 3, 4}) cluster.servers.at(server).kill();
+
+  EXPECT_EQ(cluster.run(folder.fold()), StripeWriter::Result::kInterrupted);
+}
+
 TEST_F(Jobs, ARebuildRestoresTheBlockOfALostServer) {
   const SlotAt sword = put("sword", std::string(300, 's'));
   fold_all();
@@ -99,9 +107,11 @@ TEST_F(Jobs, ABlockThatIsRepairedWhileItMovesIsCopiedAgain) {
   Rebuilder rebuilder(owner, segments, extents);
   rebuilder.plan();
   bool stepped = false;
-  cluster.spawn([](Rebuilder& each, bool& done) -> Task<> { done = co_await each.move_more(); }(rebuilder, stepped));
+  cluster.spawn(
+      [](Rebuilder& each, bool& done) -> Task<> { done = co_await each.move_more(); }(rebuilder, stepped));
   const auto has_copy = [&](ServerProcess& server) {
-    return server.region().data() != region.data() && bytes_in(server.region()).find("swordSharp") != Bytes::npos;
+    return server.region().data() != region.data() &&
+           bytes_in(server.region()).find("swordSharp") != Bytes::npos;
   };
   cluster.await("the damage is copied", [&] { return std::ranges::any_of(cluster.servers, has_copy); });
   Machine& target = std::ranges::find_if(cluster.servers, has_copy)->machine;
