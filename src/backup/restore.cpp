@@ -61,8 +61,14 @@ void forget_ids(Session& session, std::vector<std::string> keys) {
 // One thread's share of a restore.
 class Loader {
  public:
-  Loader(const ClientSettings& settings, Reader& file, Crew& crew, Window& window, bool overwrite, Restored& tally)
-      : file_(file), crew_(crew), window_(window), overwrite_(overwrite), tally_(tally), session_(for_restoring(settings)) {}
+  Loader(const ClientSettings& settings, Reader& file, Crew& crew, Window& window, bool overwrite,
+         Restored& tally)
+      : file_(file),
+        crew_(crew),
+        window_(window),
+        overwrite_(overwrite),
+        tally_(tally),
+        session_(for_restoring(settings)) {}
 
   void run() {
     while (!crew_.stopping() && refill()) {
@@ -144,7 +150,8 @@ class Loader {
       return;
     }
     const bool full = result.status == TESSERA_FULL;
-    if (!may_pass(result.status) || Clock::now() - window_.progress_at() > (full ? kPatienceWhenFull : kPatience)) {
+    if (!may_pass(result.status) ||
+        Clock::now() - window_.progress_at() > (full ? kPatienceWhenFull : kPatience)) {
       tally_.written += std::exchange(written_, 0);
       throw Failure(result.status, result.message);
     }

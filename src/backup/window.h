@@ -1,5 +1,5 @@
-// How many blocks of the file the threads of a restore may have under way together. Over a slow link, too many
-// would share it until all their puts had failed.
+// How many blocks of the file the threads of a restore may have under way together. Over a slow link, too
+// many would share it until all their puts had failed.
 #pragma once
 
 #include <algorithm>

@@ -580,7 +580,8 @@ void a_bit_flips_in_a_live_slot_whose_server_is_full(Stage& stage) {
   const Geometry geometry = stage.view().geometry();
   const Directory directory(geometry);
   const MutableBytes region = stage.home().region();
-  for (auto extent = directory.first_extent(geometry.extent_bytes, region.size()); extent < region.size() / geometry.extent_bytes; ++extent) {
+  for (auto extent = directory.first_extent(geometry.extent_bytes, region.size());
+       extent < region.size() / geometry.extent_bytes; ++extent) {
     char* const entry = &region[directory.extent_entry(extent)];
     if (load<ExtentEntry>(entry).free()) store(entry, ExtentEntry(ShardId{1}, ExtentEntry::Use::kBlock, 0));
   }
