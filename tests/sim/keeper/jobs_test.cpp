@@ -60,7 +60,11 @@ TEST_F(Jobs, AFoldThatCannotReachTheCheckpointLeavesTheRecordInTheLog) {
 TEST_F(Jobs, AFoldTakesTheDeathOfAHolderForNoLackOfRoom) {
   put("sword", "sharp");
   ASSERT_TRUE(cluster.run(folder.poll()));
-  for (const size_t server : {2, 3, 4}) cluster.servers.at(server).kill();
+  // The first CAS is for an extent of the new segment.
+  cluster.network.on_send = [&](const Machine& /*from*/, const Machine& to, Bytes bytes) {
+    if (&to == &cluster.servers.at(2).machine && bytes.front() == static_cast<char>(wire::Verb::kCas))
+      cluster.world.after(0s, [&] { cluster.servers.at(2).kill(); });
+  };
 
   EXPECT_EQ(cluster.run(folder.fold()), StripeWriter::Result::kInterrupted);
 }
