@@ -22,12 +22,16 @@ class Racked(ByHand):
         file = self.dir / "cluster.toml"
         if "rack" not in (text := file.read_text()):
             for n, name in enumerate(names):
-                text = text.replace(f'{name}:7100"\n', f'{name}:7100"\nrack = "{n:0{2 if CONTROL else 255}}"\n')
+                text = text.replace(
+                    f'{name}:7100"\n', f'{name}:7100"\nrack = "{n:0{2 if CONTROL else 255}}"\n'
+                )
             file.write_text(text)
         super().boot(node, members)
 
 
-with Racked(servers=34, addresses=[f"{h}:7100" for h in names], memory="1GiB", shards=8, silence_ms=2000) as cluster:
+with Racked(
+    servers=34, addresses=[f"{h}:7100" for h in names], memory="1GiB", shards=8, silence_ms=2000
+) as cluster:
     cluster.has_backup = True
     census(cluster, "put", "k", 20, 100)
     must(cluster, "backup", cluster.dir / "monday", threads=1)

@@ -25,15 +25,26 @@ with Cluster(servers=6, memory="256MiB", shards=1) as cluster:
         cluster.signal(cluster.node_at(cluster.by_duty()[0]))
     cluster.wait_whole(), time.sleep(5)
     pid = cluster.pids[cluster.node_at(cluster.home())]
-    spans = [[int(n, 16) for n in line.split()[0].split("-")] for line in open(f"/proc/{pid}/maps") if " rw" in line]
-    (low, high), memory = max(spans, key=lambda span: span[1] - span[0]), os.open(f"/proc/{pid}/mem", os.O_RDWR)
+    spans = [
+        [int(n, 16) for n in line.split()[0].split("-")]
+        for line in open(f"/proc/{pid}/maps")
+        if " rw" in line
+    ]
+    (low, high), memory = max(spans, key=lambda span: span[1] - span[0]), os.open(
+        f"/proc/{pid}/mem", os.O_RDWR
+    )
 
     def changed_by_a_put():
         old = os.pread(memory, high - low, low)
         must(cluster, "put", "sword", time.time())
         new = os.pread(memory, high - low, low)
         pages = (at for at in range(4 << 20, len(old), 4096) if old[at : at + 4096] != new[at : at + 4096])
-        words = {at for page in pages for at in range(page, page + 4096, 16) if old[at : at + 16] != new[at : at + 16]}
+        words = {
+            at
+            for page in pages
+            for at in range(page, page + 4096, 16)
+            if old[at : at + 16] != new[at : at + 16]
+        }
         return {at for at in words if at - 16 not in words and at + 16 not in words}
 
     slots = changed_by_a_put() & changed_by_a_put() & changed_by_a_put()

@@ -43,10 +43,18 @@ with Cluster(servers=6, memory="256MiB", shards=1, silence_ms=2000, rebuild_mib_
     left = {key: s for key in hit for s in rest if s.has(bytes([piece[key][0] ^ 1]) + piece[key][1:])}
     # One crash, of a server without damage.
     shard = status["shards"][0]
-    victim = next(s for a in (*shard["standbys"], shard["home"]) for s in rest if s.address == a and s not in left.values())
+    victim = next(
+        s
+        for a in (*shard["standbys"], shard["home"])
+        for s in rest
+        if s.address == a and s not in left.values()
+    )
     cluster.signal(cluster.node_at(victim.address))
     time.sleep(3)
     got = store.all(("GET", key) for key in values)
     print("whole before the crash:", status["whole"], Counter(r for r in got if not isinstance(r, bytes)))
 lost = [key for key, reply in zip(values, got) if reply != values[key]]
-verdict(not left and not lost, f"{len(left)} of {len(hit)} flipped bits outlived the scrub, and one crash lost {len(lost)} keys")
+verdict(
+    not left and not lost,
+    f"{len(left)} of {len(hit)} flipped bits outlived the scrub, and one crash lost {len(lost)} keys",
+)
