@@ -45,5 +45,5 @@ with Racked(
     letters = census(cluster, "get", "k", 20, 100)
 verdict(
     set(letters) == {"="},
-    f"accept-loss exits {accepted.returncode} {accepted.stderr[-90:].decode().strip()!r}; then {tally(letters)}",
+    f"accept-loss exits {accepted.returncode} {accepted.stderr[-90:]}; then {tally(letters)}",
 )

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-"""One flipped bit in an index is repaired, also in a nearly full cluster that has lost a server and is whole again.
+"""One flipped bit in an index is repaired, also in a nearly full cluster that has lost a server and is whole
+again.
 
-promises.md: damage is repaired, "which a read or `tessera scrub` sets off", and service resumes within 10 s. A damaged
-live slot is repaired only by a planned move to a new home (`Scrubber::scrub_slots`, `plan_move`), which first needs a
-further copy on the old home's server. After a loss that room is given to blocks (`Room::kept`), so the move never
-begins, and nothing is logged. The key stays unavailable. If its record is still in the log, folding stops too
-(`kDamagedSlot`), and then every write of the shard fails. Status says "serving, whole", and a scrub exits with 0.
-In the control no server has died.
+promises.md: damage is repaired, "which a read or `tessera scrub` sets off", and service resumes within 10 s.
+A damaged live slot is repaired only by a planned move to a new home (`Scrubber::scrub_slots`, `plan_move`),
+which first needs a further copy on the old home's server. After a loss that room is given to blocks
+(`Room::kept`), so the move never begins, and nothing is logged. The key stays unavailable. If its record is
+still in the log, folding stops too (`kDamagedSlot`), and then every write of the shard fails. Status says
+"serving, whole", and a scrub exits with 0. In the control no server has died.
 """
 
 import os

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""A scrub that exits with 0 while a server is drained leaves no damage behind, so one crash then loses no key.
+"""A scrub that exits with 0 while a server is drained leaves no damage behind, so one crash then loses no
+key.
 
-promises.md: damage counts as a loss "until it is repaired, which a read or `tessera scrub` sets off". A drain copies a
-block without checking it (`Rebuilder::copy_parts`, src/keeper/space/rebuild.cpp), beside the scrub and with no lock in
-common. The scrub mends the old block (`SegmentWalk::mend`), but not the part that has been copied already, and
-`Rebuilder::end` then puts the damaged copy in its place. In the control the scrub comes just before the drain.
+promises.md: damage counts as a loss "until it is repaired, which a read or `tessera scrub` sets off". A drain
+copies a block without checking it (`Rebuilder::copy_parts`, src/keeper/space/rebuild.cpp), beside the scrub
+and with no lock in common. The scrub mends the old block (`SegmentWalk::mend`), but not the part that has
+been copied already, and `Rebuilder::end` then puts the damaged copy in its place. In the control the scrub
+comes just before the drain.
 """
 
 import os
