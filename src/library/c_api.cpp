@@ -33,6 +33,11 @@ class NoCancellation {
   int before_ = PTHREAD_CANCEL_ENABLE;
 };
 
+// Between two calls a thread can be unwound, unless an update's function may still need its stack.
+void act_on_cancellation(const tessera_client* client) {
+  if (!client->may_call_back()) pthread_testcancel();
+}
+
 tessera_client::Limit limit_of(int64_t microseconds) {
   // Beyond a century a deadline would overflow.
   if (microseconds < 0) return std::nullopt;
@@ -101,6 +106,7 @@ void tessera_close(tessera_client* client) {
 }
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
+  library::act_on_cancellation(client);
   const library::NoCancellation whole;
   if (inherited(client)) return TESSERA_INVALID;
   try {
@@ -115,6 +121,7 @@ const char* tessera_last_error(const tessera_client* client) {
 }
 
 size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity, int64_t timeout_us) {
+  library::act_on_cancellation(client);
   const library::NoCancellation whole;
   return inherited(client) ? 0 : client->poll({results, capacity}, library::limit_of(timeout_us));
 }

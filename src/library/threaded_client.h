@@ -22,6 +22,7 @@ class ThreadedClient final : public tessera_client {
   size_t poll(std::span<tessera_result> results, Limit wait) override;
   void pin_results() override;
   void unpin_results() override;
+  bool may_call_back() const override { return intake_.has_updates(); }
   int fd() const override { return has_results_.fd(); }
   Limit poll_due() const override { return std::nullopt; }
   tessera_stats stats() const override;
