@@ -15,6 +15,6 @@ client with, a write that is safe to repeat runs and provides one, and any other
 Each thread now also wakes every 20 ms, and knows from that for how long it was held up.
 
 **Cost.** Such a connection loses 100 ms after each stall. A pipeline that starts with an `INCR`, is longer than the gateway reads ahead, and arrives during a stall of the
-gateway itself gets `UNAVAILABLE`. So may a client that closes only its sending side during such a stall.
+gateway itself gets `UNAVAILABLE`. So may a client that closes only its sending side 100 ms into such a stall.
 
 **Test.** `GatewayOnCluster.AppliesOnceALargeWriteThatWasSentAgainWhileTheGatewayWasPaused` and `tests/repros/paused-gateway-repeats-a-large-write.py`.

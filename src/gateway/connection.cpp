@@ -22,6 +22,7 @@ constexpr Duration kLinger = 1ms;
 constexpr Duration kDoubtInterval = 2ms;
 constexpr Duration kFollowInterval = 25ms;
 constexpr Duration kCloseInterval = 50ms;
+constexpr Duration kShortestHold = 500ms;
 // A command that meets a closed socket draws a reset, and the client then drops the replies that it has not
 // taken up. So a socket stays open until nothing has moved for this long, or the client closes it.
 constexpr Duration kCloseQuiet = 1s;
@@ -294,28 +295,34 @@ bool Connection::dispatch(Args words) {
 // Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at
 // afterwards. So either the look finds that the client may have gone, or the resend finds the trail.
 bool Connection::may_write(const Fingerprint& write) {
-  if (resends_.may_repeat_open_trail(write, presence_.read_at())) return hold_write();
+  if (resends_.may_repeat_open_trail(write, presence_.read_at()))
+    return has_held_too_long() ? refuse_the_rest() : hold_write();
   const bool opens = !resends_.is_open() && (write.accumulates || presence_.in_doubt());
   if (opens || resends_.is_open()) resends_.announce(write, presence_.seen_at());
   const Time at = now();
   opens&& presence_.needs_look(at, 0ns) ? look_at_client(at) : look_if_due(at);
-  if (!presence_.timed_out()) {
-    if (!presence_.in_doubt()) return true;
-    const bool will_learn = (reading_ && !presence_.closed()) || !answered() || !out_.empty() ||
-                            presence_.is_probing(socket_->sent_bytes());
-    if (will_learn) return hold_write();
-    // Only a reply can tell now, and a write that is safe to repeat may provide it.
-    if (!write.accumulates) return true;
-  }
-  shedding_ = true;
-  wake_.soon();
-  return false;
+  if (presence_.timed_out()) return refuse_the_rest();
+  if (!presence_.in_doubt()) return true;
+  const bool reply_will_tell = !answered() || !out_.empty() || presence_.is_probing(socket_->sent_bytes());
+  if (reply_will_tell || (reading_ && !presence_.closed() && !has_held_too_long())) return hold_write();
+  // Only a reply can tell now, and a write that is safe to repeat may provide it.
+  return !write.accumulates || refuse_the_rest();
 }
 
 bool Connection::hold_write() {
   held_since_ = held_since_.value_or(now());
-  if (now() - *held_since_ >= session_.shared.settings.timeout()) shedding_ = true;
   recheck_.after(kDoubtInterval);
+  return false;
+}
+
+// Even a client that is there takes a while to prove it.
+bool Connection::has_held_too_long() const {
+  return held_since_ && now() - *held_since_ >= std::max(session_.shared.settings.timeout(), kShortestHold);
+}
+
+bool Connection::refuse_the_rest() {
+  shedding_ = true;
+  wake_.soon();
   return false;
 }
 

@@ -38,7 +38,9 @@ class Connection final : StreamEvents {
   bool dispatch(Args words);
   bool may_write(const Fingerprint& write);
   bool hold_write();
+  bool refuse_the_rest();
   bool start(const Command& command, Args words, bool queued);
+  bool has_held_too_long() const;
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, Args words = {});
   void note_refused(Bytes error, Args words);

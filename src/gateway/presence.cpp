@@ -60,7 +60,7 @@ void Presence::note_close(const ClientSocket::State& socket, const Input& input,
       under_way_ ? std::max(now - began_at_, socket.since_received) : socket.since_received;
   const bool waited = std::min(asked, socket.since_sent) - socket.since_closed >= kShortestTimeout;
   timed_out_ = in_doubt_ || ((input.owed || unread) && waited) || (input.owed && input.waiting && !unread);
-  in_doubt_ = !under_way_ && unread && lain >= kShortestTimeout;
+  in_doubt_ = !under_way_ && unread && lain - socket.since_closed >= kShortestTimeout;
   // A close with a reply unread is a reset, and one before the reply leaves it unacknowledged.
   const bool missed = socket.reset || socket.acknowledged_bytes < socket.transmitted_bytes;
   const bool late =

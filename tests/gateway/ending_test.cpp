@@ -45,9 +45,10 @@ TEST(Closing, AClientThatClosesItsSideAfterWaitingHasTheRestRefusedAndItsWritesR
   for (int i = applied; i <= 100; ++i) {
     const std::string reply = redis.reply();
     ASSERT_THAT(reply, testing::AnyOf(integer(1), is_error("UNAVAILABLE")));
-    applied += reply == integer(1) ? 1 : 0;
+    if (reply == integer(1)) ASSERT_EQ(applied++, i) << "a command ran behind one that was refused";
   }
   EXPECT_LT(applied, 100);
+  EXPECT_EQ(gateway.connect()("DBSIZE"), integer(applied));
   EXPECT_THAT(gateway.connect()("INCR slow:n"), is_error("UNKNOWN"));
 }
 

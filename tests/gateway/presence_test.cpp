@@ -31,6 +31,19 @@ TEST(Presence, BytesThatCameWhileTheThreadWasHeldUpAreOldHoweverNewTheLastOnesAr
   }
 }
 
+TEST(Presence, AClientThatClosedAtOnceIsNotDoubtedHoweverLateThatIsSeen) {
+  for (const Duration since_closed : {995ms, 500ms}) {
+    Presence presence;
+    presence.look({.closed = true,
+                   .unread_bytes = 10,
+                   .since_received = since_closed,
+                   .since_sent = 1s,
+                   .since_closed = since_closed},
+                  {}, kStart);
+    EXPECT_EQ(presence.in_doubt(), since_closed == 500ms);
+  }
+}
+
 TEST(Presence, AnAcknowledgementEndsADoubtOnlyOnceNoResetHasFollowed) {
   Presence presence;
   ClientSocket::State socket{.unread_bytes = 100'000, .since_received = 1s, .since_sent = 1s};
