@@ -21,6 +21,7 @@ void AbandonedTrails::add(Trail trail, size_t received, Time now) {
   for (size_t i = received; i < trail.size(); ++i) offers_.emplace(trail[i], number);
   entries_.push_back({.trail = std::move(trail), .received = received, .abandoned_at = now});
   if (received > 0) offer_next(number);
+  while (hashes_ > kMaxTrailWrites && cut_longest()) continue;
   drop_stale(now);
 }
 
@@ -29,6 +30,21 @@ void AbandonedTrails::offer_next(uint64_t number) {
   const Key key{entry.trail[entry.offered++], number};
   offers_.insert(key);
   if (entry.offered < entry.received) leads_.insert(key);
+}
+
+// Connections that were never idle have very long trails, which must not push out the unanswered writes of
+// the others. Returns false if there is nothing to cut.
+bool AbandonedTrails::cut_longest() {
+  const auto longest =
+      std::ranges::max_element(entries_, {}, [](const Entry& each) { return each.received - each.offered; });
+  auto& [trail, received, offered, abandoned_at] = *longest;
+  if (received == offered) return false;
+  leads_.erase({trail[offered - 1], first_number_ + (longest - entries_.begin())});
+  trail.erase(trail.begin() + static_cast<ptrdiff_t>(offered),
+              trail.begin() + static_cast<ptrdiff_t>(received));
+  trail.shrink_to_fit();
+  hashes_ -= std::exchange(received, offered) - offered;
+  return true;
 }
 
 bool AbandonedTrails::has(uint64_t hash, Time now) {

@@ -37,6 +37,7 @@ class AbandonedTrails {
   using Key = std::pair<uint64_t, uint64_t>;  // A hash, and the number of its entry.
 
   void offer_next(uint64_t number);
+  bool cut_longest();
   void drop_stale(Time now);
 
   std::mutex mutex_;

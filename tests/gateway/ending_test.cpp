@@ -211,6 +211,19 @@ TEST(AbandonedTrails, ThoseThatStartAlikeAreAllRecognised) {
   EXPECT_FALSE(trails.has(3, now + 6s));
 }
 
+TEST(AbandonedTrails, LongOnesPushOutNoUnansweredWrite) {
+  AbandonedTrails trails;
+  const Time now = Time() + 1h;
+  trails.add({1, 2, 3}, 2, now);
+  for (const uint64_t last : {4, 5, 6}) {
+    Trail trail(kMaxTrailWrites / 2, 9);
+    trail.push_back(last);
+    trails.add(trail, trail.size() - 1, now);
+  }
+  for (const uint64_t hash : {1, 2, 3, 4, 5, 6, 9}) EXPECT_TRUE(trails.claim(hash, now)) << hash;
+  EXPECT_FALSE(trails.has(9, now + 6s));
+}
+
 class Stopping : public testing::Test {
  protected:
   // The gateway waits for its clients, so it stops on another thread.
