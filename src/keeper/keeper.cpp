@@ -237,6 +237,7 @@ class Keeper::Impl {
       if (suspicion.refused || suspicion.lasting || pulses_->count_others() == 0 ||
           pulses_->another_suspects(address))
         cluster_health.dead.insert(address);
+      if (pulses_->another_hears(address)) cluster_health.contested.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
     }
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());

@@ -193,7 +193,7 @@ bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
 }
 
 bool ShardTerm::voters_are_due() const {
-  return spread_ && !has_due_voters(view_, context_.board.read()->etcd_runs);
+  return spread_ && !has_due_voters(view_, *context_.board.read());
 }
 
 Task<bool> ShardTerm::commit(View next) {
@@ -205,7 +205,7 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
     co_return CommitResult::kInterrupted;
   next.generation = view_.generation.next(env().random());
   next.etcd_writes = view_.etcd_writes;
-  pass_on_votes(view_, spread_, context_.board.read()->etcd_runs, next);
+  pass_on_votes(view_, spread_, *context_.board.read(), next);
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
   if (!holds_quorum(next, co_await with_etcds_vote(next))) co_return CommitResult::kInterrupted;

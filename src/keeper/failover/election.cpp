@@ -48,12 +48,13 @@ uint32_t count_votes(const std::vector<Voter>& voters) {
 struct Electorate {
   bool has_racks = false;  // Enough to hold the blocks of a stripe apart, so that a rack is what may be lost.
   bool small = false;      // m losses would leave them without a majority, even if they were all up.
+  bool one_may_be_up = false;  // Of those that are down, since another keeper reaches it.
   size_t listed = 0;
   std::vector<const Member*> up;
   std::vector<const Member*> down;
 };
 
-Electorate find_electorate(const View& view) {
+Electorate find_electorate(const View& view, const std::set<std::string>& contested) {
   const uint32_t group = voting_group(view);
   const auto stays = [&](const ServerSpec& server) { return server.group == group && !server.draining; };
   // A group that is being drained as a whole keeps its votes until the home has left.
@@ -75,6 +76,7 @@ Electorate find_electorate(const View& view) {
     if (server != nullptr && may_vote(*server) && !view.is_displaced(member))
       (member.up ? all.up : all.down).push_back(&member);
   }
+  all.one_may_be_up = std::ranges::any_of(all.down, [&](const Member* member) { return contested.contains(member->address); });
   // One that has just gone down is the likeliest to return.
   std::ranges::sort(all.down, {}, [&](const Member* member) {
     return std::pair(std::ranges::count(view.voters, member->id, &Voter::member) == 0, member->id);
@@ -102,7 +104,7 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, uint3
   const auto is_up = [&](uint32_t member) { return view.is_up(member); };
   std::vector<Voter> voters = weigh(chosen, least_racks);
   if (std::vector<Voter> of_those_up = weigh(all.up, least_racks);
-      all.small && count_votes(of_those_up) > 1 && !Tally(with_etcd(voters), is_up, false).is_quorum())
+      all.small && !all.one_may_be_up && count_votes(of_those_up) > 1 && !Tally(with_etcd(voters), is_up, false).is_quorum())
     voters = std::move(of_those_up);
   voters = with_etcd(std::move(voters));
   // When exactly half are out, the half with the home goes on.
@@ -142,9 +144,9 @@ std::vector<EtcdRun> elect_runs(const View& view, const std::vector<Voter>& vote
 
 }  // namespace
 
-std::vector<Voter> elect_voters(const View& view) {
+std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& contested) {
   const Geometry& geometry = view.geometry();
-  const Electorate all = find_electorate(view);
+  const Electorate all = find_electorate(view, contested);
   // A keeper that knows of no voters hears all of the group but m. It must meet any quorum of the first ones.
   if (view.voters.empty() && (all.up.size() + geometry.m < all.listed ||
                               all.up.size() < std::min<size_t>(2 * size_t{geometry.m}, all.listed)))
@@ -154,9 +156,11 @@ std::vector<Voter> elect_voters(const View& view) {
   std::vector<Voter> voters =
       hand_out_votes(view, all, all.small ? geometry.columns() : geometry.least_votes());
   // With so few racks up that the votes could outlast the loss of none, each server has one, so that more of
-  // them can go. Otherwise racks keep theirs, since one that is down may return.
+  // them can go. Otherwise racks keep theirs, since one that is down may return. They always do while this
+  // keeper alone may be missing one, because the next rack to die would then be the first.
+  const int to_outlast = all.one_may_be_up ? 0 : std::max(can_lose(view, voters, is_up), 1);
   if (std::vector<Voter> by_rack = hand_out_votes(view, all, 1);
-      all.has_racks && can_lose(view, by_rack, is_up) >= std::max(can_lose(view, voters, is_up), 1))
+      all.has_racks && can_lose(view, by_rack, is_up) >= to_outlast)
     voters = std::move(by_rack);
   return Tally(voters, is_up).is_quorum() ? voters : view.voters;
 }
@@ -177,19 +181,19 @@ bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
          (has_etcd(view.former_voters) && !casts_vote(runs, view.former_etcd_runs));
 }
 
-bool has_due_voters(const View& view, std::span<const EtcdRun> runs) {
-  return view.former_voters.empty() && elect_voters(view) == view.voters &&
-         elect_runs(view, view.voters, runs) == view.etcd_runs;
+bool has_due_voters(const View& view, const ClusterHealth& health) {
+  return view.former_voters.empty() && elect_voters(view, health.contested) == view.voters &&
+         elect_runs(view, view.voters, health.etcd_runs) == view.etcd_runs;
 }
 
-void pass_on_votes(const View& before, bool spread, std::span<const EtcdRun> runs, View& next) {
+void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next) {
   next.voters = before.voters;
   next.etcd_runs = before.etcd_runs;
   next.former_voters = spread ? std::vector<Voter>() : before.former_voters;
   next.former_etcd_runs = spread ? std::vector<EtcdRun>() : before.former_etcd_runs;
-  if (!next.former_voters.empty() || has_due_voters(next, runs)) return;
-  next.former_voters = std::exchange(next.voters, elect_voters(next));
-  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next, next.voters, runs));
+  if (!next.former_voters.empty() || has_due_voters(next, health)) return;
+  next.former_voters = std::exchange(next.voters, elect_voters(next, health.contested));
+  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next, next.voters, health.etcd_runs));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,

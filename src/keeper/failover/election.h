@@ -12,15 +12,15 @@ namespace tessera {
 //
 // They are the servers that are up in the group where the shard's home is. A server that is down soon loses
 // its vote, so a group can lose one server after another, and a group that the shard has yet to enter has no
-// say.
-std::vector<Voter> elect_voters(const View& view);
+// say. See ClusterHealth for `contested`.
+std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& contested = {});
 
-// Whether the view has the voters that suit it and no others, given the runs that etcd is in.
-bool has_due_voters(const View& view, std::span<const EtcdRun> runs);
+// Whether the view has the voters that suit it and no others.
+bool has_due_voters(const View& view, const ClusterHealth& health);
 
 // Gives `next` the voters with which it may follow `before`. A change of voters begins only when the last has
 // ended, which takes a quorum's showing `before`: it must have `spread`.
-void pass_on_votes(const View& before, bool spread, std::span<const EtcdRun> runs, View& next);
+void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next);
 
 // Returns `named` with these runs too. Only the last few that have ended are kept.
 std::vector<EtcdRun> with_runs(std::vector<EtcdRun> named, std::span<const EtcdRun> runs);

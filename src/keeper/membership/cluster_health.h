@@ -20,6 +20,8 @@ struct ClusterHealth {
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
   // They do not answer this keeper, which may be cut off, since another keeper reaches them.
   std::set<std::string> disputed;
+  // Those of the dead that another keeper still reaches. It may soon take the shard, and have them back.
+  std::set<std::string> contested;
   // The servers that have come back from a snapshot, by address, with the life that each then began.
   std::map<std::string, uint64_t> restored;
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.

@@ -113,7 +113,7 @@ class Model {
       for (const bool spread : {false, true}) {
         View next = before;
         for (Member& member : next.members) member.up = (up >> (member.id - 1) & 1) != 0;
-        pass_on_votes(before, spread, std::vector{run}, next);
+        pass_on_votes(before, spread, {.etcd_runs = {run}}, next);
         if (rules_.without_former_voters) next.former_voters.clear();
         if (rules_.names_runs_at_once) next.former_etcd_runs = next.etcd_runs;
         next.members = before.members;
