@@ -15,7 +15,6 @@ class Admin {
         operator_(loop_, coordinator_, config_.client) {}
 
   const Config& config() const { return config_; }
-  int64_t wall_ms() { return loop_.wall_ms(); }
 
   // These three do not end the command. Their results tell of a failure.
   ClusterStatus look();
