@@ -318,6 +318,7 @@ class Inspection {
       shard.moving = shard.moving || must_be_left(copy.member);
     }
     shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, exists) < 0;
+    shard.unproven = view.unproven;
     shard.awaits_restore = view.awaits_restore();
     shard.loss_under_way = view.loss.number;
     shard.losses_accepted = view.losses_accepted;

@@ -77,6 +77,9 @@ struct View {
   Epoch replayed_epoch{};       // The latest that began with a replay.
   Epoch fenced_epoch{};         // The latest that was active when it was fenced.
   bool stranded = false;        // No copy that could become the home is up.
+  // Most voters have lost their memory, and etcd may have too, so the shard may have gone on without the
+  // copies that are left. They count only all together, or on the operator's word.
+  bool unproven = false;
   CopySet unreadable_logs = 0;  // Copies whose logs, taken together, lack records that nobody can name.
 
   uint64_t index_slots = 0;   // 0 until the first rehash. See slots().
@@ -99,7 +102,7 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
-  // Any one of these casts etcd's vote among the voters, and among the former voters.
+  // Any one of these shows that etcd has not gone back, and casts its vote, for the voters and the former ones.
   std::vector<EtcdRun> etcd_runs;
   std::vector<EtcdRun> former_etcd_runs;
   uint64_t etcd_writes =
@@ -149,7 +152,7 @@ struct View {
        unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
     io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
-    io(etcd_runs, former_etcd_runs, etcd_writes);
+    io(etcd_runs, former_etcd_runs, etcd_writes, unproven);
   }
 };
 

@@ -18,6 +18,10 @@ bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
 }
 
+const std::vector<EtcdRun>& oldest_runs(const View& view) {
+  return view.former_voters.empty() ? view.etcd_runs : view.former_etcd_runs;
+}
+
 }  // namespace
 
 ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry)
@@ -177,11 +181,11 @@ Task<bool> ShardTerm::lost_permit(MovePermit::Precondition precondition) {
 
 bool ShardTerm::has_quorum(const View& view, const ClusterHealth& health,
                            const std::function<bool(const Member&)>& counts) const {
-  return is_quorum(view, health, [&](const Member& member) {
-    return counts(member)                 ? Presence::kPresent
-           : servers_.is_replaced(member) ? Presence::kReplaced
-                                          : Presence::kMissing;
-  });
+  return is_quorum(view, health, [&](const Member& member) { return presence_of(member, counts(member)); });
+}
+
+Presence ShardTerm::presence_of(const Member& member, bool counts) const {
+  return counts ? Presence::kPresent : servers_.is_replaced(member) ? Presence::kReplaced : Presence::kMissing;
 }
 
 bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
@@ -203,6 +207,23 @@ Task<bool> ShardTerm::commit(View next) {
 Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precondition) {
   if (!certain_ || deposed() || !context_.board.read()->in_touch || !co_await announce())
     co_return CommitResult::kInterrupted;
+  if (!view_.unproven) {
+    const std::optional<bool> proven = co_await is_proven();
+    if (proven == true) co_return co_await commit_as_it_is(std::move(next), std::move(precondition));
+    if (!proven) co_return CommitResult::kInterrupted;
+    complain("most of its servers and etcd have restarted, so its last copies may be out of date");
+    View marked = view_;
+    marked.unproven = marked.stranded = true;
+    co_await commit_as_it_is(std::move(marked), {});
+    co_return CommitResult::kInterrupted;
+  }
+  next.unproven = !std::ranges::all_of(next.copies, [&](const Copy& copy) {
+    return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));
+  });
+  co_return co_await commit_as_it_is(std::move(next), std::move(precondition));
+}
+
+Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Precondition precondition) {
   next.generation = view_.generation.next(env().random());
   next.etcd_writes = view_.etcd_writes;
   pass_on_votes(view_, spread_, *context_.board.read(), next);
@@ -230,14 +251,31 @@ Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
   if (!has_quorum(view, health, is_held) || TESSERA_MUTANT(runs_as_last_seen)) co_return health;
   health.etcd_runs.clear();
   if (has_quorum(view, health, is_held)) co_return health;
-  const uint64_t asked_about = view_.revision;
-  const auto readings = co_await context_.coordinator.read_on_each_member(
-      view_key(shard_), view.former_etcd_runs.empty() ? view.etcd_runs : view.former_etcd_runs);
-  for (const auto& [run, entry] : readings) {
-    if (view_.revision == asked_about && entry.value == stored_ && entry.writes == view_.etcd_writes)
-      health.etcd_runs.push_back(run);
-  }
+  health.etcd_runs = (co_await find_runs_with_the_view(oldest_runs(view))).value_or(std::vector<EtcdRun>());
   co_return health;
+}
+
+// Yields nothing if no member of etcd answers.
+Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std::vector<EtcdRun> enough) {
+  const uint64_t asked_about = view_.revision;
+  const auto readings = co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough));
+  if (readings.empty() || view_.revision != asked_about) co_return std::nullopt;
+  std::vector<EtcdRun> runs;
+  for (const auto& [run, entry] : readings) {
+    if (entry.value == stored_ && entry.writes == view_.etcd_writes) runs.push_back(run);
+  }
+  co_return runs;
+}
+
+// Whether the servers or etcd show that the shard has never gone on from this view. Empty if etcd has yet to.
+Task<std::optional<bool>> ShardTerm::is_proven() {
+  if (!rests_on_etcd(view_, [this](const Member& member) { return presence_of(member, is_held(member)); }))
+    co_return true;
+  const std::vector<EtcdRun> named = oldest_runs(view_);
+  if (named.empty()) co_return false;
+  const auto runs = co_await find_runs_with_the_view(named);
+  if (!runs) co_return std::nullopt;
+  co_return std::ranges::find_first_of(*runs, named) != runs->end();
 }
 
 // Whoever takes over a quorum later finds this generation on one of them.

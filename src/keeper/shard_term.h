@@ -1,6 +1,7 @@
 // One keeper's hold on one shard: its term in etcd, its owner word on each server, and the view.
 #pragma once
 
+#include "keeper/failover/election.h"
 #include "keeper/failover/held_servers.h"
 #include "keeper/failover/move_permit.h"
 #include "keeper/keeper.h"
@@ -81,8 +82,12 @@ class ShardTerm final : public ShardOwner {
                   const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
   bool holds_quorum(const View& view, const ClusterHealth& health);
+  Presence presence_of(const Member& member, bool counts) const;
+  Task<std::optional<std::vector<EtcdRun>>> find_runs_with_the_view(std::vector<EtcdRun> enough);
   Task<ClusterHealth> with_etcds_vote(const View& view);
+  Task<std::optional<bool>> is_proven();
   Task<bool> announce();
+  Task<CommitResult> commit_as_it_is(View next, MovePermit::Precondition precondition);
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
   Task<bool> lost_permit(MovePermit::Precondition precondition);
   Word epoch_word(uint16_t side) const {

@@ -137,11 +137,6 @@ bool casts_vote(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
   return std::ranges::find_first_of(runs, named) != runs.end() || TESSERA_MUTANT(any_etcd_votes);
 }
 
-std::vector<EtcdRun> elect_runs(const View& view, const std::vector<Voter>& voters,
-                                std::span<const EtcdRun> runs) {
-  return has_etcd(voters) ? with_runs(view.etcd_runs, runs) : std::vector<EtcdRun>();
-}
-
 }  // namespace
 
 std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& contested) {
@@ -183,7 +178,7 @@ bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
 
 bool has_due_voters(const View& view, const ClusterHealth& health) {
   return view.former_voters.empty() && elect_voters(view, health.contested) == view.voters &&
-         elect_runs(view, view.voters, health.etcd_runs) == view.etcd_runs;
+         with_runs(view.etcd_runs, health.etcd_runs) == view.etcd_runs;
 }
 
 void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next) {
@@ -193,7 +188,7 @@ void pass_on_votes(const View& before, bool spread, const ClusterHealth& health,
   next.former_etcd_runs = spread ? std::vector<EtcdRun>() : before.former_etcd_runs;
   if (!next.former_voters.empty() || has_due_voters(next, health)) return;
   next.former_voters = std::exchange(next.voters, elect_voters(next, health.contested));
-  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next, next.voters, health.etcd_runs));
+  next.former_etcd_runs = std::exchange(next.etcd_runs, with_runs(next.etcd_runs, health.etcd_runs));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,
@@ -236,6 +231,19 @@ bool is_quorum(const View& view, const ClusterHealth& health,
   return (suffice(view.voters, view.etcd_runs) &&
           (suffice(view.former_voters, view.former_etcd_runs) || TESSERA_MUTANT(no_former_voters))) ||
          TESSERA_MUTANT(no_quorum);
+}
+
+bool rests_on_etcd(const View& view, const std::function<Presence(const Member&)>& presence) {
+  const auto is = [&](Presence wanted, uint32_t id) {
+    return (view.member(id) != nullptr ? presence(*view.member(id)) : Presence::kReplaced) == wanted;
+  };
+  const auto has_forgotten = std::bind_front(is, Presence::kReplaced);
+  // Every later epoch began with a fence on one of the copies.
+  if (std::ranges::all_of(view.copies, std::bind_front(is, Presence::kPresent), &Copy::member) ||
+      std::ranges::all_of(view.copies, has_forgotten, &Copy::member) || TESSERA_MUTANT(trust_survivors))
+    return false;
+  return Tally(view.voters, has_forgotten, false).is_quorum() ||
+         Tally(view.former_voters, has_forgotten, false).is_quorum();
 }
 
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive) {

@@ -122,6 +122,11 @@ void etcd_is_lost_while_the_only_server_with_a_view_is_silent(Stage& stage) {
          "no keeper lays the shard out a second time");
   home.machine.resume();
   stage.recover_etcd();
+  expect(stage.view().unproven, "nothing shows that the others never went on without the home");
+  const Failure failure =
+      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true));
+  expect(!failure, "the operator vouches for it");
+  stage.await_whole();
 }
 
 // Another keeper has the shard while the first is away, and then etcd forgets that.
