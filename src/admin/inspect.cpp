@@ -34,8 +34,6 @@ class Inspection {
     cluster_.peers().sender().silence = std::max(kPatience, usual);
     watcher_.spawn(watch_silence(usual));
     status_.verdict = co_await cluster_.open();
-    if (const ClusterClock& clock = cluster_.peers().sender().clock(); !clock.readings().empty())
-      status_.now_ms = clock.unix_ms(env_.now());
     if (status_.verdict.status != TESSERA_OK) co_return status_;
     const uint64_t first_revisions = sum_of_revisions();
     const std::set<std::string> answered = co_await cluster_.ask_everyone();

@@ -78,7 +78,7 @@ struct ShardStatus {
 
 struct ClusterStatus {
   Verdict verdict;              // If it is not TESSERA_OK, no cluster was found and the rest is empty.
-  int64_t now_ms = 0;           // The cluster's Unix time, or 0 if no server has answered.
+  int64_t now_ms = 0;           // The cluster's Unix time, as of this reading.
   Duration own_clock_error{0};  // Of the machine that has read the status.
   Geometry geometry;
   uint64_t followed_serial = 0;  // Every shard follows the spec with this serial, or a later one.

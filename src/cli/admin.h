@@ -18,6 +18,8 @@ class Admin {
 
   // These three do not end the command. Their results tell of a failure.
   ClusterStatus look();
+  // See ask_the_time().
+  std::optional<int64_t> cluster_ms();
   std::optional<std::vector<Coordinator::Entry>> live_keepers();
   // Empty if the configuration names no etcd.
   std::optional<ControlStatus> control(const ClusterStatus& status);

@@ -161,10 +161,11 @@ void await_loss(const Options& options, const Config& config, const ClusterStatu
 // The servers then answer, and hold no cluster until the keepers have found them again. If none answers, it may
 // be this machine that is cut off.
 void vouch_after_a_power_cut(Admin& admin, const Acceptance& acceptance) {
-  const ClusterStatus status = admin.look();
-  if (status.verdict.status != TESSERA_UNAVAILABLE || status.now_ms == 0) return;
+  if (admin.look().verdict.status != TESSERA_UNAVAILABLE) return;
+  const std::optional<int64_t> now_ms = admin.cluster_ms();
+  if (!now_ms) return;
   admin.edit([&](Spec& spec) {
-    vouch_for_silent_servers(acceptance, status.now_ms, spec);
+    vouch_for_silent_servers(acceptance, *now_ms, spec);
     return Failure();
   });
 }

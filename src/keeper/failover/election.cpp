@@ -153,7 +153,7 @@ std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& c
   // With so few racks up that the votes could outlast the loss of none, each server has one, so that more of
   // them can go. Otherwise racks keep theirs, since one that is down may return. They always do while this
   // keeper alone may be missing one, because the next rack to die would then be the first.
-  const int to_outlast = all.one_may_be_up ? 0 : std::max(can_lose(view, voters, is_up), 1);
+  const int to_outlast = all.one_may_be_up ? -1 : std::max(can_lose(view, voters, is_up), 1);
   if (std::vector<Voter> by_rack = hand_out_votes(view, all, 1);
       all.has_racks && can_lose(view, by_rack, is_up) >= to_outlast)
     voters = std::move(by_rack);
