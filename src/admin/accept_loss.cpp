@@ -8,7 +8,8 @@ Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings) {
   Peers peers(env, settings.secret, settings.silence);
   std::vector<std::shared_ptr<Link>> links;
   Round round;
-  for (const std::string& address : settings.servers) round.ping(*links.emplace_back(peers.at(address).shared_link()));
+  for (const std::string& address : settings.servers)
+    round.ping(*links.emplace_back(peers.at(address).shared_link()));
   co_await round;
   co_await sleep_for(env, 0ns);  // A link must not be destroyed from inside its own event.
   const ClusterClock& clock = peers.sender().clock();

@@ -1,7 +1,7 @@
 #include "cli/admin.h"
 
-#include "admin/accept_loss.h"
 #include <algorithm>
+#include "admin/accept_loss.h"
 
 #include "command/options.h"
 

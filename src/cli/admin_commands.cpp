@@ -158,8 +158,8 @@ void await_loss(const Options& options, const Config& config, const ClusterStatu
     std::cerr << "More has become unreadable since the list was made, and has not been given up.\n";
 }
 
-// The servers then answer, and hold no cluster until the keepers have found them again. If none answers, it may
-// be this machine that is cut off.
+// The servers then answer, and hold no cluster until the keepers have found them again. If none answers, it
+// may be this machine that is cut off.
 void vouch_after_a_power_cut(Admin& admin, const Acceptance& acceptance) {
   if (admin.look().verdict.status != TESSERA_UNAVAILABLE) return;
   const std::optional<int64_t> now_ms = admin.cluster_ms();

@@ -180,7 +180,8 @@ std::string losses_text(const ClusterStatus& status) {
     const uint64_t segments = shard.lost_segments + shard.unreadable.damaged_segments.size();
     if (shard.index_lost && shard.unproven) {
       text += fmt::format(
-          "shard {}: all its keys, because most of its group and etcd have restarted, and its last copy may be out of date. If etcd has lost nothing, `tessera recover-etcd --force` keeps that copy\n",
+          "shard {}: all its keys, because most of its group and etcd have restarted, and its last copy may "
+          "be out of date. If etcd has lost nothing, `tessera recover-etcd --force` keeps that copy\n",
           shard.shard);
     } else if (shard.index_lost) {
       text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);

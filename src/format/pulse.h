@@ -16,7 +16,7 @@ enum class Fitness : uint32_t {
   kUnfit,  // It is cut off from servers that other keepers reach, is short of descriptors, or has a stuck
            // thread.
   kWithoutEtcd,  // It can go on folding, but cannot commit a view.
-  kReserve,      // It has only just started beside an older keeper, or its link is much slower than another's.
+  kReserve,  // It has only just started beside an older keeper, or its link is much slower than another's.
   kFit,
 };
 
@@ -28,7 +28,8 @@ struct Pulse {
   uint32_t most_shards = 0;  // That its descriptors allow.
   uint16_t lag_ms = 0;       // See Prober::lag().
   uint16_t suspect_count = 0;
-  // A Bloom filter of the addresses that do not answer it. Beside ten, one other in 800 passes for one of them.
+  // A Bloom filter of the addresses that do not answer it. Beside ten, one other in 800 passes for one of
+  // them.
   std::array<uint8_t, 24> suspects{};
   uint64_t check = 0;  // A hash of the other fields, because a READ may tear.
 
@@ -39,7 +40,8 @@ struct Pulse {
     for (const size_t bit : bits_of(address)) suspects[bit / 8] |= 1 << (bit % 8);
   }
   bool hears(const std::string& address) const {
-    return std::ranges::any_of(bits_of(address), [&](size_t bit) { return (suspects[bit / 8] >> (bit % 8) & 1) == 0; });
+    return std::ranges::any_of(bits_of(address),
+                               [&](size_t bit) { return (suspects[bit / 8] >> (bit % 8) & 1) == 0; });
   }
 
  private:

@@ -71,12 +71,12 @@ struct View {
   std::string keeper;
   Generation generation;  // Rises with every commit but those that only change the keeper.
 
-  Epoch epoch{};                // Rises whenever the copies or the index's size change.
-  bool active = false;          // Clients may work in this epoch.
-  bool must_replay = false;     // The home has yet to replay its log.
-  Epoch replayed_epoch{};       // The latest that began with a replay.
-  Epoch fenced_epoch{};         // The latest that was active when it was fenced.
-  bool stranded = false;        // No copy that could become the home is up.
+  Epoch epoch{};             // Rises whenever the copies or the index's size change.
+  bool active = false;       // Clients may work in this epoch.
+  bool must_replay = false;  // The home has yet to replay its log.
+  Epoch replayed_epoch{};    // The latest that began with a replay.
+  Epoch fenced_epoch{};      // The latest that was active when it was fenced.
+  bool stranded = false;     // No copy that could become the home is up.
   // Most voters have lost their memory, and etcd may have too, so the shard may have gone on without the
   // copies that are left. They count only all together, or on the operator's word.
   bool unproven = false;
@@ -102,7 +102,8 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
-  // Any one of these shows that etcd has not gone back, and casts its vote, for the voters and the former ones.
+  // Any one of these shows that etcd has not gone back, and casts its vote, for the voters and the former
+  // ones.
   std::vector<EtcdRun> etcd_runs;
   std::vector<EtcdRun> former_etcd_runs;
   uint64_t etcd_writes =

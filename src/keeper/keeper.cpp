@@ -216,7 +216,8 @@ class Keeper::Impl {
     if (reason || without_etcd) return reason ? Fitness::kUnfit : Fitness::kWithoutEtcd;
     if (lags_(pulses_->another_is_much_quicker(), clock_.now(), kLastingLag) &&
         std::exchange(lags_until_, env_.now() + kAfterLag) < env_.now())
-      host_.log(Severity::kWarning, "this keeper leaves its shards to the others, because its link is much slower");
+      host_.log(Severity::kWarning,
+                "this keeper leaves its shards to the others, because its link is much slower");
     if (env_.now() < lags_until_) return Fitness::kReserve;
     // A shard's new worker starts its timers afresh. If a keeper that keeps restarting got shards each time,
     // no worker would last long enough to cut a dead client.

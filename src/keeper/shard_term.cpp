@@ -185,7 +185,9 @@ bool ShardTerm::has_quorum(const View& view, const ClusterHealth& health,
 }
 
 Presence ShardTerm::presence_of(const Member& member, bool counts) const {
-  return counts ? Presence::kPresent : servers_.is_replaced(member) ? Presence::kReplaced : Presence::kMissing;
+  return counts                         ? Presence::kPresent
+         : servers_.is_replaced(member) ? Presence::kReplaced
+                                        : Presence::kMissing;
 }
 
 bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
@@ -196,9 +198,7 @@ bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
   return false;
 }
 
-bool ShardTerm::voters_are_due() const {
-  return spread_ && !has_due_voters(view_, *context_.board.read());
-}
+bool ShardTerm::voters_are_due() const { return spread_ && !has_due_voters(view_, *context_.board.read()); }
 
 Task<bool> ShardTerm::commit(View next) {
   co_return co_await commit(std::move(next), {}) == CommitResult::kDone;
@@ -258,7 +258,8 @@ Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
 // Yields nothing if no member of etcd answers.
 Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std::vector<EtcdRun> enough) {
   const uint64_t asked_about = view_.revision;
-  const auto readings = co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough));
+  const auto readings =
+      co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough));
   if (readings.empty() || view_.revision != asked_about) co_return std::nullopt;
   std::vector<EtcdRun> runs;
   for (const auto& [run, entry] : readings) {

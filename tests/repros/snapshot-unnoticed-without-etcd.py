@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from lib.byhand import ByHand
-from lib.harness import CONTROL, isolate, until, verdict
+from lib.harness import CONTROL, isolate, verdict
 
 isolate()
 
@@ -65,5 +65,6 @@ with ByHand(servers=7, memory="384MiB", shards=1) as cluster:
     read = cluster.load("get", "player:", stored, 1200)
 verdict(
     not read["not_right"],
-    f"the restore was noticed: {noticed}; {read['not_right']} of {read['asked']} keys were lost by a stop that ok-to-stop allowed",
+    f"the restore was noticed: {noticed}; {read['not_right']} of {read['asked']} keys were lost"
+    " by a stop that ok-to-stop allowed",
 )

@@ -2,8 +2,8 @@
 """A standby that was dropped gives no old value after the others have lost power and etcd has gone back.
 
 The standby is paused, the shard goes on without it, and a key is overwritten. Then every other machine loses
-power, and etcd returns from a copy of before the pause, or with `--empty` without any data. In the control etcd
-keeps its disk.
+power, and etcd returns from a copy of before the pause, or with `--empty` without any data. In the control
+etcd keeps its disk.
 """
 
 import os
@@ -43,4 +43,6 @@ with ByHand(servers=4, code="2+1", shards=1) as cluster:
     answers.append(cluster.run("get", "gold"))
     print(cluster.run("accept-loss").stdout.decode())
 texts = [(answer.stdout + answer.stderr).decode().strip() for answer in answers]
-verdict("100" not in texts, f"after 40 was acknowledged, a get gave {texts[0]!r}, and once recovered {texts[1]!r}")
+verdict(
+    "100" not in texts, f"after 40 was acknowledged, a get gave {texts[0]!r}, and once recovered {texts[1]!r}"
+)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An accept-loss that has failed leaves nothing behind that lets a later one give up servers that still serve.
+"""An accept-loss that has failed leaves nothing behind that lets a later one give up live servers.
 
 The first command runs with --switched-off while its machine reaches no server, which the control leaves out.
 Then the network splits, and the second runs without that flag on the side of the minority.
@@ -19,7 +19,9 @@ with ByHand(servers=5, code="2+1", shards=1, clients=3, apart=True) as cluster:
 
     def accept_loss(machine, **flags):
         words = cluster.command("accept-loss", yes=True, no_backup=True, **flags)
-        done = subprocess.run([*cluster.inside[machine], *words], env=cluster.env, capture_output=True, text=True)
+        done = subprocess.run(
+            [*cluster.inside[machine], *words], env=cluster.env, capture_output=True, text=True
+        )
         print(done.stdout, done.stderr)
 
     shard = cluster.status()["shards"][0]

@@ -76,7 +76,8 @@ Electorate find_electorate(const View& view, const std::set<std::string>& contes
     if (server != nullptr && may_vote(*server) && !view.is_displaced(member))
       (member.up ? all.up : all.down).push_back(&member);
   }
-  all.one_may_be_up = std::ranges::any_of(all.down, [&](const Member* member) { return contested.contains(member->address); });
+  all.one_may_be_up = std::ranges::any_of(
+      all.down, [&](const Member* member) { return contested.contains(member->address); });
   // One that has just gone down is the likeliest to return.
   std::ranges::sort(all.down, {}, [&](const Member* member) {
     return std::pair(std::ranges::count(view.voters, member->id, &Voter::member) == 0, member->id);
@@ -104,7 +105,8 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, uint3
   const auto is_up = [&](uint32_t member) { return view.is_up(member); };
   std::vector<Voter> voters = weigh(chosen, least_racks);
   if (std::vector<Voter> of_those_up = weigh(all.up, least_racks);
-      all.small && !all.one_may_be_up && count_votes(of_those_up) > 1 && !Tally(with_etcd(voters), is_up, false).is_quorum())
+      all.small && !all.one_may_be_up && count_votes(of_those_up) > 1 &&
+      !Tally(with_etcd(voters), is_up, false).is_quorum())
     voters = std::move(of_those_up);
   voters = with_etcd(std::move(voters));
   // When exactly half are out, the half with the home goes on.

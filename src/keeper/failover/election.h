@@ -50,8 +50,8 @@ enum class Presence : uint8_t {
 bool is_quorum(const View& view, const ClusterHealth& health,
                const std::function<Presence(const Member&)>& presence);
 
-// Whether only etcd can tell that the copies which are left were never dropped: the voters that have lost their
-// memory were enough to go on without them.
+// Whether only etcd can tell that the copies which are left were never dropped: the voters that have lost
+// their memory were enough to go on without them.
 bool rests_on_etcd(const View& view, const std::function<Presence(const Member&)>& presence);
 
 }  // namespace tessera

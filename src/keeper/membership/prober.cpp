@@ -128,6 +128,7 @@ void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
 
 void Prober::measure_lag() {
   std::vector<Duration> times;
+  times.reserve(watches_.size());
   for (const auto& [address, watch] : watches_) times.push_back(std::max(watch.took, watch.silent_for));
   if (times.empty()) return;
   const auto median = times.begin() + ((std::ssize(times) - 1) / 2);

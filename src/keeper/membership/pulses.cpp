@@ -40,7 +40,8 @@ void Pulses::use_servers(const std::vector<ServerSpec>& servers, Duration patien
   if (tasks_.empty()) tasks_.spawn(run());
 }
 
-void Pulses::tell(Fitness fitness, uint32_t most_shards, Duration lag, const std::set<std::string>& suspects) {
+void Pulses::tell(Fitness fitness, uint32_t most_shards, Duration lag,
+                  const std::set<std::string>& suspects) {
   const Pulse before = mine_;
   mine_.fitness = fitness;
   mine_.most_shards = most_shards;
@@ -207,7 +208,8 @@ bool Pulses::another_is_much_quicker() const {
   return mine_.lag_ms * 1ms >= kLeastLagThatCounts && others_can_take_all() &&
          std::ranges::any_of(live(), [&](const Other* other) {
            return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
-                  other->pulse.suspect_count <= mine_.suspect_count && kMuchQuicker * other->pulse.lag_ms < mine_.lag_ms;
+                  other->pulse.suspect_count <= mine_.suspect_count &&
+                  kMuchQuicker * other->pulse.lag_ms < mine_.lag_ms;
          });
 }
 

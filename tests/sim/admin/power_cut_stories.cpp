@@ -186,7 +186,8 @@ void a_current_standby_outlives_a_power_cut(Stage& stage) {
   stage.add_keeper();
   if (kEtcdRestarts) {
     stage.await("the keeper doubts it", [&] { return stage.view().unproven; });
-    expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true)),
+    expect(!stage.run(
+               recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true)),
            "the operator vouches for it");
   }
   stage.await_whole();
@@ -268,10 +269,19 @@ std::vector<Story> power_cut_stories() {
        an_old_etcd_knows_only_servers_that_a_shard_has_left,
        {.servers = 4, .shards = 2},
        {}},
-      {"ADroppedStandbyOutlivesAPowerCutAndEtcdGoesBack", a_dropped_standby_outlives_a_power_cut<true>, {.fold_age_ms = 60'000}, {"trust_survivors"}},
-      {"ADroppedStandbyOutlivesAPowerCutAndEtcdIsLost", a_dropped_standby_outlives_a_power_cut<false>, {.fold_age_ms = 60'000}, {}},
+      {"ADroppedStandbyOutlivesAPowerCutAndEtcdGoesBack",
+       a_dropped_standby_outlives_a_power_cut<true>,
+       {.fold_age_ms = 60'000},
+       {"trust_survivors"}},
+      {"ADroppedStandbyOutlivesAPowerCutAndEtcdIsLost",
+       a_dropped_standby_outlives_a_power_cut<false>,
+       {.fold_age_ms = 60'000},
+       {}},
       {"ACurrentStandbyOutlivesAPowerCut", a_current_standby_outlives_a_power_cut<false>, {}, {}},
-      {"ACurrentStandbyOutlivesAPowerCutThatEtcdDoesNot", a_current_standby_outlives_a_power_cut<true>, {}, {}},
+      {"ACurrentStandbyOutlivesAPowerCutThatEtcdDoesNot",
+       a_current_standby_outlives_a_power_cut<true>,
+       {},
+       {}},
       {"BothCopiesSleepThroughAPowerCut", both_copies_sleep_through_a_power_cut, {}, {}},
       {"EveryServerIsReplacedAtANewAddress", every_server_is_replaced_at_a_new_address, {.servers = 3}, {}},
       {"MostOfAGroupDiesWhileItIsDrained", most_of_a_group_dies_while_it_is_drained, {.servers = 3}, {}},

@@ -780,7 +780,10 @@ std::vector<Story> identity_stories() {
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
   return {
       {"AHomeGoesBackToASnapshot", a_home_goes_back_to_a_snapshot, {}, {"no_progress_check"}},
-      {"AServerGoesBackWhileEtcdAndAnotherServerAreOut", a_server_goes_back_while_etcd_and_another_server_are_out, {.fold_age_ms = 10}, {}},
+      {"AServerGoesBackWhileEtcdAndAnotherServerAreOut",
+       a_server_goes_back_while_etcd_and_another_server_are_out,
+       {.fold_age_ms = 10},
+       {}},
       {"AHomeGoesBackWhileNoKeeperRuns", a_home_goes_back_while_no_keeper_runs, {}, {}},
       {"AHomeGoesBackAfterItsLastWriterHasLeft",
        a_home_goes_back_after_its_last_writer_has_left,

@@ -257,7 +257,9 @@ void one_keepers_link_is_slow(Stage& stage) {
   KeeperProcess& slow = stage.keeper();
   KeeperProcess& spare = stage.add_keeper();
   stage.world.run_for(9s);
-  const auto has_the_shard = [&](const KeeperProcess& keeper) { return stage.view().keeper.starts_with(keeper.machine.name); };
+  const auto has_the_shard = [&](const KeeperProcess& keeper) {
+    return stage.view().keeper.starts_with(keeper.machine.name);
+  };
   expect(has_the_shard(slow), "the first keeper has the shard");
   slow.machine.link_delay = 20ms;
   stage.await("the other keeper has the shard", [&] { return has_the_shard(spare); }, 6s);
