@@ -229,6 +229,16 @@ TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
   }
 }
 
+TEST(RoomCheck, ADrainNeedsRoomForSegmentsAsWideAsTheyAre) {
+  for (const View& view : {view_of(2, 1, {4096, 4096, 4096, 4096, 1024, 4096}, "aabbcc"),
+                           view_of(4, 1, {4096, 4096, 4096, 4096, 1024, 4096})}) {
+    Spec drained = view.spec;
+    drained.servers[5].draining = true;
+    EXPECT_TRUE(find_weakness(status_of(view, 60), drained));
+    EXPECT_FALSE(find_weakness(status_of(view, 10), drained));
+  }
+}
+
 TEST(RoomCheck, ADrainBesideDeadServersNeedsRoomInItsRack) {
   const View view = without(without(view_of(2, 1, std::vector<uint64_t>(12, 1024), "aaaabbbbcccc"), 12), 11);
   Spec drained = view.spec;
