@@ -24,5 +24,4 @@ A rebuild makes the lost block from what the walk has checked, padding included,
 
 **Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.
 
-**Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB. A rebuild does not wait for a paused server whose block could have repaired a stripe,
-because the rest of the segment would stay unprotected meanwhile. That takes a flip and a further fault in one stripe, beyond what the code covers.
+**Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB.

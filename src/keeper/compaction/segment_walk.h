@@ -31,6 +31,7 @@ class SegmentWalk {
   uint64_t passed_from() const { return start_; }
   // Whether every byte of such a stripe has passed a check.
   bool is_sound(uint64_t stripe) const { return !unsound_.contains(stripe); }
+  bool has_passed_over() const { return !unsound_.empty(); }
   bool has_repaired() const { return repaired_; }
   bool has_met_damage() const { return repaired_ || !unsound_.empty(); }
 

@@ -97,6 +97,33 @@ void a_scrub_meets_damage_while_a_server_is_out(Stage& stage) {
   expect(!lists_damage(scrub(stage)), "the next one repairs it");
 }
 
+// The group has a server to spare, which could take the block.
+template <bool kReturns>
+void a_rebuild_meets_damage_while_a_server_is_paused(Stage& stage) {
+  const Segment segment = store_items(stage, 4);
+  flip_a_bit(stage, byte_of(stage, segment, 0, 0));
+  ServerProcess& paused = *stage.image().server(segment.columns[1].member);
+  paused.machine.pause();
+  stage.world.run_for(5s);
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(lists_damage(status), "status says what it cannot read");
+  paused.machine.resume();
+  if (!kReturns) paused.kill();
+  stage.await_whole();
+  if (kReturns) {
+    stage.expect_value("item0", kValue);
+    expect(!lists_damage(scrub(stage)), "a scrub repairs it");
+    paused.machine.pause();
+    stage.world.run_for(1s);
+    stage.await_whole();
+    return paused.machine.resume();
+  }
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+  expect(stage.get(stage.client(), "item3").value == kValue, "the other records are kept");
+  stage.ledger.history.clear();
+}
+
 void a_scrub_reads_every_block_that_is_left(Stage& stage) {
   const Segment segment = store_items(stage, 4);
   const char right = byte_of(stage, segment, 0, 0);
@@ -224,6 +251,14 @@ std::vector<Story> damage_stories() {
        the_weakest_segments_are_rebuilt_first,
        {.m = 2, .servers = 7, .fold_age_ms = 200, .slots = 1024},
        {"rebuild_in_any_order"}},
+      {"ARebuildMeetsDamageWhileAServerIsPaused",
+       a_rebuild_meets_damage_while_a_server_is_paused<true>,
+       {.fold_age_ms = 200},
+       {"rebuild_over_pause"}},
+      {"ARebuildMeetsDamageAndThePausedServerDies",
+       a_rebuild_meets_damage_while_a_server_is_paused<false>,
+       {.fold_age_ms = 200},
+       {}},
       {"AScrubReadsEveryBlockThatIsLeft",
        a_scrub_reads_every_block_that_is_left,
        {.k = 3, .m = 2, .fold_age_ms = 200},
