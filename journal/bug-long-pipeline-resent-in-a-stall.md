@@ -13,7 +13,7 @@ that must not be repeated begins, and then looks at its client. A connection tha
 its own arrival, or has gone. A resend arrives after the first client's close, so either it finds the announcement, or the look that follows the announcement finds
 the close or the unread bytes that may hide it.
 
-That also covers a resend that one thread reads before another has seen the close, and a client that times out just as its reply arrives: a late pipeline stays announced for 250 ms, and is remembered if its reply draws a reset.
+That also covers a resend that one thread reads before another has seen the close, and a client that times out just as its reply arrives: a pipeline stays announced for 100 ms after a late reply, and is remembered if that draws a reset.
 
 Eight clients with timeouts of 300 ms and pipelines of up to 40 MB were run while the gateway or the cluster was paused 40 times. Of about 300 pipelines that were sent again, none applied twice
 on a direct connection. Three did behind a proxy, which cannot tell the gateway that its client gave up just as the last reply came.

@@ -40,7 +40,7 @@ class Connection final : StreamEvents {
   bool hold_write();
   bool refuse_the_rest();
   bool start(const Command& command, Args words, bool queued);
-  bool has_held_too_long() const;
+  bool has_held_for(Duration time) const;
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, Args words = {});
   void note_refused(Bytes error, Args words);

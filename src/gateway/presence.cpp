@@ -9,13 +9,13 @@ constexpr size_t kSurelyFits = 16 * kKiB;
 constexpr Duration kResetFollowsWithin = 100ms;
 
 // A client that has timed out needs a moment to close its socket.
-constexpr Duration kClosesWithin = 250ms;
+constexpr Duration kClosesWithin = 100ms;
 
 }  // namespace
 
-void Presence::end_pipeline(Time answered_at) {
-  if (std::exchange(under_way_, false) && answered_at >= began_at_ + kShortestTimeout)
-    may_miss_until_ = answered_at + kClosesWithin;
+void Presence::note_reply(Time at) {
+  const Time waited_since = std::max(began_at_, std::exchange(replied_at_, at));
+  if (at >= waited_since + kShortestTimeout) may_miss_until_ = at + kClosesWithin;
 }
 
 void Presence::note_arrival(Time at) {

@@ -10,6 +10,8 @@ constexpr Duration kRememberedFor = 5s;
 // These bound the memory.
 constexpr size_t kMaxOffers = size_t{1} << 16;
 constexpr size_t kMaxOffersAtFirst = 1024;
+// Enough for a write and the key of the next.
+constexpr size_t kOpeningBytes = 256;
 
 }  // namespace
 
@@ -97,11 +99,19 @@ void OpenTrails::replace(const std::optional<Entry>& old, const std::optional<En
   }
 }
 
-bool OpenTrails::has_unseen(uint64_t hash, Time time) {
+OpenTrails::Opening::Opening(Bytes input)
+    : size(std::min(input.size(), kOpeningBytes)), hash(std::hash<Bytes>()(input.substr(0, size))) {}
+
+bool OpenTrails::has_unseen(uint64_t hash, Time time, Bytes input, bool whole) {
   Part& part = part_of(hash);
   const std::scoped_lock lock(part.mutex);
-  const auto oldest = part.entries.lower_bound({hash, Time::min()});
-  return oldest != part.entries.end() && *oldest < Entry{hash, time};
+  const auto may_be_repeated = [&](const Entry& entry) {
+    const Opening& opening = entry.opening;
+    if (input.size() < opening.size) return !whole;
+    return opening.size == 0 || opening == Opening(input.substr(0, opening.size));
+  };
+  return std::any_of(part.entries.lower_bound({hash, Time::min()}), part.entries.lower_bound({hash, time}),
+                     may_be_repeated);
 }
 
 }  // namespace tessera::gateway

@@ -51,17 +51,30 @@ class AbandonedTrails {
 // The writes with which a resend would start, for the connections that have not been abandoned.
 class OpenTrails {
  public:
+  // Some input, from a write on. It is empty if a resend may go on in any way.
+  struct Opening {
+    Opening() = default;
+    explicit Opening(Bytes input);
+
+    size_t size = 0;
+    uint64_t hash = 0;
+
+    auto operator<=>(const Opening&) const = default;
+  };
+
   struct Entry {
     uint64_t hash = 0;
     Time seen_at;  // Its client had not timed out by then.
+    Opening opening;
 
     auto operator<=>(const Entry&) const = default;
   };
 
   // The fresh entry is there before the old one goes.
   void replace(const std::optional<Entry>& old, const std::optional<Entry>& fresh);
-  // Whether the client of such a write may have timed out before `time`.
-  bool has_unseen(uint64_t hash, Time time);
+  // Whether the client of such a write may have timed out before `time`. `input` starts with the write, and
+  // is `whole` if no more will follow.
+  bool has_unseen(uint64_t hash, Time time, Bytes input, bool whole);
 
  private:
   struct alignas(64) Part {

@@ -224,6 +224,17 @@ TEST(AbandonedTrails, LongOnesPushOutNoUnansweredWrite) {
   EXPECT_FALSE(trails.has(9, now + 6s));
 }
 
+TEST(OpenTrails, AnAnsweredWriteHoldsUpOnlyInputThatGoesOnInTheSameWay) {
+  OpenTrails trails;
+  const Time now = Time() + 1h;
+  trails.replace({}, OpenTrails::Entry{7, now, OpenTrails::Opening("INCR n\r\nSET ann")});
+  EXPECT_TRUE(trails.has_unseen(7, now + 1s, "INCR n\r\nSET ann x\r\n", true));
+  EXPECT_FALSE(trails.has_unseen(7, now, "INCR n\r\nSET ann x\r\n", true));
+  EXPECT_FALSE(trails.has_unseen(7, now + 1s, "INCR n\r\nSET bo x\r\n", false));
+  EXPECT_TRUE(trails.has_unseen(7, now + 1s, "INCR n\r\n", false));
+  EXPECT_FALSE(trails.has_unseen(7, now + 1s, "INCR n\r\n", true));
+}
+
 class Stopping : public testing::Test {
  protected:
   // The gateway waits for its clients, so it stops on another thread.

@@ -13,12 +13,24 @@ TEST(Presence, AClientThatClosesWithALateReplyUnreadMayHaveTimedOut) {
     Presence presence;
     presence.note_arrival(kStart);
     presence.note_command();
-    presence.end_pipeline(kStart + 500ms);
+    presence.note_reply(kStart + 500ms);
+    presence.end_pipeline();
     EXPECT_TRUE(presence.may_miss_reply(kStart + 505ms));
     presence.look({.closed = true, .reset = unread, .transmitted_bytes = 4, .acknowledged_bytes = 4},
                   {.last_arrival = kStart, .watched_until = kStart + 500ms}, kStart + 510ms);
     EXPECT_EQ(presence.closed_late(), unread);
   }
+}
+
+// Some clients always close with a reset.
+TEST(Presence, AClientWhoseRepliesKeptComingHasMissedNone) {
+  Presence presence;
+  presence.note_arrival(kStart);
+  presence.note_command();
+  for (Duration after = 0ms; after <= 500ms; after += 50ms) presence.note_reply(kStart + after);
+  presence.end_pipeline();
+  presence.look({.closed = true, .reset = true}, {.watched_until = kStart + 500ms}, kStart + 501ms);
+  EXPECT_FALSE(presence.closed_late());
 }
 
 // A sender fills what is left of a full window some 200 ms later.
