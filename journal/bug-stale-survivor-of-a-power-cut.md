@@ -6,10 +6,10 @@
 
 **Cause.** A keeper goes on without a quorum when all the other voters have been replaced by empty servers, since nobody is left to ask. But those servers were the only ones that knew of the later view.
 
-**Fix.** Every view now names etcd's processes. If the voters that have forgotten were a quorum, and only some of the copies are left, a named process must have the view. Otherwise the keeper marks the view as
+**Fix.** Every view now names etcd's processes. If the voters that have forgotten were a quorum, and only some of the copies are left, most of the named processes must have the view. Otherwise the keeper marks the view as
 unproven, which strands the shard. The mark is in the view because such a copy may wake long afterwards. `recover-etcd` sets it too, and `--force` clears it, as does the return of all the copies.
 
-**Cost.** After a power cut that takes most of a group and all of etcd, shards with one surviving copy answer "lost" until the operator decides. Each restart of a member of etcd costs each shard two commits, with no pause.
+**Cost.** After a power cut that takes most of a group and most of etcd, shards with one surviving copy answer "lost" until the operator decides. Each restart of a member of etcd costs each shard two commits, with no pause.
 
 **What is left.** Both cases need an etcd that has lost data, and the loss of every server that knew better.
 

@@ -102,8 +102,7 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
-  // Any one of these shows that etcd has not gone back, and casts its vote, for the voters and the former
-  // ones.
+  // Most of these show that etcd has not gone back, and cast its vote, for the voters and the former ones.
   std::vector<EtcdRun> etcd_runs;
   std::vector<EtcdRun> former_etcd_runs;
   uint64_t etcd_writes =

@@ -47,13 +47,14 @@ class Coordinator {
 
   // A linearizable read of one key through each member of etcd. A reading names the run that its member was
   // in just afterwards, so a run that is known from before has served it. Members that are late are left out,
-  // as are all others once one of `enough` has answered.
+  // as are all others once most of `enough` have answered.
   virtual Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough) = 0;
   // The runs of the members that work now.
   Task<std::vector<EtcdRun>> find_runs() {
     std::vector<EtcdRun> runs;
     for (const Reading& reading : co_await read_on_each_member("trial", {})) runs.push_back(reading.run);
     std::ranges::sort(runs);
+    runs.erase(std::ranges::unique(runs).begin(), runs.end());  // A file may list a member twice.
     co_return runs;
   }
 

@@ -251,7 +251,9 @@ Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
   if (!has_quorum(view, health, is_held) || TESSERA_MUTANT(runs_as_last_seen)) co_return health;
   health.etcd_runs.clear();
   if (has_quorum(view, health, is_held)) co_return health;
-  health.etcd_runs = (co_await find_runs_with_the_view(oldest_runs(view))).value_or(std::vector<EtcdRun>());
+  // While the runs change, it takes most of both sets.
+  const auto enough = oldest_runs(view) == view.etcd_runs ? view.etcd_runs : std::vector<EtcdRun>();
+  health.etcd_runs = (co_await find_runs_with_the_view(enough)).value_or(std::vector<EtcdRun>());
   co_return health;
 }
 
@@ -276,7 +278,7 @@ Task<std::optional<bool>> ShardTerm::is_proven() {
   if (named.empty()) co_return false;
   const auto runs = co_await find_runs_with_the_view(named);
   if (!runs) co_return std::nullopt;
-  co_return std::ranges::find_first_of(*runs, named) != runs->end();
+  co_return are_most_of(*runs, named);
 }
 
 // Whoever takes over a quorum later finds this generation on one of them.

@@ -75,6 +75,8 @@ TEST_F(Etcd, TellsEachMembersRunAndHowOftenAKeyWasWritten) {
     EXPECT_EQ(entry.value, "second");
     EXPECT_EQ(entry.writes, 2);
   }
+  EXPECT_TRUE(eventually([&] { return loop.run(etcd->find_runs()).size() == 3; }))
+      << "even if they started together";
   // A member without a quorum may be out of date.
   members[0].signal(SIGKILL);
   members[1].signal(SIGKILL);

@@ -9,9 +9,6 @@
 namespace tessera {
 namespace {
 
-// etcd is meant to have at most seven members.
-constexpr size_t kMostEtcdRuns = 8;
-
 // That is the home's, unless the whole of it is down.
 uint32_t voting_group(const View& view) {
   const Member* home = view.copies.empty() ? nullptr : view.member(view.copies.front().member);
@@ -136,7 +133,7 @@ bool has_etcd(const std::vector<Voter>& voters) {
 }
 
 bool casts_vote(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
-  return std::ranges::find_first_of(runs, named) != runs.end() || TESSERA_MUTANT(any_etcd_votes);
+  return are_most_of(runs, named) || TESSERA_MUTANT(any_etcd_votes);
 }
 
 }  // namespace
@@ -162,15 +159,9 @@ std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& c
   return Tally(voters, is_up).is_quorum() ? voters : view.voters;
 }
 
-std::vector<EtcdRun> with_runs(std::vector<EtcdRun> named, std::span<const EtcdRun> runs) {
-  const auto has_ended = [&](EtcdRun run) { return std::ranges::count(runs, run) == 0; };
-  for (const EtcdRun run : runs) {
-    if (std::ranges::count(named, run) != 0) continue;
-    const auto ended = std::ranges::find_if(named, has_ended);
-    if (named.size() >= kMostEtcdRuns && ended != named.end()) named.erase(ended);
-    named.push_back(run);
-  }
-  return named;
+std::vector<EtcdRun> elect_runs(const std::vector<EtcdRun>& named, const std::vector<EtcdRun>& runs) {
+  const auto is_named = [&](EtcdRun run) { return std::ranges::count(named, run) != 0; };
+  return std::ranges::all_of(runs, is_named) ? named : runs;
 }
 
 bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
@@ -180,7 +171,7 @@ bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
 
 bool has_due_voters(const View& view, const ClusterHealth& health) {
   return view.former_voters.empty() && elect_voters(view, health.contested) == view.voters &&
-         with_runs(view.etcd_runs, health.etcd_runs) == view.etcd_runs;
+         elect_runs(view.etcd_runs, health.etcd_runs) == view.etcd_runs;
 }
 
 void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next) {
@@ -190,7 +181,7 @@ void pass_on_votes(const View& before, bool spread, const ClusterHealth& health,
   next.former_etcd_runs = spread ? std::vector<EtcdRun>() : before.former_etcd_runs;
   if (!next.former_voters.empty() || has_due_voters(next, health)) return;
   next.former_voters = std::exchange(next.voters, elect_voters(next, health.contested));
-  next.former_etcd_runs = std::exchange(next.etcd_runs, with_runs(next.etcd_runs, health.etcd_runs));
+  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next.etcd_runs, health.etcd_runs));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,

@@ -59,10 +59,18 @@ TEST(Election, ANewRunOfEtcdGetsItsVoteFromAnOldOneOrFromMostServers) {
   EXPECT_TRUE(suffices(after, 0b1100, restarted));
 }
 
-TEST(Election, ALongLivedMemberOfEtcdKeepsItsVoteWhileAnotherKeepsRestarting) {
-  std::vector<EtcdRun> named;
-  for (EtcdRun run = 2; run < 100; ++run) named = with_runs(named, std::vector<EtcdRun>{1, run});
-  EXPECT_EQ(named, (std::vector<EtcdRun>{1, 93, 94, 95, 96, 97, 98, 99}));
+TEST(Election, EtcdsVoteTakesMostOfTheRunsThatAreNamed) {
+  View view = view_of(2, 2, "....");
+  view.etcd_runs = {1, 2, 3};
+  EXPECT_TRUE(suffices(view, 0b1100, {.etcd_runs = {1, 3}}));
+  EXPECT_FALSE(suffices(view, 0b1100, {.etcd_runs = {3, 4}}))
+      << "the run that was cut off follows a restored one";
+  EXPECT_TRUE(has_due_voters(view, {.etcd_runs = {1, 3}}));
+  View next = view;
+  const ClusterHealth one_restarted{.etcd_runs = {1, 3, 4}};
+  pass_on_votes(view, true, one_restarted, next);
+  EXPECT_EQ(next.etcd_runs, one_restarted.etcd_runs);
+  EXPECT_TRUE(suffices(next, 0b1100, one_restarted));
 }
 
 TEST(Election, TheHalfOfASmallGroupThatHasGoneOnNeedsEtcdsVoteNoMore) {

@@ -143,7 +143,7 @@ class Model {
 
   void restore(const State& state, size_t etcd, const auto& reach) {
     if (state.etcds.size() > rules_.restores) return;
-    const EtcdRun run = rules_.restore_keeps_the_run ? state.etcds[etcd].run : std::ssize(state.etcds) + 1;
+    const EtcdRun run = rules_.restore_keeps_the_run ? state.etcds[etcd].run : state.etcds.size() + 1;
     for (int view = state.etcds[etcd].view; view >= 0; view = views_[view].parent) {
       State next = state;
       next.etcds.push_back({view, run});
