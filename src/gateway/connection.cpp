@@ -286,8 +286,9 @@ bool Connection::dispatch(Args words) {
   held_since_.reset();
   AbandonedTrails& abandoned = session_.shared.abandoned;
   const bool remembered = fingerprint.writes && abandoned.has(fingerprint.hash, last_arrival_);
-  if (remembered && !answered()) return false;
-  const bool repeat = remembered && abandoned.claim(fingerprint.hash, last_arrival_);
+  const bool forgotten = fingerprint.accumulates && abandoned.has_forgotten(last_arrival_);
+  if ((remembered || forgotten) && !answered()) return false;
+  const bool repeat = (remembered && abandoned.claim(fingerprint.hash, last_arrival_)) || forgotten;
   if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
   if (taken || window_.in_mid_command()) resends_.note(fingerprint, in_.bytes(), repeat);

@@ -7,8 +7,7 @@ namespace {
 
 // Clients send a command again within a second or two of giving up on it.
 constexpr Duration kRememberedFor = 5s;
-// These bound the memory.
-constexpr size_t kMaxOffers = size_t{1} << 16;
+// Far more than a connection has in flight.
 constexpr size_t kMaxOffersAtFirst = 1024;
 // Enough for a write and the key of the next.
 constexpr size_t kOpeningBytes = 256;
@@ -75,8 +74,10 @@ bool AbandonedTrails::claim(uint64_t hash, Time now) {
 void AbandonedTrails::drop_stale(Time now) {
   for (; !entries_.empty(); entries_.pop_front(), ++first_number_) {
     const Entry& oldest = entries_.front();
-    const bool too_many = hashes_ > kMaxTrailWrites || std::max(offers_.size(), entries_.size()) > kMaxOffers;
+    const bool too_many =
+        hashes_ > kMaxTrailWrites || std::max(offers_.size(), entries_.size()) > most_offers_;
     if (!too_many && now - oldest.abandoned_at <= kRememberedFor) return;
+    if (too_many) forgotten_until_ = std::max(forgotten_until_.load(), oldest.abandoned_at + kRememberedFor);
     for (size_t i = 0; i < oldest.trail.size(); ++i) {
       if (i < oldest.offered || i >= oldest.received) offers_.erase({oldest.trail[i], first_number_});
     }

@@ -21,11 +21,16 @@ constexpr size_t kMaxTrailWrites = size_t{1} << 20;
 // another client claims one, it is told UNKNOWN and the resend runs in its place, which comes to the same.
 class AbandonedTrails {
  public:
+  // An offer is a write that can be claimed now, and takes 64 bytes.
+  explicit AbandonedTrails(size_t most_offers) : most_offers_(most_offers) {}
+
   // The client has had the replies to the first `received` writes. It repeats those only with its whole
   // pipeline, so each can be claimed only after the one before it.
   void add(Trail trail, size_t received, Time now);
   bool has(uint64_t hash, Time now);
   bool claim(uint64_t hash, Time now);
+  // Whether a trail has been dropped for lack of room, so that any write may be a repeat.
+  bool has_forgotten(Time now) const { return now <= forgotten_until_.load(); }
 
  private:
   struct Entry {
@@ -40,6 +45,8 @@ class AbandonedTrails {
   bool cut_longest();
   void drop_stale(Time now);
 
+  const size_t most_offers_;
+  std::atomic<Time> forgotten_until_ = Time::min();
   std::mutex mutex_;
   std::deque<Entry> entries_;
   uint64_t first_number_ = 0;

@@ -200,7 +200,7 @@ TEST_F(Resending, AClientThatSharesTheFirstWriteLeavesTheRestRemembered) {
 }
 
 TEST(AbandonedTrails, ThoseThatStartAlikeAreAllRecognised) {
-  AbandonedTrails trails;
+  AbandonedTrails trails(1000);
   const Time now = Time() + 1h;
   trails.add({1, 2, 3}, 3, now);
   trails.add({1, 4, 5}, 3, now);
@@ -212,7 +212,7 @@ TEST(AbandonedTrails, ThoseThatStartAlikeAreAllRecognised) {
 }
 
 TEST(AbandonedTrails, LongOnesPushOutNoUnansweredWrite) {
-  AbandonedTrails trails;
+  AbandonedTrails trails(1000);
   const Time now = Time() + 1h;
   trails.add({1, 2, 3}, 2, now);
   for (const uint64_t last : {4, 5, 6}) {
@@ -222,6 +222,16 @@ TEST(AbandonedTrails, LongOnesPushOutNoUnansweredWrite) {
   }
   for (const uint64_t hash : {1, 2, 3, 4, 5, 6, 9}) EXPECT_TRUE(trails.claim(hash, now)) << hash;
   EXPECT_FALSE(trails.has(9, now + 6s));
+}
+
+TEST(AbandonedTrails, OneThatHasNoRoomPutsEveryWriteInDoubtForItsTime) {
+  AbandonedTrails trails(3);
+  const Time now = Time() + 1h;
+  trails.add({1, 2}, 0, now);
+  EXPECT_FALSE(trails.has_forgotten(now));
+  trails.add({3, 4}, 0, now + 1s);
+  EXPECT_TRUE(trails.has_forgotten(now + 4s));
+  EXPECT_FALSE(trails.has_forgotten(now + 6s));
 }
 
 TEST(OpenTrails, AnAnsweredWriteHoldsUpOnlyInputThatGoesOnInTheSameWay) {
