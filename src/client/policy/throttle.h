@@ -4,7 +4,8 @@
 // A batch costs the servers about the same number of messages however many requests it holds. So an
 // overloaded cluster does the most work if clients send whole batches less often, and hold what comes in
 // between. Each client steers the gap between its batches so that a home's queue stays a few milliseconds
-// long. Only a client whose gets stay slow all the same refuses requests, beyond a limit on those in flight.
+// long. Only a client whose gets stay slow all the same, or that has stalled itself, refuses requests,
+// beyond a limit on those in flight, which is called its window.
 // journal/overload.md has the reasoning behind the figures.
 #pragma once
 
@@ -39,12 +40,16 @@ class Throttle {
     has_read_ = true;
   }
   // Call it often while requests run, and when the last has ended.
-  void check_backlog(Time now, uint64_t view_changes);
+  void check_backlog(Time now, size_t in_flight, uint64_t view_changes);
+  // That call is overdue by so much, because the client has not been polled or has had no processor.
+  void note_overdue(Time now, Duration overdue);
   void note_idle(Time now);
 
  private:
   static constexpr size_t kNoWindow = ~size_t{0};
 
+  bool has_window(Time now) const;
+  void widen(Time now, size_t window);
   Duration standing_delay(Time now) const;
   void judge(Time now);
   Duration steered_gap(Duration delay, Duration span);
@@ -73,6 +78,9 @@ class Throttle {
   std::optional<Time> slow_since_;  // When the first of an unbroken run of slow reads ended.
   uint64_t view_changes_ = 0;
   Time window_set_at_;
+  Time reached_at_;  // When as many were last in flight as the window allows.
+  std::optional<Time> widened_at_;
+  std::optional<Time> suspected_at_;  // When a stall set the window, if no get has shown a backlog since.
 };
 
 }  // namespace tessera
