@@ -36,9 +36,7 @@ constexpr Duration kWindowLasts = 5s;
 
 }  // namespace
 
-bool Throttle::refuses(Time now, size_t in_flight) const {
-  return in_flight >= window_ && has_window(now);
-}
+bool Throttle::refuses(Time now, size_t in_flight) const { return in_flight >= window_ && has_window(now); }
 
 // It lasts for as long as it is reached, or all that a caller has queued behind it would come at once.
 bool Throttle::has_window(Time now) const {
