@@ -33,4 +33,4 @@ Half a second is no worse than a fifth as the stall that counts, and spares a ga
 
 **What remains.** The first failure in each of the later runs was a write of a hot key, whose starved writers take turns ([`slow-link-waits`](bug-slow-link-waits.md)).
 
-**Tests.** `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.
+**Tests.** `PressedClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.
