@@ -16,3 +16,12 @@
 `Slot.ShowsAnyThreeFlippedBits`, and the stories `ALiveSlotIsDamagedAndPassesItsCheck` and `ASavedSlotIsDamagedAndPassesItsCheck`, show these.
 
 **What is open.** Four or more flipped bits in a full slot can pass until the next scrub. `tests/repros/damage-that-undoes-a-write.py` shows that.
+
+**Tried.** Before a get or an insert calls a key absent, it read the start of the record of every other key in the three buckets, and compared each with its slot. That passed the script. It is not in the product:
+
+- Absent gets took three to four times as long, and inserts up to twice, on a busy machine. Both then also wait for every server with a neighbour's record, which failed the story `ABacklogPassesGetsThatAreStuck`.
+- A record that is damaged beyond repair then makes every absent key of its bucket unavailable.
+- It closes only the false "absent". A writer that remembers its key, a poll, the value cache and a fold all still go by a slot's version without its record.
+
+**Not tried.** A second table with each slot's fingerprint would send only the few slots that disagree with it to their records. A check of 15 bits would notice any five flips, but
+needs six bits from the version, the fingerprint or the address, each of which sets a documented limit.
