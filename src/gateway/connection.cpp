@@ -79,6 +79,7 @@ void Connection::on_readable() {
   window_.note_arrival();
   if (received.bytes > 0) {
     if (!presence_.under_way()) resends_.end_pipeline();
+    resends_.note_input(Bytes(room.data(), received.bytes));
     presence_.note_arrival(looked_at);
     last_arrival_ = now();
     client_waits_ = false;

@@ -36,7 +36,7 @@ void Resends::announce(const Fingerprint& write, Time seen_at) {
 void Resends::announce_unanswered(std::optional<uint64_t> hash) {
   if (received_ == 0) return;
   publish(first_unanswered_, hash ? OpenTrails::Entry{*hash, first_->seen_at} : Announcement());
-  publish(first_, OpenTrails::Entry{first_->hash, first_->seen_at, opening_});
+  publish(first_, OpenTrails::Entry{first_->hash, first_->seen_at, OpenTrails::Opening(opening_)});
 }
 
 void Resends::publish(Announcement& held, Announcement fresh) {
@@ -46,9 +46,16 @@ void Resends::publish(Announcement& held, Announcement fresh) {
 
 void Resends::note(const Fingerprint& write, Bytes input, bool repeat) {
   if (!write.writes) return;
-  if (begun_.empty()) opening_ = OpenTrails::Opening(input);
+  if (begun_.empty()) opening_ = input.substr(0, OpenTrails::kOpeningBytes);
   if (begun_.size() < kMaxTrailWrites) begun_.push_back(write.hash);
   accumulates_ |= write.accumulates || repeat;
+}
+
+void Resends::note_input(Bytes input) {
+  if (begun_.empty() || opening_.size() == OpenTrails::kOpeningBytes) return;
+  opening_ += input.substr(0, OpenTrails::kOpeningBytes - opening_.size());
+  if (is_open())
+    announce_unanswered(first_unanswered_ ? std::optional(first_unanswered_->hash) : std::nullopt);
 }
 
 void Resends::note_received(size_t waiting) {

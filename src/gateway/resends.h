@@ -10,6 +10,8 @@
 // again.
 #pragma once
 
+#include <string>
+
 #include "gateway/trails.h"
 
 namespace tessera::gateway {
@@ -38,6 +40,8 @@ class Resends {
   bool is_open() const { return first_.has_value(); }
   // The write has begun, or has been answered as a repeat. `input` starts with it.
   void note(const Fingerprint& write, Bytes input, bool repeat);
+  // More bytes have come.
+  void note_input(Bytes input);
   // The client has the replies to all writes but the last `waiting`.
   void note_received(size_t waiting);
   void note_seen(Time at);
@@ -60,7 +64,7 @@ class Resends {
   Announcement first_unanswered_;  // Nothing while that is the first.
   Trail begun_;
   bool accumulates_ = false;
-  OpenTrails::Opening opening_;
+  std::string opening_;  // The input, from the first write on.
   size_t received_ = 0;  // Writes from the trail's start.
 };
 

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kRememberedFor = 5s;
 // Far more than a connection has in flight.
 constexpr size_t kMaxOffersAtFirst = 1024;
-// Enough for a write and the key of the next.
-constexpr size_t kOpeningBytes = 256;
 
 }  // namespace
 

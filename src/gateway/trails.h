@@ -58,6 +58,9 @@ class AbandonedTrails {
 // The writes with which a resend would start, for the connections that have not been abandoned.
 class OpenTrails {
  public:
+  // Enough for a write and the key of the next.
+  static constexpr size_t kOpeningBytes = 256;
+
   // Some input, from a write on. It is empty if a resend may go on in any way.
   struct Opening {
     Opening() = default;
