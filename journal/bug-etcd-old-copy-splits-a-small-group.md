@@ -22,8 +22,8 @@ only if most of the named processes have this view. It does so before and after 
 - Once half of a small group has gone on alone, the other half loses its votes. Otherwise a restart of etcd would stop it.
 - `recover-etcd` names the present processes. It also drops a view in etcd whose generation the servers contradict, since a keeper may have committed that to the old copy.
 
-**Cost.** If most members of etcd restart while half of such a group is out, the shard waits for a server or for `recover-etcd --force`. Each keeper reads 150 KB of metrics from each member every 5 s. A commit that
-needs etcd's vote reads them twice more, at about 10 ms each. Requests pay nothing.
+**Cost.** If most members of etcd restart while half of such a group is out, the shard waits for a server or for `recover-etcd --force`. Each keeper reads the metrics from each member every 5 s. A commit that
+needs etcd's vote reads them once or twice more, at about 10 ms each. Requests pay nothing.
 
 **What cannot be closed: `etcd-memory-snapshot-splits-a-small-group`.** A snapshot of a machine's memory brings back the process too, and then the old argument holds. Only a keeper that remembers the later view can
 tell. It has no script, because a test cannot take such a snapshot of etcd. The model shows it.

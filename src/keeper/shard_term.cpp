@@ -11,6 +11,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenComparisons = 5s;
+constexpr Duration kHoldersLast = 1s;
 
 bool is_given_up(const View& view) { return view.copies.empty() && view.replayed_epoch != 0; }
 
@@ -165,6 +166,7 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
   certain_ = true;
   pause_ = std::move(pause);
   stored_ = std::move(encoded);
+  holders_.clear();
   superseded_.push_back(replace_view(std::move(next)));
   published_ = false;
   co_return CommitResult::kDone;
@@ -260,6 +262,8 @@ Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
 // Yields nothing if no member of etcd answers.
 Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std::vector<EtcdRun> enough) {
   const uint64_t asked_about = view_.revision;
+  // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
+  if (announced_ && env().now() < holders_until_ && are_most_of(holders_, enough)) co_return holders_;
   const auto readings =
       co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough));
   if (readings.empty() || view_.revision != asked_about) co_return std::nullopt;
@@ -267,7 +271,8 @@ Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std
   for (const auto& [run, entry] : readings) {
     if (entry.value == stored_ && entry.writes == view_.etcd_writes) runs.push_back(run);
   }
-  co_return runs;
+  holders_until_ = env().now() + kHoldersLast;
+  co_return holders_ = runs;
 }
 
 // Whether the servers or etcd show that the shard has never gone on from this view. Empty if etcd has yet to.

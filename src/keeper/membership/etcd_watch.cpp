@@ -11,7 +11,7 @@ constexpr Duration kHeartbeatTtl = 4s;
 constexpr Duration kBetweenHeartbeats = 1500ms;
 // Each costs etcd a write to its disk.
 constexpr Duration kBetweenTrialCommits = 5s;
-// Each has every member list its metrics, which are about 150 KB.
+// Each has every member list and compress its metrics.
 constexpr Duration kBetweenLooksForRuns = 5s;
 
 }  // namespace
