@@ -14,7 +14,8 @@ unproven, which strands the shard. The mark is in the view because such a copy m
 **What is left.** Both cases need an etcd that has lost data, and the loss of every server that knew better.
 
 - The servers that went on stay dead, and the operator gives them up with `accept-loss` or `recover-etcd --force`. The copy that is left is then used on that word.
-- In a group of at most `2m`, the half that went on restarts. That looks the same as `m` crashes beside a restart of etcd, which must cost nothing.
+- `restarted-half-meets-an-old-etcd`: in a group of at most `2m`, the half that went on restarts. That looks the same as a power cut in the one of two racks that has most of etcd. Waiting for the operator would close
+  it, but such a group would then not recover from the loss of one rack by itself. Its script is expected to fail.
 
 `old-etcd-after-a-drained-group` is covered too if an old server kept a stale copy. If every server that etcd and the configuration files know is empty, the keys answer "lost", and nothing in reach says otherwise.
 

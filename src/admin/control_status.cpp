@@ -23,6 +23,8 @@ std::optional<std::string> ControlStatus::obstacle() const {
   if (doubted) return "etcd has lost data; run `tessera recover-etcd`";
   if (keepers.empty()) return "no keeper is running";
   if (lost_its_vote) return kEtcdHasLostItsVote;
+  if (hides_members)
+    return "a small group needs etcd's vote, so the configuration files must name every member of etcd";
   return std::nullopt;
 }
 
@@ -47,6 +49,7 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
   if (std::ranges::none_of(shown.views, [](const View& view) { return votes(view, kEtcdVoter); }))
     co_return status;
+  status.hides_members = co_await coordinator.hides_members();
   const std::vector<EtcdRun> runs = co_await coordinator.find_runs();
   status.lost_its_vote =
       std::ranges::any_of(shown.views, [&](const View& view) { return etcd_has_lost_its_vote(view, runs); });

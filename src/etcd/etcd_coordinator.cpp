@@ -100,6 +100,13 @@ Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std
   co_return readings;
 }
 
+Task<bool> EtcdCoordinator::hides_members() {
+  size_t members = 0;
+  const auto count = [&](const json& list) { members = list.at("members").size(); };
+  co_await call("cluster/member/list", json::object(), count);
+  co_return members > session_->config().etcd.size();
+}
+
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {
   json request = {{"compare", json::array()}, {"success", json::array()}, {"failure", json::array()}};
   std::string keys;

@@ -16,6 +16,7 @@ class EtcdCoordinator final : public Coordinator {
 
   Task<std::optional<std::vector<Entry>>> list(std::string prefix) override;
   Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough) override;
+  Task<bool> hides_members() override;
   Task<bool> transact(Transaction transaction) override;
   Task<bool> could_commit() override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;

@@ -58,6 +58,9 @@ class Coordinator {
     co_return runs;
   }
 
+  // Whether etcd has more members than there are addresses for it.
+  virtual Task<bool> hides_members() { co_return false; }
+
   // Makes all the changes at once, if every key holds what is expected. False if one did not, or if the
   // outcome is unknown. Revisions would not do: an etcd that has gone back gives them out a second time.
   virtual Task<bool> transact(Transaction transaction) = 0;

@@ -103,7 +103,7 @@ class ShardTerm final : public ShardOwner {
   std::string stored_spec_;              // Likewise, while it has no view of the shard.
   std::optional<Pause> pause_;           // Likewise, once this term has written it.
   std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
-  std::vector<EtcdRun> holders_;  // The runs of etcd that last showed the view.
+  std::vector<EtcdRun> holders_;         // The runs of etcd that last showed the view.
   Time holders_until_;
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.

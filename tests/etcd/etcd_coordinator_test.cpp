@@ -83,6 +83,14 @@ TEST_F(Etcd, TellsEachMembersRunAndHowOftenAKeyWasWritten) {
   EXPECT_TRUE(eventually([&] { return loop.run(etcd->find_runs()).empty(); }));
 }
 
+TEST_F(Etcd, NoticesThatTheFileLacksMembers) {
+  start(3);
+  EXPECT_FALSE(loop.run(etcd->hides_members()));
+  config.etcd.resize(1);
+  connect();
+  EXPECT_TRUE(loop.run(etcd->hides_members()));
+}
+
 TEST_F(Etcd, IsInAnotherRunOnceItHasRestarted) {
   start(1);
   const std::vector<EtcdRun> first = loop.run(etcd->find_runs());

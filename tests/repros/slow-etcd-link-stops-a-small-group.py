@@ -8,7 +8,7 @@ import os
 import subprocess
 import time
 
-from lib.harness import CONTROL, Resp, isolate, until, verdict
+from lib.harness import CONTROL, isolate, until, verdict
 from lib.membership import summary
 from lib.racked import Racked
 
