@@ -49,8 +49,14 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
   if (std::ranges::none_of(shown.views, [](const View& view) { return votes(view, kEtcdVoter); }))
     co_return status;
+  // A silent member then costs no wait.
+  const auto differ = [](const View& one, const View& other) { return one.etcd_runs != other.etcd_runs; };
+  const auto is_changing = [](const View& view) { return !view.former_voters.empty(); };
+  const bool share_runs = std::ranges::adjacent_find(shown.views, differ) == shown.views.end() &&
+                          std::ranges::none_of(shown.views, is_changing);
+  std::vector<EtcdRun> shared_runs = share_runs ? shown.views.front().etcd_runs : std::vector<EtcdRun>();
   status.hides_members = co_await coordinator.hides_members();
-  const std::vector<EtcdRun> runs = co_await coordinator.find_runs();
+  const std::vector<EtcdRun> runs = co_await coordinator.find_runs(true, std::move(shared_runs));
   status.lost_its_vote =
       std::ranges::any_of(shown.views, [&](const View& view) { return etcd_has_lost_its_vote(view, runs); });
   co_return status;

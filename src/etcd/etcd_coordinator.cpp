@@ -83,9 +83,11 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
 }
 
 Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std::string key,
-                                                                             std::vector<EtcdRun> enough) {
+                                                                             std::vector<EtcdRun> enough,
+                                                                             bool patient) {
   const json request = {{"key", name_of(key)}};
-  const auto answers = co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough));
+  const auto answers =
+      co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough), patient);
   std::vector<Reading> readings;
   try {
     for (const auto& [run, range] : answers) {
@@ -100,11 +102,11 @@ Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std
   co_return readings;
 }
 
-Task<bool> EtcdCoordinator::hides_members() {
+Task<size_t> EtcdCoordinator::count_members() {
   size_t members = 0;
   const auto count = [&](const json& list) { members = list.at("members").size(); };
   co_await call("cluster/member/list", json::object(), count);
-  co_return members > session_->config().etcd.size();
+  co_return members;
 }
 
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {

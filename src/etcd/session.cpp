@@ -183,7 +183,7 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
 }
 
 Task<Session::Answers> Session::call_each(net::Loop& loop, std::string path, json request,
-                                          std::vector<EtcdRun> enough) {
+                                          std::vector<EtcdRun> enough, bool patient) {
   if (members_to_try().empty()) std::ignore = co_await take_census(loop);
   const std::vector<size_t> members = members_to_try();
   Poll poll{.ended = Signal(loop), .asking = members.size()};
@@ -196,7 +196,7 @@ Task<Session::Answers> Session::call_each(net::Loop& loop, std::string path, jso
   };
   for (Time deadline = loop.now() + kCallLimit; poll.asking > 0 && loop.now() < deadline && !are_enough();) {
     co_await poll.ended.wait_at_most(deadline - loop.now());
-    if (!answers.empty()) deadline = std::min(deadline, loop.now() + kCensusGrace);
+    if (!patient && !answers.empty()) deadline = std::min(deadline, loop.now() + kCensusGrace);
   }
   co_return answers;
 }

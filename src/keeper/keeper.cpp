@@ -232,6 +232,7 @@ class Keeper::Impl {
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
                                  .etcd_runs = etcd_.runs(),
+                                 .etcd_members = etcd_.count_members(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.

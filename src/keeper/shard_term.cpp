@@ -265,7 +265,7 @@ Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std
   // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
   if (announced_ && env().now() < holders_until_ && are_most_of(holders_, enough)) co_return holders_;
   const auto readings =
-      co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough));
+      co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough), true);
   if (readings.empty() || view_.revision != asked_about) co_return std::nullopt;
   std::vector<EtcdRun> runs;
   for (const auto& [run, entry] : readings) {

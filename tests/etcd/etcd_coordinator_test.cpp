@@ -69,8 +69,8 @@ TEST_F(Etcd, TellsEachMembersRunAndHowOftenAKeyWasWritten) {
   ASSERT_TRUE(loop.run(etcd->commit("k", "second", "first")));
   EXPECT_EQ(writes_of(list("k")), 2);
   std::vector<Coordinator::Reading> readings;
-  ASSERT_TRUE(
-      eventually([&] { return (readings = loop.run(etcd->read_on_each_member("k", {}))).size() == 3; }));
+  ASSERT_TRUE(eventually(
+      [&] { return (readings = loop.run(etcd->read_on_each_member("k", {}, true))).size() == 3; }));
   for (const auto& [run, entry] : readings) {
     EXPECT_EQ(entry.value, "second");
     EXPECT_EQ(entry.writes, 2);

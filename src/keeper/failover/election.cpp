@@ -132,6 +132,13 @@ bool has_etcd(const std::vector<Voter>& voters) {
   return std::ranges::count(voters, kEtcdVoter, &Voter::member) != 0;
 }
 
+// A silent run stays until another is new, or until a member has been removed.
+std::vector<EtcdRun> elect_runs(const std::vector<EtcdRun>& named, const ClusterHealth& health) {
+  const auto is_named = [&](EtcdRun run) { return std::ranges::count(named, run) != 0; };
+  const bool has_shrunk = health.etcd_members != 0 && health.etcd_members < named.size();
+  return has_shrunk || !std::ranges::all_of(health.etcd_runs, is_named) ? health.etcd_runs : named;
+}
+
 bool casts_vote(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
   return are_most_of(runs, named) || TESSERA_MUTANT(any_etcd_votes);
 }
@@ -159,11 +166,6 @@ std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& c
   return Tally(voters, is_up).is_quorum() ? voters : view.voters;
 }
 
-std::vector<EtcdRun> elect_runs(const std::vector<EtcdRun>& named, const std::vector<EtcdRun>& runs) {
-  const auto is_named = [&](EtcdRun run) { return std::ranges::count(named, run) != 0; };
-  return std::ranges::all_of(runs, is_named) ? named : runs;
-}
-
 bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
   return (has_etcd(view.voters) && !casts_vote(runs, view.etcd_runs)) ||
          (has_etcd(view.former_voters) && !casts_vote(runs, view.former_etcd_runs));
@@ -171,7 +173,7 @@ bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
 
 bool has_due_voters(const View& view, const ClusterHealth& health) {
   return view.former_voters.empty() && elect_voters(view, health.contested) == view.voters &&
-         elect_runs(view.etcd_runs, health.etcd_runs) == view.etcd_runs;
+         elect_runs(view.etcd_runs, health) == view.etcd_runs;
 }
 
 void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next) {
@@ -181,7 +183,7 @@ void pass_on_votes(const View& before, bool spread, const ClusterHealth& health,
   next.former_etcd_runs = spread ? std::vector<EtcdRun>() : before.former_etcd_runs;
   if (!next.former_voters.empty() || has_due_voters(next, health)) return;
   next.former_voters = std::exchange(next.voters, elect_voters(next, health.contested));
-  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next.etcd_runs, health.etcd_runs));
+  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next.etcd_runs, health));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,

@@ -22,9 +22,6 @@ bool has_due_voters(const View& view, const ClusterHealth& health);
 // ended, which takes a quorum's showing `before`: it must have `spread`.
 void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next);
 
-// Returns the runs that a view should name, given those that answer. A silent one stays until another is new.
-std::vector<EtcdRun> elect_runs(const std::vector<EtcdRun>& named, const std::vector<EtcdRun>& runs);
-
 // Whether etcd has a vote in this view that these runs cannot cast.
 bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs);
 constexpr const char* kEtcdHasLostItsVote =

@@ -29,6 +29,7 @@ struct ClusterHealth {
   bool etcd_has_spec = false;
   bool doubted = false;            // etcd is known to have gone back, and has yet to be recovered.
   std::vector<EtcdRun> etcd_runs;  // As they last answered.
+  size_t etcd_members = 0;         // 0 if that is unknown.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
 };

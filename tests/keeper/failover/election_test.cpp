@@ -66,6 +66,7 @@ TEST(Election, EtcdsVoteTakesMostOfTheRunsThatAreNamed) {
   EXPECT_FALSE(suffices(view, 0b1100, {.etcd_runs = {3, 4}}))
       << "the run that was cut off follows a restored one";
   EXPECT_TRUE(has_due_voters(view, {.etcd_runs = {1, 3}}));
+  EXPECT_FALSE(has_due_voters(view, {.etcd_runs = {1, 3}, .etcd_members = 2})) << "a member was removed";
   View next = view;
   const ClusterHealth one_restarted{.etcd_runs = {1, 3, 4}};
   pass_on_votes(view, true, one_restarted, next);
