@@ -20,6 +20,7 @@ A rebuild makes the lost block from what the walk has checked, padding included,
 - `scrub-skips-a-block-while-one-is-down`. At 4+2 with a block missing, the walk read both parities and decoded a block that was up, so it missed that one's damage. It now reads every block of data that it can.
   The story is `AScrubReadsEveryBlockThatIsLeft`.
 - `damage-slows-the-rebuild`. The walk read its whole part again after every 16 repairs, so one wiped block cost 20 GB of traffic. It now goes on for 50 ms, and a repair reads only as far as its record can reach.
+  That still read 4 MiB every 50 ms, so a busy machine moved over 2 GB. Now a read that follows such a stop goes only twice as far as the last one got.
   Each damaged record still takes a few round trips of its own. Only its script tests this.
 
 **Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.

@@ -64,6 +64,8 @@ class SegmentWalk {
   std::optional<uint32_t> id_;
   Time begun_at_;
   uint64_t next_ = 0;
+  // If repairs have ended a read early, the next ones read only twice as far as the last one got.
+  uint64_t short_reach_ = 0;
   bool searching_ = false;  // For the next record, behind damage.
   std::string checked_;     // What lies before `next_` in its stripe.
   uint64_t start_ = 0;
