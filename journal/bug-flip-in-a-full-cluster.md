@@ -6,7 +6,7 @@
 
 **Cause.** Only a replay repairs a live slot, so the shard needs a new home. The keeper made that as a planned move, which began with a second copy on the home's own server, and that server had no room.
 
-**Fix.** The standby takes over as if the home had been lost, and the new standby may go to any server. Room for that is always kept. The old home's copy is retired until the new standby is complete, so the shard
+**Fix.** The standby takes over as if the home had been lost, and the new standby may go to any server. Room for that is kept while the cluster can lose a server (see `bug-flip-after-a-crash-finds-no-room.md`). The old home's copy is retired until the new standby is complete, so the shard
 survives a crash throughout. Clearing a slot's claims takes the same way.
 
 **Cost.** The shard is not whole while its index is copied, and a planned move then brings the home back.

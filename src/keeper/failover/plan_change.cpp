@@ -112,7 +112,7 @@ std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_hom
   if (auto change = plan_recovery(view, ranked)) return change;
 
   const bool settled = std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty();
-  // As if the home had been lost, since only for that is room always kept. Its copy is retired meanwhile.
+  // As if the home had been lost, since only for that is room kept. Its copy is retired meanwhile.
   if (new_home && settled && view.copies.size() > 1) {
     View rest = view;
     rest.copies.erase(rest.copies.begin());
