@@ -29,7 +29,7 @@ These are single runs of the same load, scaled down, on a machine that was busy 
 
 Half a second is no worse than a fifth as the stall that counts, and spares a game with an ordinary hitch.
 
-**Cost.** A client that had nine or more requests in flight, and was not polled for half a second, refuses a burst of over 256 as busy until a get has been quick. A submit reads the clock for one new key in 128.
+**Cost.** A client that reads, had nine or more requests in flight, and was not polled for half a second, refuses a burst of over 256 as busy until a get has been quick. A submit reads the clock for one new key in 128.
 
 **What remains.** The first failure in each of the later runs was a write of a hot key, whose starved writers take turns ([`slow-link-waits`](bug-slow-link-waits.md)).
 

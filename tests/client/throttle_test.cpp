@@ -9,6 +9,7 @@ namespace {
 class PressedClient : public testing::Test {
  protected:
   PressedClient() {
+    throttle_.note_new_read();
     throttle_.note_batch(now_, 40, 40, random_);
     throttle_.note_overdue(now_ += 1s, 1s);
   }
@@ -22,7 +23,10 @@ class PressedClient : public testing::Test {
   void run_batch(Duration time, bool has_gets) {
     const size_t in_flight = window();
     throttle_.note_batch(now_, in_flight, in_flight, random_);
-    if (has_gets) throttle_.note_answered_read(now_);
+    if (has_gets) {
+      throttle_.note_new_read();
+      throttle_.note_answered_read(now_);
+    }
     throttle_.check_backlog(now_ += time, in_flight, 0);
   }
 
@@ -34,7 +38,22 @@ class PressedClient : public testing::Test {
 
 TEST_F(PressedClient, KeepsItsLimitWhileNoGetEnds) {
   for (int batch = 0; batch < 70; ++batch) run_batch(100ms, false);
-  EXPECT_EQ(window(), 512U);
+  EXPECT_EQ(window(), 256U);
+}
+
+TEST_F(PressedClient, SoonLosesItsLimitIfItGoesOnWithWritesAlone) {
+  throttle_.note_answered_read(now_ - 1s);
+  for (int batch = 0; batch < 20; ++batch) run_batch(100ms, false);
+  EXPECT_EQ(window(), kNoLimit);
+}
+
+TEST(Throttle, SetsNoLimitForAStallWithOnlyWrites) {
+  Throttle throttle;
+  Random random(1);
+  const Time now(1h);
+  throttle.note_batch(now, 40, 40, random);
+  throttle.note_overdue(now + 1s, 1s);
+  EXPECT_FALSE(throttle.refuses(now + 1s, 10'000));
 }
 
 TEST_F(PressedClient, DoublesItsLimitOnceInAQuickMoment) {

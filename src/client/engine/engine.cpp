@@ -39,6 +39,7 @@ void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash has
   if (earlier != nullptr && earlier->timeout() == timeout) return earlier->add_twin(tag);
   cluster_.hints().prefetch(hash);
   Get& get = *new Get(*this, cluster_, hash, request, tag, timeout);
+  throttle_.note_new_read();
   add(get);
   shortest_fresh_timeout_ = std::min(shortest_fresh_timeout_, timeout);
   if (throttle_.is_slowing()) {
@@ -54,7 +55,10 @@ void Engine::start(std::unique_ptr<Submission> request) {
   note_deadline(request->deadline);
   limit_hold(request->submitted, request->deadline);
   cluster_.hints().prefetch(request->hash);
-  if (request->op == TESSERA_SCAN) return add(*new Scan(*this, cluster_, std::move(request)));
+  if (request->op == TESSERA_SCAN) {
+    add(*new Scan(*this, cluster_, std::move(request)));
+    return throttle_.note_new_read();
+  }
   if (writes_.empty()) writes_.prefetch();
   Write* write = writes_.find(request->hash, request->key());
   if (write == nullptr) {

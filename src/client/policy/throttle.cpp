@@ -74,9 +74,9 @@ Duration Throttle::standing_delay(Time now) const {
 }
 
 // A client that is short of a processor may take seconds for each step. By the time that two gets had shown
-// it, its caller would have submitted more than can ever be answered.
+// it, its caller would have submitted more than can ever be answered. Writes alone are bounded by the log.
 void Throttle::note_overdue(Time now, Duration overdue) {
-  if (overdue < kBacklog || in_flight_ < kLeastBatch) return;
+  if (overdue < kBacklog || in_flight_ < kLeastBatch || reads_ == 0) return;
   if (!has_window(now - overdue)) {
     window_ = std::max(in_flight_, kLeastWindow);
     suspected_at_ = now;
@@ -92,8 +92,8 @@ void Throttle::check_backlog(Time now, size_t in_flight, uint64_t view_changes) 
   if (std::exchange(view_changes_, view_changes) != view_changes) newest_read_ = now;
   if (!has_window(now)) window_ = kNoWindow;
   if (in_flight >= window_) reached_at_ = now;
-  // No get has said anything for long, as in a client that only writes.
-  if (window_ != kNoWindow && now - window_set_at_ > kWindowLasts && now - reached_at_ < kBacklog)
+  // No get will tell of a recovery in a client that has gone over to writes.
+  if (in_flight >= window_ && reads_ == 0 && !has_read_ && now - window_set_at_ >= kBacklog / 2)
     widen(now, 2 * window_);
   checked_ = true;
   const Time began = newest_read_;

@@ -35,7 +35,9 @@ class Throttle {
   // The home that is furthest behind has owed a reply for this much longer than the network explains.
   void note_look(Time now, Duration owed);
   void note_ended() { ++ended_; }
+  void note_new_read() { ++reads_; }
   void note_answered_read(Time began) {
+    --reads_;
     newest_read_ = std::max(newest_read_, began);
     has_read_ = true;
   }
@@ -73,6 +75,7 @@ class Throttle {
   size_t window_ = kNoWindow;       // The most requests that may be in flight.
   size_t in_flight_ = 0;            // The most, among the latest batches that no check has come between.
   bool checked_ = false;            // Since the last batch.
+  size_t reads_ = 0;                // That have not ended.
   Time newest_read_;                // When it began, among those that have ended.
   bool has_read_ = false;           // Since the last check.
   std::optional<Time> slow_since_;  // When the first of an unbroken run of slow reads ended.
