@@ -8,4 +8,6 @@
 
 **Fix.** A stall sets no limit while no get or scan is in flight, since the log already bounds writes. A limit that only writes press against doubles four times a second.
 
+With every tick at 0.6 s, the script's inserts are now accepted, and some then reach their deadline, as they do in 0.1.0. That is part of [`slow-link-waits`](bug-slow-link-waits.md).
+
 **Tests.** `Throttle.SetsNoLimitForAStallWithOnlyWrites`, `PressedClient.SoonLosesItsLimitIfItGoesOnWithWritesAlone`, and the script.

@@ -25,12 +25,13 @@ These are single runs of the same load, scaled down, on a machine that was busy 
 | A limit after a stall, of twice what was in flight | 3, 675 | 31% | 43% |
 | The spinning mended, and nothing else | 1, 225 | 0% | 94% |
 | That, and a limit of what was in flight, which still lapses | 4, 900 | 75 to 115% | 18% |
-| **All of it** | 1, 225 | 102% | 1.3% |
+| **All of it** | 1, 225 | 80 to 114%, in three runs | 1.3 to 1.6% |
 
-Half a second is no worse than a fifth as the stall that counts, and spares a game with an ordinary hitch.
+Stalls of 0.2 and 0.4 s as the threshold gave results within the noise of each other. It is half a second, which spares a game with an ordinary hitch.
 
 **Cost.** A client that reads, had nine or more requests in flight, and was not polled for half a second, refuses a burst of over 256 as busy until a get has been quick. A submit reads the clock for one new key in 128.
 
-**What remains.** The first failure in each of the later runs was a write of a hot key, whose starved writers take turns ([`slow-link-waits`](bug-slow-link-waits.md)).
+**What remains.** Some accepted requests still reach their deadline. They are about as many as the writes of the hottest keys, whose starved writers take turns ([`slow-link-waits`](bug-slow-link-waits.md)), but they were not counted by kind.
+The script has not been run at its full size.
 
 **Tests.** `PressedClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.
