@@ -49,6 +49,7 @@ class Room {
   // What a shard with that many segments must leave free. It gives up the room for new copies only if its
   // segments do not fit otherwise, which can happen once a server has been lost.
   const Kept& kept(uint64_t segments) const { return segments < ready_.fits ? ready_.kept : bare_.kept; }
+  const Kept& kept_for_present_copies() const { return bare_.kept; }
 
  private:
   struct Division {
