@@ -15,6 +15,7 @@ constexpr Duration kLongestRest = 1h;
 // Each save is a new view, which clients must fetch, and which keeps a status from vouching for the shard.
 constexpr int64_t kBetweenSavesMs = 600'000;
 constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
+constexpr uint64_t kAskedBytesAtOnce = 4 * kMiB;
 
 // Whether a checkpoint may hold `saved` while the live slot is `live`, with no move interrupted. A record is
 // in the checkpoints before its slot leaves the log.
@@ -133,6 +134,31 @@ Task<Scrubber::Damaged> Scrubber::ask_records(const Copy& standby, SlotAt live, 
   co_return is_ahead || (live_is_right && !saved_is_right) ? Damaged::kSaved : Damaged::kNeither;
 }
 
+// An interrupted move leaves thousands of slots to ask about, and folding waits meanwhile, so they go
+// together.
+Task<std::vector<Scrubber::Damaged>> Scrubber::compare(const Copy& standby, std::span<const SlotAt> live,
+                                                       std::span<const SlotAt> saved) {
+  std::vector<Damaged> verdicts(live.size(), Damaged::kNeither);
+  const auto ask = [](Task<Damaged> question, Damaged& verdict) -> Task<> {
+    verdict = co_await std::move(question);
+  };
+  for (size_t i = 0; i < live.size();) {
+    TaskGroup questions(owner_.env());
+    for (uint64_t bytes = 0; i < live.size() && bytes < kAskedBytesAtOnce; ++i) {
+      const Slot now = live[i].slot;
+      const Slot then = saved[i].slot;
+      if (!now.intact() || !then.intact()) {
+        verdicts[i] = now.intact() ? Damaged::kSaved : Damaged::kLive;
+      } else if (!may_lag(owner_.geometry(), then, now.with_claims(0))) {
+        bytes += std::max(now.full() ? now.length() : 0, kKiB);
+        questions.spawn(ask(ask_records(standby, {live[i].index, now.with_claims(0)}, then), verdicts[i]));
+      }
+    }
+    co_await questions.join();
+  }
+  co_return verdicts;
+}
+
 Task<bool> Scrubber::scrub_slots() {
   IndexWalk live(owner_, pass_->next_slot);
   IndexWalk checkpoint(owner_, pass_->next_slot);
@@ -140,13 +166,12 @@ Task<bool> Scrubber::scrub_slots() {
   for (const Copy& standby : owner_.standbys()) {
     if (!standby.complete) continue;
     if (!co_await checkpoint.read(standby)) co_return false;
+    const std::vector<Damaged> verdicts = co_await compare(standby, live.slots(), checkpoint.slots());
     Round round;
     for (size_t i = 0; i < live.slots().size(); ++i) {
       const auto [index, now] = live.slots()[i];
       const Slot then = checkpoint.slots()[i].slot;
-      Damaged damaged = !now.intact() ? Damaged::kLive : !then.intact() ? Damaged::kSaved : Damaged::kNeither;
-      if (damaged == Damaged::kNeither && !may_lag(owner_.geometry(), then, now.with_claims(0)))
-        damaged = co_await ask_records(standby, {index, now.with_claims(0)}, then);
+      const Damaged damaged = verdicts[i];
       if (damaged == Damaged::kLive) {
         TESSERA_PROBE("live slot damaged");
         // Clients and repairs go by the check.

@@ -49,6 +49,8 @@ class Scrubber {
   Task<bool> end_pass();
   void count_repair();
   Task<Damaged> ask_records(const Copy& standby, SlotAt live, Slot saved);
+  Task<std::vector<Damaged>> compare(const Copy& standby, std::span<const SlotAt> live,
+                                     std::span<const SlotAt> saved);
   Task<bool> scrub_slots();
   Task<bool> scrub_logs();
   bool start_again(const SegmentState& state);

@@ -217,6 +217,28 @@ TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForALiveSlot) {
   EXPECT_TRUE(scrub_slots());
 }
 
+// As an interrupted fold leaves them, the live slots point into the log and the saved ones into stripes.
+TEST_F(Jobs, AScrubAsksTheRecordsOfManySlotsTogether) {
+  std::vector<SlotAt> logged;
+  logged.reserve(16);
+  while (logged.size() < 16) logged.push_back(put("item" + std::to_string(logged.size()), "value"));
+  fold_all();
+  for (const auto [index, slot] : logged) set_slot(owner.home(), index, slot);
+  Scrubber scrubber(owner, segments, scratch);
+  scrubber.hurry();
+  scrubber.due();
+  size_t messages = 0;
+  cluster.network.on_send = [&](const Machine& from, const Machine& /*to*/, Bytes /*bytes*/) {
+    messages += &from == &cluster.operator_thread.machine() ? 1 : 0;
+  };
+
+  ASSERT_TRUE(cluster.run(scrubber.scrub_more()));
+  cluster.network.on_send = nullptr;
+  EXPECT_LT(messages, logged.size());
+  EXPECT_FALSE(scrubber.take_need_for_new_home());
+  EXPECT_EQ(slots_of(owner.home()).at(logged.front().index), logged.front().slot);
+}
+
 TEST_F(Jobs, ASweepFreesOnlyItsOwnShardsExtentsThatNothingNames) {
   LoneOwner neighbour(cluster, ShardId{1});
   SegmentTable its_segments(neighbour);
