@@ -80,6 +80,7 @@ void Connection::on_readable() {
   if (received.bytes > 0) {
     if (!presence_.under_way()) resends_.end_pipeline();
     resends_.note_input(Bytes(room.data(), received.bytes));
+    if (presence_.under_way() && starved_ && answered() && out_.empty()) presence_.note_no_wait(looked_at);
     presence_.note_arrival(looked_at);
     last_arrival_ = now();
     client_waits_ = false;
@@ -120,13 +121,21 @@ void Connection::follow_client() {
   const bool may_miss = !session_.quitting && resends_.is_open() && presence_.may_miss_reply(now());
   if (!owes_client() && (!presence_.in_doubt() || presence_.closed())) {
     presence_.end_pipeline();
-    if (presence_.closed_late()) resends_.abandon(now());
-    if (!may_miss) resends_.end_pipeline();
+    if (!awaits_reset()) {
+      if (presence_.closed_late()) resends_.abandon(now());
+      if (!may_miss) resends_.end_pipeline();
+    }
   } else if (out_.empty() && !may_miss && !presence_.in_doubt() && !presence_.closed_late()) {
     resends_.note_received(window_.unanswered_writes() + (jobs_.empty() ? 0 : 1));
   }
   if (socket_ && !follow_.armed() && (resends_.is_open() || presence_.in_doubt() || !reading_))
     follow_.after(kFollowInterval);
+}
+
+// The last replies will soon tell a client that has gone from one that has closed only its sending side.
+bool Connection::awaits_reset() const {
+  return presence_.closed_late() && resends_.is_open() && socket_ && in_.empty() &&
+         presence_.is_probing(socket_->sent_bytes()) && now() < last_sent_ + kLongestDrain;
 }
 
 // With no reply to try the client with, one command starts.
@@ -186,7 +195,7 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
-  if (end_of_input_) return true;
+  if (end_of_input_) return !awaits_reset();
   if (!ended_at_) {
     ended_at_ = now();
     socket_->end_sending();

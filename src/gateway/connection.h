@@ -31,6 +31,7 @@ class Connection final : StreamEvents {
   void look_at_client(Time at);
   void look_if_due(Time at);
   void follow_client();
+  bool awaits_reset() const;
   void pump();
   void start_commands();
   // These return false if the command has to wait.

@@ -27,7 +27,7 @@ void Presence::note_arrival(Time at) {
 }
 
 void Presence::begin(Time at) {
-  began_at_ = at;
+  began_at_ = asked_at_ = at;
   seen_at_ = at + kShortestTimeout;
   probe_.reset();
 }
@@ -57,7 +57,7 @@ void Presence::note_close(const ClientSocket::State& socket, const Input& input,
   const bool unread = socket.unread_bytes > 0;
   // A client may time out while it is still sending, so its last bytes count only if nothing has begun.
   const Duration asked =
-      under_way_ ? std::max(now - began_at_, socket.since_received) : socket.since_received;
+      under_way_ ? std::max(now - asked_at_, socket.since_received) : socket.since_received;
   const bool waited = std::min(asked, socket.since_sent) - socket.since_closed >= kShortestTimeout;
   timed_out_ = in_doubt_ || ((input.owed || unread) && waited) || (input.owed && input.waiting && !unread);
   in_doubt_ = !under_way_ && unread && lain - socket.since_closed >= kShortestTimeout;

@@ -27,6 +27,8 @@ class Presence {
 
   // Bytes have come from a read that began at this time.
   void note_arrival(Time at);
+  // Every whole command before these bytes has had its reply, so the client has not been waiting for one.
+  void note_no_wait(Time at) { asked_at_ = at; }
   // A whole command has been read, so later bytes join its pipeline.
   void note_command() { under_way_ = true; }
   // Every command has had its reply.
@@ -75,6 +77,7 @@ class Presence {
   bool in_doubt_ = false;
   Time read_at_;
   Time began_at_;  // When the pipeline's first command reached this machine.
+  Time asked_at_;  // Since when some command has always been unanswered.
   Time seen_at_;
   Time looked_at_;
   Time replied_at_;

@@ -22,6 +22,18 @@ TEST(Presence, AClientThatClosesWithALateReplyUnreadMayHaveTimedOut) {
   }
 }
 
+TEST(Presence, TimeSpentSendingIsNoWait) {
+  for (const bool all_answered : {false, true}) {
+    Presence presence;
+    presence.note_arrival(kStart);
+    presence.note_command();
+    if (all_answered) presence.note_no_wait(kStart + 500ms);
+    presence.look({.closed = true, .since_sent = 500ms}, {.owed = true, .watched_until = kStart + 500ms},
+                  kStart + 501ms);
+    EXPECT_EQ(presence.timed_out(), !all_answered);
+  }
+}
+
 // Some clients always close with a reset.
 TEST(Presence, AClientWhoseRepliesKeptComingHasMissedNone) {
   Presence presence;
