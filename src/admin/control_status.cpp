@@ -16,6 +16,14 @@ bool lacks_a_view(const std::vector<Coordinator::Entry>& stored, const ClusterSt
   });
 }
 
+// Their files may list fewer than this one does. A member that is down proves nothing.
+Task<bool> keepers_miss_members(Coordinator& coordinator, const ClusterStatus& shown) {
+  size_t named = 0;
+  for (const View& view : shown.views) named = std::max(named, view.etcd_runs.size());
+  co_return named < co_await coordinator.count_members() &&
+      named < (co_await coordinator.find_runs(false)).size();
+}
+
 }  // namespace
 
 std::optional<std::string> ControlStatus::obstacle() const {
@@ -24,7 +32,8 @@ std::optional<std::string> ControlStatus::obstacle() const {
   if (keepers.empty()) return "no keeper is running";
   if (lost_its_vote) return kEtcdHasLostItsVote;
   if (hides_members)
-    return "a small group needs etcd's vote, so the configuration files must name every member of etcd";
+    return "a small group needs etcd's vote, so the configuration files must name every member of etcd; "
+           "restart keepers whose files did not";
   return std::nullopt;
 }
 
@@ -55,7 +64,8 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   const bool share_runs = std::ranges::adjacent_find(shown.views, differ) == shown.views.end() &&
                           std::ranges::none_of(shown.views, is_changing);
   std::vector<EtcdRun> shared_runs = share_runs ? shown.views.front().etcd_runs : std::vector<EtcdRun>();
-  status.hides_members = co_await coordinator.hides_members();
+  status.hides_members =
+      co_await coordinator.hides_members() || co_await keepers_miss_members(coordinator, shown);
   const std::vector<EtcdRun> runs = co_await coordinator.find_runs(true, std::move(shared_runs));
   status.lost_its_vote =
       std::ranges::any_of(shown.views, [&](const View& view) { return etcd_has_lost_its_vote(view, runs); });
