@@ -214,7 +214,8 @@ class Keeper::Impl {
     const bool without_etcd =
         without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
     if (reason || without_etcd) return reason ? Fitness::kUnfit : Fitness::kWithoutEtcd;
-    if (lags_(pulses_->another_is_much_quicker(), clock_.now(), kLastingLag) &&
+    // Any keeper lags behind its own transfer of a log, and a successor would only start that again.
+    if (lags_(pulses_->another_is_much_quicker() && !board_.has_a_failover(), clock_.now(), kLastingLag) &&
         std::exchange(lags_until_, env_.now() + kAfterLag) < env_.now())
       host_.log(Severity::kWarning,
                 "this keeper leaves its shards to the others, because its link is much slower");

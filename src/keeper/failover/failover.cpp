@@ -317,6 +317,7 @@ Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents
                                Change change) {
   const bool forced = change.forced;
   const bool starts_empty = !change.home;
+  const std::shared_ptr<void> under_way = owner.context().board.begin_failover();
   Failover failover(owner, segments, extents, std::move(change));
   if (!co_await failover.run(std::move(next)))
     co_return failover.lost_permit() ? CommitResult::kLostPermit : CommitResult::kInterrupted;

@@ -57,6 +57,9 @@ class HealthBoard {
     const std::scoped_lock lock(mutex_);
     return staying_;
   }
+  // A worker holds the result while it changes a shard's copies, which may fill the keeper's link.
+  std::shared_ptr<void> begin_failover() const { return failovers_; }
+  bool has_a_failover() const { return failovers_.use_count() > 1; }
   // Lets no more pauses begin, and returns whether all have ended.
   bool wind_down() {
     const std::scoped_lock lock(mutex_);
@@ -67,6 +70,7 @@ class HealthBoard {
  private:
   std::shared_ptr<void> staying_ = std::make_shared<char>();
   const std::weak_ptr<void> pauses_ = staying_;
+  const std::shared_ptr<void> failovers_ = std::make_shared<char>();
   mutable std::atomic<bool> shortage_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;
