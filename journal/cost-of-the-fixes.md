@@ -37,3 +37,10 @@ The main job again, in the same way. The later commit adds a small WRITE to each
 | `e107bfe` | 168,166 | 1,065 | 2.6, 3.9 |
 
 The later commit is worse in each pair, by 11%, 9% and 1% of the operations per CPU-second. Resident memory is the same. No fix was timed by itself.
+
+A killed home, measured as above. No operation failed.
+
+| commit | longest wait, ms | p99 of gets, ms | seconds until whole, after losing 1.75 GB |
+|---|---|---|---|
+| `5640539` | 195, 250, 189 | 5.2, 24.9, 4.7 | 2.33, 2.29, 2.30 |
+| `3cacc7f` | 204, 216, 222 | 5.6, 9.2, 7.7 | 2.34, 2.30, 2.34 |

@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <utility>
 
 #include "config/config.h"
 #include "library/polled_client.h"
@@ -34,8 +35,11 @@ class NoCancellation {
 };
 
 // Between two calls a thread can be unwound, unless an update's function may still need its stack.
-void act_on_cancellation(const tessera_client* client) {
-  if (!client->may_call_back()) pthread_testcancel();
+void act_on_cancellation(tessera_client* client) {
+  if (client->may_call_back()) return;
+  const bool before = std::exchange(client->cancelled, true);
+  pthread_testcancel();
+  client->cancelled = before;
 }
 
 tessera_client::Limit limit_of(int64_t microseconds) {
@@ -109,6 +113,8 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   library::act_on_cancellation(client);
   const library::NoCancellation whole;
   if (inherited(client)) return TESSERA_INVALID;
+  if (client->cancelled)
+    return client->error.set({TESSERA_INVALID, "a thread was cancelled inside this client: open another"});
   try {
     return client->submit(*request);
   } catch (const std::bad_alloc&) {

@@ -46,4 +46,6 @@ struct tessera_client {
 
   tessera::library::LastError error;
   uint64_t forks_at_open = 0;
+  // A thread was unwound from a call. The next blocking call would take the results of that one for its own.
+  bool cancelled = false;
 };
