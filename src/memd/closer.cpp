@@ -25,7 +25,7 @@ int await_death(void* mutex) {
   // If it stayed paused, it would keep the dead server's port.
   ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   if (::pthread_mutex_lock(static_cast<pthread_mutex_t*>(mutex)) == EOWNERDEAD) ::close_range(0, ~0U, 0);
-  ::_exit(0);
+  return 0;  // That ends the process. AddressSanitizer would object to a call of _exit on this stack.
 }
 
 }  // namespace
