@@ -29,7 +29,6 @@ struct Frame {
 };
 
 // The frames of a closed chunk, in order. Repairs are made in `chunk`.
-std::vector<Frame> examine_chunk(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk,
-                                 ChunkFill fill = {});
+std::vector<Frame> examine_chunk(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk);
 
 }  // namespace tessera
