@@ -6,9 +6,9 @@
 
 **Cause.** The gateway measured a client's wait from its last bytes.
 
-**Fix.** The wait counts from the pipeline's start or the last reply, whichever is later. A client that closes 100 ms after its pipeline began, with replies still flowing, is served on, and its
+**Fix.** The wait counts from the last moment at which no command was unanswered, or from the last reply if that is later. A client that closes 100 ms after its pipeline began, with replies still flowing, is served on, and its
 writes are remembered unless a later reply shows that it had closed only its sending side.
 
-**Cost.** A client that takes 100 ms to send its commands, gets no reply meanwhile, and then closes only its sending side has the rest refused.
+**Cost.** A client that goes on sending while it waits 100 ms for a reply, and then closes only its sending side, has the rest refused.
 
 **Test.** `Closing.AClientThatWasStillSendingWhenItTimedOutHasItsWritesRemembered` and `tests/repros/busy-client-resend-applies-twice.py`.

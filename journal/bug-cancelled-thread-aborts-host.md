@@ -8,8 +8,8 @@
 
 **Fix.** Opening, closing, submitting and polling turn cancellation off while they run, and put its state back.
 
-**Not done.** Letting the thread unwind, as `7f6d071` did, would leave the I/O thread with an update function whose stack is gone.
+**What failed.** At first no call acted on a cancellation, which caused `cancelled-worker-never-ends`.
 
 **Cost.** Each submit and poll changes a word of the thread twice, with no system call. A cancellation waits for the call to return.
 
-**Test.** `Guest.NoCallActsOnACancellation` and `tests/repros/cancelled-thread-aborts-host.py`.
+**Test.** `Guest.ACancellationWaitsForAnUpdateAndAClose` and `tests/repros/cancelled-thread-aborts-host.py`.

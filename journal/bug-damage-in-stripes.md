@@ -10,7 +10,7 @@
 
 **Fix.** Clients and keepers share one routine, `SegmentReader::read_around_damage`. It first leaves out the same columns everywhere, and then tries each stripe's differing readings with each other's.
 The walk passes over a hopeless record to the next header that passes its check, and marks the segment in the segment table. A later walk that finds it sound clears the mark.
-A rebuild makes the lost block from what the walk has checked, padding included, and leaves the damaged source to a scrub that it asks for. It takes the weakest segments first.
+A rebuild makes the lost block from what the walk has checked, padding included, and leaves the damaged source to a scrub that it asks for. It takes the weakest segments first, as the story `TheWeakestSegmentsAreRebuiltFirst` shows.
 
 **A first try failed.** It took the zeros that align a record on trust. A rebuild then decoded wrong ones from a damaged block, which spoiled that place in a second block. One seed in 150 of
 `AnyRunOfOneBlockIsWipedAndServersCrashInTurn` showed it.
@@ -20,9 +20,9 @@ A rebuild makes the lost block from what the walk has checked, padding included,
 - `scrub-skips-a-block-while-one-is-down`. At 4+2 with a block missing, the walk read both parities and decoded a block that was up, so it missed that one's damage. It now reads every block of data that it can.
   The story is `AScrubReadsEveryBlockThatIsLeft`.
 - `damage-slows-the-rebuild`. The walk read its whole part again after every 16 repairs, so one wiped block cost 20 GB of traffic. It now goes on for 50 ms, and a repair reads only as far as its record can reach.
+  That still read 4 MiB every 50 ms, so a busy machine moved over 2 GB. Now a read that follows such a stop goes only twice as far as the last one got.
   Each damaged record still takes a few round trips of its own. Only its script tests this.
 
 **Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.
 
-**Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB. A rebuild does not wait for a paused server whose block could have repaired a stripe,
-because the rest of the segment would stay unprotected meanwhile. That takes a flip and a further fault in one stripe, beyond what the code covers.
+**Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB.

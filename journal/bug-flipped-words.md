@@ -8,9 +8,4 @@
 
 These changed the memory's format.
 
-`damage-that-undoes-a-write`, which the documents admitted, is narrower than it was and still open. A frame now ends with a seal, which shows that it arrived whatever has become of its header, and
-any two flipped bits in a frame are repaired. Three kinds of wider damage remain, which `docs/formats.md` lists under "Damage that goes unnoticed":
-
-- Damage that covers the end of a log's last frame leaves the same bytes as a write that was torn, so no reading of that copy can tell them apart.
-- A slot is one word of 128 bits, and has room for only 8 bits of check. So 1 in 256 of wide changes passes. `tests/repros/damage-that-undoes-a-write.py` shows one.
-- A chunk's entry is one word too.
+A frame also got a seal at its end, which shows that it arrived whatever has become of its header. `bug-damage-that-undoes-a-write.md` covers wider damage.

@@ -10,4 +10,5 @@
 
 **Test.** The script, which needs 24 cores.
 
-The script has passed once, on a busy machine. It aims at a race, so it stays among the expected failures until it has passed five times.
+On a machine with two or three times as much work as cores, the script passed four runs of six. In the other two the load fell too far behind its rate, and the control, which has no crash, fell 7 s behind too.
+It stays among the expected failures until it has passed five times on a quiet one.

@@ -17,8 +17,9 @@ the measurements.
 **What failed.** At first a read whose answer had no room was refused. Eight connections that each pipelined 100 values of 4 MiB then got one value
 each, and a test failed by chance when they got none.
 
-The pages that a client reads for a scan were also outside every limit, so 24 walks took 199 MiB under a limit of 128. A thread now reads pages of about 8,192
-keys at a time, and further walks take turns. That left 147 MiB in one run, whose excess was not traced.
+The pages that a client reads for a scan were also outside every limit, so 24 walks took 199 MiB under a limit of 128. A limit of 8,192 keys at a time for
+each thread left 147 MiB, because a key can take 8 KiB while it is read: 24 `DBSIZE`s alone took 132 MiB. A thread now reads about 2,048 keys at a time, in pages of 1,024, and further
+walks take turns. The peak is then 106 to 114 MiB, and a walk makes four times as many round trips.
 
 **Cost.** When half of the limit is in use, a command that needs over 64 KiB gets `UNAVAILABLE`. Values that are much larger than expected are fetched
 twice.

@@ -11,4 +11,4 @@
 | `index-never-shrinks` | an earlier independent test | Deleted keys did not give their index's room back. | An index could only grow. | A rehash goes to any size. | `VersionsOutlastGrowthAndShrinking` |
 | `full-after-delete` | the same | Puts were refused long after deletes had made room. | Only folding shows what deletes have freed, and it let records age first. | A full shard folds at once. | `DeletesMakeRoomAtOnce` |
 
-One pause still grows with the data. If a paused home's heir crashes before its index has been copied, the shard waits while the old home's index is copied to the new one.
+One pause still grows with the data: see `bug-failover-waits-for-growth.md`.

@@ -1,12 +1,17 @@
 # `killed-server-looks-silent`
 
-**It is open.**
+**Found by** an independent test of the clients' record.
 
-**How it shows.** The death of a server with many GiB is noticed only after `--silence-ms`, as if it had frozen.
+**How it showed.** A killed home with 4 GiB and no huge pages was noticed only by its silence, and service took 657 ms at best to return.
 
-**Cause.** Linux frees a killed process's memory before it closes its sockets, and that takes long with small pages. Transparent huge pages shorten it.
+**Cause.** Linux frees a dead process's memory before it closes its sockets.
 
-**What was tried.** A child process made with `CLONE_VM`, which holds the memory until the server has gone. The script then passed, with a wait of 170 ms, in one run. It is not in this release, because it was never
-run under the sanitizers or the fault tests. It also makes a sum of resident sizes count the server's memory twice.
+**Fix.** A server of over 1 GiB starts a process, `memd-closer`, which shares its table of descriptors and nothing else. It waits for a robust mutex that the server holds. The kernel hands that
+on before it frees the memory, and the closer then closes every descriptor. It ignores signals, is continued when the server dies, and changes nothing if it is killed.
 
-**Tests.** `tests/repros/killed-server-looks-silent.py`, an expected failure.
+**What was rejected.** A child made with `CLONE_VM` can hold the memory until the server has gone, and passed the script too. But the server's process id then ends while its memory is still taken, so a
+supervisor other than systemd would start the next server into a machine that is still full. Sums of resident sizes also count the memory twice. Shared memory gets no huge pages by default.
+
+**Cost.** There is one more process, with the server's command line. A server that is started again within a moment of a death may find its port still taken, if the closer has had no processor yet.
+
+**Tests.** `CloserDeathTest.*` and `tests/repros/killed-server-looks-silent.py`.

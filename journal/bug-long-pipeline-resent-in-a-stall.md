@@ -13,10 +13,11 @@ that must not be repeated begins, and then looks at its client. A connection tha
 its own arrival, or has gone. A resend arrives after the first client's close, so either it finds the announcement, or the look that follows the announcement finds
 the close or the unread bytes that may hide it.
 
-That also covers a resend that one thread reads before another has seen the close, and a client that times out just as its reply arrives: a late pipeline stays announced for 250 ms, and is remembered if its reply draws a reset.
+That also covers a resend that one thread reads before another has seen the close, and a client that times out just as its reply arrives: a pipeline stays announced for 100 ms after a late reply, and is remembered if that draws a reset.
 
-Eight clients with timeouts of 300 ms and pipelines of up to 40 MB were run while the gateway or the cluster was paused 40 times. Of about 300 pipelines that were sent again, none applied twice
-on a direct connection. Three did behind a proxy, which cannot tell the gateway that its client gave up just as the last reply came.
+Eight clients with timeouts of 300 ms and pipelines of up to 40 MB were run while the gateway or the cluster was paused 40 times. In three such runs about 1,200 pipelines were sent again, and 12 applied twice.
+Eleven were behind a slow proxy. In the six that were traced, it had passed on a close or a reset late, or had taken the last reply just as its client gave up. The one on a direct connection was not traced. It fits a client that
+closes its socket over 100 ms after its timeout. See [reply-lost-on-the-way](bug-reply-lost-on-the-way.md).
 
 **What was rejected.** Reading on without limit breaks `--buffer-memory`. Answering `UNKNOWN` without waiting would fail every client that shares a counter with a
 bulk load. A keepalive draws no reset from a closed socket that has bytes to send. Looking up the peer's socket works only on one machine, and not behind a proxy.

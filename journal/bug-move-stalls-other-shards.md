@@ -10,4 +10,5 @@
 
 **Tests.** The stories `AClientClosesTheChunkOfABrokenConnection` and `ShardsTakeTurnsToMove`, and the script.
 
-The script has passed once, on a busy machine. It aims at a race, so it stays among the expected failures until it has passed five times.
+On a machine with two or three times as much work as cores, the script passed four runs of six, and the other two waited 291 and 320 ms. In a run that passed, nearly all of a pause was the copy of the log to the new standby, at 120 ms.
+It stays among the expected failures until it has passed five times on a quiet one.

@@ -1,12 +1,14 @@
-# A client that polls once a second cannot write a busy key
+# `one-second-tick-never-gets-its-turn` and `many-slow-pollers-wait`
 
-**Found by** a tester of the fix for `slow-tick-never-gets-its-turn`. **It is open.**
+**Found by** a tester of the fix for `slow-tick-never-gets-its-turn`, and the manual.
 
-**How it shows.** Another client increments a key 60 times a second. All 3 increments of a client that polls once a second reach their deadline. At one poll in 700 ms, one took 9.8 s.
+**How they showed.** Beside a client that increments a key 60 times a second, all 3 increments of a client that polls once a second reached their deadline. So did 49 of 100 clients that poll every 50 ms and each increment one key.
 
-**Cause.** A writer states its round trip in the priority word, in 8 bits of milliseconds, and the others wait eight times that. So they wait 2 s at most, and this writer needs longer from asking to publishing.
+**Cause.** A turn at a key is a claim, a log step and a publish, and such a client took a tick for each. The others wait 2 s at most, because they cannot tell a slow writer from a dead one, and 100 turns of three ticks take 15 s.
 
-**Why it stays.** The others cannot tell a slow writer from a dead one. A wait long enough for this client would let one that dies hold the key for most of their deadline (`dead-writer-holds-a-key`).
-`docs/api.md` now gives a least rate of polling for such keys. `io_thread` avoids the limit.
+**Fix.** A write that has lost, and is 300 ms old, has the poll go on while it takes its turn, as [a get that keeps being overtaken](bug-slow-poller-cannot-read.md) does. The turn then takes three round trips and not three ticks. It does not prolong a poll while it waits for
+others. Only the timing changes, and no step of the protocol. A longer patience was rejected, because a writer that died would then hold the key for most of the others' deadline.
 
-**Tests.** `tests/repros/one-second-tick-never-gets-its-turn.py`, an expected failure.
+**Cost.** Such a poll takes up to 2 ms, at most once in 20 ms. It gains little where three round trips take longer than that, which leaves [`slow-link-waits`](bug-slow-link-waits.md).
+
+**Tests.** The story `ASlowWriterAsksToHurryItsTurn` shows that the write asks for it, and both scripts show the effect.

@@ -8,4 +8,30 @@
 
 **Fix.** Servers have several threads and answer probes apart, the keeper paces writers, and clients send larger batches less often while the homes are late. [Overload](overload.md) has the trials.
 
-**Tests.** The stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.
+## Why the script still did 0%
+
+1. **Clients learned too late.** With 225 clients to a core, each step of a client waits for seconds. The limit on requests in flight took two slow gets in succession, and by then every client had accepted 14,000. All their
+   time went into accepting and expiring requests. A client now sets the limit as soon as it finds that it has stalled for half a second, also in the middle of a run of submits.
+2. **The limit leaked.** It lapsed after 5 s without a get, although the caller was pressing against it, and it doubled at every look while a client happened to have a core. It now lasts while it is reached, and doubles at most four times a second.
+3. **The servers [spun on every connection that was cut](bug-cut-peer-spins-the-server.md).**
+4. **The script could not pass.** It counted only requests that were due after its warm-up, and a client that is refused never gets that far in its timetable. It also took any new epoch for a failover, and those were the planned moves
+   by which keepers [spread the homes](homes-by-writers.md). It now counts the same seconds with no warm-up, and counts failovers and servers that a keeper called down.
+
+These are single runs of the same load, scaled down, on a machine that was busy with other work. The figure is the median second, as a share of the calm rate.
+
+| build | cores, clients | share | accepted requests that failed |
+|---|---|---|---|
+| Before | 3, 675 | 12% | 65% |
+| A limit after a stall, of twice what was in flight | 3, 675 | 31% | 43% |
+| The spinning mended, and nothing else | 1, 225 | 0% | 94% |
+| That, and a limit of what was in flight, which still lapses | 4, 900 | 75 to 115% | 18% |
+| **All of it** | 1, 225 | 80 to 114%, in three runs | 1.3 to 1.6% |
+
+Stalls of 0.2 and 0.4 s as the threshold gave results within the noise of each other. It is half a second, which spares a game with an ordinary hitch.
+
+**Cost.** A client that reads, had nine or more requests in flight, and was not polled for half a second, refuses a burst of over 256 as busy until a get has been quick. A submit reads the clock for one new key in 128.
+
+**What remains.** Some accepted requests still reach their deadline. They are about as many as the writes of the hottest keys, whose starved writers take turns ([`slow-link-waits`](bug-slow-link-waits.md)), but they were not counted by kind.
+The script has not been run at its full size.
+
+**Tests.** `PressedClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.

@@ -9,11 +9,11 @@ earlier unknown writes.
 **Cause.** While an update waited in line, its function ran under the lock by which threads took turns. The library is inside its callback at that
 time, so the connection really is not free.
 
-**Fix.** Each connection has its own lock, and the function holds none. While it runs, reads go through a spare connection. Writes stay on the one
-connection: the update answers its callback with KEEP, at once for the function's own write and after 0.1 s for another thread's call, and then starts
-again.
+**Fix.** Each connection has its own lock, and the function holds none. Its reads go through a spare connection. Writes stay on the one connection:
+the update answers its callback with KEEP, at once for the function's own write and after a while for another thread's call, and then starts again.
 
-**Cost.** A function that writes through its client gains nothing from waiting in line, so on a very busy key its update can reach the deadline. Speed
-was not measured.
+**What failed.** Sending every thread's reads through the spare connection caused `python-get-opens-another-client`.
+
+**Cost.** `python-writing-update-starves`. Speed was not measured.
 
 **Test.** `test_a_function_in_line_may_wait_for_the_client` and `tests/repros/python-contended-update-deadlocks.py`.

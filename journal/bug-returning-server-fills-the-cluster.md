@@ -7,7 +7,7 @@
 **Cause.** With five racks up, the quota gave each segment a block in each, so the one server bounded the whole group.
 
 **Fix.** Once a rack is full, new segments leave it out and are narrower, here 3+1 in the other four racks. They survive the loss of a rack as the wide ones do, so no put lowers protection. While two or more servers are out, the quota
-counts on that. A group with fewer out keeps its old quota, since it must be able to rebuild a lost server's blocks in racks of their own. A drain is checked against that old quota too (`Room::quota_for_moves`), because it moves blocks and makes no segment narrower.
+counts on that, as far as it leaves room for the copies of another failover. A group with fewer out keeps its old quota, since it must be able to rebuild a lost server's blocks in racks of their own. Nor does the check of a drain count on it (`Room::quota_for_moves`), because a drain moves blocks and makes no segment narrower.
 
 **Tried and undone.** The first fix let the quota ignore racks while several servers were out. A cluster that was whole then took puts that the loss of one rack destroyed (`two-dead-servers-let-puts-share-a-rack`), and accepted
 [a drain that could not end](bug-drain-beside-two-dead-never-ends.md).

@@ -4,11 +4,15 @@ These are **open**.
 
 **Found by** the manual and the simulator.
 
-**How they show.** With no fault, 49 of 100 clients with round trips of 50 ms that each increment one key reach their deadline of 10 s. In the two seeds, a put on a link of 40 KB a second passed its deadline,
+**How they show.** With no fault, many of 100 clients with round trips of 50 ms that each increment one key reach their deadline of 10 s. In the two seeds, a put on a link of 40 KB a second passed its deadline,
 once while the index kept growing and once behind 39 other puts. No answer is wrong.
 
 **Cause.** A write that depends on the key's value needs a claim, a log step and a publish, and no two can overlap. At 50 ms each, 100 of them take 15 s even if no turn is wasted. A resize of the index also restarts every request in flight.
 
-**Why there is no fix here.** Only logic on the server could merge the writes of different clients. Carrying requests across a resize was not tried. The two seeds give other runs since the code has changed, so they no longer show it.
+**Why there is no fix here.** Each increment must see the one before it, and clients learn of each other only through servers that have no logic. So any protocol needs a round trip for each writer, and enough writers pass any deadline. Only logic on the server
+could merge them. Carrying requests across a resize was not tried. The two seeds give other runs since the code has changed, so they no longer show it.
+
+Clients that are near their servers and merely poll seldom [no longer wait so for one key](bug-one-second-tick-never-gets-its-turn.md). But one that inserts 500 keys in each tick of 0.6 s does pass its deadline
+(`hitch-refuses-saves-for-10-s.py --slow-tick`). Resizes are the likely cause, and it was not traced.
 
 **Tests.** The script `slow-link-waits`, which is expected to fail. `TheHomeDiesOnASlowLink` holds six writers to 5 s.

@@ -22,3 +22,25 @@ These figures are of all changes together. No fix was timed by itself.
 |---|---|---|---|
 | `7f6d071` | 194, 188, 193 | 7.3, 6.2, 6.4 | 12.6, 11.9, 11.4 |
 | `6877f86` | 174, 213, 169 | 4.6, 9.0, 4.4 | 7.0, 11.3, 7.0 |
+
+## The fills of chunks, and the fixes beside them
+
+The main job again, in the same way. The later commit adds a small WRITE to each copy of every write (`damage-that-undoes-a-write`), and the guard against cancellation to each call.
+
+| commit | operations per CPU-second | p50 of gets, µs | p99 of gets and writes, ms |
+|---|---|---|---|
+| `5640539` | 171,476 | 1,032 | 2.5, 3.8 |
+| `e107bfe` | 152,193 | 1,196 | 2.7, 4.0 |
+| `5640539` | 185,393 | 967 | 2.3, 3.4 |
+| `e107bfe` | 169,269 | 1,049 | 2.5, 3.8 |
+| `5640539` | 169,905 | 1,049 | 2.5, 3.9 |
+| `e107bfe` | 168,166 | 1,065 | 2.6, 3.9 |
+
+The later commit is worse in each pair, by 11%, 9% and 1% of the operations per CPU-second. Resident memory is the same. No fix was timed by itself.
+
+A killed home, measured as above. No operation failed.
+
+| commit | longest wait, ms | p99 of gets, ms | seconds until whole, after losing 1.75 GB |
+|---|---|---|---|
+| `5640539` | 195, 250, 189 | 5.2, 24.9, 4.7 | 2.33, 2.29, 2.30 |
+| `3cacc7f` | 204, 216, 222 | 5.6, 9.2, 7.7 | 2.34, 2.30, 2.34 |

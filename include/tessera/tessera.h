@@ -84,6 +84,10 @@ typedef struct tessera_item {
   /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
    * with it. */
   tessera_version version;
+  /* The cluster's time as this attempt began, from fresh readings of the servers' clocks. The two differ only
+   * while some clock is wrong. Take an expiry as passed by the first, and add a life to the second. */
+  int64_t earliest_ms;
+  int64_t latest_ms;
 } tessera_item;
 
 /* Runs inside tessera_poll, or on the I/O thread if there is one, and must not call the client. It runs
@@ -127,12 +131,12 @@ typedef struct tessera_entry {
 /* Its pointers are valid until the next tessera_poll, unless they are pinned, or until tessera_close. */
 typedef struct tessera_result {
   uint64_t tag;
-  uint32_t status; /* A tessera_status. */
-  uint32_t repeated;
+  uint32_t status;         /* A tessera_status. */
+  uint32_t repeated;       /* For a scan: keys have moved, so this page starts its shard again. */
   tessera_bytes value;     /* Of a get. */
   tessera_version version; /* Of the value that was read or written. */
   int64_t expires_at_ms;   /* Of that value: Unix time, or 0 for never. */
-  int64_t counter;         /* After an increment. */
+  int64_t counter;         /* After an increment. For a scan, the page's shard. */
   uint64_t cursor;         /* Where a scan goes on, or 0 at its end. A page may be empty before that. */
   const tessera_entry* entries;
   size_t entry_count;

@@ -22,6 +22,8 @@ class Item(ctypes.Structure):
         ("expires_at_ms", c_int64),
         ("slot", c_uint64),
         ("number", c_uint64),
+        ("earliest_ms", c_int64),
+        ("latest_ms", c_int64),
     ]
 
 

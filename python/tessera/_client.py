@@ -213,11 +213,13 @@ class Client:
         """
         # Waiting in line takes a thread, so it first tries without.
         deadline, key = time.monotonic() + self._session.timeout, _encode(key)
-        conflicts = 0
+        conflicts, longest_run = 0, 0.0
         while True:
             item = self.get_item(key)
             try:
+                began = time.monotonic()
                 new = function(item)
+                longest_run = max(longest_run, time.monotonic() - began)
             except Exception:
                 if repeat := self._repeat_of(key, request_id):
                     return repeat
@@ -230,7 +232,9 @@ class Client:
             if (left := deadline - time.monotonic()) <= 0:
                 raise Error(Status.UNAVAILABLE, "other writers kept changing the key until the deadline")
             if (conflicts := conflicts + 1) % _CONFLICTS_BEFORE_WAITING_IN_LINE == 0:
-                if (ended := self._update_in_line(key, function, request_id, left)) is not None:
+                # A run that takes much longer than the others is probably waiting for the client.
+                patience = 0.1 + 2 * longest_run
+                if (ended := self._update_in_line(key, function, request_id, left, patience)) is not None:
                     return ended
 
     def scan(self, prefix: Data = b"", *, values: bool = False) -> Iterator[Entry]:
@@ -247,14 +251,14 @@ class Client:
         return self._session.call([request], _as_write)[0]
 
     def _update_in_line(
-        self, key: bytes, function: UpdateFunction, request_id: Data | None, timeout: float
+        self, key: bytes, function: UpdateFunction, request_id: Data | None, timeout: float, patience: float
     ) -> Write | None:
         def change(raw: _abi.Item) -> bytes | Action:
             new = function(_item_in(raw) if raw.present else None)
             return new if isinstance(new, Action) else _encode(new)
 
         request = _request(_abi.UPDATE, key, request_id)
-        ended = UpdateInLine(self._session, request, timeout).run(change, _as_write)
+        ended = UpdateInLine(self._session, request, timeout, patience).run(change, _as_write)
         if ended is None:
             return None
         write, raised = ended

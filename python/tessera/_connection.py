@@ -47,8 +47,6 @@ class Connection:
         self._next_tag = 0
         self._in_use = threading.RLock()
         self.waiting: set[object] = set()  # One token for each call that waits for its turn.
-        # While an update that holds the connection waits for its function: what ends that, by thread.
-        self.parked: dict[int, Callable[[], None]] = {}
         stats = _abi.Stats(ctypes.sizeof(_abi.Stats))
         self._library.tessera_get_stats(self._handle, stats)
         self.timeout: float = stats.timeout_ms / 1000
@@ -58,8 +56,6 @@ class Connection:
         token = object()
         try:
             self.waiting.add(token)
-            if let_go := self.parked.get(threading.get_ident()):
-                let_go()
             with self._in_use:
                 self.waiting.discard(token)
                 return action(self)

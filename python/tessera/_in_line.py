@@ -13,6 +13,7 @@ import _thread
 import atexit
 import contextlib
 import ctypes
+import functools
 import os
 import queue
 import time
@@ -22,8 +23,6 @@ from . import _abi
 from ._connection import Connection
 from ._results import Action, Error, OutcomeUnknown, Status, Write
 from ._session import Session
-
-_PATIENCE_S = 0.1  # How long a function may hold up another thread's call.
 
 _running: set["UpdateInLine"] = set()
 _exiting = False
@@ -46,9 +45,10 @@ def _address_of(data: bytes) -> ctypes.c_void_p:
 
 
 class UpdateInLine:
-    def __init__(self, session: Session, request: _abi.Request, timeout: float) -> None:
-        self._lend, self._request, self._timeout = session.lender(), request, timeout
-        self._caller = _thread.get_ident()
+    def __init__(self, session: Session, request: _abi.Request, timeout: float, patience: float) -> None:
+        """`patience` is for how long the function may hold up another thread's call."""
+        self._session, self._lend, self._request = session, session.lender(), request
+        self._timeout, self._patience = timeout, patience
         self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
         self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
         self._value = b""  # The library reads it after the callback has returned.
@@ -74,7 +74,8 @@ class UpdateInLine:
                 return None
             while (item := self._items.get()) is not None:
                 try:
-                    change = Action.KEEP if raised else function(item)
+                    run = functools.partial(function, item)
+                    change = Action.KEEP if raised else self._session.while_lent(run, self._let_go)
                 except Exception as exception:
                     raised, change = exception, Action.KEEP
                 self._changes.put(change)
@@ -135,7 +136,6 @@ class UpdateInLine:
             # The caller may still be reading its copy when this has given up on it.
             copy, shown = _abi.Item.from_buffer_copy(item), ctypes.string_at(item.value, item.value_size)
             copy.owner, copy.value = shown, _address_of(shown)
-            connection.parked[self._caller] = self._let_go
             self._items.put(copy)
             change = self._await_change(connection)
             if isinstance(change, Action):
@@ -146,14 +146,12 @@ class UpdateInLine:
         except (queue.Empty, MemoryError):
             self._too_slow = True
             return Action.KEEP.value
-        finally:
-            connection.parked.clear()
 
     def _await_change(self, connection: Connection) -> bytes | Action:
         deadline = time.monotonic() + self._timeout
         while True:
             try:
-                return self._changes.get(timeout=_PATIENCE_S)
+                return self._changes.get(timeout=min(self._patience, self._timeout))
             except queue.Empty:
                 if time.monotonic() > deadline:
                     raise

@@ -16,11 +16,15 @@ from ._results import Error, OutcomeUnknown, Status
 T = TypeVar("T")
 
 
-_FOR_READS = -1  # The connection that serves reads while an update's function holds up their own.
+_FOR_READS = -1  # The connection that serves the reads of a function whose update holds the usual one.
 
 
-class _Depth(threading.local):
-    calls = 0  # How many calls this thread is inside.
+class _Thread(threading.local):
+    depth = 0  # How many calls it is inside.
+
+    def __init__(self) -> None:
+        # While it runs the function of an update that holds a connection: what frees that, by its number.
+        self.let_go: dict[int, Callable[[], None]] = {}
 
 
 class Session:
@@ -29,7 +33,7 @@ class Session:
         self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
         self.timeout = self._connections[0].timeout
         self._pid = os.getpid()
-        self._depth = _Depth()
+        self._thread = _Thread()
         self._closed = False
 
     def close(self) -> None:
@@ -37,13 +41,13 @@ class Session:
         if os.getpid() != self._pid:  # A connection may be held by a thread that the child does not have.
             return
         self._closed = True
-        if self._depth.calls == 0:
+        if self._thread.depth == 0:
             for connection in list(self._connections.values()):
                 connection.use(lambda free: free.close())
 
     def time(self) -> float:
         """The cluster's Unix time."""
-        return self._use(Connection.time, self._depth.calls, writes=False)
+        return self._use(Connection.time, self._thread.depth, writes=False)
 
     def call(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
@@ -55,7 +59,7 @@ class Session:
             return connection.run(requests, decode, self.timeout)
 
         try:
-            answers, failures = self._use(run, self._depth.calls, writes)
+            answers, failures = self._use(run, self._thread.depth, writes)
             if not failures:
                 return [answers[index] for index in range(len(requests))]
         except Error as raised:
@@ -67,24 +71,34 @@ class Session:
 
     def lender(self) -> Callable[[Callable[[Connection], None]], None]:
         """Returns what lends another thread the connection that the caller would write through."""
-        depth = self._depth.calls
+        depth = self._thread.depth
         return lambda action: self._use(action, depth, writes=True)
+
+    def while_lent(self, function: Callable[[], T], let_go: Callable[[], None]) -> T:
+        """Runs the function that the borrower is waiting for."""
+        holders, depth = self._thread.let_go, self._thread.depth
+        try:
+            holders[depth] = let_go
+            return function()
+        finally:
+            holders.pop(depth, None)
 
     def _use(self, action: Callable[[Connection], T], depth: int, writes: bool) -> T:
         def if_open(connection: Connection) -> T:
             self._check_open()
             return action(connection)
 
-        before = self._depth.calls
+        before = self._thread.depth
         try:
-            self._depth.calls = depth + 1
+            self._thread.depth = depth + 1
             self._check_open()
-            connection = self._connection(depth)
-            if connection.parked and not writes and depth == 0:
-                connection = self._connection(_FOR_READS)
-            return connection.use(if_open)
+            if let_go := self._thread.let_go.get(depth):
+                if depth == 0 and not writes:
+                    return self._connection(_FOR_READS).use(if_open)
+                let_go()
+            return self._connection(depth).use(if_open)
         finally:
-            self._depth.calls = before
+            self._thread.depth = before
             if self._closed and depth == 0:
                 self.close()
 

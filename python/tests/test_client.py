@@ -210,7 +210,7 @@ def test_a_function_in_line_may_wait_for_the_client(
     with Client(config) as client, ThreadPoolExecutor(1) as pool:
         client.put("wallet", "0")
         assert client.update("wallet", buy) and client.get("wallet") == b"paid"
-    assert runs == [False, False, False, True] + [False] * writes
+    assert runs == [False, False, False, True] + [False] * (writes or by_another_thread)
     assert len(writers) == 1, "writes through two connections have no order"
 
 

@@ -1,6 +1,20 @@
 #include "admin/accept_loss.h"
 
+#include "remote/peers.h"
+
 namespace tessera {
+
+Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings) {
+  Peers peers(env, settings.secret, settings.silence);
+  std::vector<std::shared_ptr<Link>> links;
+  Round round;
+  for (const std::string& address : settings.servers)
+    round.ping(*links.emplace_back(peers.at(address).shared_link()));
+  co_await round;
+  co_await sleep_for(env, 0ns);  // A link must not be destroyed from inside its own event.
+  const ClusterClock& clock = peers.sender().clock();
+  co_return clock.readings().empty() ? std::nullopt : std::optional(clock.unix_ms(env.now()));
+}
 
 void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec) {
   spec.losses_lapse_at_ms = now_ms + (acceptance.lasts / 1ms);

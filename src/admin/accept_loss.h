@@ -12,6 +12,9 @@ struct Acceptance {
   Duration lasts = 30s;
 };
 
+// The cluster's Unix time, even if the servers hold no cluster. Nothing if none of them answers.
+Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings);
+
 // Lets keepers go on without the silent servers for that long, and gives nothing up. After a power cut they
 // must do so before any server has a view, from which a status could list what is lost.
 void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec);

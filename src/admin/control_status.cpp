@@ -16,6 +16,14 @@ bool lacks_a_view(const std::vector<Coordinator::Entry>& stored, const ClusterSt
   });
 }
 
+// Their files may list fewer than this one does. A member that is down proves nothing.
+Task<bool> keepers_miss_members(Coordinator& coordinator, const ClusterStatus& shown) {
+  size_t named = 0;
+  for (const View& view : shown.views) named = std::max(named, view.etcd_runs.size());
+  co_return named < co_await coordinator.count_members() &&
+      named < (co_await coordinator.find_runs(false)).size();
+}
+
 }  // namespace
 
 std::optional<std::string> ControlStatus::obstacle() const {
@@ -23,6 +31,9 @@ std::optional<std::string> ControlStatus::obstacle() const {
   if (doubted) return "etcd has lost data; run `tessera recover-etcd`";
   if (keepers.empty()) return "no keeper is running";
   if (lost_its_vote) return kEtcdHasLostItsVote;
+  if (hides_members)
+    return "a small group needs etcd's vote, so the configuration files must name every member of etcd; "
+           "restart keepers whose files did not";
   return std::nullopt;
 }
 
@@ -47,7 +58,15 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
   if (std::ranges::none_of(shown.views, [](const View& view) { return votes(view, kEtcdVoter); }))
     co_return status;
-  const std::vector<EtcdRun> runs = co_await coordinator.find_runs();
+  // A silent member then costs no wait.
+  const auto differ = [](const View& one, const View& other) { return one.etcd_runs != other.etcd_runs; };
+  const auto is_changing = [](const View& view) { return !view.former_voters.empty(); };
+  const bool share_runs = std::ranges::adjacent_find(shown.views, differ) == shown.views.end() &&
+                          std::ranges::none_of(shown.views, is_changing);
+  std::vector<EtcdRun> shared_runs = share_runs ? shown.views.front().etcd_runs : std::vector<EtcdRun>();
+  status.hides_members =
+      co_await coordinator.hides_members() || co_await keepers_miss_members(coordinator, shown);
+  const std::vector<EtcdRun> runs = co_await coordinator.find_runs(true, std::move(shared_runs));
   status.lost_its_vote =
       std::ranges::any_of(shown.views, [&](const View& view) { return etcd_has_lost_its_vote(view, runs); });
   co_return status;

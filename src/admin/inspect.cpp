@@ -316,14 +316,14 @@ class Inspection {
       shard.moving = shard.moving || must_be_left(copy.member);
     }
     shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, exists) < 0;
+    shard.unproven = view.unproven;
     shard.awaits_restore = view.awaits_restore();
     shard.loss_under_way = view.loss.number;
     shard.losses_accepted = view.losses_accepted;
     shard.losses_settled = view.losses_settled;
     shard.log_lost = view.stranded && view.unreadable_logs != 0;
     shard.unreadable = {.shard = view.shard,
-                        .index = shard.index_lost,
-                        .log = shard.log_lost,
+                        .index = shard.index_lost || shard.log_lost,
                         .last_member = view.revision != 0 ? view.last_member : ~0U};
     for (const Member& member : view.members) {
       if (exists(member.id)) shard.unreadable.present.push_back(member.id);

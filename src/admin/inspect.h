@@ -52,6 +52,7 @@ struct ShardStatus {
   bool whole = false;
   bool moving = false;          // A planned move is under way.
   int can_lose = 0;             // -1 if something is unreadable now.
+  bool unproven = false;        // See View.
   bool index_lost = false;      // No copy of its index answers: all its keys are affected.
   bool lacks_quorum = false;    // Most of its voters are out, so it can neither serve nor fail over.
   bool log_lost = false;        // Its log lacks writes that nobody can name: all its keys are affected.

@@ -109,10 +109,9 @@ class Recovery {
       // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
       view.etcd_writes = writes_of(*entries) + 1;
-      if (votes(view, kEtcdVoter)) {
-        view.etcd_runs = with_runs(view.etcd_runs, runs_);
-        if (!view.former_voters.empty()) view.former_etcd_runs = view.etcd_runs;
-      }
+      if (!runs_.empty()) view.etcd_runs = runs_;
+      if (!view.former_voters.empty()) view.former_etcd_runs = view.etcd_runs;
+      view.unproven = !force_ && (view.unproven || witnesses.leave_it_to_etcd());
       Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
                                       .puts = {{view_key(view.shard), archive::encode(view)}}};
       record_pause(view, false, std::nullopt, commit);

@@ -83,7 +83,8 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     // Such a group takes no shards in for now, and one more server can only help it.
     if (group_of(view).servers.size() < changed.geometry.least_servers()) continue;
     const View before = foresee(status.spec, shard->shard, &status);
-    const bool moves_blocks = group_of(view).servers.size() < group_of(before).servers.size();
+    const bool moves_blocks =
+        groups.first == groups.second && group_of(view).servers.size() < group_of(before).servers.size();
     for (const bool for_moves : {moves_blocks, false}) {
       const uint64_t storable = storable_in(view, shard->report.keys, for_moves);
       if (shard->stored_bytes < storable || storable >= storable_in(before, shard->report.keys, for_moves))

@@ -6,6 +6,7 @@
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "backup/session.h"
+#include "backup/window.h"
 #include "client/request.h"
 
 namespace tessera::backup {
@@ -60,15 +61,24 @@ void forget_ids(Session& session, std::vector<std::string> keys) {
 // One thread's share of a restore.
 class Loader {
  public:
-  Loader(const ClientSettings& settings, Reader& file, Crew& crew, bool overwrite, Restored& tally)
-      : file_(file), crew_(crew), overwrite_(overwrite), tally_(tally), session_(for_restoring(settings)) {}
+  Loader(const ClientSettings& settings, Reader& file, Crew& crew, Window& window, bool overwrite,
+         Restored& tally)
+      : file_(file),
+        crew_(crew),
+        window_(window),
+        overwrite_(overwrite),
+        tally_(tally),
+        session_(for_restoring(settings)) {}
 
   void run() {
     while (!crew_.stopping() && refill()) {
+      if (in_flight_ == 0) waits_since_ = Clock::now();
       submit();
       // Taking every result before sending more keeps the puts in step, so that they share messages.
       do {
-        for (const tessera_result& result : session_.poll()) take(result);
+        const auto results = session_.poll();
+        if (!results.empty()) note_answer();
+        for (const tessera_result& result : results) take(result);
       } while (session_.store().has_results());
       tally_.written += std::exchange(written_, 0);
     }
@@ -88,13 +98,17 @@ class Loader {
   bool refill() {
     for (uint64_t i = 0; i < slots_.size() && held_bytes_ < kReadAheadBytes; ++i) {
       Slot& slot = slots_[i];
-      if (slot.unfinished == 0 && file_.next(slot.block)) {
-        slot.unfinished = slot.block.entries.size();
-        held_bytes_ += slot.block.bytes.size();
-        for (uint64_t entry = 0; entry < slot.unfinished; ++entry) unsent_.push_back(i << kSlotShift | entry);
+      if (slot.unfinished != 0 || file_ended_ || !window_.try_take()) continue;
+      file_ended_ = !file_.next(slot.block);
+      if (file_ended_) {
+        window_.give_back({});
+        break;
       }
+      slot.unfinished = slot.block.entries.size();
+      held_bytes_ += slot.block.bytes.size();
+      for (uint64_t entry = 0; entry < slot.unfinished; ++entry) unsent_.push_back(i << kSlotShift | entry);
     }
-    return held_bytes_ > 0;
+    return held_bytes_ > 0 || !file_ended_;
   }
 
   void submit() {
@@ -123,6 +137,11 @@ class Loader {
     }
   }
 
+  void note_answer() {
+    const Clock::time_point now = Clock::now();
+    longest_wait_ = std::max(longest_wait_, now - std::exchange(waits_since_, now));
+  }
+
   void take(const tessera_result& result) {
     --in_flight_;
     if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
@@ -131,7 +150,8 @@ class Loader {
       return;
     }
     const bool full = result.status == TESSERA_FULL;
-    if (!may_pass(result.status) || Clock::now() - progress_at_ > (full ? kPatienceWhenFull : kPatience)) {
+    if (!may_pass(result.status) ||
+        Clock::now() - window_.progress_at() > (full ? kPatienceWhenFull : kPatience)) {
       tally_.written += std::exchange(written_, 0);
       throw Failure(result.status, result.message);
     }
@@ -144,11 +164,12 @@ class Loader {
     if (--slot.unfinished > 0) return;
     crew_.advance(slot.block.entries.size(), slot.block.bytes.size());
     held_bytes_ -= slot.block.bytes.size();
-    progress_at_ = Clock::now();
+    window_.give_back(std::exchange(longest_wait_, {}));
   }
 
   Reader& file_;
   Crew& crew_;
+  Window& window_;
   bool overwrite_;
   Restored& tally_;
   Session session_;
@@ -157,7 +178,9 @@ class Loader {
   size_t in_flight_ = 0;
   size_t held_bytes_ = 0;  // Of the blocks that are unfinished.
   uint64_t written_ = 0;   // And not yet in the tally.
-  Clock::time_point progress_at_ = Clock::now();
+  bool file_ended_ = false;
+  Clock::time_point waits_since_;
+  Clock::duration longest_wait_{};  // For an answer, since it last finished a block.
   Clock::time_point resume_at_;
 };
 
@@ -202,7 +225,8 @@ void restore(const ClientSettings& settings, Reader& file, unsigned threads, boo
              Restored& tally) {
   file.rewind();
   Crew crew("restoring", file.file_bytes());
-  crew.run(threads, [&] { Loader(settings, file, crew, overwrite, tally).run(); });
+  Window window(threads * kBlocksInFlight);
+  crew.run(threads, [&] { Loader(settings, file, crew, window, overwrite, tally).run(); });
 }
 
 }  // namespace tessera::backup

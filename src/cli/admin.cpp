@@ -1,6 +1,7 @@
 #include "cli/admin.h"
 
 #include <algorithm>
+#include "admin/accept_loss.h"
 
 #include "command/options.h"
 
@@ -14,6 +15,8 @@ void require_ok(const Verdict& verdict) {
 }  // namespace
 
 ClusterStatus Admin::look() { return loop_.run(operator_.look()); }
+
+std::optional<int64_t> Admin::cluster_ms() { return loop_.run(ask_the_time(loop_, config_.client)); }
 
 std::optional<ControlStatus> Admin::control(const ClusterStatus& status) {
   if (config_.etcd.empty()) return std::nullopt;

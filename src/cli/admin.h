@@ -15,10 +15,11 @@ class Admin {
         operator_(loop_, coordinator_, config_.client) {}
 
   const Config& config() const { return config_; }
-  int64_t wall_ms() { return loop_.wall_ms(); }
 
   // These three do not end the command. Their results tell of a failure.
   ClusterStatus look();
+  // See ask_the_time().
+  std::optional<int64_t> cluster_ms();
   std::optional<std::vector<Coordinator::Entry>> live_keepers();
   // Empty if the configuration names no etcd.
   std::optional<ControlStatus> control(const ClusterStatus& status);

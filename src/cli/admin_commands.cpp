@@ -158,15 +158,25 @@ void await_loss(const Options& options, const Config& config, const ClusterStatu
     std::cerr << "More has become unreadable since the list was made, and has not been given up.\n";
 }
 
+// The servers then answer, and hold no cluster until the keepers have found them again. If none answers, it
+// may be this machine that is cut off.
+void vouch_after_a_power_cut(Admin& admin, const Acceptance& acceptance) {
+  if (admin.look().verdict.status != TESSERA_UNAVAILABLE) return;
+  const std::optional<int64_t> now_ms = admin.cluster_ms();
+  if (!now_ms) return;
+  admin.edit([&](Spec& spec) {
+    vouch_for_silent_servers(acceptance, *now_ms, spec);
+    return Failure();
+  });
+}
+
 void accept_loss(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
-  // After a power cut the servers hold no cluster until the keepers have found them again.
-  if (options.yes && options.switched_off && admin.look().verdict.status == TESSERA_UNAVAILABLE) {
-    admin.edit([&](Spec& spec) {
-      vouch_for_silent_servers({}, admin.wall_ms(), spec);
-      return Failure();
-    });
-  }
+  Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
+  // A command that has given up waiting must leave nothing behind that a later outage could set off.
+  if (const Duration limit = options.waiting.patience().limit; limit != 0s)
+    acceptance.lasts = std::min(acceptance.lasts, limit);
+  if (options.yes && options.switched_off) vouch_after_a_power_cut(admin, acceptance);
   const ClusterStatus found =
       admin.until([](const ClusterStatus&) { return std::nullopt; }, options.waiting.patience(kBriefWait));
   admin.spec();  // Refuses a file whose servers and etcd belong to different clusters.
@@ -183,10 +193,6 @@ void accept_loss(const Options& options) {
                           " is silent, so it may still be serving clients. Make sure that the silent "
                           "machines are switched off, and add --switched-off");
   }
-  Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
-  // A command that has given up waiting must leave nothing behind that a later outage could set off.
-  if (const Duration limit = options.waiting.patience().limit; limit != 0s)
-    acceptance.lasts = std::min(acceptance.lasts, limit);
   uint64_t number = 0;
   admin.edit([&](Spec& spec) {
     number = accept_listed_loss(found, acceptance, spec);

@@ -178,12 +178,16 @@ std::string losses_text(const ClusterStatus& status) {
   std::string text;
   for (const ShardStatus& shard : status.shards) {
     const uint64_t segments = shard.lost_segments + shard.unreadable.damaged_segments.size();
-    if (shard.index_lost) {
+    if (shard.index_lost && shard.unproven) {
+      text += fmt::format(
+          "shard {}: all its keys, because most of its group and etcd have restarted, and its last copy may "
+          "be out of date. If etcd has lost nothing, `tessera recover-etcd --force` keeps that copy\n",
+          shard.shard);
+    } else if (shard.index_lost) {
       text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);
     } else if (shard.log_lost) {
       text += fmt::format(
-          "shard {}: all its keys, because its log is damaged. Giving that part up "
-          "returns the keys in it to older values\n",
+          "shard {}: all its keys, because its log is damaged, and nothing says whose writes were there\n",
           shard.shard);
     } else if (shard.awaits_restore) {
       text += fmt::format("shard {}: all its keys, until a restore has finished\n", shard.shard);

@@ -83,9 +83,11 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
 }
 
 Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std::string key,
-                                                                             std::vector<EtcdRun> enough) {
+                                                                             std::vector<EtcdRun> enough,
+                                                                             bool patient) {
   const json request = {{"key", name_of(key)}};
-  const auto answers = co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough));
+  const auto answers =
+      co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough), patient);
   std::vector<Reading> readings;
   try {
     for (const auto& [run, range] : answers) {
@@ -98,6 +100,13 @@ Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std
     last_error_ = std::string("etcd's answer makes no sense: ") + problem.what();
   }
   co_return readings;
+}
+
+Task<size_t> EtcdCoordinator::count_members() {
+  size_t members = 0;
+  const auto count = [&](const json& list) { members = list.at("members").size(); };
+  co_await call("cluster/member/list", json::object(), count);
+  co_return members;
 }
 
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {

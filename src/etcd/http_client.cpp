@@ -25,6 +25,7 @@ class HttpClient::Exchange {
     set(CURLOPT_POSTFIELDS, request_.data());
     set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request_.size()));
     if (request_.empty()) set(CURLOPT_HTTPGET, 1L);
+    set(CURLOPT_ACCEPT_ENCODING, "gzip");  // etcd's metrics shrink to a tenth.
     set(CURLOPT_WRITEFUNCTION, &Exchange::receive);
     set(CURLOPT_WRITEDATA, this);
     set(CURLOPT_ERRORBUFFER, error_.data());

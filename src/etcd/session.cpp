@@ -5,6 +5,9 @@
 #include <charconv>
 #include <cmath>
 #include <deque>
+#include <ranges>
+
+#include "format/hash.h"
 
 namespace tessera::etcd {
 namespace {
@@ -34,9 +37,9 @@ Answer parse(const HttpReply& reply) {
   return {.error = "the answer (HTTP " + std::to_string(reply.status) + ") is not etcd's: " + text};
 }
 
-// Returns the run that a member's metrics show. Nothing in its API would do: a restore can leave the ids of
-// the cluster and the member, the raft term and the leases as they were.
-Answer parse_run(const HttpReply& reply) {
+// Returns the start time that a member's metrics show. Nothing in its API would do: a restore can leave the
+// ids of the cluster and the member, the raft term and the leases as they were.
+Answer parse_start_time(const HttpReply& reply) {
   constexpr std::string_view kMetric = "\nprocess_start_time_seconds ";
   const size_t at = reply.body.find(kMetric);
   double seconds = 0;
@@ -180,18 +183,20 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
 }
 
 Task<Session::Answers> Session::call_each(net::Loop& loop, std::string path, json request,
-                                          std::vector<EtcdRun> enough) {
+                                          std::vector<EtcdRun> enough, bool patient) {
   if (members_to_try().empty()) std::ignore = co_await take_census(loop);
   const std::vector<size_t> members = members_to_try();
   Poll poll{.ended = Signal(loop), .asking = members.size()};
   const Answers& answers = poll.answers;
   Scope asks;
   for (const size_t member : members) asks.spawn(call_member(loop, member, path, request.dump(), poll));
-  const auto is_enough = [&](const auto& answer) { return std::ranges::count(enough, answer.first) != 0; };
-  for (Time deadline = loop.now() + kCallLimit;
-       poll.asking > 0 && loop.now() < deadline && std::ranges::none_of(answers, is_enough);) {
+  const auto are_enough = [&] {
+    const auto runs = std::views::keys(answers);
+    return are_most_of(std::vector(runs.begin(), runs.end()), enough);
+  };
+  for (Time deadline = loop.now() + kCallLimit; poll.asking > 0 && loop.now() < deadline && !are_enough();) {
     co_await poll.ended.wait_at_most(deadline - loop.now());
-    if (!answers.empty()) deadline = std::min(deadline, loop.now() + kCensusGrace);
+    if (!patient && !answers.empty()) deadline = std::min(deadline, loop.now() + kCensusGrace);
   }
   co_return answers;
 }
@@ -203,10 +208,14 @@ Task<> Session::call_member(net::Loop& loop, size_t member, std::string path, st
   asking.send_to(member);
   auto answered = co_await asking.next(deadline);
   if (answered && answered->answer.error.empty()) {
-    Race identifying(*this, loop, "/metrics", "", parse_run);
+    Race identifying(*this, loop, "/metrics", "", parse_start_time);
     identifying.send_to(member);
-    if (const auto run = co_await identifying.next(deadline); run && run->answer.error.empty())
-      poll.answers.emplace_back(run->answer.body.get<EtcdRun>(), std::move(answered->answer.body));
+    if (const auto run = co_await identifying.next(deadline); run && run->answer.error.empty()) {
+      json& body = answered->answer.body;
+      const uint64_t id =
+          checksum(body.at("header").contains("member_id") ? body.at("header").at("member_id").dump() : "");
+      poll.answers.emplace_back(id + run->answer.body.get<EtcdRun>(), std::move(body));
+    }
   }
   --poll.asking;
   poll.ended.notify();

@@ -36,7 +36,7 @@ class Session {
   // Coordinator::read_on_each_member().
   using Answers = std::vector<std::pair<EtcdRun, nlohmann::json>>;
   Task<Answers> call_each(net::Loop& loop, std::string path, nlohmann::json request,
-                          std::vector<EtcdRun> enough);
+                          std::vector<EtcdRun> enough, bool patient);
 
   const Config& config() const { return config_; }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 
+#include "base/random.h"
 #include "format/checked_word.h"
 
 namespace tessera {
@@ -78,6 +79,21 @@ class ChunkEntry {
   static ChunkEntry of(uint64_t low, uint64_t high) { return ChunkEntry(with_word_check({low, high})); }
 
   Word word_;
+};
+
+// How much of a chunk has arrived on one copy. Its owner writes this behind each frame, far from the frames,
+// because damage to the end of the last one leaves the same bytes as a write that was torn.
+class ChunkFill {
+ public:
+  ChunkFill() = default;
+  ChunkFill(uint64_t nonce, uint64_t bytes) : bytes_(bytes), check_(mix(mix(bytes) ^ nonce)) {}
+
+  // 0 if it is damaged, or an earlier chunk's.
+  uint64_t bytes(uint64_t nonce) const { return check_ == ChunkFill(nonce, bytes_).check_ ? bytes_ : 0; }
+
+ private:
+  uint64_t bytes_ = 0;
+  uint64_t check_ = 0;
 };
 
 }  // namespace tessera

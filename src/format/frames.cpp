@@ -9,14 +9,15 @@ namespace {
 
 using State = Frame::State;
 
-// A copy gets a chunk's bytes in order. So whatever lies before a trailer, a mark or the end that the owner
+// A copy gets a chunk's bytes in order. So whatever lies before a trailer, a mark or an end that the owner
 // recorded did arrive, and if it is wrong now it has been damaged.
 class Examination {
  public:
-  Examination(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk)
+  Examination(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk, ChunkFill fill)
       : codec_(codec),
         entry_(entry),
-        chunk_(chunk.first(std::min(chunk.size(), entry.used().value_or(chunk.size())) & ~size_t{7})) {}
+        chunk_(chunk.first(std::min(chunk.size(), entry.used().value_or(chunk.size())) & ~size_t{7})),
+        recorded_(entry.used() ? chunk_.size() : std::min(chunk_.size(), fill.bytes(entry.nonce()))) {}
 
   std::vector<Frame> run() {
     std::vector<Frame> frames;
@@ -71,15 +72,15 @@ class Examination {
     return std::popcount(load<uint32_t>(&chunk_[offset - sizeof(FrameTrailer::tag)]) ^ tag_) <= 1;
   }
   bool has_arrived(const Frame& frame, bool trust_trailer) const {
-    return !entry_.patched() &&
-           (entry_.used() || size_at(frame.end()) || (trust_trailer && follows_trailer(frame.end())));
+    return !entry_.patched() && (frame.offset < recorded_ || size_at(frame.end()) ||
+                                 (trust_trailer && follows_trailer(frame.end())));
   }
 
   // As far as frames may have been written.
   uint64_t written() {
     if (!written_) {
       written_ = chunk_.size();
-      while (!entry_.used() && *written_ > 0 && !may_follow_trailer(*written_)) *written_ -= kRecordAlignment;
+      while (*written_ > recorded_ && !may_follow_trailer(*written_)) *written_ -= kRecordAlignment;
     }
     return *written_;
   }
@@ -121,14 +122,16 @@ class Examination {
   const RecordCodec& codec_;
   ChunkEntry entry_;
   MutableBytes chunk_;
+  uint64_t recorded_;  // The owner has recorded that so many bytes arrived.
   uint32_t tag_ = FrameTrailer::tag_of(entry_.nonce());
   std::optional<uint64_t> written_;
 };
 
 }  // namespace
 
-std::vector<Frame> examine_chunk(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk) {
-  return Examination(codec, entry, chunk).run();
+std::vector<Frame> examine_chunk(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk,
+                                 ChunkFill fill) {
+  return Examination(codec, entry, chunk, fill).run();
 }
 
 }  // namespace tessera

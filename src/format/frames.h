@@ -29,6 +29,7 @@ struct Frame {
 };
 
 // The frames of a closed chunk, in order. Repairs are made in `chunk`.
-std::vector<Frame> examine_chunk(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk);
+std::vector<Frame> examine_chunk(const RecordCodec& codec, ChunkEntry entry, MutableBytes chunk,
+                                 ChunkFill fill = {});
 
 }  // namespace tessera

@@ -1,6 +1,6 @@
 // Where things lie in a copy of a shard. Its extents make one run of bytes:
 //
-//   chunk table | segment table | census | log | index
+//   chunk table | fill table | segment table | census | log | index
 //
 // The index starts with an extent, so that one of another size can take its place.
 #pragma once
@@ -23,13 +23,16 @@ class CopyLayout {
       : extent_shift_(std::countr_zero(geometry.extent_bytes)),
         max_segments_(geometry.max_segments),
         entry_bytes_(segment_entry_bytes(geometry)),
-        segments_at_{geometry.log_units() * kWordBytes},
+        fills_at_{geometry.log_units() * kWordBytes},
+        segments_at_{2 * geometry.log_units() * kWordBytes},
         log_at_{round_up(census() + census_bytes(), kBucketBytes)},
         log_end_(log_at_ + geometry.log_bytes),
         index_at_{round_up(log_end_, geometry.extent_bytes)},
         index_(slots) {}
 
   static CopyOffset chunk_entry(uint64_t unit) { return CopyOffset{unit * kWordBytes}; }
+  // Of the chunk that starts at that unit.
+  CopyOffset chunk_fill(uint64_t unit) const { return fills_at_ + (unit * kWordBytes); }
   CopyOffset segment_entry(uint32_t id) const { return segments_at_ + ((id % max_segments_) * entry_bytes_); }
   uint64_t segment_table_bytes() const { return max_segments_ * entry_bytes_; }
   CopyOffset census() const { return segments_at_ + segment_table_bytes(); }
@@ -71,6 +74,7 @@ class CopyLayout {
   int extent_shift_;
   uint32_t max_segments_;
   uint64_t entry_bytes_;
+  CopyOffset fills_at_;
   CopyOffset segments_at_;
   CopyOffset log_at_;
   uint64_t log_end_;

@@ -11,8 +11,8 @@ namespace tessera {
 struct Loss {
   ShardId shard{};
   uint64_t number = 0;  // The spec's count of accepted losses, with this one. 0 stands for no loss.
-  bool index = false;   // No copy of the index answered.
-  bool log = false;     // Part of the log was damaged on every copy that answered.
+  // All its keys go, because no copy of the index answered, or the logs had lost writes of unknown keys.
+  bool index = false;
   // The operator vouches that the silent servers are switched off. Without that, a shard waits while most of
   // its group is silent, because those servers may still be serving clients.
   bool switched_off = false;
@@ -25,7 +25,7 @@ struct Loss {
   bool lists_member(uint32_t id) const { return id <= last_member && std::ranges::count(present, id) == 0; }
   bool lists_segment(uint32_t id) const { return std::ranges::count(damaged_segments, id) != 0; }
   void fields(auto& io) {
-    io(shard, number, index, log, switched_off, no_backup, last_member, present, damaged_segments);
+    io(shard, number, index, switched_off, no_backup, last_member, present, damaged_segments);
   }
 };
 

@@ -16,7 +16,7 @@ enum class Fitness : uint32_t {
   kUnfit,  // It is cut off from servers that other keepers reach, is short of descriptors, or has a stuck
            // thread.
   kWithoutEtcd,  // It can go on folding, but cannot commit a view.
-  kNew,          // It has only just started, beside a keeper that has been at work for longer.
+  kReserve,  // It has only just started beside an older keeper, or its link is much slower than another's.
   kFit,
 };
 
@@ -26,18 +26,31 @@ struct Pulse {
   Fitness fitness = Fitness::kUnfit;
   uint32_t age_ms = 0;       // For how long it has known its cluster. It stops at the largest value.
   uint32_t most_shards = 0;  // That its descriptors allow.
-  std::array<uint32_t, 7> suspects{};  // Hashes of the addresses that do not answer it. The rest are 0.
-  uint64_t check = 0;                  // A hash of the other fields, because a READ may tear.
+  uint16_t lag_ms = 0;       // See Prober::lag().
+  uint16_t suspect_count = 0;
+  // A Bloom filter of the addresses that do not answer it. Beside ten, one other in 800 passes for one of
+  // them.
+  std::array<uint8_t, 24> suspects{};
+  uint64_t check = 0;  // A hash of the other fields, because a READ may tear.
 
-  static uint32_t hash_of(const std::string& address) { return XXH32(address.data(), address.size(), 0) | 1; }
   uint64_t true_check() const { return XXH3_64bits(this, offsetof(Pulse, check)); }
   bool intact() const { return keeper != 0 && check == true_check(); }
-  bool is_suspect(const std::string& address) const {
-    return std::ranges::count(suspects, hash_of(address)) != 0;
+  void add_suspect(const std::string& address) {
+    ++suspect_count;
+    for (const size_t bit : bits_of(address)) suspects[bit / 8] |= 1 << (bit % 8);
   }
-  size_t count_suspects() const { return suspects.size() - std::ranges::count(suspects, 0U); }
-  // A full list may have left some out.
-  bool hears(const std::string& address) const { return suspects.back() == 0 && !is_suspect(address); }
+  bool hears(const std::string& address) const {
+    return std::ranges::any_of(bits_of(address),
+                               [&](size_t bit) { return (suspects[bit / 8] >> (bit % 8) & 1) == 0; });
+  }
+
+ private:
+  static std::array<size_t, 4> bits_of(const std::string& address) {
+    std::array<size_t, 4> bits{};
+    for (size_t i = 0; i < bits.size(); ++i)
+      bits[i] = XXH3_64bits_withSeed(address.data(), address.size(), i) % (8 * sizeof suspects);
+    return bits;
+  }
 };
 static_assert(sizeof(Pulse) == 64);
 

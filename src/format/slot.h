@@ -1,13 +1,13 @@
 // One entry of a shard's index: a single word, so that one CAS changes all of it. Widths are in bits.
 //
 //   low    check 8 | version 48 | claims 6 | full 1 | blind 1
-//   high   fingerprint 15 | address 36 | length class 10 | expires 1 | annotated 1 | unused 1
+//   high   fingerprint 15 | address 36 | length class 10 | expires 1 | annotated 1 | parity 1
 //
 // In place of everything behind the fingerprint, an empty slot says which delete emptied it:
 //
-//   high   fingerprint 15 | epoch 18 | gap 7 | hash 24
+//   high   fingerprint 15 | epoch 18 | gap 7 | hash 23 | parity 1
 //
-// The hash covers the version, epoch and gap. It lets a repair tell an empty slot from a damaged full one.
+// The hash covers the version, epoch and gap. It keeps a damaged full slot from passing for an empty one.
 // A length that no record has says that the record is lost. A slot that stands for several lost keys has, in
 // place of the address:
 //
@@ -98,8 +98,12 @@ class Slot {
   }
 
   Word word() const { return word_; }
-  // Fails for any change within one byte, for any two flipped bits, and for most other damage.
-  bool intact() const { return passes_byte_check(word_); }
+  // Fails for any change within one byte, for any two flipped bits or any odd number of them, and for all but
+  // 1 in 512 of other changes. Those that leave it empty must pass its hash too.
+  bool intact() const {
+    return passes_byte_check(word_) && !is_odd(word_) &&
+           (full() || hash_of_empty() == hash_of(version(), deletion()));
+  }
   bool lost() const { return full() && length() <= (kSeveralLost | kGivenUp); }
   bool given_up() const { return lost() && (length() & kGivenUp) != 0; }
   // Whether a key with another fingerprint is certainly not here.
@@ -118,7 +122,7 @@ class Slot {
   uint64_t lost_keys() const {
     return lost_as(kSeveralLost) ? low_bits(word_.high >> (3 * kAddressAt), 6) : 1;
   }
-  // Whether it is empty and unclaimed, with the right hash, which a damaged slot is most unlikely to be.
+  // Whether it is intact, empty and unclaimed, which a damaged slot is most unlikely to be.
   bool plainly_empty() const { return *this == empty(version(), deletion()); }
 
   SlotVersion version() const { return SlotVersion{(word_.low >> 8) & kMaxVersion}; }
@@ -168,7 +172,9 @@ class Slot {
   static constexpr int kLengthAt = 51;
   static constexpr uint64_t kExpires = uint64_t{1} << 61;
   static constexpr uint64_t kAnnotated = uint64_t{1} << 62;
+  static constexpr uint64_t kParity = uint64_t{1} << 63;
   static constexpr int kDeletionBits = kRecordEpochBits + 7;
+  static constexpr int kHashBits = 23;
 
   static constexpr uint64_t kLostWithKey = 1;
   static constexpr uint64_t kLost = 2;
@@ -186,11 +192,21 @@ class Slot {
   static uint64_t replace(uint64_t bits, int at, int count, uint64_t value) {
     return (bits & ~(low_bits(~uint64_t{0}, count) << at)) | (value << at);
   }
-  static Slot checked(uint64_t low, uint64_t high) { return Slot(with_byte_check({low, high})); }
-  static Slot empty(SlotVersion version, uint64_t deletion) {
-    const uint64_t hash = mix(mix(version) + deletion);
-    return checked(version << 8, (deletion | (hash << kDeletionBits)) << kAddressAt);
+  static bool is_odd(Word word) { return std::popcount(word.low ^ word.high) % 2 != 0; }
+  static Slot checked(uint64_t low, uint64_t high) {
+    // The parity bit changes four bits of the check with it.
+    constexpr Word kFlip = with_byte_check({0, kParity});
+    static_assert(std::popcount(kFlip.low) == 4);
+    const Word word = with_byte_check({low, high});
+    return Slot(is_odd(word) ? word ^ kFlip : word);
   }
+  static uint64_t hash_of(SlotVersion version, uint64_t deletion) {
+    return low_bits(mix(mix(version) + deletion), kHashBits);
+  }
+  static Slot empty(SlotVersion version, uint64_t deletion) {
+    return checked(version << 8, (deletion | (hash_of(version, deletion) << kDeletionBits)) << kAddressAt);
+  }
+  uint64_t hash_of_empty() const { return low_bits(word_.high >> (kAddressAt + kDeletionBits), kHashBits); }
   uint64_t deletion() const { return low_bits(word_.high >> kAddressAt, kDeletionBits); }
 
   Word word_;

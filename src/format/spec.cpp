@@ -175,8 +175,10 @@ std::optional<std::string> find_fault(const Spec& spec) {
   }
   if (sizes.size() > g.shards)
     return "there are more groups than the cluster's " + std::to_string(g.shards) + " shards";
+  Spec in_a_view = spec;
+  in_a_view.losses.clear();  // See View::follow.
   // The last eighth is left to the copies, which list their extents.
-  if (archive::encode(spec).size() + most_member_bytes(spec) > g.view_bytes / 8 * 7)
+  if (archive::encode(in_a_view).size() + most_member_bytes(spec) > g.view_bytes / 8 * 7)
     return "too many servers, or names too long, to fit a view";
 
   const Tuning& t = spec.tuning;

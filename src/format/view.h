@@ -71,12 +71,15 @@ struct View {
   std::string keeper;
   Generation generation;  // Rises with every commit but those that only change the keeper.
 
-  Epoch epoch{};                // Rises whenever the copies or the index's size change.
-  bool active = false;          // Clients may work in this epoch.
-  bool must_replay = false;     // The home has yet to replay its log.
-  Epoch replayed_epoch{};       // The latest that began with a replay.
-  Epoch fenced_epoch{};         // The latest that was active when it was fenced.
-  bool stranded = false;        // No copy that could become the home is up.
+  Epoch epoch{};             // Rises whenever the copies or the index's size change.
+  bool active = false;       // Clients may work in this epoch.
+  bool must_replay = false;  // The home has yet to replay its log.
+  Epoch replayed_epoch{};    // The latest that began with a replay.
+  Epoch fenced_epoch{};      // The latest that was active when it was fenced.
+  bool stranded = false;     // No copy that could become the home is up.
+  // Most voters have lost their memory, and etcd may have too, so the shard may have gone on without the
+  // copies that are left. They count only all together, or on the operator's word.
+  bool unproven = false;
   CopySet unreadable_logs = 0;  // Copies whose logs, taken together, lack records that nobody can name.
 
   uint64_t index_slots = 0;   // 0 until the first rehash. See slots().
@@ -91,8 +94,7 @@ struct View {
   uint64_t losses_without_backup = 0;  // The number of the last that it took up with Loss::no_backup.
   uint64_t scrubs_done = 0;            // It answers the spec's count.
   int64_t scrubbed_at_ms = 0;          // When the last whole scrub began, in Unix time.
-  // The count of the last accepted loss that could have hit any key: that of the index, or of part of the
-  // log.
+  // The count of the last accepted loss that took the index, and so could have hit any key.
   uint64_t blind_loss = 0;
   uint32_t last_member = 0;
 
@@ -100,7 +102,7 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
-  // Any one of these casts etcd's vote among the voters, and among the former voters.
+  // Most of these show that etcd has not gone back, and cast its vote, for the voters and the former ones.
   std::vector<EtcdRun> etcd_runs;
   std::vector<EtcdRun> former_etcd_runs;
   uint64_t etcd_writes =
@@ -150,7 +152,7 @@ struct View {
        unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
     io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
-    io(etcd_runs, former_etcd_runs, etcd_writes);
+    io(etcd_runs, former_etcd_runs, etcd_writes, unproven);
   }
 };
 

@@ -5,11 +5,12 @@
 // view has been replaced.
 //
 // A group of at most 2m servers has no majority left after m losses. There etcd holds the missing votes, so
-// two quorums may share nothing but etcd, and an old copy of etcd must not cast them again. No process of
-// etcd outlasts a restore, so the votes belong to the processes that the view names. Naming another is a
-// change of voters, which takes one of those or a majority of the servers.
+// two quorums may share nothing but etcd, and an old copy of etcd must not cast them again. A member that is
+// restored is a new process, so the votes belong to a majority of the processes that the view names. Naming
+// others is a change of voters.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -24,8 +25,15 @@ constexpr uint32_t kCastingVote = 1;
 // Stands for etcd. No member has this id.
 constexpr uint32_t kEtcdVoter = 0;
 
-// One run of a member of etcd, known by the Unix time in milliseconds at which its process started.
-using EtcdRun = int64_t;
+// One run of a member of etcd, known by the member's id and the time at which its process started.
+using EtcdRun = uint64_t;
+
+// One named run would not do. It may have been cut off, and follow members that were restored since.
+inline bool are_most_of(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
+  const size_t present =
+      std::ranges::count_if(named, [&](EtcdRun run) { return std::ranges::count(runs, run) != 0; });
+  return 2 * present > named.size();
+}
 
 struct Voter {
   uint32_t member = 0;

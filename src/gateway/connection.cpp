@@ -22,6 +22,8 @@ constexpr Duration kLinger = 1ms;
 constexpr Duration kDoubtInterval = 2ms;
 constexpr Duration kFollowInterval = 25ms;
 constexpr Duration kCloseInterval = 50ms;
+// A closed socket holds at most 4 MiB by default, which takes less than this at 100 Mbit/s.
+constexpr Duration kLongestDrain = 400ms;
 // A command that meets a closed socket draws a reset, and the client then drops the replies that it has not
 // taken up. So a socket stays open until nothing has moved for this long, or the client closes it.
 constexpr Duration kCloseQuiet = 1s;
@@ -77,6 +79,8 @@ void Connection::on_readable() {
   window_.note_arrival();
   if (received.bytes > 0) {
     if (!presence_.under_way()) resends_.end_pipeline();
+    resends_.note_input(Bytes(room.data(), received.bytes));
+    if (presence_.under_way() && starved_ && answered() && out_.empty()) presence_.note_no_wait(looked_at);
     presence_.note_arrival(looked_at);
     last_arrival_ = now();
     client_waits_ = false;
@@ -103,7 +107,7 @@ void Connection::look_at_client(Time at) {
   const Time watched_until = caught_up_at_ >= created_at_ ? caught_up_at_ : Time();
   presence_.look(socket_->state(), {owes_client(), client_waits_, in_.size(), last_arrival_, watched_until},
                  at);
-  presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_at(), at);
+  presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_at());
 }
 
 // This thread may have been held up at any point, so it asks before each read, write and reply.
@@ -114,15 +118,24 @@ void Connection::look_if_due(Time at) {
 
 // Other connections may be waiting to hear of this client.
 void Connection::follow_client() {
-  if (out_.empty() && !presence_.in_doubt() && !presence_.closed_late())
-    resends_.note_replies(window_.unanswered_writes() + (jobs_.empty() ? 0 : 1));
+  const bool may_miss = !session_.quitting && resends_.is_open() && presence_.may_miss_reply(now());
   if (!owes_client() && (!presence_.in_doubt() || presence_.closed())) {
-    presence_.end_pipeline(last_sent_);
-    if (presence_.closed_late()) resends_.abandon(now());
-    if (!resends_.is_open() || session_.quitting || !presence_.may_miss_reply(now())) resends_.end_pipeline();
+    presence_.end_pipeline();
+    if (!awaits_reset()) {
+      if (presence_.closed_late()) resends_.abandon(now());
+      if (!may_miss) resends_.end_pipeline();
+    }
+  } else if (out_.empty() && !may_miss && !presence_.in_doubt() && !presence_.closed_late()) {
+    resends_.note_received(window_.unanswered_writes() + (jobs_.empty() ? 0 : 1));
   }
   if (socket_ && !follow_.armed() && (resends_.is_open() || presence_.in_doubt() || !reading_))
     follow_.after(kFollowInterval);
+}
+
+// The last replies will soon tell a client that has gone from one that has closed only its sending side.
+bool Connection::awaits_reset() const {
+  return presence_.closed_late() && resends_.is_open() && socket_ && in_.empty() &&
+         presence_.is_probing(socket_->sent_bytes()) && now() < last_sent_ + kLongestDrain;
 }
 
 // With no reply to try the client with, one command starts.
@@ -182,7 +195,7 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
-  if (end_of_input_) return true;
+  if (end_of_input_) return !awaits_reset();
   if (!ended_at_) {
     ended_at_ = now();
     socket_->end_sending();
@@ -283,39 +296,49 @@ bool Connection::dispatch(Args words) {
   held_since_.reset();
   AbandonedTrails& abandoned = session_.shared.abandoned;
   const bool remembered = fingerprint.writes && abandoned.has(fingerprint.hash, last_arrival_);
-  if (remembered && !answered()) return false;
-  const bool repeat = remembered && abandoned.claim(fingerprint.hash, last_arrival_);
+  const bool forgotten = fingerprint.accumulates && abandoned.has_forgotten(last_arrival_);
+  if ((remembered || forgotten) && !answered()) return false;
+  const bool repeat = (remembered && abandoned.claim(fingerprint.hash, last_arrival_)) || forgotten;
   if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
-  if (taken || window_.in_mid_command()) resends_.note(fingerprint, repeat);
+  if (taken || window_.in_mid_command()) resends_.note(fingerprint, in_.bytes(), repeat);
   return taken;
 }
 
 // Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at
 // afterwards. So either the look finds that the client may have gone, or the resend finds the trail.
 bool Connection::may_write(const Fingerprint& write) {
-  if (resends_.may_repeat_open_trail(write, presence_.read_at())) return hold_write();
+  // A connection that has announced its own trail is past this, so two never wait for each other.
+  if (!resends_.is_open() && session_.shared.open.has_unseen(write.hash, presence_.read_at(), in_.bytes(),
+                                                             client_waits_ || end_of_input_)) {
+    return has_held_for(std::max(session_.shared.settings.timeout(), kLongestDrain)) ? refuse_the_rest()
+                                                                                     : hold_write();
+  }
   const bool opens = !resends_.is_open() && (write.accumulates || presence_.in_doubt());
   if (opens || resends_.is_open()) resends_.announce(write, presence_.seen_at());
   const Time at = now();
   opens&& presence_.needs_look(at, 0ns) ? look_at_client(at) : look_if_due(at);
-  if (!presence_.timed_out()) {
-    if (!presence_.in_doubt()) return true;
-    const bool will_learn = (reading_ && !presence_.closed()) || !answered() || !out_.empty() ||
-                            presence_.is_probing(socket_->sent_bytes());
-    if (will_learn) return hold_write();
-    // Only a reply can tell now, and a write that is safe to repeat may provide it.
-    if (!write.accumulates) return true;
-  }
-  shedding_ = true;
-  wake_.soon();
-  return false;
+  if (presence_.timed_out()) return refuse_the_rest();
+  if (!presence_.in_doubt()) return true;
+  if (!answered() || !out_.empty() || presence_.is_probing(socket_->sent_bytes())) return hold_write();
+  // With no reply to try the client with, reading on brings its close, if there is one.
+  if (reading_ && !presence_.closed())
+    return has_held_for(write.accumulates ? kLongestDrain : kShortestTimeout) || hold_write();
+  // Only a reply can tell now, and a write that is safe to repeat may provide it.
+  return !write.accumulates || refuse_the_rest();
 }
 
 bool Connection::hold_write() {
   held_since_ = held_since_.value_or(now());
-  if (now() - *held_since_ >= session_.shared.settings.timeout()) shedding_ = true;
   recheck_.after(kDoubtInterval);
+  return false;
+}
+
+bool Connection::has_held_for(Duration time) const { return held_since_ && now() - *held_since_ >= time; }
+
+bool Connection::refuse_the_rest() {
+  shedding_ = true;
+  wake_.soon();
   return false;
 }
 
@@ -376,6 +399,7 @@ void Connection::send() {
   if (out_.empty() || socket_full_) return;
   last_sent_ = now();
   look_if_due(last_sent_);
+  presence_.note_reply(last_sent_);
   const Transfer sent = socket_->send(out_);
   active_ |= sent.bytes > 0;
   socket_full_ = !out_.empty();

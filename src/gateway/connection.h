@@ -31,6 +31,7 @@ class Connection final : StreamEvents {
   void look_at_client(Time at);
   void look_if_due(Time at);
   void follow_client();
+  bool awaits_reset() const;
   void pump();
   void start_commands();
   // These return false if the command has to wait.
@@ -38,7 +39,9 @@ class Connection final : StreamEvents {
   bool dispatch(Args words);
   bool may_write(const Fingerprint& write);
   bool hold_write();
+  bool refuse_the_rest();
   bool start(const Command& command, Args words, bool queued);
+  bool has_held_for(Duration time) const;
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, Args words = {});
   void note_refused(Bytes error, Args words);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <mutex>
 
 #include "base/bytes.h"
 
@@ -17,6 +18,11 @@ void configure_heap() {
 }
 
 void trim_heap(uint64_t resident_bytes) {
+  // One trim serves all threads. Where another allocator stands in for the C library's, the first one also
+  // sets that up, which no other may meet half done.
+  static std::mutex trimming;
+  const std::unique_lock lock(trimming, std::try_to_lock);
+  if (!lock) return;
   uint64_t pages = 0;
   uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> pages >> resident_pages;

@@ -9,13 +9,13 @@ constexpr size_t kSurelyFits = 16 * kKiB;
 constexpr Duration kResetFollowsWithin = 100ms;
 
 // A client that has timed out needs a moment to close its socket.
-constexpr Duration kClosesWithin = 250ms;
+constexpr Duration kClosesWithin = 100ms;
 
 }  // namespace
 
-void Presence::end_pipeline(Time answered_at) {
-  if (std::exchange(under_way_, false) && answered_at >= began_at_ + kShortestTimeout)
-    may_miss_until_ = answered_at + kClosesWithin;
+void Presence::note_reply(Time at) {
+  const Time waited_since = std::max(began_at_, std::exchange(replied_at_, at));
+  if (at >= waited_since + kShortestTimeout) may_miss_until_ = at + kClosesWithin;
 }
 
 void Presence::note_arrival(Time at) {
@@ -27,7 +27,7 @@ void Presence::note_arrival(Time at) {
 }
 
 void Presence::begin(Time at) {
-  began_at_ = at;
+  began_at_ = asked_at_ = at;
   seen_at_ = at + kShortestTimeout;
   probe_.reset();
 }
@@ -57,10 +57,10 @@ void Presence::note_close(const ClientSocket::State& socket, const Input& input,
   const bool unread = socket.unread_bytes > 0;
   // A client may time out while it is still sending, so its last bytes count only if nothing has begun.
   const Duration asked =
-      under_way_ ? std::max(now - began_at_, socket.since_received) : socket.since_received;
+      under_way_ ? std::max(now - asked_at_, socket.since_received) : socket.since_received;
   const bool waited = std::min(asked, socket.since_sent) - socket.since_closed >= kShortestTimeout;
   timed_out_ = in_doubt_ || ((input.owed || unread) && waited) || (input.owed && input.waiting && !unread);
-  in_doubt_ = !under_way_ && unread && lain >= kShortestTimeout;
+  in_doubt_ = !under_way_ && unread && lain - socket.since_closed >= kShortestTimeout;
   // A close with a reply unread is a reset, and one before the reply leaves it unacknowledged.
   const bool missed = socket.reset || socket.acknowledged_bytes < socket.transmitted_bytes;
   const bool late =

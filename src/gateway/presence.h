@@ -27,12 +27,15 @@ class Presence {
 
   // Bytes have come from a read that began at this time.
   void note_arrival(Time at);
+  // Every whole command before these bytes has had its reply, so the client has not been waiting for one.
+  void note_no_wait(Time at) { asked_at_ = at; }
   // A whole command has been read, so later bytes join its pipeline.
   void note_command() { under_way_ = true; }
   // Every command has had its reply.
-  void end_pipeline(Time answered_at);
+  void end_pipeline() { under_way_ = false; }
+  void note_reply(Time at);
   bool under_way() const { return under_way_; }
-  // Whether the last pipeline's replies were so late that the client may be giving up as they arrive.
+  // Whether a reply has just followed so long a wait that the client may be giving up as it arrives.
   bool may_miss_reply(Time now) const { return !closed() && now < may_miss_until_; }
 
   // Whether the client may have timed out since the last look, if that was at least `interval` ago.
@@ -74,8 +77,10 @@ class Presence {
   bool in_doubt_ = false;
   Time read_at_;
   Time began_at_;  // When the pipeline's first command reached this machine.
+  Time asked_at_;  // Since when some command has always been unanswered.
   Time seen_at_;
   Time looked_at_;
+  Time replied_at_;
   Time may_miss_until_;
   Time trusted_at_;  // When the last doubt ended.
   std::optional<Time> closed_at_;

@@ -12,8 +12,6 @@ namespace {
 constexpr size_t kHashedBytes = 256;
 // A connection that is never idle has one endless pipeline. This leaves room for its latest writes.
 constexpr size_t kMaxReceivedWrites = kMaxTrailWrites / 16 * 15;
-// A client that does not send whole pipelines again takes up a reply within this time.
-constexpr Duration kReceivedWithin = 100ms;
 
 }  // namespace
 
@@ -29,19 +27,16 @@ void Fingerprint::add(const Call& call) {
   for (size_t i = 0; i < call.args.size(); ++i) mix(call.args[i]);
 }
 
-// A connection that has announced its own trail is past this, so two never wait for each other.
-bool Resends::may_repeat_open_trail(const Fingerprint& write, Time read_at) {
-  return !is_open() && open_.has_unseen(write.hash, read_at);
-}
-
 void Resends::announce(const Fingerprint& write, Time seen_at) {
   if (!is_open()) publish(first_, OpenTrails::Entry{begun_.empty() ? write.hash : begun_.front(), seen_at});
-  announce_unanswered(replied_ < begun_.size() ? begun_[replied_] : write.hash);
+  announce_unanswered(received_ < begun_.size() ? begun_[received_] : write.hash);
 }
 
-void Resends::announce_unanswered(uint64_t hash) {
-  publish(first_unanswered_,
-          hash == first_->hash ? Announcement() : OpenTrails::Entry{hash, first_->seen_at});
+// Once the first write has been answered, it comes again only with all that followed it.
+void Resends::announce_unanswered(std::optional<uint64_t> hash) {
+  if (received_ == 0) return;
+  publish(first_unanswered_, hash ? OpenTrails::Entry{*hash, first_->seen_at} : Announcement());
+  publish(first_, OpenTrails::Entry{first_->hash, first_->seen_at, OpenTrails::Opening(opening_)});
 }
 
 void Resends::publish(Announcement& held, Announcement fresh) {
@@ -49,29 +44,34 @@ void Resends::publish(Announcement& held, Announcement fresh) {
   held = fresh;
 }
 
-void Resends::note(const Fingerprint& write, bool repeat) {
+void Resends::note(const Fingerprint& write, Bytes input, bool repeat) {
   if (!write.writes) return;
+  if (begun_.empty()) opening_ = input.substr(0, OpenTrails::kOpeningBytes);
   if (begun_.size() < kMaxTrailWrites) begun_.push_back(write.hash);
   accumulates_ |= write.accumulates || repeat;
 }
 
-void Resends::note_replies(size_t waiting) {
-  replied_ = std::max(replied_, begun_.size() - std::min(waiting, begun_.size()));
-  if (is_open() && replied_ < begun_.size()) announce_unanswered(begun_[replied_]);
+void Resends::note_input(Bytes input) {
+  if (begun_.empty() || opening_.size() == OpenTrails::kOpeningBytes) return;
+  opening_ += input.substr(0, OpenTrails::kOpeningBytes - opening_.size());
+  if (is_open())
+    announce_unanswered(first_unanswered_ ? std::optional(first_unanswered_->hash) : std::nullopt);
 }
 
-void Resends::note_seen(Time at, Time now) {
-  for (Announcement* each : {&first_, &first_unanswered_}) {
-    if (*each) publish(*each, OpenTrails::Entry{(*each)->hash, at});
-  }
-  if (std::min(at, now) < marked_at_ + kReceivedWithin) return;
-  received_ = replied_at_mark_;
+void Resends::note_received(size_t waiting) {
+  if (begun_.size() <= received_ + waiting) return;
+  received_ = begun_.size() - waiting;
   if (received_ > kMaxReceivedWrites) {
     begun_.erase(begun_.begin() + kMaxReceivedWrites, begun_.begin() + static_cast<ptrdiff_t>(received_));
-    replied_ -= std::exchange(received_, kMaxReceivedWrites) - kMaxReceivedWrites;
+    received_ = kMaxReceivedWrites;
   }
-  replied_at_mark_ = replied_;
-  marked_at_ = now;
+  if (is_open()) announce_unanswered(waiting > 0 ? std::optional(begun_[received_]) : std::nullopt);
+}
+
+void Resends::note_seen(Time at) {
+  for (Announcement* each : {&first_, &first_unanswered_}) {
+    if (*each) publish(*each, OpenTrails::Entry{(*each)->hash, at, (*each)->opening});
+  }
 }
 
 void Resends::end_pipeline() {
@@ -79,7 +79,7 @@ void Resends::end_pipeline() {
   publish(first_unanswered_, {});
   begun_ = Trail();
   accumulates_ = false;
-  replied_ = received_ = replied_at_mark_ = 0;
+  received_ = 0;
 }
 
 void Resends::abandon(Time now) {

@@ -10,6 +10,8 @@
 // again.
 #pragma once
 
+#include <string>
+
 #include "gateway/trails.h"
 
 namespace tessera::gateway {
@@ -33,16 +35,16 @@ class Resends {
   Resends& operator=(const Resends&) = delete;
   ~Resends() { end_pipeline(); }
 
-  // Whether a write whose pipeline was read at this time must wait for news of another client.
-  bool may_repeat_open_trail(const Fingerprint& write, Time read_at);
   // The write is about to begin.
   void announce(const Fingerprint& write, Time seen_at);
   bool is_open() const { return first_.has_value(); }
-  // The write has begun, or has been answered as a repeat.
-  void note(const Fingerprint& write, bool repeat);
-  // All writes but the last `waiting` have had their replies sent, to a client that seems to be there.
-  void note_replies(size_t waiting);
-  void note_seen(Time at, Time now);
+  // The write has begun, or has been answered as a repeat. `input` starts with it.
+  void note(const Fingerprint& write, Bytes input, bool repeat);
+  // More bytes have come.
+  void note_input(Bytes input);
+  // The client has the replies to all writes but the last `waiting`.
+  void note_received(size_t waiting);
+  void note_seen(Time at);
   // Every command so far has had its reply.
   void end_pipeline();
   // The client has stopped waiting for its replies.
@@ -54,18 +56,16 @@ class Resends {
   using Announcement = std::optional<OpenTrails::Entry>;
 
   void publish(Announcement& held, Announcement fresh);
-  void announce_unanswered(uint64_t hash);
+  void announce_unanswered(std::optional<uint64_t> hash);
 
   OpenTrails& open_;
   AbandonedTrails& abandoned_;
   Announcement first_;
-  Announcement first_unanswered_;  // Nothing if it is the same as `first_`.
+  Announcement first_unanswered_;  // Nothing while that is the first.
   Trail begun_;
   bool accumulates_ = false;
-  size_t replied_ = 0;  // These count writes from the trail's start.
-  size_t received_ = 0;
-  size_t replied_at_mark_ = 0;
-  Time marked_at_;
+  std::string opening_;  // The input, from the first write on.
+  size_t received_ = 0;  // Writes from the trail's start.
 };
 
 }  // namespace tessera::gateway

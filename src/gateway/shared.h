@@ -33,7 +33,7 @@ struct Shared {
   const Settings settings;
   uint16_t port = 0;
   OpenTrails open;
-  AbandonedTrails abandoned;
+  AbandonedTrails abandoned{settings.buffer_bytes / kKiB};
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};

@@ -21,11 +21,16 @@ constexpr size_t kMaxTrailWrites = size_t{1} << 20;
 // another client claims one, it is told UNKNOWN and the resend runs in its place, which comes to the same.
 class AbandonedTrails {
  public:
+  // An offer is a write that can be claimed now, and takes 64 bytes.
+  explicit AbandonedTrails(size_t most_offers) : most_offers_(most_offers) {}
+
   // The client has had the replies to the first `received` writes. It repeats those only with its whole
   // pipeline, so each can be claimed only after the one before it.
   void add(Trail trail, size_t received, Time now);
   bool has(uint64_t hash, Time now);
   bool claim(uint64_t hash, Time now);
+  // Whether a trail has been dropped for lack of room, so that any write may be a repeat.
+  bool has_forgotten(Time now) const { return now <= forgotten_until_.load(); }
 
  private:
   struct Entry {
@@ -37,8 +42,11 @@ class AbandonedTrails {
   using Key = std::pair<uint64_t, uint64_t>;  // A hash, and the number of its entry.
 
   void offer_next(uint64_t number);
+  bool cut_longest();
   void drop_stale(Time now);
 
+  const size_t most_offers_;
+  std::atomic<Time> forgotten_until_ = Time::min();
   std::mutex mutex_;
   std::deque<Entry> entries_;
   uint64_t first_number_ = 0;
@@ -50,17 +58,33 @@ class AbandonedTrails {
 // The writes with which a resend would start, for the connections that have not been abandoned.
 class OpenTrails {
  public:
+  // Enough for a write and the key of the next.
+  static constexpr size_t kOpeningBytes = 256;
+
+  // Some input, from a write on. It is empty if a resend may go on in any way.
+  struct Opening {
+    Opening() = default;
+    explicit Opening(Bytes input);
+
+    size_t size = 0;
+    uint64_t hash = 0;
+
+    auto operator<=>(const Opening&) const = default;
+  };
+
   struct Entry {
     uint64_t hash = 0;
     Time seen_at;  // Its client had not timed out by then.
+    Opening opening;
 
     auto operator<=>(const Entry&) const = default;
   };
 
   // The fresh entry is there before the old one goes.
   void replace(const std::optional<Entry>& old, const std::optional<Entry>& fresh);
-  // Whether the client of such a write may have timed out before `time`.
-  bool has_unseen(uint64_t hash, Time time);
+  // Whether the client of such a write may have timed out before `time`. `input` starts with the write, and
+  // is `whole` if no more will follow.
+  bool has_unseen(uint64_t hash, Time time, Bytes input, bool whole);
 
  private:
   struct alignas(64) Part {

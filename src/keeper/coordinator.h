@@ -46,16 +46,24 @@ class Coordinator {
   virtual Task<std::optional<std::vector<Entry>>> list(std::string prefix) = 0;
 
   // A linearizable read of one key through each member of etcd. A reading names the run that its member was
-  // in just afterwards, so a run that is known from before has served it. Members that are late are left out,
-  // as are all others once one of `enough` has answered.
-  virtual Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough) = 0;
+  // in just afterwards, so a run that is known from before has served it. It ends once most of `enough` have
+  // answered. Unless it is `patient`, it also leaves out members that are much later than the first.
+  virtual Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough,
+                                                         bool patient) = 0;
   // The runs of the members that work now.
-  Task<std::vector<EtcdRun>> find_runs() {
+  Task<std::vector<EtcdRun>> find_runs(bool patient = true, std::vector<EtcdRun> enough = {}) {
     std::vector<EtcdRun> runs;
-    for (const Reading& reading : co_await read_on_each_member("trial", {})) runs.push_back(reading.run);
+    for (const Reading& reading : co_await read_on_each_member("trial", std::move(enough), patient))
+      runs.push_back(reading.run);
     std::ranges::sort(runs);
+    runs.erase(std::ranges::unique(runs).begin(), runs.end());  // A file may list a member twice.
     co_return runs;
   }
+
+  // 0 if etcd does not say.
+  virtual Task<size_t> count_members() = 0;
+  // Whether etcd has more members than there are addresses for it.
+  virtual Task<bool> hides_members() { co_return false; }
 
   // Makes all the changes at once, if every key holds what is expected. False if one did not, or if the
   // outcome is unknown. Revisions would not do: an etcd that has gone back gives them out a second time.

@@ -48,6 +48,15 @@ void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, S
               bytes_of(slot.word() ^ copy.mask()));
 }
 
+Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired) {
+  const Copy& home = owner.home();
+  Word before;
+  Round round;
+  round.cas(owner.link(home), owner.layout().locate(home, owner.layout().slot(seen.index)),
+            seen.slot.word() ^ home.mask(), desired.word() ^ home.mask(), before);
+  co_return (co_await round) && before == (seen.slot.word() ^ home.mask());
+}
+
 Task<bool> IndexWalk::read(const Copy& copy) {
   std::vector<Word> words(std::min(owner_.layout().slots() - first_, step_));
   if (!co_await read_words(owner_, copy, owner_.layout().slot(static_cast<SlotIndex>(first_)), words))

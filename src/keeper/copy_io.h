@@ -18,6 +18,8 @@ Task<bool> write_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, s
 // Reads scattered slots, with the salt still on.
 void read_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Word& stored);
 void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Slot slot);
+// False too if the slot has changed since it was seen.
+Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired);
 
 // A pass over an index, `step` slots at a time.
 class IndexWalk {

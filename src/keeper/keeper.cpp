@@ -25,6 +25,9 @@ constexpr Duration kStuckComputing = 2min;
 constexpr Duration kForLargePackets = 3s;
 // Giving up its shards ends a keeper's shortage, so it must not call them back at once.
 constexpr Duration kAfterShortage = 3s;
+// The same goes for a narrow link, which lags only while it is in use.
+constexpr Duration kAfterLag = 1min;
+constexpr Duration kLastingLag = 2s;
 
 // A worker needs a descriptor for each server of its group, and a few for its loop. The rest of the keeper
 // watches every server in several ways, and serves etcd and the metrics.
@@ -132,7 +135,7 @@ class Keeper::Impl {
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
-                  suspects);
+                  large_prober_.lag(), suspects);
     post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem()) share_shards(spec);
@@ -211,10 +214,16 @@ class Keeper::Impl {
     const bool without_etcd =
         without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
     if (reason || without_etcd) return reason ? Fitness::kUnfit : Fitness::kWithoutEtcd;
+    // Any keeper lags behind its own transfer of a log, and a successor would only start that again.
+    if (lags_(pulses_->another_is_much_quicker() && !board_.has_a_failover(), clock_.now(), kLastingLag) &&
+        std::exchange(lags_until_, env_.now() + kAfterLag) < env_.now())
+      host_.log(Severity::kWarning,
+                "this keeper leaves its shards to the others, because its link is much slower");
+    if (env_.now() < lags_until_) return Fitness::kReserve;
     // A shard's new worker starts its timers afresh. If a keeper that keeps restarting got shards each time,
     // no worker would last long enough to cut a dead client.
     const Duration probation = std::min<Duration>((2 * spec.tuning.open_chunk_ms * 1ms) + 1s, 1min);
-    return pulses_->age() < probation && pulses_->has_an_elder() ? Fitness::kNew : Fitness::kFit;
+    return pulses_->age() < probation && pulses_->has_an_elder() ? Fitness::kReserve : Fitness::kFit;
   }
 
   void post_cluster_health(const Spec& spec, uint32_t blind_to) {
@@ -224,6 +233,7 @@ class Keeper::Impl {
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
                                  .etcd_runs = etcd_.runs(),
+                                 .etcd_members = etcd_.count_members(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.
@@ -237,6 +247,7 @@ class Keeper::Impl {
       if (suspicion.refused || suspicion.lasting || pulses_->count_others() == 0 ||
           pulses_->another_suspects(address))
         cluster_health.dead.insert(address);
+      if (pulses_->another_hears(address)) cluster_health.contested.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
     }
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());
@@ -296,11 +307,13 @@ class Keeper::Impl {
   Time judged_at_;
   Time woke_at_;
   Time short_until_;
+  Time lags_until_;
   uint64_t most_workers_ = 0;
   bool below_its_share_ = false;
   uint32_t unattended_ = 0;  // Shards that fall to this keeper, and for which it could start no worker.
   Lasting blind_;
   Lasting sees_less_;
+  Lasting lags_;
   Lasting without_etcd_;
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;

@@ -118,20 +118,25 @@ Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& ta
   for (const uint32_t head : heads) total += size_of(head);
   MutableBytes room = scratch.resize(total);
 
-  chunks.clear();
+  chunks.resize(heads.size());
   Round round;
-  for (const uint32_t head : heads) {
-    chunks.push_back({RecordAddress{head * geometry.log_unit_bytes}, entry_of_chunk(table, head),
-                      room.first(size_of(head))});
+  for (size_t i = 0; i < heads.size(); ++i) {
+    const uint32_t head = heads[i];
+    ChunkBytes& chunk = chunks[i];
+    chunk = {RecordAddress{head * geometry.log_unit_bytes}, entry_of_chunk(table, head),
+             room.first(size_of(head))};
     room = room.subspan(size_of(head));
-    read_range(round, owner, copy, owner.layout().log(chunks.back().address), chunks.back().bytes);
+    // Ahead of the bytes, which an open chunk's owner may still be writing.
+    if (!chunk.entry.used() && !TESSERA_MUTANT(no_chunk_fill))
+      read_range(round, owner, copy, owner.layout().chunk_fill(head), mutable_bytes_of(chunk.fill));
+    read_range(round, owner, copy, owner.layout().log(chunk.address), chunk.bytes);
   }
   co_return co_await round;
 }
 
 Task<bool> repair_frames(ShardOwner& owner, const Copy& copy, const ChunkBytes& chunk,
                          std::vector<Frame>& frames) {
-  frames = examine_chunk(owner.codec(), chunk.entry, chunk.bytes);
+  frames = chunk.examine(owner.codec());
   Round round;
   for (const Frame& frame : frames) {
     if (frame.state != Frame::State::kRepaired) continue;

@@ -24,7 +24,11 @@ struct ChunkBytes {
   RecordAddress address{};
   ChunkEntry entry;
   MutableBytes bytes;
+  ChunkFill fill;  // Read only if the entry does not say how much is used.
 
+  std::vector<Frame> examine(const RecordCodec& codec) const {
+    return examine_chunk(codec, entry, bytes, fill);
+  }
   RecordAddress address_of(const Frame& frame) const { return address + frame.offset + kFrameHeadBytes; }
 
   // Calls visit(record's bytes, its address) for each frame with a good header. False if it saw damage.
@@ -37,7 +41,7 @@ struct ChunkBytes {
         visit(record_of_frame(bytes_in(bytes).substr(offset, *size)), address + offset + kFrameHeadBytes);
       return offset == entry.used();
     }
-    const std::vector<Frame> frames = examine_chunk(codec, entry, bytes);
+    const std::vector<Frame> frames = examine(codec);
     for (const Frame& frame : frames) {
       if (frame.state != Frame::State::kUnreadable) visit(frame.record(), address_of(frame));
     }

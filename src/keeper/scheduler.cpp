@@ -168,18 +168,22 @@ Task<bool> Scheduler::poll_or_fold() {
   }
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();
-  if (!heed(co_await folder_.fold())) co_return false;
+  const StripeWriter::Result result = co_await folder_.fold();
+  if (result == StripeWriter::Result::kNoRoom && !TESSERA_MUTANT(fold_waits_for_room))
+    budget_.note_lack_of_room();
+  if (!heed(result)) co_return false;
   budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
   co_return true;
 }
 
 bool Scheduler::cleaning_due() {
-  if (folder_.awaited() && !budget_.overdrawn() && !cleaner_.crossing().is_urgent()) return false;
+  if (folder_.awaited() && !budget_.overdrawn() && !budget_.lacks_room() && !cleaner_.crossing().is_urgent())
+    return false;
   const bool idle = owner_.env().now() - folder_.last_write() > 2 * owner_.tuning().fold_age_ms * 1ms &&
                     folder_.log_bytes() == 0;
-  const auto mood = budget_.nearly_overdrawn() ? Cleaner::Mood::kShortOfMemory
-                    : idle                     ? Cleaner::Mood::kIdle
-                                               : Cleaner::Mood::kBusy;
+  const auto mood = budget_.nearly_overdrawn() || budget_.lacks_room() ? Cleaner::Mood::kShortOfMemory
+                    : idle                                             ? Cleaner::Mood::kIdle
+                                                                       : Cleaner::Mood::kBusy;
   const bool due = may_move_records() && cleaner_.due(mood);
   if (!due) cleaning_frees_nothing_ = budget_.overdrawn();
   return due;

@@ -53,6 +53,8 @@ class ShardOwner : SegmentReader::Members {
   virtual Link& link(const Copy& copy) = 0;
   // Whether a server may have failed or come back. It also ends waits on dead servers.
   virtual bool disturbed() = 0;
+  // Whether the member is down, and may be only paused or cut off.
+  virtual bool is_silent(uint32_t member) = 0;
   SegmentReader& reader() { return reader_; }
   std::string address_of(const Copy& copy) const {
     const Member* member = view_.member(copy.member);

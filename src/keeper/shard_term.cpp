@@ -11,11 +11,16 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenComparisons = 5s;
+constexpr Duration kHoldersLast = 1s;
 
 bool is_given_up(const View& view) { return view.copies.empty() && view.replayed_epoch != 0; }
 
 bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
+}
+
+const std::vector<EtcdRun>& oldest_runs(const View& view) {
+  return view.former_voters.empty() ? view.etcd_runs : view.former_etcd_runs;
 }
 
 }  // namespace
@@ -161,6 +166,7 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
   certain_ = true;
   pause_ = std::move(pause);
   stored_ = std::move(encoded);
+  holders_.clear();
   superseded_.push_back(replace_view(std::move(next)));
   published_ = false;
   co_return CommitResult::kDone;
@@ -177,11 +183,13 @@ Task<bool> ShardTerm::lost_permit(MovePermit::Precondition precondition) {
 
 bool ShardTerm::has_quorum(const View& view, const ClusterHealth& health,
                            const std::function<bool(const Member&)>& counts) const {
-  return is_quorum(view, health, [&](const Member& member) {
-    return counts(member)                 ? Presence::kPresent
-           : servers_.is_replaced(member) ? Presence::kReplaced
-                                          : Presence::kMissing;
-  });
+  return is_quorum(view, health, [&](const Member& member) { return presence_of(member, counts(member)); });
+}
+
+Presence ShardTerm::presence_of(const Member& member, bool counts) const {
+  return counts                         ? Presence::kPresent
+         : servers_.is_replaced(member) ? Presence::kReplaced
+                                        : Presence::kMissing;
 }
 
 bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
@@ -192,9 +200,7 @@ bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
   return false;
 }
 
-bool ShardTerm::voters_are_due() const {
-  return spread_ && !has_due_voters(view_, context_.board.read()->etcd_runs);
-}
+bool ShardTerm::voters_are_due() const { return spread_ && !has_due_voters(view_, *context_.board.read()); }
 
 Task<bool> ShardTerm::commit(View next) {
   co_return co_await commit(std::move(next), {}) == CommitResult::kDone;
@@ -203,9 +209,26 @@ Task<bool> ShardTerm::commit(View next) {
 Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precondition) {
   if (!certain_ || deposed() || !context_.board.read()->in_touch || !co_await announce())
     co_return CommitResult::kInterrupted;
+  if (!view_.unproven) {
+    const std::optional<bool> proven = co_await is_proven();
+    if (proven == true) co_return co_await commit_as_it_is(std::move(next), std::move(precondition));
+    if (!proven) co_return CommitResult::kInterrupted;
+    complain("most of its servers and etcd have restarted, so its last copies may be out of date");
+    View marked = view_;
+    marked.unproven = marked.stranded = true;
+    co_await commit_as_it_is(std::move(marked), {});
+    co_return CommitResult::kInterrupted;
+  }
+  next.unproven = !std::ranges::all_of(next.copies, [&](const Copy& copy) {
+    return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));
+  });
+  co_return co_await commit_as_it_is(std::move(next), std::move(precondition));
+}
+
+Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Precondition precondition) {
   next.generation = view_.generation.next(env().random());
   next.etcd_writes = view_.etcd_writes;
-  pass_on_votes(view_, spread_, context_.board.read()->etcd_runs, next);
+  pass_on_votes(view_, spread_, *context_.board.read(), next);
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
   if (!holds_quorum(next, co_await with_etcds_vote(next))) co_return CommitResult::kInterrupted;
@@ -230,14 +253,37 @@ Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
   if (!has_quorum(view, health, is_held) || TESSERA_MUTANT(runs_as_last_seen)) co_return health;
   health.etcd_runs.clear();
   if (has_quorum(view, health, is_held)) co_return health;
-  const uint64_t asked_about = view_.revision;
-  const auto readings = co_await context_.coordinator.read_on_each_member(
-      view_key(shard_), view.former_etcd_runs.empty() ? view.etcd_runs : view.former_etcd_runs);
-  for (const auto& [run, entry] : readings) {
-    if (view_.revision == asked_about && entry.value == stored_ && entry.writes == view_.etcd_writes)
-      health.etcd_runs.push_back(run);
-  }
+  // While the runs change, it takes most of both sets.
+  const auto enough = oldest_runs(view) == view.etcd_runs ? view.etcd_runs : std::vector<EtcdRun>();
+  health.etcd_runs = (co_await find_runs_with_the_view(enough)).value_or(std::vector<EtcdRun>());
   co_return health;
+}
+
+// Yields nothing if no member of etcd answers.
+Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std::vector<EtcdRun> enough) {
+  const uint64_t asked_about = view_.revision;
+  // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
+  if (announced_ && env().now() < holders_until_ && are_most_of(holders_, enough)) co_return holders_;
+  const auto readings =
+      co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough), true);
+  if (readings.empty() || view_.revision != asked_about) co_return std::nullopt;
+  std::vector<EtcdRun> runs;
+  for (const auto& [run, entry] : readings) {
+    if (entry.value == stored_ && entry.writes == view_.etcd_writes) runs.push_back(run);
+  }
+  holders_until_ = env().now() + kHoldersLast;
+  co_return holders_ = runs;
+}
+
+// Whether the servers or etcd show that the shard has never gone on from this view. Empty if etcd has yet to.
+Task<std::optional<bool>> ShardTerm::is_proven() {
+  if (!rests_on_etcd(view_, [this](const Member& member) { return presence_of(member, is_held(member)); }))
+    co_return true;
+  const std::vector<EtcdRun> named = oldest_runs(view_);
+  if (named.empty()) co_return false;
+  const auto runs = co_await find_runs_with_the_view(named);
+  if (!runs) co_return std::nullopt;
+  co_return are_most_of(*runs, named);
 }
 
 // Whoever takes over a quorum later finds this generation on one of them.
@@ -295,6 +341,12 @@ Task<bool> ShardTerm::publish() {
   published_ = std::ranges::all_of(
       view_.copies, [&](const Copy& copy) { return !view_.is_up(copy.member) || reaches(copy); });
   co_return published_;
+}
+
+bool ShardTerm::is_silent(uint32_t member) {
+  const Member* found = view().member(member);
+  return found != nullptr && !found->up && !view().is_displaced(*found) &&
+         !context_.board.read()->refusing.contains(found->address);
 }
 
 Link* ShardTerm::if_up(uint32_t member) {

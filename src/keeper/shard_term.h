@@ -1,6 +1,7 @@
 // One keeper's hold on one shard: its term in etcd, its owner word on each server, and the view.
 #pragma once
 
+#include "keeper/failover/election.h"
 #include "keeper/failover/held_servers.h"
 #include "keeper/failover/move_permit.h"
 #include "keeper/keeper.h"
@@ -38,6 +39,7 @@ class ShardTerm final : public ShardOwner {
   using Holds = std::function<bool(uint32_t member)>;
   Task<View> survey(Holds holds);
   bool disturbed() override { return servers_.disturbed(); }
+  bool is_silent(uint32_t member) override;
   // Waits until that is worth asking again.
   Signal::Wait await_disturbance() { return servers_.await_disturbance(); }
   uint64_t takeovers() const { return servers_.takeovers(); }
@@ -81,8 +83,12 @@ class ShardTerm final : public ShardOwner {
                   const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
   bool holds_quorum(const View& view, const ClusterHealth& health);
+  Presence presence_of(const Member& member, bool counts) const;
+  Task<std::optional<std::vector<EtcdRun>>> find_runs_with_the_view(std::vector<EtcdRun> enough);
   Task<ClusterHealth> with_etcds_vote(const View& view);
+  Task<std::optional<bool>> is_proven();
   Task<bool> announce();
+  Task<CommitResult> commit_as_it_is(View next, MovePermit::Precondition precondition);
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
   Task<bool> lost_permit(MovePermit::Precondition precondition);
   Word epoch_word(uint16_t side) const {
@@ -97,6 +103,8 @@ class ShardTerm final : public ShardOwner {
   std::string stored_spec_;              // Likewise, while it has no view of the shard.
   std::optional<Pause> pause_;           // Likewise, once this term has written it.
   std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
+  std::vector<EtcdRun> holders_;         // The runs of etcd that last showed the view.
+  Time holders_until_;
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;

@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <utility>
 
 #include "config/config.h"
 #include "library/polled_client.h"
@@ -32,6 +33,14 @@ class NoCancellation {
  private:
   int before_ = PTHREAD_CANCEL_ENABLE;
 };
+
+// Between two calls a thread can be unwound, unless an update's function may still need its stack.
+void act_on_cancellation(tessera_client* client) {
+  if (client->may_call_back()) return;
+  const bool before = std::exchange(client->cancelled, true);
+  pthread_testcancel();
+  client->cancelled = before;
+}
 
 tessera_client::Limit limit_of(int64_t microseconds) {
   // Beyond a century a deadline would overflow.
@@ -101,8 +110,11 @@ void tessera_close(tessera_client* client) {
 }
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
+  library::act_on_cancellation(client);
   const library::NoCancellation whole;
   if (inherited(client)) return TESSERA_INVALID;
+  if (client->cancelled)
+    return client->error.set({TESSERA_INVALID, "a thread was cancelled inside this client: open another"});
   try {
     return client->submit(*request);
   } catch (const std::bad_alloc&) {
@@ -115,6 +127,7 @@ const char* tessera_last_error(const tessera_client* client) {
 }
 
 size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capacity, int64_t timeout_us) {
+  library::act_on_cancellation(client);
   const library::NoCancellation whole;
   return inherited(client) ? 0 : client->poll({results, capacity}, library::limit_of(timeout_us));
 }

@@ -37,6 +37,8 @@ struct tessera_client {
   virtual size_t poll(std::span<tessera_result> results, Limit wait) = 0;
   virtual void pin_results() = 0;
   virtual void unpin_results() = 0;
+  // Whether an update is in flight.
+  virtual bool may_call_back() const = 0;
   virtual int fd() const = 0;
   virtual Limit poll_due() const = 0;
   virtual tessera_stats stats() const = 0;
@@ -44,4 +46,6 @@ struct tessera_client {
 
   tessera::library::LastError error;
   uint64_t forks_at_open = 0;
+  // A thread was unwound from a call. The next blocking call would take the results of that one for its own.
+  bool cancelled = false;
 };

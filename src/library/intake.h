@@ -22,19 +22,23 @@ class Intake {
   // Every ticket counts from its making until the caller has its result.
   void add(const Ticket& ticket) {
     ++in_flight_;
+    updates_ += ticket.calls_back() ? 1 : 0;
     bytes_ += ticket.request_bytes();
   }
   void remove(const Ticket& ticket) {
     --in_flight_;
+    updates_ -= ticket.calls_back() ? 1 : 0;
     bytes_ -= ticket.request_bytes();
   }
   size_t in_flight() const { return in_flight_; }
+  bool has_updates() const { return updates_ > 0; }
 
  private:
   Duration timeout_;
   uint64_t most_;
   uint64_t most_bytes_;
   uint64_t in_flight_ = 0;
+  uint64_t updates_ = 0;
   uint64_t bytes_ = 0;
 };
 

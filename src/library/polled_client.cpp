@@ -49,7 +49,8 @@ void PolledClient::start_submitted() {
   }
 }
 
-// Some get can succeed only if its round trips follow each other closely. That may take a tenth of the time.
+// Some request can succeed only if its round trips follow each other closely. That may take a tenth of the
+// time.
 void PolledClient::race() {
   if (polled_at_ < raced_at_ + (10 * budget_)) return;
   raced_at_ = polled_at_;

@@ -16,6 +16,7 @@ class PolledClient final : public tessera_client {
   size_t poll(std::span<tessera_result> results, Limit wait) override;
   void pin_results() override;
   void unpin_results() override;
+  bool may_call_back() const override { return intake_.has_updates(); }
   int fd() const override { return driver_->fd(); }
   Limit poll_due() const override { return driver_->has_results() ? 0ns : driver_->until_due(); }
   tessera_stats stats() const override;

@@ -10,6 +10,7 @@
 namespace tessera::library {
 namespace {
 
+constexpr Duration kLongestCopy = 50ms;
 constexpr Cause kWritesWait{TESSERA_BUSY, "earlier writes wait for the log; poll for their results first"};
 
 // Waits until one of the descriptors is readable, at most `limit`. A negative one is ignored.
@@ -81,7 +82,8 @@ void ThreadedClient::publish(uint64_t room) {
   const std::scoped_lock lock(mutex_);
   ended_.move_here(ended);
   ended_bytes_ += bytes;
-  if (room_for_results() > 0 && driver_->has_results()) has_work_.set(true);
+  has_more_to_copy_ = driver_->has_results();
+  if (room_for_results() > 0 && has_more_to_copy_) has_work_.set(true);
   has_results_.set(!ended_.empty());
   holds_back_writes_ = driver_->holds_back_writes();
   stats_ = stats;
@@ -105,10 +107,16 @@ tessera_status ThreadedClient::submit(const tessera_request& request) {
 size_t ThreadedClient::poll(std::span<tessera_result> results, Limit wait) {
   const Time deadline = wait > 0ns ? driver_->now() + *wait : Time{};
   lent_.delete_all();
-  for (;;) {
+  for (std::optional<Time> copied_by;;) {
     Limit left = wait > 0ns ? std::max(deadline - driver_->now(), 0ns) : wait;
     if (!left && intake_.in_flight() == 0) left = 0ns;
-    if (const std::scoped_lock lock(mutex_); !ended_.empty() || left == 0ns) {
+    std::unique_lock lock(mutex_);
+    // An empty poll would tell a game that has drained the copies to leave the rest for its next tick.
+    if (left == 0ns && ended_.empty() && has_more_to_copy_) {
+      if (!copied_by) copied_by = driver_->now() + kLongestCopy;
+      left = std::max(*copied_by - driver_->now(), 0ns);
+    }
+    if (!ended_.empty() || left == 0ns) {
       const size_t count = ended_.lend(results, lent_);
       has_results_.set(!ended_.empty());
       if (room_for_results() == 0) has_work_.set(true);
@@ -116,6 +124,7 @@ size_t ThreadedClient::poll(std::span<tessera_result> results, Limit wait) {
       for (const Ticket& ticket : lent_) intake_.remove(ticket);
       return count;
     }
+    lock.unlock();
     await_readable(has_results_.fd(), -1, spins_ ? 0ns : left);
   }
 }

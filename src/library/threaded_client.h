@@ -1,5 +1,6 @@
 // A client whose store runs on a thread of its own. The two threads only pass lists of tickets to each other,
-// so no call waits for the other thread's work, not even for a slow update function.
+// so no call waits for the other thread's work, not even for a slow update function. The one exception is a
+// poll, which waits briefly for answers that have arrived but did not fit the limit on memory.
 #pragma once
 
 #include <mutex>
@@ -22,6 +23,7 @@ class ThreadedClient final : public tessera_client {
   size_t poll(std::span<tessera_result> results, Limit wait) override;
   void pin_results() override;
   void unpin_results() override;
+  bool may_call_back() const override { return intake_.has_updates(); }
   int fd() const override { return has_results_.fd(); }
   Limit poll_due() const override { return std::nullopt; }
   tessera_stats stats() const override;
@@ -64,6 +66,7 @@ class ThreadedClient final : public tessera_client {
   Flag has_results_;
   bool stopping_ = false;
   uint64_t ended_bytes_ = 0;
+  bool has_more_to_copy_ = false;
   BusyShards holds_back_writes_;
   tessera_stats stats_{};
   Duration cluster_time_ahead_{};  // Of the driver's clock, which any thread may read.

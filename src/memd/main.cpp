@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "memd/closer.h"
 #include "memd/memory.h"
 #include "memd/socket_host.h"
 #include "net/address.h"
@@ -85,6 +86,8 @@ wire::Load describe_process(uint64_t host, uint32_t threads, Duration uptime) {
 
 [[noreturn]] void serve(const Flags& flags) {
   net::allow_many_connections();
+  // A smaller region is freed in about the time that the closer might wait for a busy processor.
+  if (flags.memory_bytes > kGiB) start_closer();
   net::read_own_secret(flags.secret_file);
   const uint64_t region_bytes = flags.memory_bytes - (flags.memory_bytes % kWordBytes);
   check_machine(region_bytes);

@@ -113,18 +113,13 @@ std::set<std::pair<ServerProcess*, uint32_t>> used_extents(const ShardImage& ima
   return used;
 }
 
-bool is_working(const ShardImage& image) {
-  return image.view.active && image.server(image.view.copies.front().member) != nullptr &&
-         image.shows_epoch(image.view.copies.front());
-}
-
 bool accounts_for_every_extent(Cluster& cluster, const ClusterStatus& status) {
   uint64_t allocated_bytes = 0;
   for (const ServerStatus& server : status.servers) allocated_bytes += server.allocated_bytes;
   uint64_t used_bytes = 0;
   for (const auto& [shard, view] : cluster.views()) {
     const ShardImage image(cluster, view);
-    if (!is_working(image) || !view.retired.empty()) return false;
+    if (!image.is_working() || !view.retired.empty()) return false;
     used_bytes += used_extents(image).size() * image.geometry.extent_bytes;
   }
   return allocated_bytes == used_bytes && allocated_bytes == status.total.allocated_bytes;
@@ -143,7 +138,7 @@ bool counts_every_key(Cluster& cluster, const ClusterStatus& status) {
 void audit_copies(Cluster& cluster) {
   for (const auto& [shard, stored] : cluster.views()) {
     const ShardImage by_etcd(cluster, stored);
-    if (!is_working(by_etcd)) continue;
+    if (!by_etcd.is_working()) continue;
     // A keeper may publish a commit that etcd has lost. That view is then the one in force.
     const View published = by_etcd.published(stored.copies.front());
     const View& view = published.revision > stored.revision ? published : stored;

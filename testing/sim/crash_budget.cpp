@@ -39,7 +39,7 @@ std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
     }
     return all;
   };
-  const auto spent = [&](const uint32_t* crashes) { return *crashes >= cluster_.layout.spec.geometry.m; };
+  const auto spent = [&](const uint32_t* crashes) { return *crashes >= most_; };
   if (!std::ranges::all_of(shards_hurt_by(victims), by_rack) || std::ranges::any_of(charges(), spent))
     victims = {&server};
   if (std::ranges::any_of(charges(), spent)) return {};
@@ -50,6 +50,7 @@ std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
 }
 
 Task<bool> CrashBudget::spend_if_cleared(ServerProcess& server) {
+  if (most_ < cluster_.layout.spec.geometry.m) co_return false;
   const uint64_t crashes = crashes_;
   const uint64_t incarnation = server.incarnation();
   const ClusterStatus status = co_await cluster_.inspect();

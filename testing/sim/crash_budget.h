@@ -11,8 +11,9 @@ namespace tessera::sim {
 
 class CrashBudget {
  public:
-  // The cluster must be whole.
-  explicit CrashBudget(Cluster& cluster) : cluster_(cluster) {}
+  // The cluster must be whole. Damage, which no status shows, takes one of the m.
+  explicit CrashBudget(Cluster& cluster, bool has_damage = false)
+      : cluster_(cluster), most_(cluster.layout.spec.geometry.m - (has_damage ? 1 : 0)) {}
 
   // The servers that may now crash together: this one, maybe with others of its rack. Or none.
   std::vector<ServerProcess*> spend(ServerProcess& server);
@@ -32,6 +33,7 @@ class CrashBudget {
   std::vector<ShardId> shards_hurt_by(const std::vector<ServerProcess*>& victims) const;
 
   Cluster& cluster_;
+  uint32_t most_;
   std::map<ShardId, Debt> debts_;  // By shard.
   uint64_t changes_ = 0;
   uint64_t crashes_ = 0;

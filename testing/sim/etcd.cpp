@@ -23,7 +23,8 @@ class Etcd::Client final : public Coordinator {
         [&etcd = etcd_, prefix = std::move(prefix)] { return etcd.list(prefix); });
   }
 
-  Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> /*enough*/) override {
+  Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> /*enough*/,
+                                                 bool /*patient*/) override {
     const std::function<std::optional<Reading>()> read = [&etcd = etcd_, key] {
       const std::vector<Entry> found = etcd.list(key);
       return Reading{etcd.run_, found.empty() ? Entry{key} : found.front()};
@@ -37,6 +38,8 @@ class Etcd::Client final : public Coordinator {
       return !etcd.trouble.full && etcd.transact(transaction) ? std::optional(true) : std::nullopt;
     }));
   }
+
+  Task<size_t> count_members() override { co_return 1; }
 
   Task<bool> could_commit() override {
     return answered(

@@ -92,6 +92,7 @@ class Machine {
   // How much it has lost, over all the times that it ran slow.
   Duration clock_loss() const;
 
+  Duration link_delay{};  // Added to all that it sends or receives.
   World& world;
   Network& network;
   const uint32_t index;

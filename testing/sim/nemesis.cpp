@@ -1,6 +1,7 @@
 #include "sim/nemesis.h"
 
 #include "remote/progress.h"
+#include "sim/shard_image.h"
 
 namespace tessera::sim {
 namespace {
@@ -18,7 +19,7 @@ Nemesis::Nemesis(Cluster& cluster, FaultPlan plan)
       plan_(std::move(plan)),
       probe_salt_(dice_.next()),
       stopped_(plan_.none()),
-      budget_(cluster) {
+      budget_(cluster, plan_.weights[kFlipBits] > 0) {
   if (stopped_) return;
   cluster.etcd.trouble = plan_.etcd;
   cluster.ledger.most_wall_error_ms = plan_.weights[kWallJump] > 0 ? plan_.wall_error_ms : 0;
@@ -190,6 +191,9 @@ Nemesis::Undo Nemesis::inflict(Fault fault, Machine* actor) {
       return deny_descriptors(choose_caller(actor));
     case kCrashLoop:
       return crash_again_and_again(choose(cluster_.keepers, actor));
+    case kFlipBits:
+      flip_bits();
+      return nullptr;
     case kDrift:
       drift(choose_caller(actor));
       return nullptr;
@@ -368,6 +372,24 @@ Nemesis::Undo Nemesis::partition() {
     (dice_.one_in(machine.name.starts_with('c') ? 2 : 6) ? island : mainland).push_back(&machine);
   }
   return block(island, mainland);
+}
+
+// Always in the same column of a segment, so that they are one loss wherever its blocks move.
+void Nemesis::flip_bits() {
+  const View& view = cluster_.views().at(static_cast<ShardId>(dice_.below(cluster_.views().size())));
+  const ShardImage image(cluster_, view);
+  if (!image.is_working()) return;
+  for (const Segment& segment : image.segments(view.copies.front())) {
+    const auto column = static_cast<uint32_t>(mix(probe_salt_ + segment.id) % segment.columns.size());
+    const MutableBytes block = image.column(segment, column);
+    if (block.empty() || segment.stripes == 0 || dice_.one_in(2)) continue;
+    world_.trace(Detail::kEvents, "bits flip in column {} of segment {} of shard {}", column, segment.id,
+                 view.shard);
+    for (uint32_t flips = dice_.pick({1U, 1U, 3U, 20U}); flips > 0; --flips) {
+      char& byte = block[dice_.below(segment.stripes * image.geometry.cell_bytes)];
+      byte = static_cast<char>(byte ^ (1 << dice_.below(8)));
+    }
+  }
 }
 
 void Nemesis::drift(Machine& machine) {

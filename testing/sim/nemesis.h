@@ -47,6 +47,7 @@ class Nemesis {
   void restart_soon(KeeperProcess& keeper, const std::weak_ptr<void>& lasts);
   std::vector<Machine*> keepers_and_some_clients();
   Undo partition();
+  void flip_bits();
   void drift(Machine& machine);
   void jump_wall_clock(Machine& machine);
 

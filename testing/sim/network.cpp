@@ -192,6 +192,7 @@ void Endpoint::expect(Kind kind, size_t bytes, Duration extra_delay) {
   if (kind == Kind::kClose || kind == Kind::kRefused) told_of_close_ = severed_ = true;
   const Weather& weather = network_.weather;
   Duration delay = extra_delay + world_.dice.between(weather.latency, 2 * weather.latency);
+  delay += machine().link_delay + sender().link_delay;
   if (world_.dice.one_in(weather.lag_odds)) delay += world_.dice.any_scale(weather.latency, weather.lag);
   parcels_.push_back({world_.now() + delay, bytes, kind});
   if (!scheduled_) schedule(parcels_.front().due);

@@ -112,6 +112,7 @@ FaultPlan draw_faults(Dice& dice) {
   // Leaving kinds out lets the others reach states that they would never get to otherwise.
   for (uint32_t& weight : plan.weights) weight = dice.pick({0U, 0U, 1U, 3U});
   plan.weights[dice.pick({kCrashServer, kPauseServer, kHideServer})] += 2;
+  plan.weights[kFlipBits] = 0;
   return plan;
 }
 
@@ -254,6 +255,29 @@ void bend_sizes(Plan& plan, Dice& dice) {
   if (largest >= kMiB) plan.faults.weights[kRestoreServer] = 0;  // A snapshot copies a whole region.
 }
 
+// Bits flip in blocks, which are then rebuilt, moved and cleaned. A server that is dropped for its silence
+// would be one loss too many.
+void bend_flips(Plan& plan, Dice& dice) {
+  plan.layout.spec.geometry.m = 2;
+  plan.layout.spec.servers = draw_servers(dice, plan.layout.spec.geometry);
+  plan.layout.spec.tuning.fold_age_ms = dice.pick({10U, 200U});
+  plan.workload.keys = dice.pick({8U, 30U, 200U});
+  keep_only(plan.faults,
+            {kFlipBits, kFlipBits, kFlipBits, kCrashServer, kCrashServer, kCrashKeeper, kCrashClient});
+  plan.faults.most_at_once = dice.between(2, 4);
+  if (dice.one_in(3)) plan.faults.changes = {dice.pick({kAddServer, kDrain, kScrub})};
+}
+
+// An accepted loss forgets request ids, and trusts the rate of clocks and that a witness is left.
+void bend_losses(Plan& plan, Dice& dice) {
+  plan.faults.disasters = dice.between(1, 3);
+  plan.faults.weights[kDrift] = plan.faults.weights[kRestoreServer] = 0;
+  plan.workload.keys = dice.pick({8U, 30U, 200U});
+  plan.workload.id_odds = 0;
+  plan.workload.lull_odds = 40;
+  plan.workload.haste_odds = dice.pick({1U, 2U, 30U});
+}
+
 constexpr std::array kProfiles{
     Profile{"mixed", bend_nothing},       Profile{"calm", bend_calm},
     Profile{"races", bend_races},         Profile{"inserts", bend_inserts},
@@ -261,6 +285,7 @@ constexpr std::array kProfiles{
     Profile{"failovers", bend_failovers}, Profile{"changes", bend_changes},
     Profile{"full", bend_full},           Profile{"pipelines", bend_pipelines},
     Profile{"fleet", bend_fleet},         Profile{"sizes", bend_sizes},
+    Profile{"flips", bend_flips},         Profile{"losses", bend_losses},
 };
 
 }  // namespace

@@ -52,6 +52,7 @@ enum Fault : uint8_t {
   kDropLargePackets,
   kDenyDescriptors,
   kCrashLoop,  // Of a keeper.
+  kFlipBits,   // In a block. A plan that has it keeps one of the m losses for it.
   kFaultKinds
 };
 
@@ -70,6 +71,7 @@ struct FaultPlan {
   int64_t wall_error_ms = 0;
   Etcd::Trouble etcd;
   std::vector<Change> changes;
+  uint32_t disasters = 0;  // So many times, more servers crash than the code covers.
 
   bool none() const { return most_at_once == 0; }
 };

@@ -1,7 +1,9 @@
 #include "sim/run.h"
 
+#include "admin/admin.h"
 #include "sim/audit.h"
 #include "sim/changes.h"
+#include "sim/losses.h"
 #include "sim/nemesis.h"
 #include "sim/probes.h"
 #include "sim/workload.h"
@@ -26,6 +28,7 @@ class Run {
     Workload workload(cluster_, plan_.workload);
     Nemesis nemesis(cluster_, plan_.faults);
     Changes changes(cluster_, plan_.faults.changes);
+    Losses losses(cluster_, plan_.faults.disasters);
     const ProbeWatch probes([&](std::string_view name) {
       const Thread* thread = Thread::current();
       cluster_.world.trace(Detail::kEvents, "  {} probe: {}", thread != nullptr ? thread->machine().name : "",
@@ -34,13 +37,16 @@ class Run {
     });
     try {
       storm(workload, nemesis);
+      if (plan_.faults.disasters > 0) losses.end();
       heal(workload, changes);
       nemesis.disable_a_keeper();
       crash_what_it_can_lose(nemesis);
     } catch (const Violation&) {
+      losses.excuse();
       cluster_.check_history();  // A wrong answer says more than whatever followed from it.
       throw;
     }
+    losses.excuse();
     cluster_.check_history();
     return count(nemesis);
   }
@@ -59,7 +65,7 @@ class Run {
     while (!workload.all_sent() && cluster_.world.now() < end) {
       cluster_.world.run_until([&] { return workload.all_sent(); },
                                cluster_.world.dice.any_scale(2ms, 400ms));
-      audit_copies(cluster_);
+      if (plan_.faults.weights[kFlipBits] == 0 && plan_.faults.disasters == 0) audit_copies(cluster_);
     }
     nemesis.stop();
   }
@@ -68,6 +74,7 @@ class Run {
     const auto all_answered = [&] { return workload.all_sent() && workload.idle(); };
     cluster_.await("the operator's changes are made", [&] { return changes.finished(); }, 120s);
     cluster_.await_whole();
+    if (plan_.faults.weights[kFlipBits] > 0) scrub();
     cluster_.await("every request has ended", all_answered, 300s);
     workload.expect_answers();
     workload.allow(kRequestsAfterHealing);
@@ -78,6 +85,19 @@ class Run {
       if (cluster_.world.dice.one_in(2)) client.leave();
     }
     await_rest(cluster_);
+  }
+
+  void scrub() {
+    uint64_t number = 0;
+    const auto ask = [&](Spec& spec) {
+      number = ++spec.scrubs_requested;
+      return Failure();
+    };
+    cluster_.run(edit_spec(cluster_.operator_thread, *cluster_.coordinator, ask));
+    cluster_.await_status("a scrub has repaired everything", [&](const ClusterStatus& status) {
+      return number != 0 && status.total.scrubs_done >= number &&
+             std::ranges::none_of(status.shards, &ShardStatus::has_losses);
+    });
   }
 
   void crash_what_it_can_lose(Nemesis& nemesis) {

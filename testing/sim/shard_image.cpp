@@ -13,6 +13,10 @@ ServerProcess* ShardImage::server(uint32_t member) const {
   return process != cluster_.servers.end() ? &*process : nullptr;
 }
 
+bool ShardImage::is_working() const {
+  return view.active && server(view.copies.front().member) != nullptr && shows_epoch(view.copies.front());
+}
+
 bool ShardImage::shows_epoch(const Copy& copy) const {
   return load<EpochWord>(&server(copy.member)->region()[Directory(geometry).signs(view.shard)]).epoch ==
          view.epoch;

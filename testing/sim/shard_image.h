@@ -16,6 +16,8 @@ class ShardImage {
 
   // Null once that incarnation has crashed.
   ServerProcess* server(uint32_t member) const;
+  // Whether its view is active, and its home is there and knows that.
+  bool is_working() const;
   // The rest take a copy whose server is there.
   bool shows_epoch(const Copy& copy) const;
   // The view in the directory of its server, or an empty one.

@@ -31,9 +31,35 @@ TEST(Plan, AFullClusterTakesANewRequestIdOnlyWithADelete) {
   EXPECT_EQ(when_full(TESSERA_DELETE, &session, true).first, TESSERA_OK);
 }
 
+TEST(Plan, AFullClusterTakesNoRequestIdWithAValueThatHasExpired) {
+  Submission put(TESSERA_PUT, 0, {.key = "key"}, KeyHash("key", 0));
+  put.has_id = true;
+  put.expires_at_ms = 1;
+  List<Submission> requests;
+  requests.push_back(put);
+  EXPECT_EQ(make_plan(requests, {.now_ms = 2, .memory_full = true, .max_request_ids = 1}).kind,
+            Plan::Kind::kNothing);
+  EXPECT_EQ(put.result.status, TESSERA_FULL);
+}
+
 TEST(Plan, ARefusedPutGivesNoVersionOfARecordThatItHasNotRead) {
   const Fetched unread;
   EXPECT_EQ(when_full(TESSERA_PUT, &unread), std::pair(uint32_t{TESSERA_FULL}, uint64_t{0}));
+}
+
+TEST(Plan, AnUpdateIsShownBothOfTwoTiedClocks) {
+  tessera_item shown{};
+  Submission request(TESSERA_UPDATE, 0, {.key = "key"}, KeyHash("key", 0));
+  request.update_context = &shown;
+  request.update = [](void* copy, tessera_item* item) {
+    *static_cast<tessera_item*>(copy) = *item;
+    return TESSERA_KEEP;
+  };
+  List<Submission> requests;
+  requests.push_back(request);
+  make_plan(requests, {.now_ms = 1000, .lives_from_ms = 3000});
+  EXPECT_EQ(shown.earliest_ms, 1000);
+  EXPECT_EQ(shown.latest_ms, 3000);
 }
 
 }  // namespace

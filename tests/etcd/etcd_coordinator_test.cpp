@@ -69,16 +69,26 @@ TEST_F(Etcd, TellsEachMembersRunAndHowOftenAKeyWasWritten) {
   ASSERT_TRUE(loop.run(etcd->commit("k", "second", "first")));
   EXPECT_EQ(writes_of(list("k")), 2);
   std::vector<Coordinator::Reading> readings;
-  ASSERT_TRUE(
-      eventually([&] { return (readings = loop.run(etcd->read_on_each_member("k", {}))).size() == 3; }));
+  ASSERT_TRUE(eventually(
+      [&] { return (readings = loop.run(etcd->read_on_each_member("k", {}, true))).size() == 3; }));
   for (const auto& [run, entry] : readings) {
     EXPECT_EQ(entry.value, "second");
     EXPECT_EQ(entry.writes, 2);
   }
+  EXPECT_TRUE(eventually([&] { return loop.run(etcd->find_runs()).size() == 3; }))
+      << "even if they started together";
   // A member without a quorum may be out of date.
   members[0].signal(SIGKILL);
   members[1].signal(SIGKILL);
   EXPECT_TRUE(eventually([&] { return loop.run(etcd->find_runs()).empty(); }));
+}
+
+TEST_F(Etcd, NoticesThatTheFileLacksMembers) {
+  start(3);
+  EXPECT_FALSE(loop.run(etcd->hides_members()));
+  config.etcd.resize(1);
+  connect();
+  EXPECT_TRUE(loop.run(etcd->hides_members()));
 }
 
 TEST_F(Etcd, IsInAnotherRunOnceItHasRestarted) {

@@ -52,7 +52,7 @@ Contents contents_of(const Page& page) {
   const auto pair = std::ranges::adjacent_find(page);
   const bool is_table = pair != page.end();
   const bool is_index =
-      !is_table && std::ranges::all_of(page, [&](Word word) { return Slot(word ^ page[0]).intact(); });
+      !is_table && std::ranges::all_of(page, [&](Word word) { return passes_byte_check(word ^ page[0]); });
   const auto in_use = [&](Word word) {
     const auto is_alike = [&](Word other) { return Slot(word ^ other).fingerprint() == 0; };
     return is_index ? std::ranges::count_if(page, is_alike) == 1 : !is_table || word != *pair;

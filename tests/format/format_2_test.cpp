@@ -54,6 +54,7 @@ TEST(Format2, Words) {
   const ChunkEntry chunk = ChunkEntry::opened(0xabcdef01234, 3, 77);
   expect_sample("open-chunk", bytes_of(chunk));
   expect_sample("closed-chunk", bytes_of(chunk.closed(5000)));
+  expect_sample("chunk-fill", bytes_of(ChunkFill(0xabcdef01234, 5000)));
   expect_sample("extent-entry", bytes_of(ExtentEntry(ShardId{7}, ExtentEntry::Use::kFirstOfCopy, 99)));
   expect_sample("region-header", bytes_of(RegionHeader::of(kGeometry)));
   expect_sample("signs", bytes_of(Signs{{.epoch = Epoch{1}, .full = 1, .revision = 2}}));
@@ -72,6 +73,7 @@ TEST(Format2, WhereThingsLie) {
                                       layout.buckets(hash)[0],
                                       layout.buckets(hash)[1],
                                       layout.buckets(hash)[2],
+                                      layout.chunk_fill(3),
                                       layout.segment_entry(1007),
                                       layout.log(RecordAddress{0}),
                                       layout.slot(SlotIndex{0}),
@@ -144,7 +146,7 @@ TEST(Format2, Views) {
                   .index_epoch = Epoch{6},
                   .index_churns = true,
                   .restart_version = SlotVersion{11},
-                  .loss = {ShardId{5}, 2, true, false, true, false, 6, {5}, {7}},
+                  .loss = {ShardId{5}, 2, true, true, false, 6, {5}, {7}},
                   .losses_accepted = 1,
                   .scrubs_done = 4,
                   .last_member = 6,

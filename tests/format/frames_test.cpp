@@ -102,6 +102,20 @@ TEST_F(ThreeFrames, ShowWhereHeadersAreBeyondRepair) {
   }
 }
 
+TEST_F(ThreeFrames, NeverPassForTornOnceTheirFillHasArrived) {
+  for (uint64_t from = 0; from < frames_.size(); ++from) {
+    std::string chunk = wiped(from, chunk_.size() - from);
+    const std::vector<Frame> frames = examine_chunk(codec_, cut_, chunk, {42, frames_.size()});
+    ASSERT_TRUE(!frames.empty() && frames.back().end() == frames_.size()) << from;
+    ASSERT_EQ(std::ranges::count(frames, State::kTorn, &Frame::state), 0) << from;
+  }
+}
+
+TEST_F(ThreeFrames, OweNothingToTheFillOfAnEarlierChunk) {
+  std::string chunk = chunk_;
+  EXPECT_EQ(examine_chunk(codec_, cut_, chunk, {41, chunk.size()}).size(), 3);
+}
+
 TEST_F(ThreeFrames, MayHaveGapsOnceTheyArePatched) {
   std::string chunk = wiped(starts_[1] - 20, 20);
   EXPECT_EQ(states(cut_.as_patched(), chunk), (States{State::kTorn, State::kWhole, State::kWhole}));

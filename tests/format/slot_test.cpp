@@ -76,6 +76,28 @@ TEST(Slot, ShowsAnyChangeWithinOneByte) {
     for_each_damage(slot.word(), [](Word word) { ASSERT_FALSE(Slot(word).intact()); });
 }
 
+TEST(Slot, ShowsAnyThreeFlippedBits) {
+  const auto bit = [](int at) { return at < 64 ? Word{1ULL << at, 0} : Word{0, 1ULL << (at - 64)}; };
+  const Word word = Slot::of_record(SlotVersion{7}, 99, RecordAddress{4096}, 1200).word();
+  for (int first = 0; first < 128; ++first) {
+    for (int second = 0; second < first; ++second) {
+      for (int third = 0; third < second; ++third)
+        ASSERT_FALSE(Slot(word ^ bit(first) ^ bit(second) ^ bit(third)).intact());
+    }
+  }
+}
+
+TEST(Slot, RandomBytesSeldomPassAndNotAsAnEmptyOne) {
+  Random random(4);
+  int passed = 0;
+  for (int i = 0; i < 1 << 20; ++i) {
+    const Slot slot(Word{random.next(), random.next()});
+    ASSERT_TRUE(slot.full() || !slot.intact());
+    passed += slot.intact() ? 1 : 0;
+  }
+  EXPECT_LT(passed, 1200);
+}
+
 TEST(ChunkEntry, KeepsItsChunkWhenItIsClosed) {
   Random random(3);
   for (int i = 0; i < 10'000; ++i) {

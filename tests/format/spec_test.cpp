@@ -51,6 +51,14 @@ TEST(Spec, IsRefusedUnlessTheViewOfAShardBetweenTwoGroupsFits) {
   }
 }
 
+TEST(Spec, TakesTheLossOfEveryShard) {
+  Spec spec{.geometry = plan_geometry(4, 1, 20, 1, kGiB)};
+  for (int i = 0; i < 20; ++i) spec.servers.push_back({.address = std::to_string(i)});
+  assign_shards(spec);
+  spec.losses.assign(kMaxShards, {.present = std::vector<uint32_t>(20)});
+  EXPECT_EQ(find_fault(spec), std::nullopt);
+}
+
 TEST(Spec, TakesOneLargeGroupWithTheLongestNames) {
   Spec spec{.geometry = plan_geometry(4, 1, 60, 1, kGiB)};
   for (int i = 10; i < 70; ++i)

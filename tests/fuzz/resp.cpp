@@ -35,7 +35,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   TESSERA_CHECK(parse_all(input, 1 + size % 5, kLimits) == commands, "the cuts changed the commands");
 
   gateway::Cell cell;
-  cell.load(tessera_item{}, 1, 1);
+  cell.load(tessera_item{.earliest_ms = 1, .latest_ms = 1});
   std::vector<gateway::OwnedArgs> kept(commands.size());  // The cell may point into any of them.
   for (size_t i = 0; i < commands.size(); ++i) {
     const gateway::Words& words = commands[i];

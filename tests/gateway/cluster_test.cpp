@@ -335,6 +335,20 @@ TEST_F(GatewayOnCluster, AppliesOnceALargeWriteThatWasSentAgainWhileTheGatewayWa
   EXPECT_EQ(patient("STRLEN k"), ":300000\r\n");
 }
 
+TEST_F(GatewayOnCluster, ServesAClientThatNeverPausesAfterAPauseOfItsOwn) {
+  RawClient redis = connect();
+  const std::string write = encode({"APPEND", "k", std::string(40'000, 'x')});
+  pause_gateway();
+  redis.send(write);
+  std::this_thread::sleep_for(300ms);
+  const std::jthread steady([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) redis.send("SET other 1\r\n");
+  });
+  gateway.signal(SIGCONT);
+  EXPECT_EQ(redis.reply(), ":40000\r\n");
+  EXPECT_EQ(redis.reply(), "+OK\r\n");
+}
+
 TEST_F(GatewayOnCluster, TellsSystemdThatItIsReadyAndStopsInOrder) {
   const std::string path = cluster.dir() / "notify";
   const net::Descriptor systemd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));

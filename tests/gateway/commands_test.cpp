@@ -79,13 +79,38 @@ TEST_F(Commands, ExpiryGoesByTheClustersClock) {
   }
 }
 
+TEST_F(Commands, ATransactionHidesNoKeyByTheLaterOfTwoTiedClocks) {
+  redis("SET tied:n 100");
+  redis("MULTI");
+  redis("EXPIREAT tied:n " + std::to_string((tessera_time_ms(nullptr) / 1000) - 300));
+  redis("INCRBY tied:n 5");
+  EXPECT_EQ(redis("EXEC"), "*2\r\n:1\r\n:105\r\n");
+}
+
+TEST_F(Commands, ALifeCountsFromTheStoresTimeAndNotFromAnOldReading) {
+  redis("SET suspended 1");
+  for (const char* line : {"SET k v EX 300", "SETEX k 300 v", "PSETEX k 300000 v", "SET k v XX EX 300",
+                           "EXPIRE k 300", "GETEX k EX 300"}) {
+    redis("SET k old");
+    redis(line);
+    const int64_t at = std::stoll(redis("EXPIRETIME k").substr(1));
+    EXPECT_LT(std::abs(at - (tessera_time_ms(nullptr) / 1000) - 300), 100) << line;
+  }
+}
+
+TEST_F(Commands, AWalkThatStartsAgainCountsAndListsEachKeyOnce) {
+  redis("MSET a 1 growing 1");
+  EXPECT_EQ(redis("KEYS *"), encode({"a", "growing"}));
+  EXPECT_EQ(redis("DBSIZE"), integer(2));
+}
+
 // The store may let a write that leaves nothing take effect at its read, which was before that expiry.
 // It may also go by an earlier clock.
 TEST(Cell, LeavesAnExpiryThatHasPassedToTheStore) {
   for (const auto& [present, when_ms] : {std::pair{0, 2000}, {1, 2000}, {0, 500}, {1, 500}}) {
-    tessera_item item{.present = present};
+    tessera_item item{.present = present, .earliest_ms = 1000, .latest_ms = 3000};
     Cell cell;
-    cell.load(item, 1000, 3000);
+    cell.load(item);
     cell.point_at("first");
     cell.expire_at(when_ms);
     EXPECT_EQ(cell.present(), when_ms > 1000);

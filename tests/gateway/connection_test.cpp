@@ -376,6 +376,18 @@ TEST(Limits, APipelineThatOutgrowsTheMemoryIsAppliedUpToSomePointAndRefusedAfter
   EXPECT_EQ(redis("INCR n"), integer(applied + 1));
 }
 
+TEST(Limits, ABacklogIsNotRefusedWhileItsClientProvesThatItIsThere) {
+  const InProcess gateway({.buffer_bytes = 16 * kMiB, .timeout_ms = 50});
+  RawClient redis = gateway.connect();
+  const std::string commands =
+      "SET held:a v\r\nINCR n\r\n" + repeat(encode({"SET", "k", std::string(kMiB, 'v')}), 64);
+  const std::string_view unsent = redis.send_until_stuck(commands);
+  ASSERT_FALSE(unsent.empty());
+  ASSERT_EQ(gateway.connect()("SET release 1"), kOk);
+  EXPECT_EQ(redis.reply(), kOk);
+  EXPECT_EQ(redis.reply(), integer(1));
+}
+
 TEST(Limits, ABacklogThatIsRunningIsNotRefused) {
   const InProcess gateway({.buffer_bytes = 16 * kMiB, .timeout_ms = 200});
   RawClient redis = gateway.connect();

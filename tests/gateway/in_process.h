@@ -5,6 +5,7 @@
 
 #include "gateway/raw_client.h"
 #include "gateway/server.h"
+#include "support/process.h"
 
 namespace tessera::gateway {
 
@@ -49,5 +50,10 @@ class InProcess {
     while (!done_) loop_.turn();
   }};
 };
+
+inline void wait_for_commands(const InProcess& gateway, double count) {
+  ASSERT_TRUE(support::eventually([&] { return gateway.metric("commands_total") >= count; }))
+      << "no command began";
+}
 
 }  // namespace tessera::gateway

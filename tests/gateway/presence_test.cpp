@@ -13,12 +13,36 @@ TEST(Presence, AClientThatClosesWithALateReplyUnreadMayHaveTimedOut) {
     Presence presence;
     presence.note_arrival(kStart);
     presence.note_command();
-    presence.end_pipeline(kStart + 500ms);
+    presence.note_reply(kStart + 500ms);
+    presence.end_pipeline();
     EXPECT_TRUE(presence.may_miss_reply(kStart + 505ms));
     presence.look({.closed = true, .reset = unread, .transmitted_bytes = 4, .acknowledged_bytes = 4},
                   {.last_arrival = kStart, .watched_until = kStart + 500ms}, kStart + 510ms);
     EXPECT_EQ(presence.closed_late(), unread);
   }
+}
+
+TEST(Presence, TimeSpentSendingIsNoWait) {
+  for (const bool all_answered : {false, true}) {
+    Presence presence;
+    presence.note_arrival(kStart);
+    presence.note_command();
+    if (all_answered) presence.note_no_wait(kStart + 500ms);
+    presence.look({.closed = true, .since_sent = 500ms}, {.owed = true, .watched_until = kStart + 500ms},
+                  kStart + 501ms);
+    EXPECT_EQ(presence.timed_out(), !all_answered);
+  }
+}
+
+// Some clients always close with a reset.
+TEST(Presence, AClientWhoseRepliesKeptComingHasMissedNone) {
+  Presence presence;
+  presence.note_arrival(kStart);
+  presence.note_command();
+  for (Duration after = 0ms; after <= 500ms; after += 50ms) presence.note_reply(kStart + after);
+  presence.end_pipeline();
+  presence.look({.closed = true, .reset = true}, {.watched_until = kStart + 500ms}, kStart + 501ms);
+  EXPECT_FALSE(presence.closed_late());
 }
 
 // A sender fills what is left of a full window some 200 ms later.
@@ -28,6 +52,19 @@ TEST(Presence, BytesThatCameWhileTheThreadWasHeldUpAreOldHoweverNewTheLastOnesAr
     presence.look({.unread_bytes = 100'000, .since_received = 5ms, .since_sent = 1s},
                   {.watched_until = kStart - held_up}, kStart);
     EXPECT_EQ(presence.in_doubt(), held_up == 300ms);
+  }
+}
+
+TEST(Presence, AClientThatClosedAtOnceIsNotDoubtedHoweverLateThatIsSeen) {
+  for (const Duration since_closed : {995ms, 500ms}) {
+    Presence presence;
+    presence.look({.closed = true,
+                   .unread_bytes = 10,
+                   .since_received = since_closed,
+                   .since_sent = 1s,
+                   .since_closed = since_closed},
+                  {}, kStart);
+    EXPECT_EQ(presence.in_doubt(), since_closed == 500ms);
   }
 }
 

@@ -5,6 +5,7 @@
 //   full:   writes find no room          slow:   requests take 100 ms
 //   lost:   every request ends as lost, at its timeout
 //   held:   requests wait until the key "release" exists
+//   tied:   one of two clocks is ten minutes ahead
 //   fickle: a get that checks a version times out
 #include <sys/eventfd.h>
 
@@ -26,6 +27,10 @@ using tessera::c_bytes;
 using tessera::view_of;
 
 constexpr size_t kMaxInFlight = 100;
+constexpr int64_t kTieMs = 600'000;
+
+// This machine's clock is two hours ahead of the cluster's.
+int64_t now_ms() { return (std::chrono::system_clock::now() - 2h).time_since_epoch() / 1ms; }
 
 struct Stored {
   std::string value;
@@ -82,11 +87,16 @@ struct Data {
     const tessera_request& request = pending.request;
     const std::string& key = pending.key;
     tessera_item item{.present = 1, .value = c_bytes("-7"), .expires_at_ms = INT64_MAX, .version = {9, 9}};
-    request.update(request.update_context, &item);
+    const auto call = [&] {
+      item.latest_ms = now_ms();
+      item.earliest_ms = item.latest_ms - (pending.touches("tied:") ? kTieMs : 0);
+      return request.update(request.update_context, &item);
+    };
+    call();
     item = {.version = marks.contains(key) ? mark(key) : tessera_version{}};
     if (const auto found = keys.find(key); found != keys.end())
       item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
-    const tessera_action action = request.update(request.update_context, &item);
+    const tessera_action action = call();
     if (action == TESSERA_KEEP) return TESSERA_CONFLICT;
     if (pending.touches("full:")) return TESSERA_FULL;
     if (action == TESSERA_REMOVE) keys.erase(key);
@@ -96,8 +106,9 @@ struct Data {
 
   tessera_result run(Pending& pending) {
     const std::scoped_lock lock(mutex);
-    std::erase_if(keys, [now_ms = tessera_time_ms(nullptr)](const auto& each) {
-      return each.second.expires_at_ms != 0 && each.second.expires_at_ms <= now_ms;
+    std::erase_if(keys, [latest_ms = now_ms()](const auto& each) {
+      const int64_t earliest_ms = latest_ms - (each.first.starts_with("tied:") ? kTieMs : 0);
+      return each.second.expires_at_ms != 0 && each.second.expires_at_ms <= earliest_ms;
     });
     tessera_result result{.tag = pending.request.tag, .message = "as scripted"};
     const bool if_changed = pending.request.if_changed != 0;
@@ -108,11 +119,15 @@ struct Data {
     } else if (pending.touches("full:") && writes(pending)) {
       result.status = TESSERA_FULL;
     } else if (pending.request.op == TESSERA_PUT) {
-      write(pending.key, pending.value, pending.request.expiry_ms);
+      const int64_t from_ms = pending.request.expiry == TESSERA_EXPIRY_AFTER ? now_ms() : 0;
+      write(pending.key, pending.value, from_ms + pending.request.expiry_ms);
     } else if (pending.request.op == TESSERA_MARK) {
       result.version = mark(pending.key);
     } else if (pending.request.op == TESSERA_SCAN) {
       scan(pending);
+      // While the key "growing" exists, a scan has a second page, which starts again.
+      result.repeated = pending.request.cursor != 0 ? 1 : 0;
+      result.cursor = pending.request.cursor == 0 && keys.contains("growing") ? 1 : 0;
       result.entries = pending.entries.data();
       result.entry_count = pending.entries.size();
     } else if (const auto found = keys.find(pending.key); found == keys.end()) {
@@ -194,9 +209,11 @@ int64_t tessera_poll_due_us(const tessera_client* client) {
   return std::max<int64_t>(0, (client->pending.begin()->first - Clock::now()) / 1us);
 }
 
-// This machine's clock is two hours ahead of the cluster's.
-int64_t tessera_time_ms(tessera_client* /*client*/) {
-  return (std::chrono::system_clock::now() - 2h).time_since_epoch() / 1ms;
+// While the key "suspended" exists, a client's idea of the time is an hour old.
+int64_t tessera_time_ms(tessera_client* client) {
+  if (client == nullptr) return now_ms();
+  const std::scoped_lock lock(client->data->mutex);
+  return now_ms() - (client->data->keys.contains("suspended") ? 3'600'000 : 0);
 }
 
 int tessera_fd(const tessera_client* client) { return client->never_readable.get(); }

@@ -31,16 +31,21 @@ TEST_F(Guest, TheIoThreadTakesNoSignal) {
     EXPECT_EQ(sigismember(&blocked, signal), 1);
 }
 
-TEST_F(Guest, NoCallActsOnACancellation) {
+TEST_F(Guest, ACancellationWaitsForAnUpdateAndAClose) {
+  const tessera_update_fn write = [](void* /*context*/, tessera_item* /*item*/) { return TESSERA_WRITE; };
   for (const bool io_thread : {false, true}) {
-    tessera_status put = TESSERA_INVALID;
+    tessera_status updated = TESSERA_INVALID;
     int state = PTHREAD_CANCEL_DISABLE;
     std::thread([&] {
-      pthread_cancel(pthread_self());
-      put = open({.io_thread = io_thread}).put("k", "v").status;
+      {
+        Client mine = open({.io_thread = io_thread});
+        ASSERT_EQ(mine.submit(Request::update("k", write, nullptr)), TESSERA_OK);
+        pthread_cancel(pthread_self());
+        updated = drain(mine).at(0).status;
+      }
       pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
     }).join();
-    EXPECT_EQ(put, TESSERA_OK);
+    EXPECT_EQ(updated, TESSERA_OK);
     EXPECT_EQ(state, PTHREAD_CANCEL_ENABLE);
   }
 }

@@ -26,7 +26,7 @@ def traffic_mib():
 with Cluster(servers=7, code="4+2", memory="256MiB", shards=1, fold_age_ms=200, silence_ms=1500) as cluster:
     census(cluster, "put", "k", 320_000, 100)
     time.sleep(3)
-    one, other = holders(cluster)[:2]
+    one, other = sorted(holders(cluster), key=lambda server: -len(KEY.findall(server.image)))[:2]
     # A block of data, and not of parity, has its keys in the clear.
     blocks = [
         at for at in range(BLOCK, 32 << 20, BLOCK) if len(KEY.findall(one.image, at, at + BLOCK)) > 10_000

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Damage to several bytes of a key's index entry on its home never makes a get answer "absent".
 
-A slot has room for only a CRC-8, so 1 in 256 of such changes passes it. These flip the five bits of its
-divisor in the fingerprint. The control flips four of them.
+A slot has room for only nine bits of check, so 1 in 512 of such changes passes it. These flip six bits of
+the fingerprint, a multiple of the check's divisor. The control flips five, which pass only its CRC-8.
 """
 
 import os
@@ -11,7 +11,7 @@ from lib.damage import index_entries
 from lib.harness import CONTROL, Cluster, isolate, verdict
 
 isolate()  # So that it may write to the servers' memory.
-FINGERPRINT_AT, DIVISOR = 8, 0x11C if CONTROL else 0x11D
+FINGERPRINT_AT, DIVISOR = 8, 0x11D if CONTROL else 0x327
 ORDERS = "little", "big"
 
 with Cluster(memory="256MiB", shards=1) as cluster:

@@ -1,11 +1,8 @@
 #!/usr/bin/env python3
-"""Connections that run KEYS at the same time keep the gateway near its --buffer-memory.
+"""Connections that run KEYS at the same time keep the gateway within its --buffer-memory.
 
 Promise: G25 ("buffers of all connections, beyond 64 KiB each"). Trigger: no fault. 24 connections each
 send one KEYS * whose reply is 40 MB, and read it at once. The control sends them one after another.
-Cause: src/gateway/keyspace.cpp:129 gathers up to 64 MiB in a string that src/gateway/connection.cpp:80
-does not count, and the walk never asks whether the gateway is short of memory. The reply is then copied
-twice more (keyspace.cpp:40, connection.cpp:156).
 """
 
 import socket
@@ -31,7 +28,7 @@ with Cluster(memory="256MiB") as cluster:
     sizes = list(ThreadPoolExecutor(1 if CONTROL else 24).map(keys, range(6 if CONTROL else 24)))
     peak = peak_mib(gateway)
 verdict(
-    peak < 512,
+    peak <= 128,
     (
         f"the gateway reached {peak} MiB under a limit of 128 MiB; {sum(size > 1 << 20 for size in sizes)} of"
         f" {len(sizes)} got the list"

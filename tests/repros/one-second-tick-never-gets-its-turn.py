@@ -1,12 +1,8 @@
 #!/usr/bin/env python3
 """A client that polls once a second gets its turn at a key that another client writes 60 times a second.
 
-Promises: C51 (writers of a hot key take turns by age) and C14, with no fault. docs/api.md asks for
-4 polls a second,
-and slow-poller-cannot-write was fixed for one poll in 1.6 s. This is
-slow-tick-never-gets-its-turn with a longer tick. The round trip in a priority word is capped at 250 ms
-(src/client/policy/contention.cpp), so the others wait 2 s at most, and the slow writer needs more
-from asking to publishing. Its increments reach their deadline, with an error that blames the servers.
+This is slow-tick-never-gets-its-turn with a longer tick. The others wait 2 s at most for a writer that has
+asked for its turn, which is too little for one that takes a tick for each step.
 
 --control has the other client write another key.
 """

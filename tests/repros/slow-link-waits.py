@@ -1,18 +1,30 @@
 #!/usr/bin/env python3
 """When 100 clients with round trips of 50 ms each increment one key, none of them waits for 10 s.
 
-A client that polls once a tick stands for one on a slow link. Writers of one key take turns of several
+Each client hears of its replies 50 ms late, as on a slow link. Writers of one key take turns of several
 round trips each, so the last one's wait grows with their number. The control has 10.
 """
 
 from lib.harness import CONTROL, Cluster, verdict
 
 GAME = r"""
+#include <dlfcn.h>
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <cstdio>
 #include <tessera/tessera.hpp>
 #include <thread>
 using namespace std::chrono;
+
+thread_local bool is_far = false;
+
+extern "C" int epoll_pwait2(int fd, epoll_event* events, int most, const timespec* wait,
+                            const sigset_t* mask) {
+  static const auto real = reinterpret_cast<decltype(&epoll_pwait2)>(dlsym(RTLD_NEXT, "epoll_pwait2"));
+  if (is_far) std::this_thread::sleep_for(50ms);
+  return real(fd, events, most, wait, mask);
+}
 
 int main(int, char** argv) {
   std::vector<tessera::Client> clients(std::stoi(argv[1]));
@@ -20,8 +32,9 @@ int main(int, char** argv) {
   std::vector<std::jthread> games;
   for (tessera::Client& client : clients) {
     games.emplace_back([&] {
+      is_far = true;
       if (client.submit(tessera::Request::increment("score"))) std::exit(2);
-      for (; client.stats().in_flight > 0; std::this_thread::sleep_for(50ms)) {
+      while (client.stats().in_flight > 0) {
         for (const tessera_result& result : client.poll()) failed += result.status != TESSERA_OK;
       }
     });

@@ -145,7 +145,7 @@ KeeperProcess& Stage::grant_one_term_twice() {
   KeeperProcess& first = keeper();
   await("a keeper has the next term", [&] { return view().term > term; });
   first.machine.pause();
-  etcd.restore(backup);
+  etcd.revert(backup);
   add_keeper();
   return first;
 }

@@ -10,6 +10,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kWatchInterval = 25ms;
+constexpr size_t kOperationsBetweenLooks = 128;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash has
   if (earlier != nullptr && earlier->timeout() == timeout) return earlier->add_twin(tag);
   cluster_.hints().prefetch(hash);
   Get& get = *new Get(*this, cluster_, hash, request, tag, timeout);
+  throttle_.note_new_read();
   add(get);
   shortest_fresh_timeout_ = std::min(shortest_fresh_timeout_, timeout);
   if (throttle_.is_slowing()) {
@@ -53,7 +55,10 @@ void Engine::start(std::unique_ptr<Submission> request) {
   note_deadline(request->deadline);
   limit_hold(request->submitted, request->deadline);
   cluster_.hints().prefetch(request->hash);
-  if (request->op == TESSERA_SCAN) return add(*new Scan(*this, cluster_, std::move(request)));
+  if (request->op == TESSERA_SCAN) {
+    add(*new Scan(*this, cluster_, std::move(request)));
+    return throttle_.note_new_read();
+  }
   if (writes_.empty()) writes_.prefetch();
   Write* write = writes_.find(request->hash, request->key());
   if (write == nullptr) {
@@ -89,7 +94,9 @@ void Engine::note_deadline(Time deadline) {
 void Engine::add(Operation& operation) {
   fresh_.push_back(operation);
   ++operations_;
-  ++fresh_operations_;
+  // After a stall, a caller may submit all that it has missed before it polls.
+  if (++fresh_operations_ % kOperationsBetweenLooks == 0 && watch_timer_.armed())
+    throttle_.note_overdue(env_.now(), env_.now() - watch_at_);
   cluster_.count_jobs(1);
   if (!start_timer_.armed()) start_timer_.soon();
 }
@@ -224,6 +231,7 @@ void Engine::note_results_taken() {
 // Ends requests at their deadlines, and notices a server that has gone quiet.
 void Engine::watch() {
   const Time now = env_.now();
+  throttle_.note_overdue(now, now - watch_at_);
   if (now >= next_deadline_) {
     if (!fresh_.empty()) start_fresh();
     next_deadline_ = Time::max();
@@ -243,7 +251,7 @@ void Engine::watch() {
     release([](Operation& /*operation*/) { return true; });
   }
   note_results_taken();
-  throttle_.check_backlog(now, cluster_.stats().view_changes);
+  throttle_.check_backlog(now, results_.in_flight(), cluster_.stats().view_changes);
   cluster_.look_if_stalled();
   if (operations_ > 0)
     watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
@@ -280,7 +288,7 @@ void Engine::destroy(Operation& operation) {
   throttle_.note_ended();
   if (--operations_ > 0) return;
   const Time now = env_.now();
-  throttle_.check_backlog(now, cluster_.stats().view_changes);
+  throttle_.check_backlog(now, results_.in_flight(), cluster_.stats().view_changes);
   throttle_.note_idle(now);
   watch_timer_.cancel();
   lateness_timer_.cancel();

@@ -28,7 +28,7 @@ class Engine {
     return throttle_.is_wary() && results_.in_flight() > 0 &&
            throttle_.refuses(env_.now(), results_.in_flight());
   }
-  bool is_racing() const { return racing_gets_ > 0; }
+  bool is_racing() const { return racing_ > 0; }
   // The caller has taken results, which may leave room for gets that wait for memory.
   void note_results_taken();
 
@@ -46,7 +46,7 @@ class Engine {
   void park(Operation& operation, const std::shared_ptr<Route>& tried);
   // Whether a get may fetch another large value now. If not, it is resumed when results have been taken.
   bool admit_fetch(Operation& get, uint64_t bytes);
-  void count_racing_gets(int change) { racing_gets_ += change; }
+  void count_racing(int change) { racing_ += change; }
   void release_fetch(uint64_t bytes) { fetched_bytes_ -= bytes; }
   // Runs a write in the background that only does what every write does first. It settles the key's abandoned
   // record, and deletes the key if it has expired.
@@ -89,7 +89,7 @@ class Engine {
   List<Operation> releasing_;    // On their way from one of the other lists to `running_`.
   std::map<ShardId, Lot> lots_;  // By shard.
   size_t operations_ = 0;
-  int racing_gets_ = 0;
+  int racing_ = 0;
   uint64_t fetched_bytes_ = 0;        // Of the large values that gets are fetching.
   Time next_deadline_ = Time::max();  // No request's is earlier.
   Duration shortest_fresh_timeout_ = Duration::max();

@@ -76,6 +76,8 @@ RecordAddress Chunk::append(Round& round, const Buffer& frame) {
                                    i == 0 && waits ? links_[i]->write(at, part, frame)
                                                    : round.write(*links_[i], at, part);
                                  });
+    links_[i]->write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)),
+                     bytes_of(ChunkFill(nonce_, used_)));
   }
   return address + kFrameHeadBytes;
 }

@@ -30,8 +30,9 @@ class Chunk {
   void take(Round& round, PooledVector<Word>& before) const;
   bool was_free(const PooledVector<Word>& before) const;
 
-  // Marks the frame and sends it to the standbys. The home's copy leaves with the publish. Appending at
-  // once to every copy keeps frames in offset order, with no holes. Returns the record's address.
+  // Marks the frame and sends it to the standbys, with the chunk's fill behind it. The home's copy leaves
+  // with the publish. Appending at once to every copy keeps frames in offset order, with no holes. Returns
+  // the record's address.
   RecordAddress append(Round& round, const Buffer& frame);
 
   // In the order of the route's replicas.

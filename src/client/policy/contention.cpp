@@ -74,6 +74,10 @@ void Contention::count_loss() {
   if (!losing_since_) losing_since_ = shard_.cluster().env().now();
 }
 
+bool Contention::has_long_been_losing() const {
+  return losses_ > 0 && shard_.cluster().env().now() - begin_ > kOverdue;
+}
+
 // The more writers there are, the longer each has waited. So together they look at a steady rate, and do
 // not swamp the home that the winner needs.
 Duration Contention::back_off() {

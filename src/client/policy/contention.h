@@ -32,6 +32,7 @@ class Contention {
   void count_loss();
   void note_fault(const Route* route);
   uint32_t losses() const { return losses_; }
+  bool has_long_been_losing() const;
   // Counts a loss, and returns how long to wait before looking again.
   Duration back_off();
   // A waiting writer reads the priority words with each look at its slot. A plain put never asks for

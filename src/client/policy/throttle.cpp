@@ -36,13 +36,17 @@ constexpr Duration kWindowLasts = 5s;
 
 }  // namespace
 
-bool Throttle::refuses(Time now, size_t in_flight) const {
-  return in_flight >= window_ && now - window_set_at_ < kWindowLasts;
+bool Throttle::refuses(Time now, size_t in_flight) const { return in_flight >= window_ && has_window(now); }
+
+// It lasts for as long as it is reached, or all that a caller has queued behind it would come at once.
+bool Throttle::has_window(Time now) const {
+  return window_ != kNoWindow && now - std::max(window_set_at_, reached_at_) < kWindowLasts;
 }
 
 void Throttle::note_batch(Time now, size_t operations, size_t in_flight, Random& random) {
   batch_at_ = now;
   in_flight_ = std::exchange(checked_, false) ? in_flight : std::max(in_flight_, in_flight);
+  if (refuses(now, in_flight)) reached_at_ = now;
   judge(now);
   if (!is_slowing()) return;
   started_ += operations;
@@ -69,25 +73,54 @@ Duration Throttle::standing_delay(Time now) const {
   return delay > kLateInAll ? delay : 0ns;
 }
 
+// A client that is short of a processor may take seconds for each step. By the time that two gets had shown
+// it, its caller would have submitted more than can ever be answered. Writes alone are bounded by the log.
+void Throttle::note_overdue(Time now, Duration overdue) {
+  if (overdue < kBacklog || in_flight_ < kLeastBatch || reads_ == 0) return;
+  if (!has_window(now - overdue)) {
+    window_ = std::max(in_flight_, kLeastWindow);
+    suspected_at_ = now;
+  }
+  window_set_at_ = now;
+}
+
 // A gap does not bound a batch, and a caller that submits again what was refused makes ever larger ones. Nor
 // do the homes seem late to a client that is itself waiting for a processor. Either way even its quickest get
 // is slow, and it then accepts only as many requests as would make a get take half as long as a backlog.
-void Throttle::check_backlog(Time now, uint64_t view_changes) {
+void Throttle::check_backlog(Time now, size_t in_flight, uint64_t view_changes) {
   // A get that has waited for a failover shows no backlog.
   if (std::exchange(view_changes_, view_changes) != view_changes) newest_read_ = now;
-  if (now - window_set_at_ > kWindowLasts) window_ = kNoWindow;
+  if (!has_window(now)) window_ = kNoWindow;
+  if (in_flight >= window_) reached_at_ = now;
+  // No get will tell of a recovery in a client that has gone over to writes.
+  if (in_flight >= window_ && reads_ == 0 && !has_read_ && now - window_set_at_ >= kBacklog / 2)
+    widen(now, 2 * window_);
   checked_ = true;
   const Time began = newest_read_;
   if (!std::exchange(has_read_, false)) return;
   if (now - began < kBacklog) slow_since_.reset();
   if (now - began >= kBacklog && !slow_since_) slow_since_ = now;
   // One stall is no backlog. That takes a slow read which began after another had ended.
-  if (window_ == kNoWindow && began < slow_since_.value_or(Time::max())) return;
+  const bool backlog = began >= slow_since_.value_or(Time::max());
+  if (backlog) suspected_at_.reset();
+  if (window_ == kNoWindow && !backlog) return;
   const Duration took = std::max(now - began, kBacklog / 4);
-  const bool slow = took > kBacklog / 2;
-  if (!slow && in_flight_ < window_) return;
-  window_ = std::max<size_t>(in_flight_ * (kBacklog / 2) / took, slow ? kLeastWindow : window_);
-  window_set_at_ = now;
+  const size_t fitting = in_flight_ * (kBacklog / 2) / took;
+  if (took > kBacklog / 2) {
+    if (!suspected_at_) window_ = std::max(fitting, kLeastWindow);
+    window_set_at_ = now;
+  } else if (in_flight_ >= window_) {
+    widen(now, fitting);
+  } else if (suspected_at_ && reached_at_ < *suspected_at_) {
+    window_ = kNoWindow;
+  }
+}
+
+// A client that shares a processor is quick for a moment whenever its turn comes, so one step is all it gets.
+void Throttle::widen(Time now, size_t window) {
+  if (widened_at_ && now - *widened_at_ < kBacklog / 2) return;
+  window_ = std::max(window_, window);
+  widened_at_ = window_set_at_ = now;
 }
 
 void Throttle::note_idle(Time now) {

@@ -4,7 +4,8 @@
 // A batch costs the servers about the same number of messages however many requests it holds. So an
 // overloaded cluster does the most work if clients send whole batches less often, and hold what comes in
 // between. Each client steers the gap between its batches so that a home's queue stays a few milliseconds
-// long. Only a client whose gets stay slow all the same refuses requests, beyond a limit on those in flight.
+// long. Only a client whose gets stay slow all the same, or that has stalled itself, refuses requests,
+// beyond a limit on those in flight, which is called its window.
 // journal/overload.md has the reasoning behind the figures.
 #pragma once
 
@@ -34,17 +35,23 @@ class Throttle {
   // The home that is furthest behind has owed a reply for this much longer than the network explains.
   void note_look(Time now, Duration owed);
   void note_ended() { ++ended_; }
+  void note_new_read() { ++reads_; }
   void note_answered_read(Time began) {
+    --reads_;
     newest_read_ = std::max(newest_read_, began);
     has_read_ = true;
   }
   // Call it often while requests run, and when the last has ended.
-  void check_backlog(Time now, uint64_t view_changes);
+  void check_backlog(Time now, size_t in_flight, uint64_t view_changes);
+  // That call is overdue by so much, because the client has not been polled or has had no processor.
+  void note_overdue(Time now, Duration overdue);
   void note_idle(Time now);
 
  private:
   static constexpr size_t kNoWindow = ~size_t{0};
 
+  bool has_window(Time now) const;
+  void widen(Time now, size_t window);
   Duration standing_delay(Time now) const;
   void judge(Time now);
   Duration steered_gap(Duration delay, Duration span);
@@ -68,11 +75,15 @@ class Throttle {
   size_t window_ = kNoWindow;       // The most requests that may be in flight.
   size_t in_flight_ = 0;            // The most, among the latest batches that no check has come between.
   bool checked_ = false;            // Since the last batch.
+  size_t reads_ = 0;                // That have not ended.
   Time newest_read_;                // When it began, among those that have ended.
   bool has_read_ = false;           // Since the last check.
   std::optional<Time> slow_since_;  // When the first of an unbroken run of slow reads ended.
   uint64_t view_changes_ = 0;
   Time window_set_at_;
+  Time reached_at_;  // When as many were last in flight as the window allows.
+  std::optional<Time> widened_at_;
+  std::optional<Time> suspected_at_;  // When a stall set the window, if no get has shown a backlog since.
 };
 
 }  // namespace tessera

@@ -175,7 +175,7 @@ void Get::check_record() {
 void Get::after_fetch(Fetch fetch) {
   if (fetch == Fetch::kFound) return judge_kept_record();
   if (fetch == Fetch::kChanged) {
-    if (++extras_->times_overtaken == kRacingAfter) engine_.count_racing_gets(1);
+    if (++extras_->times_overtaken == kRacingAfter) engine_.count_racing(1);
     return resume();
   }
   // That may be another key's record, so the other candidates are still worth a look.
@@ -264,7 +264,7 @@ void Get::conclude_absent() {
 void Get::answer(const tessera_result& result, const Buffer& bytes) {
   report(result, bytes);
   if (extras_) release_memory();
-  if (extras_ && extras_->times_overtaken >= kRacingAfter) engine_.count_racing_gets(-1);
+  if (extras_ && extras_->times_overtaken >= kRacingAfter) engine_.count_racing(-1);
   engine_.retire(*this);
 }
 

@@ -90,7 +90,8 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   listing.read_range(route->layout.slot(first), mutable_bytes_in(words));
   HorizonRead horizon;
   horizon.start(listing, listing.home());
-  if (!co_await listing) co_return false;
+  // A later view may have settled a loss. See Cursor.
+  if (!co_await listing || listing.revision() > shard.view().revision) co_return false;
   const Time listed_at = shard.cluster().env().now();
   shard.start_confirming(route, job.begin, Shard::Trust::kLease);
 
@@ -167,13 +168,20 @@ Time Scan::expire(Time now) {
 Task<bool> Scan::fill_page() {
   std::vector<Item> items;
   const auto given = std::bit_cast<Cursor>(request_->page->cursor);
-  Cursor cursor{.shard = shard_number(), .rehashes = route_->rehashes};
-  uint64_t next = given.rehashes == cursor.rehashes || TESSERA_MUTANT(scan_ignores_rehash) ? given.slot : 0;
+  // A restored key may lie behind the cursor. Its lost slot stops the scan, but only until the loss is
+  // settled.
+  const auto count_moves = [&] {
+    return route_->rehashes + (TESSERA_MUTANT(scan_ignores_restore) ? 0 : shard_->view().losses_to_settle());
+  };
+  const uint64_t moves = count_moves();
+  Cursor cursor{.shard = shard_number(), .moves = moves};
+  uint64_t next = given.moves == cursor.moves || TESSERA_MUTANT(scan_ignores_rehash) ? given.slot : 0;
+  const bool restarts = next != given.slot;
   // The request may end while the page is read, and its bytes with it.
   const std::string prefix(request_->key());
   const Wish wish{prefix, request_->page->count, request_->page->with_values};
   const bool read = co_await read_page(engine_, *shard_, route_, job_, wish, next, items);
-  if (!read || job_.abandoned) co_return false;
+  if (!read || job_.abandoned || count_moves() != moves) co_return false;
 
   Submission& request = *request_;
   ScanPage& page = *request.page;
@@ -189,6 +197,8 @@ Task<bool> Scan::fill_page() {
   cursor.slot = next;
   if (next >= route_->layout.slots()) cursor = {.shard = (shard_number() + 1) % shard_->geometry().shards};
   request.result.cursor = std::bit_cast<uint64_t>(cursor);
+  request.result.counter = shard_number();
+  request.result.repeated = restarts ? 1 : 0;
   request.result.entries = page.entries.data();
   request.result.entry_count = page.entries.size();
   co_return true;

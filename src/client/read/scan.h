@@ -5,13 +5,14 @@
 
 namespace tessera {
 
-// Where a scan goes on. Keys move when a shard's index is rehashed, so the scan then starts that shard again.
-// A key that is present throughout may come twice, and cannot be missed.
+// Where a scan goes on. Keys move when a shard's index is rehashed, and when a restore brings lost ones back,
+// so the scan then starts that shard again. A key that is present throughout may come twice, and cannot be
+// missed.
 struct Cursor {
   uint64_t slot : 32;
   uint64_t shard : 10;
-  uint64_t rehashes : 11;  // The lowest bits of the shard's count.
-  uint64_t unused : 11;    // Some Redis clients keep a cursor in a double, which has 53 bits.
+  uint64_t moves : 11;   // The lowest bits of a count that rises each time that happens.
+  uint64_t unused : 11;  // Some Redis clients keep a cursor in a double, which has 53 bits.
 };
 static_assert(kMaxShards == 1 << 10);
 

@@ -19,6 +19,9 @@ class [[nodiscard]] HomeRound : public Round {
     read(home(), route_.slot_address(index), mutable_bytes_of(stored));
   }
 
+  // Of the view that the home showed behind the verbs.
+  uint64_t revision() const { return signs_.epoch.revision; }
+
   struct Answer {
     HomeRound& round;
 

@@ -226,6 +226,8 @@ Cause Planner::evaluate(Submission& request, State& next) const {
   if (next.present && given_.memory_full &&
       (!state_.present || request.op == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
+  // A value that has already expired stores nothing but its request id, which would still take a record.
+  if (!state_.present && given_.memory_full && request.has_id) return kFull;
   return {};
 }
 
@@ -258,7 +260,9 @@ Cause Planner::change(Submission& request, State& next) const {
       tessera_item item{.present = state_.present ? 1 : 0,
                         .value = {state_.value.data(), state_.value.size()},
                         .expires_at_ms = state_.expires_at_ms,
-                        .version = version_};
+                        .version = version_,
+                        .earliest_ms = given_.now_ms,
+                        .latest_ms = given_.lives_from_ms};
       const tessera_action action = request.update(request.update_context, &item);
       if (action == TESSERA_REMOVE) {
         next.present = false;

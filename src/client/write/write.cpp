@@ -83,12 +83,19 @@ void Write::take_turn() {
   if (slot.claims() > 0) TESSERA_PROBE("claimed over");
   // A slow writer may never see a claim, and still lose every race for one.
   if (!is_among_plain_puts()) contention_->press(*route_);
+  set_racing(contention_->has_long_been_losing());
   slot.full() ? update() : insert();
+}
+
+// A turn that took several of a game's ticks would be overtaken, or would hold up all other writers.
+void Write::set_racing(bool racing) {
+  engine_.count_racing(int{racing} - int{std::exchange(racing_, racing)});
 }
 
 // ---- Waiting for another writer ----
 
 void Write::wait_for_others() {
+  set_racing(false);
   job_.delay = kContended;
   // Whichever of them is published first ends the others, so none needs priority. All of a batch's look
   // together.
@@ -134,7 +141,10 @@ void Write::admit_queued() {
   inserting_ = surely_writes_ = false;
 }
 
-void Write::back_off() { sleep_then(contention_->back_off(), &Operation::resume); }
+void Write::back_off() {
+  set_racing(false);
+  sleep_then(contention_->back_off(), &Operation::resume);
+}
 
 // ---- Claiming a slot that holds the key ----
 
@@ -375,6 +385,7 @@ void Write::plan(const Fetched* current, SlotAt seen) {
 }
 
 void Write::retry() {
+  set_racing(false);
   release_claim();
   if (contention_) {
     ticket_->give_back();
@@ -397,6 +408,7 @@ void Write::applied(tessera_version version) {
 }
 
 void Write::end(Cause cause) {
+  set_racing(false);
   if (contention_ && route_) contention_->withdraw(*route_);
   if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned))
     engine_.abandoned().add(key_, *logged_);

@@ -74,6 +74,7 @@ class Write final : public Commit {
   void see(SlotAt seen);
   void decide();
   void take_turn();
+  void set_racing(bool racing);
   // Whether this is a plain put, and so was the slot's last write.
   bool is_among_plain_puts() const { return seen_.slot.blind() && all_blind(requests_); }
   void wait_for_others();
@@ -157,6 +158,7 @@ class Write final : public Commit {
   Fetched current_;
   Plan plan_;
 
+  bool racing_ = false;  // See Store::is_racing().
   bool needs_whole_record_ = false;
   bool needs_no_record_ = false;
   bool lost_a_request_ = false;  // Since `plan_` was made.

@@ -2,13 +2,13 @@
 
 namespace tessera::gateway {
 
-void Cell::load(const tessera_item& item, int64_t asked_ms, int64_t now_ms) {
+void Cell::load(const tessera_item& item) {
   present_ = was_present_ = item.present != 0;
   changed_ = was_set_ = false;
   value_ = present_ ? view_of(item.value) : Bytes();
   expires_at_ms_ = present_ ? item.expires_at_ms : 0;
-  asked_ms_ = asked_ms;
-  now_ms_ = now_ms;
+  earliest_ms_ = item.earliest_ms;
+  now_ms_ = item.latest_ms;
   lapsed_.reset();
 }
 
@@ -40,7 +40,7 @@ void Cell::assign(std::string value) {
 void Cell::expire_at(int64_t when_ms) {
   expires_at_ms_ = when_ms;
   changed_ = true;
-  if (when_ms > asked_ms_) return;
+  if (when_ms > earliest_ms_) return;
   const tessera_item lapsed{.value = c_bytes(value_), .expires_at_ms = when_ms};
   remove();
   lapsed_ = lapsed;

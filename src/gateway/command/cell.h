@@ -12,8 +12,8 @@ namespace tessera::gateway {
 
 class Cell {
  public:
-  // The cell points at the item's bytes. `asked_ms` is a time before the store read them.
-  void load(const tessera_item& item, int64_t asked_ms, int64_t now_ms);
+  // The cell points at the item's bytes, and goes by its times.
+  void load(const tessera_item& item);
   // The item then points into this cell, or at what the cell was given, until the next load().
   tessera_action store(tessera_item& item) const;
 
@@ -28,8 +28,8 @@ class Cell {
   void point_at(Bytes value);
   void assign(std::string value);
 
-  // A time that had passed when the store was asked hides the key from later commands. But only the store
-  // decides that a value has expired: it knows when the change takes effect, and which clocks to trust.
+  // A time that had surely passed when the store was asked hides the key from later commands. But only the
+  // store decides that a value has expired: it knows when the change takes effect, and which clocks to trust.
   void expire_at(int64_t when_ms);
   void persist();
   void remove();
@@ -41,7 +41,7 @@ class Cell {
   bool changed_ = false;
   Bytes value_;
   int64_t expires_at_ms_ = 0;
-  int64_t asked_ms_ = 0;
+  int64_t earliest_ms_ = 0;
   std::optional<tessera_item> lapsed_;  // The value and the expiry of a key that is hidden.
   int64_t now_ms_ = 0;
   std::string owned_;

@@ -13,7 +13,6 @@ namespace {
 using enum TimeForm;
 
 constexpr int64_t unit_ms(TimeForm form) { return form == kSeconds || form == kUnixSeconds ? 1000 : 1; }
-constexpr bool relative(TimeForm form) { return form == kSeconds || form == kMilliseconds; }
 
 constexpr Bytes expire_name(TimeForm form) {
   constexpr std::array<Bytes, 4> kNames = {"expire", "pexpire", "expireat", "pexpireat"};

@@ -9,6 +9,10 @@ namespace tessera::gateway {
 
 enum class TimeForm : uint8_t { kSeconds, kMilliseconds, kUnixSeconds, kUnixMilliseconds };
 
+constexpr bool relative(TimeForm form) {
+  return form == TimeForm::kSeconds || form == TimeForm::kMilliseconds;
+}
+
 // For EX, PX, EXAT and PXAT.
 std::optional<TimeForm> time_form(Bytes option);
 

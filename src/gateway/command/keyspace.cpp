@@ -2,6 +2,9 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <deque>
+#include <unordered_map>
+#include <unordered_set>
 
 #include "gateway/resp/text.h"
 #include "gateway/session.h"
@@ -12,7 +15,9 @@ namespace {
 // COUNT is a hint. Honouring the usual 10 would take thousands of calls to cross even an empty index.
 constexpr uint32_t kLeastPageKeys = 256;
 constexpr uint32_t kMaxPageKeys = 4096;
+constexpr uint32_t kWalkedPageKeys = 1024;
 constexpr size_t kMaxPatternBytes = 1024;
+constexpr size_t kBytesPerListedKey = 64;  // In a hash set.
 
 std::string pattern_argument(Bytes word) {
   if (word.size() > kMaxPatternBytes) throw Refusal("ERR a pattern may have at most 1024 bytes");
@@ -23,25 +28,36 @@ std::span<const tessera_entry> entries(const tessera_result& page) {
   return {page.entries, page.entry_count};
 }
 
-// The elements of an array of keys.
+// The elements of an array of keys, each once. A scan repeats those that move within their shard.
 class Matches {
  public:
-  explicit Matches(Session& session) : session_(session), charge_(session.memory) {}
+  explicit Matches(Session& session)
+      : session_(session), charge_(session.memory), listed_charge_(session.memory) {}
 
   // Returns false if they have become too many.
   bool add(const tessera_result& page, Bytes pattern) {
+    if (std::exchange(shard_, page.counter) != page.counter) std::exchange(listed_, {});
     Charge charge(session_.memory);
-    Reply reply(pages_.emplace_back(), Protocol::kResp2, kMaxReplyBytes - std::min(bytes_, kMaxReplyBytes),
-                &charge);
+    std::string& text = pages_.emplace_back();
+    Reply reply(text, Protocol::kResp2, kMaxReplyBytes - std::min(bytes_, kMaxReplyBytes), &charge);
+    std::unordered_map<Bytes, size_t> ends;  // Where each new key ends in the text.
     for (const tessera_entry& entry : entries(page)) {
-      if (!glob_matches(pattern, view_of(entry.key))) continue;
-      reply.bulk(view_of(entry.key));
-      ++count_;
+      const Bytes key = view_of(entry.key);
+      if (!glob_matches(pattern, key) || listed_.contains(key) || ends.contains(key)) continue;
+      reply.bulk(key);
+      ends.emplace(key, text.size() - 2);
     }
-    if (reply.overflowed()) error_ = reply.lacked_memory() ? Shortage().what() : kReplyTooLarge;
-    bytes_ += pages_.back().size();
+    if (reply.overflowed()) {
+      error_ = reply.lacked_memory() ? Shortage().what() : kReplyTooLarge;
+    } else if (!listed_charge_.ask((listed_.size() + ends.size()) * kBytesPerListedKey)) {
+      error_ = Shortage().what();
+    }
+    if (!error_.empty()) return false;
+    for (const auto& [key, end] : ends) listed_.insert(Bytes(text).substr(end - key.size(), key.size()));
+    count_ += ends.size();
+    bytes_ += text.size();
     charge_.set(charge_.bytes() + charge.bytes());
-    return error_.empty();
+    return true;
   }
 
   // Sends the array behind the start of the reply, or else an error.
@@ -55,7 +71,10 @@ class Matches {
  private:
   Session& session_;
   Charge charge_;
-  std::vector<std::string> pages_;
+  Charge listed_charge_;
+  std::deque<std::string> pages_;
+  int64_t shard_ = 0;
+  std::unordered_set<Bytes> listed_;  // Of that shard. They point into the pages.
   std::string error_;
   size_t bytes_ = 0;
   size_t count_ = 0;
@@ -78,8 +97,8 @@ class Walk {
       error_ = error_for({.status = TESSERA_UNAVAILABLE, .message = "the connection is ending"});
       co_return false;
     }
-    page_ =
-        co_await session_.channel.ask(Request::scan(prefix_, page_ ? page_->cursor : 0).count(kMaxPageKeys));
+    page_ = co_await session_.channel.ask(
+        Request::scan(prefix_, page_ ? page_->cursor : 0).count(kWalkedPageKeys));
     if (failed(page_->status)) error_ = error_for(*page_);
     co_return !failed(page_->status);
   }
@@ -157,7 +176,12 @@ Task<> keys(Args args, Session& session, Reply& reply) {
 Task<> dbsize(Args /*args*/, Session& session, Reply& reply) {
   Walk walk(session, {});
   size_t count = 0;
-  while (co_await walk.next()) count += walk.page().entry_count;
+  size_t before_shard = 0;
+  for (int64_t shard = 0; co_await walk.next();) {
+    const tessera_result& page = walk.page();
+    if (std::exchange(shard, page.counter) != page.counter) before_shard = count;
+    count = (page.repeated != 0 ? before_shard : count) + page.entry_count;
+  }
   if (walk.error().empty()) {
     reply.integer(static_cast<int64_t>(count));
   } else {

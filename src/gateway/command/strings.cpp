@@ -31,6 +31,7 @@ struct Assignment {
   Guard guard = Guard::kNone;
   Bytes operand;
   int64_t expires_at_ms = 0;
+  bool relative = false;  // That time was given as a life from now.
   bool keep_expiry = false;
   bool return_old = false;
 };
@@ -69,16 +70,20 @@ Assignment parse_set(Args args, int64_t now_ms) {
   }
   if (form && set.keep_expiry) throw Refusal(kSyntaxError);
   if (form) set.expires_at_ms = positive_expiry(time, *form, now_ms, "set");
+  set.relative = form && relative(*form);
   return set;
 }
 
 Assignment parse_setex(Args args, int64_t now_ms) {
-  return {.value = args[2], .expires_at_ms = positive_expiry(args[1], TimeForm::kSeconds, now_ms, "setex")};
+  return {.value = args[2],
+          .expires_at_ms = positive_expiry(args[1], TimeForm::kSeconds, now_ms, "setex"),
+          .relative = true};
 }
 
 Assignment parse_psetex(Args args, int64_t now_ms) {
   return {.value = args[2],
-          .expires_at_ms = positive_expiry(args[1], TimeForm::kMilliseconds, now_ms, "psetex")};
+          .expires_at_ms = positive_expiry(args[1], TimeForm::kMilliseconds, now_ms, "psetex"),
+          .relative = true};
 }
 
 Assignment parse_getset(Args args, int64_t /*now_ms*/) { return {.value = args[1], .return_old = true}; }
@@ -117,8 +122,10 @@ bool blind_set(Args args, int64_t now_ms, tessera_request& request) {
   if (assignment.guard != Guard::kNone || assignment.return_old || assignment.keep_expiry) return false;
   request.op = TESSERA_PUT;
   request.value = c_bytes(assignment.value);
-  request.expiry = assignment.expires_at_ms != 0 ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_DEFAULT;
-  request.expiry_ms = assignment.expires_at_ms;
+  if (assignment.expires_at_ms == 0) return true;
+  // `now_ms` may rest on an old reading of the clocks, so the store adds the life to its own time.
+  request.expiry = assignment.relative ? TESSERA_EXPIRY_AFTER : TESSERA_EXPIRY_AT;
+  request.expiry_ms = assignment.expires_at_ms - (assignment.relative ? now_ms : 0);
   return true;
 }
 

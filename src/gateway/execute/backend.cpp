@@ -3,8 +3,9 @@
 namespace tessera::gateway {
 namespace {
 
-// The client holds over a kilobyte for each key of a page that it is reading, and counts none of that.
-constexpr size_t kMostScannedKeys = 8192;
+// The client holds up to 8 KiB for each key of a page that it is reading, and counts none of that. A thread's
+// share of the memory for requests is at least 16 MiB.
+constexpr size_t kMostScannedKeys = 2048;
 
 }  // namespace
 

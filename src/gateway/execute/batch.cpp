@@ -44,8 +44,6 @@ Task<> Batch::execute() {
 }
 
 tessera_request Batch::request() {
-  // Where clocks tie, the cluster's time is the later one, which alone must not hide a key.
-  if (writes_) asked_ms_ = std::min(session_->channel.time_ms(), session_->channel.env().wall_ms());
   tessera_request request = Request::get(*key_);
   if ((writes_ || watched_) && !make_blind(request)) request = Request::update(*key_, &Batch::update, this);
   op_ = request.op;
@@ -88,7 +86,7 @@ tessera_action Batch::run(tessera_item& item) {
 }
 
 void Batch::run_commands(const tessera_item& item) {
-  cell_.load(item, asked_ms_, session_->channel.time_ms());
+  cell_.load(item);
   cell_charge_ = Charge(session_->memory);
   // The client counts a get's value itself. An update keeps its value, and writes it once more.
   const size_t loaded_bytes = op_ == TESSERA_GET ? 0 : 2 * item.value.size;
@@ -125,7 +123,8 @@ void Batch::finish(const tessera_result& result) {
   } else if (op_ == TESSERA_GET) {
     tessera_item item{.present = result.status == TESSERA_OK ? 1 : 0,
                       .value = result.value,
-                      .expires_at_ms = result.expires_at_ms};
+                      .expires_at_ms = result.expires_at_ms,
+                      .latest_ms = session_->channel.time_ms()};
     run(item);
   } else if (op_ == TESSERA_PUT) {
     reply.ok();

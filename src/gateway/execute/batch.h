@@ -55,7 +55,6 @@ class Batch {
   Cell cell_;
   Charge cell_charge_;
 
-  int64_t asked_ms_ = 0;  // Of a batch that writes.
   uint32_t op_ = TESSERA_GET;
   uint32_t gave_up_ = TESSERA_OK;  // Why the last run ended without replies. `replies_` then has the error.
   uint32_t status_ = TESSERA_OK;

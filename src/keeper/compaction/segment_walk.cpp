@@ -18,7 +18,7 @@ uint64_t largest_record(const Geometry& geometry) {
 void SegmentWalk::begin(uint32_t id) {
   id_ = id;
   begun_at_ = owner_.env().now();
-  next_ = 0;
+  next_ = short_reach_ = 0;
   searching_ = repaired_ = false;
   checked_.clear();
   unsound_.clear();
@@ -70,7 +70,8 @@ Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch
 
   Result result = Result::kRead;
   const Time until = owner_.env().now() + kRepairTime;
-  for (bool in_time = true; next_ < end && in_time;) {
+  bool in_time = true;
+  while (next_ < end && in_time) {
     uint64_t size = measure(segment);
     if (size == 0 && !is_last && next_ > first && may_end_past_part()) break;
     if (size == 0 && (!searching_ || seems_to_start_record())) {
@@ -92,6 +93,8 @@ Task<SegmentWalk::Result> SegmentWalk::advance(Segment segment, Scratch& scratch
     }
     next_ += searching_ ? kRecordAlignment : size;
   }
+  short_reach_ = in_time && short_reach_ == 0 ? 0 : 2 * (next_ - first);
+  if (short_reach_ >= part_bytes_) short_reach_ = 0;
   checked_ = rest_from(next_ - (next_ % stripe_bytes)).substr(0, next_ % stripe_bytes);
   co_return result;
 }
@@ -102,12 +105,14 @@ Task<bool> SegmentWalk::read_part(const Segment& segment, Scratch& scratch) {
   const uint64_t filled = segment.stripes * stripe_bytes;
   const uint64_t largest = largest_record(owner_.geometry());
   start_ = next_ - (next_ % stripe_bytes);
-  for (const uint64_t reach : {part_bytes_, largest}) {
+  for (const uint64_t reach : {short_reach_ != 0 ? short_reach_ : part_bytes_, largest}) {
     const uint64_t end = std::min(filled, round_up(next_ + reach, stripe_bytes));
     part_ = scratch.resize(end - start_);
     if (!co_await owner_.reader().read_stripes(segment, start_, part_)) co_return false;
     std::ranges::copy(checked_, part_.begin());
     if (end == filled || reach >= largest || measure(segment) != 0) break;
+    // Should its repair not fit, this read makes no progress, and the next is a long one.
+    if (short_reach_ != 0 && !may_end_past_part()) break;
   }
   co_return true;
 }
@@ -184,8 +189,12 @@ Task<bool> SegmentWalk::mend(const Segment& segment, Bytes good, bool writes) {
   });
   std::ranges::copy(good, &part_[next_ - start_]);
   repaired_ = true;
-  if (writes) owner_.count(&Report::repairs);
-  co_return co_await round;
+  const bool written = co_await round;
+  if (writes) {
+    owner_.count(&Report::repairs);
+    current()->mended = true;
+  }
+  co_return written;
 }
 
 }  // namespace tessera

@@ -31,6 +31,7 @@ class SegmentWalk {
   uint64_t passed_from() const { return start_; }
   // Whether every byte of such a stripe has passed a check.
   bool is_sound(uint64_t stripe) const { return !unsound_.contains(stripe); }
+  bool has_passed_over() const { return !unsound_.empty(); }
   bool has_repaired() const { return repaired_; }
   bool has_met_damage() const { return repaired_ || !unsound_.empty(); }
 
@@ -63,6 +64,8 @@ class SegmentWalk {
   std::optional<uint32_t> id_;
   Time begun_at_;
   uint64_t next_ = 0;
+  // If repairs have ended a read early, the next ones read only twice as far as the last one got.
+  uint64_t short_reach_ = 0;
   bool searching_ = false;  // For the next record, behind damage.
   std::string checked_;     // What lies before `next_` in its stripe.
   uint64_t start_ = 0;

@@ -233,7 +233,8 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves) {
     while (!moves.empty() && moves.front().bytes.empty()) moves = moves.subspan(1);
     if (moves.empty()) co_return Result::kMoved;
     SegmentState* state = co_await open_segment(moves.front().bytes.size());
-    if (state == nullptr && !segments_.in_sync()) co_return Result::kInterrupted;
+    // A server that has just failed takes its room with it, until the view has caught up.
+    if (state == nullptr && (!segments_.in_sync() || owner_.disturbed())) co_return Result::kInterrupted;
     if (state == nullptr) {
       Move& move = moves.front();
       const uint32_t k = widest_k(owner_.view(), extents_.free_extents());

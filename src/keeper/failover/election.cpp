@@ -9,9 +9,6 @@
 namespace tessera {
 namespace {
 
-// etcd is meant to have at most seven members.
-constexpr size_t kMostEtcdRuns = 8;
-
 // That is the home's, unless the whole of it is down.
 uint32_t voting_group(const View& view) {
   const Member* home = view.copies.empty() ? nullptr : view.member(view.copies.front().member);
@@ -48,12 +45,13 @@ uint32_t count_votes(const std::vector<Voter>& voters) {
 struct Electorate {
   bool has_racks = false;  // Enough to hold the blocks of a stripe apart, so that a rack is what may be lost.
   bool small = false;      // m losses would leave them without a majority, even if they were all up.
+  bool one_may_be_up = false;  // Of those that are down, since another keeper reaches it.
   size_t listed = 0;
   std::vector<const Member*> up;
   std::vector<const Member*> down;
 };
 
-Electorate find_electorate(const View& view) {
+Electorate find_electorate(const View& view, const std::set<std::string>& contested) {
   const uint32_t group = voting_group(view);
   const auto stays = [&](const ServerSpec& server) { return server.group == group && !server.draining; };
   // A group that is being drained as a whole keeps its votes until the home has left.
@@ -75,6 +73,8 @@ Electorate find_electorate(const View& view) {
     if (server != nullptr && may_vote(*server) && !view.is_displaced(member))
       (member.up ? all.up : all.down).push_back(&member);
   }
+  all.one_may_be_up = std::ranges::any_of(
+      all.down, [&](const Member* member) { return contested.contains(member->address); });
   // One that has just gone down is the likeliest to return.
   std::ranges::sort(all.down, {}, [&](const Member* member) {
     return std::pair(std::ranges::count(view.voters, member->id, &Voter::member) == 0, member->id);
@@ -102,7 +102,8 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, uint3
   const auto is_up = [&](uint32_t member) { return view.is_up(member); };
   std::vector<Voter> voters = weigh(chosen, least_racks);
   if (std::vector<Voter> of_those_up = weigh(all.up, least_racks);
-      all.small && count_votes(of_those_up) > 1 && !Tally(with_etcd(voters), is_up, false).is_quorum())
+      all.small && !all.one_may_be_up && count_votes(of_those_up) > 1 &&
+      !Tally(with_etcd(voters), is_up, false).is_quorum())
     voters = std::move(of_those_up);
   voters = with_etcd(std::move(voters));
   // When exactly half are out, the half with the home goes on.
@@ -131,20 +132,22 @@ bool has_etcd(const std::vector<Voter>& voters) {
   return std::ranges::count(voters, kEtcdVoter, &Voter::member) != 0;
 }
 
-bool casts_vote(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
-  return std::ranges::find_first_of(runs, named) != runs.end() || TESSERA_MUTANT(any_etcd_votes);
+// A silent run stays until another is new, or until a member has been removed.
+std::vector<EtcdRun> elect_runs(const std::vector<EtcdRun>& named, const ClusterHealth& health) {
+  const auto is_named = [&](EtcdRun run) { return std::ranges::count(named, run) != 0; };
+  const bool has_shrunk = health.etcd_members != 0 && health.etcd_members < named.size();
+  return has_shrunk || !std::ranges::all_of(health.etcd_runs, is_named) ? health.etcd_runs : named;
 }
 
-std::vector<EtcdRun> elect_runs(const View& view, const std::vector<Voter>& voters,
-                                std::span<const EtcdRun> runs) {
-  return has_etcd(voters) ? with_runs(view.etcd_runs, runs) : std::vector<EtcdRun>();
+bool casts_vote(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
+  return are_most_of(runs, named) || TESSERA_MUTANT(any_etcd_votes);
 }
 
 }  // namespace
 
-std::vector<Voter> elect_voters(const View& view) {
+std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& contested) {
   const Geometry& geometry = view.geometry();
-  const Electorate all = find_electorate(view);
+  const Electorate all = find_electorate(view, contested);
   // A keeper that knows of no voters hears all of the group but m. It must meet any quorum of the first ones.
   if (view.voters.empty() && (all.up.size() + geometry.m < all.listed ||
                               all.up.size() < std::min<size_t>(2 * size_t{geometry.m}, all.listed)))
@@ -154,22 +157,13 @@ std::vector<Voter> elect_voters(const View& view) {
   std::vector<Voter> voters =
       hand_out_votes(view, all, all.small ? geometry.columns() : geometry.least_votes());
   // With so few racks up that the votes could outlast the loss of none, each server has one, so that more of
-  // them can go. Otherwise racks keep theirs, since one that is down may return.
+  // them can go. Otherwise racks keep theirs, since one that is down may return. They always do while this
+  // keeper alone may be missing one, because the next rack to die would then be the first.
+  const int to_outlast = all.one_may_be_up ? -1 : std::max(can_lose(view, voters, is_up), 1);
   if (std::vector<Voter> by_rack = hand_out_votes(view, all, 1);
-      all.has_racks && can_lose(view, by_rack, is_up) >= std::max(can_lose(view, voters, is_up), 1))
+      all.has_racks && can_lose(view, by_rack, is_up) >= to_outlast)
     voters = std::move(by_rack);
   return Tally(voters, is_up).is_quorum() ? voters : view.voters;
-}
-
-std::vector<EtcdRun> with_runs(std::vector<EtcdRun> named, std::span<const EtcdRun> runs) {
-  const auto has_ended = [&](EtcdRun run) { return std::ranges::count(runs, run) == 0; };
-  for (const EtcdRun run : runs) {
-    if (std::ranges::count(named, run) != 0) continue;
-    const auto ended = std::ranges::find_if(named, has_ended);
-    if (named.size() >= kMostEtcdRuns && ended != named.end()) named.erase(ended);
-    named.push_back(run);
-  }
-  return named;
 }
 
 bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
@@ -177,19 +171,19 @@ bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs) {
          (has_etcd(view.former_voters) && !casts_vote(runs, view.former_etcd_runs));
 }
 
-bool has_due_voters(const View& view, std::span<const EtcdRun> runs) {
-  return view.former_voters.empty() && elect_voters(view) == view.voters &&
-         elect_runs(view, view.voters, runs) == view.etcd_runs;
+bool has_due_voters(const View& view, const ClusterHealth& health) {
+  return view.former_voters.empty() && elect_voters(view, health.contested) == view.voters &&
+         elect_runs(view.etcd_runs, health) == view.etcd_runs;
 }
 
-void pass_on_votes(const View& before, bool spread, std::span<const EtcdRun> runs, View& next) {
+void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next) {
   next.voters = before.voters;
   next.etcd_runs = before.etcd_runs;
   next.former_voters = spread ? std::vector<Voter>() : before.former_voters;
   next.former_etcd_runs = spread ? std::vector<EtcdRun>() : before.former_etcd_runs;
-  if (!next.former_voters.empty() || has_due_voters(next, runs)) return;
-  next.former_voters = std::exchange(next.voters, elect_voters(next));
-  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next, next.voters, runs));
+  if (!next.former_voters.empty() || has_due_voters(next, health)) return;
+  next.former_voters = std::exchange(next.voters, elect_voters(next, health.contested));
+  next.former_etcd_runs = std::exchange(next.etcd_runs, elect_runs(next.etcd_runs, health));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,
@@ -232,6 +226,19 @@ bool is_quorum(const View& view, const ClusterHealth& health,
   return (suffice(view.voters, view.etcd_runs) &&
           (suffice(view.former_voters, view.former_etcd_runs) || TESSERA_MUTANT(no_former_voters))) ||
          TESSERA_MUTANT(no_quorum);
+}
+
+bool rests_on_etcd(const View& view, const std::function<Presence(const Member&)>& presence) {
+  const auto is = [&](Presence wanted, uint32_t id) {
+    return (view.member(id) != nullptr ? presence(*view.member(id)) : Presence::kReplaced) == wanted;
+  };
+  const auto has_forgotten = std::bind_front(is, Presence::kReplaced);
+  // Every later epoch began with a fence on one of the copies.
+  if (std::ranges::all_of(view.copies, std::bind_front(is, Presence::kPresent), &Copy::member) ||
+      std::ranges::all_of(view.copies, has_forgotten, &Copy::member) || TESSERA_MUTANT(trust_survivors))
+    return false;
+  return Tally(view.voters, has_forgotten, false).is_quorum() ||
+         Tally(view.former_voters, has_forgotten, false).is_quorum();
 }
 
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive) {

@@ -174,7 +174,6 @@ class Failover {
   View view_with_new_copies() const {
     View next = fenced_;
     next.copies = copies(true);
-    if (next.unreadable_logs != 0 && next.loss.log) next.blind_loss = next.loss.number;
     next.unreadable_logs = 0;
 
     // A dropped server may only be paused, and a real crash may come before the new standby is complete.
@@ -318,6 +317,7 @@ Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents
                                Change change) {
   const bool forced = change.forced;
   const bool starts_empty = !change.home;
+  const std::shared_ptr<void> under_way = owner.context().board.begin_failover();
   Failover failover(owner, segments, extents, std::move(change));
   if (!co_await failover.run(std::move(next)))
     co_return failover.lost_permit() ? CommitResult::kLostPermit : CommitResult::kInterrupted;

@@ -365,10 +365,19 @@ Task<> HeldServers::keep_raising_progress() {
         server.link->close();
     }
     // A member that is out of reach may be the only witness against another, which must not catch up
-    // meanwhile.
-    const bool holds_all = std::ranges::all_of(
-        view_.members, [&](const Member& member) { return !member.up || link_to(member) != nullptr; });
-    if (holds_all && !deposed_) co_await check.advance(members_to_witness(view_));
+    // meanwhile. But without etcd the view cannot drop one that stays away, and folding goes on.
+    const auto is_held = [&](uint32_t id) {
+      return view_.member(id) != nullptr && link_to(*view_.member(id)) != nullptr;
+    };
+    const auto is_awaited = [&](const Member& member) {
+      const auto contact = contacts_.find(member.address);
+      const bool would_be_dropped = contact != contacts_.end() &&
+                                    (contact->second.down || is_replaced(member)) &&
+                                    Tally(view_.voters, is_held).is_quorum();
+      return member.up && !is_held(member.id) && !would_be_dropped;
+    };
+    if (std::ranges::none_of(view_.members, is_awaited) && !deposed_)
+      co_await check.advance(members_to_witness(view_));
     for (const ProgressCheck::Server& server : check.servers()) {
       if (Contact* contact = contact_on(*server.link);
           contact != nullptr && contact->held() && contact->progress.life == server.progress.life)

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "keeper/compaction/fold_notes.h"
-#include "keeper/repair/losses.h"
 
 namespace tessera {
 namespace {
@@ -10,6 +9,12 @@ namespace {
 // Several batches are under way, so that the source sends while the others receive.
 constexpr uint64_t kBatchBytes = 512 * kKiB;
 constexpr int kLanes = 6;
+
+uint64_t bytes_arrived(std::span<const Frame> frames) {
+  uint64_t arrived = 0;
+  for (const Frame& frame : frames) arrived = frame.state == Frame::State::kTorn ? arrived : frame.end();
+  return arrived;
+}
 
 class LogTransfer {
  public:
@@ -53,7 +58,7 @@ class LogTransfer {
     for (uint64_t bytes = 0; next_unit_ < table_.size() && bytes < most; ++next_unit_) {
       const uint32_t unit = next_unit_;
       const ChunkEntry entry(table_[unit]);
-      if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without(unit)) return false;
+      if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without_names()) return false;
       if (entry.units() == 0) continue;
       table_[unit] = entry_of_chunk(table_, unit).word();
       heads.push_back(unit);
@@ -90,11 +95,22 @@ class LogTransfer {
       if (!co_await consult(witness, chunks, frames)) co_return false;
     }
     for (size_t i = 0; i < chunks.size() && found_ != nullptr; ++i) {
-      if (!collect(chunks[i], heads[i], frames[i])) co_return false;
+      if (!collect(chunks[i], frames[i])) co_return false;
     }
     Round round;
-    for (size_t i = 0; i < chunks.size(); ++i) write_own_units(round, chunks[i], heads[i]);
+    for (size_t i = 0; i < chunks.size(); ++i) {
+      write_own_units(round, chunks[i], heads[i]);
+      if (!chunks[i].entry.used() && !TESSERA_MUTANT(keep_own_fill))
+        write_fill(round, heads[i], {chunks[i].entry.nonce(), bytes_arrived(frames[i])});
+    }
     co_return co_await round;
+  }
+
+  // To the source too, because a replay publishes a whole frame even if its owner never got as far as this.
+  void write_fill(Round& round, uint32_t head, ChunkFill fill) {
+    write_range(round, owner_, source_, owner_.layout().chunk_fill(head), bytes_of(fill));
+    for (const Copy& copy : others_)
+      write_range(round, owner_, copy, owner_.layout().chunk_fill(head), bytes_of(fill));
   }
 
   // A unit that another chunk holds may have been mended and given since this one was read.
@@ -134,8 +150,7 @@ class LogTransfer {
   void mend(Round& writing, const ChunkBytes& chunk, std::vector<Frame>& frames, MutableBytes theirs) {
     const CopyOffset start = owner_.layout().log(chunk.address);
     // It must leave no gap behind the frames that arrived, which would look like damage.
-    uint64_t arrived = 0;
-    for (const Frame& frame : frames) arrived = frame.state == Frame::State::kTorn ? arrived : frame.end();
+    uint64_t arrived = bytes_arrived(frames);
     bool changed = false;
     for (const Frame& frame : examine_chunk(owner_.codec(), chunk.entry, theirs)) {
       if (!frame.good() || (frame.offset > arrived && !chunk.entry.patched())) continue;
@@ -145,17 +160,17 @@ class LogTransfer {
       write_range(writing, owner_, source_, start + frame.offset, bytes_in(frame.bytes));
       changed = true;
     }
-    if (changed) frames = examine_chunk(owner_.codec(), chunk.entry, chunk.bytes);
+    if (changed) frames = chunk.examine(owner_.codec());
   }
 
-  bool collect(const ChunkBytes& chunk, uint32_t head, std::span<const Frame> frames) {
+  bool collect(const ChunkBytes& chunk, std::span<const Frame> frames) {
     for (const Frame& frame : frames) {
       if (frame.state == Frame::State::kUnreadable) {
-        if (!may_do_without(head)) return false;
+        if (!may_do_without_names()) return false;
       } else if (frame.state == Frame::State::kTorn) {
         TESSERA_PROBE("torn record in a replay");
       } else if (is_fold_note(frame.record())) {
-        if (!collect_note(head, frame)) return false;
+        if (!collect_note(frame)) return false;
       } else if (const Record header = RecordCodec::peek_logged(frame.record().data());
                  header.slot < owner_.layout().slots()) {
         // An older frame names a slot of an earlier index. If it was published, every checkpoint has it.
@@ -167,10 +182,10 @@ class LogTransfer {
   }
 
   // A complete checkpoint has all that the notes say.
-  bool collect_note(uint32_t head, const Frame& frame) {
+  bool collect_note(const Frame& frame) {
     if (source_.complete || !owner_.view().logged_in_index(RecordCodec::peek(frame.record().data()).epoch))
       return true;
-    if (!frame.good()) return may_do_without(head);
+    if (!frame.good()) return may_do_without_names();
     TESSERA_PROBE("fold note in a replay");
     read_fold_note(frame.record(), found_->slots);
     return true;
@@ -185,15 +200,12 @@ class LogTransfer {
     return Slot::of_lost(header.version, has_key ? std::optional(hash.fingerprint()) : std::nullopt, address);
   }
 
-  // Whether to go on although the chunk at `unit` has lost records of unknown keys.
-  bool may_do_without(uint32_t unit) {
+  // Whether to go on although the log has lost records of unknown keys.
+  bool may_do_without_names() {
     if (found_ == nullptr) return true;  // The home stays, and its index knows them.
     TESSERA_PROBE("unreadable log in a replay");
-    found_->unreadable = !may_give_up_log(owner_.view());
-    if (found_->unreadable) return false;
-    owner_.log(Severity::kWarning, "gave up a damaged part of its log, so some keys may have older values");
-    table_[unit] = ChunkEntry(table_[unit]).unknown() ? Word{} : ChunkEntry(table_[unit]).as_patched().word();
-    return true;
+    found_->unreadable = true;
+    return false;
   }
 
   ShardOwner& owner_;

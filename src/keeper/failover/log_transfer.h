@@ -15,7 +15,7 @@ struct ReplaySet {
 };
 
 // Repairs the source's log, and makes the logs of `others` the same. `witnesses` are sealed copies that may
-// have what the source has lost. Unless that loss was accepted, it stops as soon as `found` is unreadable.
+// have what the source has lost. It stops as soon as `found` is unreadable.
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
                         ReplaySet* found, std::vector<Copy> witnesses = {});
 

@@ -73,16 +73,15 @@ std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t
 }
 
 // Protection never drops: first the wanted standbys are added and completed, and then the rest go.
-std::optional<Change> plan_move(const View& view, std::vector<uint32_t> replicas, bool new_home) {
+std::optional<Change> plan_move(const View& view, std::vector<uint32_t> replicas) {
   const Copy& home = view.copies.front();
   const auto standbys = std::span(view.copies).subspan(1);
-  const bool home_stays = home.member == replicas.front() && !new_home;
+  const bool home_stays = home.member == replicas.front();
   const bool adds_a_rack = count_domains(view, replicas) > count_domains(view, view.copies, &Copy::member);
   // A live index is never a checkpoint. If its server is to be a standby, it needs a new copy.
   if (home_stays) replicas.erase(replicas.begin());
 
-  Change change{
-      .home = home, .standbys = {standbys.begin(), standbys.end()}, .can_wait = !new_home && !adds_a_rack};
+  Change change{.home = home, .standbys = {standbys.begin(), standbys.end()}, .can_wait = !adds_a_rack};
   std::ranges::copy_if(replicas, std::back_inserter(change.replicas),
                        [&](uint32_t member) { return !has_copy_on(standbys, member); });
   change.wanted = change.replicas.size();
@@ -112,8 +111,16 @@ std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_hom
   std::vector<uint32_t> ranked = rank_sites(view, view.shard, homes);
   if (auto change = plan_recovery(view, ranked)) return change;
 
-  ranked.resize(std::min<size_t>(ranked.size(), view.geometry().m + 1));
   const bool settled = std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty();
+  // As if the home had been lost, since only for that is room kept. Its copy is retired meanwhile.
+  if (new_home && settled && view.copies.size() > 1) {
+    View rest = view;
+    rest.copies.erase(rest.copies.begin());
+    return plan_recovery(rest, ranked)
+        .value_or(
+            Change{.home = rest.copies.front(), .standbys = {rest.copies.begin() + 1, rest.copies.end()}});
+  }
+  ranked.resize(std::min<size_t>(ranked.size(), view.geometry().m + 1));
   const bool placeable = ranked.size() >= 2 && std::ranges::all_of(ranked, [&](uint32_t member) {
                            return is_eligible(view, member);
                          });
@@ -122,9 +129,9 @@ std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_hom
   if (after < std::min(static_cast<int>(view.geometry().m),
                        index_can_lose(
                            view, [&](uint32_t member) { return view.is_up(member); })) &&
-      after < planned_can_lose(view) && !new_home)
+      after < planned_can_lose(view))
     return std::nullopt;
-  return settled && placeable ? plan_move(view, std::move(ranked), new_home) : std::nullopt;
+  return settled && placeable ? plan_move(view, std::move(ranked)) : std::nullopt;
 }
 
 }  // namespace tessera

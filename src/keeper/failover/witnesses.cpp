@@ -141,6 +141,10 @@ bool Witnesses::are_a_quorum() const {
   return is_quorum(view_, health_, std::bind_front(&Witnesses::presence_of, this));
 }
 
+bool Witnesses::leave_it_to_etcd() const {
+  return rests_on_etcd(view_, std::bind_front(&Witnesses::presence_of, this));
+}
+
 bool Witnesses::most_voters_remember() const {
   return Tally(view_.voters, std::bind_front(&Witnesses::is_present, this)).is_quorum();
 }

@@ -44,6 +44,8 @@ class Witnesses {
   // Whether those that answer let a keeper act on the view. See is_quorum().
   bool are_a_quorum() const;
   bool most_voters_remember() const;
+  // See rests_on_etcd().
+  bool leave_it_to_etcd() const;
 
   uint64_t highest_term() const;
   uint64_t highest_revision() const;

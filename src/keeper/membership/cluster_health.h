@@ -20,6 +20,8 @@ struct ClusterHealth {
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
   // They do not answer this keeper, which may be cut off, since another keeper reaches them.
   std::set<std::string> disputed;
+  // Those of the dead that another keeper still reaches. It may soon take the shard, and have them back.
+  std::set<std::string> contested;
   // The servers that have come back from a snapshot, by address, with the life that each then began.
   std::map<std::string, uint64_t> restored;
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.
@@ -27,6 +29,7 @@ struct ClusterHealth {
   bool etcd_has_spec = false;
   bool doubted = false;            // etcd is known to have gone back, and has yet to be recovered.
   std::vector<EtcdRun> etcd_runs;  // As they last answered.
+  size_t etcd_members = 0;         // 0 if that is unknown.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
 };
@@ -54,6 +57,9 @@ class HealthBoard {
     const std::scoped_lock lock(mutex_);
     return staying_;
   }
+  // A worker holds the result while it changes a shard's copies, which may fill the keeper's link.
+  std::shared_ptr<void> begin_failover() const { return failovers_; }
+  bool has_a_failover() const { return failovers_.use_count() > 1; }
   // Lets no more pauses begin, and returns whether all have ended.
   bool wind_down() {
     const std::scoped_lock lock(mutex_);
@@ -64,6 +70,7 @@ class HealthBoard {
  private:
   std::shared_ptr<void> staying_ = std::make_shared<char>();
   const std::weak_ptr<void> pauses_ = staying_;
+  const std::shared_ptr<void> failovers_ = std::make_shared<char>();
   mutable std::atomic<bool> shortage_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;

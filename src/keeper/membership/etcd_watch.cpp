@@ -11,7 +11,7 @@ constexpr Duration kHeartbeatTtl = 4s;
 constexpr Duration kBetweenHeartbeats = 1500ms;
 // Each costs etcd a write to its disk.
 constexpr Duration kBetweenTrialCommits = 5s;
-// Each has every member list its metrics, which are about 150 KB.
+// Each has every member list and compress its metrics.
 constexpr Duration kBetweenLooksForRuns = 5s;
 
 }  // namespace
@@ -74,11 +74,14 @@ Task<> EtcdWatch::keep_trying_commits() {
   }
 }
 
+// A failover may be waiting for the first look, so that one leaves late members to the next.
 Task<> EtcdWatch::keep_finding_runs() {
-  for (;;) {
-    std::vector<EtcdRun> runs = co_await coordinator_.find_runs();
+  for (bool patient = false;;) {
+    std::vector<EtcdRun> runs = co_await coordinator_.find_runs(patient);
     const bool found = !runs.empty();
     if (found && std::exchange(runs_, runs) != runs) changed_();
+    if (found) members_ = co_await coordinator_.count_members();
+    if (!std::exchange(patient, found) && found && runs.size() < members_) continue;
     co_await returned_.wait_at_most(found ? kBetweenLooksForRuns : kBetweenReads);
   }
 }

@@ -32,6 +32,7 @@ class EtcdWatch {
   bool doubted() const { return mark_ == kDoubted || spec_lost(); }
   // Of the members, as they last answered.
   const std::vector<EtcdRun>& runs() const { return runs_; }
+  size_t count_members() const { return members_; }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }
 
  private:
@@ -62,6 +63,7 @@ class EtcdWatch {
   std::string mark_;            // What kDoubtKey holds.
   std::vector<Heartbeat> others_;
   std::vector<EtcdRun> runs_;
+  size_t members_ = 0;
   Scope tasks_;
 };
 

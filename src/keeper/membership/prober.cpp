@@ -11,6 +11,8 @@ constexpr Duration kDelaysRemembered = 10s;
 // A name that does not resolve may be the resolver's fault, but may also have gone with its server.
 constexpr int kUnknownNameDiscount = 4;
 constexpr Duration kBetweenRechecks = 1s;
+// So that one long pause of this process soon ceases to count.
+constexpr Duration kMostLag = 250ms;
 constexpr size_t kJumboFrameBytes = 9216;
 
 // It changes nothing, since the server may belong to another cluster.
@@ -56,6 +58,7 @@ Task<> Prober::run() {
     for (auto& [address, watch] : watches_)
       tick(address, watch, clock_.now() - before, addresses[watch.incarnation] > 1);
     judge();
+    measure_lag();
     co_await sleep_for(env_, until_next(env_, interval()));
   }
 }
@@ -84,6 +87,7 @@ void Prober::dial(const std::string& address, Watch& watch) {
 
 Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
   const bool was_open = link->open();
+  const Time began = env_.now();
   Round round;
   round.ping(*link);
   const bool answered = co_await round && (size_ == Size::kEmpty || co_await exchange_large_packets(*link));
@@ -94,6 +98,7 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
   Watch& watch = found->second;
   const bool was_suspect = suspects_.contains(address);
   if (answered) {
+    watch.took = std::max(watch.silent_for, env_.now() - began);
     note_answer(watch, link);
     if (was_suspect) judge();
     co_return;
@@ -119,6 +124,16 @@ void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
   watch.awaits_answer = watch.refused = false;
   watch.fault = LinkFault::kNone;
   watch.silent_for = 0s;
+}
+
+void Prober::measure_lag() {
+  std::vector<Duration> times;
+  times.reserve(watches_.size());
+  for (const auto& [address, watch] : watches_) times.push_back(std::max(watch.took, watch.silent_for));
+  if (times.empty()) return;
+  const auto median = times.begin() + ((std::ssize(times) - 1) / 2);
+  std::ranges::nth_element(times, median);
+  lag_ = (lag_ + std::min(*median, kMostLag)) / 2;
 }
 
 void Prober::judge() {

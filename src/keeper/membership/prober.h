@@ -38,6 +38,9 @@ class Prober {
   bool lacks_descriptors() const;
   // That time, as stretched for the present state of the network.
   Duration patience() const { return patience_; }
+  // How long the median server has lately taken over a probe. That says more of this keeper's link than of
+  // any server.
+  Duration lag() const { return lag_; }
 
  private:
   struct Watch {
@@ -50,6 +53,7 @@ class Prober {
     Duration dialed_at{0};
     Duration longest_delay{0};  // Among recent answers.
     Duration delayed_at{0};
+    Duration took{0};  // The last probe that was answered.
   };
 
   Task<> run();
@@ -58,6 +62,7 @@ class Prober {
   void dial(const std::string& address, Watch& watch);
   void note_answer(Watch& watch, const std::shared_ptr<Link>& link);
   void judge();
+  void measure_lag();
   Duration interval() const {
     return std::min<Duration>(silence_ / 5, size_ == Size::kEmpty ? 100ms : 500ms);
   }
@@ -70,6 +75,7 @@ class Prober {
   int64_t ticks_ = 0;  // From the clock, so that the keepers of one machine wake a server together.
   Duration silence_ = 1s;
   Duration patience_ = 1s;
+  Duration lag_{0};
   std::map<std::string, Watch> watches_;
   std::map<std::string, Suspicion> suspects_;
   Scope tasks_;

@@ -11,6 +11,9 @@ constexpr Duration kInAHurry = 25ms;
 constexpr Duration kStartingSpread = 100ms;
 // Keepers that are closer in age share the shards from the start.
 constexpr Duration kSameAge = 2s;
+// A failover takes some tens of round trips, so a shorter lag does no harm.
+constexpr Duration kLeastLagThatCounts = 50ms;
+constexpr int kMuchQuicker = 8;
 
 }  // namespace
 
@@ -37,16 +40,16 @@ void Pulses::use_servers(const std::vector<ServerSpec>& servers, Duration patien
   if (tasks_.empty()) tasks_.spawn(run());
 }
 
-void Pulses::tell(Fitness fitness, uint32_t most_shards, const std::set<std::string>& suspects) {
-  mine_.most_shards = most_shards;
-  decltype(Pulse::suspects) hashes{};
-  auto address = suspects.begin();
-  for (size_t i = 0; i < std::min(hashes.size(), suspects.size()); ++i)
-    hashes[i] = Pulse::hash_of(*address++);
-  if (fitness == mine_.fitness && hashes == mine_.suspects) return;
+void Pulses::tell(Fitness fitness, uint32_t most_shards, Duration lag,
+                  const std::set<std::string>& suspects) {
+  const Pulse before = mine_;
   mine_.fitness = fitness;
-  mine_.suspects = hashes;
-  news_.notify();
+  mine_.most_shards = most_shards;
+  mine_.lag_ms = std::min<int64_t>(lag / 1ms, std::numeric_limits<uint16_t>::max());
+  mine_.suspect_count = 0;
+  mine_.suspects = {};
+  for (const std::string& address : suspects) mine_.add_suspect(address);
+  if (fitness != before.fitness || mine_.suspects != before.suspects) news_.notify();
 }
 
 void Pulses::hurry(bool hurries) {
@@ -187,7 +190,7 @@ bool Pulses::has_an_elder() const {
 }
 
 bool Pulses::another_suspects(const std::string& address) const {
-  return std::ranges::any_of(live(), [&](const Other* other) { return other->pulse.is_suspect(address); });
+  return std::ranges::any_of(live(), [&](const Other* other) { return !other->pulse.hears(address); });
 }
 
 bool Pulses::can_judge(const Other& other) const {
@@ -197,7 +200,16 @@ bool Pulses::can_judge(const Other& other) const {
 bool Pulses::another_sees_more() const {
   return others_can_take_all() && std::ranges::any_of(live(), [&](const Other* other) {
            return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
-                  other->pulse.count_suspects() < mine_.count_suspects();
+                  other->pulse.suspect_count < mine_.suspect_count;
+         });
+}
+
+bool Pulses::another_is_much_quicker() const {
+  return mine_.lag_ms * 1ms >= kLeastLagThatCounts && others_can_take_all() &&
+         std::ranges::any_of(live(), [&](const Other* other) {
+           return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
+                  other->pulse.suspect_count <= mine_.suspect_count &&
+                  kMuchQuicker * other->pulse.lag_ms < mine_.lag_ms;
          });
 }
 

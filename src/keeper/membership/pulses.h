@@ -28,7 +28,7 @@ class Pulses {
   // `patience` is how long a server may be silent, and the pace of pulses follows from it.
   void use_servers(const std::vector<ServerSpec>& servers, Duration patience);
   // Sets what this keeper's pulse says. A change is sent at once.
-  void tell(Fitness fitness, uint32_t most_shards, const std::set<std::string>& suspects);
+  void tell(Fitness fitness, uint32_t most_shards, Duration lag, const std::set<std::string>& suspects);
   // Reads the other pulses often, for as long as a second opinion is awaited.
   void hurry(bool hurries);
 
@@ -48,6 +48,8 @@ class Pulses {
   bool another_hears(const std::string& address) const;
   // Whether a fit keeper has fewer suspects than this one, and the others can do without this one.
   bool another_sees_more() const;
+  // The same for a keeper whose lag is a fraction of this one's.
+  bool another_is_much_quicker() const;
   // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
   std::map<std::string, uint64_t> restored_servers() const;
   // How far this machine's clock is ahead of the cluster's time.

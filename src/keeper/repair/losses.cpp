@@ -27,16 +27,6 @@ Slot as_lost(Slot slot) {
   return Slot::of_lost(slot.version(), slot.fingerprint(), slot.address()).with_claims(slot.claims());
 }
 
-// False too if the slot has changed since it was seen.
-Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired) {
-  const Copy& home = owner.home();
-  Word before;
-  Round round;
-  round.cas(owner.link(home), owner.layout().locate(home, owner.layout().slot(seen.index)),
-            seen.slot.word() ^ home.mask(), desired.word() ^ home.mask(), before);
-  co_return (co_await round) && before == (seen.slot.word() ^ home.mask());
-}
-
 // A read that failed for a passing reason must not cost a key.
 Task<bool> is_beyond_repair(ShardOwner& owner, SegmentTable& segments, uint32_t id, SlotAt seen) {
   if (segments.find(id) == nullptr) co_return true;
@@ -61,11 +51,8 @@ View with_unreadable_logs(ShardOwner& owner) {
 }
 
 bool awaits_a_readable_log(const View& view) {
-  return view.unreadable_logs != 0 && (copies_up(view) & ~view.unreadable_logs) == 0 &&
-         !may_give_up_log(view);
+  return view.unreadable_logs != 0 && (copies_up(view) & ~view.unreadable_logs) == 0;
 }
-
-bool may_give_up_log(const View& view) { return view.loss.log && lists_all_that_are_out(view); }
 
 bool may_give_up_index(const View& view) {
   return view.stranded && ((view.loss.index && lists_all_that_are_out(view)) ||

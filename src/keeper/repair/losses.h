@@ -7,7 +7,7 @@
 namespace tessera {
 
 // A replay has met damage that hides which keys it hit. Any key might come back with an old value, so the
-// shard waits for another copy, or for the operator.
+// shard waits for another copy, or for the operator to give up all its keys.
 View with_unreadable_logs(ShardOwner& owner);
 bool awaits_a_readable_log(const View& view);
 
@@ -21,7 +21,6 @@ Task<bool> write_off_chunks(ShardOwner& owner, SegmentTable& segments, const Chu
 Task<bool> write_off_records(ShardOwner& owner, SegmentTable& segments, std::map<SlotIndex, Slot> slots);
 
 // Whether the accepted loss covers what the shard is stranded for now.
-bool may_give_up_log(const View& view);
 bool may_give_up_index(const View& view);
 
 // The view of a stranded shard, changed so that it starts again with no keys, and awaits a restore.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keeper/log_io.h"
+#include "keeper/repair/slot_repair.h"
 
 namespace tessera {
 namespace {
@@ -14,6 +15,13 @@ constexpr Duration kLongestRest = 1h;
 // Each save is a new view, which clients must fetch, and which keeps a status from vouching for the shard.
 constexpr int64_t kBetweenSavesMs = 600'000;
 constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
+constexpr uint64_t kAskedBytesAtOnce = 4 * kMiB;
+
+// Whether a checkpoint may hold `saved` while the live slot is `live`, with no move interrupted. A record is
+// in the checkpoints before its slot leaves the log.
+bool may_lag(const Geometry& geometry, Slot saved, Slot live) {
+  return saved == live || (saved.version() < live.version() && !segment_of(geometry, live));
+}
 
 }  // namespace
 
@@ -112,6 +120,45 @@ void Scrubber::count_repair() {
   owner_.count(&Report::repairs);
 }
 
+// Some damage passes a slot's check, and then only the records can tell which copy has it. An interrupted
+// move leaves two slots that are both right.
+Task<Scrubber::Damaged> Scrubber::ask_records(const Copy& standby, SlotAt live, Slot saved) {
+  const bool is_ahead = saved.version() > live.slot.version();
+  if (!live.slot.full() || live.slot.lost() || saved.lost() || TESSERA_MUTANT(scrub_trusts_checks))
+    co_return is_ahead ? Damaged::kSaved : Damaged::kNeither;
+  const bool live_is_right = co_await matches_its_record(owner_, segments_, owner_.home(), live);
+  const bool saved_is_right =
+      !saved.full() || co_await matches_its_record(owner_, segments_, standby, {live.index, saved});
+  if (owner_.disturbed()) co_return Damaged::kNeither;
+  if (saved_is_right && !live_is_right) co_return Damaged::kLive;
+  co_return is_ahead || (live_is_right && !saved_is_right) ? Damaged::kSaved : Damaged::kNeither;
+}
+
+// An interrupted move leaves thousands of slots to ask about, and folding waits meanwhile, so they go
+// together.
+Task<std::vector<Scrubber::Damaged>> Scrubber::compare(const Copy& standby, std::span<const SlotAt> live,
+                                                       std::span<const SlotAt> saved) {
+  std::vector<Damaged> verdicts(live.size(), Damaged::kNeither);
+  const auto ask = [](Task<Damaged> question, Damaged& verdict) -> Task<> {
+    verdict = co_await std::move(question);
+  };
+  for (size_t i = 0; i < live.size();) {
+    TaskGroup questions(owner_.env());
+    for (uint64_t bytes = 0; i < live.size() && bytes < kAskedBytesAtOnce; ++i) {
+      const Slot now = live[i].slot;
+      const Slot then = saved[i].slot;
+      if (!now.intact() || !then.intact()) {
+        verdicts[i] = now.intact() ? Damaged::kSaved : Damaged::kLive;
+      } else if (!may_lag(owner_.geometry(), then, now.with_claims(0))) {
+        bytes += std::max(now.full() ? now.length() : 0, kKiB);
+        questions.spawn(ask(ask_records(standby, {live[i].index, now.with_claims(0)}, then), verdicts[i]));
+      }
+    }
+    co_await questions.join();
+  }
+  co_return verdicts;
+}
+
 Task<bool> Scrubber::scrub_slots() {
   IndexWalk live(owner_, pass_->next_slot);
   IndexWalk checkpoint(owner_, pass_->next_slot);
@@ -119,16 +166,21 @@ Task<bool> Scrubber::scrub_slots() {
   for (const Copy& standby : owner_.standbys()) {
     if (!standby.complete) continue;
     if (!co_await checkpoint.read(standby)) co_return false;
+    const std::vector<Damaged> verdicts = co_await compare(standby, live.slots(), checkpoint.slots());
     Round round;
     for (size_t i = 0; i < live.slots().size(); ++i) {
       const auto [index, now] = live.slots()[i];
       const Slot then = checkpoint.slots()[i].slot;
-      if (!now.intact()) {
+      const Damaged damaged = verdicts[i];
+      if (damaged == Damaged::kLive) {
         TESSERA_PROBE("live slot damaged");
+        // Clients and repairs go by the check.
+        if (now.intact() && !co_await swap_live_slot(owner_, {index, now}, Slot(now.word() ^ Word{1, 0})))
+          co_return false;
         needs_new_home_ = true;
         if (!then.intact()) owner_.damaged_slots().insert(index);
         if (then.intact()) count_repair();
-      } else if (!then.intact() || then.version() > now.version()) {
+      } else if (damaged == Damaged::kSaved) {
         TESSERA_PROBE("checkpoint slot repaired");
         write_slot(round, owner_, owner_.link(standby), standby, index, now.with_claims(0));
         count_repair();
@@ -166,7 +218,7 @@ Task<bool> Scrubber::scrub_logs() {
   co_return true;
 }
 
-// The walk has gone past stripes whose parity has not been checked.
+// The walk has gone past stripes that may still be damaged.
 bool Scrubber::start_again(const SegmentState& state) {
   walk_.begin(state.segment.id);
   return false;
@@ -175,6 +227,7 @@ bool Scrubber::start_again(const SegmentState& state) {
 // The walk repairs the records. Parity is then computed from them, and written where it differs.
 Task<bool> Scrubber::scrub_segment(SegmentState& state) {
   const Geometry& geometry = owner_.geometry();
+  const auto columns = state.segment.columns;
   std::vector<Candidate> records;
   const auto result = co_await walk_.read_more(state, scratch_, records);
   pass_->repaired |= walk_.has_repaired();
@@ -198,13 +251,14 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
                        &parity[stripe * geometry.m * geometry.cell_bytes]);
   }
   for (uint32_t row = 0; row < geometry.m; ++row) {
-    const Column& column = state.segment.columns[state.segment.k + row];
+    const Column& column = columns[state.segment.k + row];
     Link* link = owner_.if_up(column.member);
     if (link == nullptr) continue;
     Round reading;
     reading.read(*link, owner_.reader().address(column, first), stored);
     if (!co_await reading) co_return start_again(state);
     Round writing;
+    bool mends = false;
     for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
       // Its parity may yet repair it, once a server has returned.
       if (!walk_.is_sound((first / geometry.cell_bytes) + stripe)) continue;
@@ -213,11 +267,15 @@ Task<bool> Scrubber::scrub_segment(SegmentState& state) {
       if (right == Bytes(stored).substr(stripe * geometry.cell_bytes, geometry.cell_bytes)) continue;
       TESSERA_PROBE("parity repaired");
       writing.write(*link, owner_.reader().address(column, first + (stripe * geometry.cell_bytes)), right);
+      mends = true;
       count_repair();
     }
-    if (!co_await writing) co_return start_again(state);
+    const bool written = co_await writing;
+    state.mended = state.mended || mends;
+    if (!written) co_return start_again(state);
   }
-  co_return true;
+  // A block that has moved meanwhile was repaired where it no longer lies.
+  co_return state.segment.columns == columns || !state.mended || start_again(state);
 }
 
 }  // namespace tessera

@@ -42,10 +42,15 @@ class Scrubber {
     size_t total_segments = 0;
   };
 
+  enum class Damaged : uint8_t { kNeither, kLive, kSaved };
+
   bool routine_pass_due();
   void begin_pass(bool with_segments);
   Task<bool> end_pass();
   void count_repair();
+  Task<Damaged> ask_records(const Copy& standby, SlotAt live, Slot saved);
+  Task<std::vector<Damaged>> compare(const Copy& standby, std::span<const SlotAt> live,
+                                     std::span<const SlotAt> saved);
   Task<bool> scrub_slots();
   Task<bool> scrub_logs();
   bool start_again(const SegmentState& state);

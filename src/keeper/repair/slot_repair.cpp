@@ -3,9 +3,7 @@
 #include "base/check.h"
 
 namespace tessera {
-namespace {
 
-// Whether the slot is exactly what the record that it points at would publish.
 Task<bool> matches_its_record(ShardOwner& owner, SegmentTable& segments, const Copy& copy, SlotAt seen) {
   const Geometry& geometry = owner.geometry();
   const RecordAddress address = seen.slot.address();
@@ -18,7 +16,9 @@ Task<bool> matches_its_record(ShardOwner& owner, SegmentTable& segments, const C
     if (!co_await round) co_return false;
   } else {
     const SegmentState* state = segments.find(segment_place(geometry, address).id);
-    if (state == nullptr || !co_await salvage(owner, state->segment, seen, bytes)) co_return false;
+    if (state == nullptr) co_return false;
+    const Segment segment = state->segment;  // A rebuild may change it meanwhile.
+    if (!co_await salvage(owner, segment, seen, bytes)) co_return false;
   }
   const auto record = owner.codec().decode(
       bytes, in_log(geometry, address) ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe);
@@ -27,8 +27,6 @@ Task<bool> matches_its_record(ShardOwner& owner, SegmentTable& segments, const C
   co_return owner.layout().place_of(hash, seen.index) < kPlaces &&
       record->to_slot(hash.fingerprint(), address) == seen.slot;
 }
-
-}  // namespace
 
 Task<bool> salvage(ShardOwner& owner, const Segment& segment, SlotAt seen, std::string& bytes) {
   const uint64_t offset = segment_place(owner.geometry(), seen.slot.address()).offset;
@@ -50,6 +48,7 @@ Task<bool> repair_slot(ShardOwner& owner, SegmentTable& segments, const Copy& co
   if (co_await borrow_slot(owner, copy, seen)) co_return true;
   for (const Word word : byte_check_neighbours(seen.slot.word())) {
     const Slot guess(word);
+    if (!guess.intact()) continue;
     if (guess.full() ? co_await matches_its_record(owner, segments, copy, {seen.index, guess})
                      : guess.plainly_empty()) {
       TESSERA_PROBE("slot worked out from its check");

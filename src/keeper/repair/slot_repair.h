@@ -18,6 +18,9 @@ inline SlotVersion version_above(SlotVersion version, SlotIndex index) {
 // The record of a slot that points into this segment, read around any damage.
 Task<bool> salvage(ShardOwner& owner, const Segment& segment, SlotAt seen, std::string& bytes);
 
+// Whether the slot is exactly what the record that it points at would publish.
+Task<bool> matches_its_record(ShardOwner& owner, SegmentTable& segments, const Copy& copy, SlotAt seen);
+
 // For a replay into `copy`. Replaces a damaged slot with one that, together with the log, is up to date. If
 // there is no telling, that is a lost one. `logged` is the slot's highest version in the log, or 0.
 Task<bool> repair_slot(ShardOwner& owner, SegmentTable& segments, const Copy& copy, SlotAt& seen,

@@ -53,7 +53,10 @@ void Budget::weigh() {
   const bool can_be_ready = contents_.stored_bytes < storable_bytes(geometry, room.quota_if_ready()) / 10 * 9;
   soft_quota_ = can_be_ready ? std::min(quota_, room.quota_if_ready()) : quota_;
   allowed_ = soft_quota_ + std::min(room.lendable(), reclaimable / 4 * 3 / geometry.segment_bytes());
-  extents_.keep_free(room.kept(segments_.weight()));
+  // Folding runs out of room a little before the segments show it, and sooner if other shards have gone
+  // ahead.
+  const bool gives_way = lacks_room() && quota_ > room.quota_if_ready();
+  extents_.keep_free(gives_way ? room.kept_for_present_copies() : room.kept(segments_.weight()));
 }
 
 void Budget::note_fold(uint64_t log_bytes, int64_t grown_bytes) {

@@ -31,6 +31,10 @@ class Budget {
   // Takes a little more for a few seconds. The cluster that was backed up may have overshot its room, and its
   // keys fell to other shards.
   void lend_to_restore() { lends_until_ = owner_.env().now() + 3s; }
+  // A fold has found no room. For a while cleaning goes first, and folds may take the room for a further
+  // failover if the quota allows that.
+  void note_lack_of_room() { lacks_room_until_ = owner_.env().now() + 2s; }
+  bool lacks_room() const { return owner_.env().now() < lacks_room_until_; }
   bool knows_room() const { return planned_ && segments_.estimated(); }
   // Whether to refuse puts, with so much still in the log. Garbage is no reason to, unless
   // `cleaning_is_stuck`.
@@ -58,6 +62,7 @@ class Budget {
   uint64_t storable_ = storable_bytes(owner_.geometry(), quota_);
   DataSize contents_;
   Time lends_until_;
+  Time lacks_room_until_;
   double growth_ =
       0;  // The stored bytes that a byte of log has lately added: 1 for new keys, 0 for overwrites.
 };

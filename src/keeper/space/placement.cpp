@@ -145,6 +145,7 @@ bool has_block_on(const Segment& segment, std::span<const uint32_t> members) {
 
 // Copies in two groups can be lost together, so only the group with the most counts.
 int index_can_lose(const View& view, const IsAlive& alive) {
+  if (view.unproven && !std::ranges::all_of(view.copies, alive, &Copy::member)) return -1;
   std::map<uint32_t, std::set<std::string_view>> domains;  // By group.
   size_t most = 0;
   bool has_log = false;

@@ -14,6 +14,11 @@ constexpr Duration kLongestStep = 250ms;
 
 uint64_t part_bytes(const Geometry& geometry) { return std::min(kPartBytes, geometry.extent_bytes / 8); }
 
+int64_t count_up(const View& view, const Segment& segment) {
+  return std::ranges::count_if(segment.columns,
+                               [&](const Column& column) { return view.is_up(column.member); });
+}
+
 // Whether a block may go to a more crowded rack. It must not while a better one is merely full or down.
 bool keeps_protection(const View& view, Segment segment, uint32_t column, uint32_t target) {
   const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
@@ -56,6 +61,17 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
                                                                                         : std::nullopt;
 }
 
+// A block on a silent server may be all that can repair the damage, so it stays until that server has
+// returned, ended or been drained.
+bool Rebuilder::is_awaited(const SegmentState& state, uint32_t column) const {
+  const View& view = owner_.view();
+  const uint32_t member = state.segment.columns[column].member;
+  if (state.too_few_blocks == 0 || !owner_.is_silent(member) || TESSERA_MUTANT(rebuild_over_pause))
+    return false;
+  const ServerSpec* server = view.spec.find(view.member(member)->address);
+  return server != nullptr && !server->draining;
+}
+
 void Rebuilder::plan() {
   const Geometry& geometry = owner_.geometry();
   Free free = extents_.free_extents();
@@ -64,7 +80,8 @@ void Rebuilder::plan() {
   queue_.clear();
   Free leaving;
   planned_at_ = owner_.env().now();
-  for (const auto& [id, state] : segments_.all()) {
+  for (auto& [id, state] : segments_.all()) {
+    if (count_up(owner_.view(), state.segment) > state.too_few_blocks) state.too_few_blocks = 0;
     Segment planned = state.segment;
     for (const auto& transfer : transfers_) {
       if (transfer && transfer->block.segment == id && state.moving)
@@ -75,9 +92,10 @@ void Rebuilder::plan() {
     for (const bool lost : {true, false}) {
       for (uint32_t column = 0; decodable && column < planned.columns.size(); ++column) {
         Column& place = planned.columns[column];
-        const auto target = up(place) != lost && place == state.segment.columns[column]
-                                ? better_place(planned, column, free, roles, leaving[place.member])
-                                : std::nullopt;
+        const auto target =
+            up(place) != lost && place == state.segment.columns[column] && !is_awaited(state, column)
+                ? better_place(planned, column, free, roles, leaving[place.member])
+                : std::nullopt;
         if (!target) continue;
         // The group's other shards will be doing the same.
         const uint64_t shards =
@@ -85,14 +103,15 @@ void Rebuilder::plan() {
         free[*target] -= std::min(free[*target], shards);
         if (!lost && extents_.excess_blocks(place.member) <= leaving[place.member]++)
           free[place.member] += shards;
-        const int64_t spare = std::ranges::count_if(planned.columns, up) - planned.k;
+        const int64_t spare = count_up(owner_.view(), planned) - planned.k;
         place.member = *target;
         queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes, spare});
       }
     }
   }
   std::ranges::sort(queue_, {}, [](const Block& block) {
-    return std::tuple(block.lost, -block.spare, block.segment, block.column);
+    return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare, block.segment,
+                      block.column);
   });
 }
 
@@ -160,6 +179,7 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
   if (!member) co_return true;
 
   state->moving = true;
+  state->mended = false;
   transfer = Transfer{.block = block, .began = planned_at_, .target = {*member}};
   transfer->good = co_await extents_.take_block(transfer->target);
   if (transfer->good) extents_.hold(transfer->target);
@@ -238,17 +258,23 @@ Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
   extents_.let_go(ended.target);
   SegmentState* state = segments_.find_as_of(ended.began, ended.block.segment);
   if (state != nullptr) state->moving = false;
+  // A plain copy may have taken the damage along before it was repaired.
+  const bool outdated = state != nullptr && state->mended && !ended.walk;
+  if (state != nullptr && ended.walk && ended.good) {
+    state->too_few_blocks = ended.walk->has_passed_over() ? count_up(owner_.view(), state->segment) : 0;
+    if (ended.walk->has_met_damage()) suspects_.insert(ended.block.segment);
+  }
+  const bool awaited = state != nullptr && is_awaited(*state, ended.block.column);
   // The view may have changed between two steps.
-  const bool arrived = ended.good && is_eligible(owner_.view(), ended.target.member);
+  const bool arrived = ended.good && !outdated && !awaited && is_eligible(owner_.view(), ended.target.member);
   if (state == nullptr || !arrived) {
     extents_.ask_for_sweep();
     // The block is not at fault, and need not wait for the next plan.
-    if (state != nullptr && owner_.disturbed()) queue_.push_back(ended.block);
+    if (state != nullptr && (outdated || owner_.disturbed())) queue_.push_back(ended.block);
     co_return ended.good;
   }
 
   TESSERA_PROBE("block moved");
-  if (ended.walk && ended.walk->has_met_damage()) suspects_.insert(ended.block.segment);
   Column& column = state->segment.columns[ended.block.column];
   if (owner_.view().is_up(column.member)) extents_.ask_for_sweep();
   column = ended.target;

@@ -48,6 +48,7 @@ class Rebuilder {
   // `leaving` is how many blocks are already planned to leave the column's server.
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles, uint64_t leaving = 0) const;
+  bool is_awaited(const SegmentState& state, uint32_t column) const;
   Task<> work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good);
   Task<bool> begin(std::optional<Transfer>& transfer);
   Task<> copy_parts(Transfer& transfer, MutableBytes room);

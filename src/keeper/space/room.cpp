@@ -76,15 +76,18 @@ size_t drop_smallest_rack(std::vector<Group::Server>& servers) {
   return servers.size();
 }
 
-// Segments become narrower once a small server is full, so a group never holds less than it would without
-// its smallest servers. The same goes for its smallest racks, if `past_full_racks`.
+// New segments become narrower once a small server or rack is full, so a group can hold as much as it would
+// without those. This says how far a sum counts on that.
+enum class Narrowing { kNone, kPastServers, kPastRacks };
+
 uint64_t share_that_fits(const Geometry& geometry, const Group& group, const Tenants& tenants,
-                         const Room::Kept& kept, bool past_full_racks = false) {
+                         const Room::Kept& kept, Narrowing narrowing = Narrowing::kPastServers) {
   std::vector<Group::Server> servers = group.servers;
   std::ranges::sort(servers, std::greater(), &Group::Server::extents);
   std::vector<size_t> counts{servers.size()};
   for (size_t count = geometry.m + 1; count < servers.size(); ++count) {
-    if (servers[count].extents < servers[count - 1].extents) counts.push_back(count);
+    if (narrowing != Narrowing::kNone && servers[count].extents < servers[count - 1].extents)
+      counts.push_back(count);
   }
   for (Group::Server& server : servers) {
     if (const auto found = kept.find(server.member); found != kept.end())
@@ -99,7 +102,7 @@ uint64_t share_that_fits(const Geometry& geometry, const Group& group, const Ten
     most = std::max(most, data_columns_that_fit(geometry, some, limit, shards * geometry.max_segments));
   };
   for (const size_t count : counts) try_with(Servers(servers).first(count));
-  while (past_full_racks && drop_smallest_rack(servers) > geometry.m) try_with(servers);
+  while (narrowing == Narrowing::kPastRacks && drop_smallest_rack(servers) > geometry.m) try_with(servers);
   return most / geometry.k / shards;
 }
 
@@ -145,8 +148,9 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
     fits_after_loss_ =
         std::min(fits_after_loss_, share_that_fits(geometry, rest, tenants, extents_of(next, tenants)));
   }
-  ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept);
-  fits_past_full_racks_ = missing_ > 1 ? share_that_fits(geometry, group, tenants, bare_.kept, true) : 0;
+  ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept,
+                                missing_ > 1 ? Narrowing::kPastRacks : Narrowing::kPastServers);
+  fits_at_full_width_ = share_that_fits(geometry, group, tenants, bare_.kept, Narrowing::kNone);
 }
 
 // On the smallest servers a full log is most of a shard's share. Puts are refused before the log has
@@ -158,20 +162,19 @@ uint64_t Room::reserve(uint64_t fits) const {
 // A loss spends the room that was kept for it.
 uint64_t Room::share() const { return missing_ == 0 ? std::min(ready_.fits, fits_after_loss_) : bare_.fits; }
 
-// No room was kept for further losses, so the shard goes on with whatever there is. The reserve gives way
-// too: a log that cannot be folded only waits.
-uint64_t Room::quota_after_losses(uint64_t fits, uint64_t further_columns) const {
+uint64_t Room::quota_of(uint64_t fits, uint64_t further_columns) const {
+  if (missing_ <= 1) return less(fits, reserve(fits));
+  // No room was kept for further losses, so the shard goes on with whatever there is. The reserve gives way
+  // too: a log that cannot be folded only waits.
   return less(fits + (further_columns / k_),
               std::clamp<uint64_t>(fits / 2, 2, log_segments_ + kWorkingSegments));
 }
 
 uint64_t Room::quota(uint64_t further_columns) const {
-  return missing_ <= 1 ? quota_for_moves() : quota_after_losses(fits_past_full_racks_, further_columns);
+  return quota_of(missing_ <= 1 ? share() : std::max(bare_.fits, ready_.fits), further_columns);
 }
 
-uint64_t Room::quota_for_moves() const {
-  return missing_ <= 1 ? less(share(), reserve(share())) : quota_after_losses(bare_.fits, 0);
-}
+uint64_t Room::quota_for_moves() const { return quota_of(std::min(share(), fits_at_full_width_), 0); }
 
 uint64_t Room::quota_if_ready() const { return less(ready_.fits, reserve(ready_.fits)); }
 

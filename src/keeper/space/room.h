@@ -38,8 +38,8 @@ class Room {
   // clean and to rebuild. With two or more servers out, its segments from before are wider than new ones and
   // so hold more, by `further_columns` in all.
   uint64_t quota(uint64_t further_columns = 0) const;
-  // The part of that which blocks can be moved into. With two or more servers out, the quota also counts on
-  // new segments that leave out a rack once it is full, and a move makes no segment narrower.
+  // The part of that which blocks can be moved into. The quota also counts on new segments that leave out a
+  // server or a rack once it is full, and a move makes no segment narrower.
   uint64_t quota_for_moves() const;
   // The quota that leaves room for the copies of one more failover. It is lower only once a server is
   // missing.
@@ -49,6 +49,7 @@ class Room {
   // What a shard with that many segments must leave free. It gives up the room for new copies only if its
   // segments do not fit otherwise, which can happen once a server has been lost.
   const Kept& kept(uint64_t segments) const { return segments < ready_.fits ? ready_.kept : bare_.kept; }
+  const Kept& kept_for_present_copies() const { return bare_.kept; }
 
  private:
   struct Division {
@@ -58,12 +59,12 @@ class Room {
 
   uint64_t share() const;
   uint64_t reserve(uint64_t fits) const;
-  uint64_t quota_after_losses(uint64_t fits, uint64_t further_columns) const;
+  uint64_t quota_of(uint64_t fits, uint64_t further_columns) const;
 
   Division bare_;   // The copies where they belong.
   Division ready_;  // Those, the ones that would replace them after any one loss, and one for a planned move.
   uint64_t fits_after_loss_ = 0;
-  uint64_t fits_past_full_racks_ = 0;
+  uint64_t fits_at_full_width_ = 0;
   uint64_t log_segments_;
   uint32_t k_;
   uint32_t missing_;

@@ -17,6 +17,9 @@ struct SegmentState {
   bool given_up = false;      // The LossTaker is emptying it, and no other job may do so or free it.
   bool searched_for = false;  // It was unreadable, and the indexes have been searched for it.
   bool moving = false;        // Its blocks are being copied, so no stripe may be added.
+  bool mended = false;        // A repair has been written to it since that copy began.
+  // A rebuild has met damage that so many blocks could not repair, and no more have been up since.
+  int64_t too_few_blocks = 0;
   // The StripeWriter that has added records to it and has yet to point their slots at them. They look dead.
   const void* writer = nullptr;
   // By the checkpoint. It guides cleaning, and nothing is ever freed on its word.

@@ -19,7 +19,7 @@ inline View view_of(uint32_t k, uint32_t m, std::string_view racks) {
         {.id = view.last_member, .address = address, .up = true, .rack = view.spec.servers.back().rack});
   }
   view.copies = {{.member = 1}, {.member = 2}};
-  pass_on_votes(View(), true, kFirstRun, view);
+  pass_on_votes(View(), true, {.etcd_runs = kFirstRun}, view);
   return view;
 }
 

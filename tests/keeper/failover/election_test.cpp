@@ -46,23 +46,32 @@ TEST(Election, ASmallGroupOutlastsItsLossesUnlessEtcdIsDoubtedOrTheShardIsStrand
 
 TEST(Election, ANewRunOfEtcdGetsItsVoteFromAnOldOneOrFromMostServers) {
   const View before = view_of(2, 2, "....");
-  const std::vector<EtcdRun> restarted{2};
+  const ClusterHealth restarted{.etcd_runs = {2}};
   ASSERT_FALSE(has_due_voters(before, restarted));
   View joint = before;
   pass_on_votes(before, true, restarted, joint);
-  EXPECT_FALSE(suffices(joint, 0b0011, {.etcd_runs = restarted}));
-  EXPECT_TRUE(suffices(joint, 0b0111, {.etcd_runs = restarted}));
+  EXPECT_FALSE(suffices(joint, 0b0011, restarted));
+  EXPECT_TRUE(suffices(joint, 0b0111, restarted));
   EXPECT_TRUE(suffices(joint, 0b0011, {.etcd_runs = {1, 2}}));
   View after = joint;
   pass_on_votes(joint, true, restarted, after);
   EXPECT_TRUE(has_due_voters(after, restarted));
-  EXPECT_TRUE(suffices(after, 0b1100, {.etcd_runs = restarted}));
+  EXPECT_TRUE(suffices(after, 0b1100, restarted));
 }
 
-TEST(Election, ALongLivedMemberOfEtcdKeepsItsVoteWhileAnotherKeepsRestarting) {
-  std::vector<EtcdRun> named;
-  for (EtcdRun run = 2; run < 100; ++run) named = with_runs(named, std::vector<EtcdRun>{1, run});
-  EXPECT_EQ(named, (std::vector<EtcdRun>{1, 93, 94, 95, 96, 97, 98, 99}));
+TEST(Election, EtcdsVoteTakesMostOfTheRunsThatAreNamed) {
+  View view = view_of(2, 2, "....");
+  view.etcd_runs = {1, 2, 3};
+  EXPECT_TRUE(suffices(view, 0b1100, {.etcd_runs = {1, 3}}));
+  EXPECT_FALSE(suffices(view, 0b1100, {.etcd_runs = {3, 4}}))
+      << "the run that was cut off follows a restored one";
+  EXPECT_TRUE(has_due_voters(view, {.etcd_runs = {1, 3}}));
+  EXPECT_FALSE(has_due_voters(view, {.etcd_runs = {1, 3}, .etcd_members = 2})) << "a member was removed";
+  View next = view;
+  const ClusterHealth one_restarted{.etcd_runs = {1, 3, 4}};
+  pass_on_votes(view, true, one_restarted, next);
+  EXPECT_EQ(next.etcd_runs, one_restarted.etcd_runs);
+  EXPECT_TRUE(suffices(next, 0b1100, one_restarted));
 }
 
 TEST(Election, TheHalfOfASmallGroupThatHasGoneOnNeedsEtcdsVoteNoMore) {
@@ -135,6 +144,26 @@ TEST(Election, ARackThatReturnsMakesAQuorumAfterTwoOthersAreLost) {
   view.members[2].up = false;
   view.voters = elect_voters(view);
   EXPECT_TRUE(suffices(view, 0b110100));
+}
+
+TEST(Election, AServerThatAnotherKeeperReachesCountsAmongTheRacksThatAreLeft) {
+  for (const View& whole : {view_of(1, 1, "abbcc"), view_of(2, 1, "aaabc"), view_of(1, 1, "abb"),
+                            view_of(2, 2, "abbcd"), view_of(2, 2, "...."), view_of(3, 2, "aabbcdde")}) {
+    for (uint32_t lost = 0; lost <= everyone(whole); ++lost) {
+      if (std::cmp_greater(racks_among(whole, lost), whole.geometry().m)) continue;
+      // The keeper has noticed only some of the losses so far, and a firewall refuses it at one more server.
+      for (uint32_t noticed = 0; noticed <= lost; ++noticed) {
+        for (const Member& refusing : whole.members) {
+          const uint32_t missed = 1U << (refusing.id - 1);
+          if ((noticed & ~lost) != 0 || (missed & lost) != 0) continue;
+          View view = whole;
+          for (Member& member : view.members) member.up = ((noticed | missed) >> (member.id - 1) & 1) == 0;
+          view.voters = elect_voters(view, {refusing.address});
+          ASSERT_TRUE(suffices(view, everyone(view) & ~lost)) << lost << " " << noticed << " " << missed;
+        }
+      }
+    }
+  }
 }
 
 TEST(Election, AChangeOfVotersNeedsTheOldOnesToo) {

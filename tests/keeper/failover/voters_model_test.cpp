@@ -113,7 +113,7 @@ class Model {
       for (const bool spread : {false, true}) {
         View next = before;
         for (Member& member : next.members) member.up = (up >> (member.id - 1) & 1) != 0;
-        pass_on_votes(before, spread, std::vector{run}, next);
+        pass_on_votes(before, spread, {.etcd_runs = {run}}, next);
         if (rules_.without_former_voters) next.former_voters.clear();
         if (rules_.names_runs_at_once) next.former_etcd_runs = next.etcd_runs;
         next.members = before.members;
@@ -143,7 +143,7 @@ class Model {
 
   void restore(const State& state, size_t etcd, const auto& reach) {
     if (state.etcds.size() > rules_.restores) return;
-    const EtcdRun run = rules_.restore_keeps_the_run ? state.etcds[etcd].run : std::ssize(state.etcds) + 1;
+    const EtcdRun run = rules_.restore_keeps_the_run ? state.etcds[etcd].run : state.etcds.size() + 1;
     for (int view = state.etcds[etcd].view; view >= 0; view = views_[view].parent) {
       State next = state;
       next.etcds.push_back({view, run});

@@ -220,8 +220,22 @@ TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
       SCOPED_TRACE(std::string(names) + " up to " + std::to_string(member - 1));
       EXPECT_GE(room_of(view).quota(), room_of(whole).quota() / 2);
       const int possible = next_segment_can_lose(view, [&](uint32_t id) { return view.is_up(id); });
-      EXPECT_GE(Filled(view).can_lose, std::min(can_lose, possible));
+      const Filled filled(view);
+      EXPECT_GE(filled.can_lose, std::min(can_lose, possible));
+      // What narrow segments add to the quota is not taken from the room for a failover.
+      const Room room = room_of(view);
+      if (room.quota() > room.quota_for_moves()) EXPECT_EQ(room.kept(room.quota()), room.kept(0));
     }
+  }
+}
+
+TEST(RoomCheck, ADrainNeedsRoomForSegmentsAsWideAsTheyAre) {
+  for (const View& view : {view_of(2, 1, {4096, 4096, 4096, 4096, 1024, 4096}, "aabbcc"),
+                           view_of(4, 1, {4096, 4096, 4096, 4096, 1024, 4096})}) {
+    Spec drained = view.spec;
+    drained.servers[5].draining = true;
+    EXPECT_TRUE(find_weakness(status_of(view, 60), drained));
+    EXPECT_FALSE(find_weakness(status_of(view, 10), drained));
   }
 }
 

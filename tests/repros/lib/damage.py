@@ -4,7 +4,7 @@ import os
 import sys
 import time
 
-from lib.harness import until
+from lib.harness import Resp, until
 
 
 def settle(cluster):
@@ -78,3 +78,22 @@ def index_entries(cluster):
         sys.exit("found no index entry of the key")
     settle(cluster)
     return home.memory, entries
+
+
+def undo_by_damage(cluster, before, behind):
+    """Folds "sword" as "blunt", and logs it as sharp through a client that dies. Wipes the standby's log from
+    `before` bytes before the end of that value to `behind` bytes behind it, and kills the home.
+    """
+    cluster.run("put", "sword", "blunt").check_returncode()
+    settle(cluster)
+    cluster.run("tune", fold_paused=1).check_returncode()
+    sharp = b"sharp" + os.urandom(100).hex().encode()
+    if Resp(cluster.gateway(threads=1))("SET", "sword", sharp) != "OK":
+        sys.exit("the put failed")
+    cluster.children[-1].kill()
+    standby = Holder(cluster, cluster.status()["shards"][0]["standbys"][0])
+    at = os.pread(standby.memory, 256 << 20, standby.base).find(b"sword" + sharp)
+    if at < 0:
+        sys.exit("the standby's log lacks the put")
+    os.pwrite(standby.memory, os.urandom(before + behind), standby.base + at + 5 + len(sharp) - before)
+    cluster.signal(cluster.node_at(cluster.home()))

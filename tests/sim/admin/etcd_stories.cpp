@@ -122,6 +122,11 @@ void etcd_is_lost_while_the_only_server_with_a_view_is_silent(Stage& stage) {
          "no keeper lays the shard out a second time");
   home.machine.resume();
   stage.recover_etcd();
+  expect(stage.view().unproven, "nothing shows that the others never went on without the home");
+  const Failure failure =
+      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true));
+  expect(!failure, "the operator vouches for it");
+  stage.await_whole();
 }
 
 // Another keeper has the shard while the first is away, and then etcd forgets that.
@@ -689,9 +694,10 @@ void an_old_view_is_put_back_into_a_running_etcd(Stage& stage) {
 
 void etcd_restarts_before_and_after_half_of_a_group_of_2m_dies(Stage& stage) {
   stage.put_some();
+  const std::vector<EtcdRun> before = stage.view().etcd_runs;
   stage.etcd.restart();
   stage.await("the new run has the vote",
-              [&] { return stage.view().etcd_runs.size() == 2 && stage.view().former_voters.empty(); });
+              [&] { return stage.view().etcd_runs != before && stage.view().former_voters.empty(); });
   for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
   stage.until_failover();
   stage.await("the dead have no votes", [&] { return stage.view().former_voters.empty(); });

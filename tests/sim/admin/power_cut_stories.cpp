@@ -146,6 +146,68 @@ void an_old_etcd_knows_only_servers_that_a_shard_has_left(Stage& stage) {
   stage.recover_etcd();
 }
 
+void restart_all_but(Stage& stage, const std::vector<ServerProcess*>& survivors) {
+  stage.keeper().kill();
+  for (ServerProcess& server : stage.servers) {
+    if (std::ranges::count(survivors, &server) == 0) restart(server);
+  }
+}
+
+template <bool kHasOldCopy>
+void a_dropped_standby_outlives_a_power_cut(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  const Etcd::Disk backup = stage.etcd.disk();
+  ServerProcess& survivor = stage.standby();
+  survivor.machine.pause();
+  stage.until_failover();
+  stage.put(stage.client(), "gold", "40");
+  restart_all_but(stage, {&survivor});
+  stage.etcd.restore(kHasOldCopy ? backup : Etcd::Disk());
+  // With an old copy, it may also wake after the keeper has gone on without it.
+  const bool wakes_late = kHasOldCopy && stage.world.dice.one_in(2);
+  if (!wakes_late) survivor.machine.resume();
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  if (wakes_late) survivor.machine.resume();
+  for (int look = 0; look < 2; ++look) {
+    stage.world.run_for(3s);
+    stage.finish(stage.start(stage.client(), {.key = "gold", .timeout = 5s}));
+    stage.check_history();
+    stage.recover_etcd();
+  }
+  accept_the_loss(stage, false);
+}
+
+template <bool kEtcdRestarts>
+void a_current_standby_outlives_a_power_cut(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  restart_all_but(stage, {&stage.standby()});
+  if (kEtcdRestarts) stage.etcd.restart();
+  stage.add_keeper();
+  if (kEtcdRestarts) {
+    stage.await("the keeper doubts it", [&] { return stage.view().unproven; });
+    expect(!stage.run(
+               recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true)),
+           "the operator vouches for it");
+  }
+  stage.await_whole();
+  stage.expect_value("gold", "100");
+}
+
+void both_copies_sleep_through_a_power_cut(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  const std::vector survivors{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : survivors) server->machine.pause();
+  restart_all_but(stage, survivors);
+  stage.etcd.restart();
+  stage.add_keeper();
+  stage.await("the keeper doubts them", [&] { return stage.view().unproven; });
+  for (ServerProcess* server : survivors) server->machine.resume();
+  stage.await_whole();
+  expect(!stage.view().unproven, "together they show that the shard never went on");
+  stage.expect_value("gold", "100");
+}
+
 void every_server_is_replaced_at_a_new_address(Stage& stage) {
   stage.put_some();
   stage.keeper().kill();
@@ -207,6 +269,20 @@ std::vector<Story> power_cut_stories() {
        an_old_etcd_knows_only_servers_that_a_shard_has_left,
        {.servers = 4, .shards = 2},
        {}},
+      {"ADroppedStandbyOutlivesAPowerCutAndEtcdGoesBack",
+       a_dropped_standby_outlives_a_power_cut<true>,
+       {.fold_age_ms = 60'000},
+       {"trust_survivors"}},
+      {"ADroppedStandbyOutlivesAPowerCutAndEtcdIsLost",
+       a_dropped_standby_outlives_a_power_cut<false>,
+       {.fold_age_ms = 60'000},
+       {}},
+      {"ACurrentStandbyOutlivesAPowerCut", a_current_standby_outlives_a_power_cut<false>, {}, {}},
+      {"ACurrentStandbyOutlivesAPowerCutThatEtcdDoesNot",
+       a_current_standby_outlives_a_power_cut<true>,
+       {},
+       {}},
+      {"BothCopiesSleepThroughAPowerCut", both_copies_sleep_through_a_power_cut, {}, {}},
       {"EveryServerIsReplacedAtANewAddress", every_server_is_replaced_at_a_new_address, {.servers = 3}, {}},
       {"MostOfAGroupDiesWhileItIsDrained", most_of_a_group_dies_while_it_is_drained, {.servers = 3}, {}},
   };

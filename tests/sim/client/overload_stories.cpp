@@ -341,6 +341,34 @@ void a_client_that_lacks_a_processor_accepts_less(Stage& stage) {
   expect(count_refused(1ms) == 0, "it is refused no more once it has recovered");
 }
 
+// Its caller has a tick's worth of requests for each moment that it has missed, and submits them all.
+void a_stalled_client_is_not_flooded(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  const auto stall = [&] {
+    const uint64_t messages = client.stats().messages;
+    auto gets = start_gets(stage, client, 40);
+    while (client.stats().messages == messages) stage.world.run_for(5us);
+    client.machine.pause();
+    stage.world.run_for(800ms);
+    return gets;
+  };
+  auto gets = stall();
+  client.machine.resume();
+  expect_absent(stage, gets);
+  expect_absent(stage, start_gets(stage, client, 40));
+  gets = start_gets(stage, client, 2000);
+  expect(client.told_to_wait() == 0, "a stall is forgotten once gets are quick and nothing has piled up");
+  expect_absent(stage, gets);
+
+  stall();
+  gets = start_gets(stage, client, 2000);
+  expect(client.told_to_wait() > 1500, "it refuses what has piled up, before any get has ended");
+  client.machine.resume();
+  const Duration start = stage.world.now();
+  expect_absent(stage, gets);
+  expect(stage.world.now() - start < 200ms, "a client that has recovered soon catches up");
+}
+
 void the_index_is_due_to_grow_while_etcd_is_down(Stage& stage) {
   stage.must_reach("index rehashed");
   ClientProcess& client = stage.client();
@@ -378,6 +406,7 @@ std::vector<Story> overload_stories() {
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
       {"ATickThatComesInAGapKeepsItsDeadline", a_tick_that_comes_in_a_gap_keeps_its_deadline, {}, {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
+      {"AStalledClientIsNotFlooded", a_stalled_client_is_not_flooded, {}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},
       {"WritersOutrunAKeeperThatIsBoundByRoundTrips",
        writers_outrun_a_keeper_that_is_bound_by_round_trips,

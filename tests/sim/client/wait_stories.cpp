@@ -449,6 +449,25 @@ void a_slow_writer_meets_a_holder(Stage& stage) {
   stage.finish(busy);
 }
 
+// The library then goes on within one poll, which the simulator's clients do not.
+void a_slow_writer_asks_to_hurry_its_turn(Stage& stage) {
+  ClientProcess& quick = stage.client();
+  ClientProcess& game = stage.open_client({}, 200ms);
+  stage.finish(stage.start(quick, incrementing("score")));
+  bool raced = false;
+  for (int turns = 0; turns < 5; ++turns) {
+    Stage::Pending busy;
+    for (const auto slow = stage.start(game, incrementing("score")); !slow->has_value();) {
+      if (!busy || busy->has_value()) busy = stage.start(quick, incrementing("score"));
+      stage.world.run_for(16ms);
+      raced = raced || game.is_racing();
+    }
+    stage.finish(busy);
+    expect(!game.is_racing() && !quick.is_racing(), "no poll is prolonged for a write that has ended");
+  }
+  expect(raced, "a writer that has long been losing asks for its round trips to follow each other");
+}
+
 void a_client_polls_every_other_second(Stage& stage) {
   ClientProcess& ann = stage.client();
   const ProbeWatch watch([](std::string_view name) {
@@ -532,6 +551,7 @@ std::vector<Story> wait_stories() {
       {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
       {"AWriterDiesWithPriority", a_writer_dies_with_priority, {.fold_age_ms = 10}},
       {"ASlowWriterMeetsAHolder", a_slow_writer_meets_a_holder, {}},
+      {"ASlowWriterAsksToHurryItsTurn", a_slow_writer_asks_to_hurry_its_turn, {}},
       {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
       {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
   };

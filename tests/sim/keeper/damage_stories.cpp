@@ -97,6 +97,33 @@ void a_scrub_meets_damage_while_a_server_is_out(Stage& stage) {
   expect(!lists_damage(scrub(stage)), "the next one repairs it");
 }
 
+// The group has a server to spare, which could take the block.
+template <bool kReturns>
+void a_rebuild_meets_damage_while_a_server_is_paused(Stage& stage) {
+  const Segment segment = store_items(stage, 4);
+  flip_a_bit(stage, byte_of(stage, segment, 0, 0));
+  ServerProcess& paused = *stage.image().server(segment.columns[1].member);
+  paused.machine.pause();
+  stage.world.run_for(5s);
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(lists_damage(status), "status says what it cannot read");
+  paused.machine.resume();
+  if (!kReturns) paused.kill();
+  stage.await_whole();
+  if (kReturns) {
+    stage.expect_value("item0", kValue);
+    expect(!lists_damage(scrub(stage)), "a scrub repairs it");
+    paused.machine.pause();
+    stage.world.run_for(1s);
+    stage.await_whole();
+    return paused.machine.resume();
+  }
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+  expect(stage.get(stage.client(), "item3").value == kValue, "the other records are kept");
+  stage.ledger.history.clear();
+}
+
 void a_scrub_reads_every_block_that_is_left(Stage& stage) {
   const Segment segment = store_items(stage, 4);
   const char right = byte_of(stage, segment, 0, 0);
@@ -109,6 +136,25 @@ void a_scrub_reads_every_block_that_is_left(Stage& stage) {
   expect(byte_of(stage, segment, 0, 0) == right, "the block before the missing one is repaired");
   machine.resume();
   stage.await_whole();
+}
+
+// Two blocks are rebuilt at a time, so a few short ones of other segments may go beside the last of those.
+void the_weakest_segments_are_rebuilt_first(Stage& stage) {
+  const Segment first = store_items(stage, 500);
+  const auto count_lacking = [&](int64_t blocks) {
+    const ShardImage image = stage.image();
+    const auto is_gone = [&](const Column& column) { return image.server(column.member) == nullptr; };
+    return std::ranges::count_if(image.segments(stage.view().copies.front()), [&](const Segment& segment) {
+      return std::ranges::count_if(segment.columns, is_gone) == blocks;
+    });
+  };
+  stage.keeper().kill();
+  for (const uint32_t column : {0, 1}) stage.image().server(first.columns[column].member)->kill();
+  const int64_t whole = count_lacking(0);
+  expect(count_lacking(1) + count_lacking(2) > 6, "the story has segments that can wait");
+  stage.add_keeper();
+  stage.await("each segment can lose a block", [&] { return count_lacking(2) == 0; });
+  expect(count_lacking(0) <= whole + 3, "the segments that could lose a block have waited");
 }
 
 using Values = std::map<std::string, std::string>;
@@ -200,6 +246,18 @@ std::vector<Story> damage_stories() {
       {"AnyRunOfTwoBlocksIsWipedAndTheLossIsAccepted",
        any_run_of_two_blocks_is_wiped_and_the_loss_is_accepted,
        {.k = 3, .fold_age_ms = 200, .slots = 256},
+       {}},
+      {"TheWeakestSegmentsAreRebuiltFirst",
+       the_weakest_segments_are_rebuilt_first,
+       {.m = 2, .servers = 7, .fold_age_ms = 200, .slots = 1024},
+       {"rebuild_in_any_order"}},
+      {"ARebuildMeetsDamageWhileAServerIsPaused",
+       a_rebuild_meets_damage_while_a_server_is_paused<true>,
+       {.fold_age_ms = 200},
+       {"rebuild_over_pause"}},
+      {"ARebuildMeetsDamageAndThePausedServerDies",
+       a_rebuild_meets_damage_while_a_server_is_paused<false>,
+       {.fold_age_ms = 200},
        {}},
       {"AScrubReadsEveryBlockThatIsLeft",
        a_scrub_reads_every_block_that_is_left,

@@ -33,6 +33,23 @@ void a_home_goes_back_to_a_snapshot(Stage& stage) {
          "the server has joined again as a new member");
 }
 
+void a_server_goes_back_while_etcd_and_another_server_are_out(Stage& stage) {
+  stage.must_reach("server went back");
+  ServerProcess& paused = *stage.bystanders()[0];
+  ServerProcess& reverted = *stage.bystanders()[1];
+  stage.etcd.machine().pause();
+  paused.machine.pause();
+  stage.world.run_for(2s);
+  const std::string snapshot = reverted.snapshot();
+  stage.put_some();
+  stage.world.run_for(3s);
+  reverted.go_back(snapshot);
+  stage.world.run_for(1s);
+  paused.machine.resume();
+  stage.etcd.machine().resume();
+  stage.await_whole();
+}
+
 void a_home_goes_back_while_no_keeper_runs(Stage& stage) {
   stage.must_reach("server went back");
   stage.put_some();
@@ -763,6 +780,10 @@ std::vector<Story> identity_stories() {
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
   return {
       {"AHomeGoesBackToASnapshot", a_home_goes_back_to_a_snapshot, {}, {"no_progress_check"}},
+      {"AServerGoesBackWhileEtcdAndAnotherServerAreOut",
+       a_server_goes_back_while_etcd_and_another_server_are_out,
+       {.fold_age_ms = 10},
+       {}},
       {"AHomeGoesBackWhileNoKeeperRuns", a_home_goes_back_while_no_keeper_runs, {}, {}},
       {"AHomeGoesBackAfterItsLastWriterHasLeft",
        a_home_goes_back_after_its_last_writer_has_left,

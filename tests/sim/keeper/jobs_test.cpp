@@ -57,6 +57,18 @@ TEST_F(Jobs, AFoldThatCannotReachTheCheckpointLeavesTheRecordInTheLog) {
   EXPECT_FALSE(ChunkEntry(table.front()).free());
 }
 
+TEST_F(Jobs, AFoldTakesTheDeathOfAHolderForNoLackOfRoom) {
+  put("sword", "sharp");
+  ASSERT_TRUE(cluster.run(folder.poll()));
+  // The first CAS is for an extent of the new segment.
+  cluster.network.on_send = [&](const Machine& /*from*/, const Machine& to, Bytes bytes) {
+    if (&to == &cluster.servers.at(2).machine && bytes.front() == static_cast<char>(wire::Verb::kCas))
+      cluster.world.after(0s, [&] { cluster.servers.at(2).kill(); });
+  };
+
+  EXPECT_EQ(cluster.run(folder.fold()), StripeWriter::Result::kInterrupted);
+}
+
 TEST_F(Jobs, ARebuildRestoresTheBlockOfALostServer) {
   const SlotAt sword = put("sword", std::string(300, 's'));
   fold_all();
@@ -83,6 +95,42 @@ TEST_F(Jobs, ARebuildRestoresTheBlockOfALostServer) {
   // With a second loss, the record can be read only if the new block is right.
   lose(segment.columns[1].member);
   EXPECT_EQ(folded_value(slot), std::string(300, 's'));
+}
+
+TEST_F(Jobs, ABlockThatIsRepairedWhileItMovesIsCopiedAgain) {
+  const SlotAt sword = put("sword", "sharp");
+  fold_all();
+  const Segment& segment = segments.all().begin()->second.segment;
+  const Column source = segment.columns[0];
+  const MutableBytes region = cluster.servers.at(source.member - 1).region();
+  region[bytes_in(region).find("swordsharp", source.extent * owner.geometry().extent_bytes) + 5] = 'S';
+  View next = owner.view();
+  next.spec.servers.at(source.member - 1).draining = true;
+  ASSERT_TRUE(cluster.run(owner.commit(next)));
+
+  Rebuilder rebuilder(owner, segments, extents);
+  rebuilder.plan();
+  bool stepped = false;
+  cluster.spawn(
+      [](Rebuilder& each, bool& done) -> Task<> { done = co_await each.move_more(); }(rebuilder, stepped));
+  const auto has_copy = [&](ServerProcess& server) {
+    return server.region().data() != region.data() &&
+           bytes_in(server.region()).find("swordSharp") != Bytes::npos;
+  };
+  cluster.await("the damage is copied", [&] { return std::ranges::any_of(cluster.servers, has_copy); });
+  Machine& target = std::ranges::find_if(cluster.servers, has_copy)->machine;
+  cluster.network.block(target, cluster.operator_thread.machine());
+  SegmentWalk walk(owner, segments);
+  std::vector<Candidate> records;
+  walk.begin(segment.id);
+  ASSERT_EQ(cluster.run(walk.read_more(*walk.current(), scratch, records)), SegmentWalk::Result::kRead);
+  ASSERT_TRUE(walk.has_repaired() && segment.columns[0] == source);
+  cluster.network.unblock(target, cluster.operator_thread.machine());
+  cluster.await("the step has ended", [&] { return stepped; });
+  while (rebuilder.bytes_to_move() > 0) ASSERT_TRUE(cluster.run(rebuilder.move_more()));
+
+  EXPECT_NE(segment.columns[0].member, source.member);
+  EXPECT_EQ(folded_value(live_slot(sword.index)), "sharp");
 }
 
 TEST_F(Jobs, CleaningFreesASegmentOfGarbageAndKeepsItsLiveRecord) {
@@ -167,6 +215,28 @@ TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForALiveSlot) {
 
   set_slot(owner.home(), sword.index, damaged);
   EXPECT_TRUE(scrub_slots());
+}
+
+// As an interrupted fold leaves them, the live slots point into the log and the saved ones into stripes.
+TEST_F(Jobs, AScrubAsksTheRecordsOfManySlotsTogether) {
+  std::vector<SlotAt> logged;
+  logged.reserve(16);
+  while (logged.size() < 16) logged.push_back(put("item" + std::to_string(logged.size()), "value"));
+  fold_all();
+  for (const auto [index, slot] : logged) set_slot(owner.home(), index, slot);
+  Scrubber scrubber(owner, segments, scratch);
+  scrubber.hurry();
+  scrubber.due();
+  size_t messages = 0;
+  cluster.network.on_send = [&](const Machine& from, const Machine& /*to*/, Bytes /*bytes*/) {
+    messages += &from == &cluster.operator_thread.machine() ? 1 : 0;
+  };
+
+  ASSERT_TRUE(cluster.run(scrubber.scrub_more()));
+  cluster.network.on_send = nullptr;
+  EXPECT_LT(messages, logged.size());
+  EXPECT_FALSE(scrubber.take_need_for_new_home());
+  EXPECT_EQ(slots_of(owner.home()).at(logged.front().index), logged.front().slot);
 }
 
 TEST_F(Jobs, ASweepFreesOnlyItsOwnShardsExtentsThatNothingNames) {

@@ -25,7 +25,11 @@ class LoneOwner final : public ShardOwner {
   bool full() const override { return false; }
   Link* if_up(uint32_t member) override;
   Link& link(const Copy& copy) override { return links_.at(copy.member - 1); }
-  bool disturbed() override { return false; }
+  bool disturbed() override {
+    return std::ranges::any_of(view_.members,
+                               [&](const Member& each) { return each.up && if_up(each.id) == nullptr; });
+  }
+  bool is_silent(uint32_t /*member*/) override { return false; }
   int64_t cluster_ms() override { return env().wall_ms(); }
   const Secret& secret() const override { return secret_; }
   void log(Severity /*severity*/, const std::string& /*line*/) const override {}

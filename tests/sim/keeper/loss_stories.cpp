@@ -186,6 +186,25 @@ void lost_keys_await_a_restore_while_others_are_added(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+void a_scan_is_held_up_across_a_loss_and_a_restore(Stage& stage) {
+  const auto holders = store_items(stage);
+  ClientProcess& scanner = stage.client();
+  const auto scan = stage.start(scanner, {.op = TESSERA_SCAN, .page_keys = 1, .timeout = 300s});
+  for (int sends = 0; sends < kItems / 2; ++sends) stage.until_sends(scanner, stage.home());
+  scanner.machine.pause();
+  lose_two(holders);
+  const std::set<int> lost = await_lost_items(stage);
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the loss is given up", [&] { return stage.view().losses_accepted == number; });
+  ClientProcess& restorer = stage.open_client({.restores = true});
+  for (const int each : lost) stage.put(restorer, item(each), "restored");
+  stage.edit([&](Spec& spec) { spec.losses_settled = number; });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == number; });
+  scanner.machine.resume();
+  expect(stage.finish(scan).status == TESSERA_OK,
+         "the scan ends, and the history's check sees what it listed");
+}
+
 void the_word_that_there_is_no_backup_lapses(Stage& stage) {
   lose_two(store_items(stage));
   const std::set<int> lost = await_lost_items(stage);
@@ -238,6 +257,10 @@ std::vector<Story> loss_stories() {
        a_live_slot_has_a_flipped_bit_when_a_loss_is_accepted,
        kWide,
        {}},
+      {"AScanIsHeldUpAcrossALossAndARestore",
+       a_scan_is_held_up_across_a_loss_and_a_restore,
+       kWide,
+       {"scan_ignores_restore"}},
       {"TheWordThatThereIsNoBackupLapses", the_word_that_there_is_no_backup_lapses, kWide, {}},
       {"PausedHoldersWakeBeforeTheirKeysAreGivenUp",
        paused_holders_wake_before_their_keys_are_given_up,

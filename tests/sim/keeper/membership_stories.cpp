@@ -252,6 +252,21 @@ void one_keeper_is_cut_off_from_the_home(Stage& stage) {
   stage.on_view = nullptr;
 }
 
+void one_keepers_link_is_slow(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& slow = stage.keeper();
+  KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(9s);
+  const auto has_the_shard = [&](const KeeperProcess& keeper) {
+    return stage.view().keeper.starts_with(keeper.machine.name);
+  };
+  expect(has_the_shard(slow), "the first keeper has the shard");
+  slow.machine.link_delay = 20ms;
+  stage.await("the other keeper has the shard", [&] { return has_the_shard(spare); }, 6s);
+  spare.kill();
+  stage.await("the slow keeper is better than none", [&] { return has_the_shard(slow); }, 6s);
+}
+
 void a_worker_computes_for_a_long_time(Stage& stage) {
   stage.put_some();
   KeeperProcess& busy = stage.keeper();
@@ -362,6 +377,7 @@ std::vector<Story> membership_stories() {
       {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
+      {"OneKeepersLinkIsSlow", one_keepers_link_is_slow, {}, {}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
       {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
       {"ManyWritersSpreadTheHomes",

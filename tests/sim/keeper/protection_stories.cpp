@@ -133,7 +133,7 @@ void a_rack_is_out_while_a_server_is_drained(Stage& stage) {
 }
 
 void one_server_is_left_of_a_rack(Stage& stage) {
-  for (const size_t server : {7, 8}) {
+  for (const size_t server : {9, 10}) {
     stage.servers[server].kill();
     stage.world.run_for(2s);
     stage.await_whole();
@@ -147,7 +147,7 @@ void one_server_is_left_of_a_rack(Stage& stage) {
          "that server does not bound what the group holds");
   expect_a_rack_for_each_block(stage, "a put gives up no rack");
   stage.await_whole();
-  for (const size_t server : {0, 1, 2}) stage.servers[server].kill();
+  for (const size_t server : {0, 1, 2, 3}) stage.servers[server].kill();
   stage.until_failover();
 }
 
@@ -181,7 +181,7 @@ std::vector<Story> protection_stories() {
        {"drain_into_rack"}},
       {"OneServerIsLeftOfARack",
        one_server_is_left_of_a_rack,
-       {.servers = 9, .fold_age_ms = 200, .slots = 4096, .racks = "aaabbbccc", .max_segments = 512},
+       {.servers = 11, .fold_age_ms = 200, .slots = 4096, .racks = "aaaabbbbccc", .max_segments = 512},
        {"share_full_rack"}},
   };
 }

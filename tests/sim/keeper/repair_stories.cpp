@@ -42,6 +42,11 @@ Stretch entry_of(Stage& stage, Stretch frame) {
   return {frame.copy, CopyLayout::chunk_entry(unit), kWordBytes};
 }
 
+Stretch fill_of(Stage& stage, Stretch frame) {
+  return {frame.copy, stage.image().layout.chunk_fill(entry_of(stage, frame).offset / kWordBytes),
+          kWordBytes};
+}
+
 Stretch slot_of_sword(Stage& stage, size_t copy) {
   const ShardImage image = stage.image();
   const uint32_t fingerprint = KeyHash("sword", image.geometry.hash_seed).fingerprint();
@@ -55,6 +60,8 @@ Stretch key_of(Stretch frame) { return frame.part(kFrameHeadBytes + kRecordHeade
 Stretch value_of(Stretch frame) {
   return frame.part(kFrameHeadBytes + kRecordHeaderBytes + 5, kSharp.size());
 }
+
+Stretch end_of(Stretch frame) { return frame.part(frame.length - 50, 50); }
 
 void kill_home(Stage& stage) {
   stage.home().kill();
@@ -99,12 +106,16 @@ Stretch mark_of(Stretch frame) { return frame.part(0, kFrameMarkBytes); }
 void the_heirs_last_frame_is_torn(Stage& stage) {
   ClientProcess& smith = stage.client();
   stage.put(smith, "sword", "blunt");
+  const Copy heir = stage.view().copies.at(1);
+  const CopyOffset fills = stage.image().layout.chunk_fill(0);
+  const std::string old_fills =
+      stage.image().read(heir, fills, stage.view().geometry().log_units() * kWordBytes);
   stage.start(smith, putting("sword", kSharp));
   stage.until_probe("logged");
   stage.hold(smith, stage.home());
   smith.kill();
-  const Stretch frame = sharp_frame(stage, 1);
-  overwrite(stage, frame.part(frame.length - 50, 50), std::string(50, '\0'));
+  overwrite(stage, end_of(sharp_frame(stage, 1)), std::string(50, '\0'));
+  overwrite(stage, {1, fills, old_fills.size()}, old_fills);
   stage.home().kill();
   stage.until_probe("torn record in a replay");
   expect(stage.get(stage.client(), "sword").value == "blunt", "a torn record is neither applied nor lost");
@@ -233,12 +244,84 @@ void expect_the_shard_to_wait_for_the_operator(Stage& stage) {
   expect_lost(stage, "sword");
   stage.check_history();
   expect(stage.run(stage.inspect()).shards.front().log_lost, "status names the shard");
-  stage.accept_loss();
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the loss is given up",
+              [&] { return stage.view().losses_accepted == number && stage.view().active; });
+  expect_lost(stage, "sword");
+  stage.edit([&](Spec& spec) { spec.losses_settled = number; });
+  stage.await("the loss is settled", [&] { return stage.view().losses_settled == number; });
   stage.await_whole();
   stage.ledger.history.clear();
-  expect(stage.get(stage.client(), "sword").value == "blunt", "what was folded is kept");
-  stage.ledger.history.clear();
+  stage.expect_value("sword", "");
   await_rest(stage);
+}
+
+void the_heirs_last_frame_is_wiped(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, sharp_frame(stage, 1));
+  expect_the_shard_to_wait_for_the_operator(stage);
+}
+
+// The damage is copied to the new standby, which then has the only log.
+void the_end_of_the_homes_log_is_wiped_and_both_copies_die_in_turn(Stage& stage) {
+  sharpen(stage).kill();
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
+  wipe(stage, end_of(sharp_frame(stage, 0)));
+  stage.standby().kill();
+  stage.until_failover();
+  stage.await_whole();
+  kill_home(stage);
+  expect_lost(stage, "sword");
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 0; });
+  accept_losses(stage);
+}
+
+// Its writer recorded it in no other fill, but the first failover has published it.
+void a_frame_that_only_the_heir_had_is_wiped_on_the_standbys(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 1; });
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "blunt");
+  stage.hold(smith, stage.standby(1));
+  stage.start(smith, putting("sword", kSharp));
+  stage.world.run_for(5ms);
+  smith.kill();
+  kill_home(stage);
+  stage.expect_value("sword", kSharp);
+  for (const size_t copy : {1, 2}) wipe(stage, end_of(sharp_frame(stage, copy)));
+  kill_home(stage);
+  expect_lost(stage, "sword");
+  stage.edit([](Spec& spec) { spec.tuning.fold_paused = 0; });
+  accept_losses(stage);
+}
+
+void the_heirs_fill_is_wiped(Stage& stage) {
+  sharpen(stage);
+  wipe(stage, fill_of(stage, sharp_frame(stage, 1)));
+  kill_home(stage);
+  stage.expect_value("sword", kSharp);
+}
+
+// Any change of one field passes the check, if the check changes with it.
+template <size_t kCopy>
+void a_slot_is_damaged_and_passes_its_check(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  stage.until_folded();
+  const Stretch place = slot_of_sword(stage, kCopy);
+  const Copy copy = stage.view().copies[kCopy];
+  const Slot slot(load<Word>(stage.image().read(copy, place.offset, kWordBytes).data()) ^ copy.mask());
+  const auto with_version = [&](SlotVersion version) {
+    return Slot::of_record(version, slot.fingerprint(), slot.address(), slot.length(), {.blind = true});
+  };
+  const Slot damaged = stage.world.dice.pick(
+      {slot.with_fingerprint(slot.fingerprint() ^ 0x11d), slot.with_address(slot.address() + 64),
+       with_version(slot.version() - 1), with_version(slot.version() + 1)});
+  overwrite(stage, place, bytes_of(damaged.word() ^ copy.mask()));
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await("the scrub has ended", [&] { return stage.view().scrubs_done == 1; });
+  stage.world.run_for(3s);
+  stage.await_whole();
+  if (kCopy != 0) kill_home(stage);
+  stage.expect_value("sword", kSharp);
 }
 
 void the_heirs_last_header_is_wiped(Stage& stage) {
@@ -491,6 +574,21 @@ void one_is_paused_in_a_cluster_that_is_nearly_full(Stage& stage) {
   stage.await_whole();
 }
 
+void a_bit_flips_in_a_live_slot_whose_server_is_full(Stage& stage) {
+  close_chunk(stage, sharpen(stage));
+  stage.until_folded();
+  const Geometry geometry = stage.view().geometry();
+  const Directory directory(geometry);
+  const MutableBytes region = stage.home().region();
+  for (auto extent = directory.first_extent(geometry.extent_bytes, region.size());
+       extent < region.size() / geometry.extent_bytes; ++extent) {
+    char* const entry = &region[directory.extent_entry(extent)];
+    if (load<ExtentEntry>(entry).free()) store(entry, ExtentEntry(ShardId{1}, ExtentEntry::Use::kBlock, 0));
+  }
+  flip_a_bit(stage, slot_of_sword(stage, 0));
+  stage.expect_value("sword", kSharp);
+}
+
 // Two thirds of what it takes is more than the three servers that are left could hold in narrow segments.
 void two_are_paused_in_a_cluster_that_is_two_thirds_full(Stage& stage) {
   stage.must_reach("narrow segment");
@@ -527,6 +625,22 @@ std::vector<Story> repair_stories() {
       {"BitsFlipInOneRecordOnEveryCopy", bits_flip_in_one_record_on_every_copy, kSlow, {}},
       {"TheHeirsLastValueIsWiped", part_of_the_heirs_last_frame_is_wiped<value_of>, kSlow, {}},
       {"TheHeirsLastKeyIsWiped", part_of_the_heirs_last_frame_is_wiped<key_of>, kSlow, {}},
+      {"TheEndOfTheHeirsLastFrameIsWiped", part_of_the_heirs_last_frame_is_wiped<end_of>, kSlow, {}},
+      {"TheHeirsLastFrameIsWiped", the_heirs_last_frame_is_wiped, kSlow, {"no_chunk_fill"}},
+      {"TheEndOfTheHomesLogIsWipedAndBothCopiesDieInTurn",
+       the_end_of_the_homes_log_is_wiped_and_both_copies_die_in_turn,
+       kSlow,
+       {}},
+      {"AFrameThatOnlyTheHeirHadIsWipedOnTheStandbys",
+       a_frame_that_only_the_heir_had_is_wiped_on_the_standbys,
+       {.m = 2, .servers = 6, .fold_age_ms = 1000},
+       {"keep_own_fill"}},
+      {"TheHeirsFillIsWiped", the_heirs_fill_is_wiped, kSlow, {}},
+      {"ALiveSlotIsDamagedAndPassesItsCheck",
+       a_slot_is_damaged_and_passes_its_check<0>,
+       kSlow,
+       {"scrub_trusts_checks"}},
+      {"ASavedSlotIsDamagedAndPassesItsCheck", a_slot_is_damaged_and_passes_its_check<1>, kSlow, {}},
       {"TheHeirsLastHeaderIsWiped", the_heirs_last_header_is_wiped, kSlow, {}},
       {"AValueIsWipedOnEveryCopy", a_value_is_wiped_on_every_copy, kSlow, {}},
       {"AFrameIsWipedOnTheHeirButNotOnTheOtherStandby",
@@ -574,6 +688,7 @@ std::vector<Story> repair_stories() {
        one_is_paused_in_a_cluster_that_is_nearly_full,
        {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},
        {}},
+      {"ABitFlipsInALiveSlotWhoseServerIsFull", a_bit_flips_in_a_live_slot_whose_server_is_full, kSlow, {}},
       {"TwoArePausedInAClusterThatIsTwoThirdsFull",
        two_are_paused_in_a_cluster_that_is_two_thirds_full,
        {.k = 3, .m = 2, .fold_age_ms = 10, .slots = 2048},

@@ -34,6 +34,20 @@ void a_full_cluster_loses_a_copy(Stage& stage) {
                      [](const ClusterStatus& now) { return now.serving && !now.moving; });
 }
 
+// On the way they come up against the room that is kept for a further failover.
+void narrow_segments_fill_the_servers(Stage& stage) {
+  for (const size_t server : {4, 5}) stage.servers[server].kill();
+  stage.world.run_for(2s);
+  ClientProcess& client = stage.client();
+  for (int key = 0; key < 900; ++key) {
+    const Answer answer = stage.finish(stage.start(client, putting("old" + item(key), kValue)));
+    expect(answer.status == TESSERA_OK, "puts go on into the room that was kept for a failover");
+  }
+  stage.servers[4].start();
+  fill_until_refused(stage, client);
+  stage.until_folded();
+}
+
 void a_failover_finds_no_room(Stage& stage) {
   stage.put_some();
   const Geometry& geometry = stage.view().geometry();
@@ -208,6 +222,10 @@ std::vector<Story> room_stories() {
        overwrites_follow_a_load_while_the_keeper_is_starved,
        {.fold_age_ms = 200, .slots = 512, .log_bytes = 64 * kKiB, .max_segments = 16},
        {"refuse_by_estimate"}},
+      {"NarrowSegmentsFillTheServers",
+       narrow_segments_fill_the_servers,
+       {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 4096, .max_segments = 1024},
+       {"fold_waits_for_room"}},
       {"AFailoverFindsNoRoom", a_failover_finds_no_room, {}, {}},
       {"ARestoreMayGoALittlePastFull",
        a_restore_may_go_a_little_past_full,

@@ -16,7 +16,7 @@ class StandIn final : KeeperHost {
       : owner({stage.operator_thread, *stage.coordinator, *this, board_, settings_}, ShardId{0},
               stage.view().geometry()) {
     stage.keeper().kill();
-    board_.post({.spec = stage.view().spec, .in_touch = true});
+    board_.post({.spec = stage.view().spec, .patience = 100ms, .in_touch = true});
   }
 
   Task<> take_over() {

@@ -1,0 +1,17 @@
+# `keeper-on-a-bad-link-keeps-shards`
+
+**Found by** an independent test of the keeper.
+
+**How it showed.** One of two keepers was behind 10 Mbit/s, or lost a quarter of its packets. It kept its shards, and a home's crash then stopped them for 11 to 43 s.
+
+**Cause.** A keeper yielded only when servers did not answer it at all.
+
+**Fix.** Each keeper's pulse tells how long the median server takes over its large probes. A keeper yields for a minute once that has been above 50 ms, and eight times another fit keeper's, for 2 s. It still ranks
+above a keeper that lacks etcd, and takes shards if no other can.
+
+**`busy-keeper-yields-in-a-failover`.** An independent test of the fix found that a sound keeper lagged behind its own transfer of a long log and yielded, so that each keeper began the failover again: 15 s in place of 8.
+Lag now counts only while the keeper has no failover under way.
+
+**Cost.** A keeper that is starved of processor time yields in the same way. A narrow link looks well once it is idle, so its keeper takes shards again for a few seconds each minute, and a crash just then is as slow as before.
+
+**Tests.** The story `OneKeepersLinkIsSlow`, and both bugs' scripts.

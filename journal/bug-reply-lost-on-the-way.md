@@ -1,0 +1,15 @@
+# reply-lost-on-the-way
+
+**It is open, and the gateway cannot fix it.**
+
+**Found by.** A run of clients with short timeouts against a gateway that was paused again and again.
+
+**How it shows.** The gateway answers an `INCRBY`, a proxy takes the reply, and the client times out before it has it. The client sends the command again, and it applies twice.
+
+**Cause.** The gateway sees a command, an acknowledged reply, an orderly close, and the same command on another connection. That is byte for byte what it sees of a client that has its reply and means to
+add again, and the Redis protocol has no request id to tell them apart. A close that a proxy or a slow link delays by hundreds of milliseconds hides a timeout in the same way, until the resend has run.
+
+**What was tried.** Without a proxy, a reply that was left unread draws a reset, and the gateway [uses that](bug-reset-close-refuses-the-next-job.md). Remembering every write whose client closes after a late reply was
+considered. It would fail as many innocent writes after each failover, and still miss a reply that left in time.
+
+**Test.** `tests/repros/reply-lost-on-the-way.py`, which is expected to fail.

@@ -1,0 +1,88 @@
+#include "sim/losses.h"
+
+#include "admin/accept_loss.h"
+#include "admin/admin.h"
+#include "format/hash.h"
+
+namespace tessera::sim {
+
+Losses::Losses(Cluster& cluster, uint32_t disasters) : cluster_(cluster), dice_(cluster.world.dice) {
+  if (disasters == 0) return;
+  striking_ = watching_ = true;
+  cluster.spawn(strike(disasters));
+  cluster.spawn(watch());
+}
+
+// The servers go at once or one by one, so that a failover or a rebuild may be at any step.
+Task<> Losses::strike(uint32_t disasters) {
+  for (; disasters > 0; --disasters) {
+    co_await sleep_for(cluster_.operator_thread, dice_.any_scale(100ms, 5s));
+    const Duration gap = dice_.pick<Duration>({1us, 5ms, 300ms});
+    std::vector<ServerProcess*> dead;
+    for (uint32_t left = cluster_.layout.spec.geometry.m + dice_.pick({1U, 1U, 2U, 4U}); left > 0; --left) {
+      ServerProcess& server = dice_.among(cluster_.servers);
+      if (!server.running()) continue;
+      dead.emplace_back(&server)->crash();
+      co_await sleep_for(cluster_.operator_thread, dice_.any_scale(1ns, gap));
+    }
+    for (ServerProcess* server : dead) {
+      co_await sleep_for(cluster_.operator_thread, dice_.any_scale(1ms, 1s));
+      server->start();
+    }
+  }
+  striking_ = false;
+}
+
+// The operator is hasty, and gives up servers that are only paused too.
+Task<> Losses::watch() {
+  while (watching_) {
+    co_await sleep_for(cluster_.operator_thread, dice_.any_scale(ending_ ? 1s : 100ms, 4s));
+    ClusterStatus status = co_await cluster_.inspect();
+    if (status.verdict.status != TESSERA_OK) continue;
+    if (std::ranges::any_of(status.shards, &ShardStatus::has_losses)) {
+      co_await accept(std::move(status));
+    } else if (ending_ && status.whole && status.total.counted != 0 &&
+               std::ranges::all_of(status.shards,
+                                   [](const ShardStatus& shard) { return shard.loss_under_way == 0; })) {
+      watching_ = false;
+    }
+  }
+}
+
+Task<> Losses::accept(ClusterStatus listed) {
+  const bool ends_restore =
+      std::ranges::none_of(listed.shards, &ShardStatus::has_new_losses) && dice_.one_in(2);
+  const Acceptance acceptance{.no_backup = dice_.one_in(2), .lasts = dice_.pick<Duration>({1s, 30s})};
+  cluster_.world.trace(Detail::kEvents, "operator: {}\n{}", ends_restore ? "a restore ends" : "accept-loss",
+                       describe(listed));
+  const checker::Time now = cluster_.ledger.tick();
+  for (const ShardStatus& shard : listed.shards) {
+    if (shard.has_new_losses()) accepted_.emplace_back(shard.shard, now);
+  }
+  co_await edit_spec(cluster_.operator_thread, *cluster_.coordinator, [&](Spec& spec) {
+    if (ends_restore) {
+      spec.losses_settled = spec.losses_accepted;
+    } else {
+      accept_listed_loss(listed, acceptance, spec);
+    }
+    return Failure();
+  });
+}
+
+void Losses::end() {
+  cluster_.await("the disasters are over", [&] { return !striking_; });
+  ending_ = true;
+  cluster_.await_status("every loss is settled", [&](const ClusterStatus&) { return !watching_; }, 120s);
+}
+
+void Losses::excuse() {
+  const Geometry& geometry = cluster_.views().at(ShardId{0}).geometry();
+  for (const auto& [shard, time] : std::exchange(accepted_, {})) {
+    for (auto& [key, operations] : cluster_.ledger.history) {
+      if (KeyHash(key, geometry.hash_seed).shard(geometry.shards) == shard)
+        operations.push_back({.start = time, .op = TESSERA_DELETE});
+    }
+  }
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,31 @@
+// Crashes more servers than the code covers, beside an operator who accepts whatever status lists as lost.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace tessera::sim {
+
+class Losses {
+ public:
+  Losses(Cluster& cluster, uint32_t disasters);
+
+  // Call it once the other faults have stopped. It returns when nothing is lost any more.
+  void end();
+  // Tells the checker that each key of a shard that was listed may have become absent, once for each
+  // acceptance. No key may go back to an older value.
+  void excuse();
+
+ private:
+  Task<> strike(uint32_t disasters);
+  Task<> watch();
+  Task<> accept(ClusterStatus listed);
+
+  Cluster& cluster_;
+  Dice& dice_;
+  bool striking_ = false;
+  bool watching_ = false;
+  bool ending_ = false;
+  std::vector<std::pair<ShardId, checker::Time>> accepted_;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""The runbook's restore brings the lost keys back into a cluster of small values that was 92% full.
+
+A restored key takes a new slot beside its lost one, so the indexes double until the restore has finished. The
+control uses `accept-loss --no-backup`, which leaves no lost slots.
+"""
+
+import sys
+import time
+
+from lib.harness import CONTROL, Cluster, isolate, verdict
+from lib.membership import census, lose_two_holders_of_blocks, must
+
+isolate()
+KEYS, SIZE = 2_300_000, 30
+Cluster.has_backup = not CONTROL
+with Cluster(memory="256MiB", fold_age_ms=200) as cluster:
+    if set(census(cluster, "put", "k", KEYS, SIZE)) != {"="}:
+        sys.exit("the keys were not stored")
+    must(cluster, "backup", cluster.dir / "backup", threads=2)
+    time.sleep(10)  # The indexes settle at their usual load.
+    lose_two_holders_of_blocks(cluster)
+    must(cluster, "accept-loss", yes=True, timeout_s=120)
+    done = cluster.run("restore", cluster.dir / "backup", keep_existing=True, threads=2)
+verdict(
+    done.returncode == 0, f"the restore exits with {done.returncode}: {done.stderr[-200:].decode().strip()}"
+)

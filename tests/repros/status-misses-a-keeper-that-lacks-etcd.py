@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""If keepers cannot reach each member of etcd, "`status` warns of it" (README.md, Known issues).
+
+`keepers_miss_members` (669f9c2) looks only for the longest list of runs in any view, and a run stays in a
+view once any keeper has seen it. Here one keeper of two was started before the third member was put into
+the file. With `--firewall` all files are right, and both keepers lose their route to that member later.
+Status calls the 1+1 group whole, ok-to-stop agrees, and then rack a dies with the first member. In the
+control both keepers reach all three.
+"""
+
+import sys
+import time
+
+from lib.harness import CONTROL, isolate, until, verdict
+from lib.membership import summary
+from lib.racked import Racked
+
+FIREWALL = "--firewall" in sys.argv
+
+
+class Stale(Racked):
+    def boot(self, node, members=None):
+        file = self.dir / "cluster.toml"
+        text = file.read_text()
+        if node == "keeper-0" and not CONTROL and not FIREWALL:
+            file.write_text(text.replace(f', "{self.ips["etcd-2"]}:2379"', ""))
+        super().boot(node, members)
+        time.sleep(0.5 if node in self.keepers else 0)
+        file.write_text(text)
+
+
+isolate()
+with Stale(racks="aabb", code="1+1", shards=2, etcds=3, memory="1GiB", apart=FIREWALL) as cluster:
+    until(lambda: cluster.status()["whole"], 20, "whole")
+    until_puts_work = cluster.prober()
+    assert until_puts_work(10) is not None
+    if FIREWALL and not CONTROL:
+        cluster.cut(cluster.keepers, ["etcd-2"])
+    time.sleep(12)
+    before = cluster.run("status").stdout.decode()
+    print(summary(cluster, 4))
+    allowed = cluster.tell("ok-to-stop", cluster.addresses["memd-0"]) == 0
+    cluster.kill("etcd-0", *cluster.in_rack("a"))
+    waited = until_puts_work(20)
+    print(summary(cluster, 6))
+warned = "every member" in before or not allowed
+verdict(
+    warned or (waited is not None and waited < 10),
+    ("warned; " if warned else "no warning; ")
+    + ("no service 20" if waited is None else f"service {waited:.1f}")
+    + " s after the loss of a rack",
+)
