@@ -13,5 +13,5 @@ The programs of 0.1.0 cannot name those steps: they close at the greeting, and s
 
 **Cost.** An upgrade goes through a backup, with the applications stopped.
 
-**Tests.** `tests/repros/upgrade-overwrites-data.py`. `tests/repros/upgrade-from-last-release.py` tries the old manual's rolling upgrade on a loaded cluster of 0.1.0, then follows the changelog, and
+**Tests.** `tests/repros/upgrade-overwrites-data.py`. `tests/repros/upgrade-from-first-release.py` tries the old manual's rolling upgrade on a loaded cluster of 0.1.0, then follows the changelog, and
 compares every key and expiry.

@@ -75,7 +75,7 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
       was_denied_ = true;
       last_error_ = prefix_ + place.key +
                     " in etcd was not written with this secret; check secret_file and " +
-                    "etcd_prefix, or for a cluster of release 0.1, see the changelog's upgrade steps";
+                    "etcd_prefix, or for a cluster of an earlier release, see the changelog's upgrade steps";
       co_return std::nullopt;
     }
   }

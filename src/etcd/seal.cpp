@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "format/archive.h"
+
 namespace tessera::etcd {
 namespace {
 
@@ -13,8 +15,8 @@ std::string with_length(Bytes value) {
 
 std::string mac(const std::string& secret, const Place& place, Bytes value) {
   const auto raw = [](Bytes bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); };
-  const std::string covered =
-      "tessera etcd value" + with_length(place.key) + with_length(place.lease) + with_length(value);
+  const std::string covered = "tessera etcd value" + with_length(bytes_of(kFormatVersion)) +
+                              with_length(place.key) + with_length(place.lease) + with_length(value);
   std::string result(kMacBytes, '\0');
   crypto_auth_hmacsha256_state state;
   crypto_auth_hmacsha256_init(&state, raw(secret), secret.size());

@@ -1,6 +1,7 @@
 // Every value in etcd is sealed with the cluster's secret, so that nothing is obeyed which was written
 // without it. A sealed value is its bytes and a MAC of 32 bytes. The MAC also covers the key and the lease,
-// so a value cannot be moved to another key or made to last.
+// so a value cannot be moved to another key or made to last, and the format's number, so releases of
+// different formats obey nothing of each other's.
 #pragma once
 
 #include <optional>

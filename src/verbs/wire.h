@@ -39,7 +39,7 @@
 namespace tessera::wire {
 
 constexpr uint32_t kMagic = 0x41525354;  // "TSRA"
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 
 using Nonce = std::array<uint64_t, 4>;
 using Mac = std::array<unsigned char, 32>;

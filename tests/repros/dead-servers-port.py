@@ -3,7 +3,7 @@
 server.
 
 It passes a live server's greeting to a keeper that dials the dead address, and the keeper's answer
-back. It speaks wire version 2: when the wire changes, change `verb` and the sizes with it.
+back. It speaks wire version 3: when the wire changes, change `verb` and the sizes with it.
 
 On 7f6d071, the proof of src/verbs/wire.cpp:23 names neither the server that was dialled nor the
 connection.

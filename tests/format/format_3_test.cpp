@@ -1,4 +1,4 @@
-// format-2.hex holds bytes as format 2 stores them. Clients, keepers and servers of different releases share
+// format-3.hex holds bytes as format 3 stores them. Clients, keepers and servers of different releases share
 // such bytes, so a release that fails here needs a new kFormatVersion. Never edit the file to make it pass.
 #include <fstream>
 
@@ -14,7 +14,7 @@ namespace {
 
 // Compares with the sample of that name, and returns the sample.
 std::string expect_sample(const std::string& name, Bytes written) {
-  std::ifstream file(TESSERA_FORMAT_2_SAMPLES);
+  std::ifstream file(TESSERA_FORMAT_3_SAMPLES);
   std::string sample;
   for (std::string label, hex; file >> label >> hex;) {
     for (size_t at = 0; label == name && at < hex.size(); at += 2)
@@ -43,7 +43,7 @@ const Geometry kGeometry{.cluster_id = 0x0102030405060709,
                          .log_unit_bytes = 8 * kKiB,
                          .first_index_slots = 40'000};
 
-TEST(Format2, Words) {
+TEST(Format3, Words) {
   expect_sample("full-slot", bytes_of(Slot::of_record(SlotVersion{1234}, 0x5432, RecordAddress{0x12345678},
                                                       70'000, {.blind = true})
                                           .with_claims(5)));
@@ -63,7 +63,7 @@ TEST(Format2, Words) {
   expect_sample("mask", bytes_of(Copy{.salt = 99}.mask()));
 }
 
-TEST(Format2, WhereThingsLie) {
+TEST(Format3, WhereThingsLie) {
   const KeyHash hash("player:42", kGeometry.hash_seed);
   const CopyLayout layout(kGeometry, 90'000);
   const Directory directory(kGeometry);
@@ -89,7 +89,7 @@ TEST(Format2, WhereThingsLie) {
   expect_sample("places", bytes_in(numbers));
 }
 
-TEST(Format2, Records) {
+TEST(Format3, Records) {
   const RecordCodec codec(kGeometry.hash_seed, ShardId{5});
   const RequestId id{.low = 1, .high = 2, .forget_at_s = 3};
   const Buffer frame = codec.encode_frame({.slot = SlotIndex{77},
@@ -116,7 +116,7 @@ TEST(Format2, Records) {
   expect_sample("padding", bytes_of(codec.padding_mark(4096)));
 }
 
-TEST(Format2, Segments) {
+TEST(Format3, Segments) {
   const Segment segment{.id = 1007,
                         .k = 3,
                         .stripes = 100,
@@ -132,7 +132,7 @@ TEST(Format2, Segments) {
   expect_sample("parity", parity);
 }
 
-TEST(Format2, Views) {
+TEST(Format3, Views) {
   const View view{.shard = ShardId{5},
                   .revision = 20,
                   .term = 3,
