@@ -1,6 +1,6 @@
 // Where things lie in a copy of a shard. Its extents make one run of bytes:
 //
-//   chunk table | fill table | segment table | census | log | index
+//   chunk table | fill table | segment table | census | log | index | anchors
 //
 // The index starts with an extent, so that one of another size can take its place.
 #pragma once
@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 
+#include "format/anchor.h"
 #include "format/census.h"
 #include "format/hash.h"
 #include "format/index_shape.h"
@@ -15,6 +16,9 @@
 #include "format/view.h"
 
 namespace tessera {
+
+// A slot and its anchor.
+constexpr uint64_t kIndexBytesPerSlot = kWordBytes + sizeof(Anchor);
 
 class CopyLayout {
  public:
@@ -39,20 +43,23 @@ class CopyLayout {
   uint64_t census_bytes() const { return Census::bytes_for(max_segments_); }
   CopyOffset log(RecordAddress address) const { return log_at_ + uint64_t{address}; }
   CopyOffset slot(SlotIndex index) const { return index_at_ + (index * kWordBytes); }
+  CopyOffset anchor(SlotIndex index) const {
+    return index_at_ + (slots() * kWordBytes) + (index * sizeof(Anchor));
+  }
 
   const IndexShape& index() const { return index_; }
   uint64_t slots() const { return index_.slots(); }
   // Without the gap before the index, which is never touched.
-  uint64_t bytes() const { return log_end_ + (slots() * kWordBytes); }
+  uint64_t bytes() const { return log_end_ + (slots() * kIndexBytesPerSlot); }
   uint64_t extents() const {
-    return divide_up(index_at_ + (slots() * kWordBytes), uint64_t{1} << extent_shift_);
+    return divide_up(index_at_ + (slots() * kIndexBytesPerSlot), uint64_t{1} << extent_shift_);
   }
   uint64_t extents_before_index() const { return index_at_ >> extent_shift_; }
 
   std::array<SlotIndex, kKeyBuckets> buckets(KeyHash hash) const { return index_.buckets(hash.tag()); }
   uint32_t place_of(KeyHash hash, SlotIndex index) const { return index_.place_of(hash.tag(), index); }
 
-  // The address on the server. No word or bucket crosses an extent.
+  // The address on the server. No word or bucket crosses an extent, nor do the anchors of a bucket.
   RegionOffset locate(const Copy& copy, CopyOffset offset) const {
     return RegionOffset{uint64_t{copy.extents[offset >> extent_shift_]} << extent_shift_} +
            low_bits(offset, extent_shift_);

@@ -7,6 +7,9 @@
 //
 //   high   fingerprint 15 | epoch 18 | gap 7 | hash 23 | parity 1
 //
+// The version is stored scrambled with all the other fields. So damage to any of them that passes the check
+// leaves a random version, which matches no record and no anchor. See anchor.h.
+//
 // The hash covers the version, epoch and gap. It keeps a damaged full slot from passing for an empty one.
 // A length that no record has says that the record is lost. A slot that stands for several lost keys has, in
 // place of the address:
@@ -14,6 +17,7 @@
 //   second fingerprint 15 | third fingerprint 15 | how many keys count as lost here 6
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -39,6 +43,14 @@ constexpr uint64_t kLargestStep = kEmptySlotJump + kMaxClaims + 1;
 constexpr SlotVersion kLastInsertVersion{uint64_t{3} << 46};
 // Only a delete may take a higher number than this, so that there is always one for it.
 constexpr SlotVersion kLastValueVersion{kMaxVersion - (kMaxClaims + 1)};
+
+// A random version is so close to a given one once in 2^23 times.
+constexpr bool are_close(SlotVersion one, SlotVersion other) {
+  return std::max(one, other) - std::min(one, other) < uint64_t{1} << 24;
+}
+constexpr bool is_far_above(SlotVersion one, SlotVersion other) {
+  return one > other && !are_close(one, other);
+}
 
 // Records and empty slots keep the epoch in which they were logged, modulo this. A slot grants each number
 // once in an epoch, so the two together say whose write it was.
@@ -69,7 +81,7 @@ class Slot {
 
   static Slot of_record(SlotVersion version, uint32_t fingerprint, RecordAddress address, uint64_t size,
                         SlotFlags flags = {}) {
-    return checked((version << 8) | kFull | (flags.blind ? kBlind : 0),
+    return checked(version, kFull | (flags.blind ? kBlind : 0),
                    fingerprint | (address / kRecordAlignment << kAddressAt) |
                        (length_class(size) << kLengthAt) | (flags.expires ? kExpires : 0) |
                        (flags.annotated ? kAnnotated : 0));
@@ -104,6 +116,12 @@ class Slot {
     return passes_byte_check(word_) && !is_odd(word_) &&
            (full() || hash_of_empty() == hash_of(version(), deletion()));
   }
+  // Whether it is intact beyond reasonable doubt, given a version that it has had. An empty slot has its hash
+  // for that, and one that is lost with its key has its zeros.
+  bool fits(SlotVersion known) const {
+    return intact() && (!full() || are_close(version(), known) ||
+                        (lost_as(kLostWithKey) && low_bits(word_.high, kLengthAt) == 0));
+  }
   bool lost() const { return full() && length() <= (kSeveralLost | kGivenUp); }
   bool given_up() const { return lost() && (length() & kGivenUp) != 0; }
   // Whether a key with another fingerprint is certainly not here.
@@ -125,7 +143,9 @@ class Slot {
   // Whether it is intact, empty and unclaimed, which a damaged slot is most unlikely to be.
   bool plainly_empty() const { return *this == empty(version(), deletion()); }
 
-  SlotVersion version() const { return SlotVersion{(word_.low >> 8) & kMaxVersion}; }
+  SlotVersion version() const {
+    return SlotVersion{scramble((word_.low >> 8) ^ hash_of_fields(word_), kFirstFactor, kSecondFactor)};
+  }
   uint32_t claims() const { return static_cast<uint32_t>(word_.low >> kClaimsAt) & kMaxClaims; }
   bool full() const { return (word_.low & kFull) != 0; }
   bool blind() const { return (word_.low & kBlind) != 0; }
@@ -151,15 +171,18 @@ class Slot {
   SlotVersion deleted_version() const { return version_before(version(), deletion() >> kRecordEpochBits); }
 
   Slot with_address(RecordAddress address) const {
-    return checked(word_.low, replace(word_.high, kAddressAt, 36, address / kRecordAlignment));
+    return checked(version(), word_.low, replace(word_.high, kAddressAt, 36, address / kRecordAlignment));
   }
   Slot with_claims(uint32_t claims) const {
     const uint64_t high = claims == 0 && !full() ? replace(word_.high, 0, kAddressAt, 0) : word_.high;
-    return checked(replace(word_.low, kClaimsAt, 6, claims), high);
+    return checked(version(), replace(word_.low, kClaimsAt, 6, claims), high);
   }
   Slot with_fingerprint(uint32_t fingerprint) const {
-    return checked(word_.low, replace(word_.high, 0, kAddressAt, fingerprint));
+    return checked(version(), word_.low, replace(word_.high, 0, kAddressAt, fingerprint));
   }
+
+  // Of one that passes its check although it is damaged: a word that does not.
+  Slot spoiled() const { return Slot(word_ ^ Word{1, 0}); }
 
   friend bool operator==(const Slot&, const Slot&) = default;
 
@@ -175,6 +198,13 @@ class Slot {
   static constexpr uint64_t kParity = uint64_t{1} << 63;
   static constexpr int kDeletionBits = kRecordEpochBits + 7;
   static constexpr int kHashBits = 23;
+
+  static constexpr uint64_t kFirstFactor = 0x9e3779b97f4a7c15;
+  static constexpr uint64_t kSecondFactor = 0xd1342543de82ef95;
+  static constexpr uint64_t kFirstInverse = 0x83e19937733d;
+  static constexpr uint64_t kSecondInverse = 0x5ee77a54e3bd;
+  static_assert(((kFirstFactor * kFirstInverse) & kMaxVersion) == 1 &&
+                ((kSecondFactor * kSecondInverse) & kMaxVersion) == 1);
 
   static constexpr uint64_t kLostWithKey = 1;
   static constexpr uint64_t kLost = 2;
@@ -193,18 +223,28 @@ class Slot {
     return (bits & ~(low_bits(~uint64_t{0}, count) << at)) | (value << at);
   }
   static bool is_odd(Word word) { return std::popcount(word.low ^ word.high) % 2 != 0; }
-  static Slot checked(uint64_t low, uint64_t high) {
+  // A bijection of 48 bits. The inverses of its factors, in the other order, undo it.
+  static uint64_t scramble(uint64_t bits, uint64_t first, uint64_t second) {
+    bits = (bits * first) & kMaxVersion;
+    return ((bits ^ (bits >> 24)) * second) & kMaxVersion;
+  }
+  static uint64_t hash_of_fields(Word word) {
+    return mix((word.high & ~kParity) + ((word.low >> kClaimsAt) * kFirstFactor));
+  }
+  // Of `low`, it takes only the fields behind the version.
+  static Slot checked(SlotVersion version, uint64_t low, uint64_t high) {
+    const uint64_t stored = scramble(version, kSecondInverse, kFirstInverse) ^ hash_of_fields({low, high});
     // The parity bit changes four bits of the check with it.
     constexpr Word kFlip = with_byte_check({0, kParity});
     static_assert(std::popcount(kFlip.low) == 4);
-    const Word word = with_byte_check({low, high});
+    const Word word = with_byte_check({replace(low, 8, 48, stored & kMaxVersion), high});
     return Slot(is_odd(word) ? word ^ kFlip : word);
   }
   static uint64_t hash_of(SlotVersion version, uint64_t deletion) {
     return low_bits(mix(mix(version) + deletion), kHashBits);
   }
   static Slot empty(SlotVersion version, uint64_t deletion) {
-    return checked(version << 8, (deletion | (hash_of(version, deletion) << kDeletionBits)) << kAddressAt);
+    return checked(version, 0, (deletion | (hash_of(version, deletion) << kDeletionBits)) << kAddressAt);
   }
   uint64_t hash_of_empty() const { return low_bits(word_.high >> (kAddressAt + kDeletionBits), kHashBits); }
   uint64_t deletion() const { return low_bits(word_.high >> kAddressAt, kDeletionBits); }

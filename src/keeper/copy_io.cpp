@@ -48,6 +48,18 @@ void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, S
               bytes_of(slot.word() ^ copy.mask()));
 }
 
+Task<bool> write_anchored(ShardOwner& owner, const CopyLayout& layout, const Copy& copy, SlotIndex first,
+                          std::span<const Slot> slots) {
+  std::vector<Word> words(slots.size());
+  std::ranges::transform(slots, words.begin(),
+                         [mask = copy.mask()](Slot slot) { return slot.word() ^ mask; });
+  const std::vector<Anchor> anchors(slots.begin(), slots.end());
+  Round round;
+  write_range(round, owner, copy, layout.slot(first), bytes_in(words));
+  write_range(round, owner, copy, layout.anchor(first), bytes_in(anchors));
+  co_return co_await round;
+}
+
 Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired) {
   const Copy& home = owner.home();
   Word before;
@@ -59,33 +71,40 @@ Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired) {
 
 Task<bool> IndexWalk::read(const Copy& copy) {
   std::vector<Word> words(std::min(owner_.layout().slots() - first_, step_));
-  if (!co_await read_words(owner_, copy, owner_.layout().slot(static_cast<SlotIndex>(first_)), words))
-    co_return false;
+  const auto first = static_cast<SlotIndex>(first_);
+  anchors_.resize(words.size());
+  Round round;
+  read_range(round, owner_, copy, owner_.layout().slot(first), mutable_bytes_in(words));
+  read_range(round, owner_, copy, owner_.layout().anchor(first), mutable_bytes_in(anchors_));
+  if (!co_await round) co_return false;
+  const Word mask = copy.mask();
   slots_.resize(words.size());
-  for (size_t i = 0; i < words.size(); ++i) slots_[i] = {static_cast<SlotIndex>(first_ + i), Slot(words[i])};
+  for (uint32_t i = 0; i < words.size(); ++i) slots_[i] = {first + i, Slot(words[i] ^ mask)};
   co_return true;
 }
 
 Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed) {
   const uint64_t end = owner.layout().slots();
   for (uint64_t first = 0; first < end; first += kSlotsPerStep) {
-    std::vector<Word> words(std::min(end - first, kSlotsPerStep));
-    for (size_t i = 0; i < words.size(); ++i)
-      words[i] = fresh_slot(seed, static_cast<SlotIndex>(first + i)).word();
-    if (!co_await write_words(owner, copy, owner.layout().slot(static_cast<SlotIndex>(first)),
-                              std::move(words)))
+    std::vector<Slot> slots(std::min(end - first, kSlotsPerStep));
+    for (size_t i = 0; i < slots.size(); ++i) slots[i] = fresh_slot(seed, static_cast<SlotIndex>(first + i));
+    if (!co_await write_anchored(owner, owner.layout(), copy, static_cast<SlotIndex>(first), slots))
       co_return false;
   }
   co_return true;
 }
 
-Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen) {
-  for (const Copy& other : owner.view().copies) {
+Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen, Anchor& anchor) {
+  for (const Copy& other : std::vector(owner.view().copies)) {
     if (other.salt == copy.salt || !other.complete || !owner.reaches(other)) continue;
-    Word word;
-    if (!co_await read_words(owner, other, owner.layout().slot(seen.index), {&word, 1})) continue;
-    if (!Slot(word).intact()) continue;
-    seen.slot = Slot(word).with_claims(0);
+    IndexWalk walk(owner, seen.index, 1);
+    if (!co_await walk.read(other)) continue;
+    const SlotAt theirs = walk.slots().front();
+    const bool may_have_drifted =
+        theirs.slot.intact() && theirs.slot.version() > walk.anchor(seen.index).version();
+    if (!walk.vouches_for(theirs) && (seen.slot.intact() || !may_have_drifted)) continue;
+    seen.slot = theirs.slot.with_claims(0);
+    anchor = walk.anchor(seen.index);
     co_return true;
   }
   co_return false;
@@ -99,13 +118,19 @@ Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to,
   words.reserve(walk.slots().size());
   for (SlotAt& seen : walk.slots()) {
     // With the log, a checkpoint's slot is as good as the damaged one.
-    if (!seen.slot.intact() && !co_await borrow_slot(owner, from, seen) && owner.disturbed()) co_return false;
+    if (!walk.vouches_for(seen) && !co_await borrow_slot(owner, from, seen, walk.anchor(seen.index)) &&
+        owner.disturbed())
+      co_return false;
     words.push_back(
         (seen.slot.claims() > 0 && seen.slot.intact() ? seen.slot.with_claims(0) : seen.slot).word());
   }
   for (const Copy& copy : to) {
-    if (!co_await write_words(owner, copy, owner.layout().slot(static_cast<SlotIndex>(first)), words))
-      co_return false;
+    Round round;
+    write_range(round, owner, copy, owner.layout().anchor(static_cast<SlotIndex>(first)),
+                bytes_in(walk.anchors()));
+    const bool written =
+        co_await write_words(owner, copy, owner.layout().slot(static_cast<SlotIndex>(first)), words);
+    if (!co_await round || !written) co_return false;
   }
   co_return true;
 }

@@ -18,6 +18,9 @@ Task<bool> write_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, s
 // Reads scattered slots, with the salt still on.
 void read_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Word& stored);
 void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Slot slot);
+// Writes consecutive slots that are known to be right, with their anchors, to an index of that layout.
+Task<bool> write_anchored(ShardOwner& owner, const CopyLayout& layout, const Copy& copy, SlotIndex first,
+                          std::span<const Slot> slots);
 // False too if the slot has changed since it was seen.
 Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired);
 
@@ -28,9 +31,12 @@ class IndexWalk {
       : owner_(owner), first_(first), step_(step) {}
 
   bool more() const { return first_ < owner_.layout().slots(); }
-  // Reads this step's slots on one copy.
+  // Reads this step's slots and anchors on one copy.
   Task<bool> read(const Copy& copy);
   std::span<SlotAt> slots() { return slots_; }
+  Anchor& anchor(SlotIndex index) { return anchors_[index - first_]; }
+  std::span<const Anchor> anchors() const { return anchors_; }
+  bool vouches_for(SlotAt seen) const { return anchors_[seen.index - first_].vouches_for(seen.slot); }
   // Returns where the next step starts.
   uint64_t advance() { return first_ += slots_.size(); }
 
@@ -39,15 +45,17 @@ class IndexWalk {
   uint64_t first_;
   uint64_t step_;
   std::vector<SlotAt> slots_;
+  std::vector<Anchor> anchors_;
 };
 
 // Fills the index with empty slots, whose versions follow from `seed`.
 Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed);
 
-// Replaces a slot that is damaged on `copy` with that of another complete copy, if one has it intact.
-Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen);
+// Replaces a slot that is or may be damaged on `copy`, and its anchor, if another complete copy has a better
+// one.
+Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen, Anchor& anchor);
 
-// Copies up to `count` slots, from `first`, without their claims.
+// Copies up to `count` slots, from `first`, with their anchors and without their claims.
 Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, uint64_t first,
                       uint64_t count = kSlotsPerStep);
 

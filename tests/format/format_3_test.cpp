@@ -51,6 +51,7 @@ TEST(Format3, Words) {
                                                           {.expires = true, .annotated = true})));
   expect_sample("empty-slot",
                 bytes_of(Slot::of_tombstone(SlotVersion{1234}, SlotVersion{1230}, RecordEpoch{13})));
+  expect_sample("anchor", bytes_of(Anchor(Slot::unused(SlotVersion{0x123456789abc}))));
   const ChunkEntry chunk = ChunkEntry::opened(0xabcdef01234, 3, 77);
   expect_sample("open-chunk", bytes_of(chunk));
   expect_sample("closed-chunk", bytes_of(chunk.closed(5000)));
@@ -87,6 +88,7 @@ TEST(Format3, WhereThingsLie) {
                                       directory.extent_entry(9),
                                       segment_address(kGeometry, {1007, 24})};
   expect_sample("places", bytes_in(numbers));
+  EXPECT_EQ(layout.anchor(SlotIndex{3}), layout.slot(SlotIndex{90'000}) + 12U);
 }
 
 TEST(Format3, Records) {

@@ -1,6 +1,7 @@
 // The words that are swapped whole: slots, chunk entries and extent entries.
 #include "format/slot.h"
 
+#include "format/anchor.h"
 #include "format/chunk.h"
 #include "format/directory.h"
 #include "format/record.h"
@@ -96,6 +97,27 @@ TEST(Slot, RandomBytesSeldomPassAndNotAsAnEmptyOne) {
     passed += slot.intact() ? 1 : 0;
   }
   EXPECT_LT(passed, 1200);
+}
+
+// Of the changes that pass the check, one in 2^23 should fit, whichever bytes they hit.
+TEST(Slot, DamageThatPassesItsCheckDoesNotFitItsAnchor) {
+  Random random(5);
+  int passed = 0;
+  int fitted = 0;
+  for (int i = 0; i < 1 << 22; ++i) {
+    const Slot slot =
+        Slot::of_record(SlotVersion{random_bits(random, 46)}, static_cast<uint32_t>(random_bits(random, 15)),
+                        RecordAddress{random_bits(random, 39)}, 24 + random.below(2000));
+    ASSERT_TRUE(Anchor(slot).vouches_for(slot.with_claims(3)));
+    Word change;
+    for (uint64_t bytes = 1 + random.below(3); bytes > 0; --bytes)
+      mutable_bytes_of(change)[1 + random.below(kWordBytes - 1)] = static_cast<char>(1 + random.below(255));
+    const Slot damaged(slot.word() ^ with_byte_check(change));
+    passed += damaged.intact() ? 1 : 0;
+    fitted += Anchor(slot).vouches_for(damaged) ? 1 : 0;
+  }
+  EXPECT_GT(passed, 1 << 20);
+  EXPECT_LE(fitted, 2);
 }
 
 TEST(ChunkEntry, KeepsItsChunkWhenItIsClosed) {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Damage to several bytes of a key's index entry on its home never makes a get answer "absent".
 
-A slot has room for only nine bits of check, so 1 in 512 of such changes passes it. These flip six bits of
+A slot has room for only nine bits of check, so 1 in 512 of such changes passes those. These flip six bits of
 the fingerprint, a multiple of the check's divisor. The control flips five, which pass only its CRC-8.
 """
 

@@ -2,9 +2,7 @@
 """One flipped bit in a live slot is repaired, also in a nearly full cluster that is being overwritten after
 it has rebuilt a lost server.
 
-journal/bug-flip-in-a-full-cluster.md says that room for the new standby "is always kept", but `Room::kept`
-gives it to blocks once a server has been lost. `Failover::allocate` then fails silently at every try. The key
-stays unavailable, and a scrub exits with 0 and claims repairs. The control flips no bit.
+Blocks have then taken the room that a failover would need. The control flips no bit.
 """
 
 import json

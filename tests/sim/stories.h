@@ -26,6 +26,8 @@ std::vector<Story> doubt_stories();
 std::vector<Story> failover_stories();
 // Damage to a log, its table or a checkpoint, with a crash before anything has repaired it.
 std::vector<Story> repair_stories();
+// Slots that are damaged and pass their check, or that only their records can vouch for.
+std::vector<Story> slot_stories();
 // Losses beyond what the code covers, which an operator accepts.
 std::vector<Story> loss_stories();
 // Damage in stripes, which rebuilds and scrubs meet.

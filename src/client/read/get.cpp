@@ -42,6 +42,7 @@ void Get::look_up() {
     release_memory();
     extras_->more_candidates.clear();
     extras_->read = {};
+    extras_->neighbours.clear();
   }
 
   Round& round = new_round();
@@ -64,6 +65,7 @@ void Get::look_up() {
     if (other != one)
       round.read_in_place(link, route_->slot_address(other), kBucketSlots * kWordBytes, other);
     overflow_unread_ = overflow != one && overflow != other && !TESSERA_MUTANT(no_overflow_read);
+    if (!overflow_unread_) extras().anchors.read(round, link, *route_, hash_);
   }
   await_home(&Get::examine_candidate);
 }
@@ -72,8 +74,10 @@ void Get::on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) {
   if (ticket != kRecordTicket) {
     find_candidates(SlotIndex{ticket}, bytes);
     // The other slots matter only if the key turns out to be absent, which is rare once there is a candidate.
-    if (thorough_ || (!candidate_.slot.full() && !reply_.empty())) return check_slots(bytes);
+    if (thorough_ || (!candidate_.slot.full() && !reply_.empty()))
+      return check_slots(SlotIndex{ticket}, bytes);
     if (candidate_.slot.full()) return;
+    reply_index_ = SlotIndex{ticket};
   }
   reply_buffer_ = buffer;
   reply_ = bytes;
@@ -102,12 +106,14 @@ void Get::find_candidates(SlotIndex first_index, Bytes words) {
   }
 }
 
-void Get::check_slots(Bytes words) {
+void Get::check_slots(SlotIndex first_index, Bytes words) {
   for (size_t at = 0; at < words.size(); at += kWordBytes) {
     const Slot slot(load<Word>(&words[at]) ^ route_->home().mask);
     damaged_ = damaged_ || !slot.intact();
     lost_ = lost_ || casts_doubt(slot, hash_.fingerprint());
     version_sum_ += static_cast<uint32_t>(slot.version());
+    if (slot.full() && !remembered_)
+      extras().neighbours.push_back({first_index + static_cast<uint32_t>(at / kWordBytes), slot});
   }
 }
 
@@ -116,7 +122,7 @@ void Get::check_slots(Bytes words) {
 void Get::examine_candidate() {
   if (job_.abandoned) return end({});
   if (const Bytes unchecked = std::exchange(reply_, {}); !candidate_.slot.full()) {
-    check_slots(unchecked);
+    check_slots(reply_index_, unchecked);
     return conclude_absent();
   }
   if (candidate_.slot.expires()) seen_at_ = cluster_.env().now();
@@ -234,7 +240,9 @@ void Get::read_overflow_bucket() {
   const SlotIndex first = route_->layout.buckets(hash_).back();
   candidate_ = {};
   reply_ = {};
-  new_round().read_in_place(home(), route_->slot_address(first), kBucketSlots * kWordBytes, first);
+  Round& round = new_round();
+  round.read_in_place(home(), route_->slot_address(first), kBucketSlots * kWordBytes, first);
+  extras().anchors.read(round, home(), *route_, hash_);
   await_home(&Get::examine_candidate);
 }
 
@@ -251,6 +259,12 @@ void Get::conclude_absent() {
     job_.delay = damaged_ ? kDamagedIndex : kRecordGone;
     return retry();
   }
+  std::vector<SlotAt> strays;
+  std::ranges::remove_copy_if(extras_->neighbours, std::back_inserter(strays),
+                              [&](SlotAt seen) { return extras_->anchors.vouch_for(seen); });
+  extras_->neighbours.clear();
+  if (!strays.empty())
+    return detour(check_strays(*shard_, route_, job_, std::move(strays)), &Get::after_strays);
   if (awaits_standbys(Trust::kLease, &Get::conclude_absent)) return;
   // Another cluster, or another index, starts its versions afresh, as far as the sum can tell.
   const uint64_t origin =
@@ -259,6 +273,11 @@ void Get::conclude_absent() {
   answer({.status = kAbsent.status,
           .version = {.number = polls ? origin + version_sum_ + 1 : 0},
           .message = kAbsent.message});
+}
+
+void Get::after_strays(Fetch fetch) {
+  if (fetch == Fetch::kFound) return conclude_absent();
+  fetch == Fetch::kChanged ? resume() : retry();
 }
 
 void Get::answer(const tessera_result& result, const Buffer& bytes) {

@@ -42,6 +42,9 @@ class Get final : public Operation {
     Fetched found;
     uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
     uint64_t admitted_bytes = 0;
+    BucketAnchors anchors;
+    PooledVector<SlotAt>
+        neighbours;  // The full slots of the buckets, until the anchors have vouched for them.
   };
 
   void look_up() override;
@@ -49,7 +52,7 @@ class Get final : public Operation {
   void prefetch_self() const override { pool::prefetch(this, sizeof *this); }
   void prefetch_more() const override;
   void find_candidates(SlotIndex first_index, Bytes words);
-  void check_slots(Bytes words);
+  void check_slots(SlotIndex first_index, Bytes words);
   void examine_candidate();
   void read_record();
   void check_record();
@@ -60,6 +63,7 @@ class Get final : public Operation {
   void next_candidate();
   void read_overflow_bucket();
   void conclude_absent();
+  void after_strays(Fetch fetch);
   void answer(const tessera_result& result, const Buffer& bytes = {});
   void report(const tessera_result& result, const Buffer& bytes);
   // Returns false if the get must wait until results have been taken. It then starts afresh.
@@ -80,7 +84,8 @@ class Get final : public Operation {
   HorizonRead horizon_;
   Time seen_at_;  // When the candidate was examined, if it expires.
   Buffer reply_buffer_;
-  Bytes reply_;  // The record, or slots that have yet to be checked.
+  Bytes reply_;              // The record, or slots that have yet to be checked.
+  SlotIndex reply_index_{};  // Of the first of those slots.
   uint64_t tag_ = 0;
   Time submitted_ = Time::max();
   Duration timeout_{0};

@@ -87,6 +87,21 @@ bool too_many_lost(const Shard& shard, Slot slot) {
 
 }  // namespace
 
+void BucketAnchors::read(Round& round, Link& home, const Route& route, KeyHash hash) {
+  starts_ = route.layout.buckets(hash);
+  for (size_t i = 0; i < starts_.size(); ++i) {
+    round.read(home, route.layout.locate(route.home().copy, route.layout.anchor(starts_[i])),
+               mutable_bytes_in(std::span(&anchors_[i * kBucketSlots], kBucketSlots)));
+  }
+}
+
+bool BucketAnchors::vouch_for(SlotAt seen) const {
+  const uint32_t place = seen.index % kBucketSlots;
+  const size_t bucket = std::ranges::find(starts_, seen.index - place) - starts_.begin();
+  return anchors_[(bucket * kBucketSlots) + place].vouches_for(seen.slot) ||
+         TESSERA_MUTANT(client_ignores_anchors);
+}
+
 void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
   mask_ = route.home().mask;
   fingerprint_ = hash.fingerprint();
@@ -107,6 +122,14 @@ bool Buckets::intact(bool restores) const {
 Cause Buckets::damage() const {
   const auto intact = [&](Word word) { return Slot(word ^ mask_).intact(); };
   return std::ranges::all_of(words_, intact) ? kRecordGone : kDamagedIndex;
+}
+
+std::vector<SlotAt> Buckets::strays(const BucketAnchors& anchors) const {
+  std::vector<SlotAt> strays;
+  for (size_t i = 0; i < size(); ++i) {
+    if (!anchors.vouch_for((*this)[i])) strays.push_back((*this)[i]);
+  }
+  return strays;
 }
 
 std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {
@@ -206,6 +229,22 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt s
   job.met_loss = true;
   job.delay = {TESSERA_LOST, "the key's record is damaged, and parity cannot repair it"};
   co_return Fetch::kLost;
+}
+
+Task<Fetch> check_strays(Shard& shard, std::shared_ptr<Route> route, Job& job, std::vector<SlotAt> strays) {
+  TESSERA_PROBE("client asked the record of a stray slot");
+  for (const SlotAt stray : strays) {
+    Fetched record;
+    const Fetch result = co_await fetch(shard, route, job, stray, record);
+    if (result == Fetch::kFound) continue;
+    if (result == Fetch::kLost) {
+      shard.call_keeper(*route, Call::kScrub);
+      job.met_loss = false;
+      job.delay = kDamagedIndex;
+    }
+    co_return result;
+  }
+  co_return Fetch::kFound;
 }
 
 }  // namespace tessera

@@ -10,6 +10,18 @@ namespace tessera {
 constexpr Cause kDamagedIndex{TESSERA_UNAVAILABLE,
                               "the key's part of the index is damaged; a keeper is repairing it"};
 
+// The anchors of a key's buckets. Before the key counts as absent, they or the records must vouch for every
+// slot there.
+class BucketAnchors {
+ public:
+  void read(Round& round, Link& home, const Route& route, KeyHash hash);
+  bool vouch_for(SlotAt seen) const;
+
+ private:
+  std::array<SlotIndex, kKeyBuckets> starts_;
+  std::array<Anchor, kPlaces> anchors_;
+};
+
 // All the slots in which a key may be.
 class Buckets : public Pooled {
  public:
@@ -25,6 +37,8 @@ class Buckets : public Pooled {
   bool intact(bool restores = false) const;
   // Why they are not.
   Cause damage() const;
+  // The slots for which the anchors do not vouch.
+  std::vector<SlotAt> strays(const BucketAnchors& anchors) const;
   // An unclaimed empty slot in the emptier of the usual buckets, or else in the overflow area.
   std::optional<SlotAt> free_slot(KeyHash hash) const;
 
@@ -95,5 +109,8 @@ enum class Fetch : uint8_t {
 
 // Gets the sighted record by whatever means remain: a fresh segment entry, parity, or a standby's log.
 Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen, Fetched& fetched);
+
+// Whether the records of slots that lie far from their anchors show them to be sound, as kFound.
+Task<Fetch> check_strays(Shard& shard, std::shared_ptr<Route> route, Job& job, std::vector<SlotAt> strays);
 
 }  // namespace tessera

@@ -115,7 +115,10 @@ void Write::after_search_identity(Identity identity) {
 
 void Write::place_absent_key() {
   plan(nullptr, {});
-  if (plan_.kind == Plan::Kind::kNothing) return finish_unchanged();
+  if (plan_.kind == Plan::Kind::kNothing) {
+    anchors_.read(new_round(), home(), *route_, hash_);
+    return await_home(&Write::check_neighbours);
+  }
   std::optional<SlotAt> target;
   std::optional<SlotAt> foreign_claim;
   for (size_t i = 0; i < buckets_.size() && !target; ++i) {
@@ -136,6 +139,19 @@ void Write::place_absent_key() {
   if (!foreign_claim || !contention_->is_stale(*foreign_claim)) return retry();
   seen_ = *foreign_claim;
   bury_stale_claim();
+}
+
+// `buckets_` seem to lack the key. With a claim the write goes on to insert it, and without one it ends.
+void Write::check_neighbours() {
+  std::vector<SlotAt> strays = buckets_.strays(anchors_);
+  if (strays.empty()) return after_strays(Fetch::kFound);
+  detour(check_strays(*shard_, route_, job_, std::move(strays)), &Write::after_strays);
+}
+
+void Write::after_strays(Fetch fetch) {
+  if (fetch == Fetch::kFound) return claim_ ? check_rivals() : finish_unchanged();
+  release_claim();
+  fetch == Fetch::kChanged ? resume() : retry();
 }
 
 // Learns whose key a slot holds, from the READ in `read_` if that says enough. The record is then in

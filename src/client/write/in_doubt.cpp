@@ -128,7 +128,8 @@ void Write::find_moved_slot() {
 void Write::settle_doubt() {
   const Slot slot = seen_.slot;
   // A replay that left the version alone did not find the record, and erased it from the other logs.
-  if (slot.version() == logged_->built_on || !is_in_doubt()) return start_over();
+  if (slot.version() == logged_->built_on || (!is_in_doubt() && slot.fits(logged_->built_on)))
+    return start_over();
   TESSERA_PROBE("write in doubt");
   if (slot.full()) return detour(fetch(*shard_, route_, job_, seen_, current_), &Write::after_newest_fetched);
   compare_with_newest(
@@ -136,7 +137,8 @@ void Write::settle_doubt() {
 }
 
 void Write::after_newest_fetched(Fetch fetch) {
-  if (fetch == Fetch::kFound) return compare_with_newest(current_.record);
+  // A write that is in no doubt only had to rule out damage, whose repair would have replayed its record.
+  if (fetch == Fetch::kFound) return is_in_doubt() ? compare_with_newest(current_.record) : start_over();
   fetch == Fetch::kChanged ? resume() : retry();
 }
 

@@ -217,6 +217,7 @@ void Write::insert() {
   Round& round = new_round();
   claim_.emplace(*route_, seen_, hash_.fingerprint()).send(round);
   buckets_.read(round, home(), *route_, hash_);
+  anchors_.read(round, home(), *route_, hash_);
   await_home(&Write::after_insert_claim);
 }
 
@@ -224,7 +225,7 @@ void Write::after_insert_claim() {
   if (!claim_->granted()) return lose_claim();
   if (!buckets_.intact(cluster_.settings().restores)) return damaged(buckets_.damage());
   next_in_buckets_ = 0;
-  TESSERA_MUTANT(no_recheck) ? start_commit() : check_rivals();
+  TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
 }
 
 void Write::check_rivals() {

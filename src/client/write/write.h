@@ -59,6 +59,8 @@ class Write final : public Commit {
   void search_buckets();
   void after_search_identity(Identity identity);
   void place_absent_key();
+  void check_neighbours();
+  void after_strays(Fetch fetch);
   void identify(SlotAt seen, AfterIdentity next);
   Task<Identity> fetch_identity(SlotAt seen);
   Identity identity_of_current(SlotAt seen);
@@ -69,7 +71,9 @@ class Write final : public Commit {
   uint32_t holding_period() const;
 
   // write.cpp
-  void prefetch_self() const override { pool::prefetch(this, sizeof *this - sizeof buckets_); }
+  void prefetch_self() const override {
+    pool::prefetch(this, sizeof *this - sizeof anchors_ - sizeof buckets_);
+  }
   void prefetch_more() const override;
   void see(SlotAt seen);
   void decide();
@@ -177,6 +181,7 @@ class Write final : public Commit {
   std::optional<Time> hidden_since_;
   std::optional<Cause> lost_candidate_;
   std::vector<SlotAt> other_keys_;
+  BucketAnchors anchors_;
   Buckets buckets_;
 };
 

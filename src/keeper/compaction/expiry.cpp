@@ -49,7 +49,7 @@ Task<bool> ExpirySweeper::reap_more() {
   std::vector<Candidate> records;
   std::vector<SlotAt> slots;
   const bool read = co_await walk_.read_more(state, scratch_, records) == SegmentWalk::Result::kRead &&
-                    co_await read_live_slots(owner_, records, slots);
+                    co_await read_live_slots(owner_, segments_, records, slots);
   const int64_t wall_ms = owner_.cluster_ms();
   state.being_swept = read && !walk_.finished(state);
   if (!state.being_swept) walk_.end();

@@ -58,7 +58,7 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
 Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candidate> candidates) {
   const uint64_t releases = segments_.slot_lock().releases();
   std::vector<SlotAt> slots;
-  if (!co_await read_live_slots(owner_, candidates, slots)) co_return Result::kInterrupted;
+  if (!co_await read_live_slots(owner_, segments_, candidates, slots)) co_return Result::kInterrupted;
 
   const Result result = choose_moves(candidates, slots);
   if (result == Result::kDamagedSlot) co_return result;
@@ -124,6 +124,8 @@ Task<StripeWriter::Result> StripeWriter::read_slots_again(std::vector<Move>& mov
   for (size_t i = 0; i < moves.size(); ++i) {
     const Slot live(stored[i] ^ mask);
     if (!live.intact()) co_return Result::kDamagedSlot;
+    // The next try finds out whether it is damaged or much written.
+    if (!live.fits(moves[i].live.version())) co_return Result::kInterrupted;
     if (live.version() != moves[i].live.version()) continue;
     moves[left] = moves[i];
     moves[left++].live = live;
@@ -135,7 +137,7 @@ Task<StripeWriter::Result> StripeWriter::read_slots_again(std::vector<Move>& mov
 Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32_t from) {
   const auto guard = co_await segments_.slot_lock().lock();
   std::vector<SlotAt> slots;
-  if (!co_await read_live_slots(owner_, candidates, slots)) co_return false;
+  if (!co_await read_live_slots(owner_, segments_, candidates, slots)) co_return false;
   moves_.clear();
   for (size_t i = 0; i < candidates.size(); ++i) {
     const auto& [bytes, address] = candidates[i];

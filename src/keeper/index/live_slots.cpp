@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keeper/copy_io.h"
+#include "keeper/repair/slot_repair.h"
 
 namespace tessera {
 namespace {
@@ -33,9 +34,54 @@ void add_ranges(const ShardOwner& owner, size_t number, Candidate candidate, std
   }
 }
 
+// A run of slots that do not show a candidate's version. It is dead unless damage to one of them hides that.
+struct Strangers {
+  Range range;
+  std::span<const Word> words;
+  std::array<Anchor, kBucketSlots> anchors;
+};
+
+// Nobody builds on a damaged slot, so one that has moved on was sound, even if its record has gone since.
+Task<bool> is_sound(ShardOwner& owner, SegmentTable& segments, SlotAt seen) {
+  TESSERA_PROBE("keeper asked the record of a stray slot");
+  if (co_await ask_its_record(owner, segments, seen) == Standing::kSound) co_return true;
+  Word word;
+  if (!co_await read_words(owner, Copy(owner.home()), owner.layout().slot(seen.index), {&word, 1}))
+    co_return false;
+  const Slot now(word);
+  co_return now.intact() && are_close(now.version(), seen.slot.version()) &&
+      now.with_claims(0) != seen.slot.with_claims(0);
+}
+
+Task<bool> check_strangers(ShardOwner& owner, SegmentTable& segments, std::span<Strangers> all,
+                           std::span<SlotAt> slots) {
+  Round round;
+  for (Strangers& run : all) {
+    read_range(round, owner, owner.home(), owner.layout().anchor(run.range.first),
+               mutable_bytes_in(std::span(run.anchors).first(run.range.count)));
+  }
+  if (!co_await round) co_return false;
+  std::map<SlotIndex, SlotVersion> sound;  // A slot that drifts has many dead records.
+  for (const Strangers& run : all) {
+    for (uint32_t i = 0; i < run.range.count; ++i) {
+      const SlotAt seen{run.range.first + i, Slot(run.words[i])};
+      if (run.anchors[i].vouches_for(seen.slot)) continue;
+      if (const auto known = sound.find(seen.index); known != sound.end() && seen.slot.fits(known->second))
+        continue;
+      if (!co_await is_sound(owner, segments, seen)) {
+        slots[run.range.candidate] = {seen.index, seen.slot.spoiled()};
+        if (owner.disturbed()) co_return false;
+        continue;
+      }
+      sound[seen.index] = seen.slot.version();
+    }
+  }
+  co_return true;
+}
+
 }  // namespace
 
-Task<bool> read_live_slots(ShardOwner& owner, std::span<const Candidate> candidates,
+Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<const Candidate> candidates,
                            std::vector<SlotAt>& slots) {
   std::vector<Range> ranges;
   ranges.reserve(candidates.size());
@@ -56,18 +102,33 @@ Task<bool> read_live_slots(ShardOwner& owner, std::span<const Candidate> candida
   }
   if (!co_await round) co_return false;
 
+  for (Word& word : stored) word = word ^ mask;
+  const auto version_of = [&](const Range& range) {
+    return RecordCodec::peek(candidates[range.candidate].bytes.data()).version;
+  };
   slots.assign(candidates.size(), {});
   const Word* next = stored.data();
   for (const Range& range : ranges) {
-    const SlotVersion version = RecordCodec::peek(candidates[range.candidate].bytes.data()).version;
+    const SlotVersion version = version_of(range);
     SlotAt& best = slots[range.candidate];
     for (SlotIndex index = range.first; index < range.first + range.count; ++index) {
-      const Slot slot(*next++ ^ mask);
+      const Slot slot(*next++);
       const bool found = best.slot.version() == version && best.slot.intact();
       if (!found && (slot.version() == version || !slot.intact())) best = {index, slot};
     }
   }
-  co_return true;
+
+  std::vector<Strangers> strangers;
+  next = stored.data();
+  for (const Range& range : ranges) {
+    const std::span run(std::exchange(next, next + range.count), range.count);
+    const SlotVersion version = version_of(range);
+    const Slot best = slots[range.candidate].slot;
+    if (best.version() == version || !best.intact() || TESSERA_MUTANT(fold_ignores_anchors)) continue;
+    if (!std::ranges::all_of(run, [&](Word word) { return Slot(word).fits(version); }))
+      strangers.push_back({range, run, {}});
+  }
+  co_return co_await check_strangers(owner, segments, strangers, slots);
 }
 
 }  // namespace tessera

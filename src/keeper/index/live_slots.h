@@ -1,7 +1,7 @@
 // Finds the slots that records belong to.
 #pragma once
 
-#include "keeper/shard_owner.h"
+#include "keeper/space/segment_table.h"
 
 namespace tessera {
 
@@ -12,8 +12,8 @@ struct Candidate {
 };
 
 // Reads a slot of the live index for each record, in order. The record is live if that slot has its version.
-// If a slot that may be the record's is damaged, it gives that one.
-Task<bool> read_live_slots(ShardOwner& owner, std::span<const Candidate> candidates,
+// If a slot that may be the record's is damaged, it gives one that is not intact.
+Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<const Candidate> candidates,
                            std::vector<SlotAt>& slots);
 
 }  // namespace tessera

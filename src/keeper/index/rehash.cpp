@@ -62,7 +62,7 @@ Task<Progress> Rehash::walk_index() {
     progress = co_await mirror(walk.slots());
   } else {
     for (const SlotAt seen : walk.slots()) {
-      if (seen.slot.lost() && seen.slot.intact()) image_->add_lost(seen);
+      if (seen.slot.lost() && walk.vouches_for(seen)) image_->add_lost(seen);
     }
   }
   next_slot_ = walk.advance();
@@ -101,14 +101,13 @@ Task<Progress> Rehash::mirror(std::span<const SlotAt> slots) {
 
 Task<Progress> Rehash::write_image() {
   const uint64_t first = image_->copied();
-  std::vector<Word> words(std::min(2 * kSlotsPerStep, slots() - first));
-  std::ranges::transform(image_->slots().subspan(first, words.size()), words.begin(), &Slot::word);
-  image_->copied_up_to(first + words.size());
+  const auto part = image_->slots().subspan(first, std::min(2 * kSlotsPerStep, slots() - first));
+  image_->copied_up_to(first + part.size());
   if (image_->copied() == slots()) stage_ = Stage::kCatchUp;
   bool written = true;
   TaskGroup writes(owner_.env());
   for (const Copy& copy : copies_)
-    writes.spawn(write_words(owner_, copy, layout_.slot(static_cast<SlotIndex>(first)), words), written);
+    writes.spawn(write_anchored(owner_, layout_, copy, static_cast<SlotIndex>(first), part), written);
   co_await writes.join();
   co_return written ? Progress::kGoesOn : Progress::kInterrupted;
 }
@@ -189,9 +188,11 @@ Task<Progress> Rehash::refresh_some_slots() {
   for (const Copy& copy : copies_) {
     Link& link = owner_.link(copy);
     const Word mask = copy.mask();
-    for (const SlotIndex index : changes)
-      writing.write(link, layout_.locate(copy, layout_.slot(index)),
-                    bytes_of(image_->slots()[index].word() ^ mask));
+    for (const SlotIndex index : changes) {
+      const Slot slot = image_->slots()[index];
+      writing.write(link, layout_.locate(copy, layout_.slot(index)), bytes_of(slot.word() ^ mask));
+      writing.write(link, layout_.locate(copy, layout_.anchor(index)), bytes_of(Anchor(slot)));
+    }
   }
   co_return co_await writing ? Progress::kGoesOn : Progress::kInterrupted;
 }

@@ -84,9 +84,9 @@ uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
   uint64_t spare = ~uint64_t{0};
   for (const Copy& copy : owner_.view().copies)
     spare = std::min(spare, free[copy.member] / 4 / shards_in_group(owner_.view()));
-  const uint64_t spare_slots = spare * owner_.geometry().extent_bytes / kWordBytes;
-  const uint64_t in_same_extents = round_up(wish.least_slots, owner_.geometry().extent_bytes / kWordBytes);
-  return std::min(wish.slots, in_same_extents + spare_slots);
+  const uint64_t extent_bytes = owner_.geometry().extent_bytes;
+  const uint64_t extents = divide_up(wish.least_slots * kIndexBytesPerSlot, extent_bytes) + spare;
+  return std::min(wish.slots, extents * extent_bytes / (kBucketSlots * kIndexBytesPerSlot) * kBucketSlots);
 }
 
 Task<std::optional<double>> Resizer::share_full(uint64_t first, uint64_t count) {

@@ -148,14 +148,18 @@ Task<StripeWriter::Result> LossTaker::salvage_records(std::span<const SlotAt>& s
 
 // A new slot's version is above every number that the old one has granted. So the key's last writer cannot go
 // on there, and no replay applies what it logs.
-Slot LossTaker::replacement(SlotAt seen, const std::map<SlotIndex, Slot>& unreadable) const {
+Slot LossTaker::replacement(SlotAt seen, Anchor anchor, const std::map<SlotIndex, Slot>& unreadable) const {
   const Slot slot = seen.slot;
-  const SlotVersion above = version_above(slot.version(), seen.index);
+  const SlotVersion above = SlotVersion{std::min<uint64_t>(slot.version() + kLargestStep + 1, kMaxVersion)};
   if (pass_->loss == 0) return slot.given_up() ? Slot::unused(above) : slot;
-  if (slot.lost()) return slot.given_up() ? slot : slot.as_given_up(above);
   const auto found = unreadable.find(seen.index);
-  if (found == unreadable.end() || found->second != slot.with_claims(0)) return slot;
-  return Slot::of_lost(above, slot.fingerprint(), RecordAddress{0}).as_given_up(above);
+  const bool is_unreadable = found != unreadable.end() && found->second == slot.with_claims(0);
+  if (slot.given_up() || (!slot.lost() && !is_unreadable)) return slot;
+  const Slot lost = slot.lost() ? slot : Slot::of_lost(above, slot.fingerprint(), RecordAddress{0});
+  // Without its record, only the anchor can say that the slot's fingerprint is right.
+  return (anchor.vouches_for(lost.as_given_up(above)) ? lost
+                                                      : Slot::of_lost(above, std::nullopt, RecordAddress{0}))
+      .as_given_up(above);
 }
 
 // The live slots go first. If this keeper dies before the checkpoints follow, its successor finds them
@@ -171,8 +175,8 @@ Task<StripeWriter::Result> LossTaker::replace_slots(uint64_t count,
   SlotVersion highest{};
   for (const SlotAt seen : live) {
     // It may point into these segments. A scrub has it repaired, or marked as lost.
-    if (!seen.slot.intact()) co_return Result::kDamagedSlot;
-    const Slot next = replacement(seen, unreadable);
+    if (!seen.slot.intact() || (seen.slot.lost() && !walk.vouches_for(seen))) co_return Result::kDamagedSlot;
+    const Slot next = replacement(seen, walk.anchor(seen.index), unreadable);
     if (is_in_pass(next)) co_return Result::kInterrupted;
     pass_->leaves_given_up = pass_->leaves_given_up || next.given_up();
     if (next == seen.slot) continue;

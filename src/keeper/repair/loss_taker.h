@@ -47,7 +47,7 @@ class LossTaker {
   void drop_pass();
   Task<> read_record(Segment segment, Salvage& salvage);
   Task<Result> salvage_records(std::span<const SlotAt>& slots, std::map<SlotIndex, Slot>& unreadable);
-  Slot replacement(SlotAt seen, const std::map<SlotIndex, Slot>& unreadable) const;
+  Slot replacement(SlotAt seen, Anchor anchor, const std::map<SlotIndex, Slot>& unreadable) const;
   Task<Result> replace_slots(uint64_t count, const std::map<SlotIndex, Slot>& unreadable);
   Task<bool> align_checkpoints(std::span<const SlotAt> live);
   Task<bool> end_pass();

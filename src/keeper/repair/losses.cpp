@@ -22,7 +22,10 @@ bool lists_all_that_are_out(const View& view) {
          std::ranges::all_of(view.retired, accounted_for, &Copy::member);
 }
 
-Slot as_lost(Slot slot) {
+// Without its record, only the anchor can say that the slot's fingerprint is right.
+Slot as_lost(Slot slot, Anchor anchor) {
+  if (!anchor.vouches_for(slot))
+    return Slot::of_lost(slot.version(), std::nullopt, RecordAddress{0}).with_claims(slot.claims());
   if (!slot.full() || slot.lost()) return slot;
   return Slot::of_lost(slot.version(), slot.fingerprint(), slot.address()).with_claims(slot.claims());
 }
@@ -81,13 +84,14 @@ Task<bool> write_off_chunks(ShardOwner& owner, SegmentTable& segments, const Chu
       // Nothing says which tombstones were there, so every empty slot is saved.
       if (!seen.slot.intact() || (seen.slot.full() && !in_chunks(seen.slot))) continue;
       for (const Copy& standby : owner.standbys())
-        write_slot(round, owner, owner.link(standby), standby, seen.index, as_lost(seen.slot).with_claims(0));
-      if (seen.slot != as_lost(seen.slot)) lost.push_back(seen);
+        write_slot(round, owner, owner.link(standby), standby, seen.index,
+                   as_lost(seen.slot, walk.anchor(seen.index)).with_claims(0));
+      if (seen.slot != as_lost(seen.slot, walk.anchor(seen.index))) lost.push_back(seen);
     }
     if (!co_await round) co_return false;
     for (const SlotAt seen : lost) {
       TESSERA_PROBE("logged record written off");
-      if (!co_await swap_live_slot(owner, seen, as_lost(seen.slot))) co_return false;
+      if (!co_await swap_live_slot(owner, seen, as_lost(seen.slot, walk.anchor(seen.index)))) co_return false;
       owner.log(Severity::kError, "a record is damaged on every copy of the log, and its key is lost");
     }
   }
@@ -99,13 +103,14 @@ Task<bool> write_off_records(ShardOwner& owner, SegmentTable& segments, std::map
     const std::optional<uint32_t> id = segment_of(owner.geometry(), slot);
     if (!id || !co_await is_beyond_repair(owner, segments, *id, {index, slot})) continue;
     const auto guard = co_await segments.slot_lock().lock();
-    Word word;
-    if (!co_await read_words(owner, owner.home(), owner.layout().slot(index), {&word, 1})) co_return false;
-    const SlotAt seen{index, Slot(word)};
-    if (!seen.slot.intact() || seen.slot.with_claims(0) != slot) continue;
+    IndexWalk walk(owner, index, 1);
+    if (!co_await walk.read(owner.home())) co_return false;
+    const SlotAt seen = walk.slots().front();
+    // If it is the slot that is damaged, a scrub repairs it.
+    if (!walk.vouches_for(seen) || seen.slot.with_claims(0) != slot) continue;
     TESSERA_PROBE("folded record written off");
     segments.recount();
-    const Slot lost = as_lost(seen.slot).with_address(RecordAddress{0});
+    const Slot lost = as_lost(seen.slot, walk.anchor(index)).with_address(RecordAddress{0});
     if (!co_await swap_live_slot(owner, seen, lost)) co_return false;
     Round round;
     for (const Copy& standby : owner.standbys())

@@ -23,6 +23,20 @@ bool may_lag(const Geometry& geometry, Slot saved, Slot live) {
   return saved == live || (saved.version() < live.version() && !segment_of(geometry, live));
 }
 
+// No anchor is above its slot, so one of the two is damaged.
+bool has_sunk(IndexWalk& walk, SlotAt seen) {
+  return !walk.vouches_for(seen) &&
+         (!seen.slot.intact() || seen.slot.version() < walk.anchor(seen.index).version());
+}
+
+void refresh_anchor(Round& round, ShardOwner& owner, const Copy& copy, IndexWalk& walk, SlotAt sound) {
+  Anchor& anchor = walk.anchor(sound.index);
+  if (are_close(anchor.version(), sound.slot.version())) return;
+  TESSERA_PROBE("anchor refreshed");
+  anchor = Anchor(sound.slot);
+  write_range(round, owner, copy, owner.layout().anchor(sound.index), bytes_of(anchor));
+}
+
 }  // namespace
 
 // Each shard has its own time in the interval, so that the servers do not carry all their scrubs at once.
@@ -120,8 +134,8 @@ void Scrubber::count_repair() {
   owner_.count(&Report::repairs);
 }
 
-// Some damage passes a slot's check, and then only the records can tell which copy has it. An interrupted
-// move leaves two slots that are both right.
+// Where the copies differ in a way that no write explains, only the records can tell which is damaged. An
+// interrupted move leaves two slots that are both right.
 Task<Scrubber::Damaged> Scrubber::ask_records(const Copy& standby, SlotAt live, Slot saved) {
   const bool is_ahead = saved.version() > live.slot.version();
   if (!live.slot.full() || live.slot.lost() || saved.lost() || TESSERA_MUTANT(scrub_trusts_checks))
@@ -134,10 +148,27 @@ Task<Scrubber::Damaged> Scrubber::ask_records(const Copy& standby, SlotAt live, 
   co_return is_ahead || (live_is_right && !saved_is_right) ? Damaged::kSaved : Damaged::kNeither;
 }
 
+Task<Scrubber::Damaged> Scrubber::judge(const Copy& standby, SlotAt live, IndexWalk& index,
+                                        IndexWalk& checkpoint) {
+  const SlotAt saved = checkpoint.slots()[live.index - pass_->next_slot];
+  if (!live.slot.intact()) co_return Damaged::kLive;
+  if (!index.vouches_for(live)) {
+    const Standing standing = co_await ask_its_record(owner_, segments_, live);
+    if (standing == Standing::kUnknown) co_return Damaged::kUnknown;
+    const bool was_copied = saved.slot.version() == live.slot.version() && !checkpoint.vouches_for(saved);
+    if (standing == Standing::kDamaged) co_return was_copied ? Damaged::kBoth : Damaged::kLive;
+  }
+  if (has_sunk(checkpoint, saved)) co_return Damaged::kSaved;
+  live.slot = live.slot.with_claims(0);
+  if (may_lag(owner_.geometry(), saved.slot, live.slot)) co_return Damaged::kNeither;
+  co_return co_await ask_records(standby, live, saved.slot);
+}
+
 // An interrupted move leaves thousands of slots to ask about, and folding waits meanwhile, so they go
 // together.
-Task<std::vector<Scrubber::Damaged>> Scrubber::compare(const Copy& standby, std::span<const SlotAt> live,
-                                                       std::span<const SlotAt> saved) {
+Task<std::vector<Scrubber::Damaged>> Scrubber::compare(const Copy& standby, IndexWalk& index,
+                                                       IndexWalk& checkpoint) {
+  const std::span<const SlotAt> live = index.slots();
   std::vector<Damaged> verdicts(live.size(), Damaged::kNeither);
   const auto ask = [](Task<Damaged> question, Damaged& verdict) -> Task<> {
     verdict = co_await std::move(question);
@@ -146,50 +177,75 @@ Task<std::vector<Scrubber::Damaged>> Scrubber::compare(const Copy& standby, std:
     TaskGroup questions(owner_.env());
     for (uint64_t bytes = 0; i < live.size() && bytes < kAskedBytesAtOnce; ++i) {
       const Slot now = live[i].slot;
-      const Slot then = saved[i].slot;
-      if (!now.intact() || !then.intact()) {
-        verdicts[i] = now.intact() ? Damaged::kSaved : Damaged::kLive;
-      } else if (!may_lag(owner_.geometry(), then, now.with_claims(0))) {
-        bytes += std::max(now.full() ? now.length() : 0, kKiB);
-        questions.spawn(ask(ask_records(standby, {live[i].index, now.with_claims(0)}, then), verdicts[i]));
-      }
+      const SlotAt saved = checkpoint.slots()[i];
+      if (index.vouches_for(live[i]) && checkpoint.vouches_for(saved) &&
+          may_lag(owner_.geometry(), saved.slot, now.with_claims(0)))
+        continue;
+      bytes += std::max(now.full() ? now.length() : 0, kKiB);
+      questions.spawn(ask(judge(standby, live[i], index, checkpoint), verdicts[i]));
     }
     co_await questions.join();
   }
   co_return verdicts;
 }
 
+// Nobody can change a slot that fails its check, so putting back the very word that it was is safe. A move of
+// its record may have passed it by, but has then told the checkpoints.
+Task<bool> Scrubber::mend_live_slot(SlotAt& live, Slot saved) {
+  std::optional<Slot> mended;
+  if (!live.slot.intact() && saved.intact())
+    mended = co_await work_out_slot(owner_, segments_, Copy(owner_.home()), live);
+  if (mended && mended->version() == saved.version() && segment_of(owner_.geometry(), saved) &&
+      !TESSERA_MUTANT(mend_ignores_moves))
+    mended = mended->with_address(saved.address());
+  // Clients and repairs go by the check.
+  const Slot next = mended.value_or(live.slot.intact() ? live.slot.spoiled() : live.slot);
+  if (next != live.slot && !co_await swap_live_slot(owner_, live, next)) co_return false;
+  owner_.slot_watch().note(live.index);
+  live.slot = next;
+  if (mended) TESSERA_PROBE("live slot mended in place");
+  if (!mended) needs_new_home_ = true;
+  co_return true;
+}
+
 Task<bool> Scrubber::scrub_slots() {
-  IndexWalk live(owner_, pass_->next_slot);
+  IndexWalk index(owner_, pass_->next_slot);
   IndexWalk checkpoint(owner_, pass_->next_slot);
-  if (!co_await live.read(owner_.home())) co_return false;
+  if (!co_await index.read(owner_.home())) co_return false;
   for (const Copy& standby : owner_.standbys()) {
     if (!standby.complete) continue;
     if (!co_await checkpoint.read(standby)) co_return false;
-    const std::vector<Damaged> verdicts = co_await compare(standby, live.slots(), checkpoint.slots());
+    const std::vector<Damaged> verdicts = co_await compare(standby, index, checkpoint);
     Round round;
-    for (size_t i = 0; i < live.slots().size(); ++i) {
-      const auto [index, now] = live.slots()[i];
-      const Slot then = checkpoint.slots()[i].slot;
-      const Damaged damaged = verdicts[i];
-      if (damaged == Damaged::kLive) {
+    const auto save = [&](SlotAt& saved, Slot slot) {
+      saved.slot = slot;
+      write_slot(round, owner_, owner_.link(standby), standby, saved.index, slot);
+    };
+    for (size_t i = 0; i < verdicts.size(); ++i) {
+      SlotAt& live = index.slots()[i];
+      SlotAt& saved = checkpoint.slots()[i];
+      if (verdicts[i] == Damaged::kUnknown) continue;
+      if (verdicts[i] == Damaged::kLive || verdicts[i] == Damaged::kBoth) {
         TESSERA_PROBE("live slot damaged");
-        // Clients and repairs go by the check.
-        if (now.intact() && !co_await swap_live_slot(owner_, {index, now}, Slot(now.word() ^ Word{1, 0})))
-          co_return false;
-        needs_new_home_ = true;
-        if (!then.intact()) owner_.damaged_slots().insert(index);
-        if (then.intact()) count_repair();
-      } else if (damaged == Damaged::kSaved) {
+        if (!co_await mend_live_slot(live, saved.slot)) co_return false;
+        if (verdicts[i] == Damaged::kBoth && saved.slot.intact()) save(saved, saved.slot.spoiled());
+        if (!saved.slot.intact()) owner_.damaged_slots().insert(live.index);
+        if (saved.slot.intact()) count_repair();
+        continue;
+      }
+      if (verdicts[i] == Damaged::kSaved) {
         TESSERA_PROBE("checkpoint slot repaired");
-        write_slot(round, owner_, owner_.link(standby), standby, index, now.with_claims(0));
+        save(saved, live.slot.with_claims(0));
         count_repair();
         segments_.recount();
       }
+      refresh_anchor(round, owner_, owner_.home(), index, live);
+      if (saved.slot.version() <= live.slot.version())
+        refresh_anchor(round, owner_, standby, checkpoint, saved);
     }
     if (!co_await round) co_return false;
   }
-  pass_->next_slot = live.advance();
+  pass_->next_slot = index.advance();
   co_return true;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "keeper/compaction/segment_walk.h"
+#include "keeper/copy_io.h"
 
 namespace tessera {
 
@@ -23,7 +24,8 @@ class Scrubber {
   bool due();
   Task<bool> scrub_more();
   void describe(Report& report) const { report.scrub_percent = percent_; }
-  // Whether a live slot is damaged. Only a replay can repair one, so a standby must become the home.
+  // Whether a live slot is so damaged that only a replay can repair it, for which a standby must become the
+  // home.
   bool take_need_for_new_home() { return std::exchange(needs_new_home_, false); }
 
  private:
@@ -42,15 +44,16 @@ class Scrubber {
     size_t total_segments = 0;
   };
 
-  enum class Damaged : uint8_t { kNeither, kLive, kSaved };
+  enum class Damaged : uint8_t { kNeither, kLive, kSaved, kBoth, kUnknown };
 
   bool routine_pass_due();
   void begin_pass(bool with_segments);
   Task<bool> end_pass();
   void count_repair();
   Task<Damaged> ask_records(const Copy& standby, SlotAt live, Slot saved);
-  Task<std::vector<Damaged>> compare(const Copy& standby, std::span<const SlotAt> live,
-                                     std::span<const SlotAt> saved);
+  Task<Damaged> judge(const Copy& standby, SlotAt live, IndexWalk& index, IndexWalk& checkpoint);
+  Task<std::vector<Damaged>> compare(const Copy& standby, IndexWalk& index, IndexWalk& checkpoint);
+  Task<bool> mend_live_slot(SlotAt& live, Slot saved);
   Task<bool> scrub_slots();
   Task<bool> scrub_logs();
   bool start_again(const SegmentState& state);

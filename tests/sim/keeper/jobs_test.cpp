@@ -196,7 +196,7 @@ TEST_F(Jobs, ANewStandbyIsCompleteOnlyOnceItHasEverySlotWithoutItsClaims) {
   EXPECT_FALSE(checkpointer.copy_due());
 }
 
-TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForALiveSlot) {
+TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForWideDamageToALiveSlot) {
   const SlotAt sword = put("sword", "sharp");
   fold_all();
   const Slot good = live_slot(sword.index);
@@ -214,6 +214,10 @@ TEST_F(Jobs, AScrubRepairsACheckpointAndAsksForANewHomeOnlyForALiveSlot) {
   EXPECT_EQ(slots_of(standby()).at(sword.index), good);
 
   set_slot(owner.home(), sword.index, damaged);
+  EXPECT_FALSE(scrub_slots());
+  EXPECT_EQ(live_slot(sword.index), good);
+
+  set_slot(owner.home(), sword.index, Slot(good.word() ^ Word{0xFF00, 0xFF0100}));
   EXPECT_TRUE(scrub_slots());
 }
 

@@ -224,7 +224,7 @@ std::vector<Story> room_stories() {
        {"refuse_by_estimate"}},
       {"NarrowSegmentsFillTheServers",
        narrow_segments_fill_the_servers,
-       {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 4096, .max_segments = 1024},
+       {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 3272, .max_segments = 1024},
        {"fold_waits_for_room"}},
       {"AFailoverFindsNoRoom", a_failover_finds_no_room, {}, {}},
       {"ARestoreMayGoALittlePastFull",

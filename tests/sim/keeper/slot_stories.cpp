@@ -1,0 +1,229 @@
+#include "sim/flips.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+void put_and_fold(Stage& stage, const std::string& value) {
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", value);
+  smith.leave();
+  stage.until_folded();
+}
+
+SlotIndex index_of_sword(Stage& stage) {
+  const uint32_t fingerprint = KeyHash("sword", stage.view().geometry().hash_seed).fingerprint();
+  const std::vector<Slot> slots = stage.image().slots(stage.view().copies.front());
+  return static_cast<SlotIndex>(std::ranges::find(slots, fingerprint, &Slot::fingerprint) - slots.begin());
+}
+
+Stretch slot_of_sword(Stage& stage, size_t copy) {
+  return {copy, stage.image().layout.slot(index_of_sword(stage)), kWordBytes};
+}
+
+// Changes the fingerprint, and perhaps all the rest, so that the slot still passes its check.
+void garble(Stage& stage, size_t copy, bool lower = false) {
+  const Copy& its = stage.view().copies.at(copy);
+  const Slot slot = stage.image().slots(its)[index_of_sword(stage)];
+  Random random(stage.world.dice.below(~uint64_t{0}));
+  const bool all = lower || random.below(2) == 0;
+  Slot damaged;
+  while (!damaged.intact() || !damaged.full() || damaged.fingerprint() == slot.fingerprint() ||
+         (lower && damaged.version() > slot.version())) {
+    const Word change = all ? Word{random.next(), random.next()} : Word{0, low_bits(random.next(), 15)};
+    damaged = Slot(slot.word() ^ with_byte_check(change));
+  }
+  overwrite(stage, slot_of_sword(stage, copy), bytes_of(damaged.word() ^ its.mask()));
+}
+
+// As if every slot had been written millions of times since the last scrub.
+void leave_the_anchors_behind(Stage& stage) {
+  const CopyLayout layout = stage.image().layout;
+  const std::string zeros(layout.slots() * sizeof(Anchor), 0);
+  for (size_t copy = 0; copy < stage.view().copies.size(); ++copy)
+    overwrite(stage, {copy, layout.anchor(SlotIndex{0}), zeros.size()}, zeros);
+}
+
+void scrub(Stage& stage) {
+  const uint64_t done = stage.view().scrubs_done;
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await("the scrub has ended", [&] { return stage.view().scrubs_done > done; });
+}
+
+void expect_the_sword_lost(Stage& stage) {
+  stage.await_status("status counts the key",
+                     [](const ClusterStatus& status) { return status.whole && status.total.lost_keys == 1; });
+  expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status == TESSERA_LOST, "it is lost");
+  stage.check_history();
+  stage.give_up_what_is_lost();
+  stage.ledger.history.clear();
+}
+
+void a_get_meets_a_garbled_slot(Stage& stage) {
+  stage.must_reach("client asked the record of a stray slot");
+  put_and_fold(stage, "sharp");
+  garble(stage, 0);
+  stage.expect_value("sword", "sharp");
+}
+
+void a_delete_meets_a_garbled_slot(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  garble(stage, 0);
+  expect(stage.remove(stage.client(), "sword").status == TESSERA_OK, "the delete finds its key");
+}
+
+void a_put_meets_a_garbled_slot(Stage& stage) {
+  put_and_fold(stage, "blunt");
+  garble(stage, 0);
+  put_and_fold(stage, "sharp");
+  scrub(stage);
+  stage.await_whole();
+  stage.remove(stage.client(), "sword");
+  stage.expect_value("sword", "");
+}
+
+void a_fold_meets_a_garbled_slot(Stage& stage) {
+  stage.must_reach("keeper asked the record of a stray slot");
+  put_and_fold(stage, "blunt");
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  garble(stage, 0);
+  smith.leave();
+  stage.until_folded();
+  stage.expect_value("sword", "sharp");
+}
+
+// The log still has the blunt sword, in a chunk that its owner has kept open.
+void a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log(Stage& stage) {
+  ClientProcess& slow = stage.client();
+  stage.put(slow, "sword", "blunt");
+  slow.machine.pause();
+  ClientProcess& quick = stage.client();
+  stage.put(quick, "sword", "sharp");
+  quick.leave();
+  stage.until_probe("checkpoints written");
+  stage.world.run_for(5ms);
+  garble(stage, 1, true);
+  stage.home().kill();
+  stage.until_failover();
+  stage.finish(stage.start(stage.client(), {.key = "sword"}));
+  stage.check_history();
+  expect_the_sword_lost(stage);
+}
+
+// The heir passes it on to the new standby, so the two copies agree.
+void a_garbled_slot_is_all_that_is_left(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  garble(stage, 1);
+  stage.home().kill();
+  stage.until_failover();
+  stage.await_whole();
+  expect(stage.finish(stage.start(stage.client(), {.key = "sword"})).status != TESSERA_ABSENT, "not absent");
+  expect_the_sword_lost(stage);
+}
+
+void a_move_meets_a_garbled_slot(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  garble(stage, 0);
+  const uint64_t old_home = stage.view().copies.front().salt;
+  stage.begin_to_drain_the_home();
+  stage.await("the home has moved", [&] { return stage.view().copies.front().salt != old_home; });
+  stage.await_whole();
+  stage.expect_value("sword", "sharp");
+}
+
+// The index has grown, so cleaning must look at the neighbours of each dead record.
+void slots_drift_away_from_their_anchors(Stage& stage) {
+  stage.must_reach("anchor refreshed");
+  stage.must_reach("client asked the record of a stray slot");
+  stage.must_reach("keeper asked the record of a stray slot");
+  ClientProcess& client = stage.client();
+  const auto key = [](int number) { return "item" + std::to_string(number); };
+  for (int i = 0; i < 8; ++i) stage.put(client, key(i), std::string(600, 'a'));
+  stage.until_folded();
+  for (int i = 8; i < 16; ++i) stage.put(client, key(i), "new");
+  stage.world.run_for(2s);
+  leave_the_anchors_behind(stage);
+  for (int i = 1; i < 8; ++i) stage.remove(client, key(i));
+  stage.expect_value("sword", "");
+  expect(stage.remove(client, "sword").status == TESSERA_ABSENT, "a delete finds nothing");
+  stage.put(client, "sword", "sharp");
+  stage.world.run_for(3s);
+  leave_the_anchors_behind(stage);
+  stage.home().kill();
+  stage.until_failover();
+  stage.world.run_for(20s);
+  leave_the_anchors_behind(stage);
+  scrub(stage);
+  stage.world.run_for(1s);
+  stage.await_status("nothing was repaired or lost", [](const ClusterStatus& status) {
+    return status.total.repairs == 0 && status.total.lost_keys == 0;
+  });
+  const ProbeWatch watch([](std::string_view probe) {
+    expect(!probe.ends_with("a stray slot"), "a scrub brings the anchors up to date");
+  });
+  for (int i = 1; i < 8; ++i) stage.expect_value(key(i), "");
+}
+
+void a_bit_flips_in_a_live_slot_and_no_server_has_room(Stage& stage) {
+  stage.must_reach("live slot mended in place");
+  put_and_fold(stage, "sharp");
+  const Geometry geometry = stage.view().geometry();
+  const Directory directory(geometry);
+  for (ServerProcess& server : stage.servers) {
+    const MutableBytes region = server.region();
+    for (auto extent = directory.first_extent(geometry.extent_bytes, region.size());
+         extent < region.size() / geometry.extent_bytes; ++extent) {
+      char* const entry = &region[directory.extent_entry(extent)];
+      if (load<ExtentEntry>(entry).free()) store(entry, ExtentEntry(ShardId{1}, ExtentEntry::Use::kBlock, 0));
+    }
+  }
+  flip_a_bit(stage, slot_of_sword(stage, 0));
+  stage.expect_value("sword", "sharp");
+}
+
+// The fold frees the chunk, although it could not move the live slot away from it.
+void a_bit_flips_in_a_live_slot_as_it_is_moved(Stage& stage) {
+  stage.must_reach("live slot mended in place");
+  ClientProcess& smith = stage.client();
+  stage.put(smith, "sword", "sharp");
+  smith.leave();
+  stage.until_probe("checkpoints written");
+  flip_a_bit(stage, slot_of_sword(stage, 0));
+  stage.until_folded();
+  stage.expect_value("sword", "sharp");
+  ClientProcess& client = stage.client();
+  for (int i = 0; i < 200; ++i) stage.put(client, "shield", std::string(200, 'o'));
+}
+
+}  // namespace
+
+std::vector<Story> slot_stories() {
+  constexpr Stage::Cast kSlow{.fold_age_ms = 1000};
+  return {
+      {"AGetMeetsAGarbledSlot", a_get_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
+      {"ADeleteMeetsAGarbledSlot", a_delete_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
+      {"APutMeetsAGarbledSlot", a_put_meets_a_garbled_slot, kSlow, {"client_ignores_anchors"}},
+      {"AFoldMeetsAGarbledSlot", a_fold_meets_a_garbled_slot, kSlow, {"fold_ignores_anchors"}},
+      {"AReplayMeetsAGarbledSlotThatWasAheadOfTheLog",
+       a_replay_meets_a_garbled_slot_that_was_ahead_of_the_log,
+       {.fold_age_ms = 10},
+       {"replay_ignores_anchors"}},
+      {"AGarbledSlotIsAllThatIsLeft", a_garbled_slot_is_all_that_is_left, kSlow, {}},
+      {"AMoveMeetsAGarbledSlot", a_move_meets_a_garbled_slot, kSlow, {}},
+      {"SlotsDriftAwayFromTheirAnchors",
+       slots_drift_away_from_their_anchors,
+       {.fold_age_ms = 10, .slots = 8},
+       {}},
+      {"ABitFlipsInALiveSlotAndNoServerHasRoom",
+       a_bit_flips_in_a_live_slot_and_no_server_has_room,
+       kSlow,
+       {}},
+      {"ABitFlipsInALiveSlotAsItIsMoved",
+       a_bit_flips_in_a_live_slot_as_it_is_moved,
+       kSlow,
+       {"mend_ignores_moves"}},
+  };
+}
+
+}  // namespace tessera::sim
