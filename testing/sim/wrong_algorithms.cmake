@@ -75,7 +75,7 @@ mutate(keeper/failover/failover.cpp [[fence_result_ = co_await]] [[
     if (!co_await read_chunk_table(owner_, home(), table_)) co_return false;
     if (!co_await transfer_log(owner_, home(), table_, {}, &found_)) co_return false;
   }]])
-mutate(keeper/failover/failover.cpp [[if (!co_await transfer_log(owner_, home(), table_, receivers]] [[
+mutate(keeper/failover/failover.cpp [[if (!co_await transfer_log(owner_, log_holder(), table_, receivers]] [[
   if (TESSERA_MUTANT(read_log_first)) found = nullptr;]])
 
 # New copies start with an empty log.

@@ -17,8 +17,6 @@ namespace {
 // Lets writes that are in flight see the fence and end by themselves, before their connections are cut.
 constexpr Duration kGrace = 3ms;
 constexpr size_t kEndingsKept = 8;
-// So many parts of a retired index are under way at once.
-constexpr int kLanes = 8;
 
 bool is_among(const std::vector<Copy>& copies, const Copy& copy) {
   return std::ranges::count(copies, copy.salt, &Copy::salt) != 0;
@@ -46,7 +44,6 @@ class Failover {
       if (!co_await commit_heir(next) || !co_await replay_log()) co_return false;
       if (old_home_may_serve() && !TESSERA_MUTANT(no_lease_wait))
         co_await wait_out(owner_.geometry().lease_ms * 1ms);
-      next.copies.front().complete = true;
       next.must_replay = false;
       next.replayed_epoch = next.epoch;
     }
@@ -63,6 +60,9 @@ class Failover {
 
  private:
   const Copy& home() const { return *change_.home; }
+  // A retired copy that becomes the home brings only its index. Its log and its tables are out of date.
+  bool revives() const { return !is_among(fenced_.copies, home()); }
+  const Copy& log_holder() const { return revives() ? change_.standbys.front() : home(); }
   bool replays() const { return fenced_.must_replay || home().salt != fenced_.copies.front().salt; }
   // A home that has not seen the fence answers gets for as long as a client's lease lasts.
   bool old_home_may_serve() const {
@@ -113,10 +113,15 @@ class Failover {
 
   // ---- 2. Seal ----
 
-  // Cuts the owners of open chunks, so that the logs can no longer change. It leaves the home's chunk table
-  // in `table_`.
+  // Cuts the owners of open chunks, so that the logs can no longer change. It leaves the chunk table of the
+  // log that counts in `table_`.
   Task<bool> seal_logs() {
-    const std::vector<Copy> kept = copies(false);
+    std::vector<Copy> kept = copies(false);
+    if (revives()) {
+      TESSERA_PROBE("index taken from a retired copy");
+      if (!co_await seal_log(owner_, home(), table_)) co_return false;
+      kept.erase(kept.begin());
+    }
     if (!old_home_may_serve()) co_await sleep_for(owner_.env(), kGrace);
     if (!co_await segments_.load(kept)) co_return false;
     for (size_t i = 0; i < fenced_.copies.size(); ++i) {
@@ -140,16 +145,16 @@ class Failover {
   // has, and a later replay must not contradict it, so before one the old standbys get that log too.
   Task<bool> transfer_logs() {
     std::vector<Copy> receivers = fresh_;
-    if ((replays() && !TESSERA_MUTANT(no_give)) || fenced_.unreadable_logs != 0)
-      receivers.insert(receivers.end(), change_.standbys.begin(), change_.standbys.end());
+    if ((replays() && !TESSERA_MUTANT(no_give)) || fenced_.unreadable_logs != 0) receivers = copies(true);
+    std::erase_if(receivers, [&](const Copy& copy) { return copy.salt == log_holder().salt; });
     // These may still have a record that is damaged in the heir's log.
     std::vector<Copy> spare_logs;
     for (size_t i = 0; i < fenced_.copies.size() && replays(); ++i) {
-      if ((sealed_ >> i & 1) != 0 && fenced_.copies[i].salt != home().salt)
+      if ((sealed_ >> i & 1) != 0 && fenced_.copies[i].salt != log_holder().salt)
         spare_logs.push_back(fenced_.copies[i]);
     }
     ReplaySet* found = replays() ? &found_ : nullptr;
-    if (!co_await transfer_log(owner_, home(), table_, receivers, found, spare_logs)) {
+    if (!co_await transfer_log(owner_, log_holder(), table_, receivers, found, spare_logs)) {
       if (found_.unreadable) co_await owner_.commit(with_unreadable_logs(owner_));
       co_return false;
     }
@@ -163,10 +168,10 @@ class Failover {
   Task<bool> carry_horizon() {
     Word word;
     Round round;
-    round.read(owner_.link(home()), kExpiryHorizonAt, mutable_bytes_of(word));
+    round.read(owner_.link(log_holder()), kExpiryHorizonAt, mutable_bytes_of(word));
     if (!co_await round) co_return false;
     std::vector<Link*> links;
-    links.reserve(fresh_.size());
+    if (revives()) links.push_back(&owner_.link(home()));
     for (const Copy& copy : fresh_) links.push_back(&owner_.link(copy));
     co_return co_await raise_horizon(links, horizon_ms(word, owner_.cluster_ms()), owner_.cluster_ms());
   }
@@ -175,6 +180,7 @@ class Failover {
     View next = fenced_;
     next.copies = copies(true);
     next.unreadable_logs = 0;
+    std::erase_if(next.retired, [&](const Copy& copy) { return copy.salt == home().salt; });
 
     // A dropped server may only be paused, and a real crash may come before the new standby is complete.
     for (const Copy& copy : fenced_.copies) {
@@ -207,33 +213,9 @@ class Failover {
   Task<bool> replay_log() {
     TESSERA_INVARIANT(8, !owner_.view().active && owner_.home().salt == home().salt, owner_.shard(),
                       owner_.view().epoch);
-    if (!home().complete && !co_await fill_from_retired()) co_return false;
     if (!co_await replay(owner_, segments_, home(), found_.slots)) co_return false;
     note_end_of("replay");
     TESSERA_PROBE("replayed");
-    co_return true;
-  }
-
-  // The heir has a log but no checkpoint yet. All that the retired copy's index lacks is in that log, as a
-  // record or in a fold note.
-  Task<bool> fill_from_retired() {
-    TESSERA_PROBE("index taken from a retired copy");
-    const auto& retired = owner_.view().retired;
-    const auto donor = std::ranges::find_if(retired, [&](const Copy& copy) { return owner_.reaches(copy); });
-    if (donor == retired.end()) co_return false;
-    bool good = true;
-    uint64_t next_slot = 0;
-    TaskGroup lanes(owner_.env());
-    for (int lane = 0; lane < kLanes; ++lane) lanes.spawn(fill_parts(*donor, next_slot), good);
-    co_await lanes.join();
-    co_return good;
-  }
-
-  Task<bool> fill_parts(const Copy& donor, uint64_t& next_slot) {
-    while (next_slot < owner_.layout().slots()) {
-      const uint64_t first = std::exchange(next_slot, next_slot + kSlotsPerStep);
-      if (!co_await copy_slots(owner_, donor, std::vector(1, home()), first)) co_return false;
-    }
     co_return true;
   }
 

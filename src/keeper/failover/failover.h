@@ -8,7 +8,7 @@
 namespace tessera {
 
 struct Change {
-  std::optional<Copy> home;               // Empty starts the shard afresh.
+  std::optional<Copy> home;               // It may be a retired copy. Empty starts the shard afresh.
   std::vector<Copy> standbys;             // That are kept.
   std::vector<uint32_t> replicas;         // Members that may take a new copy, the best first.
   size_t wanted = 0;                      // New copies.

@@ -181,9 +181,10 @@ class LogTransfer {
     return true;
   }
 
-  // A complete checkpoint has all that the notes say.
+  // A complete checkpoint has all that the notes say, unless it was retired and its replay was interrupted.
   bool collect_note(const Frame& frame) {
-    if (source_.complete || !owner_.view().logged_in_index(RecordCodec::peek(frame.record().data()).epoch))
+    const bool needed = !source_.complete || (owner_.view().must_replay && !TESSERA_MUTANT(notes_only_once));
+    if (!needed || !owner_.view().logged_in_index(RecordCodec::peek(frame.record().data()).epoch))
       return true;
     if (!frame.good()) return may_do_without_names();
     TESSERA_PROBE("fold note in a replay");

@@ -34,6 +34,10 @@ std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t
   const size_t wanted = view.geometry().m + 1;
 
   Change change{.forced = !view.active || up.size() < view.copies.size()};
+  // All that a retired copy's index lacks is in the others' log, as a record or in a fold note.
+  if (!up.empty() && std::ranges::none_of(up, &Copy::complete))
+    up.push_back(
+        *std::ranges::find_if(view.retired, [&](const Copy& copy) { return view.is_up(copy.member); }));
   std::set<uint32_t> servers;
   for (const Copy& copy : up) servers.insert(copy.member);
   std::ranges::copy_if(ranked, std::back_inserter(change.replicas),
@@ -64,8 +68,7 @@ std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t
   if (up.empty()) return change;
 
   // The home is first, and stays if it can.
-  auto heir = std::ranges::find(up, true, &Copy::complete);
-  if (heir == up.end()) heir = up.begin();
+  const auto heir = std::ranges::find(up, true, &Copy::complete);
   change.home = *heir;
   up.erase(heir);
   change.standbys = std::move(up);

@@ -77,6 +77,20 @@ void the_heir_folds_and_crashes_and_the_paused_home_wakes(Stage& stage) {
   stage.await_whole();
 }
 
+// The old home is then a complete copy again, and still lacks what the fold notes say.
+void the_keeper_dies_as_the_paused_home_takes_over_again(Stage& stage) {
+  ServerProcess& paused = stage.home();
+  const uint64_t salt = stage.view().copies.front().salt;
+  write_beside_a_retired_copy(stage, [&] { paused.machine.pause(); });
+  stage.home().kill();
+  paused.machine.resume();
+  stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  stage.until_probe("heir committed");
+  expect(stage.view().copies.front().salt == salt, "the index is used where it lies");
+  stage.replace_keeper();
+  stage.await_whole();
+}
+
 void a_new_keeper_takes_up_the_census(Stage& stage) {
   ClientProcess& client = stage.client();
   for (int key = 0; key < 40; ++key) stage.put(client, item(key % 30), std::string(300, 'v'));
@@ -147,6 +161,10 @@ std::vector<Story> scheduler_stories() {
        the_heir_folds_and_crashes_and_the_paused_home_wakes<false>,
        kRoomy,
        {"no_fold_notes"}},
+      {"TheKeeperDiesAsThePausedHomeTakesOverAgain",
+       the_keeper_dies_as_the_paused_home_takes_over_again,
+       kRoomy,
+       {"notes_only_once"}},
       {"TheHeirFoldsAndCrashesWithTheKeeper",
        the_heir_folds_and_crashes_and_the_paused_home_wakes<true>,
        kRoomy,
