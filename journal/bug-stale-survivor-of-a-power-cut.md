@@ -11,12 +11,7 @@ unproven, which strands the shard. The mark is in the view because such a copy m
 
 **Cost.** After a power cut that takes most of a group and most of etcd, shards with one surviving copy answer "lost" until the operator decides. Each restart of a member of etcd costs each shard two commits, with no pause.
 
-**What is left.** Both cases need an etcd that has lost data, and the loss of every server that knew better.
-
-- The servers that went on stay dead, and the operator gives them up with `accept-loss` or `recover-etcd --force`. The copy that is left is then used on that word.
-- `restarted-half-meets-an-old-etcd`: in a group of at most `2m`, the half that went on restarts. That looks the same as a power cut in the one of two racks that has most of etcd. Waiting for the operator would close
-  it, but such a group would then not recover from the loss of one rack by itself. Its script is expected to fail.
-
-`old-etcd-after-a-drained-group` is covered too if an old server kept a stale copy. If every server that etcd and the configuration files know is empty, the keys answer "lost", and nothing in reach says otherwise.
+**What was left, and is closed now.** The rule missed [half of a small group](bug-restarted-half-meets-an-old-etcd.md), [servers that are given up](bug-given-up-half-meets-an-old-etcd.md), and
+[a shard that had moved away](bug-old-etcd-knows-only-empty-servers.md). Since then an unproven shard waits where it answered "lost", and `--keep-survivors` clears the mark in place of `--force`.
 
 **Tests.** The stories `ADroppedStandbyOutlivesAPowerCutAndEtcdGoesBack`, `…AndEtcdIsLost`, `ACurrentStandbyOutlivesAPowerCut`, `…ThatEtcdDoesNot` and `BothCopiesSleepThroughAPowerCut`, and the bug's script.

@@ -33,10 +33,16 @@ Task<Verdict> read_spec(Coordinator& coordinator, Spec& spec);
 using SpecEdit = std::function<Failure(Spec&)>;
 Task<Verdict> edit_spec(Env& env, Coordinator& coordinator, SpecEdit edit);
 
+// What an operator knows that no server can show.
+struct Assurances {
+  bool silent_are_dead = false;
+  bool survivors_are_current = false;  // No shard has gone on without the copies that are left of it.
+};
+
 // Rebuilds etcd's contents from the servers' directories, after etcd lost its disk or was restored from an
 // old copy. Keepers refuse to act until then. On the servers it only deposes them. It refuses while a server
-// that does not answer could have a later view, unless `force` says that those are dead.
+// that does not answer could have a later view. See also View::unproven.
 Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings,
-                                  bool force = false);
+                                  Assurances assurances = {});
 
 }  // namespace tessera

@@ -317,6 +317,7 @@ class Inspection {
     }
     shard.index_lost = view.copies.empty() ? view.revision == 0 : index_can_lose(view, exists) < 0;
     shard.unproven = view.unproven;
+    shard.has_a_copy = std::ranges::any_of(view.copies, exists, &Copy::member);
     shard.awaits_restore = view.awaits_restore();
     shard.loss_under_way = view.loss.number;
     shard.losses_accepted = view.losses_accepted;

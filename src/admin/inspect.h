@@ -53,6 +53,7 @@ struct ShardStatus {
   bool moving = false;          // A planned move is under way.
   int can_lose = 0;             // -1 if something is unreadable now.
   bool unproven = false;        // See View.
+  bool has_a_copy = false;      // On a server that answers.
   bool index_lost = false;      // No copy of its index answers: all its keys are affected.
   bool lacks_quorum = false;    // Most of its voters are out, so it can neither serve nor fail over.
   bool log_lost = false;        // Its log lacks writes that nobody can name: all its keys are affected.

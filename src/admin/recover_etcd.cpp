@@ -32,8 +32,8 @@ bool is_as_new(const View& stored, const View& published) {
 // What etcd has is kept if it is as new, so this does no harm to a cluster that is well.
 class Recovery {
  public:
-  Recovery(Env& env, Coordinator& coordinator, ClientSettings settings, bool force)
-      : env_(env), coordinator_(coordinator), cluster_(env, std::move(settings)), force_(force) {}
+  Recovery(Env& env, Coordinator& coordinator, ClientSettings settings, Assurances assurances)
+      : env_(env), coordinator_(coordinator), cluster_(env, std::move(settings)), assurances_(assurances) {}
 
   Task<Failure> run() {
     if (!co_await read_mark()) co_return coordinator_.last_error();
@@ -70,6 +70,13 @@ class Recovery {
     co_return entries.has_value();
   }
 
+  Task<bool> etcd_proves(const View& view) {
+    const Coordinator::Entry entry{
+        .key = view_key(view.shard), .value = archive::encode(view), .writes = view.etcd_writes};
+    const Coordinator::Holders holders = co_await coordinator_.find_holders(entry, oldest_runs(view));
+    co_return are_most_of(holders.runs, oldest_runs(view));
+  }
+
   Task<Failure> store_view(View published) {
     const std::string shard = "shard " + std::to_string(published.shard);
     for (size_t tries = 0; tries < kMostTries + health_.dead.size(); ++tries) {
@@ -91,13 +98,15 @@ class Recovery {
         continue;
       }
 
-      if (!witnesses.leave_no_doubt() && !force_ && !TESSERA_MUTANT(recover_in_doubt)) {
+      if (!witnesses.leave_no_doubt() && !assurances_.silent_are_dead && !TESSERA_MUTANT(recover_in_doubt)) {
         // Nor may a keeper go on without them.
         co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
         const auto& unheard = witnesses.silent().empty() ? witnesses.refusing() : witnesses.silent();
         co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
             "; if such servers are dead for good, add --force";
       }
+      view.unproven = !assurances_.survivors_are_current &&
+                      (view.unproven || (witnesses.leave_it_to_etcd() && !co_await etcd_proves(view)));
       if (view.revision == 0) mark_as_vanished(view);
       view.term =
           jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_.wall_ms());
@@ -111,7 +120,6 @@ class Recovery {
       view.etcd_writes = writes_of(*entries) + 1;
       if (!runs_.empty()) view.etcd_runs = runs_;
       if (!view.former_voters.empty()) view.former_etcd_runs = view.etcd_runs;
-      view.unproven = !force_ && (view.unproven || witnesses.leave_it_to_etcd());
       Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
                                       .puts = {{view_key(view.shard), archive::encode(view)}}};
       record_pause(view, false, std::nullopt, commit);
@@ -138,7 +146,7 @@ class Recovery {
   Env& env_;
   Coordinator& coordinator_;
   Cluster cluster_;
-  bool force_;
+  Assurances assurances_;
   std::string mark_;
   std::vector<EtcdRun> runs_;
   ClusterHealth health_;
@@ -146,8 +154,9 @@ class Recovery {
 
 }  // namespace
 
-Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings, bool force) {
-  Recovery recovery(env, coordinator, std::move(settings), force);
+Task<Failure> recover_coordinator(Env& env, Coordinator& coordinator, ClientSettings settings,
+                                  Assurances assurances) {
+  Recovery recovery(env, coordinator, std::move(settings), assurances);
   const Failure failure = co_await recovery.run();
   // A link must not be destroyed from inside its own event.
   co_await sleep_for(env, 0ns);

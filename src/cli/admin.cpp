@@ -76,7 +76,7 @@ void Admin::create(const Spec& spec) {
 
 void Admin::edit(const SpecEdit& change) { require_ok(loop_.run(operator_.edit(change))); }
 
-void Admin::recover_etcd(bool force) {
+void Admin::recover_etcd(Assurances assurances) {
   // An empty prefix does not say whose it is, and a recovery into the wrong one would depose the cluster's
   // real keepers. Those show up in the right one within seconds, even if it has just been emptied.
   const Time limit = loop_.now() + 8s;
@@ -91,7 +91,14 @@ void Admin::recover_etcd(bool force) {
            "them first");
     }
   }
-  require(recover_coordinator(loop_, coordinator_, config_.client, force));
+  require(recover_coordinator(loop_, coordinator_, config_.client, assurances));
+}
+
+size_t Admin::count_unproven_shards() {
+  const auto views = loop_.run(coordinator_.list(kViewPrefix));
+  return std::ranges::count_if(views.value_or(std::vector<Coordinator::Entry>()), [](const auto& entry) {
+    return archive::decode<View>(entry.value).value_or(View{}).unproven;
+  });
 }
 
 const ServerStatus& require_server(const ClusterStatus& status, const std::string& address) {

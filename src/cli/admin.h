@@ -35,7 +35,9 @@ class Admin {
   void await_stored_spec();
   ClusterStatus until(Pending pending, Patience patience);
   void run(const std::function<Task<Verdict>(Operator&)>& command);
-  void recover_etcd(bool force);
+  void recover_etcd(Assurances assurances);
+  // As etcd has them. See View::unproven.
+  size_t count_unproven_shards();
 
  private:
   void require(Task<Failure> task);

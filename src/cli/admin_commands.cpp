@@ -21,7 +21,7 @@ struct Options {
   bool json = false;
   bool yes = false;
   bool no_backup = false;
-  bool force = false;
+  Assurances assurances;
   bool switched_off = false;
   Waiting waiting;
 };
@@ -128,12 +128,16 @@ void await_loss(const Options& options, const Config& config, const ClusterStatu
       return !listed.shards[shard.shard].has_losses() || holds(shard);
     });
   };
+  // A keeper can find that out only once the servers that it waited for have been given up.
+  const auto is_held_back = [&](const ShardStatus& shard) {
+    return shard.unproven && shard.index_lost && !listed.shards[shard.shard].unreadable.index;
+  };
   const auto taken_up = [&](const ShardStatus& shard) {
     return std::max(shard.loss_under_way, shard.losses_accepted) >= number;
   };
   const auto done = [&](const ShardStatus& shard) {
-    return shard.serving && shard.losses_accepted >= number &&
-           (!options.no_backup || shard.losses_settled >= number);
+    return is_held_back(shard) || (shard.serving && shard.losses_accepted >= number &&
+                                   (!options.no_backup || shard.losses_settled >= number));
   };
   watcher.until(
       [&](const ClusterStatus& status) -> std::optional<std::string> {
@@ -154,6 +158,10 @@ void await_loss(const Options& options, const Config& config, const ClusterStatu
         return "giving up what is lost";
       },
       options.waiting.patience());
+  if (std::ranges::any_of(after.shards, is_held_back)) {
+    std::cout << "Still unreadable:\n" << losses_text(after) << std::flush;
+    fail(kNotApplied, "the servers are given up, but those keys were not on the list, and have been kept");
+  }
   if (std::ranges::any_of(after.shards, &ShardStatus::has_new_losses))
     std::cerr << "More has become unreadable since the list was made, and has not been given up.\n";
 }
@@ -207,8 +215,15 @@ void accept_loss(const Options& options) {
 
 void recover_etcd(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
-  admin.recover_etcd(options.force);
+  admin.recover_etcd(options.assurances);
   std::cout << "etcd agrees with the memory servers again. Keepers resume by themselves.\n";
+  if (const size_t waiting = admin.count_unproven_shards(); waiting != 0) {
+    std::cerr
+        << "But " << count_text(waiting, "shard")
+        << " will not serve, because servers that are gone may have gone on without the copies that are "
+           "left. Run this again with --keep-survivors to use those copies all the same, or give them up "
+           "with `tessera accept-loss`.\n";
+  }
 }
 
 }  // namespace
@@ -241,9 +256,13 @@ void add_admin_commands(CLI::App& app) {
                   "No restore will follow, so make those keys absent at once");
   options->waiting.add_options(accept);
 
-  add("recover-etcd", "Refill an empty or outdated etcd from the servers", recover_etcd)
-      .add_flag("--force", options->force,
-                "Go on without servers that do not answer, because they are dead for good");
+  CLI::App& recover = add("recover-etcd", "Refill an empty or outdated etcd from the servers", recover_etcd);
+  recover.add_flag("--force", options->assurances.silent_are_dead,
+                   "Go on without servers that do not answer, because they are dead for good");
+  recover.add_flag(
+      "--keep-survivors", options->assurances.survivors_are_current,
+      "Use copies that nothing shows to be current. If a shard went on without them, its keys go "
+      "back to old values");
 }
 
 }  // namespace tessera::cli

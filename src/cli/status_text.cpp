@@ -18,6 +18,10 @@ std::string or_dash(const std::string& text) { return text.empty() ? "-" : text;
 
 std::string health_text(const ClusterStatus& status) {
   const size_t silent = std::ranges::count(status.servers, true, &ServerStatus::silent);
+  if (std::ranges::any_of(status.shards,
+                          [](const auto& shard) { return shard.unproven && shard.index_lost; }))
+    return "DATA UNREADABLE: etcd has restarted while servers were lost; `tessera accept-loss` lists the "
+           "choices";
   if (status.can_lose < 0 && silent > 0)
     return "DATA OUT OF REACH: no answer from " + count_text(silent, "server") +
            ", which may only be cut off";
@@ -180,9 +184,15 @@ std::string losses_text(const ClusterStatus& status) {
     const uint64_t segments = shard.lost_segments + shard.unreadable.damaged_segments.size();
     if (shard.index_lost && shard.unproven) {
       text += fmt::format(
-          "shard {}: all its keys, because most of its group and etcd have restarted, and its last copy may "
-          "be out of date. If etcd has lost nothing, `tessera recover-etcd --force` keeps that copy\n",
-          shard.shard);
+          "shard {}: all its keys, because etcd has restarted, and may have forgotten what the servers that "
+          "are gone did. {}\n",
+          shard.shard,
+          shard.has_a_copy
+              ? "A copy is left, which `tessera recover-etcd --keep-survivors` keeps. It is out of date if "
+                "they "
+                "went on without it"
+              : "If etcd is an old copy, the keys may be on servers that were added since. List those in the "
+                "configuration file, and run `tessera recover-etcd`");
     } else if (shard.index_lost) {
       text += fmt::format("shard {}: all its keys, because no copy of its index answers\n", shard.shard);
     } else if (shard.log_lost) {

@@ -77,8 +77,8 @@ struct View {
   Epoch replayed_epoch{};    // The latest that began with a replay.
   Epoch fenced_epoch{};      // The latest that was active when it was fenced.
   bool stranded = false;     // No copy that could become the home is up.
-  // Most voters have lost their memory, and etcd may have too, so the shard may have gone on without the
-  // copies that are left. They count only all together, or on the operator's word.
+  // The voters that are gone were enough to go on from this view, and etcd may have forgotten that they did.
+  // The copies count only all together, or on the operator's word. Until then clients wait.
   bool unproven = false;
   CopySet unreadable_logs = 0;  // Copies whose logs, taken together, lack records that nobody can name.
 

@@ -28,11 +28,13 @@ constexpr uint32_t kEtcdVoter = 0;
 // One run of a member of etcd, known by the member's id and the time at which its process started.
 using EtcdRun = uint64_t;
 
+inline size_t count_named(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
+  return std::ranges::count_if(named, [&](EtcdRun run) { return std::ranges::count(runs, run) != 0; });
+}
+
 // One named run would not do. It may have been cut off, and follow members that were restored since.
 inline bool are_most_of(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
-  const size_t present =
-      std::ranges::count_if(named, [&](EtcdRun run) { return std::ranges::count(runs, run) != 0; });
-  return 2 * present > named.size();
+  return 2 * count_named(runs, named) > named.size();
 }
 
 struct Voter {

@@ -26,6 +26,10 @@ class Coordinator {
     EtcdRun run = 0;
     Entry entry;  // Its value is empty if the key is absent.
   };
+  struct Holders {
+    std::vector<EtcdRun> runs;
+    size_t answers = 0;  // Also of the runs that hold something else.
+  };
 
   struct Pair {
     std::string key;
@@ -58,6 +62,16 @@ class Coordinator {
     std::ranges::sort(runs);
     runs.erase(std::ranges::unique(runs).begin(), runs.end());  // A file may list a member twice.
     co_return runs;
+  }
+  // The runs in which the key has that value, and has been written just so often.
+  Task<Holders> find_holders(Entry wanted, std::vector<EtcdRun> enough) {
+    Holders holders;
+    for (const Reading& reading : co_await read_on_each_member(wanted.key, std::move(enough), true)) {
+      ++holders.answers;
+      if (reading.entry.value == wanted.value && reading.entry.writes == wanted.writes)
+        holders.runs.push_back(reading.run);
+    }
+    co_return holders;
   }
 
   // 0 if etcd does not say.

@@ -12,15 +12,14 @@ namespace {
 
 constexpr Duration kBetweenComparisons = 5s;
 constexpr Duration kHoldersLast = 1s;
+// For members of etcd that could still prove a view. They do not answer during an election.
+constexpr Duration kLongestWaitForProof = 10s;
+constexpr Duration kBetweenTriesOfProof = 250ms;
 
 bool is_given_up(const View& view) { return view.copies.empty() && view.replayed_epoch != 0; }
 
 bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
-}
-
-const std::vector<EtcdRun>& oldest_runs(const View& view) {
-  return view.former_voters.empty() ? view.etcd_runs : view.former_etcd_runs;
 }
 
 }  // namespace
@@ -166,7 +165,8 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
   certain_ = true;
   pause_ = std::move(pause);
   stored_ = std::move(encoded);
-  holders_.clear();
+  holders_ = {};
+  proof_awaited_since_.reset();
   superseded_.push_back(replace_view(std::move(next)));
   published_ = false;
   co_return CommitResult::kDone;
@@ -209,19 +209,9 @@ Task<bool> ShardTerm::commit(View next) {
 Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precondition) {
   if (!certain_ || deposed() || !context_.board.read()->in_touch || !co_await announce())
     co_return CommitResult::kInterrupted;
-  if (!view_.unproven) {
-    const std::optional<bool> proven = co_await is_proven();
-    if (proven == true) co_return co_await commit_as_it_is(std::move(next), std::move(precondition));
-    if (!proven) co_return CommitResult::kInterrupted;
-    complain("most of its servers and etcd have restarted, so its last copies may be out of date");
-    View marked = view_;
-    marked.unproven = marked.stranded = true;
-    co_await commit_as_it_is(std::move(marked), {});
-    co_return CommitResult::kInterrupted;
-  }
-  next.unproven = !std::ranges::all_of(next.copies, [&](const Copy& copy) {
-    return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));
-  });
+  next.unproven = view_.unproven && !std::ranges::all_of(next.copies, [&](const Copy& copy) {
+                    return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));
+                  });
   co_return co_await commit_as_it_is(std::move(next), std::move(precondition));
 }
 
@@ -232,6 +222,7 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
   if (!holds_quorum(next, co_await with_etcds_vote(next))) co_return CommitResult::kInterrupted;
+  if (!view_.unproven && !next.unproven && !co_await prove()) co_return CommitResult::kInterrupted;
   if (view_.active && !next.active && !next.stranded && !next.copies.empty() && has_every_copy(next)) {
     planned_pause_ = context_.board.begin_pause();
     if (!planned_pause_) co_return CommitResult::kInterrupted;
@@ -250,40 +241,51 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
 Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
   ClusterHealth health = *context_.board.read();
   const auto is_held = std::bind_front(&ShardTerm::is_held, this);
-  if (!has_quorum(view, health, is_held) || TESSERA_MUTANT(runs_as_last_seen)) co_return health;
+  if (!has_quorum(view, health, is_held)) co_return health;
   health.etcd_runs.clear();
   if (has_quorum(view, health, is_held)) co_return health;
   // While the runs change, it takes most of both sets.
   const auto enough = oldest_runs(view) == view.etcd_runs ? view.etcd_runs : std::vector<EtcdRun>();
-  health.etcd_runs = (co_await find_runs_with_the_view(enough)).value_or(std::vector<EtcdRun>());
+  health.etcd_runs = (co_await find_holders(enough)).runs;
   co_return health;
 }
 
-// Yields nothing if no member of etcd answers.
-Task<std::optional<std::vector<EtcdRun>>> ShardTerm::find_runs_with_the_view(std::vector<EtcdRun> enough) {
+Task<Coordinator::Holders> ShardTerm::find_holders(std::vector<EtcdRun> enough) {
+  if (TESSERA_MUTANT(runs_as_last_seen)) co_return Coordinator::Holders{context_.board.read()->etcd_runs};
   const uint64_t asked_about = view_.revision;
   // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
-  if (announced_ && env().now() < holders_until_ && are_most_of(holders_, enough)) co_return holders_;
-  const auto readings =
-      co_await context_.coordinator.read_on_each_member(view_key(shard_), std::move(enough), true);
-  if (readings.empty() || view_.revision != asked_about) co_return std::nullopt;
-  std::vector<EtcdRun> runs;
-  for (const auto& [run, entry] : readings) {
-    if (entry.value == stored_ && entry.writes == view_.etcd_writes) runs.push_back(run);
-  }
+  if (announced_ && env().now() < holders_until_ && are_most_of(holders_.runs, enough)) co_return holders_;
+  const Coordinator::Holders holders = co_await context_.coordinator.find_holders(
+      {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, std::move(enough));
+  if (view_.revision != asked_about) co_return Coordinator::Holders();
   holders_until_ = env().now() + kHoldersLast;
-  co_return holders_ = runs;
+  co_return holders_ = holders;
 }
 
-// Whether the servers or etcd show that the shard has never gone on from this view. Empty if etcd has yet to.
-Task<std::optional<bool>> ShardTerm::is_proven() {
+// Whether the servers or etcd show that the shard has never gone on from this view. If they cannot, it marks
+// the view as unproven.
+Task<bool> ShardTerm::prove() {
   if (!rests_on_etcd(view_, [this](const Member& member) { return presence_of(member, is_held(member)); }))
     co_return true;
   const std::vector<EtcdRun> named = oldest_runs(view_);
-  if (named.empty()) co_return false;
-  const auto runs = co_await find_runs_with_the_view(named);
-  if (!runs) co_return std::nullopt;
-  co_return are_most_of(*runs, named);
+  if (!named.empty()) {
+    if (env().now() < next_proof_at_) co_return false;
+    const Coordinator::Holders holders = co_await find_holders(named);
+    if (are_most_of(holders.runs, named)) co_return true;
+    next_proof_at_ = env().now() + kBetweenTriesOfProof;
+    if (holders.answers == 0) co_return false;
+    if (!proof_awaited_since_) proof_awaited_since_ = env().now();
+    const size_t disowning = holders.answers - count_named(holders.runs, named);
+    if (2 * disowning < named.size() && env().now() < *proof_awaited_since_ + kLongestWaitForProof)
+      co_return false;
+  }
+  complain(
+      "etcd and half of its servers or more have restarted or died, so its view may be out of date; see "
+      "`tessera accept-loss`");
+  View marked = view_;
+  marked.unproven = marked.stranded = true;
+  co_await commit_as_it_is(std::move(marked), {});
+  co_return false;
 }
 
 // Whoever takes over a quorum later finds this generation on one of them.

@@ -84,9 +84,9 @@ class ShardTerm final : public ShardOwner {
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
   bool holds_quorum(const View& view, const ClusterHealth& health);
   Presence presence_of(const Member& member, bool counts) const;
-  Task<std::optional<std::vector<EtcdRun>>> find_runs_with_the_view(std::vector<EtcdRun> enough);
+  Task<Coordinator::Holders> find_holders(std::vector<EtcdRun> enough);
   Task<ClusterHealth> with_etcds_vote(const View& view);
-  Task<std::optional<bool>> is_proven();
+  Task<bool> prove();
   Task<bool> announce();
   Task<CommitResult> commit_as_it_is(View next, MovePermit::Precondition precondition);
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
@@ -103,8 +103,10 @@ class ShardTerm final : public ShardOwner {
   std::string stored_spec_;              // Likewise, while it has no view of the shard.
   std::optional<Pause> pause_;           // Likewise, once this term has written it.
   std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
-  std::vector<EtcdRun> holders_;         // The runs of etcd that last showed the view.
+  Coordinator::Holders holders_;         // Of the view, as etcd last showed.
   Time holders_until_;
+  std::optional<Time> proof_awaited_since_;
+  Time next_proof_at_;
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;

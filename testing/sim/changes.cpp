@@ -187,9 +187,9 @@ Task<> Changes::lose_etcd() {
   });
 }
 
-Task<> Changes::recover_etcd() {
+Task<> Changes::recover_etcd(Assurances assurances) {
   while (const Failure failure = co_await recover_coordinator(cluster_.operator_thread, *cluster_.coordinator,
-                                                              cluster_.with_addresses())) {
+                                                              cluster_.with_addresses(), assurances)) {
     world_.trace(Detail::kEvents, "operator: {}", *failure);
     co_await sleep_for(cluster_.operator_thread, 300ms);
   }
@@ -202,7 +202,10 @@ Task<> Changes::heed_keepers() {
     co_await sleep_for(cluster_.operator_thread, 1s);
     bool advised = false;
     for (KeeperProcess& keeper : cluster_.keepers) advised |= std::exchange(keeper.advises_recovery, false);
-    if (advised) co_await recover_etcd();
+    // Within the crash budget some server has the latest view, and a recovery waits for the silent ones.
+    const bool unproven =
+        std::ranges::any_of(cluster_.views(), [](const auto& each) { return each.second.unproven; });
+    if (advised || unproven) co_await recover_etcd({.survivors_are_current = unproven});
   }
 }
 

@@ -29,7 +29,7 @@ class Changes {
   Task<> retune();
   Task<> scrub();
   Task<> lose_etcd();
-  Task<> recover_etcd();
+  Task<> recover_etcd(Assurances assurances = {});
   Task<> heed_keepers();
 
   Cluster& cluster_;

@@ -19,7 +19,7 @@ bool has_ended(Shard& shard, uint32_t id) {
 
 bool index_is_gone(Shard& shard) {
   const auto ended = [&](const Copy& copy) { return has_ended(shard, copy.member); };
-  return shard.view().stranded && std::ranges::all_of(shard.view().copies, ended);
+  return shard.view().stranded && !shard.view().unproven && std::ranges::all_of(shard.view().copies, ended);
 }
 
 // Whether a server that is up has no later view. A client that was idle may have missed a whole restore.
@@ -56,6 +56,12 @@ Task<bool> is_gone(Shard& shard) {
 
 bool is_hopeless(Shard& shard, Job& job) {
   if (job.delay.kind == Cause::Kind::kRecordGone) return true;
+  if (shard.view().stranded && shard.view().unproven) {
+    job.delay = {TESSERA_UNAVAILABLE,
+                 "this key's shard waits for the operator, since etcd and its servers have restarted"};
+    job.lost_since.reset();
+    return false;
+  }
   if (shard.view().stranded)
     job.delay = {TESSERA_LOST, "no server that is up has this key's index and log intact"};
   if (!std::exchange(job.met_loss, false) && !shard.view().stranded) {

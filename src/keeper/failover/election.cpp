@@ -229,16 +229,19 @@ bool is_quorum(const View& view, const ClusterHealth& health,
 }
 
 bool rests_on_etcd(const View& view, const std::function<Presence(const Member&)>& presence) {
-  const auto is = [&](Presence wanted, uint32_t id) {
-    return (view.member(id) != nullptr ? presence(*view.member(id)) : Presence::kReplaced) == wanted;
+  const auto is_out = [&](uint32_t id) {
+    return view.member(id) == nullptr || presence(*view.member(id)) != Presence::kPresent;
   };
-  const auto has_forgotten = std::bind_front(is, Presence::kReplaced);
   // Every later epoch began with a fence on one of the copies.
-  if (std::ranges::all_of(view.copies, std::bind_front(is, Presence::kPresent), &Copy::member) ||
-      std::ranges::all_of(view.copies, has_forgotten, &Copy::member) || TESSERA_MUTANT(trust_survivors))
+  if (std::ranges::none_of(view.copies, is_out, &Copy::member) || TESSERA_MUTANT(trust_survivors))
     return false;
-  return Tally(view.voters, has_forgotten, false).is_quorum() ||
-         Tally(view.former_voters, has_forgotten, false).is_quorum();
+  const bool with_etcd = !TESSERA_MUTANT(half_needs_no_proof);
+  return Tally(view.voters, is_out, with_etcd).is_quorum() ||
+         Tally(view.former_voters, is_out, with_etcd).is_quorum();
+}
+
+const std::vector<EtcdRun>& oldest_runs(const View& view) {
+  return view.former_voters.empty() ? view.etcd_runs : view.former_etcd_runs;
 }
 
 int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive) {

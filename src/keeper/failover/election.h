@@ -26,7 +26,7 @@ void pass_on_votes(const View& before, bool spread, const ClusterHealth& health,
 bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs);
 constexpr const char* kEtcdHasLostItsVote =
     "etcd has restarted or hides its /metrics, so half of a small group is no quorum; if its other half is "
-    "dead for good, run `tessera recover-etcd --force`";
+    "dead for good and never went on alone, run `tessera recover-etcd --force --keep-survivors`";
 
 // How many more servers or racks, whichever they are, can be lost with a quorum left. It is -1 if the voters
 // that are alive are no quorum now.
@@ -47,8 +47,10 @@ enum class Presence : uint8_t {
 bool is_quorum(const View& view, const ClusterHealth& health,
                const std::function<Presence(const Member&)>& presence);
 
-// Whether only etcd can tell that the copies which are left were never dropped: the voters that have lost
-// their memory were enough to go on without them.
+// Whether only etcd can tell that the shard has not gone on from this view, without the copies that are left
+// or to other servers: the voters that cannot testify were enough for that, together with etcd as it was.
 bool rests_on_etcd(const View& view, const std::function<Presence(const Member&)>& presence);
+// The runs that must have the view for that.
+const std::vector<EtcdRun>& oldest_runs(const View& view);
 
 }  // namespace tessera

@@ -100,7 +100,7 @@ void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
 void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
   others_.clear();
   const uint64_t serial_before = std::exchange(stored_serial_, 0);
-  const bool marked_before = std::exchange(mark_, "") == kDoubted;
+  const std::string mark_before = std::exchange(mark_, "");
   for (const auto& [key, value, revision, writes] : entries) {
     if (key == kSpecKey) {
       learn_spec(value);
@@ -111,7 +111,8 @@ void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
       others_.push_back(std::move(*heartbeat));
     }
   }
-  if ((spec_lost() && stored_serial_ != serial_before) || (mark_ == kDoubted && !marked_before))
+  if (mark_ != mark_before) returned_.notify();
+  if ((spec_lost() && stored_serial_ != serial_before) || (mark_ == kDoubted && mark_before != kDoubted))
     host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
 }
 

@@ -52,7 +52,7 @@ class EtcdWatch {
   Heartbeat heartbeat_;
   std::function<void()> changed_;
   Signal hurry_;
-  Signal returned_;  // etcd answers again.
+  Signal returned_;  // etcd answers again, or has been recovered, so it may be in other runs.
   Time read_at_;
 
   std::optional<std::string> read_problem_ = "etcd has yet to answer";

@@ -3,7 +3,7 @@
 //
 // A keeper may pause at any step, so any view that was ever committed may be announced at any later time, to
 // any set of servers. An announcement is one step here. One that falls short of a quorum is left out, and so
-// are terms, since both can only stop a keeper.
+// are terms, since both can only stop a keeper. A search may end with servers that restart or are given up.
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -21,6 +21,8 @@ struct Rules {
   bool without_former_voters = false;
   bool names_runs_at_once = false;
   bool restore_keeps_the_run = false;
+  bool servers_are_lost = false;
+  bool proof_only_if_most_restart = false;
 };
 
 class Model {
@@ -35,6 +37,7 @@ class Model {
       if (seen.insert(state).second) queue.push_back(std::move(state));
     };
     for (; !queue.empty() && !split_; queue.pop_front()) {
+      if (rules_.servers_are_lost) lose_servers(queue.front());
       for (const int view : queue.front().unannounced) announce(queue.front(), view, reach);
       for (size_t etcd = 0; etcd < queue.front().etcds.size(); ++etcd) {
         commit(queue.front(), etcd, reach);
@@ -104,6 +107,48 @@ class Model {
     }
   }
 
+  // etcd goes back to an earlier view, as a new run, and the servers that know better are lost. One of those
+  // had a copy, or else the copies would still be current.
+  void lose_servers(const State& state) {
+    for (int old = views_[state.latest].parent; old >= 0; old = views_[old].parent) {
+      uint32_t knowing = 0;
+      for (size_t server = 0; server < state.heard.size(); ++server) {
+        const Word promise = views_[state.heard[server]].view.generation.promise();
+        if (contradicts(std::bit_cast<PromiseWord>(promise), views_[old].view.generation))
+          knowing |= 1U << server;
+      }
+      const auto knows = [&](const Copy& copy) { return (knowing >> (copy.member - 1) & 1) != 0; };
+      if (std::ranges::any_of(views_[old].view.copies, knows) && tried_losses_.emplace(old, knowing).second)
+        split_ = split_ || goes_on_without(views_[old].view, knowing);
+    }
+  }
+
+  // Each server is present, has restarted, has been given up, or is only silent.
+  bool goes_on_without(const View& view, uint32_t knowing) const {
+    enum Fate : uint8_t { kThere, kRestarted, kGivenUp };
+    for (uint32_t fates = 0; fates < 1U << (2 * view.members.size()); ++fates) {
+      const auto fate = [&](uint32_t member) { return fates >> (2 * (member - 1)) & 3; };
+      const auto presence = [&](const Member& member) {
+        if (fate(member.id) == kThere) return Presence::kPresent;
+        return fate(member.id) == kRestarted ? Presence::kReplaced : Presence::kMissing;
+      };
+      Loss loss{.number = 1, .switched_off = true, .last_member = view.last_member};
+      uint32_t there = 0;
+      for (const Member& member : view.members) {
+        if (fate(member.id) != kGivenUp) loss.present.push_back(member.id);
+        if (fate(member.id) == kThere) there |= 1U << (member.id - 1);
+      }
+      ClusterHealth health{.spec = view.spec, .etcd_runs = {~EtcdRun{0}}};
+      health.spec.losses = {loss};
+      const auto has_restarted = [&](uint32_t member) { return fate(member) == kRestarted; };
+      const bool asks_etcd = rules_.proof_only_if_most_restart
+                                 ? Tally(view.voters, has_restarted, false).is_quorum()
+                                 : rests_on_etcd(view, presence);
+      if ((there & knowing) == 0 && is_quorum(view, health, presence) && !asks_etcd) return true;
+    }
+    return false;
+  }
+
   // Keepers may take any servers for down. Views that different etcds have taken differ in their stamps.
   const std::set<int>& successors(int parent, size_t etcd, EtcdRun run) {
     const auto [known, is_new] = successors_.try_emplace({parent, etcd, run});
@@ -155,6 +200,7 @@ class Model {
   std::deque<Node> views_;
   std::map<std::pair<int, std::vector<EtcdRun>>, std::vector<uint32_t>> quorums_;
   std::map<std::tuple<int, size_t, EtcdRun>, std::set<int>> successors_;
+  std::set<std::pair<int, uint32_t>> tried_losses_;
   bool split_ = false;
 };
 
@@ -174,6 +220,17 @@ TEST(VotersModel, NoOldCopyOfEtcdGivesAShardTwoHistories) {
 TEST(VotersModel, FindsTheSplitWhenARuleIsTakenOut) {
   EXPECT_TRUE(Model(view_of(2, 1, "....."), {.without_former_voters = true}).can_split());
   EXPECT_TRUE(Model(view_of(2, 2, "...."), {.names_runs_at_once = true}).can_split());
+}
+
+TEST(VotersModel, NoOldViewServesOnceThoseThatKnewBetterAreLost) {
+  for (const View& view :
+       {view_of(1, 1, ".."), view_of(2, 1, "..."), view_of(2, 1, "aabc"), view_of(2, 2, "...."),
+        view_of(1, 1, "aabb"), view_of(2, 1, "....."), view_of(2, 2, "aabcd")}) {
+    Rules rules{.commits = view.members.size() < 5 ? 3U : 2U, .restores = 0, .servers_are_lost = true};
+    EXPECT_FALSE(Model(view, rules).can_split()) << view.members.size() << " at m = " << view.geometry().m;
+    rules.proof_only_if_most_restart = true;
+    EXPECT_TRUE(Model(view, rules).can_split()) << view.members.size() << " at m = " << view.geometry().m;
+  }
 }
 
 TEST(VotersModel, OnlyASmallGroupReliesOnARestoreStartingANewRun) {

@@ -124,7 +124,8 @@ void etcd_is_lost_while_the_only_server_with_a_view_is_silent(Stage& stage) {
   stage.recover_etcd();
   expect(stage.view().unproven, "nothing shows that the others never went on without the home");
   const Failure failure =
-      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true));
+      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
+                                    {.silent_are_dead = true, .survivors_are_current = true}));
   expect(!failure, "the operator vouches for it");
   stage.await_whole();
 }
@@ -221,8 +222,8 @@ void a_recovery_is_forced_past_a_dead_home(Stage& stage) {
   stage.etcd.restore({});
   stage.home().lose_power();
   const auto recover = [&](bool force) {
-    return stage.run(
-        recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), force));
+    return stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
+                                         {.silent_are_dead = force}));
   };
   expect(recover(false).value_or("").ends_with("--force"), "it refuses, and says how to go on");
   expect(!recover(true), "it goes on");
@@ -717,7 +718,8 @@ void etcd_restarts_as_half_of_a_group_of_2m_dies(Stage& stage) {
   const ControlStatus control = stage.run(inspect_control(*stage.coordinator, status));
   expect(!status.serving && control.lost_its_vote, "the shard waits, and status says why");
   const Failure failure =
-      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true));
+      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
+                                    {.silent_are_dead = true, .survivors_are_current = true}));
   expect(!failure, "the operator vouches for etcd");
   stage.until_failover();
   stage.put(stage.client(), "sword", "sharp");

@@ -12,7 +12,7 @@ void restart(Process& process) {
 
 // Nothing that was written before counts any longer.
 void accept_the_loss(Stage& stage, bool switched_off = false) {
-  stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 10s);
+  stage.await("the shard is stranded", [&] { return stage.view().stranded || stage.view().unproven; }, 10s);
   stage.accept_loss({.no_backup = true, .switched_off = switched_off});
   stage.await("every shard serves", [&] {
     return std::ranges::all_of(stage.views(),
@@ -186,8 +186,8 @@ void a_current_standby_outlives_a_power_cut(Stage& stage) {
   stage.add_keeper();
   if (kEtcdRestarts) {
     stage.await("the keeper doubts it", [&] { return stage.view().unproven; });
-    expect(!stage.run(
-               recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), true)),
+    expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
+                                          {.silent_are_dead = true, .survivors_are_current = true})),
            "the operator vouches for it");
   }
   stage.await_whole();
@@ -205,6 +205,111 @@ void both_copies_sleep_through_a_power_cut(Stage& stage) {
   for (ServerProcess* server : survivors) server->machine.resume();
   stage.await_whole();
   expect(!stage.view().unproven, "together they show that the shard never went on");
+  stage.expect_value("gold", "100");
+}
+
+void expect_to_wait(Stage& stage, const std::string& key) {
+  const Answer answer = stage.finish(stage.start(stage.client(), {.key = key, .timeout = 5s}));
+  expect(answer.status == TESSERA_UNAVAILABLE, key + " is neither served nor called lost");
+}
+
+void recover(Stage& stage, Assurances assurances) {
+  const Failure failure = stage.run(
+      recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(), assurances));
+  expect(!failure, "etcd is recovered: " + failure.value_or(""));
+}
+
+// Returns the standbys, which wake to an old etcd and know nothing of the last write. No keeper runs.
+std::vector<ServerProcess*> go_on_without_the_standbys_and_forget_it(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  const Etcd::Disk backup = stage.etcd.disk();
+  std::vector survivors{&stage.standby()};
+  if (stage.view().geometry().m == 2) survivors.push_back(&stage.standby(1));
+  for (ServerProcess* server : survivors) server->machine.pause();
+  stage.until_failover();
+  stage.put(stage.client(), "gold", "40");
+  stage.keeper().kill();
+  for (ServerProcess& server : stage.servers) {
+    if (std::ranges::count(survivors, &server) == 0) server.kill();
+  }
+  stage.etcd.restore(backup);
+  for (ServerProcess* server : survivors) server->machine.resume();
+  return survivors;
+}
+
+void the_half_that_went_on_restarts_and_etcd_goes_back(Stage& stage) {
+  restart_all_but(stage, go_on_without_the_standbys_and_forget_it(stage));
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  stage.finish(stage.start(stage.client(), {.key = "gold", .timeout = 5s}));
+  stage.check_history();
+  recover(stage, {.silent_are_dead = true});
+  expect_to_wait(stage, "gold");
+  accept_the_loss(stage);
+}
+
+template <bool kByForce>
+void those_that_went_on_are_given_up_and_etcd_goes_back(Stage& stage) {
+  go_on_without_the_standbys_and_forget_it(stage);
+  const std::array added{stage.add_server({}).role, stage.add_server({}).role, stage.add_server({}).role};
+  stage.edit([&](Spec& spec) { spec.servers.insert(spec.servers.end(), added.begin(), added.end()); });
+  stage.add_keeper();
+  if (kByForce) {
+    recover(stage, {.silent_are_dead = true});
+  } else {
+    stage.accept_loss({.no_backup = true, .switched_off = true});
+  }
+  stage.world.run_for(3s);
+  expect_to_wait(stage, "gold");
+  accept_the_loss(stage, true);
+}
+
+// Nothing in reach differs from a power cut.
+void an_old_etcd_and_the_files_know_only_servers_that_were_drained(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  const Etcd::Disk backup = stage.etcd.disk();
+  const std::array added{&stage.add_server({.group = 1}), &stage.add_server({.group = 1}),
+                         &stage.add_server({.group = 1})};
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = true;
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+  });
+  stage.await("the shard has moved", [&] {
+    return stage.view().members.size() == added.size() &&
+           stage.view().member_at(added[0]->role.address) != nullptr;
+  });
+  restart_all_but(stage, {added.begin(), added.end()});
+  stage.etcd.restore(backup);
+  stage.add_keeper();
+  const Directory directory(stage.view().geometry());
+  stage.await("the empty servers have a view", [&] {
+    return load<EpochWord>(&stage.servers[0].region()[directory.signs(ShardId{0})]).revision != 0;
+  });
+  ClientProcess& client = stage.add_client({});
+  for (const ServerProcess* server : added) stage.hold(client, *server);
+  client.start();
+  stage.await("the client has opened", [&] { return client.is_open(); });
+  const Answer answer = stage.finish(stage.start(client, {.key = "gold", .timeout = 5s}));
+  expect(answer.status == TESSERA_UNAVAILABLE, "the key is not called lost");
+  stage.recover_etcd();
+  stage.await_whole();
+  stage.expect_value("gold", "100");
+}
+
+// As when the power fails in one of two racks.
+template <bool kEtcdRestarts>
+void half_of_a_small_group_restarts(Stage& stage) {
+  stage.put(stage.client(), "gold", "100");
+  restart_all_but(stage, {&stage.standby(0), &stage.standby(1)});
+  if (kEtcdRestarts) stage.etcd.restart();
+  if (!kEtcdRestarts) stage.recover_etcd();  // It must do no harm.
+  stage.add_keeper();
+  if (kEtcdRestarts) {
+    stage.await("the keeper doubts them", [&] { return stage.view().unproven; });
+    expect_to_wait(stage, "gold");
+    recover(stage, {.survivors_are_current = true});
+  }
+  stage.await_whole();
   stage.expect_value("gold", "100");
 }
 
@@ -283,6 +388,24 @@ std::vector<Story> power_cut_stories() {
        {},
        {}},
       {"BothCopiesSleepThroughAPowerCut", both_copies_sleep_through_a_power_cut, {}, {}},
+      {"TheHalfThatWentOnRestartsAndEtcdGoesBack",
+       the_half_that_went_on_restarts_and_etcd_goes_back,
+       {.m = 2, .servers = 4, .fold_age_ms = 60'000},
+       {"half_needs_no_proof"}},
+      {"ThoseThatWentOnAreGivenUpAndEtcdGoesBack",
+       those_that_went_on_are_given_up_and_etcd_goes_back<false>,
+       {.fold_age_ms = 60'000},
+       {}},
+      {"ARecoveryIsForcedPastTheHalfThatWentOn",
+       those_that_went_on_are_given_up_and_etcd_goes_back<true>,
+       {.m = 2, .servers = 4, .fold_age_ms = 60'000},
+       {}},
+      {"AnOldEtcdAndTheFilesKnowOnlyServersThatWereDrained",
+       an_old_etcd_and_the_files_know_only_servers_that_were_drained,
+       {.servers = 3},
+       {}},
+      {"HalfOfASmallGroupRestarts", half_of_a_small_group_restarts<false>, {.m = 2, .servers = 4}, {}},
+      {"HalfOfASmallGroupRestartsWithEtcd", half_of_a_small_group_restarts<true>, {.m = 2, .servers = 4}, {}},
       {"EveryServerIsReplacedAtANewAddress", every_server_is_replaced_at_a_new_address, {.servers = 3}, {}},
       {"MostOfAGroupDiesWhileItIsDrained", most_of_a_group_dies_while_it_is_drained, {.servers = 3}, {}},
   };
