@@ -404,11 +404,11 @@ class Client {
     if (!handle_) return {batch_.data(), 0};
     batch_.resize(std::max(batch_.size(), held_.size() + kBatchResults));
     if (std::exchange(pinned_, false)) tessera_unpin_results(handle_.get());
+    // A cancellation may act in the library, so the held results stay held until that has returned.
+    const std::size_t fresh = poll_submitted(&batch_[held_.size()], held_.empty() ? wait.count() : 0);
     lent_.clear();
     lent_.swap(held_);
     for (std::size_t i = 0; i < lent_.size(); ++i) batch_[i] = lent_[i].raw();
-    const std::size_t fresh =
-        tessera_poll(handle_.get(), &batch_[lent_.size()], kBatchResults, lent_.empty() ? wait.count() : 0);
     return {batch_.data(), lent_.size() + fresh};
   }
 
@@ -520,6 +520,16 @@ class Client {
     if (!handle_) return open_status_ == TESSERA_OK ? TESSERA_INVALID : open_status_;
     own_error_.clear();
     return tessera_submit(handle_.get(), &request);
+  }
+
+  // Leaves out the answers to a blocking call whose thread was cancelled.
+  std::size_t poll_submitted(tessera_result* results, std::int64_t wait_us) {
+    const auto is_abandoned = [](const tessera_result& result) { return result.tag > kMaxTag; };
+    for (;;) {
+      const std::size_t count = tessera_poll(handle_.get(), results, kBatchResults, wait_us);
+      const tessera_result* end = std::remove_if(results, results + count, is_abandoned);
+      if (end != results || count == 0) return static_cast<std::size_t>(end - results);
+    }
   }
 
   // The caller may be reading the last poll's results, and its requests may point into them.

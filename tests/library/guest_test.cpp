@@ -50,6 +50,36 @@ TEST_F(Guest, ACancellationWaitsForAnUpdateAndAClose) {
   }
 }
 
+TEST_F(Guest, ACancelledPollLosesNoResult) {
+  ASSERT_EQ(client.submit(Request::increment("sold").tag(7)), TESSERA_OK);
+  ASSERT_THAT(client.increment("sold"), is_ok());
+  std::thread([&] {
+    pthread_cancel(pthread_self());
+    client.poll();
+    ADD_FAILURE() << "the cancellation did not act";
+  }).join();
+  const Results results = client.poll(Client::kWhileInFlight);
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_EQ(results.begin()->tag, 7);
+}
+
+TEST_F(Guest, APollReturnsNoAnswerOfACancelledCall) {
+  // The call's first request is accepted, and its function asks for the cancellation.
+  const tessera_update_fn cancel = [](void* /*context*/, tessera_item* /*item*/) {
+    pthread_cancel(pthread_self());
+    return TESSERA_KEEP;
+  };
+  std::vector<Request> requests(2000, Request::increment("k"));
+  requests.front() = Request::update("k", cancel, nullptr);
+  std::thread([&] {
+    (void)client.call_all(requests);
+    ADD_FAILURE() << "the cancellation did not act";
+  }).join();
+  ASSERT_GT(client.stats().in_flight, 0);
+  EXPECT_TRUE(client.poll(Client::kWhileInFlight).empty());
+  EXPECT_EQ(client.stats().in_flight, 0);
+}
+
 TEST_F(Guest, ClosingCallsNoUpdateFunction) {
   int calls = 0;
   const tessera_update_fn count = [](void* context, tessera_item* /*item*/) {
