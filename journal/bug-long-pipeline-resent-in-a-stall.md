@@ -16,8 +16,8 @@ the close or the unread bytes that may hide it.
 That also covers a resend that one thread reads before another has seen the close, and a client that times out just as its reply arrives: a pipeline stays announced for 100 ms after a late reply, and is remembered if that draws a reset.
 
 Eight clients with timeouts of 300 ms and pipelines of up to 40 MB were run while the gateway or the cluster was paused 40 times. In three such runs about 1,200 pipelines were sent again, and 12 applied twice.
-Eleven were behind a slow proxy. In the six that were traced, it had passed on a close or a reset late, or had taken the last reply just as its client gave up. The one on a direct connection was not traced. It fits a client that
-closes its socket over 100 ms after its timeout. See [reply-lost-on-the-way](bug-reply-lost-on-the-way.md).
+Eleven were behind a slow proxy. In the six that were traced, it had passed on a close or a reset late, or had taken the last reply just as its client gave up. See [reply-lost-on-the-way](bug-reply-lost-on-the-way.md), and for the one on a
+direct connection [timeout-as-the-gateway-resumes](bug-timeout-as-the-gateway-resumes.md).
 
 **What was rejected.** Reading on without limit breaks `--buffer-memory`. Answering `UNKNOWN` without waiting would fail every client that shares a counter with a
 bulk load. A keepalive draws no reset from a closed socket that has bytes to send. Looking up the peer's socket works only on one machine, and not behind a proxy.

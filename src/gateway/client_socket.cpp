@@ -26,11 +26,16 @@ Transfer ClientSocket::send(Output& out) {
 }
 
 void ClientSocket::end_sending() {
-  // A stream that has failed may have closed its descriptor, whose number may be another's by now.
-  if (stream_->receive({}).error == StreamError::kNone) ended_ = ::shutdown(fd_, SHUT_WR) == 0;
+  // A stream without a round trip has closed its descriptor, whose number may be another's by now.
+  if (stream_->network_round_trip()) ended_ = ::shutdown(fd_, SHUT_WR) == 0;
 }
 
-bool ClientSocket::is_reset() const { return info_of(fd_).tcpi_state == TCP_CLOSE; }
+bool ClientSocket::is_reset() const { return info_of(fd_).tcpi_state == TCP_CLOSE && !has_delivered_end(); }
+
+bool ClientSocket::has_delivered_end() const {
+  int waiting = 0;
+  return ended_ && ::ioctl(fd_, SIOCOUTQ, &waiting) == 0 && waiting == 0;
+}
 
 // The kernel gives the age of the last acknowledgement. The end of the stream carries one, and a reset does
 // not.
@@ -38,11 +43,13 @@ ClientSocket::State ClientSocket::state() const {
   const tcp_info info = info_of(fd_);
   int unread = 0;
   ::ioctl(fd_, SIOCINQ, &unread);
-  const bool reset = info.tcpi_state == TCP_CLOSE;
+  const bool over = info.tcpi_state == TCP_CLOSE;
+  const bool reset = over && !has_delivered_end();
   const uint64_t transmitted = sent_and_not_in(SIOCOUTQNSD);
   const uint64_t acknowledged = acknowledged_bytes();
-  return {.closed = reset || info.tcpi_state == TCP_CLOSE_WAIT,
+  return {.closed = over || info.tcpi_state == TCP_CLOSE_WAIT || info.tcpi_state == TCP_LAST_ACK,
           .reset = reset,
+          .finished = over && !reset,
           .backed_up = acknowledged == transmitted && transmitted < sent_bytes_,
           .unread_bytes = static_cast<size_t>(unread),
           .transmitted_bytes = transmitted,

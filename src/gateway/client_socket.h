@@ -11,6 +11,7 @@ class ClientSocket {
   struct State {
     bool closed = false;  // The client has closed at least its sending side.
     bool reset = false;
+    bool finished = false;   // Both sides have closed, and the client has acknowledged everything.
     bool backed_up = false;  // The client's buffer is full of replies, so its close would be a reset.
     size_t unread_bytes = 0;
     uint64_t transmitted_bytes = 0;  // Those that have left this machine.
@@ -39,6 +40,7 @@ class ClientSocket {
   uint64_t read_bytes() const;
 
  private:
+  bool has_delivered_end() const;
   uint64_t sent_and_not_in(unsigned long queue) const;
 
   const int fd_;

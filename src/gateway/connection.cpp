@@ -24,6 +24,9 @@ constexpr Duration kFollowInterval = 25ms;
 constexpr Duration kCloseInterval = 50ms;
 // A closed socket holds at most 4 MiB by default, which takes less than this at 100 Mbit/s.
 constexpr Duration kLongestDrain = 400ms;
+// How long a proxy has to reject a connection's last reply. The next job may be held meanwhile, so this must
+// end before that job could have timed out.
+constexpr Duration kLastResetWithin = kShortestTimeout * 3 / 4;
 // A command that meets a closed socket draws a reset, and the client then drops the replies that it has not
 // taken up. So a socket stays open until nothing has moved for this long, or the client closes it.
 constexpr Duration kCloseQuiet = 1s;
@@ -38,6 +41,8 @@ constexpr unsigned kStuckAtEndSeconds = 10;
 constexpr Bytes kShed =
     "-UNAVAILABLE not applied: an earlier command failed, too many were waiting, or the gateway is "
     "stopping\r\n";
+constexpr Bytes kShedResend =
+    "-UNKNOWN the command has not run, but it may be part of a pipeline that a client has sent before\r\n";
 constexpr Bytes kRepeated =
     "UNKNOWN the write may have been applied: a client has just sent the same one, and left without its "
     "reply";
@@ -63,13 +68,13 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
               }),
       linger_(loop, [this] { on_writable(); }),
       window_(session_, wake_),
-      resends_(shared.open, shared.abandoned),
+      resends_(shared.open, shared.abandoned, shared.doubtful),
       read_bytes_(kLeastReadBytes),
       socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)) {}
 
 void Connection::on_readable() {
   const Time looked_at = now();
-  look_if_due(looked_at);
+  presence_.awaits_reading() && !owes_client() ? look_at_client(looked_at) : look_if_due(looked_at);
   std::array<char, kLeastReadBytes> dropped;
   const MutableBytes room = session_.quitting ? MutableBytes(dropped) : in_.room(read_bytes_);
   input_full_ = room.empty();
@@ -105,8 +110,10 @@ void Connection::on_end_of_input() {
 void Connection::look_at_client(Time at) {
   // A socket that is new has not been watched, so the loop vouches for nothing about it.
   const Time watched_until = caught_up_at_ >= created_at_ ? caught_up_at_ : Time();
-  presence_.look(socket_->state(), {owes_client(), client_waits_, in_.size(), last_arrival_, watched_until},
-                 at);
+  const uint64_t read = presence_.awaits_reading() ? socket_->read_bytes() : 0;
+  const ClientSocket::State state = socket_->state();
+  shedding_ |= state.reset;
+  presence_.look(state, {owes_client(), client_waits_, in_.size(), last_arrival_, watched_until, read}, at);
   presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_at());
 }
 
@@ -123,12 +130,13 @@ void Connection::follow_client() {
     presence_.end_pipeline();
     if (!awaits_reset()) {
       if (presence_.closed_late()) resends_.abandon(now());
-      if (!may_miss) resends_.end_pipeline();
+      if (!may_miss && !presence_.under_way()) resends_.end_pipeline();
     }
   } else if (out_.empty() && !may_miss && !presence_.in_doubt() && !presence_.closed_late()) {
     resends_.note_received(window_.unanswered_writes() + (jobs_.empty() ? 0 : 1));
   }
-  if (socket_ && !follow_.armed() && (resends_.is_open() || presence_.in_doubt() || !reading_))
+  if (socket_ && !follow_.armed() &&
+      (resends_.is_open() || presence_.in_doubt() || presence_.awaits_reading() || !reading_))
     follow_.after(kFollowInterval);
 }
 
@@ -195,15 +203,25 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
-  if (end_of_input_) return !awaits_reset();
-  if (!ended_at_) {
-    ended_at_ = now();
-    socket_->end_sending();
+  if (end_of_input_) {
+    if (!awaits_reset()) return true;
+    // A client that has since closed its socket wholly acknowledges only what comes next.
+    if (now() >= last_sent_ + kLastResetWithin) end_sending();
+    look_if_due(now());
+    recheck_.after(kDoubtInterval);
+    return false;
   }
+  end_sending();
   recheck_.after(kCloseInterval);
   const bool quiet =
       now() - std::max(last_arrival_, last_sent_) >= kCloseQuiet || now() - *ended_at_ >= kLongestClose;
   return quiet && socket_->read_bytes() == socket_->sent_bytes();
+}
+
+void Connection::end_sending() {
+  if (ended_at_) return;
+  ended_at_ = now();
+  socket_->end_sending();
 }
 
 void Connection::start_commands() {
@@ -250,16 +268,50 @@ bool Connection::take(const Parser::Step& step) {
 
 bool Connection::shed(const Parser::Step& step) {
   if (step.kind == Parser::Kind::kNothing || step.kind == Parser::Kind::kMalformed) return take(step);
-  note_refused(kShed.substr(1), step.kind == Parser::Kind::kCommand ? parser_.args(in_.bytes()) : Args());
-  ++session_.shared.unavailable;
+  const Args words = step.kind == Parser::Kind::kCommand ? parser_.args(in_.bytes()) : Args();
+  const Sending sending = sending_of(words.empty() ? nullptr : find_command(words[0]), words);
+  // The rest of a resend may come when the shedding has ended. One that has timed out has no rest.
+  if (sending.fingerprint.writes && !presence_.timed_out()) {
+    if (!may_pass_gate(sending.fingerprint)) return false;
+    session_.shared.abandoned.pass(sending.fingerprint.hash);
+    ++writes_since_pause_;
+  }
+  look_for_first_sending(sending, words);
+  note_refused(kShed.substr(1), words);
   ++refused_;
+  doubtful_ += doubtful_ > 0 || session_.may_repeat(sending) ? 1 : 0;
+  ++(doubtful_ > 0 ? session_.shared.unknown : session_.shared.unavailable);
   return true;
+}
+
+// A command without words was too large to be read, and may have been anything.
+Sending Connection::sending_of(const Command* command, Args words) const {
+  Sending sending{.fingerprint = {.writes = words.empty()}, .arrived_at = last_arrival_};
+  if (command == nullptr) return sending;
+  if (command->name == "exec") sending.fingerprint = session_.multi.fingerprint;
+  if (!session_.multi.open) sending.fingerprint.add({command, words.from(1)});
+  return sending;
+}
+
+// A write that is refused cannot wait to learn whether it is a resend. If it may be, so may those behind it.
+void Connection::look_for_first_sending(const Sending& sending, Args words) {
+  Shared& shared = session_.shared;
+  if (words.empty() ? shared.doubtful.has_any(sending.arrived_at) : may_follow_unseen(sending.fingerprint))
+    session_.doubtful_until = now() + kRememberedFor;
+}
+
+// A connection that has announced its own trail is past this, so two never wait for each other.
+bool Connection::may_follow_unseen(const Fingerprint& write) const {
+  return write.writes && !resends_.is_open() &&
+         session_.shared.open.has_unseen(write.hash, presence_.read_at(), in_.bytes(),
+                                         client_waits_ || end_of_input_);
 }
 
 void Connection::control_shedding() {
   if (!idle()) return;
   const bool owed = refused_ > 0;
-  for (; refused_ > 0 && !output_full(); --refused_) out_.append(kShed);
+  for (; refused_ > 0 && !output_full(); doubtful_ = std::min(doubtful_, --refused_))
+    out_.append(refused_ > doubtful_ ? kShed : kShedResend);
   if (refused_ > 0) return;
   if (owed) wake_.soon();
   // A client that leaves its replies unread is still sending the same pipeline.
@@ -287,12 +339,12 @@ bool Connection::dispatch(Args words) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one", words);
   }
   const bool queued = session_.multi.open && !command.has(Command::kSteersMulti);
-  Fingerprint fingerprint = command.name == "exec" ? session_.multi.fingerprint : Fingerprint();
-  if (!queued) fingerprint.add({&command, words.from(1)});
+  session_.starting = sending_of(&command, words);
+  const Fingerprint& fingerprint = session_.starting.fingerprint;
   // The command is copied when it starts, or else each of its keys is in turn.
   const size_t bytes = queued || command.join == Join::kNone ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), words);
-  if (fingerprint.writes && !may_write(fingerprint)) return false;
+  if (fingerprint.writes && !(may_write(fingerprint) && may_pass_gate(fingerprint))) return false;
   held_since_.reset();
   AbandonedTrails& abandoned = session_.shared.abandoned;
   const bool remembered = fingerprint.writes && abandoned.has(fingerprint.hash, last_arrival_);
@@ -301,16 +353,16 @@ bool Connection::dispatch(Args words) {
   const bool repeat = (remembered && abandoned.claim(fingerprint.hash, last_arrival_)) || forgotten;
   if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
-  if (taken || window_.in_mid_command()) resends_.note(fingerprint, in_.bytes(), repeat);
+  if (!taken && !window_.in_mid_command()) return false;
+  resends_.note(fingerprint, in_.bytes(), repeat);
+  writes_since_pause_ += fingerprint.writes ? 1 : 0;
   return taken;
 }
 
 // Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at
 // afterwards. So either the look finds that the client may have gone, or the resend finds the trail.
 bool Connection::may_write(const Fingerprint& write) {
-  // A connection that has announced its own trail is past this, so two never wait for each other.
-  if (!resends_.is_open() && session_.shared.open.has_unseen(write.hash, presence_.read_at(), in_.bytes(),
-                                                             client_waits_ || end_of_input_)) {
+  if (may_follow_unseen(write)) {
     return has_held_for(std::max(session_.shared.settings.timeout(), kLongestDrain)) ? refuse_the_rest()
                                                                                      : hold_write();
   }
@@ -318,7 +370,7 @@ bool Connection::may_write(const Fingerprint& write) {
   if (opens || resends_.is_open()) resends_.announce(write, presence_.seen_at());
   const Time at = now();
   opens&& presence_.needs_look(at, 0ns) ? look_at_client(at) : look_if_due(at);
-  if (presence_.timed_out()) return refuse_the_rest();
+  if (presence_.timed_out() || shedding_) return refuse_the_rest();
   if (!presence_.in_doubt()) return true;
   if (!answered() || !out_.empty() || presence_.is_probing(socket_->sent_bytes())) return hold_write();
   // With no reply to try the client with, reading on brings its close, if there is one.
@@ -326,6 +378,13 @@ bool Connection::may_write(const Fingerprint& write) {
     return has_held_for(write.accumulates ? kLongestDrain : kShortestTimeout) || hold_write();
   // Only a reply can tell now, and a write that is safe to repeat may provide it.
   return !write.accumulates || refuse_the_rest();
+}
+
+// A resend brings enough writes to come to a gate, and does not pause there.
+bool Connection::may_pass_gate(const Fingerprint& write) {
+  if (session_.shared.abandoned.try_gates(write.hash, in_.bytes(), last_arrival_)) return true;
+  if (client_waits_ || end_of_input_) writes_since_pause_ = 0;
+  return writes_since_pause_ < kWritesBeforeGate || hold_write();
 }
 
 bool Connection::hold_write() {
@@ -362,7 +421,7 @@ bool Connection::start(const Command& command, Args words, bool queued) {
     }
   } catch (const Refusal& refusal) {
     note_refused(refusal.what(), words);
-    lone_reply_.error(refusal.what());
+    lone_reply_.error(session_.error_of(session_.starting, refusal.what()));
   }
   out_.take(lone_text_);
   return true;
@@ -377,13 +436,17 @@ Task<> Connection::run_job(Task<> job) {
 void Connection::note_refused(Bytes error, Args words) {
   const Command* command = words.empty() ? nullptr : find_command(words[0]);
   if (command != nullptr && command->on_refused != nullptr) command->on_refused(words.from(1), session_);
+  if (command != nullptr && session_.multi.open && error.starts_with("UNAVAILABLE"))
+    session_.multi.fingerprint.add({command, words.from(1)});
   session_.multi.spoil(error.starts_with("UNAVAILABLE"));
 }
 
 bool Connection::refuse(Bytes error, Args words) {
   if (!answered()) return false;
+  const Sending sending = sending_of(words.empty() ? nullptr : find_command(words[0]), words);
+  if (error.starts_with("UNAVAILABLE")) look_for_first_sending(sending, words);
   note_refused(error, words);
-  lone_reply_.error(error);
+  lone_reply_.error(session_.error_of(sending, error));
   out_.take(lone_text_);
   return true;
 }
@@ -399,8 +462,9 @@ void Connection::send() {
   if (out_.empty() || socket_full_) return;
   last_sent_ = now();
   look_if_due(last_sent_);
-  presence_.note_reply(last_sent_);
+  const uint64_t before = socket_->sent_bytes();
   const Transfer sent = socket_->send(out_);
+  if (sent.bytes > 0) presence_.note_reply(last_sent_, now(), before);
   active_ |= sent.bytes > 0;
   socket_full_ = !out_.empty();
   if (sent.error != StreamError::kNone) hang_up();
@@ -412,7 +476,7 @@ void Connection::hang_up() {
   !presence_.closed() || presence_.closed_late() ? resends_.abandon(now()) : resends_.end_pipeline();
   session_.quitting = session_.ending = true;
   doubted_at_.reset();
-  refused_ = 0;
+  refused_ = doubtful_ = 0;
   out_.clear();
   wake_.soon();
 }

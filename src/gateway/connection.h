@@ -32,18 +32,23 @@ class Connection final : StreamEvents {
   void look_if_due(Time at);
   void follow_client();
   bool awaits_reset() const;
+  void end_sending();
   void pump();
   void start_commands();
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
   bool dispatch(Args words);
   bool may_write(const Fingerprint& write);
+  bool may_follow_unseen(const Fingerprint& write) const;
+  bool may_pass_gate(const Fingerprint& write);
   bool hold_write();
   bool refuse_the_rest();
   bool start(const Command& command, Args words, bool queued);
   bool has_held_for(Duration time) const;
   Task<> run_job(Task<> job);
   bool refuse(Bytes error, Args words = {});
+  Sending sending_of(const Command* command, Args words) const;
+  void look_for_first_sending(const Sending& sending, Args words);
   void note_refused(Bytes error, Args words);
   bool shed(const Parser::Step& step);
   // Whether commands are refused until the connection has caught up with its client.
@@ -77,7 +82,9 @@ class Connection final : StreamEvents {
   Window window_;
   Resends resends_;
   Presence presence_;
-  uint64_t refused_ = 0;  // Commands that were shed and have no reply yet. Counting them needs no memory.
+  uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
+  uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
+  size_t writes_since_pause_ = 0;  // Since the client last proved that it was not in the middle of a resend.
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
   Buffer in_{session_.memory};

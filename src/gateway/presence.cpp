@@ -13,17 +13,20 @@ constexpr Duration kClosesWithin = 100ms;
 
 }  // namespace
 
-void Presence::note_reply(Time at) {
-  const Time waited_since = std::max(began_at_, std::exchange(replied_at_, at));
-  if (at >= waited_since + kShortestTimeout) may_miss_until_ = at + kClosesWithin;
+void Presence::note_reply(Time from, Time until, uint64_t behind_bytes) {
+  const Time waited_since = std::max(began_at_, std::exchange(replied_at_, from));
+  if (until < waited_since + kShortestTimeout) return;
+  may_miss_until_ = until + kClosesWithin;
+  if (!closed()) late_reply_behind_ = behind_bytes;
 }
 
 void Presence::note_arrival(Time at) {
-  if (under_way_) return;
+  // A look before the read knows better, because the bytes may have lain in the socket.
+  const bool dated = std::exchange(has_dated_unread_, false);
+  if (under_way()) return;
   read_at_ = at;
   may_miss_until_ = {};
-  // A look just before the read knows better, because the bytes may have lain in the socket.
-  if (looked_at_ < at && !in_doubt_ && !closed()) begin(at);
+  if (!dated && !in_doubt_ && !closed()) begin(at);
 }
 
 void Presence::begin(Time at) {
@@ -34,10 +37,15 @@ void Presence::begin(Time at) {
 
 void Presence::look(const ClientSocket::State& socket, const Input& input, Time now) {
   looked_at_ = now;
+  // A close with a reply unread is a reset, so after any other close the client has all that it acknowledges.
+  const uint64_t read = socket.closed ? socket.acknowledged_bytes : input.read_bytes;
+  if (late_reply_behind_ && !socket.reset && read > *late_reply_behind_) late_reply_behind_.reset();
   // The kernel gives only the age of the last bytes. If this thread was held up, others may be far older.
   const Duration unwatched = std::min(socket.since_sent, now - input.watched_until);
   const Duration lain = std::max(socket.since_received, unwatched >= kShortestTimeout ? unwatched : 0ns);
-  if (!under_way_ && !in_doubt_ && !closed() && socket.unread_bytes > 0) begin(now - lain);
+  if (!under_way() && !in_doubt_ && !closed() && socket.unread_bytes > 0 &&
+      !std::exchange(has_dated_unread_, true))
+    begin(now - lain);
   if (socket.closed) {
     if (!closed()) note_close(socket, input, lain, now);
   } else if (socket.backed_up || (socket.unread_bytes == 0 && now >= input.last_arrival + kShortestTimeout)) {
@@ -57,19 +65,20 @@ void Presence::note_close(const ClientSocket::State& socket, const Input& input,
   const bool unread = socket.unread_bytes > 0;
   // A client may time out while it is still sending, so its last bytes count only if nothing has begun.
   const Duration asked =
-      under_way_ ? std::max(now - asked_at_, socket.since_received) : socket.since_received;
+      under_way() ? std::max(now - asked_at_, socket.since_received) : socket.since_received;
   const bool waited = std::min(asked, socket.since_sent) - socket.since_closed >= kShortestTimeout;
   timed_out_ = in_doubt_ || ((input.owed || unread) && waited) || (input.owed && input.waiting && !unread);
-  in_doubt_ = !under_way_ && unread && lain - socket.since_closed >= kShortestTimeout;
+  in_doubt_ = !under_way() && unread && lain - socket.since_closed >= kShortestTimeout;
   // A close with a reply unread is a reset, and one before the reply leaves it unacknowledged.
   const bool missed = socket.reset || socket.acknowledged_bytes < socket.transmitted_bytes;
   const bool late =
-      under_way_ ? *closed_at_ >= began_at_ + kShortestTimeout : missed && may_miss_until_ != Time();
+      under_way() ? *closed_at_ >= began_at_ + kShortestTimeout : missed && may_miss_until_ != Time();
   seen_at_ = timed_out_ || in_doubt_ || late ? std::min(seen_at_, *closed_at_) : Time::max();
 }
 
 void Presence::follow_probe(const ClientSocket::State& socket, Time now) {
   if (socket.reset) return;
+  if (socket.finished && probe_) return note_seen(now, now);
   if (probe_ && probe_->acknowledged_at && now >= *probe_->acknowledged_at + kResetFollowsWithin)
     note_seen(probe_->at, now);
   if (!probe_ || probe_->behind_bytes == socket.transmitted_bytes) {

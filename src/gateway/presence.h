@@ -23,6 +23,8 @@ class Presence {
     size_t backlog = 0;    // Bytes that have been read and have not begun.
     Time last_arrival;
     Time watched_until;  // What had come by then has woken the connection.
+    uint64_t read_bytes =
+        0;  // Of the replies, before the socket's state was taken. Only awaits_reading() needs it.
   };
 
   // Bytes have come from a read that began at this time.
@@ -33,8 +35,11 @@ class Presence {
   void note_command() { under_way_ = true; }
   // Every command has had its reply.
   void end_pipeline() { under_way_ = false; }
-  void note_reply(Time at);
-  bool under_way() const { return under_way_; }
+  // A reply has left between these times, behind so many bytes. The thread may have been held up meanwhile.
+  void note_reply(Time from, Time until, uint64_t behind_bytes);
+  // A client that has not taken up a late reply may have given up on it, however long it takes to close.
+  bool awaits_reading() const { return late_reply_behind_.has_value(); }
+  bool under_way() const { return under_way_ || awaits_reading(); }
   // Whether a reply has just followed so long a wait that the client may be giving up as it arrives.
   bool may_miss_reply(Time now) const { return !closed() && now < may_miss_until_; }
 
@@ -75,6 +80,7 @@ class Presence {
   bool under_way_ = false;
   bool timed_out_ = false;
   bool in_doubt_ = false;
+  bool has_dated_unread_ = false;  // A look has found the next pipeline's first bytes in the socket.
   Time read_at_;
   Time began_at_;  // When the pipeline's first command reached this machine.
   Time asked_at_;  // Since when some command has always been unanswered.
@@ -83,6 +89,7 @@ class Presence {
   Time replied_at_;
   Time may_miss_until_;
   Time trusted_at_;  // When the last doubt ended.
+  std::optional<uint64_t> late_reply_behind_;
   std::optional<Time> closed_at_;
   std::optional<Probe> probe_;
 };

@@ -36,7 +36,7 @@ void Resends::announce(const Fingerprint& write, Time seen_at) {
 void Resends::announce_unanswered(std::optional<uint64_t> hash) {
   if (received_ == 0) return;
   publish(first_unanswered_, hash ? OpenTrails::Entry{*hash, first_->seen_at} : Announcement());
-  publish(first_, OpenTrails::Entry{first_->hash, first_->seen_at, OpenTrails::Opening(opening_)});
+  publish(first_, OpenTrails::Entry{first_->hash, first_->seen_at, Opening(opening_)});
 }
 
 void Resends::publish(Announcement& held, Announcement fresh) {
@@ -46,14 +46,16 @@ void Resends::publish(Announcement& held, Announcement fresh) {
 
 void Resends::note(const Fingerprint& write, Bytes input, bool repeat) {
   if (!write.writes) return;
-  if (begun_.empty()) opening_ = input.substr(0, OpenTrails::kOpeningBytes);
+  if (begun_.empty()) opening_ = input.substr(0, Opening::kBytes);
+  if (begun_.size() == kWritesBeforeGate) gate_ = input.substr(0, Opening::kBytes);
   if (begun_.size() < kMaxTrailWrites) begun_.push_back(write.hash);
   accumulates_ |= write.accumulates || repeat;
 }
 
 void Resends::note_input(Bytes input) {
-  if (begun_.empty() || opening_.size() == OpenTrails::kOpeningBytes) return;
-  opening_ += input.substr(0, OpenTrails::kOpeningBytes - opening_.size());
+  if (begun_.size() > kWritesBeforeGate) gate_ += input.substr(0, Opening::kBytes - gate_.size());
+  if (begun_.empty() || opening_.size() == Opening::kBytes) return;
+  opening_ += input.substr(0, Opening::kBytes - opening_.size());
   if (is_open())
     announce_unanswered(first_unanswered_ ? std::optional(first_unanswered_->hash) : std::nullopt);
 }
@@ -78,13 +80,15 @@ void Resends::end_pipeline() {
   publish(first_, {});
   publish(first_unanswered_, {});
   begun_ = Trail();
+  gate_.clear();
   accumulates_ = false;
   received_ = 0;
 }
 
 void Resends::abandon(Time now) {
+  doubtful_.add(begun_, now);
   // A client is better served by repeating writes such as SET than by an error.
-  if (accumulates_) abandoned_.add(std::exchange(begun_, {}), received_, now);
+  if (accumulates_) abandoned_.add(std::exchange(begun_, {}), received_, now, Opening(gate_));
   end_pipeline();
 }
 

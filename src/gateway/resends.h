@@ -27,10 +27,17 @@ struct Fingerprint {
   bool accumulates = false;  // Applying it twice is not the same as applying it once.
 };
 
+// A command as it reached the gateway.
+struct Sending {
+  Fingerprint fingerprint;
+  Time arrived_at;
+};
+
 // One connection's part.
 class Resends {
  public:
-  Resends(OpenTrails& open, AbandonedTrails& abandoned) : open_(open), abandoned_(abandoned) {}
+  Resends(OpenTrails& open, AbandonedTrails& abandoned, DoubtfulWrites& doubtful)
+      : open_(open), abandoned_(abandoned), doubtful_(doubtful) {}
   Resends(const Resends&) = delete;
   Resends& operator=(const Resends&) = delete;
   ~Resends() { end_pipeline(); }
@@ -60,11 +67,13 @@ class Resends {
 
   OpenTrails& open_;
   AbandonedTrails& abandoned_;
+  DoubtfulWrites& doubtful_;
   Announcement first_;
   Announcement first_unanswered_;  // Nothing while that is the first.
   Trail begun_;
   bool accumulates_ = false;
   std::string opening_;  // The input, from the first write on.
+  std::string gate_;     // The same from the write at the gate.
   size_t received_ = 0;  // Writes from the trail's start.
 };
 

@@ -5,11 +5,22 @@
 #include "gateway/execute/channel.h"
 #include "gateway/memory.h"
 #include "gateway/resp/output.h"
+#include "gateway/resp/reply.h"
 
 namespace tessera::gateway {
 
 struct Session {
   Session(Backend& backend, Shared& all, uint64_t number) : shared(all), channel(backend, all), id(number) {}
+
+  // Whether the command may be the resend of a write that has begun.
+  bool may_repeat(const Sending& sending) const {
+    return sending.fingerprint.writes && (sending.arrived_at < doubtful_until ||
+                                          shared.doubtful.has(sending.fingerprint.hash, sending.arrived_at));
+  }
+  // The error to reply with. It never says that such a command was not applied.
+  std::string error_of(const Sending& sending, Bytes error) const {
+    return may_repeat(sending) ? perhaps_applied_before(error) : std::string(error);
+  }
 
   Shared& shared;
   Channel channel;
@@ -19,6 +30,8 @@ struct Session {
   bool authenticated = shared.settings.password.empty();
   std::string name;
   Multi multi;
+  Sending starting;             // The command that is being started, or was last.
+  Time doubtful_until;          // Any write that arrives before this may be a resend.
   Output output;                // A job may add its reply here, in place of a copy in its Reply.
   bool quitting = false;        // No further command runs.
   bool ending = false;          // The gateway is stopping, or the client has gone.

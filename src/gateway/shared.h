@@ -34,6 +34,7 @@ struct Shared {
   uint16_t port = 0;
   OpenTrails open;
   AbandonedTrails abandoned{settings.buffer_bytes / kKiB};
+  DoubtfulWrites doubtful;
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};

@@ -5,20 +5,21 @@
 namespace tessera::gateway {
 namespace {
 
-// Clients send a command again within a second or two of giving up on it.
-constexpr Duration kRememberedFor = 5s;
 // Far more than a connection has in flight.
 constexpr size_t kMaxOffersAtFirst = 1024;
 
 }  // namespace
 
-void AbandonedTrails::add(Trail trail, size_t received, Time now) {
+Opening::Opening(Bytes input)
+    : size(std::min(input.size(), kBytes)), hash(std::hash<Bytes>()(input.substr(0, size))) {}
+
+void AbandonedTrails::add(Trail trail, size_t received, Time now, Opening gate) {
   const std::scoped_lock lock(mutex_);
   hashes_ += trail.size();
   received = std::max(received, trail.size() - std::min(trail.size(), kMaxOffersAtFirst));
   const uint64_t number = first_number_ + entries_.size();
   for (size_t i = received; i < trail.size(); ++i) offers_.emplace(trail[i], number);
-  entries_.push_back({.trail = std::move(trail), .received = received, .abandoned_at = now});
+  entries_.push_back({.trail = std::move(trail), .received = received, .abandoned_at = now, .gate = gate});
   if (received > 0) offer_next(number);
   while (hashes_ > kMaxTrailWrites && cut_longest()) continue;
   drop_stale(now);
@@ -26,9 +27,29 @@ void AbandonedTrails::add(Trail trail, size_t received, Time now) {
 
 void AbandonedTrails::offer_next(uint64_t number) {
   Entry& entry = entries_[number - first_number_];
-  const Key key{entry.trail[entry.offered++], number};
+  const Key key{entry.trail[entry.offered], number};
+  if (entry.offered == kWritesBeforeGate && entry.gate.size > 0) {
+    gates_.insert(key);
+    return;
+  }
   offers_.insert(key);
-  if (entry.offered < entry.received) leads_.insert(key);
+  if (++entry.offered < entry.received) leads_.insert(key);
+}
+
+// The sender may be repeating any of the trails that have come to this write.
+void AbandonedTrails::offer_those_behind(uint64_t hash) {
+  const auto first = leads_.lower_bound({hash, 0});
+  const auto last = leads_.upper_bound({hash, UINT64_MAX});
+  const std::vector<Key> reached(first, last);
+  leads_.erase(first, last);
+  for (const Key& lead : reached) offer_next(lead.second);
+}
+
+void AbandonedTrails::stop_offering(uint64_t number) {
+  const Entry& entry = entries_[number - first_number_];
+  if (entry.offered == entry.received) return;
+  leads_.erase({entry.trail[entry.offered - 1], number});
+  gates_.erase({entry.trail[entry.offered], number});
 }
 
 // Connections that were never idle have very long trails, which must not push out the unanswered writes of
@@ -36,14 +57,31 @@ void AbandonedTrails::offer_next(uint64_t number) {
 bool AbandonedTrails::cut_longest() {
   const auto longest =
       std::ranges::max_element(entries_, {}, [](const Entry& each) { return each.received - each.offered; });
-  auto& [trail, received, offered, abandoned_at] = *longest;
+  auto& [trail, received, offered, abandoned_at, gate] = *longest;
   if (received == offered) return false;
-  leads_.erase({trail[offered - 1], first_number_ + (longest - entries_.begin())});
+  stop_offering(first_number_ + (longest - entries_.begin()));
   trail.erase(trail.begin() + static_cast<ptrdiff_t>(offered),
               trail.begin() + static_cast<ptrdiff_t>(received));
   trail.shrink_to_fit();
   hashes_ -= std::exchange(received, offered) - offered;
   return true;
+}
+
+bool AbandonedTrails::try_gates(uint64_t hash, Bytes input, Time now) {
+  if (hashes_ == 0) return true;
+  const std::scoped_lock lock(mutex_);
+  drop_stale(now);
+  bool enough = true;
+  for (auto each = gates_.lower_bound({hash, 0}); each != gates_.end() && each->first == hash;) {
+    const Key key = *each++;
+    Opening& gate = entries_[key.second - first_number_].gate;
+    enough &= input.size() >= gate.size;
+    if (!gate.starts(input)) continue;
+    gate = {};
+    gates_.erase(key);
+    offer_next(key.second);
+  }
+  return enough;
 }
 
 bool AbandonedTrails::has(uint64_t hash, Time now) {
@@ -60,13 +98,14 @@ bool AbandonedTrails::claim(uint64_t hash, Time now) {
   const auto offer = offers_.lower_bound({hash, 0});
   if (offer == offers_.end() || offer->first != hash) return false;
   offers_.erase(offer);
-  // The claimant may be repeating any of the trails that have come to this write.
-  const auto first = leads_.lower_bound({hash, 0});
-  const auto last = leads_.upper_bound({hash, UINT64_MAX});
-  const std::vector<Key> reached(first, last);
-  leads_.erase(first, last);
-  for (const Key& lead : reached) offer_next(lead.second);
+  offer_those_behind(hash);
   return true;
+}
+
+void AbandonedTrails::pass(uint64_t hash) {
+  if (hashes_ == 0) return;
+  const std::scoped_lock lock(mutex_);
+  offer_those_behind(hash);
 }
 
 void AbandonedTrails::drop_stale(Time now) {
@@ -79,8 +118,20 @@ void AbandonedTrails::drop_stale(Time now) {
     for (size_t i = 0; i < oldest.trail.size(); ++i) {
       if (i < oldest.offered || i >= oldest.received) offers_.erase({oldest.trail[i], first_number_});
     }
-    if (oldest.offered > 0) leads_.erase({oldest.trail[oldest.offered - 1], first_number_});
+    stop_offering(first_number_);
     hashes_ -= oldest.trail.size();
+  }
+}
+
+void DoubtfulWrites::add(const Trail& trail, Time now) {
+  if (trail.empty()) return;
+  const auto raise = [until = now + kRememberedFor](std::atomic<Time>& cell) {
+    for (Time old = cell; old < until && !cell.compare_exchange_weak(old, until);) continue;
+  };
+  raise(latest_);
+  for (const uint64_t hash : trail) {
+    raise(until_[hash % kCells]);
+    raise(until_[other(hash)]);
   }
 }
 
@@ -98,16 +149,11 @@ void OpenTrails::replace(const std::optional<Entry>& old, const std::optional<En
   }
 }
 
-OpenTrails::Opening::Opening(Bytes input)
-    : size(std::min(input.size(), kOpeningBytes)), hash(std::hash<Bytes>()(input.substr(0, size))) {}
-
 bool OpenTrails::has_unseen(uint64_t hash, Time time, Bytes input, bool whole) {
   Part& part = part_of(hash);
   const std::scoped_lock lock(part.mutex);
   const auto may_be_repeated = [&](const Entry& entry) {
-    const Opening& opening = entry.opening;
-    if (input.size() < opening.size) return !whole;
-    return opening.size == 0 || opening == Opening(input.substr(0, opening.size));
+    return input.size() < entry.opening.size ? !whole : entry.opening.starts(input);
   };
   return std::any_of(part.entries.lower_bound({hash, Time::min()}), part.entries.lower_bound({hash, time}),
                      may_be_repeated);

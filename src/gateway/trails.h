@@ -1,6 +1,7 @@
 // The writes that some client may send again, as all of a gateway's threads share them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <deque>
@@ -17,6 +18,28 @@ namespace tessera::gateway {
 using Trail = std::vector<uint64_t>;
 constexpr size_t kMaxTrailWrites = size_t{1} << 20;
 
+// Clients send a command again within a second or two of giving up on it.
+constexpr Duration kRememberedFor = 5s;
+
+// Some input, from a write on.
+struct Opening {
+  // Enough for a write and the key of the next.
+  static constexpr size_t kBytes = 256;
+
+  Opening() = default;
+  explicit Opening(Bytes input);
+
+  bool starts(Bytes input) const { return size == 0 || *this == Opening(input.substr(0, size)); }
+  auto operator<=>(const Opening&) const = default;
+
+  size_t size = 0;
+  uint64_t hash = 0;
+};
+
+// Other clients can claim a trail's answered writes by chance, as when all are the INCR of one counter. So
+// behind this many a trail has a gate, which only the same input opens.
+constexpr size_t kWritesBeforeGate = 32;
+
 // The writes of connections that were abandoned lately. Each can be claimed once, by any connection. If
 // another client claims one, it is told UNKNOWN and the resend runs in its place, which comes to the same.
 class AbandonedTrails {
@@ -26,9 +49,14 @@ class AbandonedTrails {
 
   // The client has had the replies to the first `received` writes. It repeats those only with its whole
   // pipeline, so each can be claimed only after the one before it.
-  void add(Trail trail, size_t received, Time now);
+  void add(Trail trail, size_t received, Time now, Opening gate = {});
+  // Opens the gates that `input`, which starts with this write, fits. Returns false if it is too short to
+  // tell.
+  bool try_gates(uint64_t hash, Bytes input, Time now);
   bool has(uint64_t hash, Time now);
   bool claim(uint64_t hash, Time now);
+  // The write is not going to run, so it stays on offer, and those behind it join it.
+  void pass(uint64_t hash);
   // Whether a trail has been dropped for lack of room, so that any write may be a repeat.
   bool has_forgotten(Time now) const { return now <= forgotten_until_.load(); }
 
@@ -38,10 +66,13 @@ class AbandonedTrails {
     size_t received = 0;
     size_t offered = 0;  // Of the received ones.
     Time abandoned_at;
+    Opening gate;
   };
   using Key = std::pair<uint64_t, uint64_t>;  // A hash, and the number of its entry.
 
   void offer_next(uint64_t number);
+  void offer_those_behind(uint64_t hash);
+  void stop_offering(uint64_t number);
   bool cut_longest();
   void drop_stale(Time now);
 
@@ -52,30 +83,36 @@ class AbandonedTrails {
   uint64_t first_number_ = 0;
   std::multiset<Key> offers_;
   std::set<Key> leads_;  // Offers that have a received write behind them.
+  std::set<Key> gates_;  // Writes that would be on offer but for their gates.
   std::atomic<size_t> hashes_ = 0;
+};
+
+// Every write of the connections that were abandoned lately, claimed or not, and a few others by chance. One
+// of these that fails must not be called unapplied, because its first sending may have been applied.
+class DoubtfulWrites {
+ public:
+  void add(const Trail& trail, Time now);
+  bool has(uint64_t hash, Time now) const {
+    return now < std::min(until_[hash % kCells].load(), until_[other(hash)].load());
+  }
+  bool has_any(Time now) const { return now < latest_.load(); }
+
+ private:
+  static constexpr size_t kCells = size_t{1} << 16;
+
+  static size_t other(uint64_t hash) { return (hash >> 32) % kCells; }
+
+  std::vector<std::atomic<Time>> until_ = std::vector<std::atomic<Time>>(kCells);
+  std::atomic<Time> latest_;
 };
 
 // The writes with which a resend would start, for the connections that have not been abandoned.
 class OpenTrails {
  public:
-  // Enough for a write and the key of the next.
-  static constexpr size_t kOpeningBytes = 256;
-
-  // Some input, from a write on. It is empty if a resend may go on in any way.
-  struct Opening {
-    Opening() = default;
-    explicit Opening(Bytes input);
-
-    size_t size = 0;
-    uint64_t hash = 0;
-
-    auto operator<=>(const Opening&) const = default;
-  };
-
   struct Entry {
     uint64_t hash = 0;
-    Time seen_at;  // Its client had not timed out by then.
-    Opening opening;
+    Time seen_at;     // Its client had not timed out by then.
+    Opening opening;  // It is empty if a resend may go on in any way.
 
     auto operator<=>(const Entry&) const = default;
   };

@@ -13,13 +13,35 @@ TEST(Presence, AClientThatClosesWithALateReplyUnreadMayHaveTimedOut) {
     Presence presence;
     presence.note_arrival(kStart);
     presence.note_command();
-    presence.note_reply(kStart + 500ms);
+    presence.note_reply(kStart + 500ms, kStart + 500ms, 0);
     presence.end_pipeline();
     EXPECT_TRUE(presence.may_miss_reply(kStart + 505ms));
     presence.look({.closed = true, .reset = unread, .transmitted_bytes = 4, .acknowledged_bytes = 4},
                   {.last_arrival = kStart, .watched_until = kStart + 500ms}, kStart + 510ms);
     EXPECT_EQ(presence.closed_late(), unread);
   }
+}
+
+TEST(Presence, AThreadThatIsHeldUpAsItSendsMakesThatReplyAndTheNextLate) {
+  Presence presence;
+  presence.note_arrival(kStart);
+  presence.note_command();
+  presence.note_reply(kStart + 1ms, kStart + 500ms, 0);
+  EXPECT_TRUE(presence.awaits_reading());
+  presence.look({}, {.read_bytes = 4}, kStart + 500ms);
+  EXPECT_FALSE(presence.awaits_reading());
+  presence.note_reply(kStart + 501ms, kStart + 501ms, 4);
+  EXPECT_TRUE(presence.awaits_reading());
+}
+
+TEST(Presence, BytesKeepTheAgeThatALookFoundWheneverTheyAreRead) {
+  Presence presence;
+  presence.look({.unread_bytes = 28, .since_sent = 1s}, {.watched_until = kStart - 300ms}, kStart);
+  presence.look({.unread_bytes = 56, .since_sent = 1s}, {.watched_until = kStart}, kStart + 1ms);
+  presence.note_arrival(kStart + 2ms);
+  presence.note_command();
+  presence.look({.closed = true, .since_sent = 1s}, {.owed = true, .watched_until = kStart}, kStart + 5ms);
+  EXPECT_TRUE(presence.timed_out());
 }
 
 TEST(Presence, TimeSpentSendingIsNoWait) {
@@ -39,7 +61,8 @@ TEST(Presence, AClientWhoseRepliesKeptComingHasMissedNone) {
   Presence presence;
   presence.note_arrival(kStart);
   presence.note_command();
-  for (Duration after = 0ms; after <= 500ms; after += 50ms) presence.note_reply(kStart + after);
+  for (Duration after = 0ms; after <= 500ms; after += 50ms)
+    presence.note_reply(kStart + after, kStart + after, 0);
   presence.end_pipeline();
   presence.look({.closed = true, .reset = true}, {.watched_until = kStart + 500ms}, kStart + 501ms);
   EXPECT_FALSE(presence.closed_late());

@@ -124,6 +124,107 @@ TEST_F(Resending, AClientThatSharesTheFirstWriteLeavesTheRestRemembered) {
   EXPECT_THAT(again("INCR held:n"), is_error("UNKNOWN"));
 }
 
+// A client times out on a pipeline whose writes have begun, and then sends it again behind a read that fails.
+class FailingResend : public testing::Test {
+ protected:
+  void give_up_on(const std::string& writes, int replies) {
+    {
+      RawClient redis = gateway.connect();
+      redis.send(writes + "GET held:k\r\n");
+      for (int i = 0; i < replies; ++i) redis.reply();
+      std::this_thread::sleep_for(300ms);
+    }
+    ASSERT_EQ(again("SET release 1"), kOk);
+    wait_until_one_is_left(gateway);
+  }
+  void send_behind_a_failure(const std::string& writes) {
+    again.send("GET down:k\r\n" + writes);
+    ASSERT_THAT(again.reply(), is_error("UNAVAILABLE"));
+  }
+
+  const InProcess gateway{{.timeout_ms = 1000}};
+  RawClient again = gateway.connect();
+};
+
+TEST_F(FailingResend, IsNotCalledUnapplied) {
+  give_up_on("INCR n\r\n", 1);
+  send_behind_a_failure("INCR other\r\nINCR n\r\n");
+  EXPECT_THAT(again.reply(), is_error("UNAVAILABLE"));
+  EXPECT_THAT(again.reply(), is_error("UNKNOWN"));
+}
+
+TEST_F(FailingResend, NorIsATransaction) {
+  const std::string transaction = "MULTI\r\nINCR n\r\nSET n 5\r\nEXEC\r\n";
+  give_up_on(transaction, 4);
+  send_behind_a_failure(transaction);
+  for (int i = 0; i < 3; ++i) again.reply();
+  EXPECT_THAT(again.reply(), is_error("UNKNOWN"));
+}
+
+TEST_F(FailingResend, NorIsAWriteThatIsSafeToRepeatAndFailsInTheStore) {
+  give_up_on("SET full:a 1\r\n", 1);
+  EXPECT_THAT(again("SET full:a 1"), is_error("UNKNOWN"));
+  EXPECT_THAT(again("SET full:a 2"), is_error("OOM"));
+}
+
+TEST_F(FailingResend, LeavesItsLaterWritesRecognised) {
+  give_up_on("INCR a\r\nINCR b\r\n", 2);
+  send_behind_a_failure("INCR a\r\n");
+  EXPECT_THAT(again.reply(), is_error("UNKNOWN"));
+  EXPECT_THAT(again("INCR b"), is_error("UNKNOWN"));
+  EXPECT_EQ(again("GET b"), bulk("1"));
+}
+
+TEST(Closing, AClientThatLeavesALateReplyUnreadHasItsWriteRememberedHoweverLateItCloses) {
+  for (const bool sends_more : {false, true}) {
+    const InProcess gateway({.timeout_ms = 60'000});
+    RawClient again = gateway.connect();
+    {
+      const RawClient redis = gateway.connect();
+      redis.send("INCR held:n\r\n");
+      wait_for_commands(gateway, 1);
+      std::this_thread::sleep_for(150ms);
+      ASSERT_EQ(again("SET release 1"), kOk);
+      ASSERT_EQ(again("SET held:k 1"), kOk);
+      std::this_thread::sleep_for(300ms);
+      if (sends_more) redis.send("PING\r\n");
+    }
+    EXPECT_THAT(again("INCR held:n"), is_error("UNKNOWN")) << sends_more;
+  }
+}
+
+TEST(AbandonedTrails, OnlyTheSameInputGetsPastAGate) {
+  AbandonedTrails trails(1000);
+  const Time now = Time() + 1h;
+  trails.add(Trail(100, 7), 100, now, Opening("INCR n\r\nGET ann"));
+  const auto claims = [&](Bytes input) {
+    size_t count = 0;
+    while (trails.try_gates(7, input, now) && trails.claim(7, now)) ++count;
+    return count;
+  };
+  EXPECT_EQ(claims("INCR n\r\nGET bob\r\n"), kWritesBeforeGate);
+  EXPECT_FALSE(trails.try_gates(7, "INCR n\r\n", now));
+  EXPECT_EQ(claims("INCR n\r\nGET ann\r\n"), 100 - kWritesBeforeGate);
+}
+
+class EqualWrites : public FailingResend {
+ protected:
+  void SetUp() override { give_up_on(repeat("INCR n\r\n", kCount), kCount); }
+
+  static constexpr int kCount = 200;
+};
+
+TEST_F(EqualWrites, FailFewOfAClientThatSendsOneAtATime) {
+  size_t failed = 0;
+  for (int i = 0; i < kCount; ++i) failed += again("INCR n").starts_with("-") ? 1 : 0;
+  EXPECT_LE(failed, kWritesBeforeGate);
+}
+
+TEST_F(EqualWrites, AreAllRecognisedInAResend) {
+  again.send(repeat("INCR n\r\n", kCount) + "GET held:k\r\n");
+  for (int i = 0; i < kCount; ++i) ASSERT_THAT(again.reply(), is_error("UNKNOWN")) << i;
+}
+
 TEST(AbandonedTrails, ThoseThatStartAlikeAreAllRecognised) {
   AbandonedTrails trails(1000);
   const Time now = Time() + 1h;
@@ -162,7 +263,8 @@ TEST(AbandonedTrails, OneThatHasNoRoomPutsEveryWriteInDoubtForItsTime) {
 TEST(OpenTrails, InputThatFollowsAWriteLaterTellsItFromOthersToo) {
   OpenTrails open;
   AbandonedTrails abandoned(1000);
-  Resends uploader(open, abandoned);
+  DoubtfulWrites doubtful;
+  Resends uploader(open, abandoned, doubtful);
   const Time now = Time() + 1h;
   const Fingerprint write{.hash = 7, .writes = true, .accumulates = true};
   uploader.announce(write, now);
@@ -178,7 +280,7 @@ TEST(OpenTrails, InputThatFollowsAWriteLaterTellsItFromOthersToo) {
 TEST(OpenTrails, AnAnsweredWriteHoldsUpOnlyInputThatGoesOnInTheSameWay) {
   OpenTrails trails;
   const Time now = Time() + 1h;
-  trails.replace({}, OpenTrails::Entry{7, now, OpenTrails::Opening("INCR n\r\nSET ann")});
+  trails.replace({}, OpenTrails::Entry{7, now, Opening("INCR n\r\nSET ann")});
   EXPECT_TRUE(trails.has_unseen(7, now + 1s, "INCR n\r\nSET ann x\r\n", true));
   EXPECT_FALSE(trails.has_unseen(7, now, "INCR n\r\nSET ann x\r\n", true));
   EXPECT_FALSE(trails.has_unseen(7, now + 1s, "INCR n\r\nSET bo x\r\n", false));

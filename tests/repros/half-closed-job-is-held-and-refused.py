@@ -2,8 +2,8 @@
 """Equal jobs that run one after another, and each close their sending side at the end, are all served.
 
 There is no fault and no timeout. Each job streams 30 INCRs and 30 SETs of 100 KB for a quarter of a second,
-half-closes, and reads every reply. The next starts at once. Probable cause, not traced: its first write is
-held while the last job's connection awaits a reset, and its own half-close then counts as a timeout.
+half-closes, and reads every reply. The next starts at once. Its first write is held while the last job's
+connection awaits a reset, which must end before its own half-close could count as a timeout.
 
 In the control the jobs do not close their sending side.
 """

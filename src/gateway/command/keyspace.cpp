@@ -214,7 +214,7 @@ Task<> erase_all(Session& session, Reply& reply) {
   if (error.empty()) {
     reply.ok();
   } else {
-    reply.error(erased.any ? partly_applied(error) : error);
+    reply.error(erased.any ? partly_applied(error) : session.error_of(session.starting, error));
   }
 }
 
@@ -229,8 +229,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {.name = "scan", .arity = -2, .run = scan, .flags = Command::kUsesDatabase},
     {.name = "keys", .arity = 2, .run = keys, .flags = Command::kUsesDatabase},
     {.name = "dbsize", .arity = 1, .run = dbsize, .flags = Command::kUsesDatabase},
-    {.name = "flushdb", .arity = -1, .run = flush, .flags = Command::kUsesDatabase},
-    {.name = "flushall", .arity = -1, .run = flush, .flags = Command::kUsesDatabase},
+    {.name = "flushdb", .arity = -1, .run = flush, .flags = Command::kUsesDatabase | Command::kWrites},
+    {.name = "flushall", .arity = -1, .run = flush, .flags = Command::kUsesDatabase | Command::kWrites},
 });
 
 }  // namespace

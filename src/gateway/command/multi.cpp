@@ -141,9 +141,9 @@ void Multi::queue(const Command& command, Args args) {
       throw Refusal(kOneKey);
     key = args[0];
   }
+  fingerprint.add({&command, args});
   if (spoiled) return;
   queued.add(command, args);
-  fingerprint.add({&command, args});
   if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {
     std::exchange(queued, {});
     throw Refusal("ERR a transaction takes at most 1024 commands and 16 MiB");

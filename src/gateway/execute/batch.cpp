@@ -6,6 +6,7 @@ namespace tessera::gateway {
 
 void Batch::reset(Session& session, Form form) {
   session_ = &session;
+  sending_ = session.starting;
   form_ = form;
   writes_ = false;
   calls_.clear();
@@ -66,7 +67,7 @@ tessera_action Batch::run(tessera_item& item) {
     gave_up_ = status;
     release_cell();
     drop_replies();
-    Reply(replies_, session_->protocol).error(overrun.what());
+    Reply(replies_, session_->protocol).error(session_->error_of(sending_, overrun.what()));
     return TESSERA_KEEP;
   };
   gave_up_ = TESSERA_OK;
@@ -119,7 +120,7 @@ void Batch::finish(const tessera_result& result) {
   if (failed(result.status)) {
     gave_up_ = TESSERA_OK;
     replies_.clear();
-    reply.error(error_for(result));
+    reply.error(session_->error_of(sending_, error_for(result)));
   } else if (op_ == TESSERA_GET) {
     tessera_item item{.present = result.status == TESSERA_OK ? 1 : 0,
                       .value = result.value,

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "gateway/command/command_list.h"
+#include "gateway/resends.h"
 #include "gateway/resp/output.h"
 
 namespace tessera::gateway {
@@ -15,7 +16,7 @@ class Batch {
     kExec,  // The replies form one array, and a failure is one error.
   };
 
-  // Makes the batch empty.
+  // Makes the batch empty, for the command that the session is starting.
   void reset(Session& session, Form form);
   // All must name the same key. The bytes that they are given must last until the next reset().
   void add(Call call);
@@ -47,6 +48,7 @@ class Batch {
   void release_cell();
 
   Session* session_ = nullptr;
+  Sending sending_;
   Form form_ = Form::kLone;
   bool writes_ = false;
   std::vector<Call> calls_;
