@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from lib.gateway import encode
+from lib.gateway import encode, pause
 from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
 
 isolate()
@@ -21,8 +21,7 @@ with Cluster(memory="256MiB", shards=1) as cluster:
     paused = paused if CONTROL else [cluster.children[-1].pid]
     first = Resp(port)
     first("SET", "gold", 0)
-    for pid in paused:
-        os.kill(pid, signal.SIGSTOP)
+    pause(*paused)
     first.socket.sendall(encode("INCRBY", "gold", 50))
     time.sleep(1)
     first.replies.close(), first.socket.close()
