@@ -19,7 +19,7 @@ a fold dropped a live record, or a replay let an old one win.
   Only one below its anchor counts as damage there.
 - A slot that is given up now rises by one step, and not by up to 2^38, so that its anchor still holds.
 
-**Cost.** An index takes 20 bytes for each slot, and not 16, and so a quarter longer to copy. An absent get and an insert send three more READs of 32 bytes, in rounds that they had already. A write that finds its key absent
+**Cost.** An index takes 20 bytes for each slot, and not 16, and so a quarter longer to copy. Six servers of 256 MiB hold 15% fewer values of 30 bytes. An absent get and an insert send three more READs of 32 bytes, in rounds that they had already. A write that finds its key absent
 and changes nothing takes one more round trip. Reading a slot's version takes five multiplications. A key that is lost while its slot has drifted makes the absent keys of its bucket answer "lost" too.
 
 **Tried before.** Reading the record of every neighbour before calling a key absent made absent gets three to four times as slow, made them wait for every server, and closed only that one use. A slot of 32 bytes

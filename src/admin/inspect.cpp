@@ -319,6 +319,7 @@ class Inspection {
     shard.unproven = view.unproven;
     shard.has_a_copy = std::ranges::any_of(view.copies, exists, &Copy::member);
     shard.awaits_restore = view.awaits_restore();
+    shard.doubts_absence = view.doubts_absence();
     shard.loss_under_way = view.loss.number;
     shard.losses_accepted = view.losses_accepted;
     shard.losses_settled = view.losses_settled;

@@ -57,6 +57,7 @@ struct ShardStatus {
   bool index_lost = false;      // No copy of its index answers: all its keys are affected.
   bool lacks_quorum = false;    // Most of its voters are out, so it can neither serve nor fail over.
   bool log_lost = false;        // Its log lacks writes that nobody can name: all its keys are affected.
+  bool doubts_absence = false;  // Its absent keys answer "lost" too, until a restore has finished.
   bool awaits_restore = false;  // One of those two losses was accepted, and all its keys answer "lost".
   uint64_t loss_under_way = 0;  // These three are numbers of accepted losses, as in its view.
   uint64_t losses_accepted = 0;

@@ -17,7 +17,8 @@ constexpr size_t kBlocksInFlight = 4;
 constexpr size_t kMaxPutsInFlight = 512;
 constexpr size_t kReadAheadBytes = 2 * kMiB;
 constexpr int kSlotShift = 32;  // A tag is a block's slot, and then the index of an entry.
-// The keeper may still be making room, by cleaning or by growing an index.
+// The keeper may still be making room, by cleaning or by growing an index. After a loss it may first have to
+// clear an index of the lost keys, which takes longer.
 constexpr std::chrono::seconds kPatienceWhenFull{5};
 
 ClientSettings for_restoring(ClientSettings settings) {
@@ -62,11 +63,12 @@ void forget_ids(Session& session, std::vector<std::string> keys) {
 class Loader {
  public:
   Loader(const ClientSettings& settings, Reader& file, Crew& crew, Window& window, bool overwrite,
-         Restored& tally)
+         Clock::duration patience_when_full, Restored& tally)
       : file_(file),
         crew_(crew),
         window_(window),
         overwrite_(overwrite),
+        patience_when_full_(patience_when_full),
         tally_(tally),
         session_(for_restoring(settings)) {}
 
@@ -151,7 +153,7 @@ class Loader {
     }
     const bool full = result.status == TESSERA_FULL;
     if (!may_pass(result.status) ||
-        Clock::now() - window_.progress_at() > (full ? kPatienceWhenFull : kPatience)) {
+        Clock::now() - window_.progress_at() > (full ? patience_when_full_ : kPatience)) {
       tally_.written += std::exchange(written_, 0);
       throw Failure(result.status, result.message);
     }
@@ -171,6 +173,7 @@ class Loader {
   Crew& crew_;
   Window& window_;
   bool overwrite_;
+  Clock::duration patience_when_full_;
   Restored& tally_;
   Session session_;
   std::array<Slot, kBlocksInFlight> slots_;
@@ -221,12 +224,14 @@ void forget_ids_of_absent_keys(const ClientSettings& settings) {
   } while (cursor != 0);
 }
 
-void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite,
+void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally) {
   file.rewind();
   Crew crew("restoring", file.file_bytes());
   Window window(threads * kBlocksInFlight);
-  crew.run(threads, [&] { Loader(settings, file, crew, window, overwrite, tally).run(); });
+  crew.run(threads, [&] {
+    Loader(settings, file, crew, window, overwrite, after_loss ? kPatience : kPatienceWhenFull, tally).run();
+  });
 }
 
 }  // namespace tessera::backup

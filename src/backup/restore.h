@@ -24,6 +24,7 @@ struct Restored {
 };
 
 // The keys that it writes forget their request ids. `tally` is right even if it throws.
-void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, Restored& tally);
+void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, bool after_loss,
+             Restored& tally);
 
 }  // namespace tessera::backup

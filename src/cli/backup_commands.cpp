@@ -99,7 +99,7 @@ void run_restore(const Flags& flags) {
   Restored tally;
   try {
     if (!flags.keep_existing) forget_ids_of_absent_keys(config.client);
-    restore(config.client, file, flags.threads, flags.overwrite, tally);
+    restore(config.client, file, flags.threads, flags.overwrite, loss != 0, tally);
   } catch (const Failure& failure) {
     throw Failure(
         failure.status(),

@@ -201,6 +201,8 @@ std::string losses_text(const ClusterStatus& status) {
           shard.shard);
     } else if (shard.awaits_restore) {
       text += fmt::format("shard {}: all its keys, until a restore has finished\n", shard.shard);
+    } else if (shard.doubts_absence && segments == 0) {
+      text += fmt::format("shard {}: every key that it lacks, until a restore has finished\n", shard.shard);
     } else if (segments != 0) {
       text += fmt::format("shard {}: keys in {}, at most {}\n", shard.shard, count_text(segments, "segment"),
                           size_text(segments * status.geometry.segment_bytes()));

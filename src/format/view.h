@@ -96,6 +96,8 @@ struct View {
   int64_t scrubbed_at_ms = 0;          // When the last whole scrub began, in Unix time.
   // The count of the last accepted loss that took the index, and so could have hit any key.
   uint64_t blind_loss = 0;
+  // The count of the last whose given-up slots were dropped, to make room for their restore.
+  uint64_t unmarked_loss = 0;
   uint32_t last_member = 0;
 
   std::vector<Member> members;
@@ -143,6 +145,8 @@ struct View {
   }
   // Whether every key answers "lost", because nothing says which ones the shard has given up.
   bool awaits_restore() const { return blind_loss > losses_to_settle(); }
+  // Whether a key that the index lacks answers "lost", because it may be one of those.
+  bool doubts_absence() const { return unmarked_loss > losses_to_settle(); }
   // Replaces the spec, remembers the addresses that it no longer has, and takes up a new loss.
   void follow(Spec next);
   bool once_had(const std::string& address) const;
@@ -152,6 +156,7 @@ struct View {
        unreadable_logs, index_slots, rehashes, index_epoch, index_churns, restart_version, losses_accepted,
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
     io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
+    io(unmarked_loss);
     io(etcd_runs, former_etcd_runs, etcd_writes, unproven);
   }
 };

@@ -233,7 +233,10 @@ void Scheduler::answer_call(Word call) {
   if (call.high != owner_.view().epoch) return;
   if (call.low == static_cast<uint64_t>(Call::kGrowIndex)) resizer_.ask_for_growth();
   if (call.low == static_cast<uint64_t>(Call::kClearClaims)) ask_for_new_home();
-  if (call.low == static_cast<uint64_t>(Call::kRoomToRestore)) budget_.lend_to_restore();
+  if (call.low == static_cast<uint64_t>(Call::kRoomToRestore)) {
+    budget_.lend_to_restore();
+    resizer_.make_room_for_restore();
+  }
   if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
   if (static_cast<Call>(call.low) == Call::kScrubSegment) scrubber_.hurry(call.low >> 8);
 }

@@ -38,6 +38,7 @@ void Get::look_up() {
   reply_ = {};
   version_sum_ = 0;
   damaged_ = lost_ = unreadable_ = knows_horizon_ = false;
+  doubts_absence_ = doubts_absence(*shard_);
   if (extras_) {
     release_memory();
     extras_->more_candidates.clear();
@@ -257,6 +258,10 @@ void Get::conclude_absent() {
   if (damaged_ || lost_) {
     shard_->call_keeper(*route_, Call::kScrub);
     job_.delay = damaged_ ? kDamagedIndex : kRecordGone;
+    return retry();
+  }
+  if (doubts_absence_) {
+    job_.delay = cause_of_doubt(*shard_);
     return retry();
   }
   std::vector<SlotAt> strays;

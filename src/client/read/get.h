@@ -80,6 +80,7 @@ class Get final : public Operation {
   bool unreadable_ = false;   // A candidate's record could not be read.
   bool thorough_ = false;     // Every slot is checked for those two, even when there is a candidate.
   bool overflow_unread_ = false;
+  bool doubts_absence_ = false;
   bool knows_horizon_ = false;
   HorizonRead horizon_;
   Time seen_at_;  // When the candidate was examined, if it expires.

@@ -54,6 +54,17 @@ Task<bool> is_gone(Shard& shard) {
   co_return false;
 }
 
+bool doubts_absence(Shard& shard) {
+  return shard.view().doubts_absence() && !shard.cluster().settings().restores;
+}
+
+Cause cause_of_doubt(Shard& shard) {
+  constexpr Cause kMayBeLost{TESSERA_LOST,
+                             "the key may be among those that were lost, until a restore has finished",
+                             Cause::Kind::kRecordGone};
+  return doubts_absence(shard) && !shard.view_is_behind() ? kMayBeLost : kNoAnswer;
+}
+
 bool is_hopeless(Shard& shard, Job& job) {
   if (job.delay.kind == Cause::Kind::kRecordGone) return true;
   if (shard.view().stranded && shard.view().unproven) {

@@ -12,6 +12,12 @@ inline constexpr Cause kRecordGone{
 inline constexpr Cause kShardGone{TESSERA_LOST,
                                   "the key's shard has lost its data, and only a restore can bring it back"};
 
+// Whether this client may not call a key absent because the index lacks it. Ask before reading the index,
+// since a restore may bring the key back and finish in between.
+bool doubts_absence(Shard& shard);
+// What such a key answers, once the index has been read.
+Cause cause_of_doubt(Shard& shard);
+
 // Whether the job should end now, with Job::delay as the cause.
 bool is_hopeless(Shard& shard, Job& job);
 // Whether the whole shard has lost its data. If it seems so, this asks a server whether that is still true.

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "client/engine/engine.h"
 #include "client/read/expiry.h"
+#include "client/read/outage.h"
 #include "client/routing/home_round.h"
 
 namespace tessera {
@@ -92,6 +93,10 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   horizon.start(listing, listing.home());
   // A later view may have settled a loss. See Cursor.
   if (!co_await listing || listing.revision() > shard.view().revision) co_return false;
+  if (doubts_absence(shard)) {
+    job.delay = cause_of_doubt(shard);
+    co_return false;
+  }
   const Time listed_at = shard.cluster().env().now();
   shard.start_confirming(route, job.begin, Shard::Trust::kLease);
 

@@ -1,5 +1,6 @@
 // How a write finds its slot.
 #include "base/check.h"
+#include "client/read/outage.h"
 #include "client/write/write.h"
 
 namespace tessera {
@@ -42,6 +43,7 @@ void Write::look_up() {
   buckets_.read(new_round(), home(), *route_, hash_);
   next_in_buckets_ = 0;
   lost_candidate_.reset();
+  doubts_absence_ = doubts_absence(*shard_);
   await_home(&Write::search_buckets);
 }
 
@@ -95,8 +97,8 @@ void Write::search_buckets() {
     return detour(fetch_identity(candidate), &Write::after_search_identity);
   }
   // A lost record may also be this key's, which an insert would then put in two slots.
-  if (lost_candidate_) {
-    job_.delay = *lost_candidate_;
+  if (lost_candidate_ || doubts_absence_) {
+    job_.delay = lost_candidate_.value_or(cause_of_doubt(*shard_));
     return retry();
   }
   buckets_.intact(cluster_.settings().restores) ? place_absent_key() : damaged(buckets_.damage());

@@ -167,6 +167,7 @@ class Write final : public Commit {
   bool needs_no_record_ = false;
   bool lost_a_request_ = false;  // Since `plan_` was made.
   bool planned_as_full_ = false;
+  bool doubts_absence_ = false;
   bool inserting_ = false;        // `plan_` is for an absent key, and `seen_` is the slot chosen for it.
   bool outbidding_ = false;       // The commit under way changes nothing, and is for no request.
   bool surely_writes_ = false;    // An unclaimed reading of the record has shown that.

@@ -22,6 +22,8 @@ class IndexImage {
   // Nothing says which key a lost slot held, so it goes to every bucket where that key would now be looked
   // for. Those buckets must have room, so all the lost slots come before any key.
   void add_lost(SlotAt seen);
+  // For a lost slot that the new index does without.
+  void drop_lost(SlotAt seen) { lost_[seen.index] = seen.slot.with_claims(0); }
 
   enum class Update : uint8_t {
     kDone,

@@ -16,12 +16,11 @@ constexpr int kMostLaps = 6;
 
 }  // namespace
 
-Rehash::Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots,
-               bool expects_losses)
+Rehash::Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots, Losses losses)
     : owner_(owner),
       segments_(segments),
       extents_(extents),
-      expects_losses_(expects_losses),
+      losses_(losses),
       epoch_(owner.view().epoch),
       layout_(owner.geometry(), slots),
       copies_(owner.view().copies) {
@@ -44,7 +43,7 @@ Task<Progress> Rehash::take_memory() {
   if (!co_await extents_.take_second_index(copies_, layout_.extents()))
     co_return owner_.disturbed() ? Progress::kInterrupted : Progress::kNoMemory;
   image_.emplace(owner_.layout().index(), layout_.index(), owner_.env().random());
-  stage_ = expects_losses_ ? Stage::kFindLost : Stage::kCopyKeys;
+  stage_ = losses_ != Losses::kNone ? Stage::kFindLost : Stage::kCopyKeys;
   co_return Progress::kGoesOn;
 }
 
@@ -62,7 +61,9 @@ Task<Progress> Rehash::walk_index() {
     progress = co_await mirror(walk.slots());
   } else {
     for (const SlotAt seen : walk.slots()) {
-      if (seen.slot.lost() && walk.vouches_for(seen)) image_->add_lost(seen);
+      if (!seen.slot.lost() || !walk.vouches_for(seen)) continue;
+      losses_ == Losses::kDropGivenUp&& seen.slot.given_up() ? image_->drop_lost(seen)
+                                                             : image_->add_lost(seen);
     }
   }
   next_slot_ = walk.advance();
@@ -210,6 +211,10 @@ Task<Progress> Rehash::finish(const ChunkTable& sealed, View& next) {
       co_return progress;
   }
   TESSERA_PROBE("index rehashed");
+  if (losses_ == Losses::kDropGivenUp && !TESSERA_MUTANT(drop_without_doubt)) {
+    TESSERA_PROBE("given-up slots dropped");
+    next.unmarked_loss = std::max(next.losses_accepted, next.loss.number);
+  }
   next.copies = copies_;
   next.index_slots = slots();
   ++next.rehashes;

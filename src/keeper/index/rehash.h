@@ -27,8 +27,14 @@ class Rehash {
     kUnreadable,  // A slot, a record or the log is damaged, or out of reach.
   };
 
-  // Lost slots take a pass of their own. Without `expects_losses`, meeting one ends in kUnreadable.
-  Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots, bool expects_losses);
+  // Lost slots take a pass of their own.
+  enum class Losses : uint8_t {
+    kNone,  // Meeting one ends in kUnreadable.
+    kKeep,
+    kDropGivenUp,  // See View::doubts_absence.
+  };
+
+  Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots, Losses losses);
   Rehash(const Rehash&) = delete;
   ~Rehash();
 
@@ -60,7 +66,7 @@ class Rehash {
   ShardOwner& owner_;
   SegmentTable& segments_;
   Extents& extents_;
-  bool expects_losses_;
+  Losses losses_;
   Epoch epoch_;
   CopyLayout layout_;
   std::vector<Copy> copies_;  // Those of the view, with the new index in place of the old.

@@ -26,7 +26,7 @@ void Resizer::ask_for_growth() {
 bool Resizer::may_begin() const {
   const View& view = owner_.view();
   return std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty() && owner_.certain() &&
-         segments_.estimated() && owner_.env().now() >= retry_at_;
+         segments_.estimated() && !awaits_count_ && owner_.env().now() >= retry_at_;
 }
 
 bool Resizer::overflow_check_due() const {
@@ -35,11 +35,21 @@ bool Resizer::overflow_check_due() const {
          index.overflow().count * kBucketSlots >= kOverflowSample / 8;
 }
 
+bool Resizer::has_many_lost_slots() const {
+  return segments_.totals().lost_slots * kFewLostIn > owner_.layout().slots();
+}
+
+bool Resizer::should_drop_given_up() const {
+  const View& view = owner_.view();
+  return restore_waits_ && has_many_lost_slots() && !view.accepts_losses() &&
+         view.losses_accepted > std::max({view.losses_to_settle(), view.losses_settled, view.unmarked_loss});
+}
+
 // At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
 std::optional<IndexSizing::Wish> Resizer::find_wish() const {
   const auto wish = sizing_.wish(owner_.view(), owner_.env().now());
   const IndexShape index = owner_.layout().index();
-  if (!wish || segments_.totals().lost_slots * kFewLostIn <= index.slots()) return wish;
+  if (!wish || !has_many_lost_slots()) return wish;
   if (wish->slots < index.slots() || index.doubled_slots() > kMaxIndexSlots) return std::nullopt;
   uint64_t slots = index.doubled_slots();
   while (slots < wish->least_slots && slots <= kMaxIndexSlots / 2) slots = IndexShape(slots).doubled_slots();
@@ -55,20 +65,29 @@ bool Resizer::due() {
     retry_at_ = std::min(retry_at_, owner_.env().now());
   }
   if (rehash_ && rehash_->outdated()) rehash_.reset();
+  awaits_count_ = awaits_count_ && !segments_.counted();
   if (segments_.estimated()) sizing_.observe(owner_.env().now(), segments_.totals().keys);
   if (rehash_) return !rehash_->ready();
-  return may_begin() && (overflow_check_due() || find_wish());
+  return may_begin() && (should_drop_given_up() || overflow_check_due() || find_wish());
 }
 
 Task<bool> Resizer::step() {
-  if (!rehash_) {
+  if (!rehash_ && should_drop_given_up()) {
+    const Census::Totals totals = segments_.totals();
+    const uint64_t slots = slots_for(owner_.view(), totals.keys - std::min(totals.keys, totals.lost_slots));
+    wish_ = {slots, slots};
+    co_await extents_.refresh();
+    rehash_.emplace(owner_, segments_, extents_, slots, Rehash::Losses::kDropGivenUp);
+  } else if (!rehash_) {
     const auto wish = find_wish();
     if (!wish) co_return co_await check_overflow();
     wish_ = *wish;
     co_await extents_.refresh();
+    const bool expects_losses = segments_.totals().lost_slots > 0 || patience_ > 0s;
     rehash_.emplace(owner_, segments_, extents_, affordable(wish_),
-                    segments_.totals().lost_slots > 0 || patience_ > 0s);
+                    expects_losses ? Rehash::Losses::kKeep : Rehash::Losses::kNone);
   }
+  restore_waits_ = false;
   const Progress progress = co_await rehash_->step();
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
   if (progress == Progress::kUnreadable)
@@ -137,6 +156,7 @@ Task<> Resizer::finish(const ChunkTable& sealed, View& next) {
   if (rehash_->slots() < before) TESSERA_PROBE("index shrunk");
   sizing_.note_rehash(wish_, rehash_->slots());
   patience_ = {};
+  awaits_count_ = next.unmarked_loss != owner_.view().unmarked_loss;
   // The checkpoints now hold every key of the live index, and not only those that were folded.
   segments_.recount();
 }

@@ -13,6 +13,8 @@ class Resizer {
 
   // An insert has found no free slot.
   void ask_for_growth();
+  // A restore has found the shard full. Each key that it brings back needs a slot beside its given-up one.
+  void make_room_for_restore() { restore_waits_ = true; }
   // Inserts wait for a larger index, and the last attempt at one has failed.
   bool stuck() const { return inserts_wait_ && owner_.env().now() < retry_at_; }
 
@@ -29,6 +31,8 @@ class Resizer {
 
  private:
   bool may_begin() const;
+  bool has_many_lost_slots() const;
+  bool should_drop_given_up() const;
   std::optional<IndexSizing::Wish> find_wish() const;
   bool overflow_check_due() const;
   Task<bool> check_overflow();
@@ -45,7 +49,9 @@ class Resizer {
   Epoch asked_in_epoch_{};
   bool has_news_ = false;
   bool inserts_wait_ = false;
-  Duration patience_{};  // Between failed attempts.
+  bool restore_waits_ = false;
+  bool awaits_count_ = false;  // The last count includes slots that have been dropped since.
+  Duration patience_{};        // Between failed attempts.
   Time retry_at_;
   using Circumstances = std::pair<uint64_t, int64_t>;  // The view's revision, and the members in reach.
   Circumstances circumstances_;

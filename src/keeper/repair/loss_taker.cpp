@@ -256,7 +256,8 @@ Task<bool> LossTaker::end_pass() {
   View next = owner_.view();
   if (pass.loss != 0) next.finish_loss();
   // A loss that has cost no key needs no restore.
-  if (!pass.leaves_given_up && !next.awaits_restore()) next.losses_settled = next.losses_accepted;
+  if (!pass.leaves_given_up && !next.awaits_restore() && !next.doubts_absence())
+    next.losses_settled = next.losses_accepted;
   co_return co_await owner_.commit(std::move(next));
 }
 

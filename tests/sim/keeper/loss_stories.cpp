@@ -233,6 +233,36 @@ void paused_holders_wake_before_their_keys_are_given_up(Stage& stage) {
   expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
 }
 
+void a_restore_finds_the_shard_full_of_given_up_slots(Stage& stage) {
+  stage.must_reach("given-up slots dropped");
+  ClientProcess& player = stage.client();
+  lose_two(store_items(stage, player));
+  std::set<int> lost = await_lost_items(stage);
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the loss is given up", [&] { return stage.view().losses_accepted == number; });
+  ClientProcess& restorer = stage.open_client({.restores = true});
+  const auto filler = [](int key) { return fmt::format("filler{}", key); };
+  for (int key = 0; key < 6000 && stage.view().unmarked_loss == 0; ++key) {
+    if (stage.finish(stage.start(restorer, putting(filler(key), std::string(550, 'v')))).status != TESSERA_OK)
+      stage.world.run_for(100ms);
+  }
+  for (int key = 0; key < 300; ++key) stage.remove(restorer, filler(key));
+  stage.world.run_for(2s);
+  stage.put(restorer, item(lost.extract(lost.begin()).value()), "restored");
+
+  const std::set<int> still_lost = items_that_answer(stage, TESSERA_LOST);
+  stage.check_history();
+  expect(still_lost == lost, "the items that are not restored are still lost, and no others");
+  expect(stage.finish(stage.start(player, putting(item(*lost.begin()), "anew"))).status == TESSERA_LOST,
+         "they take no write");
+  expect(stage.finish(stage.start(player, {.op = TESSERA_SCAN})).status == TESSERA_LOST,
+         "a scan misses none");
+  stage.await_status("they take no room",
+                     [](const ClusterStatus& status) { return status.total.lost_keys == 0; });
+  stage.edit([&](Spec& spec) { spec.losses_settled = number; });
+  expect_exactly_absent(stage, lost);
+}
+
 }  // namespace
 
 std::vector<Story> loss_stories() {
@@ -261,6 +291,10 @@ std::vector<Story> loss_stories() {
        a_scan_is_held_up_across_a_loss_and_a_restore,
        kWide,
        {"scan_ignores_restore"}},
+      {"ARestoreFindsTheShardFullOfGivenUpSlots",
+       a_restore_finds_the_shard_full_of_given_up_slots,
+       {.k = 4, .servers = 7, .fold_age_ms = 200, .slots = 256, .max_segments = 16},
+       {"drop_without_doubt"}},
       {"TheWordThatThereIsNoBackupLapses", the_word_that_there_is_no_backup_lapses, kWide, {}},
       {"PausedHoldersWakeBeforeTheirKeysAreGivenUp",
        paused_holders_wake_before_their_keys_are_given_up,
