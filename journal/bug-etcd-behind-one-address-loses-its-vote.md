@@ -1,17 +1,14 @@
 # `etcd-behind-one-address-loses-its-vote`
 
-It is open.
-
 **Found by** an independent test of [the fix for an old etcd in a small group](bug-etcd-old-copy-splits-a-small-group.md), which caused it.
 
-**How it shows.** Three members of etcd are reached by one floating address. A 1+1 group in two racks stops when a rack dies together with the member behind that address, until `recover-etcd --force`.
+**How it showed.** Three members of etcd were reached by one floating address. A 1+1 group in two racks stopped when a rack died together with the member behind that address, until `recover-etcd --force`.
 
-**Cause.** Keepers see one member at a time, so a view names only that one, and its successor looks like a restored etcd.
+**Cause.** Keepers saw one member at a time, so a view named only that one, and its successor looked like a restored etcd. One member [proves nothing](bug-surviving-etcd-member-votes-twice.md).
 
-**What was considered.** The successor's start time shows that it is no restored process. But one such member [proves nothing](bug-surviving-etcd-member-votes-twice.md), and the others are out of reach. So the wait
-stays, since the split history that the fix prevents is worse. `status` and `ok-to-stop` now say beforehand that the file lacks members.
+**Fix.** If the file has fewer addresses than etcd has members, keepers and commands also ask each member at the URL that it advertises. An answer counts only if it has that member's id. Safety is unchanged, since the
+vote still takes most of the named processes, at whatever address they answer. Where those URLs cannot be reached, [status says so](bug-status-misses-a-keeper-that-lacks-etcd.md).
 
-`keeper-that-lacks-a-member-of-etcd` is the same with keepers whose files name two of three members. There `recover-etcd --force` helps only once they have been restarted with all three, since it names processes
-that they cannot see. `status` flags that too, when more members answer it than any view names.
+**Cost.** One more request to etcd when a command starts.
 
-**Tests.** `Etcd.NoticesThatTheFileLacksMembers`. Both bugs' scripts are expected to fail.
+**Tests.** `Etcd.FindsTheMembersThatTheFileLacks`, and the script.

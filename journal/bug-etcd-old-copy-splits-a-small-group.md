@@ -25,8 +25,7 @@ only if most of the named processes have this view. It does so before and after 
 **Cost.** If most members of etcd restart while half of such a group is out, the shard waits for a server or for `recover-etcd --force`. Each keeper reads the metrics from each member every 5 s. A commit that
 needs etcd's vote reads them once or twice more, at about 10 ms each. Requests pay nothing.
 
-**What cannot be closed: `etcd-memory-snapshot-splits-a-small-group`.** A snapshot of a machine's memory brings back the process too, and then the old argument holds. Only a keeper that remembers the later view can
-tell. It has no script, because a test cannot take such a snapshot of etcd. The model shows it.
+**What was left** is in [`etcd-memory-snapshot-splits-a-small-group`](bug-etcd-memory-snapshot-splits-a-small-group.md).
 
 **The model.** `tests/keeper/failover/voters_model_test.cpp` runs the election's own code through every order of commits, announcements and restores. It finds the split when a new process is named at once, or
 when former voters are left out. With the rules in place it found none in 17 million states: up to five commits and two restores on three servers, and three or four commits on four or five servers, with

@@ -346,9 +346,10 @@ class Inspection {
         std::ranges::any_of(view.members, only_cut_off, &Member::id))
       shard.can_lose = std::max(shard.can_lose, 0);
     if (shard.can_lose > 0)
-      shard.can_lose = std::min({shard.can_lose, next_segment_can_lose(view, alive),
-                                 std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
-                                 std::max(quorum_can_lose(view, alive), 0)});
+      shard.can_lose =
+          std::min({shard.can_lose, next_segment_can_lose(view, alive),
+                    std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
+                    std::max(quorum_can_lose(view, alive, shard.report.etcd_vote_at_risk == 0), 0)});
     // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
     const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
     // The view itself must survive too, should etcd not.
@@ -474,6 +475,7 @@ class Inspection {
                                &Report::damaged_segments,
                                &Report::lost_keys,
                                &Report::full,
+                               &Report::etcd_vote_at_risk,
                                &Report::logged_writes,
                                &Report::folded_bytes,
                                &Report::cleaned_bytes,

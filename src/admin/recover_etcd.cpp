@@ -38,7 +38,7 @@ class Recovery {
   Task<Failure> run() {
     if (!co_await read_mark()) co_return coordinator_.last_error();
     // Before the servers are asked, since their answers vouch for no etcd that starts later.
-    runs_ = co_await coordinator_.find_runs();
+    runs_ = runs_of(co_await coordinator_.sight_members(), 0);
     if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
       co_return verdict.message;
     co_await cluster_.ask_everyone();
@@ -73,7 +73,8 @@ class Recovery {
   Task<bool> etcd_proves(const View& view) {
     const Coordinator::Entry entry{
         .key = view_key(view.shard), .value = archive::encode(view), .writes = view.etcd_writes};
-    const Coordinator::Holders holders = co_await coordinator_.find_holders(entry, oldest_runs(view));
+    const Coordinator::Holders holders = co_await coordinator_.find_holders(
+        entry, oldest_runs(view), cluster_.peers().sender().cluster_ms(env_.now()));
     co_return are_most_of(holders.runs, oldest_runs(view));
   }
 

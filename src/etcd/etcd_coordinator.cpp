@@ -90,23 +90,16 @@ Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std
       co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough), patient);
   std::vector<Reading> readings;
   try {
-    for (const auto& [run, range] : answers) {
+    for (const auto& [member, range] : answers) {
       Entry entry{key};
       for (const auto& [place, sealed, revision, writes] : parse_range(range))
         entry = {key, etcd::unseal(secret_, place, sealed).value_or(""), revision, writes};
-      readings.push_back({run, std::move(entry)});
+      readings.push_back({member, std::move(entry)});
     }
   } catch (const std::exception& problem) {
     last_error_ = std::string("etcd's answer makes no sense: ") + problem.what();
   }
   co_return readings;
-}
-
-Task<size_t> EtcdCoordinator::count_members() {
-  size_t members = 0;
-  const auto count = [&](const json& list) { members = list.at("members").size(); };
-  co_await call("cluster/member/list", json::object(), count);
-  co_return members;
 }
 
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {

@@ -17,8 +17,7 @@ class EtcdCoordinator final : public Coordinator {
   Task<std::optional<std::vector<Entry>>> list(std::string prefix) override;
   Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough,
                                                  bool patient) override;
-  Task<size_t> count_members() override;
-  Task<bool> hides_members() override { co_return co_await count_members() > session_->config().etcd.size(); }
+  Task<size_t> count_members() override { return session_->list_members(loop_); }
   Task<bool> transact(Transaction transaction) override;
   Task<bool> could_commit() override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;

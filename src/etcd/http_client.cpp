@@ -56,6 +56,8 @@ class HttpClient::Exchange {
     if (code != CURLE_OK) return {.body = error_[0] != 0 ? error_.data() : curl_easy_strerror(code)};
     HttpReply reply{.body = std::move(reply_)};
     curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &reply.status);
+    if (curl_header* date = nullptr; curl_easy_header(easy, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK)
+      reply.date_s = curl_getdate(date->value, nullptr);
     return reply;
   }
 
@@ -77,10 +79,7 @@ class HttpClient::Exchange {
 
 HttpClient::HttpClient(const Config& config) : multi_(new_multi()) {
   for (const std::string& member : config.etcd) {
-    Target& target = targets_.emplace_back("http://" + member);
-    if (!member.starts_with(kUnixScheme)) continue;
-    target.url = "http://localhost";
-    target.socket.emplace(member.substr(kUnixScheme.size()));
+    if (member.starts_with(kUnixScheme)) sockets_.try_emplace(member, member.substr(kUnixScheme.size()));
   }
   thread_ = std::thread([this] { serve(); });
 }
@@ -97,11 +96,12 @@ HttpClient::~HttpClient() {
   curl_multi_cleanup(multi_);
 }
 
-HttpClient::Request HttpClient::send(size_t member, const std::string& path, std::string json, Done done) {
-  const Target& target = targets_.at(member);
+HttpClient::Request HttpClient::send(const std::string& address, const std::string& path, std::string json,
+                                     Done done) {
+  const auto socket = sockets_.find(address);
   auto exchange = std::make_shared<Exchange>(std::move(json), std::move(done));
-  exchange->set(CURLOPT_URL, (target.url + path).c_str());
-  if (target.socket) exchange->set(CURLOPT_UNIX_SOCKET_PATH, target.socket->text().c_str());
+  exchange->set(CURLOPT_URL, ("http://" + (socket != sockets_.end() ? "localhost" : address) + path).c_str());
+  if (socket != sockets_.end()) exchange->set(CURLOPT_UNIX_SOCKET_PATH, socket->second.text().c_str());
   {
     const std::scoped_lock lock(mutex_);
     queued_.push_back(exchange);

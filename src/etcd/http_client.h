@@ -17,6 +17,7 @@ namespace tessera::etcd {
 struct HttpReply {
   long status = 0;  // 0 if no reply came, and then `body` says why.
   std::string body;
+  int64_t date_s = -1;  // The Unix time in its Date header, if it has one.
 };
 
 class HttpClient {
@@ -29,20 +30,15 @@ class HttpClient {
   explicit HttpClient(const Config& config);
   ~HttpClient();
 
-  // Posts JSON to the member with that place in Config::etcd, or sends a GET if there is none. Any thread may
+  // Posts JSON to the member at that address, or sends a GET if there is none. Any thread may
   // call it. `done` is called on the client's thread.
-  Request send(size_t member, const std::string& path, std::string json, Done done);
+  Request send(const std::string& address, const std::string& path, std::string json, Done done);
 
  private:
-  struct Target {
-    std::string url;
-    std::optional<net::ShortPath> socket;  // If it is on a Unix socket.
-  };
-
   void serve();
   void finish(CURL* easy, CURLcode code);
 
-  std::vector<Target> targets_;
+  std::map<std::string, net::ShortPath> sockets_;  // Of the addresses that are Unix sockets.
   CURLM* multi_;
   std::map<CURL*, std::shared_ptr<Exchange>> running_;  // Only the client's thread uses it.
 

@@ -15,6 +15,8 @@
 #include <span>
 #include <vector>
 
+#include "base/check.h"
+
 namespace tessera {
 
 // What may fail as one, a server or a rack, has this weight. The servers of a rack share it, and every
@@ -27,6 +29,32 @@ constexpr uint32_t kEtcdVoter = 0;
 
 // One run of a member of etcd, known by the member's id and the time at which its process started.
 using EtcdRun = uint64_t;
+
+// What a member of etcd has shown of itself.
+struct EtcdSighting {
+  // Allows for clocks that are a little off.
+  static constexpr int64_t kMostLagMs = 3000;
+
+  EtcdRun run = 0;
+  int64_t latest_ms = 0;  // The most that its clock can have shown when the look began.
+  size_t members_up = 1;  // Itself, and those that it is connected to.
+
+  // A snapshot of a machine's memory brings back a run, but with the clock that it had then. Setting that
+  // clock makes it another run, since the kernel gives a start time as an offset from the present.
+  bool is_behind(int64_t cluster_ms_at_look) const {
+    return latest_ms + kMostLagMs < cluster_ms_at_look && !TESSERA_MUTANT(etcd_from_the_past_votes);
+  }
+};
+
+// The runs of those that are not behind, in order.
+inline std::vector<EtcdRun> runs_of(std::span<const EtcdSighting> members, int64_t cluster_ms_at_look) {
+  std::vector<EtcdRun> runs;
+  for (const EtcdSighting& member : members) {
+    if (!member.is_behind(cluster_ms_at_look)) runs.push_back(member.run);
+  }
+  std::ranges::sort(runs);
+  return runs;
+}
 
 inline size_t count_named(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
   return std::ranges::count_if(named, [&](EtcdRun run) { return std::ranges::count(runs, run) != 0; });

@@ -23,7 +23,7 @@ class Coordinator {
     uint64_t writes = 0;   // Since it was created.
   };
   struct Reading {
-    EtcdRun run = 0;
+    EtcdSighting member;
     Entry entry;  // Its value is empty if the key is absent.
   };
   struct Holders {
@@ -54,30 +54,27 @@ class Coordinator {
   // answered. Unless it is `patient`, it also leaves out members that are much later than the first.
   virtual Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough,
                                                          bool patient) = 0;
-  // The runs of the members that work now.
-  Task<std::vector<EtcdRun>> find_runs(bool patient = true, std::vector<EtcdRun> enough = {}) {
-    std::vector<EtcdRun> runs;
+  // The members that work now.
+  Task<std::vector<EtcdSighting>> sight_members(bool patient = true, std::vector<EtcdRun> enough = {}) {
+    std::vector<EtcdSighting> members;
     for (const Reading& reading : co_await read_on_each_member("trial", std::move(enough), patient))
-      runs.push_back(reading.run);
-    std::ranges::sort(runs);
-    runs.erase(std::ranges::unique(runs).begin(), runs.end());  // A file may list a member twice.
-    co_return runs;
+      members.push_back(reading.member);
+    co_return members;
   }
-  // The runs in which the key has that value, and has been written just so often.
-  Task<Holders> find_holders(Entry wanted, std::vector<EtcdRun> enough) {
+  // The runs in which the key has that value, and has been written just so often. `cluster_ms` is the time
+  // now.
+  Task<Holders> find_holders(Entry wanted, std::vector<EtcdRun> enough, int64_t cluster_ms) {
     Holders holders;
-    for (const Reading& reading : co_await read_on_each_member(wanted.key, std::move(enough), true)) {
+    for (const auto& [member, entry] : co_await read_on_each_member(wanted.key, std::move(enough), true)) {
       ++holders.answers;
-      if (reading.entry.value == wanted.value && reading.entry.writes == wanted.writes)
-        holders.runs.push_back(reading.run);
+      if (entry.value == wanted.value && entry.writes == wanted.writes && !member.is_behind(cluster_ms))
+        holders.runs.push_back(member.run);
     }
     co_return holders;
   }
 
   // 0 if etcd does not say.
   virtual Task<size_t> count_members() = 0;
-  // Whether etcd has more members than there are addresses for it.
-  virtual Task<bool> hides_members() { co_return false; }
 
   // Makes all the changes at once, if every key holds what is expected. False if one did not, or if the
   // outcome is unknown. Revisions would not do: an etcd that has gone back gives them out a second time.

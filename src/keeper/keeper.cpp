@@ -131,7 +131,8 @@ class Keeper::Impl {
     if (board_.take_shortage() || prober_.lacks_descriptors()) short_until_ = env_.now() + kAfterShortage;
     const bool can_tell = env_.now() >= short_until_ && pulses_->age() > pulses_->age_to_judge();
     etcd_.announce({can_tell ? blind_to : Heartbeat::kCannotTell, most_blind_spots_of_others(),
-                    pulses_->clock_error() / 1s, settings_.release});
+                    pulses_->clock_error() / 1s, settings_.release,
+                    etcd_.lacks_a_member(pulses_->cluster_ms())});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
@@ -232,7 +233,7 @@ class Keeper::Impl {
                                  .in_touch = !etcd_.problem(),
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
-                                 .etcd_runs = etcd_.runs(),
+                                 .etcd_runs = etcd_.runs(pulses_->cluster_ms()),
                                  .etcd_members = etcd_.count_members(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : suspects_) {
@@ -251,6 +252,9 @@ class Keeper::Impl {
       if (suspicion.refused) cluster_health.refusing.insert(address);
     }
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());
+    cluster_health.etcd_vote_at_risk =
+        etcd_.lacks_a_member(pulses_->cluster_ms()) ||
+        std::ranges::any_of(etcd_.other_keepers(), &Heartbeat::lacks_an_etcd_member);
     cluster_health.spec = spec;
     if (pulses_->cluster_ms() >= spec.losses_lapse_at_ms && !TESSERA_MUTANT(loss_never_lapses))
       cluster_health.spec.losses.clear();

@@ -256,7 +256,8 @@ Task<Coordinator::Holders> ShardTerm::find_holders(std::vector<EtcdRun> enough) 
   // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
   if (announced_ && env().now() < holders_until_ && are_most_of(holders_.runs, enough)) co_return holders_;
   const Coordinator::Holders holders = co_await context_.coordinator.find_holders(
-      {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, std::move(enough));
+      {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, std::move(enough),
+      cluster_ms());
   if (view_.revision != asked_about) co_return Coordinator::Holders();
   holders_until_ = env().now() + kHoldersLast;
   co_return holders_ = holders;

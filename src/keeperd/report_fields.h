@@ -32,6 +32,8 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"lost_keys", &Report::lost_keys, "Keys whose records or slots were damaged on every copy."},
     {"counted", &Report::counted, "0 while a new keeper is still counting keys and live bytes."},
     {"full", &Report::full, "Above 0 while puts are refused for lack of memory."},
+    {"etcd_vote_at_risk", &Report::etcd_vote_at_risk,
+     "Above 0 while a small group needs etcd's vote, and a keeper cannot use one of its members."},
     {"logged_writes", &Report::logged_writes, "Writes, counted as they are folded.", true},
     {"folded_bytes", &Report::folded_bytes, "Bytes moved from the log into stripes.", true},
     {"cleaned_bytes", &Report::cleaned_bytes, "Bytes moved from stripes into stripes.", true},

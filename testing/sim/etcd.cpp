@@ -27,7 +27,8 @@ class Etcd::Client final : public Coordinator {
                                                  bool /*patient*/) override {
     const std::function<std::optional<Reading>()> read = [&etcd = etcd_, key] {
       const std::vector<Entry> found = etcd.list(key);
-      return Reading{etcd.run_, found.empty() ? Entry{key} : found.front()};
+      return Reading{{.run = etcd.run_, .latest_ms = etcd.machine_.wall_ms()},
+                     found.empty() ? Entry{key} : found.front()};
     };
     const auto reading = co_await call(read);
     co_return reading ? std::vector{*reading} : std::vector<Reading>();

@@ -44,7 +44,7 @@ class Etcd {
     ++run_;
   }
   void restart() { restore(disk_); }
-  // As the same process, from a snapshot of its machine's memory.
+  // As the same process, from a snapshot of its machine's memory. Its clock stays right.
   void revert(Disk copy) {
     disk_ = std::move(copy);
     ++restores_;

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""If keepers cannot reach each member of etcd, "`status` warns of it" (README.md, Known issues).
+"""If keepers cannot reach each member of etcd, `status`, `can_lose` and `ok-to-stop` all say so.
 
-`keepers_miss_members` (669f9c2) looks only for the longest list of runs in any view, and a run stays in a
-view once any keeper has seen it. Here one keeper of two was started before the third member was put into
-the file. With `--firewall` all files are right, and both keepers lose their route to that member later.
-Status calls the 1+1 group whole, ok-to-stop agrees, and then rack a dies with the first member. In the
-control both keepers reach all three.
+Both keepers of a 1+1 group lose their route to the third member. With `--file`, one of them was instead
+started before that member was put into the file. Then rack a dies with the first member. In the control both
+keepers reach all three, and nothing may warn.
 """
 
 import sys
@@ -15,7 +13,7 @@ from lib.harness import CONTROL, isolate, until, verdict
 from lib.membership import summary
 from lib.racked import Racked
 
-FIREWALL = "--firewall" in sys.argv
+FIREWALL = "--file" not in sys.argv
 
 
 class Stale(Racked):
@@ -39,13 +37,14 @@ with Stale(racks="aabb", code="1+1", shards=2, etcds=3, memory="1GiB", apart=FIR
     time.sleep(12)
     before = cluster.run("status").stdout.decode()
     print(summary(cluster, 4))
+    can_lose = cluster.status()["can_lose"]
     allowed = cluster.tell("ok-to-stop", cluster.addresses["memd-0"]) == 0
     cluster.kill("etcd-0", *cluster.in_rack("a"))
     waited = until_puts_work(20)
     print(summary(cluster, 6))
-warned = "every member" in before or not allowed
+warned = "every member" in before and not allowed and can_lose == 0
 verdict(
-    warned or (waited is not None and waited < 10),
+    (warned and not CONTROL) or (allowed and can_lose == 1 and waited is not None and waited < 10),
     ("warned; " if warned else "no warning; ")
     + ("no service 20" if waited is None else f"service {waited:.1f}")
     + " s after the loss of a rack",

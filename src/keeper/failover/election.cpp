@@ -113,7 +113,7 @@ std::vector<Voter> hand_out_votes(const View& view, const Electorate& all, uint3
 }
 
 int can_lose(const View& view, const std::vector<Voter>& voters,
-             const std::function<bool(uint32_t member)>& alive) {
+             const std::function<bool(uint32_t member)>& alive, bool counts_etcd = true) {
   std::map<std::string_view, uint64_t> weights;
   for (const Voter& voter : voters) {
     if (voter.member != kEtcdVoter && alive(voter.member))
@@ -123,7 +123,7 @@ int can_lose(const View& view, const std::vector<Voter>& voters,
     return alive(id) && weights.contains(view.member(id)->failure_domain());
   };
   int losses = -1;
-  for (; Tally(voters, is_left).is_quorum(); ++losses)
+  for (; Tally(voters, is_left, counts_etcd).is_quorum(); ++losses)
     weights.erase(std::ranges::max_element(weights, {}, [](const auto& each) { return each.second; }));
   return losses;
 }
@@ -244,8 +244,8 @@ const std::vector<EtcdRun>& oldest_runs(const View& view) {
   return view.former_voters.empty() ? view.etcd_runs : view.former_etcd_runs;
 }
 
-int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive) {
-  return can_lose(view, view.voters, alive);
+int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive, bool counts_etcd) {
+  return can_lose(view, view.voters, alive, counts_etcd);
 }
 
 bool votes(const View& view, uint32_t member) {

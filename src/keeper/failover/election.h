@@ -25,12 +25,14 @@ void pass_on_votes(const View& before, bool spread, const ClusterHealth& health,
 // Whether etcd has a vote in this view that these runs cannot cast.
 bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs);
 constexpr const char* kEtcdHasLostItsVote =
-    "etcd has restarted or hides its /metrics, so half of a small group is no quorum; if its other half is "
+    "etcd has restarted, hides its /metrics or has a clock that is behind, so half of a small group is no "
+    "quorum; if its other half is "
     "dead for good and never went on alone, run `tessera recover-etcd --force --keep-survivors`";
 
 // How many more servers or racks, whichever they are, can be lost with a quorum left. It is -1 if the voters
 // that are alive are no quorum now.
-int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive);
+int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive,
+                    bool counts_etcd = true);
 
 // Whether that member has a vote, or is still needed to confirm that it has given its vote up.
 bool votes(const View& view, uint32_t member);

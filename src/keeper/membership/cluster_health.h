@@ -30,6 +30,7 @@ struct ClusterHealth {
   bool doubted = false;            // etcd is known to have gone back, and has yet to be recovered.
   std::vector<EtcdRun> etcd_runs;  // As they last answered.
   size_t etcd_members = 0;         // 0 if that is unknown.
+  bool etcd_vote_at_risk = false;  // Some keeper lacks a member, so the loss of another may take etcd's vote.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
 };

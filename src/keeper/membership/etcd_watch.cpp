@@ -77,13 +77,27 @@ Task<> EtcdWatch::keep_trying_commits() {
 // A failover may be waiting for the first look, so that one leaves late members to the next.
 Task<> EtcdWatch::keep_finding_runs() {
   for (bool patient = false;;) {
-    std::vector<EtcdRun> runs = co_await coordinator_.find_runs(patient);
-    const bool found = !runs.empty();
-    if (found && std::exchange(runs_, runs) != runs) changed_();
+    const Time began = env_.now();
+    const std::vector<EtcdSighting> members = co_await coordinator_.sight_members(patient);
+    const bool found = !members.empty();
+    if (found) std::tie(sighted_, sighted_at_) = std::pair(members, began);
+    // With none found, the runs that were seen before are no more than a hope.
+    members_up_ = found ? 0 : sighted_.size() + 1;
+    for (const EtcdSighting& member : members)
+      members_up_ = std::max(members_up_, patient ? member.members_up : 0);
+    changed_();
     if (found) members_ = co_await coordinator_.count_members();
-    if (!std::exchange(patient, found) && found && runs.size() < members_) continue;
+    if (!std::exchange(patient, found) && found && members.size() < members_) continue;
     co_await returned_.wait_at_most(found ? kBetweenLooksForRuns : kBetweenReads);
   }
+}
+
+std::vector<EtcdRun> EtcdWatch::runs(int64_t cluster_ms) const {
+  return runs_of(sighted_, cluster_ms - ((env_.now() - sighted_at_) / 1ms));
+}
+
+bool EtcdWatch::lacks_a_member(int64_t cluster_ms) const {
+  return !problem() && runs(cluster_ms).size() < std::max(members_up_, sighted_.size());
 }
 
 void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {

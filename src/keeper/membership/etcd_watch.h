@@ -30,8 +30,10 @@ class EtcdWatch {
   bool has_spec() const { return stored_serial_ != 0; }
   // Whether etcd is known to have gone back, and has yet to be recovered.
   bool doubted() const { return mark_ == kDoubted || spec_lost(); }
-  // Of the members, as they last answered.
-  const std::vector<EtcdRun>& runs() const { return runs_; }
+  // Of the members, as they last answered. `cluster_ms` is the time now.
+  std::vector<EtcdRun> runs(int64_t cluster_ms) const;
+  // Whether etcd works, and has a member that is up and is not among those runs.
+  bool lacks_a_member(int64_t cluster_ms) const;
   size_t count_members() const { return members_; }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }
 
@@ -62,7 +64,9 @@ class EtcdWatch {
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.
   std::string mark_;            // What kDoubtKey holds.
   std::vector<Heartbeat> others_;
-  std::vector<EtcdRun> runs_;
+  std::vector<EtcdSighting> sighted_;
+  Time sighted_at_;
+  size_t members_up_ = 0;  // As of the last look that waited for all.
   size_t members_ = 0;
   Scope tasks_;
 };

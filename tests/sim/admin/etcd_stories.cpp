@@ -664,6 +664,30 @@ void an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m(Stage& stage) {
   expect_no_second_history(stage);
 }
 
+// The run is the same, and only its clock shows that it has missed some time.
+void etcd_returns_from_a_snapshot_of_its_memory(Stage& stage) {
+  const Duration taken_at = stage.world.now();
+  const auto [backup, left_behind] = let_half_go_on(stage);
+  stage.world.run_for(4s);
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  stage.etcd.revert(backup);
+  stage.etcd.machine().set_wall_error((taken_at - stage.world.now()) / 1ms);
+  expect_no_second_history(stage);
+}
+
+void status_counts_on_no_vote_that_keepers_would_refuse(Stage& stage) {
+  stage.etcd.machine().set_wall_error(-60'000);
+  const ClusterStatus status =
+      stage.await_status("it can lose only one", [](const ClusterStatus& now) { return now.can_lose == 1; });
+  const ControlStatus control = stage.run(inspect_control(*stage.coordinator, status));
+  expect(!status.whole && control.obstacle(), "it is not whole, and status says why");
+  stage.home().kill();
+  stage.until_failover();
+  stage.etcd.machine().set_wall_error(0);
+  stage.etcd.restart();
+}
+
 // The keeper has seen etcd's former run a moment before it meets the restored one.
 void etcd_is_restored_between_two_looks_of_a_keeper(Stage& stage) {
   const auto [backup, left_behind] = let_half_go_on(stage);
@@ -887,6 +911,14 @@ std::vector<Story> etcd_stories() {
        an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m,
        {.m = 2, .servers = 4},
        {"any_etcd_votes"}},
+      {"EtcdReturnsFromASnapshotOfItsMemory",
+       etcd_returns_from_a_snapshot_of_its_memory,
+       {.m = 2, .servers = 4},
+       {"etcd_from_the_past_votes"}},
+      {"StatusCountsOnNoVoteThatKeepersWouldRefuse",
+       status_counts_on_no_vote_that_keepers_would_refuse,
+       {.m = 2, .servers = 4},
+       {}},
       {"EtcdIsRestoredBetweenTwoLooksOfAKeeper",
        etcd_is_restored_between_two_looks_of_a_keeper,
        {.m = 2, .servers = 4},
