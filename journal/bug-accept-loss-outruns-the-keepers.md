@@ -13,4 +13,4 @@ it is run again.
 
 **Cost.** None.
 
-**Test.** The script.
+**Test.** The script, and `switched-off-meets-a-survivor`. There the keeper has no quorum for the mark until the loss is accepted, so it takes no race.

@@ -256,7 +256,9 @@ class Keeper::Impl {
         etcd_.lacks_a_member(pulses_->cluster_ms()) ||
         std::ranges::any_of(etcd_.other_keepers(), &Heartbeat::lacks_an_etcd_member);
     cluster_health.spec = spec;
-    if (pulses_->cluster_ms() >= spec.losses_lapse_at_ms && !TESSERA_MUTANT(loss_never_lapses))
+    // An etcd that has gone back has views from before the loss, which would take it up a second time.
+    if (etcd_.doubted() ||
+        (pulses_->cluster_ms() >= spec.losses_lapse_at_ms && !TESSERA_MUTANT(loss_never_lapses)))
       cluster_health.spec.losses.clear();
     board_.post(std::move(cluster_health));
   }
