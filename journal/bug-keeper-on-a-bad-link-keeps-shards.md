@@ -10,8 +10,8 @@
 above a keeper that lacks etcd, and takes shards if no other can.
 
 **`busy-keeper-yields-in-a-failover`.** An independent test of the fix found that a sound keeper lagged behind its own transfer of a long log and yielded, so that each keeper began the failover again: 15 s in place of 8.
-Lag now counts only while the keeper has no failover under way.
+Lag now counts only while the keeper has no failover [that is on time](bug-slow-keeper-keeps-its-failover.md).
 
-**Cost.** A keeper that is starved of processor time yields in the same way. A narrow link looks well once it is idle, so its keeper takes shards again for a few seconds each minute, and a crash just then is as slow as before.
+**Cost.** A keeper that is starved of processor time yields in the same way. A narrow link looks well once it is idle, so its keeper takes shards again for a few seconds now and then.
 
 **Tests.** The story `OneKeepersLinkIsSlow`, and both bugs' scripts.

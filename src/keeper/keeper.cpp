@@ -27,6 +27,7 @@ constexpr Duration kForLargePackets = 3s;
 constexpr Duration kAfterShortage = 3s;
 // The same goes for a narrow link, which lags only while it is in use.
 constexpr Duration kAfterLag = 1min;
+constexpr Duration kLongestAfterLag = 16min;
 constexpr Duration kLastingLag = 2s;
 
 // A worker needs a descriptor for each server of its group, and a few for its loop. The rest of the keeper
@@ -215,16 +216,26 @@ class Keeper::Impl {
     const bool without_etcd =
         without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
     if (reason || without_etcd) return reason ? Fitness::kUnfit : Fitness::kWithoutEtcd;
-    // Any keeper lags behind its own transfer of a log, and a successor would only start that again.
-    if (lags_(pulses_->another_is_much_quicker() && !board_.has_a_failover(), clock_.now(), kLastingLag) &&
-        std::exchange(lags_until_, env_.now() + kAfterLag) < env_.now())
-      host_.log(Severity::kWarning,
-                "this keeper leaves its shards to the others, because its link is much slower");
-    if (env_.now() < lags_until_) return Fitness::kReserve;
+    if (yields_for_lag()) return Fitness::kReserve;
     // A shard's new worker starts its timers afresh. If a keeper that keeps restarting got shards each time,
     // no worker would last long enough to cut a dead client.
     const Duration probation = std::min<Duration>((2 * spec.tuning.open_chunk_ms * 1ms) + 1s, 1min);
     return pulses_->age() < probation && pulses_->has_an_elder() ? Fitness::kReserve : Fitness::kFit;
+  }
+
+  bool yields_for_lag() {
+    const Time now = env_.now();
+    // Any keeper lags behind its own transfer of a log, and a successor would have to start that again.
+    const bool lags = pulses_->another_is_much_quicker() && !board_.has_failovers_on_time(now);
+    if (!lags_(lags, clock_.now(), kLastingLag)) return now < lags_until_;
+    if (now >= lags_until_) {
+      // The successor's link may be no better, and it must get the time to finish.
+      after_lag_ = now < lags_until_ + kAfterLag ? std::min(2 * after_lag_, kLongestAfterLag) : kAfterLag;
+      host_.log(Severity::kWarning,
+                "this keeper leaves its shards to the others, because its link is much slower");
+    }
+    lags_until_ = now + after_lag_;
+    return true;
   }
 
   void post_cluster_health(const Spec& spec, uint32_t blind_to) {
@@ -314,6 +325,7 @@ class Keeper::Impl {
   Time woke_at_;
   Time short_until_;
   Time lags_until_;
+  Duration after_lag_ = kAfterLag / 2;
   uint64_t most_workers_ = 0;
   bool below_its_share_ = false;
   uint32_t unattended_ = 0;  // Shards that fall to this keeper, and for which it could start no worker.

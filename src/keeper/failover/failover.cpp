@@ -16,6 +16,8 @@ namespace {
 
 // Lets writes that are in flight see the fence and end by themselves, before their connections are cut.
 constexpr Duration kGrace = 3ms;
+// A failover that would take longer misses the 10 s in which service is to resume, so another keeper may try.
+constexpr Duration kTimeAllowed = 9500ms;
 constexpr size_t kEndingsKept = 8;
 
 bool is_among(const std::vector<Copy>& copies, const Copy& copy) {
@@ -154,10 +156,14 @@ class Failover {
         spare_logs.push_back(fenced_.copies[i]);
     }
     ReplaySet* found = replays() ? &found_ : nullptr;
-    if (!co_await transfer_log(owner_, log_holder(), table_, receivers, found, spare_logs)) {
+    const auto note_progress = [this](double share) {
+      *pace_ = began_at_ + std::chrono::duration_cast<Duration>(kTimeAllowed * share);
+    };
+    if (!co_await transfer_log(owner_, log_holder(), table_, receivers, found, spare_logs, note_progress)) {
       if (found_.unreadable) co_await owner_.commit(with_unreadable_logs(owner_));
       co_return false;
     }
+    note_progress(1);
     const std::vector<Copy> all = copies(true);
     if (!co_await segments_.write_to(all) || !co_await carry_horizon()) co_return false;
     note_end_of("transfer");
@@ -263,6 +269,8 @@ class Failover {
   SegmentTable& segments_;
   Extents& extents_;
   const Change change_;
+  const Time began_at_ = owner_.env().now();
+  const std::shared_ptr<HealthBoard::Pace> pace_ = owner_.context().board.begin_failover(began_at_);
   CommitResult fence_result_ = CommitResult::kInterrupted;
   View fenced_;
   Time paused_at_;
@@ -299,7 +307,6 @@ Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents
                                Change change) {
   const bool forced = change.forced;
   const bool starts_empty = !change.home;
-  const std::shared_ptr<void> under_way = owner.context().board.begin_failover();
   Failover failover(owner, segments, extents, std::move(change));
   if (!co_await failover.run(std::move(next)))
     co_return failover.lost_permit() ? CommitResult::kLostPermit : CommitResult::kInterrupted;

@@ -19,13 +19,16 @@ uint64_t bytes_arrived(std::span<const Frame> frames) {
 class LogTransfer {
  public:
   LogTransfer(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-              ReplaySet* found, std::vector<Copy> witnesses)
+              ReplaySet* found, std::vector<Copy> witnesses, TransferProgress progress)
       : owner_(owner),
         source_(source),
         table_(std::move(table)),
         others_(std::move(others)),
         found_(found),
-        witnesses_(std::move(witnesses)) {}
+        witnesses_(std::move(witnesses)),
+        progress_(std::move(progress)) {
+    for (const Word word : table_) units_ += ChunkEntry(word).units();
+  }
 
   Task<bool> run() {
     for (const Copy& copy : others_) {
@@ -87,6 +90,7 @@ class LogTransfer {
   Task<bool> give(std::span<const uint32_t> heads, Scratch& scratch) {
     std::vector<ChunkBytes> chunks;
     if (!co_await read_chunks(owner_, source_, table_, heads, true, scratch, chunks)) co_return false;
+    note_half_done(heads);
     std::vector<std::vector<Frame>> frames(chunks.size());
     for (size_t i = 0; i < chunks.size(); ++i) {
       if (!co_await repair_frames(owner_, source_, chunks[i], frames[i])) co_return false;
@@ -103,7 +107,15 @@ class LogTransfer {
       if (!chunks[i].entry.used() && !TESSERA_MUTANT(keep_own_fill))
         write_fill(round, heads[i], {chunks[i].entry.nonce(), bytes_arrived(frames[i])});
     }
-    co_return co_await round;
+    if (!co_await round) co_return false;
+    note_half_done(heads);
+    co_return true;
+  }
+
+  // Reading these chunks is one half of their work, and writing them the other.
+  void note_half_done(std::span<const uint32_t> heads) {
+    for (const uint32_t head : heads) share_done_ += ChunkEntry(table_[head]).units() / (2.0 * units_);
+    if (progress_) progress_(share_done_);
   }
 
   // To the source too, because a replay publishes a whole frame even if its owner never got as far as this.
@@ -215,6 +227,9 @@ class LogTransfer {
   std::vector<Copy> others_;
   ReplaySet* found_;
   std::vector<Copy> witnesses_;
+  TransferProgress progress_;
+  uint32_t units_ = 0;  // In all chunks.
+  double share_done_ = 0;
   uint32_t next_unit_ = 0;
   uint32_t end_of_chunk_ = 0;
   bool good_ = true;
@@ -232,9 +247,9 @@ Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
 }
 
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-                        ReplaySet* found, std::vector<Copy> witnesses) {
+                        ReplaySet* found, std::vector<Copy> witnesses, TransferProgress progress) {
   if (found == nullptr && others.empty()) co_return true;
-  LogTransfer giving(owner, source, std::move(table), std::move(others), found, std::move(witnesses));
+  LogTransfer giving(owner, source, std::move(table), std::move(others), found, std::move(witnesses), std::move(progress));
   co_return co_await giving.run();
 }
 

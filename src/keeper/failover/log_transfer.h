@@ -1,6 +1,8 @@
 // Seals a copy's log, and gives it to other copies.
 #pragma once
 
+#include <functional>
+
 #include "keeper/log_io.h"
 
 namespace tessera {
@@ -14,9 +16,12 @@ struct ReplaySet {
   bool unreadable = false;    // It has lost records, and nothing says of which keys.
 };
 
+// Is told which share of a transfer is done.
+using TransferProgress = std::function<void(double share)>;
+
 // Repairs the source's log, and makes the logs of `others` the same. `witnesses` are sealed copies that may
 // have what the source has lost. It stops as soon as `found` is unreadable.
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-                        ReplaySet* found, std::vector<Copy> witnesses = {});
+                        ReplaySet* found, std::vector<Copy> witnesses = {}, TransferProgress progress = {});
 
 }  // namespace tessera

@@ -2,12 +2,14 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <string>
 
+#include "base/check.h"
 #include "format/spec.h"
 #include "format/voters.h"
 #include "verbs/env.h"
@@ -58,9 +60,25 @@ class HealthBoard {
     const std::scoped_lock lock(mutex_);
     return staying_;
   }
-  // A worker holds the result while it changes a shard's copies, which may fill the keeper's link.
-  std::shared_ptr<void> begin_failover() const { return failovers_; }
-  bool has_a_failover() const { return failovers_.use_count() > 1; }
+  // A worker holds the result while it changes a shard's copies, which may fill the keeper's link. It stores
+  // there the time at which the work done so far would put it behind.
+  using Pace = std::atomic<Time>;
+  std::shared_ptr<Pace> begin_failover(Time now) const {
+    auto pace = std::make_shared<Pace>(now);
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(failovers_, std::mem_fn(&std::weak_ptr<Pace>::expired));
+    failovers_.push_back(pace);
+    return pace;
+  }
+  // Whether it has any, and none is behind.
+  bool has_failovers_on_time(Time now) const {
+    std::optional<Time> earliest;
+    const std::scoped_lock lock(mutex_);
+    for (const std::weak_ptr<Pace>& failover : failovers_) {
+      if (const auto pace = failover.lock()) earliest = std::min(earliest.value_or(Time::max()), pace->load());
+    }
+    return earliest >= now || (earliest && TESSERA_MUTANT(any_failover_excuses_lag));
+  }
   // Lets no more pauses begin, and returns whether all have ended.
   bool wind_down() {
     const std::scoped_lock lock(mutex_);
@@ -71,7 +89,7 @@ class HealthBoard {
  private:
   std::shared_ptr<void> staying_ = std::make_shared<char>();
   const std::weak_ptr<void> pauses_ = staying_;
-  const std::shared_ptr<void> failovers_ = std::make_shared<char>();
+  mutable std::vector<std::weak_ptr<Pace>> failovers_;
   mutable std::atomic<bool> shortage_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;

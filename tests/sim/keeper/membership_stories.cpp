@@ -267,6 +267,23 @@ void one_keepers_link_is_slow(Stage& stage) {
   stage.await("the slow keeper is better than none", [&] { return has_the_shard(slow); }, 6s);
 }
 
+// Its link carries a few kilobytes a second, from the moment at which the failover begins.
+void a_keepers_link_slows_in_a_failover(Stage& stage) {
+  KeeperProcess& slow = stage.keeper();
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(9s);
+  stage.put_some(120, 590);
+  expect(stage.view().keeper.starts_with(slow.machine.name), "the first keeper has the shard");
+  const uint64_t failovers = stage.failovers();
+  stage.network.weather.window_bytes = 256;
+  slow.machine.link_delay = 25ms;
+  stage.home().kill();
+  expect(stage.world.run_until([&] { return stage.failovers() > failovers && stage.view().active; }, 10s),
+         "it serves again within 10 s");
+  expect(stage.view().keeper.starts_with(spare.machine.name), "the other keeper has done the failover");
+  slow.kill();
+}
+
 void a_worker_computes_for_a_long_time(Stage& stage) {
   stage.put_some();
   KeeperProcess& busy = stage.keeper();
@@ -378,6 +395,10 @@ std::vector<Story> membership_stories() {
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
       {"OneKeepersLinkIsSlow", one_keepers_link_is_slow, {}, {}},
+      {"AKeepersLinkSlowsInAFailover",
+       a_keepers_link_slows_in_a_failover,
+       {.fold_age_ms = 60'000, .slots = 512, .log_bytes = 128 * kKiB, .log_unit_bytes = 2048, .extent_bytes = 16 * kKiB},
+       {"any_failover_excuses_lag"}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
       {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
       {"ManyWritersSpreadTheHomes",
