@@ -1,14 +1,21 @@
 # `slow-home-is-drained-through-its-link`
 
-**Found by** an independent test of the keeper. It is still open.
+**Found by** an independent test of the keeper.
 
-**How it shows.** The link of a home falls to 10 Mbit/s under 20,000 operations a second. Most requests fail for about a minute, where a dead link costs 1.3 s. At 100 Mbit/s the longest wait is 6 s.
+**How it showed.** The link of a home fell to 10 Mbit/s under 20,000 operations a second. Most requests failed for about a minute, where a dead link costs 1.3 s.
 
-**Cause.** The server still answers its probes, so it is not dropped. Keepers take over 20 s to measure the link, beside the clients that fill it, and then move each shard's log and index through it.
+**Cause.** The server still answered its probes, so it was not dropped. Keepers took over 20 s to measure the link, beside the clients that filled it, and then moved each shard's log and index through it.
 
-**Tried, and not kept.** Keepers measured a late link at once and with shorter trials, and the standby took over as if the home had been lost, whose copy was retired. That left 5% of the requests failing and a longest wait of 25 s: 17 s to measure, and
-9 s for changes that still fence and seal the slow copy. It was too little for a new way of changing copies.
+**Fix.**
 
-**What might do.** Count such a server as silent. That spends one of the `m` losses on a guess, so each shard would have to take the server back whenever it needs it.
+- A server that is late with its large probes is measured at once, and a trial ends as soon as it has failed. The finding is stored before the drain is weighed, which took 4 s through the full link.
+- A slow server is the last choice for a copy, also where its group cannot do without its blocks.
+- A shard that has a copy there counts the server as silent for one failover, for at most 2 s, and only if another complete copy and a quorum are left. The server then returns, as after a pause, and its copy is retired. So no new way of changing copies is needed.
 
-**Test.** The script, which is expected to fail.
+The longest wait is now 5.5 s, and no request fails. The failover alone left 12 to 25 s.
+
+**Cost.** A server that is wrongly found slow costs its shards a failover in place of a move. One that is merely busy is measured every second.
+
+**Tried, and not kept.** A planned change that let the standby take over still fenced and sealed the slow copy, which took 9 s.
+
+**Tests.** The stories `TheHomeIsFoundSlowAndDrained`, which catches the mutant `move_through_slow_link`, and `TheHomeIsFoundSlowAndIsNeeded`, and the script.

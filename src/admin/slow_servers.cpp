@@ -14,6 +14,9 @@ constexpr int kFasterOther = 8;
 constexpr size_t kGlanceBytes = 128 * kKiB;
 constexpr size_t kTrialBytes = kMiB;
 constexpr int kTrials = 3;
+// Requests wait while a home is measured, and clients may leave a transfer a small share of its link.
+constexpr Duration kLongestGlance = 250ms;
+constexpr Duration kLongestTrial = 1s;
 constexpr Duration kBetweenRounds = 1s;
 // How long a server must have been fast to be taken back. It doubles each time, so that a link cannot flap.
 constexpr Duration kFirstProbation = 5s;
@@ -24,14 +27,16 @@ bool is_slow(size_t bytes, Duration took) {
 }
 
 // Returns how long it takes to send about that many bytes and to receive as many, or nothing if the link
-// fails.
-Task<std::optional<Duration>> time_transfer(Env& env, std::shared_ptr<Link> link, size_t bytes) {
+// fails. At the limit it closes the link. It begins with an answer, so that one pause spoils only one transfer.
+Task<std::optional<Duration>> time_transfer(Env& env, std::shared_ptr<Link> link, size_t bytes, Duration limit) {
   constexpr size_t kCasBytes = sizeof(wire::VerbHeader) + (2 * kWordBytes);
   constexpr size_t kReadBytes = 64;
   Round opening;
   opening.ping(*link);
-  if (!co_await opening) co_return std::nullopt;
+  co_await opening;
   const Time start = env.now();
+  Timer deadline(env, [&link] { link->close(); });
+  deadline.at(start + limit);
   Word found;
   std::array<char, kReadBytes> ignored{};
   Round round;
@@ -40,7 +45,10 @@ Task<std::optional<Duration>> time_transfer(Env& env, std::shared_ptr<Link> link
     round.cas(*link, RegionOffset{0}, Word{}, Word{}, found);
     round.read(*link, RegionOffset{0}, ignored);
   }
-  co_return co_await round ? std::optional(env.now() - start) : std::nullopt;
+  const bool finished = co_await round;
+  const Duration took = env.now() - start;
+  co_await sleep_for(env, 0ns);  // A link must not be destroyed from inside its own event.
+  co_return finished || took >= limit ? std::optional(took) : std::nullopt;
 }
 
 class SlowServerWatch final : public KeeperHost::Running {
@@ -57,6 +65,7 @@ class SlowServerWatch final : public KeeperHost::Running {
   }
 
  private:
+  enum class Finding : uint8_t { kFast, kSlow, kSlowAndToDrain };
   struct Record {
     std::shared_ptr<Link> measured_on;
     Duration glance{0};  // How long the last one took.
@@ -79,7 +88,8 @@ class SlowServerWatch final : public KeeperHost::Running {
         if (health->dead.contains(server.address) || (server.draining && !server.slow)) continue;
         const std::shared_ptr<Link> link = peers_.at(server.address).shared_link();
         const bool is_new = std::exchange(records_[server.address].measured_on, link) != link;
-        if (is_new || server.slow || &server == &servers[turn % servers.size()])
+        if (is_new || server.slow || health->laggards.contains(server.address) ||
+            &server == &servers[turn % servers.size()])
           co_await examine(server, *health);
       }
     }
@@ -87,16 +97,18 @@ class SlowServerWatch final : public KeeperHost::Running {
 
   Task<> examine(const ServerSpec& server, const ClusterHealth& health) {
     Record& record = records_[server.address];
-    const auto glance = co_await time_transfer(env_, record.measured_on, kGlanceBytes);
+    const auto glance = co_await time_transfer(env_, record.measured_on, kGlanceBytes, kLongestGlance);
     if (!glance) co_return;
     record.glance = *glance;
-    if (is_slow(kGlanceBytes, *glance) && co_await proves_slow(server, health)) {
+    if (is_slow(kGlanceBytes, *glance) && co_await proves_slow(server, health, *glance)) {
       record.slow_at = env_.now();
       if (!server.slow) record.probation = std::min(2 * record.probation, kLongestProbation);
+      // Its copies move at once. The look that weighs a drain passes through its link, and is quicker then.
+      if (!server.slow) co_await mark(server, Finding::kSlow);
       // A group that has lost another server since may need this one again.
-      if (!server.slow || !server.draining || !health.dead.empty()) co_await mark(server, true);
+      if (!server.slow || !server.draining || !health.dead.empty()) co_await mark(server, Finding::kSlowAndToDrain);
     } else if (server.slow && env_.now() - record.slow_at >= record.probation) {
-      co_await mark(server, false);
+      co_await mark(server, Finding::kFast);
     }
   }
 
@@ -115,25 +127,31 @@ class SlowServerWatch final : public KeeperHost::Running {
     return others.empty() ? nullptr : others[(others.size() - 1) / 2];
   }
 
-  Task<bool> proves_slow(const ServerSpec& server, const ClusterHealth& health) {
+  Task<bool> proves_slow(const ServerSpec& server, const ClusterHealth& health, Duration glance) {
     const ServerSpec* reference = typical_other(server, health);
     if (reference == nullptr) co_return false;
-    const auto before = co_await read_load(server.address);
-    for (int trial = 0; trial < kTrials; ++trial) {
-      const auto took = co_await time_transfer(env_, peers_.at(server.address).shared_link(), kTrialBytes);
-      if (!took || !is_slow(kTrialBytes, *took)) co_return false;
+    // A trial that is cut short ends its connection. They are set up together, which takes long on a full link.
+    std::array<std::shared_ptr<Link>, kTrials> links;
+    for (auto& link : links) link = std::make_shared<Link>(peers_.sender(), server.address, 0);
+    for (const auto& link : links) {
       // If another is nearly as slow, the cause is this keeper's own link or machine.
       const auto other =
-          co_await time_transfer(env_, peers_.at(reference->address).shared_link(), kTrialBytes);
-      if (!other || kFasterOther * *other > *took) co_return false;
+          co_await time_transfer(env_, peers_.at(reference->address).shared_link(), kTrialBytes, kLongestTrial);
+      if (!other) co_return false;
+      const auto fails = [&](Duration took) { return is_slow(kTrialBytes, took) && took >= kFasterOther * *other; };
+      // On a very slow link a part of the trial is enough to fail it, and the rest would only add to the queue.
+      const auto took = co_await time_transfer(env_, link, fails(glance / 2) ? kGlanceBytes : kTrialBytes,
+                                               std::max(kLongestGlance, kFasterOther * *other));
+      if (!took || !fails(*took)) co_return false;
     }
+    const wire::Load before = links.front()->welcome().load;
     // A server that is merely busy moves many bytes both ways meanwhile, and a drain would only add to its
     // load.
     const auto after = co_await read_load(server.address);
-    if (!before || !after) co_return false;
+    if (!after) co_return false;
     const uint64_t moved =
-        std::min(after->bytes_received - before->bytes_received, after->bytes_sent - before->bytes_sent);
-    co_return moved == 0 || is_slow(moved, Duration(after->uptime_ns - before->uptime_ns));
+        std::min(after->bytes_received - before.bytes_received, after->bytes_sent - before.bytes_sent);
+    co_return moved == 0 || is_slow(moved, Duration(after->uptime_ns - before.uptime_ns));
   }
 
   // A server tells its counters when a connection is set up.
@@ -147,9 +165,11 @@ class SlowServerWatch final : public KeeperHost::Running {
   }
 
   // A slow server is reported in any case, and drained if its group can do without it.
-  Task<> mark(const ServerSpec& server, bool slow) {
+  Task<> mark(const ServerSpec& server, Finding finding) {
+    const bool slow = finding != Finding::kFast;
+    const bool may_drain = finding == Finding::kSlowAndToDrain;
     Operator admin(env_, coordinator_, settings_);
-    ClusterStatus status = slow ? co_await admin.look() : ClusterStatus{};
+    ClusterStatus status = may_drain ? co_await admin.look() : ClusterStatus{};
     // The drain is weighed against having the server, also once it has begun.
     for (ServerSpec& listed : status.spec.servers)
       listed.draining = listed.draining && listed.address != server.address;
@@ -160,9 +180,11 @@ class SlowServerWatch final : public KeeperHost::Running {
       const auto listed = std::ranges::find(spec.servers, server.address, &ServerSpec::address);
       if (listed == spec.servers.end() || (listed->draining && !listed->slow))
         return "an operator is taking it out";
+      if (finding == Finding::kSlow && listed->slow) return "nothing changes";
       const std::pair before(listed->slow, listed->draining);
-      listed->slow = listed->draining = slow;
-      if (slow && (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
+      listed->slow = slow;
+      listed->draining = may_drain;
+      if (may_drain && (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
         listed->draining = false;
       drains = listed->draining;
       return std::pair(slow, drains) == before ? Failure("nothing changes") : std::nullopt;
@@ -170,6 +192,7 @@ class SlowServerWatch final : public KeeperHost::Running {
     if (verdict.status != TESSERA_OK) co_return;
     host_.log(slow ? Severity::kWarning : Severity::kInfo,
               server.address + (!slow    ? " is no longer slow"
+                                : !may_drain ? " is behind a slow link"
                                 : drains ? " is behind a slow link, and is being drained"
                                          : " is behind a slow link, and its group cannot do without it"));
   }

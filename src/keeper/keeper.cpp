@@ -239,7 +239,8 @@ class Keeper::Impl {
   }
 
   void post_cluster_health(const Spec& spec, uint32_t blind_to) {
-    ClusterHealth cluster_health{.restored = pulses_->restored_servers(),
+    ClusterHealth cluster_health{.laggards = large_prober_.laggards(),
+                                 .restored = pulses_->restored_servers(),
                                  .patience = prober_.patience(),
                                  .in_touch = !etcd_.problem(),
                                  .etcd_has_spec = etcd_.has_spec(),

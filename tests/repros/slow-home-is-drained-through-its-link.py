@@ -2,11 +2,7 @@
 """Service resumes within 10 s when a home's link falls to 10 Mbit/s, as it does when that link dies.
 
 docs/promises.md section 4, and TesseraServerSlow in docs/runbook.md. The group has a spare server, and
-every other link is fast. In the control the home's link is dead. SlowServerWatch
-(src/admin/slow_servers.cpp) measures through the same clogged link, which takes long, and then only drains
-the server. The planned move reads the log and the index from that home (Failover::transfer_logs,
-Checkpointer::copy_more), one shard at a time, although its standby has both and a failover would take 0.2
-s.
+every other link is fast. In the control the home's link is dead.
 """
 
 import json

@@ -17,6 +17,8 @@ constexpr Duration kLongestStall = 5s;
 constexpr Duration kBetweenTries = 10ms;
 // How often two addresses that lead to one server are looked up again.
 constexpr Duration kBetweenRechecks = 1s;
+// A failover that has not begun by then lacks something, and the slow copy is better than none.
+constexpr Duration kLongestShunning = 2s;
 
 }  // namespace
 
@@ -73,12 +75,43 @@ bool HeldServers::disturbed() {
   const auto health = board_.read();
   peers_.sender().silence = kPatienceInSilences * health->patience;
   peers_.for_each([&](Peer& peer) {
-    if (health->dead.contains(peer.address())) peer.hang_up();
+    if (health->dead.contains(peer.address()) || shuns(peer.address(), health->spec)) peer.hang_up();
   });
   if (!surveyed_ || health->dead != surveyed_->dead || health->spec.serial != surveyed_->spec.serial)
     return true;
   return std::ranges::any_of(contacts_,
                              [](const auto& entry) { return !entry.second.down && !entry.second.held(); });
+}
+
+// Whether the server has a copy that belongs elsewhere, and the shard would go on if it were lost now.
+bool HeldServers::can_fail_over_from(const std::string& address, const Spec& spec) const {
+  const Member* member = view_.member_at(address);
+  if (member == nullptr || std::ranges::count(view_.copies, member->id, &Copy::member) == 0) return false;
+  const auto is_left = [&](uint32_t id) {
+    return id != member->id && view_.is_up(id) && link_to(*view_.member(id)) != nullptr;
+  };
+  View next = view_;
+  for (ServerSpec& server : next.spec.servers) {
+    if (server.address == address) server = *spec.find(address);
+  }
+  const auto sites = rank_sites(next, next.shard, homes_for(next));
+  return std::ranges::find(sites, member->id) - sites.begin() > geometry_.m &&
+         index_can_lose(view_, is_left) >= 0 && Tally(view_.voters, is_left, false).is_quorum();
+}
+
+// A planned move would read the log and the index through a slow server's link, which clients keep full. So
+// that server counts as silent until a failover has replaced its copy, and then returns with its blocks.
+bool HeldServers::shuns(const std::string& address, const Spec& spec) {
+  const ServerSpec* server = spec.find(address);
+  const auto contact = contacts_.find(address);
+  if (contact == contacts_.end() || TESSERA_MUTANT(move_through_slow_link)) return false;
+  std::optional<Time>& until = contact->second.shunned_until;
+  if (server == nullptr || !server->slow) {
+    until.reset();
+    return false;
+  }
+  if (!until) until = env_.now() + kLongestShunning;
+  return env_.now() < *until && can_fail_over_from(address, spec);
 }
 
 // A snapshot may have brought back extents that this shard freed when it left the server's group. Only the
@@ -120,7 +153,7 @@ Task<> HeldServers::survey(View& next) {
 Task<> HeldServers::dial(std::string address) {
   Contact& contact = contacts_[address];
   Peer& peer = peers_.at(address);
-  if (surveyed_->dead.contains(address)) {
+  if (surveyed_->dead.contains(address) || shuns(address, surveyed_->spec)) {
     peer.hang_up();
     contact.down = true;
     co_return;

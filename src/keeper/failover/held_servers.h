@@ -62,6 +62,7 @@ class HeldServers {
     bool down = false;
     std::optional<Time> failing_since;
     Time retry_at;
+    std::optional<Time> shunned_until;  // Set once each time that its link is found slow.
 
     bool connected() const { return link && !link->failed(); }
     bool held() const { return connected() && vetted; }
@@ -74,6 +75,8 @@ class HeldServers {
 
   const Contacts::value_type* find(const Member& member) const;
   bool needs_sweep(const std::string& address) const;
+  bool can_fail_over_from(const std::string& address, const Spec& spec) const;
+  bool shuns(const std::string& address, const Spec& spec);
   Task<> dial(std::string address);
   void refuse(const std::string& address, const std::string& why);
   void refuse_drained(const View& next);

@@ -24,6 +24,7 @@ struct ClusterHealth {
   std::set<std::string> disputed;
   // Those of the dead that another keeper still reaches. It may soon take the shard, and have them back.
   std::set<std::string> contested;
+  std::set<std::string> laggards;  // They answer large probes far later than most.
   // The servers that have come back from a snapshot, by address, with the life that each then began.
   std::map<std::string, uint64_t> restored;
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.

@@ -13,6 +13,9 @@ constexpr int kUnknownNameDiscount = 4;
 constexpr Duration kBetweenRechecks = 1s;
 // So that one long pause of this process soon ceases to count.
 constexpr Duration kMostLag = 250ms;
+// A large probe takes this long on an idle link of 15 Mbit/s.
+constexpr Duration kLeastLaggard = 10ms;
+constexpr int kTimesTheLag = 8;
 constexpr size_t kJumboFrameBytes = 9216;
 
 // It changes nothing, since the server may belong to another cluster.
@@ -134,6 +137,15 @@ void Prober::measure_lag() {
   const auto median = times.begin() + ((std::ssize(times) - 1) / 2);
   std::ranges::nth_element(times, median);
   lag_ = (lag_ + std::min(*median, kMostLag)) / 2;
+}
+
+std::set<std::string> Prober::laggards() const {
+  std::set<std::string> addresses;
+  for (const auto& [address, watch] : watches_) {
+    if (std::max(watch.took, watch.silent_for) > std::max(kLeastLaggard, kTimesTheLag * lag_))
+      addresses.insert(address);
+  }
+  return addresses;
 }
 
 void Prober::judge() {

@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "keeper/membership/awake_clock.h"
 #include "verbs/link.h"
@@ -41,6 +42,8 @@ class Prober {
   // How long the median server has lately taken over a probe. That says more of this keeper's link than of
   // any server.
   Duration lag() const { return lag_; }
+  // The servers that take many times as long as that.
+  std::set<std::string> laggards() const;
 
  private:
   struct Watch {

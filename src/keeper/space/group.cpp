@@ -136,7 +136,8 @@ Group group_of(const View& view) {
     group.servers.push_back({.member = member->id,
                              .domain = domains.emplace(member->failure_domain(), place).first->second,
                              .place = place,
-                             .extents = extents_in(view.geometry(), member->region_bytes)});
+                             .extents = extents_in(view.geometry(), member->region_bytes),
+                             .slow = server.slow});
   }
   std::ranges::sort(group.servers, {}, [&](const Group::Server& server) {
     const Member& member = *view.member(server.member);
@@ -150,7 +151,7 @@ std::vector<uint32_t> rank_servers(const Group& group, uint32_t m, uint32_t home
   Servers large;
   Servers small;
   for (const Group::Server& server : group.servers)
-    (server.extents >= least ? large : small).push_back(&server);
+    (server.extents >= least && !server.slow ? large : small).push_back(&server);
   if (homes > 1 && group.places > 1) large = seat(group, m, homes, ordinal, large);
   large.insert(large.end(), small.begin(), small.end());
 

@@ -13,6 +13,7 @@ struct Group {
     uint32_t domain = 0;  // Servers with the same number fail together.
     uint32_t place = 0;   // Its position among the group's servers in the spec.
     uint64_t extents = 0;
+    bool slow = false;  // Its link is.
   };
 
   std::vector<Server> servers;  // The longest-serving first.

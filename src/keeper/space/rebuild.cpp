@@ -62,14 +62,14 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
 }
 
 // A block on a silent server may be all that can repair the damage, so it stays until that server has
-// returned, ended or been drained.
+// returned, ended or been drained by an operator.
 bool Rebuilder::is_awaited(const SegmentState& state, uint32_t column) const {
   const View& view = owner_.view();
   const uint32_t member = state.segment.columns[column].member;
   if (state.too_few_blocks == 0 || !owner_.is_silent(member) || TESSERA_MUTANT(rebuild_over_pause))
     return false;
   const ServerSpec* server = view.spec.find(view.member(member)->address);
-  return server != nullptr && !server->draining;
+  return server != nullptr && (!server->draining || server->slow);
 }
 
 void Rebuilder::plan() {

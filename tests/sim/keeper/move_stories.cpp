@@ -214,12 +214,39 @@ void moves_that_add_a_rack_take_no_permits(Stage& stage) {
   stage.await_whole();
 }
 
+// The keeper's transfers from that home would take many seconds.
+template <bool kIsDrained>
+void the_home_is_found_slow(Stage& stage) {
+  stage.put_some(120, 590);
+  ServerProcess& slow = stage.home();
+  const uint32_t member = stage.view().copies.front().member;
+  stage.network.weather.window_bytes = kKiB;
+  slow.machine.link_delay = 20ms;
+  stage.edit([&](Spec& spec) {
+    ServerSpec& server = *std::ranges::find(spec.servers, slow.role.address, &ServerSpec::address);
+    server.slow = true;
+    server.draining = kIsDrained;
+  });
+  const auto has_left = [&] {
+    return stage.view().active && std::ranges::count(stage.view().copies, member, &Copy::member) == 0;
+  };
+  expect(stage.world.run_until(has_left, 1500ms), "its standby takes over at once");
+  if (!kIsDrained) {
+    stage.await("it is back, for its blocks", [&] { return stage.view().is_up(member); }, 3s);
+    expect(!stage.world.run_until(std::not_fn(has_left), 10s), "the shard does not move back");
+  }
+  slow.machine.link_delay = 0ms;
+}
+
 }  // namespace
 
 std::vector<Story> move_stories() {
+  const Stage::Cast long_log{.fold_age_ms = 60'000, .slots = 512, .log_bytes = 128 * kKiB, .log_unit_bytes = 2048, .extent_bytes = 16 * kKiB};
   const Stage::Cast cast{.shards = 4};
   return {
       {"ShardsTakeTurnsToMove", shards_take_turns_to_move, cast, {"no_permits"}},
+      {"TheHomeIsFoundSlowAndDrained", the_home_is_found_slow<true>, long_log, {"move_through_slow_link"}},
+      {"TheHomeIsFoundSlowAndIsNeeded", the_home_is_found_slow<false>, long_log, {}},
       {"SlowKeepersRaceForTheTurn", slow_keepers_race_for_the_turn, cast, {"permit_unchecked"}},
       {"ShardsTakeTurnsToLeaveAGroup",
        shards_take_turns_to_leave_a_group,
