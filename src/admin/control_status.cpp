@@ -7,11 +7,12 @@
 namespace tessera {
 namespace {
 
-// A view reaches the servers only after etcd has it.
+// Unless it is a draft, a view reaches the servers only after etcd has it.
 bool lacks_a_view(const std::vector<Coordinator::Entry>& stored, const ClusterStatus& shown) {
   return std::ranges::any_of(shown.views, [&](const View& view) {
     const auto entry = std::ranges::find(stored, view_key(view.shard), &Coordinator::Entry::key);
     const auto in_etcd = entry != stored.end() ? archive::decode<View>(entry->value) : std::nullopt;
+    if (in_etcd && view.drafts != 0) return in_etcd->generation.number < view.stored_generation();
     return (in_etcd ? in_etcd->revision : 0) < view.revision;
   });
 }

@@ -118,6 +118,8 @@ class Recovery {
               .next(env_.random());
       // No higher: a keeper may yet publish the next revision, which must then count as ahead of this one.
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
+      view.origin = {view.term, view.revision};
+      view.drafts = 0;
       view.etcd_writes = writes_of(*entries) + 1;
       if (!runs_.empty()) view.etcd_runs = runs_;
       if (!view.former_voters.empty()) view.former_etcd_runs = view.etcd_runs;

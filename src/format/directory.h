@@ -115,6 +115,13 @@ struct PromiseWord {
   uint64_t check : kWordCheckBits = 0;
 };
 
+// The latest draft that a keeper has given to this server. See Origin.
+struct DraftWord {
+  uint64_t term = 0;
+  uint64_t revision : 48 = 0;
+  uint64_t check : kWordCheckBits = 0;
+};
+
 template <class T>
 Word as_word(T value) {
   return std::bit_cast<Word>(value);
@@ -161,6 +168,7 @@ class Directory {
   RegionOffset call(ShardId shard) const { return promise(shard) + kWordBytes; }
   RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }
   RegionOffset report(ShardId shard) const { return owner(shard) + kWordBytes; }
+  RegionOffset draft(ShardId shard) const { return log_signs(shard) - kWordBytes; }
   RegionOffset log_signs(ShardId shard) const { return priorities(shard) - sizeof(LogSigns); }
   RegionOffset priorities(ShardId shard) const { return promise(shard) + kPrioritiesAt; }
   RegionOffset view(ShardId shard, uint16_t side) const {
@@ -179,7 +187,7 @@ class Directory {
  private:
   static constexpr uint64_t kPrioritiesAt = 512;
   static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
-  static_assert((3 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
+  static_assert((4 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t view_bytes_;

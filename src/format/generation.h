@@ -18,6 +18,23 @@ struct Generation {
   void fields(auto& io) { io(number, stamp); }
 };
 
+// The term and the revision at which a view got its generation. It orders drafts, which etcd has not seen. See
+// keeper/failover/drafts.h.
+struct Origin {
+  uint64_t term = 0;
+  uint64_t revision = 0;
+
+  Word word() const { return with_word_check(as_word(DraftWord{term, revision})); }
+  friend auto operator<=>(const Origin&, const Origin&) = default;
+  void fields(auto& io) { io(term, revision); }
+};
+
+// A word that is damaged beyond repair tells of no draft.
+inline Origin origin_in(DraftWord stored) {
+  const DraftWord word = corrected(stored);
+  return passes_word_check(as_word(word)) ? Origin{word.term, word.revision} : Origin{};
+}
+
 // The generation in a server's promise word. A word that is damaged beyond repair tells of none.
 inline Generation generation_in(PromiseWord stored) {
   const PromiseWord word = corrected(stored);

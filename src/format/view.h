@@ -70,6 +70,8 @@ struct View {
   uint64_t term = 0;      // Rises whenever a keeper takes the shard.
   std::string keeper;
   Generation generation;  // Rises with every commit but those that only change the keeper.
+  Origin origin;
+  uint32_t drafts = 0;  // How many of its last generations etcd may lack. In etcd it is 0.
 
   Epoch epoch{};             // Rises whenever the copies or the index's size change.
   bool active = false;       // Clients may work in this epoch.
@@ -118,6 +120,7 @@ struct View {
   Spec spec;
 
   const Geometry& geometry() const { return spec.geometry; }
+  uint64_t stored_generation() const { return generation.number - drafts; }
   uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }
   // Whether a frame with this epoch in its record names a slot of the present index. That epoch is modulo
   // kRecordEpochs, and no frame stays in the log for so many.
@@ -157,7 +160,7 @@ struct View {
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
     io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
     io(unmarked_loss);
-    io(etcd_runs, former_etcd_runs, etcd_writes, unproven);
+    io(etcd_runs, former_etcd_runs, etcd_writes, unproven, origin, drafts);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "keeper/shard_term.h"
 
 #include "base/check.h"
+#include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
 #include "keeper/failover/view_rules.h"
 #include "keeper/failover/witnesses.h"
@@ -67,7 +68,11 @@ Task<bool> ShardTerm::claim() {
   // The new term also voids any earlier commit that is still on its way to etcd.
   stored_ = value_of(*entries);
   pause_.reset();
-  if (co_await store(std::move(*view)) != CommitResult::kDone) co_return false;
+  const bool may_draft_on = certain_ && view_.drafts != 0;
+  if (co_await store(std::move(*view)) != CommitResult::kDone) {
+    certain_ = certain_ || may_draft_on;  // A claim makes no generation that a draft could contradict.
+    co_return false;
+  }
   servers_.start_term(inherited);
   announced_ = spread_ = false;
   co_return true;
@@ -77,10 +82,10 @@ Task<bool> ShardTerm::claim() {
 Task<> ShardTerm::keep_comparing_with_etcd() {
   for (;;) {
     co_await sleep_for(env(), kBetweenComparisons);
-    if (!certain_ || !context_.board.read()->in_touch) continue;
+    if (!certain_ || lacks_etcd()) continue;
     const uint64_t committed = view_.revision;
     const auto entries = co_await context_.coordinator.list(view_key(shard_));
-    if (!entries) continue;
+    if (!entries || view_.drafts != 0) continue;
     const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
     // The next claim finds out what the servers say.
     if (stored.revision < committed || stored.etcd_writes != writes_of(*entries)) certain_ = false;
@@ -88,13 +93,23 @@ Task<> ShardTerm::keep_comparing_with_etcd() {
 }
 
 // Looks for signs that etcd has gone back. A takeover would meet them too, but could not tell them from the
-// work of a successor, and so could not call for a recovery.
-Task<bool> ShardTerm::servers_allow(const View& view) {
+// work of a successor, and so could not call for a recovery. It replaces `view` by a draft that follows it.
+Task<bool> ShardTerm::servers_allow(View& view) {
   const auto health = std::make_shared<ClusterHealth>(*context_.board.read());
   // This keeper may remember a later view.
-  health->doubted = health->doubted || view.generation.number < view_.generation.number;
+  health->doubted = health->doubted || view.generation.number < view_.stored_generation();
   Witnesses witnesses(view, *health);
   co_await witnesses.ask(env(), servers_.peers());
+  std::optional<View> draft;
+  if (witnesses.latest_draft() > view.origin) {
+    draft = co_await witnesses.read_latest_draft(servers_.peers());
+    if (!draft) {
+      complain("it cannot read a view that was made without etcd; if that lasts, run `tessera recover-etcd`");
+      co_return false;
+    }
+    TESSERA_PROBE("draft found");
+    view = with_draft(std::move(view), draft);
+  }
   if (!witnesses.contradict(view)) {
     // A keeper that could not announce its view would only take the shard from one that can.
     if (!(view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())) {
@@ -110,7 +125,7 @@ Task<bool> ShardTerm::servers_allow(const View& view) {
   const auto entries = co_await context_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
   // With the term, so that it is said again after a recovery that fell short.
-  if (mark && entries && latest && witnesses.contradict(*latest))
+  if (mark && entries && latest && witnesses.contradict(with_draft(*latest, draft)))
     co_await raise_doubt("view (after term " + std::to_string(latest->term) + ")", value_of(*mark));
   co_return false;
 }
@@ -207,7 +222,7 @@ Task<bool> ShardTerm::commit(View next) {
 }
 
 Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precondition) {
-  if (!certain_ || deposed() || !context_.board.read()->in_touch || !co_await announce())
+  if (!certain_ || deposed() || (lacks_etcd() && !may_be_drafted(view_, next)) || !co_await announce())
     co_return CommitResult::kInterrupted;
   next.unproven = view_.unproven && !std::ranges::all_of(next.copies, [&](const Copy& copy) {
                     return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));
@@ -217,8 +232,12 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
 
 Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Precondition precondition) {
   next.generation = view_.generation.next(env().random());
+  next.origin = {view_.term, next.revision + 1};
   next.etcd_writes = view_.etcd_writes;
-  pass_on_votes(view_, spread_, *context_.board.read(), next);
+  ClusterHealth health = *context_.board.read();
+  if (lacks_etcd()) std::tie(health.etcd_runs, health.etcd_members) = std::pair(view_.etcd_runs, 0);
+  pass_on_votes(view_, spread_, health, next);
+  if (lacks_etcd() && !holds_enough_for_draft(next, view_)) co_return CommitResult::kInterrupted;
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
   if (!holds_quorum(next, co_await with_etcds_vote(next))) co_return CommitResult::kInterrupted;
@@ -229,11 +248,39 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   }
   check_succession(view_, next);
   const bool gives_up = is_given_up(next) && !is_given_up(view_);
-  const CommitResult stored = co_await store(std::move(next), std::move(precondition));
-  if (stored != CommitResult::kDone) co_return stored;
+  const bool needs_permit = !precondition.empty();
+  CommitResult stored = CommitResult::kInterrupted;
+  if (!lacks_etcd()) stored = co_await store(next, std::move(precondition));
+  // etcd may have taken this view or not. Either way, it is the only one that this term lets follow.
+  if (stored != CommitResult::kDone && (needs_permit || !co_await draft(std::move(next)))) co_return stored;
   if (gives_up) certain_ = false;  // The new era takes a new term.
   announced_ = spread_ = false;
   co_return co_await publish() ? CommitResult::kDone : CommitResult::kInterrupted;
+}
+
+Task<bool> ShardTerm::draft(View next) {
+  // Each server must have turned to the last draft, since this one takes the other side.
+  if (!may_be_drafted(view_, next) || !co_await publish() || !holds_enough_for_draft(next, view_))
+    co_return false;
+  TESSERA_PROBE("view drafted");
+  ++next.revision;
+  ++next.drafts;
+  before_draft_ = view_;
+  superseded_.push_back(replace_view(std::move(next)));
+  certain_ = true;
+  published_ = false;
+  co_return true;
+}
+
+// The copies count too, so that none outlives the voters and passes for current.
+bool ShardTerm::holds_enough_for_draft(const View& draft, const View& before) {
+  const auto is_held = [this](uint32_t member) { return if_up(member) != nullptr; };
+  const auto are_most = [&](const std::vector<Voter>& voters) {
+    return Tally(voters, is_held, false).is_quorum() || TESSERA_MUTANT(draft_without_quorum);
+  };
+  return are_most(draft.voters) && (draft.former_voters.empty() || are_most(draft.former_voters)) &&
+         std::ranges::all_of(draft.copies, is_held, &Copy::member) &&
+         std::ranges::all_of(before.copies, is_held, &Copy::member);
 }
 
 // Returns the board's health, but with only those runs of etcd that have the present view now, if this quorum
@@ -292,6 +339,7 @@ Task<bool> ShardTerm::prove() {
 // Whoever takes over a quorum later finds this generation on one of them.
 Task<bool> ShardTerm::announce() {
   if (announced_) co_return true;
+  if (view_.drafts != 0) co_return announced_ = co_await announce_draft();
   const ClusterHealth health = co_await with_etcds_vote(view_);
   if (deposed() || !holds_quorum(view_, health)) co_return false;
   const Word promise = view_.generation.promise();
@@ -304,6 +352,27 @@ Task<bool> ShardTerm::announce() {
   co_return announced_ = holds_quorum(view_, health);
 }
 
+// The promise words stay as they are, because a draft that falls short must not look like a loss in etcd.
+Task<bool> ShardTerm::announce_draft() {
+  if (deposed() || !holds_enough_for_draft(view_, before_draft_)) co_return false;
+  const std::string blob = publishable(view_);
+  const auto [at, word] = announcement();
+  Round round;
+  for (const Member& member : view_.members) {
+    if (Link* link = if_up(member.id)) {
+      round.write(*link, directory_.view(shard_, 1 - servers_.side(member)), blob);
+      round.write(*link, at, bytes_of(word));
+    }
+  }
+  co_await round;
+  co_return holds_enough_for_draft(view_, before_draft_);
+}
+
+std::pair<RegionOffset, Word> ShardTerm::announcement() const {
+  if (view_.drafts != 0) return {directory_.draft(shard_), view_.origin.word()};
+  return {directory_.promise(shard_), view_.generation.promise()};
+}
+
 void ShardTerm::set_full(bool full) {
   full_is_judged_ = true;
   if (std::exchange(full_, full) != full) published_ = false;
@@ -311,12 +380,14 @@ void ShardTerm::set_full(bool full) {
 
 void ShardTerm::renew_words() {
   if (!published_) return;
+  const auto [at, word] = announcement();
   for (const Member& member : view_.members) {
     Link* link = if_up(member.id);
     if (link == nullptr) continue;
     link->write(kRegionHeaderAt, bytes_of(RegionHeader::of(geometry_)));
     link->write(Directory::signs(shard_), bytes_of(epoch_word(servers_.side(member))));
-    link->write(directory_.promise(shard_), bytes_of(view_.generation.promise()));
+    link->write(at, bytes_of(word));
+    if (view_.drafts == 0) link->write(directory_.draft(shard_), bytes_of(Word{}));
     link->write(directory_.owner(shard_), bytes_of(with_word_check(as_word(servers_.owner_word(*link)))));
   }
 }
@@ -324,7 +395,7 @@ void ShardTerm::renew_words() {
 Task<bool> ShardTerm::publish() {
   if (published_) co_return true;
   if (!co_await announce()) co_return false;
-  const Word promise = view_.generation.promise();
+  const auto [at, word] = announcement();
   const std::string blob = publishable(view_);
   const std::array words{epoch_word(0), epoch_word(1)};
   Round round;
@@ -332,8 +403,8 @@ Task<bool> ShardTerm::publish() {
     if (Link* link = if_up(member.id)) {
       uint16_t& side = servers_.side(member);
       side = side == 0 && !TESSERA_MUTANT(one_view) ? 1 : 0;
-      round.write(*link, directory_.promise(shard_), bytes_of(promise));
       round.write(*link, directory_.view(shard_, side), blob);
+      round.write(*link, at, bytes_of(word));
       round.write(*link, Directory::signs(shard_), bytes_of(words[side]));
     }
   }

@@ -32,6 +32,8 @@ class ShardTerm final : public ShardOwner {
   // Reads the view from etcd, and commits it under a new term.
   Task<bool> claim();
   bool certain() const override { return certain_; }
+  // Whether only drafts can follow the view, until it has claimed the shard again. See failover/drafts.h.
+  bool lacks_etcd() const { return view_.drafts != 0 || !context_.board.read()->in_touch; }
   // Whether a newer term has shown on a server.
   bool deposed() const { return servers_.deposed(); }
 
@@ -60,7 +62,7 @@ class ShardTerm final : public ShardOwner {
   bool voters_are_due() const;
   bool full() const override { return full_; }
   void set_full(bool full);
-  // Writes the header, epoch, promise and owner words again, with each server's next message, which repairs
+  // Writes the header, epoch, promise, draft and owner words again, with each server's next message, which repairs
   // them.
   void renew_words();
 
@@ -75,7 +77,7 @@ class ShardTerm final : public ShardOwner {
 
  private:
   Task<> keep_comparing_with_etcd();
-  Task<bool> servers_allow(const View& view);
+  Task<bool> servers_allow(View& view);
   Task<bool> etcd_has_the_latest_spec();
   Task<> raise_doubt(std::string newer, std::string mark);
   // Of the voters, counting those for which `counts` holds.
@@ -88,6 +90,11 @@ class ShardTerm final : public ShardOwner {
   Task<ClusterHealth> with_etcds_vote(const View& view);
   Task<bool> prove();
   Task<bool> announce();
+  Task<bool> announce_draft();
+  bool holds_enough_for_draft(const View& draft, const View& before);
+  Task<bool> draft(View next);
+  // The word that tells a server of the view, and its place.
+  std::pair<RegionOffset, Word> announcement() const;
   Task<CommitResult> commit_as_it_is(View next, MovePermit::Precondition precondition);
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
   Task<bool> lost_permit(MovePermit::Precondition precondition);
@@ -107,6 +114,7 @@ class ShardTerm final : public ShardOwner {
   Time holders_until_;
   std::optional<Time> proof_awaited_since_;
   Time next_proof_at_;
+  View before_draft_;  // The view that the present one follows, if that is a draft.
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;

@@ -1,6 +1,7 @@
 #include "keeper/shard_worker.h"
 
 #include "base/check.h"
+#include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
 #include "keeper/failover/failover.h"
 #include "keeper/repair/losses.h"
@@ -50,7 +51,7 @@ class Worker final : public KeeperHost::Running {
       next_claim_ = env_.now() + kAfterDeposal;
     }
     // After a commit that failed, folding goes on under the old view until etcd is back.
-    if ((!scheduler_ || !owner_.certain()) && env_.now() >= next_claim_) {
+    if ((!scheduler_ || !owner_.certain() || owner_.view().drafts != 0) && env_.now() >= next_claim_) {
       if (co_await owner_.claim()) scheduler_.emplace(owner_);
       next_claim_ = env_.now() + kBetweenClaims;
     }
@@ -87,9 +88,6 @@ class Worker final : public KeeperHost::Running {
     if (next.stranded) owner_.complain("no server with its index is up; it waits for one to return");
 
     const View& view = owner_.view();
-    const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
-                         next.spec.servers.size() != view.spec.servers.size() ||
-                         next.stranded != view.stranded;
     // While the view cannot change, every step finds the same news.
     const bool members_are_news = std::exchange(told_members_, next.members) != next.members;
     if (members_are_news) tell_of_members(next);
@@ -98,7 +96,15 @@ class Worker final : public KeeperHost::Running {
       failover_retry_ = kRetry;
       next_failover_ = std::min(next_failover_, env_.now() + kRetry);
     }
+    // The servers alone can end a pause and resize the index, with the members and copies as they are.
+    const bool lacks_etcd = owner_.lacks_etcd();
+    if (lacks_etcd) next = view;
+    const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
+                         next.spec.servers.size() != view.spec.servers.size() ||
+                         next.stranded != view.stranded;
     auto change = plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home());
+    if (lacks_etcd && change && !change->forced) change.reset();
+    if (lacks_etcd && change) change->wanted = 0;
     // Inserts may be waiting for it, so it goes before a move that can wait.
     if (Resizer& resizer = scheduler_->resizer(); resizer.ready() && (!change || change->can_wait)) {
       change = Change{.home = next.copies.front(),
@@ -110,7 +116,8 @@ class Worker final : public KeeperHost::Running {
     scheduler_->report_waiting_move(waits);
     if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
         env_.now() < next_try(*change)) {
-      if (changed) co_await owner_.commit(std::move(next));
+      // Until this term has committed, what its predecessor took for new copies cannot be freed.
+      if (changed || (change && !feasible && may_end_in_a_draft(view))) co_await owner_.commit(std::move(next));
       co_return;
     }
     if (permit_) change->precondition = permit_->precondition();

@@ -1,5 +1,7 @@
 #include "remote/view_reader.h"
 
+#include "base/check.h"
+
 namespace tessera {
 
 Task<std::optional<Published>> read_views(Link& link, std::vector<uint64_t> known, RegionHeader expected) {
@@ -40,7 +42,10 @@ Task<std::optional<Published>> read_views(Link& link, std::vector<uint64_t> know
   }
   for (ShardId shard{}; shard < header.shards; ++shard) {
     auto view = parse_published(blobs[shard]);
-    if (view && view->shard == shard) published.views.push_back(std::move(*view));
+    // A draft is written before its quorum is known, to the side that was the latest not long ago.
+    const bool is_unpublished = view && view->drafts != 0 && view->revision != signs[shard].epoch.revision &&
+                                !TESSERA_MUTANT(read_any_draft);
+    if (view && view->shard == shard && !is_unpublished) published.views.push_back(std::move(*view));
   }
   co_return published;
 }

@@ -3,10 +3,6 @@
 
 Promise: C19, and the runbook's TesseraEtcdUnreachable ("Gets, puts and folding go on"). The trigger is
 an outage of etcd during which the index needs its next level. In the control etcd stays up.
-
-A level counts only once etcd has the view (src/upkeep/indexer.cpp:69). It is asked for at 58% full, and
-inserts find no slot from about 73%. The keeper also does not notice that it cannot commit: at every
-step it takes extents and clears the whole level again (:50 to :62).
 """
 
 import sys

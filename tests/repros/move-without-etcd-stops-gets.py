@@ -4,10 +4,6 @@
 Promise: C19, and the runbook's TesseraEtcdUnreachable ("Gets, puts and folding go on"). The trigger is
 that etcd goes down in one of the pauses of a planned move. In the control it goes down 200 ms later,
 between two of them.
-
-A move first publishes an inactive view (src/upkeep/reconfigure.cpp:73), and only a further commit to
-etcd ends that (:156). Clients refuse to read from an inactive view (src/store/shard.cpp:46), although
-its home is whole and nothing can change it.
 """
 
 import os

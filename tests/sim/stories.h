@@ -52,6 +52,8 @@ std::vector<Story> scheduler_stories();
 std::vector<Story> segment_table_stories();
 // An etcd that goes back, and an operator who goes by status.
 std::vector<Story> etcd_stories();
+// Views that keepers make while they lack etcd.
+std::vector<Story> draft_stories();
 // The ways back after a power cut.
 std::vector<Story> power_cut_stories();
 // Commands that race each other, and keepers that miss some of their edits.

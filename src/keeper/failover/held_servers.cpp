@@ -296,12 +296,15 @@ Task<bool> HeldServers::swap_owner(Link& link, Contact& contact) {
   OwnerWord stored_owner;
   EpochWord published;
   PromiseWord promise;
+  DraftWord draft;
   const auto read_words = [&](Round& round) {
     round.read(link, Directory::signs(shard), mutable_bytes_of(published));
     round.read(link, directory_.promise(shard), mutable_bytes_of(promise));
+    round.read(link, directory_.draft(shard), mutable_bytes_of(draft));
   };
   const auto must_step_down = [&] {
-    if (is_superseded(corrected(stored_owner), corrected(published), promise, link)) {
+    if (is_superseded(corrected(stored_owner), corrected(published), promise, link) ||
+        origin_in(draft) > view_.origin) {
       TESSERA_PROBE("keeper deposed");
       deposed_ = true;
     }

@@ -1,6 +1,7 @@
 #include "keeper/failover/witnesses.h"
 
 #include "base/check.h"
+#include "keeper/failover/drafts.h"
 #include "remote/view_reader.h"
 
 namespace tessera {
@@ -16,6 +17,7 @@ void begin_era(View& view, int64_t unix_ms, uint64_t random) {
   view.revision = std::max(by_the_clock, (view.revision >> kRevisionBitsInEra) + 1) << kRevisionBitsInEra;
   view.term = jump_above(view.term, unix_ms);
   view.generation = Generation{jump_above(view.generation.number, unix_ms)}.next(random);
+  view.origin = {view.term, view.revision};
 }
 
 bool Witnesses::is_new_shard() const { return view_.voters.empty() && !TESSERA_MUTANT(lay_out_twice); }
@@ -43,6 +45,7 @@ Task<> Witnesses::hear(Peer& peer) {
   round.read(*link, Directory::signs(view_.shard), mutable_bytes_of(testimony.published));
   round.read(*link, directory.owner(view_.shard), mutable_bytes_of(testimony.owner));
   round.read(*link, directory.promise(view_.shard), mutable_bytes_of(testimony.promise));
+  round.read(*link, directory.draft(view_.shard), mutable_bytes_of(testimony.draft));
   const bool answered = co_await round;
   if (answered || link->fault() == Link::Fault::kRefused) silent_.erase(peer.address());
   if (link->fault() == Link::Fault::kRefused) refusing_.insert(peer.address());
@@ -80,6 +83,21 @@ Task<std::optional<View>> Witnesses::read_latest(Peers& peers) const {
   co_return std::nullopt;
 }
 
+Origin Witnesses::latest_draft() const {
+  Origin latest;
+  for (const auto& [address, seen] : heard_) latest = std::max(latest, origin_in(seen.draft));
+  return latest;
+}
+
+Task<std::optional<View>> Witnesses::read_latest_draft(Peers& peers) const {
+  for (const auto& [address, seen] : heard_) {
+    if (origin_in(seen.draft) != latest_draft()) continue;
+    const std::shared_ptr<Link> link = peers.at(address).shared_link();
+    if (auto draft = co_await read_draft(*link, view_, latest_draft())) co_return draft;
+  }
+  co_return std::nullopt;
+}
+
 Task<bool> Witnesses::depose(Peers& peers, uint64_t term) const {
   const Directory directory(view_.geometry());
   for (const auto& [address, seen] : heard_) {
@@ -105,7 +123,8 @@ bool Witnesses::contradict(const View& view) const {
   return std::ranges::any_of(heard_, [&](const auto& entry) {
     const Testimony& seen = entry.second;
     return seen.published.revision > view.revision || age_of(seen.published) > age_of(view) ||
-           seen.owner.term > view.term || contradicts(seen.promise, view.generation);
+           seen.owner.term > view.term || contradicts(seen.promise, view.generation) ||
+           origin_in(seen.draft) > view.origin;
   });
 }
 

@@ -35,6 +35,9 @@ class Witnesses {
 
   Task<> ask(Env& env, Peers& peers);
 
+  // Of the latest draft that a server has been given.
+  Origin latest_draft() const;
+  Task<std::optional<View>> read_latest_draft(Peers& peers) const;
   // Whether some server has seen a later view or term than this one.
   bool contradict(const View& view) const;
   // Whether a later epoch would certainly have shown, or else nobody is left to wait for.
@@ -64,6 +67,7 @@ class Witnesses {
     uint64_t incarnation = 0;
     EpochWord published;
     PromiseWord promise;
+    DraftWord draft;
     OwnerWord owner;
     Word stored_owner;
   };

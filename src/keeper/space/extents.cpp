@@ -1,6 +1,7 @@
 #include "keeper/space/extents.h"
 
 #include "base/check.h"
+#include "keeper/failover/drafts.h"
 #include "keeper/log_io.h"
 #include "keeper/space/placement.h"
 
@@ -240,9 +241,9 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
   std::vector<uint32_t> orphans;
   for (auto extent = static_cast<uint32_t>(table.first); extent < table.entries.size(); ++extent) {
     const ExtentEntry& entry = table.entries[extent];
-    // A commit whose outcome is unknown may name a copy's extents.
+    // A commit or a draft whose outcome is unknown may name a copy's extents.
     if (entry.belongs_to(owner_.shard()) && !named.contains({member, extent}) &&
-        (entry.use() == Use::kBlock ? blocks_too : owner_.certain())) {
+        (entry.use() == Use::kBlock ? blocks_too : owner_.certain() && !may_end_in_a_draft(owner_.view()))) {
       orphans.push_back(extent);
     }
   }

@@ -1,0 +1,53 @@
+#include "keeper/failover/drafts.h"
+
+#include "base/check.h"
+#include "format/archive.h"
+
+namespace tessera {
+
+bool may_be_drafted(const View& before, const View& next) {
+  const auto changeable = [](auto& view) {
+    return std::tie(view.generation, view.origin, view.epoch, view.active, view.must_replay,
+                    view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
+                    view.index_slots, view.rehashes, view.index_epoch, view.index_churns, view.voters,
+                    view.former_voters, view.former_etcd_runs);
+  };
+  View same = before;
+  changeable(same) = changeable(next);
+  return !before.copies.empty() && !next.copies.empty() && !before.stranded &&
+         archive::encode(same) == archive::encode(next) &&
+         publishable(next).size() <= next.geometry().view_bytes && !TESSERA_MUTANT(no_drafts);
+}
+
+bool may_end_in_a_draft(const View& view) {
+  return !view.active && !view.copies.empty() && view.origin.term != view.term;
+}
+
+Task<std::optional<View>> read_draft(Link& link, const View& view, Origin origin) {
+  const Directory directory(view.geometry());
+  std::string blob(view.geometry().view_bytes, '\0');
+  for (const uint16_t side : {0, 1}) {
+    Round round;
+    round.read(link, directory.view(view.shard, side), blob);
+    if (!co_await round) break;
+    auto draft = parse_published(blob);
+    if (draft && draft->shard == view.shard && draft->origin == origin) co_return draft;
+  }
+  co_return std::nullopt;
+}
+
+View with_draft(View stored, const std::optional<View>& draft) {
+  // If etcd lacks a view that it once had, it has gone back.
+  if (!draft || draft->origin <= stored.origin || draft->stored_generation() > stored.generation.number)
+    return stored;
+  View view = *draft;
+  view.drafts = 0;
+  view.revision = std::max(view.revision, stored.revision);
+  view.term = std::max(view.term, stored.term);
+  view.etcd_writes = stored.etcd_writes;
+  // Those that etcd's view no longer names have lost their vote.
+  if (stored.etcd_runs.empty()) view.etcd_runs = view.former_etcd_runs = {};
+  return view;
+}
+
+}  // namespace tessera

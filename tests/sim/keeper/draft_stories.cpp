@@ -1,0 +1,188 @@
+#include "admin/control_status.h"
+#include "remote/peers.h"
+#include "remote/view_reader.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr int kNewKeys = 150;
+
+View published_on(Stage& stage, ServerProcess& server) {
+  const Directory directory(stage.view().geometry());
+  const Bytes region = bytes_in(server.region());
+  const auto word = load<EpochWord>(&region[Directory::signs(ShardId{0})]);
+  return parse_published(region.substr(directory.view(ShardId{0}, word.side))).value_or(View{});
+}
+
+bool has_a_draft(Stage& stage, ServerProcess& server) {
+  return load<Word>(&server.region()[Directory(stage.view().geometry()).draft(ShardId{0})]) != Word{};
+}
+
+bool is_doubted(const Stage& stage) {
+  const auto mark = stage.etcd.disk().items.find(kDoubtKey);
+  return mark != stage.etcd.disk().items.end() && mark->second.value == kDoubted;
+}
+
+void expect_put(Stage& stage, ClientProcess& client, const std::string& key, const std::string& value) {
+  expect(stage.finish(stage.start(client, putting(key, value))).status == TESSERA_OK, "puts go on");
+}
+
+void outgrow_the_index(Stage& stage) {
+  ClientProcess& writer = stage.client();
+  for (int key = 0; key < kNewKeys; ++key) expect_put(stage, writer, fmt::format("new{}", key), "value");
+  expect(published_on(stage, stage.home()).slots() > stage.view().slots(), "etcd has not seen the index grow");
+}
+
+// With no operator, and no word of a loss in etcd.
+void expect_etcd_to_catch_up(Stage& stage) {
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  stage.world.run_for(4s);
+  stage.await_whole();
+  expect(published_on(stage, stage.home()).drafts == 0, "etcd has the view");
+  expect(!is_doubted(stage), "no keeper takes etcd for an old copy");
+}
+
+void lose_etcd(Stage& stage) {
+  stage.etcd.machine().pause();
+  stage.world.run_for(3s);
+}
+
+void stop_etcd_in_a_move(Stage& stage, std::string_view step) {
+  stage.put_some();
+  ClientProcess& client = stage.client();
+  stage.begin_to_drain_the_home();
+  stage.put(client, "key", "before");
+  stage.until_probe(step);
+  stage.etcd.machine().pause();
+  expect_put(stage, client, "key", "during");
+  stage.expect_value("item0", std::string(200, 'a'));
+  stage.world.run_for(5s);
+  expect_put(stage, client, "key", "later");
+}
+
+void etcd_stops_after_a_moves_fence(Stage& stage) {
+  stop_etcd_in_a_move(stage, "fenced");
+  expect_etcd_to_catch_up(stage);
+}
+
+void etcd_stops_before_a_moves_end_and_the_keeper_after_it(Stage& stage) {
+  stop_etcd_in_a_move(stage, "replayed");
+  stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+}
+
+void the_index_grows_without_etcd(Stage& stage) {
+  stage.put_some();
+  lose_etcd(stage);
+  stage.bystanders().back()->kill();
+  outgrow_the_index(stage);
+  stage.keeper().machine.pause();
+  stage.etcd.machine().resume();
+  expect(!stage.run(inspect_control(*stage.coordinator, stage.run(stage.inspect()))).doubted,
+         "status does not call for a recovery");
+  stage.keeper().machine.resume();
+  expect_etcd_to_catch_up(stage);
+}
+
+void the_home_and_the_keeper_die_after_the_index_grew_without_etcd(Stage& stage) {
+  stage.put_some();
+  lose_etcd(stage);
+  outgrow_the_index(stage);
+  stage.home().lose_power();
+  stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+}
+
+void an_old_etcd_meets_a_draft(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  stage.put_some();
+  stage.home().kill();
+  stage.await_whole();
+  lose_etcd(stage);
+  outgrow_the_index(stage);
+  stage.etcd.restore(backup);
+  stage.replace_keeper();
+  stage.etcd.machine().resume();
+  stage.await("keepers ask for a recovery", [&] { return is_doubted(stage); }, 10s);
+  stage.recover_etcd();
+  stage.await_whole();
+}
+
+void start_to_outgrow_the_index(Stage& stage) {
+  ClientProcess& writer = stage.client();
+  for (int key = 0; key < kNewKeys; ++key) stage.start(writer, putting(fmt::format("new{}", key), "value"));
+}
+
+template <bool kSuccessorHearsOfIt>
+void a_draft_reaches_one_server(Stage& stage) {
+  stage.put_some();
+  lose_etcd(stage);
+  ServerProcess& told = *stage.bystanders().back();
+  start_to_outgrow_the_index(stage);
+  stage.until_probe("view drafted");
+  for (const ServerProcess& server : stage.servers) {
+    if (&server != &told) stage.hold(stage.keeper(), server);
+  }
+  stage.await("one server has the draft", [&] { return has_a_draft(stage, told); });
+  stage.keeper().lose_power();
+  const KeeperProcess& successor = stage.add_keeper();
+  if (kSuccessorHearsOfIt) {
+    stage.must_reach("draft found");
+  } else {
+    stage.hold(successor, told);
+    stage.etcd.machine().resume();
+    stage.world.run_for(8s);
+    stage.release(successor, told);
+    stage.etcd.machine().pause();
+  }
+  expect_etcd_to_catch_up(stage);
+}
+
+// Another keeper could go on with the other servers, and never hear of the draft.
+void a_keeper_has_neither_etcd_nor_most_servers(Stage& stage) {
+  stage.put_some();
+  stage.begin_to_drain_the_home();
+  stage.until_probe("replayed");
+  stage.etcd.machine().pause();
+  const std::vector<ServerProcess*> others = stage.bystanders();
+  for (const ServerProcess* server : others) stage.hold(stage.keeper(), *server);
+  stage.world.run_for(8s);
+  expect(!published_on(stage, stage.home()).active, "the shard stays paused");
+  for (const ServerProcess* server : others) stage.release(stage.keeper(), *server);
+  expect_etcd_to_catch_up(stage);
+}
+
+// As if it had read the epoch word before the last view was published, and the view after the next was drafted.
+void a_client_reads_a_draft_that_is_not_published(Stage& stage) {
+  ServerProcess& server = *stage.bystanders().back();
+  View draft = stage.view();
+  draft.revision += 2;
+  draft.drafts = 1;
+  const std::string blob = publishable(draft);
+  for (const uint16_t side : {0, 1})
+    blob.copy(&server.region()[Directory(draft.geometry()).view(ShardId{0}, side)], blob.size());
+  Peers peers(stage.operator_thread, kSecret, 1s);
+  const auto published = stage.run(read_views(peers.at(server.role.address).link(), {}, {}));
+  expect(published && published->views.empty(), "the client takes no such view");
+}
+
+}  // namespace
+
+std::vector<Story> draft_stories() {
+  return {
+      {"EtcdStopsAfterAMovesFence", etcd_stops_after_a_moves_fence, {}, {"no_drafts"}},
+      {"EtcdStopsBeforeAMovesEndAndTheKeeperAfterIt", etcd_stops_before_a_moves_end_and_the_keeper_after_it, {}, {}},
+      {"EtcdStopsAfterAMovesFenceInASmallGroup", etcd_stops_after_a_moves_fence, {.m = 2}, {}},
+      {"TheIndexGrowsWithoutEtcd", the_index_grows_without_etcd, {}, {}},
+      {"TheHomeAndTheKeeperDieAfterTheIndexGrewWithoutEtcd", the_home_and_the_keeper_die_after_the_index_grew_without_etcd, {}, {}},
+      {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
+      {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},
+      {"ADraftReachesOneServerAndIsDropped", a_draft_reaches_one_server<false>, {}, {}},
+      {"AKeeperHasNeitherEtcdNorMostServers", a_keeper_has_neither_etcd_nor_most_servers, {.servers = 7}, {"draft_without_quorum"}},
+      {"AClientReadsADraftThatIsNotPublished", a_client_reads_a_draft_that_is_not_published, {}, {"read_any_draft"}},
+  };
+}
+
+}  // namespace tessera::sim
