@@ -1,5 +1,7 @@
 #include "admin/inspect.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "client/routing/cluster.h"
 #include "format/chunk.h"
@@ -466,7 +468,6 @@ class Inspection {
                                &Report::live_bytes,
                                &Report::used_bytes,
                                &Report::allocated_bytes,
-                               &Report::usable_bytes,
                                &Report::stored_bytes,
                                &Report::garbage_bytes,
                                &Report::log_bytes,
@@ -491,6 +492,10 @@ class Inspection {
       }
       total.written_at_ms = std::min(total.written_at_ms, shard.report.written_at_ms);
     }
+    // Keys spread evenly, so the shard with the least room is full first. One that has yet to tell has 0.
+    auto usable = shards | std::views::transform([](const auto& shard) { return shard.report.usable_bytes; }) |
+                  std::views::filter([](uint64_t bytes) { return bytes != 0; });
+    total.usable_bytes = usable.empty() ? 0 : std::ranges::min(usable) * shards.size();
   }
 
   Env& env_;

@@ -34,6 +34,14 @@ void a_full_cluster_loses_a_copy(Stage& stage) {
                      [](const ClusterStatus& now) { return now.serving && !now.moving; });
 }
 
+void groups_have_unequal_shares_of_the_shards(Stage& stage) {
+  fill_until_refused(stage, stage.client());
+  stage.world.run_for(10s);
+  const Report total = stage.await_whole().total;
+  expect(total.live_bytes * 100 >= total.usable_bytes * 85,
+         fmt::format("puts are refused at {} of {} usable bytes", total.live_bytes, total.usable_bytes));
+}
+
 // On the way they come up against the room that is kept for a further failover.
 void narrow_segments_fill_the_servers(Stage& stage) {
   for (const size_t server : {4, 5}) stage.servers[server].kill();
@@ -226,6 +234,8 @@ std::vector<Story> room_stories() {
        narrow_segments_fill_the_servers,
        {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 3272, .max_segments = 1024},
        {"fold_waits_for_room"}},
+      {"GroupsHaveUnequalSharesOfTheShards", groups_have_unequal_shares_of_the_shards,
+       {.servers = 8, .fold_age_ms = 200, .groups = 2, .shards = 3, .max_segments = 512}, {}},
       {"AFailoverFindsNoRoom", a_failover_finds_no_room, {}, {}},
       {"ARestoreMayGoALittlePastFull",
        a_restore_may_go_a_little_past_full,
