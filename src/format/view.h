@@ -32,11 +32,12 @@ struct Member {
   bool up = false;  // One that is down may only be paused, with its bytes intact.
   uint64_t region_bytes = 0;
   std::string rack;  // It is settled when the member joins, and stays when the address changes.
+  uint64_t host = 0;  // See wire::Load. It is 0 once another machine has taken this one's place.
 
   // Members that fail together have the same one.
   const std::string& failure_domain() const { return rack.empty() ? address : rack; }
   friend bool operator==(const Member&, const Member&) = default;
-  void fields(auto& io) { io(id, address, incarnation, life, joined_at_ms, up, region_bytes, rack); }
+  void fields(auto& io) { io(id, address, incarnation, life, joined_at_ms, up, region_bytes, rack, host); }
 };
 
 // A shard's tables, log and index on one server. See CopyLayout.

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "keeper/failover/witnesses.h"
 #include "keeper/membership/claim.h"
+#include "keeper/membership/racks.h"
 #include "keeper/space/group.h"
 #include "keeper/space/placement.h"
 
@@ -447,17 +448,21 @@ void HeldServers::update_members(View& next) const {
     const Contact& contact = contacts_.at(member.address);
     member.up = contact.held() ? contact.holds(member) : member.up && !contact.down;
   }
+  Hosts hosts;
+  for (const auto& [address, contact] : contacts_) {
+    if (contact.held()) hosts[address] = contact.link->welcome().load.host;
+  }
   for (const auto& [address, contact] : contacts_) {
     if (!contact.held() || std::ranges::any_of(next.members, std::bind_front(&Contact::holds, &contact)))
       continue;
+    std::string rack = settle_rack(next, view_.last_member, address, hosts);
     // An earlier life of this incarnation can never return.
     std::erase_if(next.members,
                   [&](const Member& member) { return member.incarnation == contact.incarnation; });
     const wire::Welcome& welcome = contact.link->welcome();
     next.members.push_back(
         {++next.last_member, address, contact.incarnation, contact.progress.life, contact.joined_at_ms, true,
-         welcome.region_bytes,
-         next.spec.entry_of(address, TESSERA_MUTANT(rack_of_first_address) ? 0 : welcome.load.host).rack});
+         welcome.region_bytes, std::move(rack), welcome.load.host});
   }
   forget_displaced(next);
   std::erase_if(next.retired, [&](const Copy& copy) { return next.member(copy.member) == nullptr; });

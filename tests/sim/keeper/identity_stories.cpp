@@ -463,6 +463,24 @@ void a_server_joins_under_an_address_of_another_rack(Stage& stage) {
   lose_the_first_rack(stage);
 }
 
+// Each machine is repaired, and then replaces the next one to die, in that one's rack.
+void repaired_machines_replace_servers_of_other_racks(Stage& stage) {
+  ServerProcess* spare = &stage.add_server({});
+  for (const size_t place : {0, 2, 1}) {
+    ServerProcess& dead = stage.servers[place];
+    dead.kill();
+    stage.world.run_for(1s);
+    spare->kill();
+    spare->start();
+    stage.network.redirect(dead.role.address, &spare->machine);
+    const auto member = [&] { return stage.view().member_at(dead.role.address); };
+    stage.await("the spare has joined", [&] { return member()->incarnation == spare->incarnation(); });
+    expect(member()->rack == dead.role.rack, "it counts in the rack of the server that it replaces");
+    stage.await_whole();
+    spare = &dead;
+  }
+}
+
 // The standby's address leads to a server that the operator has been told is empty, and then stops.
 void a_drained_server_answers_at_a_dead_servers_address(Stage& stage) {
   stage.put_some();
@@ -853,6 +871,7 @@ std::vector<Story> identity_stories() {
        a_server_moves_to_an_address_of_another_rack,
        kTwoInARack,
        {"rack_by_address"}},
+      {"RepairedMachinesReplaceServersOfOtherRacks", repaired_machines_replace_servers_of_other_racks, kTwoInARack, {"rack_of_first_host"}},
       {"AServerJoinsUnderAnAddressOfAnotherRack",
        a_server_joins_under_an_address_of_another_rack,
        kTwoInARack,
