@@ -493,7 +493,8 @@ class Inspection {
       total.written_at_ms = std::min(total.written_at_ms, shard.report.written_at_ms);
     }
     // Keys spread evenly, so the shard with the least room is full first. One that has yet to tell has 0.
-    auto usable = shards | std::views::transform([](const auto& shard) { return shard.report.usable_bytes; }) |
+    auto usable = shards |
+                  std::views::transform([](const auto& shard) { return shard.report.usable_bytes; }) |
                   std::views::filter([](uint64_t bytes) { return bytes != 0; });
     total.usable_bytes = usable.empty() ? 0 : std::ranges::min(usable) * shards.size();
   }

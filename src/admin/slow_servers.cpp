@@ -27,8 +27,10 @@ bool is_slow(size_t bytes, Duration took) {
 }
 
 // Returns how long it takes to send about that many bytes and to receive as many, or nothing if the link
-// fails. At the limit it closes the link. It begins with an answer, so that one pause spoils only one transfer.
-Task<std::optional<Duration>> time_transfer(Env& env, std::shared_ptr<Link> link, size_t bytes, Duration limit) {
+// fails. At the limit it closes the link. It begins with an answer, so that one pause spoils only one
+// transfer.
+Task<std::optional<Duration>> time_transfer(Env& env, std::shared_ptr<Link> link, size_t bytes,
+                                            Duration limit) {
   constexpr size_t kCasBytes = sizeof(wire::VerbHeader) + (2 * kWordBytes);
   constexpr size_t kReadBytes = 64;
   Round opening;
@@ -106,7 +108,8 @@ class SlowServerWatch final : public KeeperHost::Running {
       // Its copies move at once. The look that weighs a drain passes through its link, and is quicker then.
       if (!server.slow) co_await mark(server, Finding::kSlow);
       // A group that has lost another server since may need this one again.
-      if (!server.slow || !server.draining || !health.dead.empty()) co_await mark(server, Finding::kSlowAndToDrain);
+      if (!server.slow || !server.draining || !health.dead.empty())
+        co_await mark(server, Finding::kSlowAndToDrain);
     } else if (server.slow && env_.now() - record.slow_at >= record.probation) {
       co_await mark(server, Finding::kFast);
     }
@@ -130,16 +133,20 @@ class SlowServerWatch final : public KeeperHost::Running {
   Task<bool> proves_slow(const ServerSpec& server, const ClusterHealth& health, Duration glance) {
     const ServerSpec* reference = typical_other(server, health);
     if (reference == nullptr) co_return false;
-    // A trial that is cut short ends its connection. They are set up together, which takes long on a full link.
+    // A trial that is cut short ends its connection. They are set up together, which takes long on a full
+    // link.
     std::array<std::shared_ptr<Link>, kTrials> links;
     for (auto& link : links) link = std::make_shared<Link>(peers_.sender(), server.address, 0);
     for (const auto& link : links) {
       // If another is nearly as slow, the cause is this keeper's own link or machine.
-      const auto other =
-          co_await time_transfer(env_, peers_.at(reference->address).shared_link(), kTrialBytes, kLongestTrial);
+      const auto other = co_await time_transfer(env_, peers_.at(reference->address).shared_link(),
+                                                kTrialBytes, kLongestTrial);
       if (!other) co_return false;
-      const auto fails = [&](Duration took) { return is_slow(kTrialBytes, took) && took >= kFasterOther * *other; };
-      // On a very slow link a part of the trial is enough to fail it, and the rest would only add to the queue.
+      const auto fails = [&](Duration took) {
+        return is_slow(kTrialBytes, took) && took >= kFasterOther * *other;
+      };
+      // On a very slow link a part of the trial is enough to fail it, and the rest would only add to the
+      // queue.
       const auto took = co_await time_transfer(env_, link, fails(glance / 2) ? kGlanceBytes : kTrialBytes,
                                                std::max(kLongestGlance, kFasterOther * *other));
       if (!took || !fails(*took)) co_return false;
@@ -184,17 +191,18 @@ class SlowServerWatch final : public KeeperHost::Running {
       const std::pair before(listed->slow, listed->draining);
       listed->slow = slow;
       listed->draining = may_drain;
-      if (may_drain && (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
+      if (may_drain &&
+          (status.verdict.status != TESSERA_OK || find_fault(spec) || find_weakness(status, spec)))
         listed->draining = false;
       drains = listed->draining;
       return std::pair(slow, drains) == before ? Failure("nothing changes") : std::nullopt;
     });
     if (verdict.status != TESSERA_OK) co_return;
     host_.log(slow ? Severity::kWarning : Severity::kInfo,
-              server.address + (!slow    ? " is no longer slow"
+              server.address + (!slow        ? " is no longer slow"
                                 : !may_drain ? " is behind a slow link"
-                                : drains ? " is behind a slow link, and is being drained"
-                                         : " is behind a slow link, and its group cannot do without it"));
+                                : drains     ? " is behind a slow link, and is being drained"
+                                             : " is behind a slow link, and its group cannot do without it"));
   }
 
   Env& env_;

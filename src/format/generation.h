@@ -18,8 +18,8 @@ struct Generation {
   void fields(auto& io) { io(number, stamp); }
 };
 
-// The term and the revision at which a view got its generation. It orders drafts, which etcd has not seen. See
-// keeper/failover/drafts.h.
+// The term and the revision at which a view got its generation. It orders drafts, which etcd has not seen.
+// See keeper/failover/drafts.h.
 struct Origin {
   uint64_t term = 0;
   uint64_t revision = 0;

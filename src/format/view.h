@@ -31,7 +31,7 @@ struct Member {
   uint64_t joined_at_ms = 0;
   bool up = false;  // One that is down may only be paused, with its bytes intact.
   uint64_t region_bytes = 0;
-  std::string rack;  // It is settled when the member joins, and stays when the address changes.
+  std::string rack;   // It is settled when the member joins, and stays when the address changes.
   uint64_t host = 0;  // See wire::Load. It is 0 once another machine has taken this one's place.
 
   // Members that fail together have the same one.

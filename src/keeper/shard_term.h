@@ -62,8 +62,8 @@ class ShardTerm final : public ShardOwner {
   bool voters_are_due() const;
   bool full() const override { return full_; }
   void set_full(bool full);
-  // Writes the header, epoch, promise, draft and owner words again, with each server's next message, which repairs
-  // them.
+  // Writes the header, epoch, promise, draft and owner words again, with each server's next message, which
+  // repairs them.
   void renew_words();
 
   Link* if_up(uint32_t member) override;

@@ -117,7 +117,8 @@ class Worker final : public KeeperHost::Running {
     if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
         env_.now() < next_try(*change)) {
       // Until this term has committed, what its predecessor took for new copies cannot be freed.
-      if (changed || (change && !feasible && may_end_in_a_draft(view))) co_await owner_.commit(std::move(next));
+      if (changed || (change && !feasible && may_end_in_a_draft(view)))
+        co_await owner_.commit(std::move(next));
       co_return;
     }
     if (permit_) change->precondition = permit_->precondition();

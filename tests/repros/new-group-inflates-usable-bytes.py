@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
 """`usable_bytes` is the `live_bytes` at which puts are refused, also after groups have been added.
 
-docs/monitoring.md and docs/sizing.md promise that. A cluster is created with one group and its default of four
-shards, and grows by two more groups of the same size, so the shards stand 2, 1, 1. Keys spread evenly over the
-shards, so the two that share a group are full when the others are under half full. Status adds the shards'
-figures up (add_up in src/admin/inspect.cpp), where the truth is the least of them times their number. The
-third group so seems to bring 80% more room, and brings none. The control adds one group, for 2 and 2.
+docs/monitoring.md and docs/sizing.md promise that. A cluster is created with one group and its default of
+four shards, and grows by two more groups of the same size, so the shards stand 2, 1, 1. Keys spread evenly
+over the shards, so the two that share a group are full when the others are under half full. The control
+adds one group, for 2 and 2.
 """
 
 import time

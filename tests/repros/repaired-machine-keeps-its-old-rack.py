@@ -3,13 +3,10 @@
 the loss of that rack.
 
 Promise 1, and docs/deployment.md, Racks: "A new machine that starts at a dead server's address is taken to
-stand in that server's rack." Ten machines with names of their own listen on 0.0.0.0:7100, two in each of five
-racks, at 4+1. A machine of rack a dies, and a spare takes its place and address. Later one of rack b dies, and
-the first machine, repaired, takes that place and address. `wait` says whole, and then rack b loses power. In
-the control the second replacement is another spare. The spec keeps for ever the `host` that an address had
-when it was added (src/admin/admin.cpp:103 and 135), so Spec::entry_of (src/format/spec.cpp:82) takes the
-repaired machine for the server of its former address, and gives it that rack, though another machine has
-been that server since.
+stand in that server's rack." Ten machines with names of their own listen on 0.0.0.0:7100, two in each of
+five racks, at 4+1. A machine of rack a dies, and a spare takes its place and address. Later one of rack b
+dies, and the first machine, repaired, takes that place and address. `wait` says whole, and then rack b
+loses power. In the control the second replacement is another spare.
 """
 
 import time

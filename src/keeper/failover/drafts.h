@@ -1,5 +1,5 @@
-// A draft is a view that the servers have taken in etcd's place. With drafts a keeper that cannot commit still
-// ends a pause, and resizes an index.
+// A draft is a view that the servers have taken in etcd's place. With drafts a keeper that cannot commit
+// still ends a pause, and resizes an index.
 //
 // The keeper writes the whole draft, and then its origin, to a quorum of the voters in which etcd has no vote
 // and to every copy. Only then does it publish the draft. Whoever takes the shard next meets one of those

@@ -460,9 +460,9 @@ void HeldServers::update_members(View& next) const {
     std::erase_if(next.members,
                   [&](const Member& member) { return member.incarnation == contact.incarnation; });
     const wire::Welcome& welcome = contact.link->welcome();
-    next.members.push_back(
-        {++next.last_member, address, contact.incarnation, contact.progress.life, contact.joined_at_ms, true,
-         welcome.region_bytes, std::move(rack), welcome.load.host});
+    next.members.push_back({++next.last_member, address, contact.incarnation, contact.progress.life,
+                            contact.joined_at_ms, true, welcome.region_bytes, std::move(rack),
+                            welcome.load.host});
   }
   forget_displaced(next);
   std::erase_if(next.retired, [&](const Copy& copy) { return next.member(copy.member) == nullptr; });

@@ -249,7 +249,8 @@ Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
                         ReplaySet* found, std::vector<Copy> witnesses, TransferProgress progress) {
   if (found == nullptr && others.empty()) co_return true;
-  LogTransfer giving(owner, source, std::move(table), std::move(others), found, std::move(witnesses), std::move(progress));
+  LogTransfer giving(owner, source, std::move(table), std::move(others), found, std::move(witnesses),
+                     std::move(progress));
   co_return co_await giving.run();
 }
 

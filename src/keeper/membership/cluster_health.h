@@ -76,7 +76,8 @@ class HealthBoard {
     std::optional<Time> earliest;
     const std::scoped_lock lock(mutex_);
     for (const std::weak_ptr<Pace>& failover : failovers_) {
-      if (const auto pace = failover.lock()) earliest = std::min(earliest.value_or(Time::max()), pace->load());
+      if (const auto pace = failover.lock())
+        earliest = std::min(earliest.value_or(Time::max()), pace->load());
     }
     return earliest >= now || (earliest && TESSERA_MUTANT(any_failover_excuses_lag));
   }

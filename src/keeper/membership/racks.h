@@ -1,8 +1,8 @@
 // Works out in which rack a server stands when it joins a shard.
 //
 // A machine that turns up at another address has not moved, and keeps its rack. But once a newcomer has taken
-// its place, it has been taken out. Wherever it returns, it is a newcomer itself, and stands in the rack of the
-// server that it replaces.
+// its place, it has been taken out. Wherever it returns, it is a newcomer itself, and stands in the rack of
+// the server that it replaces.
 #pragma once
 
 #include <map>

@@ -31,7 +31,8 @@ void expect_put(Stage& stage, ClientProcess& client, const std::string& key, con
 void outgrow_the_index(Stage& stage) {
   ClientProcess& writer = stage.client();
   for (int key = 0; key < kNewKeys; ++key) expect_put(stage, writer, fmt::format("new{}", key), "value");
-  expect(published_on(stage, stage.home()).slots() > stage.view().slots(), "etcd has not seen the index grow");
+  expect(published_on(stage, stage.home()).slots() > stage.view().slots(),
+         "etcd has not seen the index grow");
 }
 
 // With no operator, and no word of a loss in etcd.
@@ -154,7 +155,8 @@ void a_keeper_has_neither_etcd_nor_most_servers(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
-// As if it had read the epoch word before the last view was published, and the view after the next was drafted.
+// As if it had read the epoch word before the last view was published, and the view after the next was
+// drafted.
 void a_client_reads_a_draft_that_is_not_published(Stage& stage) {
   ServerProcess& server = *stage.bystanders().back();
   View draft = stage.view();
@@ -173,15 +175,27 @@ void a_client_reads_a_draft_that_is_not_published(Stage& stage) {
 std::vector<Story> draft_stories() {
   return {
       {"EtcdStopsAfterAMovesFence", etcd_stops_after_a_moves_fence, {}, {"no_drafts"}},
-      {"EtcdStopsBeforeAMovesEndAndTheKeeperAfterIt", etcd_stops_before_a_moves_end_and_the_keeper_after_it, {}, {}},
+      {"EtcdStopsBeforeAMovesEndAndTheKeeperAfterIt",
+       etcd_stops_before_a_moves_end_and_the_keeper_after_it,
+       {},
+       {}},
       {"EtcdStopsAfterAMovesFenceInASmallGroup", etcd_stops_after_a_moves_fence, {.m = 2}, {}},
       {"TheIndexGrowsWithoutEtcd", the_index_grows_without_etcd, {}, {}},
-      {"TheHomeAndTheKeeperDieAfterTheIndexGrewWithoutEtcd", the_home_and_the_keeper_die_after_the_index_grew_without_etcd, {}, {}},
+      {"TheHomeAndTheKeeperDieAfterTheIndexGrewWithoutEtcd",
+       the_home_and_the_keeper_die_after_the_index_grew_without_etcd,
+       {},
+       {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},
       {"ADraftReachesOneServerAndIsDropped", a_draft_reaches_one_server<false>, {}, {}},
-      {"AKeeperHasNeitherEtcdNorMostServers", a_keeper_has_neither_etcd_nor_most_servers, {.servers = 7}, {"draft_without_quorum"}},
-      {"AClientReadsADraftThatIsNotPublished", a_client_reads_a_draft_that_is_not_published, {}, {"read_any_draft"}},
+      {"AKeeperHasNeitherEtcdNorMostServers",
+       a_keeper_has_neither_etcd_nor_most_servers,
+       {.servers = 7},
+       {"draft_without_quorum"}},
+      {"AClientReadsADraftThatIsNotPublished",
+       a_client_reads_a_draft_that_is_not_published,
+       {},
+       {"read_any_draft"}},
   };
 }
 

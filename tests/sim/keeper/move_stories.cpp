@@ -241,7 +241,11 @@ void the_home_is_found_slow(Stage& stage) {
 }  // namespace
 
 std::vector<Story> move_stories() {
-  const Stage::Cast long_log{.fold_age_ms = 60'000, .slots = 512, .log_bytes = 128 * kKiB, .log_unit_bytes = 2048, .extent_bytes = 16 * kKiB};
+  const Stage::Cast long_log{.fold_age_ms = 60'000,
+                             .slots = 512,
+                             .log_bytes = 128 * kKiB,
+                             .log_unit_bytes = 2048,
+                             .extent_bytes = 16 * kKiB};
   const Stage::Cast cast{.shards = 4};
   return {
       {"ShardsTakeTurnsToMove", shards_take_turns_to_move, cast, {"no_permits"}},
