@@ -1,6 +1,7 @@
 #include "admin/servers.h"
 
 #include "admin/room_check.h"
+#include "base/check.h"
 #include "format/directory.h"
 #include "remote/peers.h"
 
@@ -78,6 +79,19 @@ Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> c
   return std::nullopt;
 }
 
+// Servers that join beside dead ones replace them. Counted together, they would draw shards to a weak group.
+void discount_the_dead(const ClusterStatus& status, size_t known, Spec& spec) {
+  size_t joining = spec.servers.size() - known;
+  for (ServerSpec& server : std::span(spec.servers).first(known)) {
+    const ServerStatus* seen = status.find(server.address);
+    if (seen == nullptr || server.group != spec.servers.back().group || server.draining) continue;
+    if (seen->reachable && server.memory_bytes == 0) server.memory_bytes = seen->region_bytes;
+    if (seen->reachable || server.memory_bytes == 0 || joining == 0) continue;
+    server.memory_bytes = 0;
+    --joining;
+  }
+}
+
 // A server that was removed while it was silent still has the extents that it had then. Only the shards that
 // own them can free them, and those look at no server of another group.
 Task<Verdict> refuse_leftovers(Operator& admin, const Spec& spec, std::string address, uint32_t group) {
@@ -136,7 +150,13 @@ Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std:
   if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK) {
     // Such a shard takes up no edit until its servers return or are given up, which may need these.
     if (std::ranges::any_of(now.shards, &ShardStatus::lacks_quorum)) patience.waits = false;
-    change = checked(find_weakness, std::move(now), std::move(change));
+    change = checked(find_weakness, now, [&, now](Spec& edited) {
+      const size_t known = edited.servers.size();
+      Failure failure = append(servers, group, edited);
+      if (edited.servers.size() > known && !TESSERA_MUTANT(dead_draw_shards))
+        discount_the_dead(now, known, edited);
+      return failure;
+    });
   }
   co_return co_await carry_out(admin, std::move(change), addresses, step, std::move(patience), confirmed);
 }

@@ -115,6 +115,20 @@ void status_names_a_server_whose_clock_is_off(Stage& stage) {
 }
 
 // Each large message of the watching machine takes 100 ms to reach them.
+void dead_servers_are_replaced_one_at_a_time(Stage& stage) {
+  stage.put_some();
+  const std::vector<uint32_t> groups = stage.view().spec.shard_groups;
+  for (const size_t dead : {8, 9}) stage.servers[dead].kill();
+  stage.world.run_for(2s);
+  for (int spare = 0; spare < 2; ++spare) {
+    Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+    const Verdict verdict = stage.run(add_servers(admin, {stage.add_server({.group = 1}).role}, 1, {}));
+    expect(verdict.status == TESSERA_OK, "a replacement is taken: " + verdict.message);
+    expect(stage.view().spec.shard_groups == groups, "it draws no shard to its group");
+  }
+  stage.await_whole();
+}
+
 void the_first_two_servers_are_slow(Stage& stage) {
   stage.put_some();
   const auto watch = watch_for_slow_servers(stage.operator_thread, *stage.coordinator, stage.keeper(),
@@ -153,6 +167,10 @@ std::vector<Story> command_stories() {
        a_server_dies_while_another_is_drained,
        {.servers = 4, .fold_age_ms = 10},
        {}},
+      {"DeadServersAreReplacedOneAtATime",
+       dead_servers_are_replaced_one_at_a_time,
+       {.k = 3, .m = 2, .servers = 10, .groups = 2, .shards = 8},
+       {"dead_draw_shards"}},
       {"TheFirstTwoServersAreSlow", the_first_two_servers_are_slow, {.servers = 6}, {}},
       {"ACommandFindsAnotherClusterInEtcd", a_command_finds_another_cluster_in_etcd, {}, {}},
   };
