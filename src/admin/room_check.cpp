@@ -26,8 +26,9 @@ View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
   return view;
 }
 
-uint64_t storable_in(const View& view, uint64_t keys, bool for_moves = false) {
-  Tenants tenants = tenants_of(view, {});
+uint64_t storable_in(const View& view, uint64_t keys, bool for_moves = false,
+                     const std::set<ShardId>& present = {}) {
+  Tenants tenants = tenants_of(view, present);
   tenants.copy_extents = copy_extents_for(view, keys);
   const Room room(view.geometry(), group_of(view), tenants);
   return storable_bytes(view.geometry(), for_moves ? room.quota_for_moves() : room.quota());
@@ -85,8 +86,14 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     const View before = foresee(status.spec, shard->shard, &status);
     const bool moves_blocks =
         groups.first == groups.second && group_of(view).servers.size() < group_of(before).servers.size();
+    // Shards that leave take room until they have gone, and the others must go on taking puts meanwhile.
+    std::set<ShardId> present;
+    for (const ShardStatus& each : status.shards) {
+      if (each.group == groups.second) present.insert(each.shard);
+    }
     for (const bool for_moves : {moves_blocks, false}) {
-      const uint64_t storable = storable_in(view, shard->report.keys, for_moves);
+      const uint64_t storable =
+          storable_in(view, shard->report.keys, for_moves, for_moves ? std::set<ShardId>() : present);
       if (shard->stored_bytes < storable || storable >= storable_in(before, shard->report.keys, for_moves))
         continue;
       return "group " + std::to_string(groups.second) + " would have room for " +

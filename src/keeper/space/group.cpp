@@ -127,7 +127,10 @@ Group group_of(const View& view) {
   for (const ServerSpec& server : view.spec.servers) {
     if (server.group != number) continue;
     const uint32_t place = group.places++;
-    if (!takes_data(view.spec, server, number)) continue;
+    if (!takes_data(view.spec, server, number)) {
+      ++group.draining;
+      continue;
+    }
     const Member* member = view.member_at(server.address);
     if (member == nullptr || !member->up) {
       ++group.missing;

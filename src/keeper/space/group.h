@@ -19,6 +19,7 @@ struct Group {
   std::vector<Server> servers;  // The longest-serving first.
   uint32_t places = 0;          // How many servers the spec lists for the group, whatever their state.
   uint32_t missing = 0;         // How many of those should take data, and are not up.
+  uint32_t draining = 0;        // How many should not.
 };
 
 // The group in which the shard keeps its data. That is the one that the spec names, unless the shard has yet

@@ -114,10 +114,12 @@ Tenants tenants_of(const View& view, const std::set<ShardId>& also_present) {
   for (ShardId shard{}; shard < view.geometry().shards; ++shard) {
     if (view.spec.shard_groups[shard] == group) tenants.ordinals.push_back(place_in_group(view, shard));
   }
+  const size_t staying = tenants.ordinals.size();
   for (ShardId shard{}; shard < view.geometry().shards; ++shard) {
     if (view.spec.shard_groups[shard] != group && (shard == view.shard || also_present.contains(shard)))
       tenants.ordinals.push_back(tenants.ordinals.size());
   }
+  tenants.leaving = tenants.ordinals.size() - staying;
   tenants.homes = count_homes(group_of(view), view.geometry().m, view.spec.tuning.homes,
                               tenants.ordinals.size() * CopyLayout(view).extents());
   return tenants;
@@ -151,6 +153,13 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
   ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept,
                                 missing_ > 1 ? Narrowing::kPastRacks : Narrowing::kPastServers);
   fits_at_full_width_ = share_that_fits(geometry, group, tenants, bare_.kept, Narrowing::kNone);
+
+  // A drain takes its server's room at once, and the shards that it sends away give theirs back slowly. Until
+  // then it spends the room that was kept for a loss, but no more than the others will have in the end.
+  if (group.draining == 0 || tenants.leaving == 0 || tenants.leaving == tenants.ordinals.size()) return;
+  Tenants staying = tenants;
+  staying.ordinals.resize(staying.ordinals.size() - std::exchange(staying.leaving, 0));
+  fits_during_drain_ = std::min(bare_.fits, Room(geometry, group, staying).share());
 }
 
 // On the smallest servers a full log is most of a shard's share. Puts are refused before the log has
@@ -160,7 +169,9 @@ uint64_t Room::reserve(uint64_t fits) const {
 }
 
 // A loss spends the room that was kept for it.
-uint64_t Room::share() const { return missing_ == 0 ? std::min(ready_.fits, fits_after_loss_) : bare_.fits; }
+uint64_t Room::share() const {
+  return missing_ == 0 ? std::max(std::min(ready_.fits, fits_after_loss_), fits_during_drain_) : bare_.fits;
+}
 
 uint64_t Room::quota_of(uint64_t fits, uint64_t further_columns) const {
   if (missing_ <= 1) return less(fits, reserve(fits));

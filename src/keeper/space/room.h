@@ -19,6 +19,7 @@ namespace tessera {
 // The shards that share a group. Keys are spread evenly, so they are taken to be of one size.
 struct Tenants {
   std::vector<uint32_t> ordinals;  // One for each shard, as rank_servers() takes it.
+  uint32_t leaving = 0;            // So many at the end are on their way to other groups.
   uint32_t homes = 1;
   uint64_t copy_extents = 0;  // Of one copy of one shard.
 };
@@ -65,6 +66,7 @@ class Room {
   Division ready_;  // Those, the ones that would replace them after any one loss, and one for a planned move.
   uint64_t fits_after_loss_ = 0;
   uint64_t fits_at_full_width_ = 0;
+  uint64_t fits_during_drain_ = 0;
   uint64_t log_segments_;
   uint32_t k_;
   uint32_t missing_;

@@ -206,6 +206,22 @@ TEST(RoomCheck, ADeadServerStaysListedIfTheRestCouldNotKeepRoomForALoss) {
   EXPECT_FALSE(find_lack_of_room(status_of(view, 50), removed));
 }
 
+TEST(Room, ADrainThatSendsAShardAwayKeepsTheQuota) {
+  View view = view_of(2, 1, std::vector<uint64_t>(8, 512));
+  view.spec.geometry.shards = 3;
+  for (size_t server = 4; server < 8; ++server) view.spec.servers[server].group = 1;
+  view.spec.shard_groups = {0, 0, 1};
+  const uint64_t before = room_of(view).quota();
+  view.spec.servers[3].draining = true;
+  view.spec.shard_groups = {0, 1, 1};
+  Tenants tenants = tenants_of(view, {ShardId{1}});
+  tenants.copy_extents = copy_extents_for(view, 0);
+  const uint64_t during = Room(view.geometry(), group_of(view), tenants).quota();
+  const uint64_t after = room_of(view).quota();
+  EXPECT_GE(during, std::min(before, after));
+  EXPECT_LE(during, after);
+}
+
 TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
   // The code, the racks, and how many of them each segment must survive.
   for (const auto& [k, m, racks, can_lose] :
