@@ -53,6 +53,8 @@ Task<bool> ShardTerm::claim() {
   if (view->etcd_writes != writes_of(*entries) && !TESSERA_MUTANT(put_back_view_votes))
     view->etcd_runs = view->former_etcd_runs = {};
   view->etcd_writes = writes_of(*entries);
+  const std::vector<uint32_t> paused_in =
+      view->active || view->copies.empty() ? std::vector<uint32_t>() : groups_of(*view);
   if (!co_await servers_allow(*view)) co_return false;
   if (entries->empty()) {
     const auto stored = co_await context_.coordinator.list(kSpecKey);
@@ -68,6 +70,8 @@ Task<bool> ShardTerm::claim() {
   // The new term also voids any earlier commit that is still on its way to etcd.
   stored_ = value_of(*entries);
   pause_.reset();
+  // A draft has ended the pause, and the groups' next move must keep its distance.
+  if (view->active && !paused_in.empty()) pause_ = Pause{.groups = paused_in};
   const bool may_draft_on = certain_ && view_.drafts != 0;
   if (co_await store(std::move(*view)) != CommitResult::kDone) {
     certain_ = certain_ || may_draft_on;  // A claim makes no generation that a draft could contradict.
@@ -215,7 +219,14 @@ bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
   return false;
 }
 
-bool ShardTerm::voters_are_due() const { return spread_ && !has_due_voters(view_, *context_.board.read()); }
+// A draft names no other runs of etcd, since none of them has seen it.
+ClusterHealth ShardTerm::health_for_election() const {
+  ClusterHealth health = *context_.board.read();
+  if (lacks_etcd()) std::tie(health.etcd_runs, health.etcd_members) = std::pair(view_.etcd_runs, 0);
+  return health;
+}
+
+bool ShardTerm::voters_are_due() const { return spread_ && !has_due_voters(view_, health_for_election()); }
 
 Task<bool> ShardTerm::commit(View next) {
   co_return co_await commit(std::move(next), {}) == CommitResult::kDone;
@@ -234,9 +245,7 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   next.generation = view_.generation.next(env().random());
   next.origin = {view_.term, next.revision + 1};
   next.etcd_writes = view_.etcd_writes;
-  ClusterHealth health = *context_.board.read();
-  if (lacks_etcd()) std::tie(health.etcd_runs, health.etcd_members) = std::pair(view_.etcd_runs, 0);
-  pass_on_votes(view_, spread_, health, next);
+  pass_on_votes(view_, spread_, health_for_election(), next);
   if (lacks_etcd() && !holds_enough_for_draft(next, view_)) co_return CommitResult::kInterrupted;
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;

@@ -84,6 +84,7 @@ class ShardTerm final : public ShardOwner {
   bool has_quorum(const View& view, const ClusterHealth& health,
                   const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
+  ClusterHealth health_for_election() const;
   bool holds_quorum(const View& view, const ClusterHealth& health);
   Presence presence_of(const Member& member, bool counts) const;
   Task<Coordinator::Holders> find_holders(std::vector<EtcdRun> enough);
