@@ -6,7 +6,7 @@
 
 **Cause.** A keeper did not yield for lag while it had a failover, however slow that was.
 
-**Fix.** A failover excuses lag only while its transfer of the log is on course to end within 9.5 s. One that is behind would break the promise anyway, so it is worth trying another keeper. A keeper that lags again soon after
+**Fix.** A failover excuses lag only while its transfer of the log is on course to end within 9.5 s of the server's death. One that is behind would break the promise anyway, so it is worth trying another keeper. A keeper that lags again soon after
 it has taken shards back stays out twice as long, up to 16 minutes. Otherwise keepers with equally slow links could hand a transfer of over a minute back and forth for ever.
 
 **Cost.** Where every keeper's link is too slow for the 10 s, each but the last spends about 3 s on the failover before it yields.

@@ -263,6 +263,9 @@ class Keeper::Impl {
       if (pulses_->another_hears(address)) cluster_health.contested.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
     }
+    const auto before = board_.read();
+    const bool no_more_dead = before && std::ranges::includes(before->dead, cluster_health.dead);
+    cluster_health.last_death = no_more_dead ? before->last_death : env_.now();
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());
     cluster_health.etcd_vote_at_risk =
         etcd_.lacks_a_member(pulses_->cluster_ms()) ||

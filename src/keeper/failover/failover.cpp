@@ -24,6 +24,12 @@ bool is_among(const std::vector<Copy>& copies, const Copy& copy) {
   return std::ranges::count(copies, copy.salt, &Copy::salt) != 0;
 }
 
+// On a slow link the jobs that were under way at a server's death take seconds to end.
+Time start_of_outage(const ShardTerm& owner) {
+  const Time death = owner.context().board.read()->last_death;
+  return owner.env().now() - death < kTimeAllowed / 2 ? death : owner.env().now();
+}
+
 class Failover {
  public:
   Failover(ShardTerm& owner, SegmentTable& segments, Extents& extents, Change change)
@@ -269,7 +275,7 @@ class Failover {
   SegmentTable& segments_;
   Extents& extents_;
   const Change change_;
-  const Time began_at_ = owner_.env().now();
+  const Time began_at_ = start_of_outage(owner_);
   const std::shared_ptr<HealthBoard::Pace> pace_ = owner_.context().board.begin_failover(began_at_);
   CommitResult fence_result_ = CommitResult::kInterrupted;
   View fenced_;

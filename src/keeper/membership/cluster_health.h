@@ -19,6 +19,7 @@ namespace tessera {
 struct ClusterHealth {
   Spec spec;
   std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
+  Time last_death;                 // When `dead` last gained one.
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
   // They do not answer this keeper, which may be cut off, since another keeper reaches them.
   std::set<std::string> disputed;
