@@ -107,6 +107,8 @@ bool Contention::press(const Route& route) {
   Env& env = shard_.cluster().env();
   const PriorityWord& priority = this->priority();
   had_priority_ = had_priority_ || has_priority();
+  // One that only loses races makes no look, and would never learn that its word has been cleared.
+  if (has_priority()) shard_.priorities().refresh(route, env.now());
   if (losses_ == 0 || has_priority()) return false;
   const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;

@@ -457,11 +457,13 @@ void a_slow_writer_asks_to_hurry_its_turn(Stage& stage) {
   bool raced = false;
   for (int turns = 0; turns < 5; ++turns) {
     Stage::Pending busy;
-    for (const auto slow = stage.start(game, incrementing("score")); !slow->has_value();) {
+    const auto slow = stage.start(game, incrementing("score"));
+    while (!slow->has_value()) {
       if (!busy || busy->has_value()) busy = stage.start(quick, incrementing("score"));
       stage.world.run_for(16ms);
       raced = raced || game.is_racing();
     }
+    expect(stage.finish(slow).status == TESSERA_OK, "a slow writer gets its turn");
     stage.finish(busy);
     expect(!game.is_racing() && !quick.is_racing(), "no poll is prolonged for a write that has ended");
   }
