@@ -1,6 +1,7 @@
 // The start of every server's region. These addresses are never reused.
 //
-//   words of the server | epoch words | witness words | words and views of each shard | pulses | extent table
+//   words of the server | epoch words | witness words | stamp | words and views of each shard | pulses |
+//   extent table
 //
 // The epoch words of all shards lie side by side, behind the progress word, so that one READ covers them all.
 #pragma once
@@ -162,8 +163,10 @@ class Directory {
 
   static RegionOffset signs(ShardId shard) { return kProgressAt + kWordBytes + (shard * sizeof(Signs)); }
   RegionOffset witness(uint32_t place) const { return signs(ShardId{shards_}) + (place * kWordBytes); }
+  // See remote/attendance.h.
+  RegionOffset stamp() const { return witness(kWitnessWords); }
   RegionOffset promise(ShardId shard) const {
-    return RegionOffset{round_up(witness(kWitnessWords), 64)} + (shard * stride_);
+    return RegionOffset{round_up(stamp() + kWordBytes, 64)} + (shard * stride_);
   }
   RegionOffset call(ShardId shard) const { return promise(shard) + kWordBytes; }
   RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }

@@ -4,6 +4,7 @@
 #include <atomic>
 #include "base/check.h"
 
+#include "keeper/membership/attendant.h"
 #include "keeper/membership/division.h"
 #include "keeper/membership/etcd_watch.h"
 #include "keeper/membership/prober.h"
@@ -148,6 +149,7 @@ class Keeper::Impl {
       workers_.clear();
       pulses_ = std::make_unique<Pulses>(env_, coordinator_, settings_.secret, spec.geometry,
                                          [this] { review_.soon(); });
+      attendant_.emplace(env_, settings_.secret, spec.geometry);
       watched_ = {};
     }
     if (auto now = std::tuple(spec.serial, prober_.patience(), prober_.suspects()); now != watched_) {
@@ -160,6 +162,7 @@ class Keeper::Impl {
                     [&](const std::string& address) { return prober_.suspects().contains(address); });
       large_prober_.watch(addresses, std::max(kForLargePackets, prober_.patience()));
       pulses_->use_servers(spec.servers, prober_.patience());
+      attendant_->use_servers(spec.servers);
     }
     suspects_ = prober_.suspects();
     suspects_.insert(large_prober_.suspects().begin(), large_prober_.suspects().end());
@@ -320,6 +323,7 @@ class Keeper::Impl {
   Prober large_prober_;                                // Of the servers that answer the other.
   std::map<std::string, Prober::Suspicion> suspects_;  // Of both.
   std::unique_ptr<Pulses> pulses_;                     // Once the cluster is known.
+  std::optional<Attendant> attendant_;                 // Likewise.
   EtcdWatch etcd_;
 
   uint64_t cluster_id_ = 0;

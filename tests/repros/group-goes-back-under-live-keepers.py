@@ -2,8 +2,8 @@
 """While keepers run, servers that are put back to a snapshot answer nobody, so no get returns an old value.
 
 Every server goes back to a snapshot that is 10 s old, which takes 3 s, and clients open meanwhile. The
-keepers are the last witnesses, and a client that reaches the servers before them finds nothing amiss. The
-control only pauses the servers.
+keepers are the last witnesses, and a client that reaches the servers before them must wait for their
+verdict. The control only pauses the servers.
 """
 
 import os

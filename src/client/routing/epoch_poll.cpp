@@ -24,17 +24,25 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   std::vector<Signs> signs(self->signs_.size());
   // No request goes on without a recent poll, so none goes by an old reading of the time.
   link.read_clock();
+  Env& env = self->cluster_.env();
+  const Directory directory(self->cluster_.geometry());
+  Attendance::Reading reading;
   Round round(patience);
+  if (self->of_voter_) reading.send(env, round, link, directory);
   round.read(link, kProgressAt, mutable_bytes_of(progress));
   round.read(link, Directory::signs(ShardId{0}), mutable_bytes_in(signs));
   std::vector<WitnessTable> witnesses(self->of_voter_ ? 1 : 0);
-  if (self->of_voter_)
-    round.read(link, Directory(self->cluster_.geometry()).witness(0), mutable_bytes_in(witnesses));
-  if (co_await round && corrected(progress).life == self->life_ && sent.order > self->sent_.order) {
-    self->sent_ = sent;
-    self->signs_ = std::move(signs);
-    if (self->of_voter_) self->witnesses_ = witnesses.front();
-    self->cluster_.heard().notify();
+  if (self->of_voter_) round.read(link, directory.witness(0), mutable_bytes_in(witnesses));
+  if (co_await round && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
+    using Belief = Attendance::Belief;
+    const Moment last = std::exchange(self->answered_, sent);
+    const Belief belief = self->of_voter_ ? self->attendance_.judge(reading, env.now()) : Belief::kAsOfThis;
+    if (belief != Belief::kNone) {
+      self->sent_ = belief == Belief::kAsOfThis ? sent : last;
+      self->signs_ = std::move(signs);
+      if (self->of_voter_) self->witnesses_ = witnesses.front();
+      self->cluster_.heard().notify();
+    }
   }
   if (self->asking_.order == sent.order) self->asking_ = {};
   self->cluster_.polled().notify();

@@ -6,6 +6,7 @@
 #include "keeper/membership/racks.h"
 #include "keeper/space/group.h"
 #include "keeper/space/placement.h"
+#include "remote/attendance.h"
 
 namespace tessera {
 namespace {
@@ -274,8 +275,10 @@ Task<bool> HeldServers::claim_region(Link& link, const std::string& address, Con
   if (belonging != Belonging::kOurs) co_return false;
   const Word now{static_cast<uint64_t>(env_.wall_ms()), 1};
   Word joined;
+  Word stamped;
   Round joining;
   joining.cas(link, kJoinedAt, {}, now, joined);
+  joining.cas(link, directory_.stamp(), {}, stamp_at(peers_.sender().cluster_ms(env_.now())), stamped);
   if (!co_await joining) co_return false;
   contact.joined_at_ms = (joined == Word{} ? now : joined).low;
   co_return true;

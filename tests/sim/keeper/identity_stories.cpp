@@ -1,5 +1,6 @@
 // Servers, views and addresses that come back from the past.
 #include "format/chunk.h"
+#include "remote/attendance.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
@@ -9,8 +10,9 @@ namespace {
 
 using Servers = std::vector<ServerProcess*>;
 
+// It outlasts a client's wait for a keeper.
 Answer try_get(Stage& stage, ClientProcess& client, const std::string& key) {
-  return stage.finish(stage.start(client, {.key = key, .timeout = 1s}));
+  return stage.finish(stage.start(client, {.key = key, .timeout = kWaitForAKeeper + 1s}));
 }
 
 void put_all(Stage& stage, ClientProcess& client, const std::string& value) {
@@ -107,6 +109,57 @@ void every_copy_goes_back_while_no_keeper_runs(Stage& stage) {
   stage.add_keeper();
   stage.await("the shard is stranded", [&] { return stage.view().stranded; });
   give_up_and_forget(stage);
+}
+
+std::vector<std::string> snapshots_of_all(Stage& stage) {
+  std::vector<std::string> snapshots;
+  snapshots.reserve(stage.servers.size());
+  for (ServerProcess& server : stage.servers) snapshots.push_back(server.snapshot());
+  return snapshots;
+}
+
+// The clients reach the servers a second before the keeper does.
+void all_go_back_under_a_live_keeper(Stage& stage) {
+  stage.must_reach("server has an old stamp");
+  ClientProcess& idle = stage.client("gold");
+  stage.world.run_for(1s);
+  stage.get(idle, "gold");
+  const std::vector<std::string> snapshots = snapshots_of_all(stage);
+  stage.put(stage.client(), "gold", "new");
+  stage.world.run_for(3s);
+  for (auto snapshot = snapshots.begin(); ServerProcess & server : stage.servers) {
+    stage.hold(stage.keeper(), server);
+    server.go_back(*snapshot++);
+  }
+  const std::array gets{stage.start(idle, {.key = "gold", .timeout = 5s}),
+                        stage.start(stage.client(), {.key = "gold", .timeout = 5s})};
+  stage.world.run_for(900ms);
+  for (ServerProcess& server : stage.servers) stage.release(stage.keeper(), server);
+  for (const Stage::Pending& get : gets)
+    expect(stage.finish(get).status != TESSERA_OK, "nobody gets a value");
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  give_up_and_forget(stage);
+}
+
+// The servers look the same as in the story above.
+void all_pause_while_no_keeper_runs(Stage& stage) {
+  stage.must_reach("server has an old stamp");
+  ClientProcess& busy = stage.client("gold");
+  const auto gets_at_once = [&](ClientProcess& client) {
+    return stage.finish(stage.start(client, {.key = "gold", .timeout = 100ms})).status == TESSERA_OK;
+  };
+  stage.keeper().kill();
+  for (int i = 0; i < 10; ++i, stage.world.run_for(500ms))
+    expect(gets_at_once(busy), "a busy client does not wait for a keeper");
+  for (ServerProcess& server : stage.servers) server.machine.pause();
+  stage.world.run_for(3s);
+  for (ServerProcess& server : stage.servers) server.machine.resume();
+  ClientProcess& late = stage.client();
+  expect(try_get(stage, late, "gold").status == TESSERA_OK, "a new client goes on without a keeper");
+  stage.world.run_for(5s);
+  expect(gets_at_once(late) && gets_at_once(busy), "nobody waits twice");
+  stage.add_keeper();
+  stage.await_whole();
 }
 
 void a_home_goes_back_while_its_standby_is_out_of_reach(Stage& stage) {
@@ -815,6 +868,8 @@ std::vector<Story> identity_stories() {
        every_copy_goes_back_while_no_keeper_runs,
        {},
        {"only_copies_witness"}},
+      {"AllGoBackUnderALiveKeeper", all_go_back_under_a_live_keeper, {}, {"no_wait_for_a_keeper"}},
+      {"AllPauseWhileNoKeeperRuns", all_pause_while_no_keeper_runs, {}, {}},
       {"AnIdleConnectionOutlivesARestore", an_idle_connection_outlives_a_restore, {}, {}},
       {"AHolderOfBlocksGoesBackUnderANewKeeper",
        a_holder_of_blocks_goes_back_under_a_new_keeper,

@@ -1,0 +1,59 @@
+#include "remote/attendance.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "format/view.h"
+
+namespace tessera {
+namespace {
+
+// One visit of a keeper may be missed. With the error in `usual_`, this is still less than kViewLease.
+constexpr Duration kStampLasts = 1250ms;
+static_assert(kStampLasts + kBetweenStamps < kViewLease);
+
+// The bounds keep an absurd time from overflowing the arithmetic.
+Duration between(int64_t from_ms, int64_t to_ms) {
+  constexpr int64_t kYear2096 = 4'000'000'000'000;
+  return (std::clamp<int64_t>(to_ms, 0, kYear2096) - std::clamp<int64_t>(from_ms, 0, kYear2096)) * 1ms;
+}
+
+}  // namespace
+
+void Attendance::Reading::send(Env& env, Round& round, Link& link, const Directory& directory) {
+  sent = env.now();
+  own_ms = env.wall_ms();
+  round.read(link, RegionOffset{wire::kClockAt}, mutable_bytes_of(server_ms));
+  round.read(link, directory.stamp(), mutable_bytes_of(stamp));
+}
+
+Attendance::Belief Attendance::judge(const Reading& reading, Time now) {
+  // A stamp that is damaged beyond repair counts as the oldest possible.
+  const Word word = nearest_intact(reading.stamp, passes_word_check).value_or(Word{1, 0});
+  const auto stamp_ms = static_cast<int64_t>(word.low);
+  const int64_t before_ms = std::exchange(stamp_ms_, stamp_ms);
+  const std::optional<Time> last_sent = std::exchange(last_sent_, reading.sent);
+  const Ages ages{between(stamp_ms, reading.own_ms), between(stamp_ms, reading.server_ms)};
+  // A server is stamped before it is given a view, so one with no stamp has nothing to be old.
+  const bool is_new = word == Word{} || (std::chrono::abs(ages.own - usual_.own) < kStampLasts &&
+                                         std::chrono::abs(ages.server - usual_.server) < kStampLasts);
+  if (is_new || stamp_ms != before_ms) old_since_.reset();
+  if (!is_new && !old_since_) old_since_ = now;
+
+  // A keeper has come between the two readings, whatever the clocks say.
+  const bool risen = last_sent && stamp_ms > before_ms;
+  if (risen) believed_as_of_ = last_sent;
+  if (risen && !is_new && now - *last_sent < kBetweenStamps) usual_ = ages;
+  if (stamp_ms < before_ms) believed_as_of_.reset();
+
+  const bool watched = believed_as_of_ && now - *believed_as_of_ < kViewLease;
+  if (is_new || watched || reading.sent - *old_since_ >= kWaitForAKeeper ||
+      TESSERA_MUTANT(no_wait_for_a_keeper)) {
+    believed_as_of_ = reading.sent;
+    return Belief::kAsOfThis;
+  }
+  TESSERA_PROBE("server has an old stamp");
+  return risen ? Belief::kAsOfTheLast : Belief::kNone;
+}
+
+}  // namespace tessera

@@ -1,0 +1,87 @@
+#include "remote/attendance.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera {
+namespace {
+
+using Belief = Attendance::Belief;
+
+// All times are in milliseconds from the start of the test.
+struct Reader {
+  static constexpr int64_t kStart = 1'800'000'000'000;
+
+  Belief read(int64_t now, int64_t stamp, int64_t answered_after = 1) {
+    const Time sent = Time{} + (now * 1ms);
+    return attendance.judge({.sent = sent,
+                             .own_ms = kStart + now + own_error,
+                             .server_ms = kStart + now + server_error,
+                             .stamp = stamp_at(kStart + stamp)},
+                            sent + (answered_after * 1ms));
+  }
+
+  int64_t own_error = 0;
+  int64_t server_error = 0;
+  Attendance attendance;
+};
+
+TEST(Attendance, BelievesANewStampAtOnce) { EXPECT_EQ(Reader().read(1000, 0), Belief::kAsOfThis); }
+
+TEST(Attendance, WaitsForTheNextStamp) {
+  Reader reader;
+  EXPECT_EQ(reader.read(5000, 0), Belief::kNone);
+  EXPECT_EQ(reader.read(5500, 0), Belief::kNone);
+  EXPECT_EQ(reader.read(5600, 5550), Belief::kAsOfThis);
+}
+
+TEST(Attendance, IsNotFooledByAServersClockThatWentBackToo) {
+  EXPECT_EQ(Reader{.server_error = -5000}.read(5000, 0), Belief::kNone);
+}
+
+TEST(Attendance, IsNotFooledByItsOwnSlowClock) {
+  EXPECT_EQ(Reader{.own_error = -5000}.read(5000, 0), Belief::kNone);
+}
+
+TEST(Attendance, WaitsOnceForAKeeperThatHasGone) {
+  Reader reader;
+  EXPECT_EQ(reader.read(5000, 0), Belief::kNone);
+  EXPECT_EQ(reader.read(6900, 0), Belief::kNone);
+  EXPECT_EQ(reader.read(7100, 0), Belief::kAsOfThis);
+  EXPECT_EQ(reader.read(60'000, 0), Belief::kAsOfThis);
+}
+
+TEST(Attendance, DoesNotCountTheTimeForWhichItWasIdleAsAWait) {
+  Reader reader;
+  EXPECT_EQ(reader.read(100, 0), Belief::kAsOfThis);
+  EXPECT_EQ(reader.read(10'000, 0), Belief::kNone);
+}
+
+TEST(Attendance, NoticesAQuickRestoreBetweenTwoReadings) {
+  Reader reader;
+  EXPECT_EQ(reader.read(10'000, 9900), Belief::kAsOfThis);
+  EXPECT_EQ(reader.read(10'100, 0), Belief::kNone);
+}
+
+TEST(Attendance, BelievesAStampThatRoseLongAgoOnlyForEarlierRequests) {
+  Reader reader;
+  EXPECT_EQ(reader.read(100, 0), Belief::kAsOfThis);
+  EXPECT_EQ(reader.read(20'000, 10'000), Belief::kAsOfTheLast);
+  EXPECT_EQ(reader.read(20'010, 10'000), Belief::kNone);
+}
+
+TEST(Attendance, ServesASlowReaderWithAWrongClock) {
+  Reader reader{.own_error = 3'600'000};
+  EXPECT_EQ(reader.read(100, 0, 3000), Belief::kNone);
+  EXPECT_EQ(reader.read(3100, 3000, 3000), Belief::kAsOfTheLast);
+}
+
+TEST(Attendance, LearnsOfAWrongClock) {
+  Reader reader{.own_error = 3'600'000};
+  EXPECT_EQ(reader.read(490, 0), Belief::kNone);
+  EXPECT_EQ(reader.read(510, 500), Belief::kAsOfThis);
+  EXPECT_EQ(reader.read(60'400, 60'000), Belief::kAsOfThis);
+  EXPECT_NE(reader.read(90'000, 88'000), Belief::kAsOfThis);
+}
+
+}  // namespace
+}  // namespace tessera
