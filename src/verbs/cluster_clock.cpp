@@ -53,7 +53,7 @@ void ClusterClock::note(uint64_t incarnation, Time asked, int64_t wall_ms) {
   reading.offset = {range.nearest_to(reading.offset.least), range.nearest_to(reading.offset.most)};
   reading.asked_at = std::max(reading.asked_at, asked);
   count_readings();
-  if (known_since_ != Time::min()) take_median();
+  if (known_since_ != Time::min()) settle();
 }
 
 void ClusterClock::count_readings() {
@@ -64,11 +64,33 @@ void ClusterClock::count_readings() {
   }
 }
 
-void ClusterClock::expect(std::set<uint64_t> incarnations) {
+void ClusterClock::expect(std::set<Group> groups) {
   // A majority of the first few that happened to answer was none.
   if (expected_.empty()) last_majority_.reset();
-  expected_ = std::move(incarnations);
-  if (known_since_ != Time::min()) take_median();
+  groups_ = std::move(groups);
+  expected_.clear();
+  for (const Group& group : groups_) expected_.insert(group.begin(), group.end());
+  if (known_since_ != Time::min()) settle();
+}
+
+bool ClusterClock::has_heard_most_of(const Group& group) const {
+  const auto is_heard = [&](uint64_t server) {
+    const auto reading = readings_.find(server);
+    return reading != readings_.end() && counts(reading->second);
+  };
+  return 2 * std::ranges::count_if(group, is_heard) > std::ssize(group);
+}
+
+// A new request waits for a roll call, but one from before a stall goes on while the first answers come in.
+// Those may all be from a wrong machine, so they can only add to the times that are possible.
+void ClusterClock::settle() {
+  take_median();
+  if (std::ranges::any_of(groups_, [&](const Group& group) { return has_heard_most_of(group); })) {
+    settled_ = offset_;
+  } else if (settled_) {
+    if (offset_.least > settled_->least + kAgreement) offset_.least = settled_->least;
+    if (offset_.most < settled_->most - kAgreement) offset_.most = settled_->most;
+  }
 }
 
 void ClusterClock::take_median() {
@@ -77,7 +99,7 @@ void ClusterClock::take_median() {
   size_t unheard = expected_.size();
   bool has_voted = false;
   for (const auto& [server, reading] : readings_) {
-    if (reading.asked_at < known_since_ - kReadingLasts) continue;
+    if (!counts(reading)) continue;
     // A server whose reading fits this machine's clock votes for that clock. So where the clocks are right, a
     // slow network makes the time no less exact.
     machines[reading.machine != 0 ? reading.machine : server].push_back(

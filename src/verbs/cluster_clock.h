@@ -54,8 +54,9 @@ class ClusterClock {
   // The readings of the connected servers, by incarnation.
   const std::map<uint64_t, Reading>& readings() const { return readings_; }
 
-  // These servers have a say, and one that has no recent reading may have any time.
-  void expect(std::set<uint64_t> incarnations);
+  // The servers of these groups have a say, and one that has no recent reading may have any time.
+  using Group = std::set<uint64_t>;  // Of incarnations.
+  void expect(std::set<Group> groups);
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
   void connect(uint64_t incarnation, uint64_t machine);
@@ -68,12 +69,17 @@ class ClusterClock {
     return env_.offset_of([this] { return env_.wall_ms(); });
   }
   void count_readings();
+  bool counts(const Reading& reading) const { return reading.asked_at >= known_since_ - kReadingLasts; }
+  bool has_heard_most_of(const Group& group) const;
+  void settle();
   void take_median();
 
   Env& env_;
   std::map<uint64_t, Reading> readings_;
   Time known_since_ = Time::min();  // When the second newest reading was asked for.
-  std::set<uint64_t> expected_;
+  std::set<Group> groups_;
+  std::set<uint64_t> expected_;            // All their servers.
+  std::optional<Range> settled_;           // The offset when most of a group had last been heard.
   std::optional<Duration> last_majority_;  // The offset on which most machines last agreed.
   std::optional<Time> awaits_until_;
   Range offset_;

@@ -204,14 +204,16 @@ Task<> Cluster::hang_up_if_it_stalls(std::shared_ptr<Peer> peer) {
 }
 
 void Cluster::expect_clocks() {
-  std::set<uint64_t> incarnations;
+  std::set<ClusterClock::Group> groups;
   for (const auto& shard : shards_) {
     if (!shard || !shard->has_called_the_roll() || TESSERA_MUTANT(first_clocks_decide)) continue;
+    ClusterClock::Group group;
     for (const Voter& voter : shard->view().voters) {
-      if (const Member* member = shard->view().member(voter.member)) incarnations.insert(member->incarnation);
+      if (const Member* member = shard->view().member(voter.member)) group.insert(member->incarnation);
     }
+    groups.insert(std::move(group));
   }
-  peers_.sender().clock().expect(std::move(incarnations));
+  peers_.sender().clock().expect(std::move(groups));
 }
 
 std::shared_ptr<EpochPoll> Cluster::poll_of(const Member& member) {
