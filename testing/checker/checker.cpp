@@ -54,12 +54,36 @@ std::optional<Contradiction> find_lone_put_replaced(std::span<const Operation> o
   return {};
 }
 
+// A plain put gets the all-zero version only if it was replaced before anybody saw it. This can tell that of
+// a value which no other write has, and which no increment can make.
+std::optional<Contradiction> find_replaced_put_seen(std::span<const Operation> operations) {
+  std::map<Value, uint32_t> writes;
+  std::map<Value, uint32_t> readers;
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const Operation& each = operations[index];
+    ++writes[each.value];
+    if (each.status == TESSERA_OK && (each.op == TESSERA_GET || each.op == TESSERA_SCAN))
+      readers[each.result.value] = index;
+    if (each.update_ran && !each.shown.version.none()) readers[each.shown.value] = index;
+  }
+  for (uint32_t index = 0; index < operations.size(); ++index) {
+    const Operation& put = operations[index];
+    const bool is_plain = put.op == TESSERA_PUT && put.condition == TESSERA_ALWAYS && put.request_id == 0 &&
+                          put.expiry != TESSERA_EXPIRY_KEEP;
+    if (is_plain && put.client != 0 && put.status == TESSERA_OK && put.result.version.none() &&
+        put.value.kind == Value::Kind::kDigest && writes[put.value] == 1 && readers.contains(put.value))
+      return Contradiction{"a put that was answered with no version was seen", {index, readers[put.value]}};
+  }
+  return {};
+}
+
 std::optional<Contradiction> find_contradiction(std::span<const Operation> operations, const Limits& limits) {
   try {
     if (auto contradiction = find_borrowed_version(operations)) return contradiction;
     if (auto contradiction = find_lone_put_replaced(operations)) return contradiction;
     const Problem problem = reduce(operations);
     if (auto contradiction = find_stale_read(problem)) return contradiction;
+    if (auto contradiction = find_replaced_put_seen(operations)) return contradiction;
     const uint64_t budget = limits.steps + kStepsPerOperation * operations.size();
     if (!search(problem, Orders::kByVersionNumber, budget)) return {};
     return search(problem, Orders::kAll, budget);

@@ -63,6 +63,11 @@ Operation perform(Key& key, Operation o, Version fresh) {
   return o;
 }
 
+bool is_plain_put(const Operation& o) {
+  return o.op == TESSERA_PUT && o.condition == TESSERA_ALWAYS && o.request_id == 0 &&
+         o.expiry != TESSERA_EXPIRY_KEEP;
+}
+
 class Generator {
  public:
   Generator(const Mix& mix, uint64_t seed) : mix_(mix), random_(seed), clients_(mix.clients) {}
@@ -145,6 +150,13 @@ class Generator {
                                [&](const Client& each) { return std::ranges::any_of(each.sent, is_rival); });
   }
 
+  // A plain put that somebody sees must have been answered with its version.
+  void name_if_seen(Value value) {
+    const auto put = unnamed_.find(value);
+    if (put != unnamed_.end() && value.kind == Value::Kind::kDigest)
+      history_[put->second.first].result.version = put->second.second;
+  }
+
   void apply(Client& client) {
     if (client.sent.empty()) return;
     const size_t index = client.sent.front();
@@ -161,10 +173,15 @@ class Generator {
       o.chosen_expiry_ms = o.shown.expires_at_ms;
       o.action = below(4) == 0 ? TESSERA_KEEP : TESSERA_WRITE;
       o.value = {Value::Kind::kDigest, -now_};
+      name_if_seen(o.shown.value);
     }
     if (!unknown) {
       o = take_effect(o);
-      if (o.op == TESSERA_PUT && below(8) == 0 && has_a_rival(index)) o.result.version = {};
+      if (o.op == TESSERA_PUT && below(8) == 0 && has_a_rival(index)) {
+        const Version version = std::exchange(o.result.version, {});
+        if (is_plain_put(o)) unnamed_[o.value] = {index, version};
+      }
+      name_if_seen(o.result.value);
     } else if (const uint64_t fate = below(3); fate == 0) {
       take_effect(o);
     } else if (fate == 1 && is_write(o) && o.op != TESSERA_UPDATE) {
@@ -188,6 +205,7 @@ class Generator {
   std::optional<Operation> retry_;
   Key key_;
   Version last_seen_;
+  std::map<Value, std::pair<size_t, Version>> unnamed_;
   Time now_ = 1;
   Time stalled_until_ = 0;
   int versions_ = 0;
@@ -331,7 +349,16 @@ bool is_linearizable_by_brute_force(const std::vector<Operation>& history) {
     return put.op == TESSERA_PUT && put.status == TESSERA_OK && !put.repeated && put.result.version.none() &&
            put.expiry == TESSERA_EXPIRY_DEFAULT && std::ranges::none_of(history, overlaps);
   };
-  return std::ranges::none_of(history, is_replaced_by_nothing) && BruteForce(history).extend({}, 0);
+  const auto is_unnamed_and_seen = [&](const Operation& put) {
+    const auto sees = [&](const Operation& o) {
+      return o.update_ran ? o.shown.value == put.value
+                          : o.status == TESSERA_OK && o.result.value == put.value;
+    };
+    return is_plain_put(put) && put.status == TESSERA_OK && put.result.version.none() &&
+           put.value.kind == Value::Kind::kDigest && std::ranges::any_of(history, sees);
+  };
+  return std::ranges::none_of(history, is_replaced_by_nothing) &&
+         std::ranges::none_of(history, is_unnamed_and_seen) && BruteForce(history).extend({}, 0);
 }
 
 }  // namespace tessera::checker

@@ -396,13 +396,23 @@ TEST_F(Planted, AReplacedPutAnswersWithAnotherExpiry) {
   replaced.client = 1;
   replaced.expiry = TESSERA_EXPIRY_AFTER;
   replaced.expiry_ms = 1000;
-  get(11, item(1, 1, 1010));
   put(12, item(2, 2));
   ASSERT_EQ(verdict(), "");
-  replaced.result.expires_at_ms = 1011;
-  EXPECT_THAT(verdict(), HasSubstr("no order"));
   replaced.result.expires_at_ms = 0;
   EXPECT_THAT(verdict(), HasSubstr("an expiry that it did not ask for"));
+  get(11, item(1, 1, 1010));
+  replaced.result = item(1, 1, 1010);
+  ASSERT_EQ(verdict(), "");
+  replaced.result.expires_at_ms = 1011;
+  EXPECT_THAT(verdict(), HasSubstr("two values or expiries"));
+}
+
+TEST_F(Planted, APutWithNoVersionWasSeen) {
+  put(10, {Value::of("one")}).client = 1;
+  put(12, item(2, 2));
+  ASSERT_EQ(verdict(), "");
+  get(11, {Value::of("one"), {0, 1}});
+  EXPECT_THAT(verdict(), HasSubstr("answered with no version was seen"));
 }
 
 TEST_F(Planted, GivingUpIsAFailure) {

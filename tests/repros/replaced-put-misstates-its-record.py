@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A put that a failover applied, and that a rival then replaced, answers with the expiry that readers saw.
-If its client had written the version before, it answers with the version that they saw too.
+"""A put that a failover applied, and that a rival then replaced, answers with the version and the expiry
+that readers saw.
 
 Promise: `version` and `expires_at_ms` of tessera_result in tessera.h. Trigger: clients that poll once a
 tick have puts with a life of an hour at every step when the home is killed. Another client reads the keys
@@ -45,10 +45,10 @@ int main(int, char** argv) {
   for (int n = 0; n < kWriters; ++n) {
     if (answers.contains(n)) continue;
     while (!answers.contains(n)) poll(n, 100ms);
-if (read[n].value != "new" || answers[n].status != TESSERA_OK) continue;
+    if (read[n].value != "new" || answers[n].status != TESSERA_OK) continue;
     ++late;
     expiries += answers[n].expires_at_ms != read[n].expires_at_ms;
-    versions += answers[n].version != read[n].version && (owns(n) || answers[n].version != tessera_version{});
+    versions += answers[n].version != read[n].version;
   }
   std::printf("[%d, %d, %d]\n", late, expiries, versions);
 }

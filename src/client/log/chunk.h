@@ -10,6 +10,13 @@ namespace tessera {
 // How long the verbs of a close or an early take wait for a message to ride on: two of a game's ticks.
 constexpr Duration kRideAlong = 110ms;
 
+// Where a frame ends in the log.
+struct FrameEnd {
+  uint32_t first_unit = 0;  // Of its chunk.
+  uint64_t nonce = 0;
+  uint64_t offset = 0;  // In the chunk.
+};
+
 class Chunk {
  public:
   Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
@@ -34,6 +41,7 @@ class Chunk {
   // with the publish. Appending at once to every copy keeps frames in offset order, with no holes. Returns
   // the record's address.
   RecordAddress append(Round& round, const Buffer& frame);
+  FrameEnd end_of_last_frame() const { return {first_unit_, nonce_, used_}; }
 
   // In the order of the route's replicas.
   Link& link(size_t replica) const { return *links_[replica]; }

@@ -61,7 +61,16 @@ void Commit::log(SlotAt base, const Record& record, uint32_t fingerprint, bool l
 }
 
 void Commit::after_log() {
-  const Publication unsent = round().failed() ? interrupted() : Publication{End::kNotSent};
+  Publication unsent = round().failed() ? interrupted() : Publication{End::kNotSent};
+  const std::span standbys(receipts_.data() + 1, receipts_.size() - 1);
+  // A receipt that was not answered is still zero.
+  const auto answered = [](const Receipt& receipt) {
+    return receipt.signs.epoch.epoch != 0 && passes_word_check(as_word(receipt.signs.epoch));
+  };
+  unsent.met_fence =
+      std::ranges::all_of(standbys, answered) && std::ranges::any_of(standbys, [&](const Receipt& receipt) {
+        return receipt.signs.epoch.epoch > route_->epoch;
+      });
   for (size_t i = 1; i < receipts_.size(); ++i) {
     if (round().failed() && chunk_->link(i).failed()) return conclude(unsent);
     if (!shard_->shows_epoch(*route_, receipts_[i].signs) && !TESSERA_MUTANT(no_log_epoch))
@@ -127,7 +136,8 @@ void Commit::after_publish() {
   round().failed() ? conclude({End::kRefused}) : check_slot();
 }
 
-void Commit::conclude(const Publication& publication) {
+void Commit::conclude(Publication publication) {
+  publication.frame_end = chunk_->end_of_last_frame();
   chunk_.reset();
   after_commit(publication);
 }

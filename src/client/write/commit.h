@@ -52,6 +52,8 @@ struct Publication {
   SlotAt seen;                     // The slot afterwards, if it was published or beaten.
   CopySet reached = ~CopySet{0};   // These copies had not cut this client when the write began.
   CopySet may_hold = ~CopySet{0};  // The other copies say that they cut it before the append.
+  bool met_fence = false;          // Every standby took the record, and one had been fenced by then.
+  FrameEnd frame_end;
 };
 
 // The part of a write's state machine that logs and publishes.
@@ -80,7 +82,7 @@ class Commit : public Operation {
   void publish();
   void after_publish();
   Publication interrupted() const;
-  void conclude(const Publication& publication);
+  void conclude(Publication publication);
 
   // The chunk closes when its last holder lets go, so it is held until the publish has been answered.
   std::shared_ptr<Chunk> chunk_;

@@ -1,6 +1,7 @@
 // How a write can end without seeing its own publish succeed.
 #include "base/check.h"
 #include "client/engine/engine.h"
+#include "client/routing/home_round.h"
 #include "client/write/write.h"
 
 namespace tessera {
@@ -65,7 +66,9 @@ void Write::overwritten() {
     if (logged_ && request.result.status == TESSERA_OK && !TESSERA_MUTANT(ow_new_expiry)) continue;
     request.result = {.tag = request.result.tag, .expires_at_ms = expiry_of(request, now_ms), .message = ""};
   }
-  end({});
+  // Only a put that nobody can have seen answers with no version.
+  if (!logged_ || !logged_->keeps_number.value_or(false) || TESSERA_MUTANT(ow_no_version)) return end({});
+  applied(version_of(shard_->geometry(), {logged_->index, Slot::unused(attempts_.back().first)}));
 }
 
 // ---- A record that was logged, and whose publish was not seen to succeed ----
@@ -132,18 +135,56 @@ void Write::settle_doubt() {
     return start_over();
   TESSERA_PROBE("write in doubt");
   if (slot.full()) return detour(fetch(*shard_, route_, job_, seen_, current_), &Write::after_newest_fetched);
-  compare_with_newest(
-      {.version = slot.version(), .replaced = slot.deleted_version(), .epoch = slot.deleted_in_epoch()});
+  compare_with_newest();
 }
 
 void Write::after_newest_fetched(Fetch fetch) {
   // A write that is in no doubt only had to rule out damage, whose repair would have replayed its record.
-  if (fetch == Fetch::kFound) return is_in_doubt() ? compare_with_newest(current_.record) : start_over();
+  if (fetch == Fetch::kFound) return is_in_doubt() ? compare_with_newest() : start_over();
   fetch == Fetch::kChanged ? resume() : retry();
 }
 
-void Write::compare_with_newest(const Record& newest) {
+// Whether the last record's number can never have gone to another write. Yields nothing after trouble.
+//
+// Only a replay that does not find the record, or a rehash, frees a number.
+Task<std::optional<bool>> Write::keeps_number() {
+  if (route_->index_epoch > logged_->epoch) co_return false;
+  if (route_->replayed_epoch <= logged_->epoch) co_return true;
+  // The chunk was open on the heir at the fence, and nothing is folded between a fence and its replay.
+  const auto& endings = shard_->view().endings;
+  if (logged_->met_fence && !endings.empty() && endings.back().epoch == logged_->epoch) {
+    TESSERA_PROBE("record met the fence");
+    co_return true;
+  }
+  // A frame that is still in the home's log was in that of every heir. The bytes alone may be left over from
+  // a chunk that had been folded.
+  const FrameEnd end = logged_->frame_end;
+  const RecordAddress after = RecordAddress{end.first_unit * shard_->geometry().log_unit_bytes} + end.offset;
+  FrameTrailer trailer{};
+  Word word;
+  const std::shared_ptr<Route> route = route_;
+  HomeRound round(*shard_, *route);
+  round.read_range(route->layout.log(RecordAddress{after - sizeof trailer}), mutable_bytes_of(trailer));
+  round.read_range(CopyLayout::chunk_entry(end.first_unit), mutable_bytes_of(word));
+  if (!co_await round) co_return std::nullopt;
+  const ChunkEntry entry(word ^ route->home().mask);
+  const bool listed = entry.intact() && !entry.free() && entry.nonce() == end.nonce;
+  const bool whole = trailer.seal == FrameTrailer::seal_of(end.nonce, end.offset) &&
+                     trailer.tag == FrameTrailer::tag_of(end.nonce);
+  co_return whole && (listed || TESSERA_MUTANT(folded_frame_counts));
+}
+
+void Write::after_number_check(std::optional<bool> keeps) {
+  logged_->keeps_number = keeps;
+  keeps ? compare_with_newest() : retry();
+}
+
+void Write::compare_with_newest() {
   const Slot slot = seen_.slot;
+  const Record newest = slot.full() ? current_.record
+                                    : Record{.version = slot.version(),
+                                             .replaced = slot.deleted_version(),
+                                             .epoch = slot.deleted_in_epoch()};
   if (std::ranges::count(attempts_, std::pair(newest.version, newest.epoch)) != 0) {
     TESSERA_PROBE("doubt ended: applied");
     return applied(version_of(shard_->geometry(), seen_));
@@ -158,18 +199,20 @@ void Write::compare_with_newest(const Record& newest) {
                                route_->epoch - logged_->epoch < kRecordEpochs &&
                                newest.epoch == in_record(logged_->epoch);
   if (newest.replaced < logged_->number || predates_replay) return start_over();
-  // A concurrent put makes the fate irrelevant. The answer then names no version, because a number that a
-  // replay did not find may have gone to another write.
-  if (slot.full() && slot.blind() && newest.key == key_ && all_blind(requests_) && !shard_->full()) {
+
+  // Later writes hide whether the record was applied. A concurrent put makes that irrelevant to a plain put,
+  // provided that it can name the version at which it may have been seen.
+  if (all_blind(requests_) && !logged_->keeps_number)
+    return detour(keeps_number(), &Write::after_number_check);
+  const bool may_be_overwritten = all_blind(requests_) && *logged_->keeps_number;
+  if (may_be_overwritten && slot.full() && slot.blind() && newest.key == key_ && !shard_->full()) {
     if (began_before(newest)) return overwritten();
     if (saw_newer_put()) return overwritten_if_confirmed();
   }
-
-  // Later writes hide whether the record was applied.
   TESSERA_PROBE("doubt hidden by later writes");
   if (!hidden_since_) hidden_since_ = cluster_.env().now();
-  all_blind(requests_) && cluster_.env().now() - *hidden_since_ <= kHopeForOverwrite ? back_off()
-                                                                                     : give_up_on_fate();
+  may_be_overwritten&& cluster_.env().now() - *hidden_since_ <= kHopeForOverwrite ? back_off()
+                                                                                  : give_up_on_fate();
 }
 
 // The record can no longer be applied, and may have been. Only the requests that are safe to run twice go on.

@@ -335,6 +335,8 @@ void Write::after_commit(const Publication& publication) {
   if (std::exchange(outbidding_, false)) return back_off();
 
   logged_->reached = publication.reached;
+  logged_->met_fence = publication.met_fence;
+  logged_->frame_end = publication.frame_end;
   if (!logged_before_) logged_->may_hold = publication.may_hold;
   if (publication.end == End::kPublished) {
     remember_published(publication.seen, base, claimed);

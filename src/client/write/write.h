@@ -42,6 +42,10 @@ class Write final : public Commit {
     bool unanswered;     // A publish of it may have succeeded unseen.
     CopySet reached = 0;
     CopySet may_hold = ~CopySet{0};
+    // These are of the last record.
+    bool met_fence = false;
+    FrameEnd frame_end;
+    std::optional<bool> keeps_number;  // Whether no other write can have got it. Empty until that matters.
   };
 
   // This write's own first reading of a slot.
@@ -126,7 +130,9 @@ class Write final : public Commit {
   void find_moved_slot();
   void settle_doubt();
   void after_newest_fetched(Fetch fetch);
-  void compare_with_newest(const Record& newest);
+  void compare_with_newest();
+  Task<std::optional<bool>> keeps_number();
+  void after_number_check(std::optional<bool> keeps);
   void give_up_on_fate();
   void start_over();
   void forget_record();

@@ -119,7 +119,7 @@ std::pair<Answer, Answer> replace_a_replayed_put(Stage& stage, ClientProcess& an
 void a_put_is_read_and_replaced(Stage& stage) {
   stage.must_reach("put overwritten");
   stage.put(stage.client(), "session", "0");
-  // The checker compares the expiry in her answer with the one that he read.
+  // The checker compares the version and the expiry in her answer with those that he read.
   expect(replace_a_replayed_put(stage, stage.client("ann")).first.status == TESSERA_OK, "the put is applied");
 }
 
@@ -127,6 +127,50 @@ void an_owners_put_is_read_and_replaced(Stage& stage) {
   const auto [answer, read] = replace_a_replayed_put(stage, stage.client("session"));
   expect(answer.version.number == read.version.number && answer.expires_at_ms == read.expires_at_ms,
          "the answer has the version and the expiry that were stored");
+}
+
+// Her append reaches the standby between the fence and the seal, and is folded before she looks again.
+void a_put_meets_a_fence_and_is_read_and_replaced(Stage& stage) {
+  stage.must_reach("record met the fence");
+  ClientProcess& bo = stage.client("session");
+  ClientProcess& ann = stage.client("ann");
+  ServerProcess& standby = stage.standby();
+  stage.hold(ann, standby);
+  const auto put = stage.start(ann, putting("session", "ann"));
+  stage.world.run_for(20ms);
+  ann.machine.pause();
+  stage.home().kill();
+  stage.until_probe("fenced");
+  stage.hold(stage.keeper(), standby);
+  stage.release(ann, standby);
+  stage.world.run_for(20ms);
+  stage.release(stage.keeper(), standby);
+  const Answer read = stage.get(bo, "session");
+  expect(read.value == "ann", "the story's put is applied by the replay");
+  stage.put(bo, "session", "bo");
+  stage.until_folded();
+  ann.machine.resume();
+  const Answer answer = stage.finish(put);
+  expect(answer.status == TESSERA_OK && answer.version.number == read.version.number,
+         "the answer has the version that was read");
+}
+
+// Her record is folded away unpublished, so after the failover her number goes to Bo.
+void a_puts_number_goes_to_a_rival(Stage& stage) {
+  stage.put(stage.client(), "session", "0");
+  ClientProcess& ann = stage.client("ann");
+  const auto put = stage.start(ann, putting("session", "ann"));
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  ann.machine.pause();
+  stage.until_folded();
+  stage.home().kill();
+  stage.until_failover();
+  ClientProcess& bo = stage.client();
+  stage.put(bo, "session", "bo");
+  stage.put(bo, "session", "bo again");
+  ann.machine.resume();
+  stage.finish(put);
 }
 
 }  // namespace
@@ -147,7 +191,15 @@ std::vector<Story> doubt_stories() {
        {"forget_abandoned"}},
       {"AReplayAppliesALonePut", a_replay_applies_a_lone_put, {}, {"ow_by_itself"}},
       {"AnOverwrittenPutExpires", an_overwritten_put_expires, {}},
-      {"APutIsReadAndReplaced", a_put_is_read_and_replaced, {}, {"ow_new_expiry"}},
+      {"APutIsReadAndReplaced", a_put_is_read_and_replaced, {}, {"ow_new_expiry", "ow_no_version"}},
+      {"APutMeetsAFenceAndIsReadAndReplaced",
+       a_put_meets_a_fence_and_is_read_and_replaced,
+       {.fold_age_ms = 10},
+       {}},
+      {"APutsNumberGoesToARival",
+       a_puts_number_goes_to_a_rival,
+       {.fold_age_ms = 10},
+       {"folded_frame_counts"}},
       {"AnOwnersPutIsReadAndReplaced", an_owners_put_is_read_and_replaced, {}},
   };
 }
