@@ -18,8 +18,10 @@ import os
 from lib.harness import CONTROL, Cluster, verdict
 
 GAME = r"""
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
+#include <span>
 #include <tessera/tessera.hpp>
 #include <thread>
 using namespace std::chrono;
@@ -55,14 +57,25 @@ int main(int, char** argv) {
   (void)client.call_all(puts);
 
   std::string busy, quiet;
-  Keys suspects = with_neighbour(client, with_neighbour(client, names("player:", 400'000)));
-  for (size_t n = 0; n < counters.size() && busy.empty(); ++n) {
-    (void)client.erase(counters[n]);
+  Keys suspects = with_neighbour(client, with_neighbour(client, names("player:", 100'000)));
+  // Counters are erased in blocks. If a suspect then loses its neighbour, they return one by one.
+  constexpr size_t kBlock = 250;
+  for (size_t first = 0; first < counters.size() && busy.empty(); first += kBlock) {
+    const auto block = std::span(counters).subspan(first, kBlock);
+    std::vector<Request> erases;
+    for (const std::string& key : block) erases.push_back(Request::erase(key));
+    (void)client.call_all(erases);
     const Keys left = with_neighbour(client, suspects);
-    for (const std::string& key : suspects) {
-      if (!busy.empty() || std::count(left.begin(), left.end(), key) != 0) continue;
-      (void)client.put(counters[n], "0");
-      if (!with_neighbour(client, {key}).empty()) busy = counters[n], quiet = key;
+    const auto has_left = [&](const std::string& key) { return std::ranges::count(left, key) == 0; };
+    const auto alone = std::ranges::find_if(suspects, has_left);
+    for (size_t n = 0; n < kBlock && alone != suspects.end() && busy.empty(); ++n) {
+      (void)client.put(block[n], "0");
+      if (with_neighbour(client, {*alone}).empty()) continue;
+      // A slow round trip can pass for a neighbour, so it must come and go with this counter once more.
+      (void)client.erase(block[n]);
+      const bool went = with_neighbour(client, {*alone}).empty();
+      (void)client.put(block[n], "0");
+      if (went && !with_neighbour(client, {*alone}).empty()) busy = block[n], quiet = *alone;
     }
     suspects = left;
   }
