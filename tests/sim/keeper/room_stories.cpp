@@ -8,8 +8,8 @@ const std::string kValue(550, 'v');
 std::string item(uint64_t number) { return fmt::format("item{}", number); }
 
 // Returns how many keys were stored before a put was refused.
-uint64_t fill_until_refused(Stage& stage, ClientProcess& client) {
-  for (uint64_t keys = 0;; ++keys) {
+uint64_t fill_until_refused(Stage& stage, ClientProcess& client, uint64_t stored = 0) {
+  for (uint64_t keys = stored;; ++keys) {
     const Answer answer = stage.finish(stage.start(client, putting(item(keys), kValue)));
     if (answer.status == TESSERA_FULL) return keys;
     expect(answer.status == TESSERA_OK, "a put is stored or refused as full");
@@ -21,8 +21,12 @@ template <size_t kCopy>
 void a_full_cluster_loses_a_copy(Stage& stage) {
   stage.must_reach("fenced");
   ClientProcess& client = stage.client();
-  const uint64_t keys = fill_until_refused(stage, client);
-  stage.world.run_for(10s);
+  uint64_t keys = fill_until_refused(stage, client);
+  // An index that has grown too far shrinks once the writes have stopped, and then there is room again.
+  for (uint64_t before = 0; keys != before; keys = fill_until_refused(stage, client, keys)) {
+    before = keys;
+    stage.world.run_for(10s);
+  }
   const ClusterStatus status = stage.await_whole();
   expect(status.total.live_bytes * 100 >= status.total.usable_bytes * 97,
          fmt::format("status shows that it is full, with {} of {} bytes", status.total.live_bytes,
