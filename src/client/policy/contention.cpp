@@ -1,6 +1,7 @@
 #include "client/policy/contention.h"
 
 #include "base/check.h"
+#include "client/routing/cluster.h"
 
 namespace tessera {
 namespace {
@@ -112,9 +113,10 @@ bool Contention::press(const Route& route) {
   if (losses_ == 0 || has_priority()) return false;
   const Duration age = env.now() - begin_;
   if (age < kAskAfter) return false;
-  if (!asked_)
-    asked_ = {
-        .key = key_, .since_ms = static_cast<uint32_t>(env.wall_ms() - (age / 1ms)), .ticket = ticket()};
+  if (!asked_) {
+    const int64_t since_ms = shard_.cluster().peers().sender().cluster_ms(begin_);
+    asked_ = {.key = key_, .since_ms = static_cast<uint32_t>(since_ms), .ticket = ticket()};
+  }
   // Taking it from a writer of about the same age would only waste that one's turn.
   const bool much_older =
       static_cast<int32_t>(priority.since_ms - asked_->since_ms) * 1ms > std::min(age / 4, kClearlyOlder);

@@ -231,6 +231,33 @@ void the_wrong_clocks_answer_first(Stage& stage) {
   stage.world.run_for(delay);
 }
 
+void a_writer_with_a_fast_clock_states_its_true_age(Stage& stage) {
+  const Request increment_of_score{.op = TESSERA_INCREMENT, .key = "score", .delta = 1};
+  ClientProcess& ann = stage.client("ann");
+  ClientProcess& bo = stage.client("bo");
+  bo.machine.set_wall_error(30'000);
+  stage.ledger.most_wall_error_ms = 30'000;
+  // Ann's claim stands in Bo's way, and a slow link makes him wait long for it.
+  stage.start(ann, increment_of_score);
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  const auto increment = stage.start(bo, increment_of_score);
+  stage.hold(stage.home(), bo);
+  stage.world.run_for(50ms);
+  stage.release(stage.home(), bo);
+  const RegionOffset words = Directory(stage.view().geometry()).priorities(ShardId{0});
+  PriorityWord asked;
+  stage.await("he has asked for priority", [&] {
+    for (uint32_t place = 0; place < kPriorityWords && asked.since_ms == 0; ++place)
+      asked = load<PriorityWord>(&stage.home().region()[words + (place * kWordBytes)]);
+    return asked.since_ms != 0;
+  }, 100us);
+  const auto age_ms = static_cast<int32_t>(static_cast<uint32_t>(ann.machine.wall_ms()) - asked.since_ms);
+  expect(std::abs(age_ms) < 1000, "others can compare his age with theirs");
+  stage.release(ann, stage.home());
+  stage.finish(increment);
+}
+
 }  // namespace
 
 std::vector<Story> time_stories() {
@@ -249,6 +276,7 @@ std::vector<Story> time_stories() {
       {"AFastClockRunsForLong", a_fast_clock_runs_for_long, {}},
       {"TheQuestionForTheTimeIsLate", the_question_for_the_time_is_late, {}},
       {"TheWrongClocksAnswerFirst", the_wrong_clocks_answer_first, {}, {"first_clocks_decide"}},
+      {"AWriterWithAFastClockStatesItsTrueAge", a_writer_with_a_fast_clock_states_its_true_age, {}},
   };
 }
 
