@@ -7,6 +7,8 @@ namespace {
 
 // Clocks that are this close are as good as each other.
 constexpr Duration kAgreement = 100ms;
+// Clocks that are this close are about right, and set off no alert.
+constexpr Duration kDissent = 2s;
 // For servers that could settle a dispute.
 constexpr Duration kLongestWait = 500ms;
 
@@ -64,9 +66,14 @@ void ClusterClock::count_readings() {
   }
 }
 
+void ClusterClock::forget_majority() {
+  last_majority_.reset();
+  settled_.reset();
+}
+
 void ClusterClock::expect(std::set<Group> groups) {
   // A majority of the first few that happened to answer was none.
-  if (expected_.empty()) last_majority_.reset();
+  if (expected_.empty()) forget_majority();
   groups_ = std::move(groups);
   expected_.clear();
   for (const Group& group : groups_) expected_.insert(group.begin(), group.end());
@@ -106,6 +113,7 @@ void ClusterClock::take_median() {
         reading.offset.nearest_to(own) == own ? Range{own, own} : reading.offset);
     has_voted = has_voted || (reading.machine != 0 && reading.machine == env_.machine_id());
     unheard -= expected_.count(server);
+    met_dissent_ = met_dissent_ || std::chrono::abs(reading.offset.nearest_to(own) - own) > kDissent;
   }
   std::vector<Vote> votes;
   for (const auto& [machine, offsets] : machines) {

@@ -46,6 +46,8 @@ class ClusterClock {
   bool is_known(Time at) const { return at < known_since_ + kReadingLasts; }
   // Whether those two are far apart, and it is worth waiting for servers that have yet to answer.
   bool awaits_readings() const { return awaits_until_ && env_.now() < *awaits_until_; }
+  // Whether a server's clock has ever been far from this machine's.
+  bool has_met_dissent() const { return met_dissent_; }
   // Returns how far a server's clock is ahead of the cluster's time.
   Duration error_of(const Reading& reading) const {
     return reading.offset.nearest_to(offset_.least) - offset_.least;
@@ -57,6 +59,8 @@ class ClusterClock {
   // The servers of these groups have a say, and one that has no recent reading may have any time.
   using Group = std::set<uint64_t>;  // Of incarnations.
   void expect(std::set<Group> groups);
+  // For when it turns out that too few had a say.
+  void forget_majority();
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
   void connect(uint64_t incarnation, uint64_t machine);
@@ -83,6 +87,7 @@ class ClusterClock {
   std::optional<Duration> last_majority_;  // The offset on which most machines last agreed.
   std::optional<Time> awaits_until_;
   Range offset_;
+  bool met_dissent_ = false;
 };
 
 }  // namespace tessera

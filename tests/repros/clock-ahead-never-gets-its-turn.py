@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """A game whose machine's clock is 30 s ahead gets its turn at a key that 40 other clients write too.
 
-promises.md §2 (wall clocks decide when a key expires and when a request id is forgotten, "and nothing else")
-and §4, api.md ("One wrong clock therefore changes nothing") and architecture.md (newer writers let an older one
-go first). A writer that went by its own clock would always be the youngest.
-The game polls five times a second, and there is no fault.
+promises.md §2 (wall clocks decide when a key expires and when a request id is forgotten, "and nothing
+else") and §4, api.md ("One wrong clock therefore changes nothing") and architecture.md (newer writers let
+an older one go first). A writer that went by its own clock would always be the youngest. The game polls
+five times a second, and there is no fault.
 
 In the control its clock is right.
 """

@@ -206,14 +206,42 @@ Task<> Cluster::hang_up_if_it_stalls(std::shared_ptr<Peer> peer) {
 void Cluster::expect_clocks() {
   std::set<ClusterClock::Group> groups;
   for (const auto& shard : shards_) {
-    if (!shard || !shard->has_called_the_roll() || TESSERA_MUTANT(first_clocks_decide)) continue;
+    if (!shard || !(hears_all_clocks_ || shard->has_called_the_roll()) || TESSERA_MUTANT(first_clocks_decide))
+      continue;
     ClusterClock::Group group;
     for (const Voter& voter : shard->view().voters) {
       if (const Member* member = shard->view().member(voter.member)) group.insert(member->incarnation);
     }
     groups.insert(std::move(group));
   }
+  if (hears_all_clocks_) {
+    ClusterClock::Group all;
+    for (const ClusterClock::Group& group : groups) all.insert(group.begin(), group.end());
+    groups = {all};
+  }
   peers_.sender().clock().expect(std::move(groups));
+}
+
+void Cluster::hear_other_clocks(Moment begin) {
+  ClusterClock& clock = peers_.sender().clock();
+  if (!clock.has_met_dissent() || TESSERA_MUTANT(one_group_decides)) return;
+  if (!hears_all_clocks_) {
+    std::set<uint32_t> groups;
+    std::set<uint32_t> called;
+    for (const auto& shard : shards_) {
+      if (!shard) continue;
+      const uint32_t group = shard->view().spec.shard_groups[shard->view().shard];
+      groups.insert(group);
+      if (shard->has_called_the_roll()) called.insert(group);
+    }
+    if (groups.size() == 1) return;
+    if (called != groups) clock.forget_majority();
+    hears_all_clocks_ = true;
+    expect_clocks();
+  }
+  for (const auto& shard : shards_) {
+    if (shard) shard->ask_voters(begin);
+  }
 }
 
 std::shared_ptr<EpochPoll> Cluster::poll_of(const Member& member) {

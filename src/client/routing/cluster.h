@@ -32,6 +32,10 @@ class Cluster {
 
   // Tells the clock whose readings to expect: those of the voters of the shards that are in use.
   void expect_clocks();
+  // Once some clock is wrong, the groups that are in use may have most of the wrong ones. So from then on
+  // every group is asked for the time.
+  void hear_other_clocks(Moment begin);
+  bool hears_all_clocks() const { return hears_all_clocks_; }
 
   // What shards share. Each lasts for as long as somebody holds it.
   std::shared_ptr<EpochPoll> poll_of(const Member& member);
@@ -109,6 +113,7 @@ class Cluster {
   tessera_stats stats_{};
   uint64_t moments_ = 0;
   int jobs_ = 0;
+  bool hears_all_clocks_ = false;
   Duration longest_step_ = 5ms;
 
   Signal polled_{env_};

@@ -50,7 +50,8 @@ bool RollCall::is_asking(Moment begin, Duration age) const {
 }
 
 bool RollCall::awaits_clocks(Moment begin) const {
-  return cluster_.peers().sender().clock().awaits_readings() && is_asking(begin, kViewLease);
+  return cluster_.peers().sender().clock().awaits_readings() &&
+         (cluster_.hears_all_clocks() || is_asking(begin, kViewLease));
 }
 
 const std::string* RollCall::informant() const {

@@ -68,6 +68,7 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
   const bool contested = agreed.order > uncontested_.order && route_->servers->is_contested();
   if (!contested) uncontested_ = agreed;
   const Moment checked = earlier(uncontested_, compared);
+  cluster_.hear_other_clocks(begin);
   in_check_ = !covers(checked, begin, kViewLease) || roll_call_.awaits_clocks(begin);
 
   // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
@@ -81,6 +82,8 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
   check_at_ = std::clamp(begin.time + kBetweenChecks, checked.time + kRenewAfter, checked.time + kViewLease);
   return route_;
 }
+
+void Shard::ask_voters(Moment begin) { roll_call_.ask(begin, kRenewAfter, {}); }
 
 Task<> Shard::call_the_roll(Time deadline) {
   const Moment begin = cluster_.moment();

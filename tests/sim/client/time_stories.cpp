@@ -231,31 +231,40 @@ void the_wrong_clocks_answer_first(Stage& stage) {
   stage.world.run_for(delay);
 }
 
+// Two of nine, and most of the group whose key a new client asks for.
+void the_wrong_clocks_share_a_group(Stage& stage) {
+  const int64_t error_ms = stage.world.dice.pick({600'000, -600'000});
+  std::string key = "lock";
+  while (KeyHash(key, stage.view().geometry().hash_seed).shard(3) != 0) key += "+";
+  call(stage, stage.client(), expiring(key, 5min));
+  stage.ledger.most_wall_error_ms = std::abs(error_ms);
+  for (ServerProcess* wrong : {&stage.home(), &stage.standby()}) wrong->machine.set_wall_error(error_ms);
+  ClientProcess& bo = stage.client();
+  expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
+  stage.world.run_for(5s);
+  const int64_t life_ms = call(stage, bo, expiring(key, 5min)).expires_at_ms - bo.machine.wall_ms();
+  expect(life_ms > 299'000 && life_ms < 301'000, "a lifetime is exact");
+}
+
 void a_writer_with_a_fast_clock_states_its_true_age(Stage& stage) {
-  const Request increment_of_score{.op = TESSERA_INCREMENT, .key = "score", .delta = 1};
-  ClientProcess& ann = stage.client("ann");
-  ClientProcess& bo = stage.client("bo");
-  bo.machine.set_wall_error(30'000);
-  stage.ledger.most_wall_error_ms = 30'000;
-  // Ann's claim stands in Bo's way, and a slow link makes him wait long for it.
-  stage.start(ann, increment_of_score);
-  stage.until_probe("logged");
-  stage.hold(ann, stage.home());
-  const auto increment = stage.start(bo, increment_of_score);
-  stage.hold(stage.home(), bo);
-  stage.world.run_for(50ms);
-  stage.release(stage.home(), bo);
+  stage.must_reach("priority asked for");
+  const Request increment{.op = TESSERA_INCREMENT, .key = "score", .delta = 1};
   const RegionOffset words = Directory(stage.view().geometry()).priorities(ShardId{0});
-  PriorityWord asked;
-  stage.await("he has asked for priority", [&] {
-    for (uint32_t place = 0; place < kPriorityWords && asked.since_ms == 0; ++place)
-      asked = load<PriorityWord>(&stage.home().region()[words + (place * kWordBytes)]);
-    return asked.since_ms != 0;
-  }, 100us);
-  const auto age_ms = static_cast<int32_t>(static_cast<uint32_t>(ann.machine.wall_ms()) - asked.since_ms);
-  expect(std::abs(age_ms) < 1000, "others can compare his age with theirs");
-  stage.release(ann, stage.home());
-  stage.finish(increment);
+  ClientProcess& quick = stage.client();
+  ClientProcess& game = stage.open_client({}, 200ms);
+  game.machine.set_wall_error(30'000);
+  stage.ledger.most_wall_error_ms = 30'000;
+  for (int turns = 0; turns < 3; ++turns) {
+    for (const auto slow = stage.start(game, increment); !slow->has_value(); stage.world.run_for(16ms)) {
+      stage.finish(stage.start(quick, increment));
+      for (const PriorityWord word :
+           load<std::array<PriorityWord, kPriorityWords>>(&stage.home().region()[words])) {
+        const auto ahead_ms =
+            static_cast<int32_t>(word.since_ms - static_cast<uint32_t>(quick.machine.wall_ms()));
+        expect(word.since_ms == 0 || ahead_ms < 1000, "no writer has been waiting since the future");
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -276,6 +285,10 @@ std::vector<Story> time_stories() {
       {"AFastClockRunsForLong", a_fast_clock_runs_for_long, {}},
       {"TheQuestionForTheTimeIsLate", the_question_for_the_time_is_late, {}},
       {"TheWrongClocksAnswerFirst", the_wrong_clocks_answer_first, {}, {"first_clocks_decide"}},
+      {"TheWrongClocksShareAGroup",
+       the_wrong_clocks_share_a_group,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {"one_group_decides"}},
       {"AWriterWithAFastClockStatesItsTrueAge", a_writer_with_a_fast_clock_states_its_true_age, {}},
   };
 }
