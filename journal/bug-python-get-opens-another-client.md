@@ -8,8 +8,8 @@ wait for the update, and `python-get-swallows-a-signal`, in which a surplus conn
 
 **Cause.** Every read took the spare connection for as long as the update's thread waited for the function.
 
-**Fix.** Only the function's own reads take it, and only while it runs. Other threads take turns, as before. The function's reads, and a signal
-handler's calls, still open the file again, which the manual says.
+**Fix.** Only the function's own reads take it, and only while it runs. Other threads take turns, as before. The function's calls open the
+file again if it has not changed, and a signal handler's in any case, which the manual says.
 
 **Cost.** A function that waits for another thread's read loses its place in line.
 

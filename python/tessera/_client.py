@@ -10,6 +10,7 @@ from typing import Any, Self
 
 from . import _abi
 from ._in_line import UpdateInLine
+from ._order import group_of
 from ._results import Action, Entry, Error, Item, Status, Version, Write
 from ._session import Session
 
@@ -40,6 +41,7 @@ def _milliseconds(name: str, seconds: float, limit: int) -> int:
 def _request(op: int, key: Data, request_id: Data | None = None, ttl: float | None = None) -> _abi.Request:
     key = _encode(key)
     request = _abi.Request(_abi.REQUEST_BYTES, op, 0, key, len(key))
+    request.group = group_of(key)
     if request_id is not None:
         request.request_id = request_id = _encode(request_id)
         request.request_id_size = len(request_id)

@@ -2,8 +2,8 @@
 
 For that the library must call Python, which is safe only on a thread that runs no signal handlers and ends
 before the interpreter does. So another thread makes the request, and passes each item to the caller's.
-It uses the caller's own connection, which keeps the order of that client's writes. The function may
-be waiting for whoever wants that connection next, so the update then lets go of its key, and starts again.
+It uses the caller's own connection. The function may be waiting for whoever wants that connection next, so
+the update then lets go of its key, and starts again.
 
 A signal's exception can strike the caller's thread between any two steps, and would leave a lock of
 `threading` or `concurrent.futures` held. So that thread uses only primitives that are written in C.
@@ -48,6 +48,7 @@ class UpdateInLine:
     def __init__(self, session: Session, request: _abi.Request, timeout: float, patience: float) -> None:
         """`patience` is for how long the function may hold up another thread's call."""
         self._session, self._lend, self._request = session, session.lender(), request
+        self._order = session.order()
         self._timeout, self._patience = timeout, patience
         self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
         self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
@@ -123,7 +124,10 @@ class UpdateInLine:
         callback = _abi.UpdateFunction(lambda _, item: self._ask(connection, item.contents))
         self._request.update = ctypes.cast(callback, ctypes.c_void_p)
         self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
-        answers, failures = connection.run([self._request], decode, self._timeout)
+        answers, failures, elsewhere = self._order.run(connection, {0: self._request}, decode, self._timeout)
+        if elsewhere:
+            self._outcome = None
+            return
         if not failures and not answers[0] and (self._too_slow or self._given_up):
             failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
         self._outcome = failures[0] if failures else answers[0]

@@ -1,7 +1,8 @@
 """Lets threads and signal handlers share a client.
 
 Python runs a signal handler between any two steps of a call, even while that is reading a poll's results. So
-a call from inside another has a connection of its own. All other writes share one, which keeps their order.
+a call from inside another has a connection of its own. All other calls share the usual one, except that a
+function whose update holds that uses a spare.
 """
 
 import os
@@ -11,12 +12,21 @@ from typing import TypeVar
 
 from . import _abi
 from ._connection import Connection
+from ._order import Numbered, Order
 from ._results import Error, OutcomeUnknown, Status
 
 T = TypeVar("T")
 
 
-_FOR_READS = -1  # The connection that serves the reads of a function whose update holds the usual one.
+_USUAL, _SPARE = 0, -1
+
+
+def _identity(path: bytes | None) -> tuple[int, int, int] | None:
+    """Tells whether a file would be read again as it was. A pipe has none."""
+    if path is None or not os.path.isfile(path):
+        return None
+    status = os.stat(path)
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 class _Thread(threading.local):
@@ -30,6 +40,8 @@ class _Thread(threading.local):
 class Session:
     def __init__(self, options: _abi.Options) -> None:
         self._options = options
+        self._file = _identity(options.config_path)
+        self._order = Order()
         self._connections = {0: Connection(options)}  # By the number of calls that were interrupted.
         self.timeout = self._connections[0].timeout
         self._pid = os.getpid()
@@ -47,19 +59,32 @@ class Session:
 
     def time(self) -> float:
         """The cluster's Unix time."""
-        return self._use(Connection.time, self._thread.depth, writes=False)
+        return self._use(Connection.time, self._thread.depth, self._choose())
 
     def call(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
         begun, writes = False, any(request.op not in (_abi.GET, _abi.SCAN) for request in requests)
 
-        def run(connection: Connection) -> tuple[dict[int, T], list[Error]]:
+        depth, number, order = self._thread.depth, self._choose(), self.order()
+        answers: dict[int, T] = {}
+        failures: list[Error] = []
+
+        def run(connection: Connection) -> tuple[dict[int, T], list[Error], Numbered]:
             nonlocal begun
             begun = True
-            return connection.run(requests, decode, self.timeout)
+            if writes:
+                return order.run(connection, left, decode, self.timeout)
+            return *connection.run(requests, decode, self.timeout), {}
 
         try:
-            answers, failures = self._use(run, self._thread.depth, writes)
+            left: Numbered = dict(enumerate(requests))
+            while True:
+                answered, failed, left = self._use(run, depth, number)
+                answers |= answered
+                failures += failed
+                if not left:
+                    break
+                number = _SPARE if number == _USUAL else _USUAL
             if not failures:
                 return [answers[index] for index in range(len(requests))]
         except Error as raised:
@@ -69,10 +94,14 @@ class Session:
             raise
         raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
 
+    def order(self) -> Order:
+        """For the caller's next write. One from inside another call has no order with the rest."""
+        return self._order if self._thread.depth == 0 else Order()
+
     def lender(self) -> Callable[[Callable[[Connection], None]], None]:
         """Returns what lends another thread the connection that the caller would write through."""
         depth = self._thread.depth
-        return lambda action: self._use(action, depth, writes=True)
+        return lambda action: self._use(action, depth, depth)
 
     def while_lent(self, function: Callable[[], T], let_go: Callable[[], None]) -> T:
         """Runs the function that the borrower is waiting for."""
@@ -83,7 +112,16 @@ class Session:
         finally:
             holders.pop(depth, None)
 
-    def _use(self, action: Callable[[Connection], T], depth: int, writes: bool) -> T:
+    def _choose(self) -> int:
+        """The number of the connection for the caller's next call."""
+        if self._thread.depth > 0 or _USUAL not in self._thread.let_go:
+            return self._thread.depth
+        # A file that has changed may name another cluster.
+        if _SPARE in self._connections or (self._file and self._file == _identity(self._options.config_path)):
+            return _SPARE
+        return _USUAL
+
+    def _use(self, action: Callable[[Connection], T], depth: int, number: int) -> T:
         def if_open(connection: Connection) -> T:
             self._check_open()
             return action(connection)
@@ -92,11 +130,9 @@ class Session:
         try:
             self._thread.depth = depth + 1
             self._check_open()
-            if let_go := self._thread.let_go.get(depth):
-                if depth == 0 and not writes:
-                    return self._connection(_FOR_READS).use(if_open)
+            if let_go := self._thread.let_go.get(number):
                 let_go()
-            return self._connection(depth).use(if_open)
+            return self._connection(number).use(if_open)
         finally:
             self._thread.depth = before
             if self._closed and depth == 0:

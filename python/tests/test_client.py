@@ -184,14 +184,9 @@ def test_an_update_that_keeps_losing_waits_in_line(client: Client, end: Any) -> 
 @pytest.mark.parametrize("writes", [False, True])
 @pytest.mark.parametrize("by_another_thread", [False, True])
 def test_a_function_in_line_may_wait_for_the_client(
-    config: Path, monkeypatch: pytest.MonkeyPatch, writes: bool, by_another_thread: bool
+    config: Path, writes: bool, by_another_thread: bool
 ) -> None:
-    writers, runs, run = set(), [], Connection.run
-
-    def recording(connection: Connection, requests: list[_abi.Request], *rest: Any) -> Any:
-        if requests[0].op != _abi.GET:
-            writers.add(connection)
-        return run(connection, requests, *rest)
+    runs = []
 
     def buy(_: Item | None) -> bytes:
         runs.append(bool(_in_line._running))
@@ -206,12 +201,66 @@ def test_a_function_in_line_may_wait_for_the_client(
     def look_up_price() -> object:
         return client.put("price", "10") if writes else client.get("price")
 
-    monkeypatch.setattr(Connection, "run", recording)
     with Client(config) as client, ThreadPoolExecutor(1) as pool:
         client.put("wallet", "0")
         assert client.update("wallet", buy) and client.get("wallet") == b"paid"
-    assert runs == [False, False, False, True] + [False] * (writes or by_another_thread)
-    assert len(writers) == 1, "writes through two connections have no order"
+    assert runs == [False, False, False, True] + [False] * by_another_thread
+
+
+@pytest.mark.parametrize("end", [OutcomeUnknown, KeyboardInterrupt])
+@pytest.mark.parametrize("in_doubt", ["before", "inside"])
+def test_a_write_in_doubt_keeps_its_key_on_its_connection(
+    config: Path, monkeypatch: pytest.MonkeyPatch, in_doubt: str, end: type[BaseException]
+) -> None:
+    writers: list[Connection] = []
+    runs, run = [], Connection.run
+
+    def recording(connection: Connection, requests: list[_abi.Request], *rest: Any) -> Any:
+        ended = run(connection, requests, *rest)
+        writers.extend(connection for each in requests if each.op != _abi.GET and each.key == b"audit")
+        if requests[0].value != b"in doubt":
+            return ended
+        if end is KeyboardInterrupt:
+            raise end
+        return {}, [OutcomeUnknown(Status.UNKNOWN, "as scripted")]
+
+    def write(when: str) -> None:
+        if when == in_doubt:
+            pytest.raises(end, client.put, "audit", "in doubt")
+        else:
+            client.put("audit", when)
+
+    def buy(_: Item | None) -> bytes:
+        runs.append(bool(_in_line._running))
+        if len(runs) <= 3:
+            client.increment("till", 1)
+        elif len(runs) == 4:
+            write("inside")
+        return b"paid"
+
+    monkeypatch.setattr(Connection, "run", recording)
+    with Client(config) as client:
+        client.put("till", "0")
+        write("before")
+        assert client.update("till", buy) and runs[3]
+        client.multi_put({"till": "empty", "audit": "after"})
+        assert client.multi_get(["till", "audit"]) == [b"empty", b"after"]
+    assert len(writers) == 3 and len(set(writers[in_doubt == "inside" :])) == 1
+
+
+def test_a_function_in_line_does_not_open_a_file_that_has_changed(config: Path) -> None:
+    copy = config.with_name("copy.toml")
+    runs: list[object] = []
+    copy.write_text(config.read_text())
+
+    def buy(_: Item | None) -> bytes:
+        runs.append(client.increment("tab", 1) if len(runs) < 3 else client.put("note", "x"))
+        return b"paid"
+
+    with Client(copy) as client:
+        copy.write_text("another cluster's")
+        client.put("tab", "0")
+        assert client.update("tab", buy) and client.get("note") == b"x"
 
 
 def test_a_signal_ends_an_update(client: Client) -> None:
