@@ -6,7 +6,7 @@
 
 **Cause.** A client that finds no server reads its file again, on the caller's thread, and opening a pipe blocks.
 
-**Fix.** Only a regular file is read again. A file on a network file system that hangs would still hold the client up. That was not tried.
+**Fix.** Only a regular file is read again. A file system that hangs is [another bug](bug-hanging-config-file-hangs-client.md).
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <limits>
 #include <sstream>
 #include <stdexcept>
@@ -12,6 +13,7 @@
 
 #include "config/toml.h"
 #include "net/address.h"
+#include "net/guest.h"
 #include "net/service.h"
 
 namespace tessera {
@@ -236,7 +238,7 @@ namespace {
 
 std::vector<std::string> servers_in(const std::string& path) {
   try {
-    // This runs amid requests. A pipe has given what it had, and would block.
+    // A pipe has given what it had, and would block.
     if (!std::filesystem::is_regular_file(path)) return {};
     std::string ignored;
     return parse_config(read_file(path), path, ignored).value_or(Config{}).client.servers;
@@ -244,6 +246,36 @@ std::vector<std::string> servers_in(const std::string& path) {
     return {};
   }
 }
+
+// This is called amid requests, and the fault that hides the servers may have made the file system hang too.
+// So another thread reads, and what takes long is given to a later call.
+class Rereader {
+ public:
+  explicit Rereader(std::string path) : path_(std::move(path)) {}
+
+  std::vector<std::string> operator()() {
+    if (!reading_.valid()) {
+      const auto read = std::make_shared<std::packaged_task<std::vector<std::string>()>>(
+          [path = path_] { return servers_in(path); });
+      std::future<std::vector<std::string>> servers = read->get_future();
+      try {
+        net::start_guest_thread("tessera-config", [read] { (*read)(); }).detach();
+      } catch (const std::system_error&) {
+        return {};
+      }
+      reading_ = std::move(servers);
+      reading_.wait_for(kLongestWait);
+    }
+    if (reading_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return {};
+    return std::exchange(reading_, {}).get();
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kLongestWait{50};
+
+  std::string path_;
+  std::shared_future<std::vector<std::string>> reading_;
+};
 
 }  // namespace
 
@@ -259,9 +291,7 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
     if (config) {
       config->client.secret.value =
           net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
-      config->client.reread_servers = [file = std::filesystem::absolute(name).string()] {
-        return servers_in(file);
-      };
+      config->client.reread_servers = Rereader(std::filesystem::absolute(name).string());
     }
     return config;
   } catch (const std::exception& problem) {

@@ -1,9 +1,11 @@
 #include "config/config.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <thread>
@@ -38,6 +40,23 @@ TEST(Config, APipeIsReadOnlyOnce) {
   auto again = std::async(std::launch::async, config.client.reread_servers);
   if (again.wait_for(10s) == std::future_status::timeout) hand_over();
   EXPECT_THAT(again.get(), ElementsAre());
+}
+
+// A lease makes every open of the file wait.
+TEST(Config, AFileThatHangsHoldsUpNoCallerAndIsReadInTheEnd) {
+  const support::TempDir dir;
+  const std::filesystem::path file = dir.path() / "c.toml";
+  support::write_file(dir.path() / "s", "open sesame");
+  support::write_file(file, kLeast);
+  std::string error;
+  const auto reread = load_config(file, error).value_or(Config{}).client.reread_servers;
+  ASSERT_TRUE(reread) << error;
+  std::signal(SIGIO, SIG_IGN);
+  const int held = ::open(file.c_str(), O_RDWR | O_CLOEXEC);
+  if (::fcntl(held, F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "this file system has no leases";
+  EXPECT_THAT(reread(), ElementsAre());
+  ::close(held);
+  EXPECT_TRUE(support::eventually([&] { return reread() == std::vector<std::string>{"a:1"}; }));
 }
 
 TEST(Config, ReadsEveryKeyAndTheSecretBesideTheFile) {
