@@ -49,10 +49,11 @@ Depot& depot() {
   return *depot;
 }
 
-// Otherwise a child could inherit the lock as held by a thread that it does not have.
-void lock_depot() { depot().mutex.lock(); }
-void unlock_depot() { depot().mutex.unlock(); }
-[[maybe_unused]] const int kForksAreGuarded = pthread_atfork(lock_depot, unlock_depot, unlock_depot);
+// A child could inherit the lock as held by a thread that it does not have, so it starts afresh. To hold the
+// lock across the fork would deadlock with a host whose own handler waits for a thread that is in the
+// library.
+[[maybe_unused]] const int kForksAreGuarded =
+    (depot(), pthread_atfork(nullptr, nullptr, [] { std::construct_at(&depot()); }));
 
 // Unlike the destructor of a thread_local, this runs after those of the host, which may still close a client.
 void end_thread(void* mine) {

@@ -3,7 +3,9 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <atomic>
 #include <csignal>
+#include <ctime>
 #include <optional>
 
 namespace tessera::net {
@@ -13,17 +15,40 @@ namespace {
 constexpr pthread_rwlock_t kUnlocked = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 pthread_rwlock_t users = kUnlocked;
 
+constexpr time_t kLongestForkSeconds = 1;
+std::atomic<uint64_t> fork_number = 1;  // Of the fork that is under way, or else of the next.
+std::atomic<uint64_t> stuck_fork = 0;
+std::atomic<uint64_t> users_without_lock = 0;
+bool may_have_inherited_locks = false;
+
 // A signal handler that forks cannot wait for the call that it has interrupted. POSIX lets its child call
 // only async-signal-safe functions, so nothing needs to.
 [[gnu::tls_model("initial-exec")]] thread_local volatile std::sig_atomic_t is_inside = 0;
+[[gnu::tls_model("initial-exec")]] thread_local bool has_lock = false;
+
+bool wait_for_fork() {
+  const uint64_t number = fork_number;
+  if (stuck_fork == number) return false;
+  timespec deadline{};
+  clock_gettime(CLOCK_REALTIME, &deadline);
+  deadline.tv_sec += kLongestForkSeconds;
+  if (pthread_rwlock_timedrdlock(&users, &deadline) == 0) return true;
+  stuck_fork = number;
+  return false;
+}
 
 void enter() {
   is_inside = 1;
-  pthread_rwlock_rdlock(&users);
+  has_lock = pthread_rwlock_tryrdlock(&users) == 0 || wait_for_fork();
+  if (!has_lock) ++users_without_lock;
 }
 
 void leave() {
-  pthread_rwlock_unlock(&users);
+  if (has_lock) {
+    pthread_rwlock_unlock(&users);
+  } else {
+    --users_without_lock;
+  }
   is_inside = 0;
 }
 
@@ -32,12 +57,17 @@ void before_fork() {
 }
 
 void in_parent() {
-  if (is_inside == 0) pthread_rwlock_unlock(&users);
+  if (is_inside != 0) return;
+  ++fork_number;
+  pthread_rwlock_unlock(&users);
 }
 
 // The child's thread has a new id, so it could not unlock what the parent's has locked.
 void in_child() {
-  if (is_inside == 0) users = kUnlocked;
+  if (is_inside != 0) return;
+  ++fork_number;
+  users = kUnlocked;
+  may_have_inherited_locks |= users_without_lock > 0;
 }
 
 [[maybe_unused]] const int kForksWait = pthread_atfork(before_fork, in_parent, in_child);
@@ -61,5 +91,7 @@ OpenSslUse::OpenSslUse() {
 }
 
 OpenSslUse::~OpenSslUse() { leave(); }
+
+bool OpenSslUse::is_possible() { return !may_have_inherited_locks; }
 
 }  // namespace tessera::net

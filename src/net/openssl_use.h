@@ -1,5 +1,8 @@
 // OpenSSL takes locks of its own, and a forked child would inherit one as held by a thread that it does not
 // have. So a fork waits until no thread is inside OpenSSL.
+//
+// The host's own fork handler may then wait for a thread that needs OpenSSL. So no thread waits long for a
+// fork.
 #pragma once
 
 namespace tessera::net {
@@ -11,6 +14,9 @@ class OpenSslUse {
   OpenSslUse(const OpenSslUse&) = delete;
   OpenSslUse& operator=(const OpenSslUse&) = delete;
   ~OpenSslUse();
+
+  // False in a child that was forked while such a thread was inside OpenSSL, where a call could hang.
+  static bool is_possible();
 };
 
 }  // namespace tessera::net

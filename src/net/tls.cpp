@@ -108,6 +108,10 @@ void Tls::Free::operator()(ssl_st* ssl) const {
 }
 
 bool Tls::open(Side side) {
+  if (!OpenSslUse::is_possible()) {
+    error_ = StreamError::kBroken;
+    return false;
+  }
   const OpenSslUse use;
   static const Callbacks::Shared kShared = Callbacks::make_shared();
   ssl_.reset(SSL_new(kShared.context));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <thread>
 
 #include "base/random.h"
@@ -134,6 +135,26 @@ TEST(Tls, AForkedChildInheritsNoLockOfAnotherThreadsHandshake) {
     ::waitpid(child, &status, 0);
     ASSERT_EQ(status, 0) << "in round " << round;
   }
+}
+
+// The handler runs after the library's, and waits for a thread that needs OpenSSL.
+std::atomic<bool> handler_waits = false;
+[[gnu::constructor(101)]] void register_early() {
+  ::pthread_atfork(
+      [] {
+        if (handler_waits) std::thread([] { const End caller(Side::kCaller, kKey, 1); }).join();
+      },
+      nullptr, nullptr);
+}
+
+TEST(Tls, AHostsForkHandlerMayWaitForAThreadThatShakesHands) {
+  handler_waits = true;
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(End(Side::kCaller, kKey, 2).tls.has_unsent() ? 0 : 1);
+  handler_waits = false;
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 #endif
 
