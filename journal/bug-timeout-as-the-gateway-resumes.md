@@ -13,6 +13,8 @@ counted as prompt if the thread was held up just before it sent it. And a write 
 **Fix.** Bytes keep the age that the first look gave them. A pipeline stays open until its client has read a late reply, for which the gateway asks
 the client's socket if that is on its machine. A reply is timed after it has left, and a reset stops the connection's writes.
 
+A review had also noted that a second pause counted as time spent reading on towards a hidden close. Each step of that wait now counts for 25 ms at most. No script aims at it.
+
 **Cost.** One more reading of the clock for each batch of replies, and a query of the kernel after each late one.
 
 **Test.** `Presence.BytesKeepTheAge…`, `Presence.AThreadThatIsHeldUp…`, `Closing.AClientThatLeavesALateReplyUnread…`, and the scripts of the two

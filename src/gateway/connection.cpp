@@ -243,7 +243,7 @@ void Connection::start_commands() {
     }
     presence_.note_command();
     if (!(refusing ? shed(step) : take(step))) break;
-    held_since_.reset();
+    held_at_.reset();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
     in_.drop(step.bytes);
     input_full_ = false;
@@ -345,7 +345,7 @@ bool Connection::dispatch(Args words) {
   const size_t bytes = queued || command.join == Join::kNone ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), words);
   if (fingerprint.writes && !(may_write(fingerprint) && may_pass_gate(fingerprint))) return false;
-  held_since_.reset();
+  held_at_.reset();
   AbandonedTrails& abandoned = session_.shared.abandoned;
   const bool remembered = fingerprint.writes && abandoned.has(fingerprint.hash, last_arrival_);
   const bool forgotten = fingerprint.accumulates && abandoned.has_forgotten(last_arrival_);
@@ -388,12 +388,15 @@ bool Connection::may_pass_gate(const Fingerprint& write) {
 }
 
 bool Connection::hold_write() {
-  held_since_ = held_since_.value_or(now());
+  // While this thread is held up it reads nothing, and so comes no nearer to a close.
+  const Time at = now();
+  held_for_ = held_at_ ? held_for_ + std::min(at - *held_at_, kFollowInterval) : 0ns;
+  held_at_ = at;
   recheck_.after(kDoubtInterval);
   return false;
 }
 
-bool Connection::has_held_for(Duration time) const { return held_since_ && now() - *held_since_ >= time; }
+bool Connection::has_held_for(Duration time) const { return held_at_ && held_for_ >= time; }
 
 bool Connection::refuse_the_rest() {
   shedding_ = true;

@@ -112,7 +112,8 @@ class Connection final : StreamEvents {
   // While it is unknown whether the client has gone, this has the bytes that were sent before its input
   // ended.
   std::optional<uint64_t> doubted_at_;
-  std::optional<Time> held_since_;  // Since when the next write has waited for news of a client.
+  std::optional<Time> held_at_;  // When the next write was last made to wait for news of a client.
+  Duration held_for_{0};
   std::optional<Time> stopped_at_;
   std::optional<Time> ended_at_;     // When the gateway closed its sending side.
   std::optional<Time> stuck_since_;  // Since when neither commands nor replies have had room.
