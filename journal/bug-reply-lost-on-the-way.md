@@ -14,7 +14,6 @@ considered. It would fail as many innocent writes after each failover, and still
 
 A reply cannot be made to prove its own arrival either: the protocol has no message that a client must answer, and a proxy acknowledges and closes for a client that has gone just as for one that has not.
 
-A client that is itself held up, and times out with a prompt reply unread, does draw a reset. But so does one that never reads its replies, or always closes that way, and their next equal writes would be dropped.
 The double applies on direct connections had [another cause](bug-timeout-as-the-gateway-resumes.md).
 
 **Test.** `tests/repros/reply-lost-on-the-way.py`, which is expected to fail.
