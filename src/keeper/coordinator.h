@@ -28,7 +28,8 @@ class Coordinator {
   };
   struct Holders {
     std::vector<EtcdRun> runs;
-    size_t answers = 0;  // Also of the runs that hold something else.
+    size_t answers = 0;        // Also of the runs that hold something else.
+    bool has_changed = false;  // In some run.
   };
 
   struct Pair {
@@ -67,8 +68,9 @@ class Coordinator {
     Holders holders;
     for (const auto& [member, entry] : co_await read_on_each_member(wanted.key, std::move(enough), true)) {
       ++holders.answers;
-      if (entry.value == wanted.value && entry.writes == wanted.writes && !member.is_behind(cluster_ms))
-        holders.runs.push_back(member.run);
+      const bool holds = entry.value == wanted.value && entry.writes == wanted.writes;
+      holders.has_changed = holders.has_changed || !holds;
+      if (holds && !member.is_behind(cluster_ms)) holders.runs.push_back(member.run);
     }
     co_return holders;
   }

@@ -315,6 +315,8 @@ Task<Coordinator::Holders> ShardTerm::find_holders(std::vector<EtcdRun> enough) 
       {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, std::move(enough),
       cluster_ms());
   if (view_.revision != asked_about) co_return Coordinator::Holders();
+  // Another keeper may have begun a term and left. No commit would fail to show that, since none is tried.
+  if (holders.has_changed) certain_ = false;
   holders_until_ = env().now() + kHoldersLast;
   co_return holders_ = holders;
 }
@@ -330,7 +332,7 @@ Task<bool> ShardTerm::prove() {
     const Coordinator::Holders holders = co_await find_holders(named);
     if (are_most_of(holders.runs, named)) co_return true;
     next_proof_at_ = env().now() + kBetweenTriesOfProof;
-    if (holders.answers == 0) co_return false;
+    if (holders.answers == 0 || !certain_) co_return false;
     if (!proof_awaited_since_) proof_awaited_since_ = env().now();
     const size_t disowning = holders.answers - count_named(holders.runs, named);
     if (2 * disowning < named.size() && env().now() < *proof_awaited_since_ + kLongestWaitForProof)

@@ -638,6 +638,20 @@ void half_of_a_group_of_2m_dies_with_its_keeper(Stage& stage) {
   stage.put(stage.client(), "sword", "sharp");
 }
 
+void half_of_a_group_of_2m_dies_after_a_term_that_no_server_saw(Stage& stage) {
+  stage.put_some();
+  View claimed = stage.view();
+  ++claimed.term, ++claimed.revision, ++claimed.etcd_writes;
+  const std::string key = view_key(ShardId{0});
+  expect(stage.run(
+             stage.coordinator->commit(key, archive::encode(claimed), stage.etcd.disk().items.at(key).value)),
+         "another keeper has claimed the shard, and left");
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
+  stage.await(
+      "the shard has failed over", [&] { return stage.view().active && stage.view().epoch > claimed.epoch; },
+      4s);
+}
+
 void a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten(Stage& stage) {
   stage.client("sword").leave();
   const Etcd::Disk backup = stage.etcd.disk();
@@ -902,6 +916,10 @@ std::vector<Story> etcd_stories() {
       {"HalfOfAGroupOf2mDiesWithItsKeeper",
        half_of_a_group_of_2m_dies_with_its_keeper,
        {.m = 2, .servers = 4, .fold_age_ms = 10},
+       {}},
+      {"HalfOfAGroupOf2mDiesAfterATermThatNoServerSaw",
+       half_of_a_group_of_2m_dies_after_a_term_that_no_server_saw,
+       {.m = 2, .servers = 4},
        {}},
       {"AKeeperOfAGroupOf2mRemembersWhatEtcdHasForgotten",
        a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten,
