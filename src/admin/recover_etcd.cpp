@@ -4,6 +4,7 @@
 #include "client/routing/cluster.h"
 #include "keeper/failover/pause.h"
 #include "keeper/failover/witnesses.h"
+#include "keeper/membership/later_spec.h"
 
 namespace tessera {
 namespace {
@@ -41,6 +42,7 @@ class Recovery {
     runs_ = runs_of(co_await coordinator_.sight_members(), 0);
     if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
       co_return verdict.message;
+    if (!co_await erase_a_former_cluster()) co_return coordinator_.last_error();
     co_await cluster_.ask_everyone();
     std::vector<View> views;
     for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
@@ -68,6 +70,23 @@ class Recovery {
     const auto entries = co_await coordinator_.list(kDoubtKey);
     if (entries) mark_ = value_of(*entries);
     co_return entries.has_value();
+  }
+
+  // The spec goes last, so that this can be run again.
+  Task<bool> erase_a_former_cluster() {
+    const auto entries = co_await coordinator_.list(kSpecKey);
+    if (!entries) co_return false;
+    const Coordinator::Pair stored{kSpecKey, value_of(*entries)};
+    const auto spec = archive::decode<Spec>(stored.value);
+    if (!spec ||
+        !co_await is_of_a_former_cluster(env_, cluster_.settings().secret, *spec, cluster_.geometry()))
+      co_return true;
+    for (ShardId shard{}; shard < spec->geometry.shards; ++shard) {
+      if (!co_await coordinator_.transact(
+              {.expects = {stored}, .erases = {view_key(shard), pause_key(shard)}}))
+        co_return false;
+    }
+    co_return co_await coordinator_.transact({.expects = {stored}, .erases = {kSpecKey}});
   }
 
   Task<bool> etcd_proves(const View& view) {

@@ -1,6 +1,7 @@
 #include "keeper/membership/etcd_watch.h"
 
 #include "format/archive.h"
+#include "keeper/membership/later_spec.h"
 
 namespace tessera {
 namespace {
@@ -16,12 +17,13 @@ constexpr Duration kBetweenLooksForRuns = 5s;
 
 }  // namespace
 
-EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name,
+EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name, Secret secret,
                      Heartbeat heartbeat, std::function<void()> changed)
     : env_(env),
       coordinator_(coordinator),
       host_(host),
       name_(std::move(name)),
+      secret_(std::move(secret)),
       heartbeat_(std::move(heartbeat)),
       changed_(std::move(changed)),
       hurry_(env),
@@ -41,6 +43,7 @@ Task<> EtcdWatch::keep_reading() {
     const Time began = env_.now();
     const auto entries = co_await coordinator_.list(kControlPrefix);
     if (entries) {
+      co_await look_for_a_former_cluster(*entries);
       learn(*entries);
       read_at_ = began;
       if (read_problem_) returned_.notify();
@@ -111,6 +114,14 @@ void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
   changed_();
 }
 
+Task<> EtcdWatch::look_for_a_former_cluster(const std::vector<Coordinator::Entry>& entries) {
+  const auto entry = std::ranges::find(entries, kSpecKey, &Coordinator::Entry::key);
+  const auto stored = entry != entries.end() ? archive::decode<Spec>(entry->value) : std::nullopt;
+  if (!stored || !spec_ || stored->geometry.cluster_id == former_cluster_) co_return;
+  if (co_await is_of_a_former_cluster(env_, secret_, *stored, spec_->geometry))
+    former_cluster_ = stored->geometry.cluster_id;
+}
+
 void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
   others_.clear();
   const uint64_t serial_before = std::exchange(stored_serial_, 0);
@@ -133,6 +144,7 @@ void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
 void EtcdWatch::learn_spec(const std::string& value) {
   auto spec = archive::decode<Spec>(value);
   if (!spec) return host_.log(Severity::kError, "the cluster in etcd has another format version");
+  if (spec->geometry.cluster_id == former_cluster_) return;
   stored_serial_ = spec->serial;
   if (!spec_ || spec_->geometry.cluster_id != spec->geometry.cluster_id || spec->serial > spec_->serial)
     spec_ = std::move(spec);

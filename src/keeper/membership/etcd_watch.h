@@ -13,8 +13,8 @@ namespace tessera {
 class EtcdWatch {
  public:
   // `name` is the keeper's, with its random suffix. `changed` is called after each reading of etcd.
-  EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name, Heartbeat heartbeat,
-            std::function<void()> changed);
+  EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name, Secret secret,
+            Heartbeat heartbeat, std::function<void()> changed);
 
   // A change is sent at once.
   void announce(const Heartbeat& heartbeat);
@@ -43,6 +43,7 @@ class EtcdWatch {
   Task<> keep_trying_commits();
   Task<> keep_finding_runs();
   void note(std::optional<std::string>& problem, bool worked);
+  Task<> look_for_a_former_cluster(const std::vector<Coordinator::Entry>& entries);
   void learn(const std::vector<Coordinator::Entry>& entries);
   void learn_spec(const std::string& value);
   bool spec_lost() const { return spec_ && stored_serial_ < spec_->serial; }
@@ -51,6 +52,8 @@ class EtcdWatch {
   Coordinator& coordinator_;
   KeeperHost& host_;
   const std::string name_;
+  const Secret secret_;
+  uint64_t former_cluster_ = 0;  // Its spec counts as none.
   Heartbeat heartbeat_;
   std::function<void()> changed_;
   Signal hurry_;

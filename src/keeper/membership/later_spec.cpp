@@ -11,7 +11,28 @@ Task<> raise_to_serial_on(std::shared_ptr<Link> link, RegionHeader header, uint6
   for (const View& view : found->views) serial = std::max(serial, view.spec.serial);
 }
 
+Task<> read_header(std::shared_ptr<Link> link, Word& header) {
+  Round round;
+  round.read(*link, kRegionHeaderAt, mutable_bytes_of(header));
+  if (!co_await round) header = {};
+}
+
 }  // namespace
+
+Task<bool> is_of_a_former_cluster(Env& env, Secret secret, Spec other, Geometry geometry) {
+  if (other.geometry.cluster_id == geometry.cluster_id) co_return false;
+  Peers peers(env, std::move(secret), 1s);
+  std::vector<Word> headers(other.servers.size());
+  TaskGroup reads(env);
+  for (size_t i = 0; i < headers.size(); ++i)
+    reads.spawn(read_header(peers.at(other.servers[i].address).shared_link(), headers[i]));
+  co_await reads.join();
+  co_await sleep_for(env, 0ns);  // A link must not be destroyed from inside its own event.
+  const auto count = [&](const Geometry& of) -> size_t {
+    return std::ranges::count(headers, as_word(RegionHeader::of(of)));
+  };
+  co_return count(other.geometry) == 0 && 2 * count(geometry) > headers.size();
+}
 
 Task<std::optional<bool>> know_a_later_spec(Peers& peers, std::set<std::string> addresses, Geometry geometry,
                                             Coordinator& coordinator) {

@@ -14,4 +14,8 @@ namespace tessera {
 Task<std::optional<bool>> know_a_later_spec(Peers& peers, std::set<std::string> addresses, Geometry geometry,
                                             Coordinator& coordinator);
 
+// Whether `other` is of a cluster that has ended, and whose servers have passed to this one. Only an old copy
+// of etcd has such a spec, since a cluster is created on empty servers.
+Task<bool> is_of_a_former_cluster(Env& env, Secret secret, Spec other, Geometry geometry);
+
 }  // namespace tessera

@@ -53,6 +53,22 @@ void only_a_keeper_lives_through_it(Stage& stage) {
   expect(!stage.keeper().health().problem, "the keeper serves the new cluster");
 }
 
+void etcd_goes_back_to_the_cluster_before(Stage& stage) {
+  const Etcd::Disk backup = stage.etcd.disk();
+  only_a_keeper_lives_through_it(stage);
+  stage.put(stage.client(), "sword", "sharp");
+  const uint64_t cluster_id = stage.view().geometry().cluster_id;
+  stage.etcd.restore(backup);
+  stage.await(
+      "the keeper asks for a recovery", [&] { return stage.keeper().health().problem.has_value(); }, 5s);
+  expect(stage.keeper().board().read()->spec.geometry.cluster_id == cluster_id,
+         "it stays with the live cluster");
+  stage.recover_etcd();
+  stage.await("the keeper is well again", [&] { return !stage.keeper().health().problem; }, 3s);
+  stage.home().kill();
+  stage.until_failover();
+}
+
 void etcd_is_lost_with_one_group(Stage& stage) {
   stage.put_some();
   stage.keeper().kill();
@@ -361,6 +377,7 @@ std::vector<Story> power_cut_stories() {
   return {
       {"OneServerStaysDarkAfterAPowerCut", one_server_stays_dark, {}, {}},
       {"OnlyAKeeperLivesThroughAPowerCut", only_a_keeper_lives_through_it, {}, {}},
+      {"EtcdGoesBackToTheClusterBefore", etcd_goes_back_to_the_cluster_before, {}, {}},
       {"EtcdIsLostWithOneGroup", etcd_is_lost_with_one_group, {.servers = 6, .groups = 2, .shards = 2}, {}},
       {"AClientOutlivesTheViewsThatEtcdHasForgotten",
        a_client_outlives_the_views_that_etcd_has_forgotten,
