@@ -1,6 +1,7 @@
 #include "admin/room_check.h"
 
 #include <climits>
+#include <ranges>
 #include <set>
 
 #include "keeper/failover/election.h"
@@ -16,13 +17,20 @@ View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
   for (const ServerSpec& server : spec.servers) {
     const ServerStatus* seen = status != nullptr ? status->find(server.address) : nullptr;
     const uint32_t id = ++view.last_member;
-    view.members.push_back({.id = id,
-                            .address = server.address,
-                            .joined_at_ms = id,
-                            .up = seen == nullptr || seen->reachable,
-                            .region_bytes = seen != nullptr ? seen->region_bytes : server.memory_bytes,
-                            .rack = seen != nullptr ? seen->rack : server.rack});
+    view.members.push_back(
+        {.id = id,
+         .address = server.address,
+         .joined_at_ms = id,
+         .up = seen == nullptr || seen->reachable,
+         .region_bytes = seen != nullptr && seen->reachable ? seen->region_bytes : server.memory_bytes,
+         .rack = seen != nullptr ? seen->rack : server.rack});
   }
+  return view;
+}
+
+// Once the servers that are down have returned.
+View with_all_up(View view) {
+  for (Member& member : view.members) member.up = true;
   return view;
 }
 
@@ -80,9 +88,12 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     if (chosen == nullptr || shard.stored_bytes > chosen->stored_bytes) chosen = &shard;
   }
   for (const auto& [groups, shard] : largest) {
-    const View view = foresee(changed, shard->shard, &status);
-    // Such a group takes no shards in for now, and one more server can only help it.
-    if (group_of(view).servers.size() < changed.geometry.least_servers()) continue;
+    View view = foresee(changed, shard->shard, &status);
+    // Such a group takes shards in only once its servers are back, and one more server can only help it.
+    if (group_of(view).servers.size() < changed.geometry.least_servers()) {
+      if (groups.first == groups.second) continue;
+      view = with_all_up(std::move(view));
+    }
     const View before = foresee(status.spec, shard->shard, &status);
     const bool moves_blocks =
         groups.first == groups.second && group_of(view).servers.size() < group_of(before).servers.size();
@@ -105,6 +116,28 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
   return std::nullopt;
 }
 
+std::optional<std::string> find_lasting_weakness(const ClusterStatus& status, Spec changed) {
+  assign_shards(changed);
+  const auto spare_in = [&](const Spec& spec) {
+    std::map<uint32_t, int> by_group;
+    for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
+      if (!by_group.contains(spec.shard_groups[shard]))
+        by_group[spec.shard_groups[shard]] = racks_to_spare(with_all_up(foresee(spec, shard, &status)));
+    }
+    return by_group;
+  };
+  const int now = std::ranges::min(spare_in(status.spec) | std::views::values);
+  const auto then = spare_in(changed);
+  for (const ShardStatus& shard : status.shards) {
+    const uint32_t group = changed.shard_groups[shard.shard];
+    if (group == shard.group || then.at(group) >= now) continue;
+    return "shards would move to group " + std::to_string(group) + ", which survives the loss of " +
+           std::to_string(then.at(group)) + " racks, and the cluster survives " + std::to_string(now) +
+           "; add servers in other racks first";
+  }
+  return find_lack_of_room(status, std::move(changed));
+}
+
 std::optional<std::string> find_weakness(const ClusterStatus& status, Spec changed) {
   assign_shards(changed);
   std::set<std::pair<uint32_t, uint32_t>> seen;
@@ -120,9 +153,8 @@ std::optional<std::string> find_weakness(const ClusterStatus& status, Spec chang
     // Servers that are down may return, and the change would then have cost a rack after all.
     for (const bool all_up : {false, true}) {
       const auto spare = [&](const Spec& spec) {
-        View then = foresee(spec, shard.shard, &status);
-        for (Member& member : then.members) member.up = member.up || all_up;
-        return racks_to_spare(std::move(then));
+        const View then = foresee(spec, shard.shard, &status);
+        return racks_to_spare(all_up ? with_all_up(then) : then);
       };
       if (spare(changed) >= spare(status.spec)) continue;
       return "group " + std::to_string(group) + " would survive the loss of " +

@@ -18,4 +18,8 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
 // protect its data less well than now.
 std::optional<std::string> find_weakness(const ClusterStatus& status, Spec changed);
 
+// For an edit that brings servers back or removes them, and so must be possible while others are down. It
+// objects only if shards would move to where the cluster is weaker, or lacks room, even with every server up.
+std::optional<std::string> find_lasting_weakness(const ClusterStatus& status, Spec changed);
+
 }  // namespace tessera

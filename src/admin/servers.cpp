@@ -79,6 +79,15 @@ Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> c
   return std::nullopt;
 }
 
+// Those servers may have been restarted with another size.
+void note_memory(const ClusterStatus& status, const Addresses& addresses, Spec& spec) {
+  for (ServerSpec& server : spec.servers) {
+    const ServerStatus* seen = status.find(server.address);
+    if (seen != nullptr && seen->reachable && std::ranges::count(addresses, server.address) != 0)
+      server.memory_bytes = seen->region_bytes;
+  }
+}
+
 // Servers that join beside dead ones replace them. Counted together, they would draw shards to a weak group.
 void discount_the_dead(const ClusterStatus& status, size_t known, Spec& spec) {
   size_t joining = spec.servers.size() - known;
@@ -152,6 +161,7 @@ Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std:
     if (std::ranges::any_of(now.shards, &ShardStatus::lacks_quorum)) patience.waits = false;
     change = checked(find_weakness, now, [&, now](Spec& edited) {
       const size_t known = edited.servers.size();
+      note_memory(now, addresses, edited);
       Failure failure = append(servers, group, edited);
       if (edited.servers.size() > known && !TESSERA_MUTANT(dead_draw_shards))
         discount_the_dead(now, known, edited);
@@ -192,9 +202,12 @@ Task<Verdict> undo_drain(Operator& admin, Addresses addresses, Patience patience
   const auto step = [](const ClusterStatus&, const std::string& address, const ServerStatus* server) {
     return server == nullptr || server->draining ? undone(address + " was drained again meanwhile") : Step{};
   };
-  SpecEdit change = [&](Spec& spec) { return set_draining(addresses, false, spec); };
-  if (ClusterStatus now = co_await look_at_room(admin); now.verdict.status == TESSERA_OK)
-    change = checked(find_lack_of_room, std::move(now), std::move(change));
+  const ClusterStatus now = co_await look_at_room(admin);
+  SpecEdit change = [&](Spec& spec) {
+    note_memory(now, addresses, spec);
+    return set_draining(addresses, false, spec);
+  };
+  if (now.verdict.status == TESSERA_OK) change = checked(find_lasting_weakness, now, std::move(change));
   co_return co_await carry_out(admin, std::move(change), addresses, step, std::move(patience));
 }
 
@@ -224,7 +237,7 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
     return server->draining ? Step{"the keepers are moving the last data off " + address}
                             : undone(address + " was added again meanwhile");
   };
-  co_return co_await carry_out(admin, checked(find_lack_of_room, status, change), addresses, step,
+  co_return co_await carry_out(admin, checked(find_lasting_weakness, status, change), addresses, step,
                                std::move(patience));
 }
 

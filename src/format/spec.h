@@ -74,8 +74,8 @@ struct ServerSpec {
   std::string rack;  // Servers with one name fail together. Empty: it fails alone.
   uint32_t group = 0;
   bool draining = false;
-  // As it was when the server was added, or 0 once another was added in its stead. Groups get shards in
-  // proportion to it.
+  // As it was when the server was added or taken back, or 0 once another was added in its stead. Groups get
+  // shards in proportion to it.
   uint64_t memory_bytes = 0;
   bool slow = false;  // Keepers have found its link slow. If it is draining too, that is their doing.
   uint64_t host = 0;  // Its wire::Load::host, as it was when the server was added.

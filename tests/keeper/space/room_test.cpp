@@ -222,6 +222,29 @@ TEST(Room, ADrainThatSendsAShardAwayKeepsTheQuota) {
   EXPECT_LE(during, after);
 }
 
+TEST(Room, AnEditThatSendsShardsToAnotherGroupWeighsItWithItsServersBack) {
+  // The second group is drained, and one of its servers is down.
+  const auto objection = [](std::string_view racks, uint64_t stored_mib) {
+    Spec changed = view_of(2, 1, {1024, 1024, 1024, 1024, 1024, 1024}, racks).spec;
+    for (size_t server = 3; server < 6; ++server) changed.servers[server].group = 1;
+    ClusterStatus status{.spec = changed};
+    for (ServerSpec& server : status.spec.servers) {
+      server.draining = server.group == 1;
+      status.servers.push_back({.address = server.address,
+                                .rack = server.rack,
+                                .reachable = server.address != "s5",
+                                .region_bytes = server.memory_bytes});
+    }
+    for (ShardId shard{}; shard < changed.geometry.shards; ++shard) status.shards.push_back({.shard = shard});
+    for (ShardStatus& shard : status.shards) shard.stored_bytes = stored_mib * kMiB;
+    for (size_t server = 0; server < 3 && stored_mib > 0; ++server) status.servers[server].region_bytes *= 8;
+    return find_lasting_weakness(status, changed).value_or("");
+  };
+  EXPECT_EQ(objection("abcabc", 0), "");
+  EXPECT_NE(objection("abcabb", 0).find("racks"), std::string::npos);
+  EXPECT_NE(objection("abcabc", 1000).find("would have room"), std::string::npos);
+}
+
 TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
   // The code, the racks, and how many of them each segment must survive.
   for (const auto& [k, m, racks, can_lose] :
