@@ -139,9 +139,10 @@ void audit_copies(Cluster& cluster) {
   for (const auto& [shard, stored] : cluster.views()) {
     const ShardImage by_etcd(cluster, stored);
     if (!by_etcd.is_working()) continue;
-    // A keeper may publish a commit that etcd has lost. That view is then the one in force.
+    // A keeper may publish a commit that etcd has lost, or a draft. That view is then the one in force.
     const View published = by_etcd.published(stored.copies.front());
-    const View& view = published.revision > stored.revision ? published : stored;
+    const View& view =
+        published.revision > stored.revision || published.origin > stored.origin ? published : stored;
     const ShardImage image(cluster, view);
     const std::vector<Slot> live = image.slots(view.copies.front());
     audit_index(image, live);
