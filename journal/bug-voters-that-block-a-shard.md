@@ -11,9 +11,7 @@ Independent tests of the operator's tools found these in [the quorum of voters](
 | `small-group-accept-loss-lapses` | At 1+1 in two racks, `accept-loss --yes` lapsed at every try, and never asked for `--switched-off`. | The command counted etcd's vote, and keepers do not for a stranded shard. | It counts as they do. |
 | `power-cut-half-stays-dark` | Half the machines stayed dark after a power cut, and no command helped. | Keepers waited for `--switched-off`, and `accept-loss` first waited for a view on some server. | If no server has a view, `accept-loss --yes --switched-off` first stores that word alone. It gives nothing up, and lapses as an acceptance does. |
 
-**Open: `spare-makes-a-small-group-weaker`.** 2+2 on five servers is not whole after one has died, and can lose only one more, until the operator removes the dead server. Giving
-[etcd a vote](bug-small-groups-do-not-fail-over.md) as soon as a server is down would end that. Nothing else would, since any two of the four must then be a quorum. But [a snapshot of etcd's memory](bug-etcd-old-copy-splits-a-small-group.md) could then
-split a group whose operator had bought the fifth server to rule that out, as `VotersModel.OnlyASmallGroupReliesOnARestoreStartingANewRun` shows. A wait is the lesser harm, so the choice stays with `remove-server`.
+**Open:** [`spare-makes-a-small-group-weaker`](bug-spare-makes-a-small-group-weaker.md).
 
 **Tried and dropped.** Always voting by rack, with dead racks making up the number, stopped a 1+1 group in three racks that lost its two small racks one after the other.
 
