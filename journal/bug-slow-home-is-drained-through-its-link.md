@@ -14,6 +14,10 @@
 
 The longest wait is now 5.5 s, and no request fails. The failover alone left 12 to 25 s.
 
+**`busy-home-is-failed-over-as-slow`.** An independent test of the fix found that a healthy home whose gets filled its link outwards was now found slow within seconds, and then its successor. The guard for busy servers took the
+lesser of the bytes received and sent. It now takes the greater, and also excuses a server that moves an eighth of what the others' links carry. So a link that is slow one way only goes unreported while the other way is busy.
+That bug's script is its test.
+
 **Cost.** A server that is wrongly found slow costs its shards a failover in place of a move. One that is merely busy is measured every second.
 
 **Tried, and not kept.** A planned change that let the standby take over still fenced and sealed the slow copy, which took 9 s.

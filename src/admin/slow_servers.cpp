@@ -137,11 +137,13 @@ class SlowServerWatch final : public KeeperHost::Running {
     // link.
     std::array<std::shared_ptr<Link>, kTrials> links;
     for (auto& link : links) link = std::make_shared<Link>(peers_.sender(), server.address, 0);
+    Duration quickest_other = Duration::max();
     for (const auto& link : links) {
       // If another is nearly as slow, the cause is this keeper's own link or machine.
       const auto other = co_await time_transfer(env_, peers_.at(reference->address).shared_link(),
                                                 kTrialBytes, kLongestTrial);
       if (!other) co_return false;
+      quickest_other = std::min(quickest_other, *other);
       const auto fails = [&](Duration took) {
         return is_slow(kTrialBytes, took) && took >= kFasterOther * *other;
       };
@@ -152,13 +154,15 @@ class SlowServerWatch final : public KeeperHost::Running {
       if (!took || !fails(*took)) co_return false;
     }
     const wire::Load before = links.front()->welcome().load;
-    // A server that is merely busy moves many bytes both ways meanwhile, and a drain would only add to its
-    // load.
+    // A link that is merely full, either way, fails the trials too, and its successor's would be as full. But
+    // it moves many bytes meanwhile.
     const auto after = co_await read_load(server.address);
     if (!after) co_return false;
     const uint64_t moved =
-        std::min(after->bytes_received - before.bytes_received, after->bytes_sent - before.bytes_sent);
-    co_return moved == 0 || is_slow(moved, Duration(after->uptime_ns - before.uptime_ns));
+        std::max(after->bytes_received - before.bytes_received, after->bytes_sent - before.bytes_sent);
+    const Duration span(after->uptime_ns - before.uptime_ns);
+    const double trials_moved = static_cast<double>(moved) / kTrialBytes;
+    co_return moved == 0 || (is_slow(moved, span) && kFasterOther * trials_moved * quickest_other < span);
   }
 
   // A server tells its counters when a connection is set up.

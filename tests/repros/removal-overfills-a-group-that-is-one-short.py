@@ -11,7 +11,7 @@ Otherwise a server of the second group is down for the moment.
 import time
 
 from lib.harness import CONTROL, Refused, Resp, isolate, verdict
-from lib.membership import must, summary
+from lib.membership import summary
 from lib.racked import Racked
 
 isolate()

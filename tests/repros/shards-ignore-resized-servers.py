@@ -36,5 +36,5 @@ with Racked(groups="00001111", code="2+1", shards=4, memory="256MiB") as cluster
     print("the shards' groups:", *(shard["group"] for shard in status["shards"]))
 verdict(
     status["live_bytes"] > 1.5 * before,
-    f"with twice the memory it is full at {status['live_bytes'] >> 20} MiB, and had room for {before >> 20} before",
+    f"it is full at {status['live_bytes'] >> 20} MiB, and had room for {before >> 20} with half the memory",
 )

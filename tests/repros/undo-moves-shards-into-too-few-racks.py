@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""No planned move lowers protection: `drain --undo` is refused, as a drain or a new group would be, if it sends
-shards to a group that survives the loss of fewer racks.
+"""No planned move lowers protection: `drain --undo` is refused, as a drain or a new group would be, if it
+sends shards to a group that survives the loss of fewer racks.
 
 docs/operations.md, Remove servers ("Each of the two groups can still lose m servers meanwhile", "A new
 group is refused on the same grounds"). Two groups at 4+1 stand in five racks. The second is drained as a
