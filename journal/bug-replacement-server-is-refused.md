@@ -6,6 +6,8 @@
 
 **Fix.** For each server that it adds, `add-server` takes the memory of one dead server of that group out of the sum.
 
-**Cost.** If that server returns, it holds data again, but draws no shard to its group until the next `add-server` there.
+**`returned-server-counts-for-nothing`.** An independent test of the fix found that a server which returned stayed out of the sum for good once its stand-in had been removed. Every command that changes the servers now counts it again.
 
-**Tests.** The story `DeadServersAreReplacedOneAtATime`, which catches the mutant `dead_draw_shards`, and the script.
+**Cost.** Until such a command, a server that has returned holds data but draws no shard to its group.
+
+**Tests.** The story `DeadServersAreReplacedOneAtATime`, which catches the mutant `dead_draw_shards`, and both bugs' scripts.

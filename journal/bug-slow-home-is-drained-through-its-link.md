@@ -12,7 +12,7 @@
 - A slow server is the last choice for a copy, also where its group cannot do without its blocks.
 - A shard that has a copy there counts the server as silent for one failover, for at most 2 s, and only if another complete copy and a quorum are left. The server then returns, as after a pause, and its copy is retired. So no new way of changing copies is needed.
 
-The longest wait is now 5.5 s, and no request fails. The failover alone left 12 to 25 s.
+On a machine with two or three times as much work as cores, the longest wait is now 4 to 10 s, and no request fails. The failover alone left 12 to 25 s.
 
 **`busy-home-is-failed-over-as-slow`.** An independent test of the fix found that a healthy home whose gets filled its link outwards was now found slow within seconds, and then its successor. The guard for busy servers took the
 lesser of the bytes received and sent. It now takes the greater, and also excuses a server that moves an eighth of what the others' links carry. So a link that is slow one way only goes unreported while the other way is busy.

@@ -79,12 +79,12 @@ Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> c
   return std::nullopt;
 }
 
-// Those servers may have been restarted with another size.
+// Those servers may have been restarted with another size, and one that was replaced may have returned.
 void note_memory(const ClusterStatus& status, const Addresses& addresses, Spec& spec) {
   for (ServerSpec& server : spec.servers) {
     const ServerStatus* seen = status.find(server.address);
-    if (seen != nullptr && seen->reachable && std::ranges::count(addresses, server.address) != 0)
-      server.memory_bytes = seen->region_bytes;
+    const bool is_due = server.memory_bytes == 0 || std::ranges::count(addresses, server.address) != 0;
+    if (seen != nullptr && seen->reachable && is_due) server.memory_bytes = seen->region_bytes;
   }
 }
 
@@ -94,7 +94,6 @@ void discount_the_dead(const ClusterStatus& status, size_t known, Spec& spec) {
   for (ServerSpec& server : std::span(spec.servers).first(known)) {
     const ServerStatus* seen = status.find(server.address);
     if (seen == nullptr || server.group != spec.servers.back().group || server.draining) continue;
-    if (seen->reachable && server.memory_bytes == 0) server.memory_bytes = seen->region_bytes;
     if (seen->reachable || server.memory_bytes == 0 || joining == 0) continue;
     server.memory_bytes = 0;
     --joining;
@@ -193,8 +192,11 @@ Task<Verdict> drain_servers(Operator& admin, Addresses addresses, Patience patie
   };
   ClusterStatus now = co_await look_at_room(admin);
   if (now.verdict.status != TESSERA_OK) co_return now.verdict;
-  const SpecEdit change = [&](Spec& spec) { return set_draining(addresses, true, spec); };
-  co_return co_await carry_out(admin, checked(find_weakness, std::move(now), change), addresses, step,
+  const SpecEdit change = [&](Spec& spec) {
+    note_memory(now, {}, spec);
+    return set_draining(addresses, true, spec);
+  };
+  co_return co_await carry_out(admin, checked(find_weakness, now, change), addresses, step,
                                std::move(patience));
 }
 
@@ -221,6 +223,7 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
   // This check only spares the operator a surprise. If a server is given data after it, the keepers drain the
   // server before they let go of it, and the wait below covers that.
   const auto change = [&](Spec& edited) -> Failure {
+    note_memory(status, {}, edited);
     for (const std::string& address : addresses) {
       const ServerStatus* server = status.find(address);
       if (server == nullptr) return address + " is not in the cluster";

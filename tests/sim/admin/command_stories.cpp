@@ -127,6 +127,13 @@ void dead_servers_are_replaced_one_at_a_time(Stage& stage) {
     expect(stage.view().spec.shard_groups == groups, "it draws no shard to its group");
   }
   stage.await_whole();
+  for (const size_t repaired : {8, 9}) stage.servers[repaired].start();
+  stage.world.run_for(2s);
+  stage.await_whole();
+  const Addresses spares{stage.servers[10].role.address, stage.servers[11].role.address};
+  expect(
+      command(stage, drain_servers, spares).status == TESSERA_OK && stage.view().spec.shard_groups == groups,
+      "the servers that have returned count again");
 }
 
 void the_first_two_servers_are_slow(Stage& stage) {
