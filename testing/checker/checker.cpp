@@ -70,8 +70,14 @@ std::optional<Contradiction> find_replaced_put_seen(std::span<const Operation> o
     const Operation& put = operations[index];
     const bool is_plain = put.op == TESSERA_PUT && put.condition == TESSERA_ALWAYS && put.request_id == 0 &&
                           put.expiry != TESSERA_EXPIRY_KEEP;
-    if (is_plain && put.client != 0 && put.status == TESSERA_OK && put.result.version.none() &&
-        put.value.kind == Value::Kind::kDigest && writes[put.value] == 1 && readers.contains(put.value))
+    if (!is_plain || put.client == 0 || put.status != TESSERA_OK || !put.result.version.none() ||
+        put.value.kind != Value::Kind::kDigest || writes[put.value] != 1 || !readers.contains(put.value))
+      continue;
+    // A change of expiry that shares its record keeps its value, under a version that is not the put's.
+    const auto shares_its_record = [&](const Operation& later) {
+      return later.op == TESSERA_EXPIRE && later.client == put.client && later.start <= put.end;
+    };
+    if (std::ranges::none_of(operations.subspan(index), shares_its_record))
       return Contradiction{"a put that was answered with no version was seen", {index, readers[put.value]}};
   }
   return {};

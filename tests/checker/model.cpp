@@ -354,8 +354,12 @@ bool is_linearizable_by_brute_force(const std::vector<Operation>& history) {
       return o.update_ran ? o.shown.value == put.value
                           : o.status == TESSERA_OK && o.result.value == put.value;
     };
+    const auto keeps_it = [&](const Operation& o) {
+      return &o > &put && o.op == TESSERA_EXPIRE && o.client == put.client && o.start <= put.end;
+    };
     return is_plain_put(put) && put.status == TESSERA_OK && put.result.version.none() &&
-           put.value.kind == Value::Kind::kDigest && std::ranges::any_of(history, sees);
+           std::ranges::none_of(history, keeps_it) && put.value.kind == Value::Kind::kDigest &&
+           std::ranges::any_of(history, sees);
   };
   return std::ranges::none_of(history, is_replaced_by_nothing) &&
          std::ranges::none_of(history, is_unnamed_and_seen) && BruteForce(history).extend({}, 0);
