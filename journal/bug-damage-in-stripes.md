@@ -26,3 +26,12 @@ A rebuild makes the lost block from what the walk has checked, padding included,
 **Cost.** A rebuild now checksums every record of the segment, and reads, checks and writes each part in turn, where three parts of a block used to overlap. It has not been timed on a quiet machine.
 
 **Limits.** With one parity, the tries grow as `k+1` to the power of the damaged stripes, and stop after 4 GiB.
+
+## The script that failed under load
+
+`scrub-stops-at-damage.py` failed three times in CI after this fix, with 1 to 13 flips left. The script was at fault, in two ways that a slow load brings out:
+
+- Many small folds leave enough padding for cleaning to move the records. The script then flipped bits in freed memory. With pauses in its load it said that 16 of 26 flips were left, and a crash cost none of those keys.
+- Chunks are folded in any order. In one run the first 100 keys, which it damages on two servers, lay in stripes 0, 4, 6 and 14. A single flip that shares such a stripe is beyond repair, and the scrub says so.
+
+It now loads with folding paused, chooses its keys by the stripes in which they lie, and flips about three times as many.

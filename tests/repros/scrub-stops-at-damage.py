@@ -6,11 +6,14 @@ On 7f6d071, src/upkeep/scrubber.cpp:116 leaves a segment at its first such recor
 that record.
 """
 
+import sys
+import time
 
 from lib.damage import holders, settle
 from lib.harness import CONTROL, Cluster, Resp, isolate, value_of, verdict
 
 isolate()
+EXTENT, CELL = 2 << 20, 16 << 10
 values = {f"player:{n}": value_of("player", n, 1200) for n in range(4000)}
 
 
@@ -20,16 +23,26 @@ def piece(key):
 
 with Cluster(memory="256MiB", shards=1, silence_ms=2000) as cluster:
     store = Resp(cluster.gateway(unordered=True, threads=1, timeout_ms=5000))
+    # Many small folds would leave so much padding that cleaning moves the records, and leaves old bytes behind.
+    cluster.run("tune", fold_paused=1).check_returncode()
     store.all((("SET", key, value) for key, value in values.items()), depth=25)
+    time.sleep(4)  # Every chunk is closed.
+    cluster.run("tune", fold_paused=0).check_returncode()
     settle(cluster)
-    one, other = [
-        server for server in holders(cluster) if any(server.has(piece(key)) for key in list(values)[:100])
-    ][:2]
-    if not CONTROL:  # The same stripe is hit on two servers.
+    # Chunks are folded in any order, so only the memory says which stripe a key is in.
+    stripes = {
+        server: [(at % EXTENT // CELL, key) for key in values for at in server.places(piece(key))]
+        for server in holders(cluster)
+    }
+    found = [key for each in stripes.values() for _, key in each]
+    if len(found) != len(set(found)):
+        sys.exit("cleaning has moved some records")
+    one, other = [server for server, each in stripes.items() if any(stripe == 0 for stripe, _ in each)][:2]
+    if not CONTROL:  # The same stripes are hit on two servers.
         for server in one, other:
-            for key in list(values)[:100]:
+            for key in (key for stripe, key in stripes[server] if stripe < 2):
                 server.flip(piece(key))
-    hit = [key for key in list(values)[300::61] if one.has(piece(key))]
+    hit = [key for stripe, key in sorted(stripes[one]) if stripe > 2][::20]
     for key in hit:
         one.flip(piece(key))
     print(cluster.run("scrub", timeout_s=15).stdout.decode(), end="")

@@ -28,12 +28,13 @@ class Holder:
             f"/proc/{pid}/mem", os.O_RDWR
         )
         self.image = os.pread(self.memory, 32 << 20, self.base)  # Servers fill from the bottom.
+        self.used = len(self.image.rstrip(b"\0")) + 4096
 
     def places(self, piece):
-        at = self.image.find(piece)
+        at = self.image.find(piece, 0, self.used)
         while at >= 0:
             yield at
-            at = self.image.find(piece, at + 1)
+            at = self.image.find(piece, at + 1, self.used)
 
     def has(self, piece):
         return piece in self.image
