@@ -100,8 +100,16 @@ struct LogSigns {
 };
 
 // What clients ask of the keeper, in the call word. The bits above a call hold its argument. A reader names
-// the segment that it found damaged.
-enum class Call : uint8_t { kNone, kGrowIndex, kClearClaims, kScrub, kScrubSegment, kRoomToRestore };
+// the segment or the slot that it found damaged.
+enum class Call : uint8_t {
+  kNone,
+  kGrowIndex,
+  kClearClaims,
+  kScrub,
+  kScrubSegment,
+  kRoomToRestore,
+  kScrubSlot
+};
 
 struct OwnerWord {
   uint64_t term = 0;

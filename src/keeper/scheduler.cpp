@@ -239,6 +239,10 @@ void Scheduler::answer_call(Word call) {
   }
   if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
   if (static_cast<Call>(call.low) == Call::kScrubSegment) scrubber_.hurry(call.low >> 8);
+  if (static_cast<Call>(call.low) == Call::kScrubSlot) {
+    owner_.suspect_slots().insert(static_cast<SlotIndex>(call.low >> 8));
+    scrubber_.hurry();
+  }
 }
 
 bool Scheduler::heed(StripeWriter::Result result) {

@@ -63,6 +63,8 @@ class ShardOwner : SegmentReader::Members {
 
   // ---- Notes that one job leaves for another ----
 
+  // That a client or a job found damaged in the live index. The scrub looks at them before anything else.
+  std::set<SlotIndex>& suspect_slots() { return suspect_slots_; }
   // That a scrub found damaged in a checkpoint and in the live index. The next replay repairs them.
   std::set<SlotIndex>& damaged_slots() { return damaged_slots_; }
   // The keeper notes here each slot that it changes, for a rehash that is under way.
@@ -116,6 +118,7 @@ class ShardOwner : SegmentReader::Members {
   CopyLayout layout_;
   RecordCodec codec_;
   SegmentReader reader_;
+  std::set<SlotIndex> suspect_slots_;
   std::set<SlotIndex> damaged_slots_;
   SlotWatch slot_watch_;
 };

@@ -37,7 +37,8 @@ void Get::look_up() {
   candidate_ = {};
   reply_ = {};
   version_sum_ = 0;
-  damaged_ = lost_ = unreadable_ = knows_horizon_ = false;
+  damaged_.reset();
+  lost_ = unreadable_ = knows_horizon_ = false;
   doubts_absence_ = doubts_absence(*shard_);
   if (extras_) {
     release_memory();
@@ -110,11 +111,11 @@ void Get::find_candidates(SlotIndex first_index, Bytes words) {
 void Get::check_slots(SlotIndex first_index, Bytes words) {
   for (size_t at = 0; at < words.size(); at += kWordBytes) {
     const Slot slot(load<Word>(&words[at]) ^ route_->home().mask);
-    damaged_ = damaged_ || !slot.intact();
+    const SlotIndex index = first_index + static_cast<uint32_t>(at / kWordBytes);
+    if (!slot.intact()) damaged_ = index;
     lost_ = lost_ || casts_doubt(slot, hash_.fingerprint());
     version_sum_ += static_cast<uint32_t>(slot.version());
-    if (slot.full() && !remembered_)
-      extras().neighbours.push_back({first_index + static_cast<uint32_t>(at / kWordBytes), slot});
+    if (slot.full() && !remembered_) extras().neighbours.push_back({index, slot});
   }
 }
 
@@ -256,8 +257,7 @@ void Get::conclude_absent() {
   if (std::exchange(overflow_unread_, false)) return read_overflow_bucket();
   if (unreadable_) return retry();
   if (damaged_ || lost_) {
-    shard_->call_keeper(*route_, Call::kScrub);
-    job_.delay = damaged_ ? kDamagedIndex : kRecordGone;
+    job_.delay = report_slot(*shard_, *route_, damaged_);
     return retry();
   }
   if (doubts_absence_) {

@@ -75,13 +75,13 @@ class Get final : public Operation {
   SlotAt candidate_;          // A slot with the key's fingerprint. It is empty if there is none.
   uint32_t version_sum_ = 0;  // Of the key's buckets. Any write of the key raises it.
   bool remembered_ = false;   // Only the slot in which the key was last seen is read, and not its buckets.
-  bool damaged_ = false;      // A slot is damaged, so a key that seems absent may not be.
   bool lost_ = false;         // A slot that may have held the key has lost its record.
   bool unreadable_ = false;   // A candidate's record could not be read.
-  bool thorough_ = false;     // Every slot is checked for those two, even when there is a candidate.
+  bool thorough_ = false;     // Every slot is checked for damage and loss, even when there is a candidate.
   bool overflow_unread_ = false;
   bool doubts_absence_ = false;
   bool knows_horizon_ = false;
+  std::optional<SlotIndex> damaged_;  // With such a slot, a key that seems absent may not be.
   HorizonRead horizon_;
   Time seen_at_;  // When the candidate was examined, if it expires.
   Buffer reply_buffer_;

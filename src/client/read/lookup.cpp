@@ -87,6 +87,11 @@ bool too_many_lost(const Shard& shard, Slot slot) {
 
 }  // namespace
 
+Cause report_slot(Shard& shard, const Route& route, std::optional<SlotIndex> damaged) {
+  shard.call_keeper(route, damaged ? Call::kScrubSlot : Call::kScrub, damaged.value_or(SlotIndex{}));
+  return damaged ? kDamagedIndex : kRecordGone;
+}
+
 void BucketAnchors::read(Round& round, Link& home, const Route& route, KeyHash hash) {
   starts_ = route.layout.buckets(hash);
   for (size_t i = 0; i < starts_.size(); ++i) {
@@ -119,9 +124,11 @@ bool Buckets::intact(bool restores) const {
   });
 }
 
-Cause Buckets::damage() const {
-  const auto intact = [&](Word word) { return Slot(word ^ mask_).intact(); };
-  return std::ranges::all_of(words_, intact) ? kRecordGone : kDamagedIndex;
+std::optional<SlotIndex> Buckets::damaged_slot() const {
+  for (size_t i = 0; i < size(); ++i) {
+    if (!(*this)[i].slot.intact()) return (*this)[i].index;
+  }
+  return std::nullopt;
 }
 
 std::vector<SlotAt> Buckets::strays(const BucketAnchors& anchors) const {
@@ -238,9 +245,8 @@ Task<Fetch> check_strays(Shard& shard, std::shared_ptr<Route> route, Job& job, s
     const Fetch result = co_await fetch(shard, route, job, stray, record);
     if (result == Fetch::kFound) continue;
     if (result == Fetch::kLost) {
-      shard.call_keeper(*route, Call::kScrub);
       job.met_loss = false;
-      job.delay = kDamagedIndex;
+      job.delay = report_slot(shard, *route, stray.index);
     }
     co_return result;
   }

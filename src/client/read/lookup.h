@@ -10,6 +10,9 @@ namespace tessera {
 constexpr Cause kDamagedIndex{TESSERA_UNAVAILABLE,
                               "the key's part of the index is damaged; a keeper is repairing it"};
 
+// Calls the keeper about a damaged slot, or else about a lost one, and returns why the request must wait.
+Cause report_slot(Shard& shard, const Route& route, std::optional<SlotIndex> damaged);
+
 // The anchors of a key's buckets. Before the key counts as absent, they or the records must vouch for every
 // slot there.
 class BucketAnchors {
@@ -35,8 +38,7 @@ class Buckets : public Pooled {
   }
   // If not, a key that seems absent may not be. To a restore, a lost slot holds no key.
   bool intact(bool restores = false) const;
-  // Why they are not.
-  Cause damage() const;
+  std::optional<SlotIndex> damaged_slot() const;
   // The slots for which the anchors do not vouch.
   std::vector<SlotAt> strays(const BucketAnchors& anchors) const;
   // An unclaimed empty slot in the emptier of the usual buckets, or else in the overflow area.

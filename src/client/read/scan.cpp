@@ -105,8 +105,7 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
        ++end) {
     const Slot slot = route->loaded(words[end - first]);
     if (!slot.intact()) {
-      shard.call_keeper(*route, Call::kScrub);
-      job.delay = kDamagedIndex;
+      job.delay = report_slot(shard, *route, static_cast<SlotIndex>(end));
       co_return false;
     }
     if (!slot.full() || (slot.lost() && shard.cluster().settings().restores)) continue;

@@ -101,7 +101,7 @@ void Write::search_buckets() {
     job_.delay = lost_candidate_.value_or(cause_of_doubt(*shard_));
     return retry();
   }
-  buckets_.intact(cluster_.settings().restores) ? place_absent_key() : damaged(buckets_.damage());
+  buckets_.intact(cluster_.settings().restores) ? place_absent_key() : damaged(buckets_.damaged_slot());
 }
 
 void Write::after_search_identity(Identity identity) {

@@ -21,7 +21,7 @@ bool Write::awaits_abandoned_record() {
 
 void Write::after_abandoned_slot() {
   seen_.slot = route_->loaded(shown_);
-  if (!seen_.slot.intact()) return damaged(kDamagedIndex);
+  if (!seen_.slot.intact()) return damaged(seen_.index);
   if (seen_.slot.version() != engine_.abandoned().find(key_)->built_on) {
     engine_.abandoned().remove(key_);
     return resume();

@@ -44,7 +44,7 @@ void Write::prefetch_more() const {
 void Write::see(SlotAt seen) {
   seen_ = seen;
   if (job_.abandoned || route_ != shard_->route(job_.begin)) return resume();
-  if (!seen_.slot.intact()) return damaged(kDamagedIndex);
+  if (!seen_.slot.intact()) return damaged(seen_.index);
   // A put that may have been applied looks for its own version first.
   saw_newer_put() && (!is_in_doubt() || TESSERA_MUTANT(ow_by_itself)) ? check_overwritten() : decide();
 }
@@ -223,7 +223,7 @@ void Write::insert() {
 
 void Write::after_insert_claim() {
   if (!claim_->granted()) return lose_claim();
-  if (!buckets_.intact(cluster_.settings().restores)) return damaged(buckets_.damage());
+  if (!buckets_.intact(cluster_.settings().restores)) return damaged(buckets_.damaged_slot());
   next_in_buckets_ = 0;
   TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
 }
@@ -397,9 +397,8 @@ void Write::retry() {
   Operation::retry();
 }
 
-void Write::damaged(Cause cause) {
-  shard_->call_keeper(*route_, Call::kScrub);
-  job_.delay = cause;
+void Write::damaged(std::optional<SlotIndex> slot) {
+  job_.delay = report_slot(*shard_, *route_, slot);
   retry();
 }
 

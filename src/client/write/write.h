@@ -117,7 +117,7 @@ class Write final : public Commit {
   void retry() override;
   void plan(const Fetched* current, SlotAt seen);
   void applied(tessera_version version);
-  void damaged(Cause cause);
+  void damaged(std::optional<SlotIndex> slot);
 
   // in_doubt.cpp
   bool saw_newer_put();

@@ -22,7 +22,10 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
     const auto& [bytes, address] = candidates[i];
     const auto [index, live] = slots[i];
     const Record header = RecordCodec::peek(bytes.data());
-    if (!live.intact()) return Result::kDamagedSlot;
+    if (!live.intact()) {
+      owner_.suspect_slots().insert(index);
+      return Result::kDamagedSlot;
+    }
     // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
     if (live.version() != header.version || (live.lost() && !in_log(owner_.geometry(), address))) continue;
     if (!live.full()) {

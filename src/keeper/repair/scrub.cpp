@@ -67,6 +67,7 @@ void Scrubber::begin_pass(bool with_segments) {
 }
 
 bool Scrubber::due() {
+  if (!owner_.suspect_slots().empty()) return true;
   const Time now = owner_.env().now();
   const bool requested =
       owner_.view().spec.scrubs_requested > (pass_ ? pass_->answers : owner_.view().scrubs_done);
@@ -94,10 +95,15 @@ bool Scrubber::due() {
 }
 
 Task<bool> Scrubber::scrub_more() {
+  if (!owner_.suspect_slots().empty()) co_return co_await scrub_suspect_slot();
   const Time now = owner_.env().now();
   next_step_ = now + kLeisure;
   percent_ = 100 - (100 * (pass_->segments.size() + 1) / (pass_->total_segments + 1));
-  if (pass_->next_slot < owner_.layout().slots()) co_return co_await scrub_slots();
+  if (const uint64_t first = pass_->next_slot; first < owner_.layout().slots()) {
+    if (!co_await scrub_slots(first, kSlotsPerStep)) co_return false;
+    pass_->next_slot = std::min(first + kSlotsPerStep, owner_.layout().slots());
+    co_return true;
+  }
   if (pass_->next_log_unit < owner_.geometry().log_units()) co_return co_await scrub_logs();
   // Alarms may take a tenth of the time.
   if (const auto began = std::exchange(pass_->alarm, std::nullopt))
@@ -130,7 +136,7 @@ Task<bool> Scrubber::end_pass() {
 }
 
 void Scrubber::count_repair() {
-  pass_->repaired = true;
+  if (pass_) pass_->repaired = true;
   owner_.count(&Report::repairs);
 }
 
@@ -150,7 +156,7 @@ Task<Scrubber::Damaged> Scrubber::ask_records(const Copy& standby, SlotAt live, 
 
 Task<Scrubber::Damaged> Scrubber::judge(const Copy& standby, SlotAt live, IndexWalk& index,
                                         IndexWalk& checkpoint) {
-  const SlotAt saved = checkpoint.slots()[live.index - pass_->next_slot];
+  const SlotAt saved = checkpoint.slots()[live.index - checkpoint.slots().front().index];
   if (!live.slot.intact()) co_return Damaged::kLive;
   if (!index.vouches_for(live)) {
     const Standing standing = co_await ask_its_record(owner_, segments_, live);
@@ -204,13 +210,23 @@ Task<bool> Scrubber::mend_live_slot(SlotAt& live, Slot saved) {
   owner_.slot_watch().note(live.index);
   live.slot = next;
   if (mended) TESSERA_PROBE("live slot mended in place");
-  if (!mended) needs_new_home_ = true;
+  if (mended) co_return true;
+  needs_new_home_ = true;
+  await_new_home_.emplace(owner_.view().epoch, live.index);
   co_return true;
 }
 
-Task<bool> Scrubber::scrub_slots() {
-  IndexWalk index(owner_, pass_->next_slot);
-  IndexWalk checkpoint(owner_, pass_->next_slot);
+Task<bool> Scrubber::scrub_suspect_slot() {
+  const Epoch epoch = owner_.view().epoch;
+  const SlotIndex index = owner_.suspect_slots().extract(owner_.suspect_slots().begin()).value();
+  std::erase_if(await_new_home_, [&](const auto& slot) { return slot.first != epoch; });
+  if (index >= owner_.layout().slots() || await_new_home_.contains({epoch, index})) co_return true;
+  co_return co_await scrub_slots(index, 1);
+}
+
+Task<bool> Scrubber::scrub_slots(uint64_t first, uint64_t count) {
+  IndexWalk index(owner_, first, count);
+  IndexWalk checkpoint(owner_, first, count);
   if (!co_await index.read(owner_.home())) co_return false;
   for (const Copy& standby : owner_.standbys()) {
     if (!standby.complete) continue;
@@ -245,7 +261,6 @@ Task<bool> Scrubber::scrub_slots() {
     }
     if (!co_await round) co_return false;
   }
-  pass_->next_slot = index.advance();
   co_return true;
 }
 

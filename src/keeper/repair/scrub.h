@@ -1,9 +1,10 @@
 // Looks for flipped bytes in a shard's indexes, logs, records and parity, and repairs what it can.
 //
 // A pass reads the copies' indexes and logs, and then the segments. One that an operator asked for runs at
-// full speed, and others at about 40 MB a second. When a client meets damage, the indexes and logs are read
-// again at once, because a key may be waiting for them. The segment that the client named is read next, so
-// that damage which fails gets is reported long before a whole pass would come to it.
+// full speed, and others at about 40 MB a second. When a client meets damage, a slot that it names is
+// repaired at once, because a key is waiting. The indexes and logs are then read again, within a tenth of the
+// time. The segment that the client named is read next, so that damage which fails gets is reported long
+// before a whole pass would come to it.
 #pragma once
 
 #include "keeper/compaction/segment_walk.h"
@@ -54,7 +55,8 @@ class Scrubber {
   Task<Damaged> judge(const Copy& standby, SlotAt live, IndexWalk& index, IndexWalk& checkpoint);
   Task<std::vector<Damaged>> compare(const Copy& standby, IndexWalk& index, IndexWalk& checkpoint);
   Task<bool> mend_live_slot(SlotAt& live, Slot saved);
-  Task<bool> scrub_slots();
+  Task<bool> scrub_suspect_slot();
+  Task<bool> scrub_slots(uint64_t first, uint64_t count);
   Task<bool> scrub_logs();
   bool start_again(const SegmentState& state);
   Task<bool> scrub_segment(SegmentState& state);
@@ -69,6 +71,7 @@ class Scrubber {
   bool alarmed_ = false;
   std::set<uint32_t> suspects_;  // The segments that alarms have named.
   bool needs_new_home_ = false;
+  std::set<std::pair<Epoch, SlotIndex>> await_new_home_;  // Clients name these slots again and again.
   Duration rest_{};  // Between passes over the segments that alarms begin.
   Time next_alarmed_segments_;
   Time next_alarm_;

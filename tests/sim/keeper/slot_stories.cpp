@@ -196,6 +196,31 @@ void a_bit_flips_in_a_live_slot_as_it_is_moved(Stage& stage) {
   for (int i = 0; i < 200; ++i) stage.put(client, "shield", std::string(200, 'o'));
 }
 
+// Passes over the whole index must rest in between.
+void bits_flip_in_a_live_slot_one_after_another(Stage& stage) {
+  put_and_fold(stage, "sharp");
+  ClientProcess& client = stage.client();
+  for (int flips = 0; flips < 6; ++flips) {
+    flip_a_bit(stage, slot_of_sword(stage, 0));
+    const Duration began = stage.world.now();
+    flips % 2 == 0 ? stage.get(client, "sword") : stage.put(client, "sword", "sharp");
+    expect(stage.world.now() - began < 1s, "a slot that a request waits for is repaired at once");
+  }
+}
+
+void bits_flip_in_a_slot_that_only_folding_meets(Stage& stage) {
+  for (int flips = 0; flips < 3; ++flips) {
+    ClientProcess& smith = stage.client();
+    stage.put(smith, "sword", "sharp");
+    flip_a_bit(stage, slot_of_sword(stage, 0));
+    const Duration began = stage.world.now();
+    smith.leave();
+    stage.until_probe("checkpoints written");
+    expect(stage.world.now() - began < 2s, "a slot that a fold waits for is repaired at once");
+    stage.until_folded();
+  }
+}
+
 }  // namespace
 
 std::vector<Story> slot_stories() {
@@ -218,6 +243,11 @@ std::vector<Story> slot_stories() {
       {"ABitFlipsInALiveSlotAndNoServerHasRoom",
        a_bit_flips_in_a_live_slot_and_no_server_has_room,
        kSlow,
+       {}},
+      {"BitsFlipInALiveSlotOneAfterAnother", bits_flip_in_a_live_slot_one_after_another, kSlow, {}},
+      {"BitsFlipInASlotThatOnlyFoldingMeets",
+       bits_flip_in_a_slot_that_only_folding_meets,
+       {.fold_age_ms = 10},
        {}},
       {"ABitFlipsInALiveSlotAsItIsMoved",
        a_bit_flips_in_a_live_slot_as_it_is_moved,
