@@ -23,7 +23,7 @@ def piece(key):
 
 with Cluster(memory="256MiB", shards=1, silence_ms=2000) as cluster:
     store = Resp(cluster.gateway(unordered=True, threads=1, timeout_ms=5000))
-    # Many small folds would leave so much padding that cleaning moves the records, and leaves old bytes behind.
+    # Many small folds would leave so much padding that cleaning moves the records.
     cluster.run("tune", fold_paused=1).check_returncode()
     store.all((("SET", key, value) for key, value in values.items()), depth=25)
     time.sleep(4)  # Every chunk is closed.
