@@ -114,7 +114,7 @@ void Connection::look_at_client(Time at) {
   const ClientSocket::State state = socket_->state();
   shedding_ |= state.reset;
   presence_.look(state, {owes_client(), client_waits_, in_.size(), last_arrival_, watched_until, read}, at);
-  presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_at());
+  presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_for_others());
 }
 
 // This thread may have been held up at any point, so it asks before each read, write and reply.

@@ -10,6 +10,7 @@ constexpr Duration kResetFollowsWithin = 100ms;
 
 // A client that has timed out needs a moment to close its socket.
 constexpr Duration kClosesWithin = 100ms;
+constexpr Duration kSurelyClosesWithin = 1s;
 
 }  // namespace
 
@@ -17,6 +18,7 @@ void Presence::note_reply(Time from, Time until, uint64_t behind_bytes) {
   const Time waited_since = std::max(began_at_, std::exchange(replied_at_, from));
   if (until < waited_since + kShortestTimeout) return;
   may_miss_until_ = until + kClosesWithin;
+  if (!awaits_reading()) unread_since_ = until;
   if (!closed()) late_reply_behind_ = behind_bytes;
 }
 
@@ -40,6 +42,8 @@ void Presence::look(const ClientSocket::State& socket, const Input& input, Time 
   // A close with a reply unread is a reset, so after any other close the client has all that it acknowledges.
   const uint64_t read = socket.closed ? socket.acknowledged_bytes : input.read_bytes;
   if (late_reply_behind_ && !socket.reset && read > *late_reply_behind_) late_reply_behind_.reset();
+  const bool idle = !input.owed && socket.unread_bytes == 0 && !socket.closed;
+  ignores_replies_ = idle && awaits_reading() && now >= unread_since_ + kSurelyClosesWithin;
   // The kernel gives only the age of the last bytes. If this thread was held up, others may be far older.
   const Duration unwatched = std::min(socket.since_sent, now - input.watched_until);
   const Duration lain = std::max(socket.since_received, unwatched >= kShortestTimeout ? unwatched : 0ns);

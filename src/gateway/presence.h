@@ -53,6 +53,8 @@ class Presence {
   Time read_at() const { return read_at_; }
   // The client had not timed out by this time.
   Time seen_at() const { return seen_at_; }
+  // Others need not wait to hear of a client that has left a reply unread for so long, while it is idle.
+  Time seen_for_others() const { return ignores_replies_ ? Time::max() : seen_at_; }
   bool closed() const { return closed_at_.has_value(); }
   // It closed its side after it had waited for a reply. A proxy acknowledges for a client that has gone, so
   // this is final.
@@ -80,6 +82,7 @@ class Presence {
   bool under_way_ = false;
   bool timed_out_ = false;
   bool in_doubt_ = false;
+  bool ignores_replies_ = false;
   bool has_dated_unread_ = false;  // A look has found the next pipeline's first bytes in the socket.
   Time read_at_;
   Time began_at_;  // When the pipeline's first command reached this machine.
@@ -88,7 +91,8 @@ class Presence {
   Time looked_at_;
   Time replied_at_;
   Time may_miss_until_;
-  Time trusted_at_;  // When the last doubt ended.
+  Time unread_since_;  // While awaits_reading().
+  Time trusted_at_;    // When the last doubt ended.
   std::optional<uint64_t> late_reply_behind_;
   std::optional<Time> closed_at_;
   std::optional<Probe> probe_;

@@ -44,6 +44,22 @@ TEST(Presence, BytesKeepTheAgeThatALookFoundWheneverTheyAreRead) {
   EXPECT_TRUE(presence.timed_out());
 }
 
+TEST(Presence, AClientThatLeavesALateReplyUnreadHoldsUpOthersOnlyBrieflyOrWhileItWaits) {
+  Presence presence;
+  presence.note_arrival(kStart);
+  presence.note_command();
+  presence.note_reply(kStart + 200ms, kStart + 200ms, 0);
+  presence.end_pipeline();
+  presence.look({}, {}, kStart + 1s);
+  EXPECT_EQ(presence.seen_for_others(), kStart + 1s);
+  presence.look({}, {}, kStart + 2s);
+  EXPECT_EQ(presence.seen_for_others(), Time::max());
+  presence.look({.unread_bytes = 10}, {}, kStart + 3s);
+  EXPECT_EQ(presence.seen_for_others(), kStart + 3s);
+  presence.look({.closed = true, .reset = true}, {}, kStart + 4s);
+  EXPECT_TRUE(presence.closed_late());
+}
+
 TEST(Presence, TimeSpentSendingIsNoWait) {
   for (const bool all_answered : {false, true}) {
     Presence presence;
