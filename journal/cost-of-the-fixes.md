@@ -1,4 +1,4 @@
-# What the fixes of 0.2.0 cost the main job
+# What the fixes of 0.2.0 and 0.3.0 cost
 
 `tessera compare --cases main --only tessera --warmup 20 --seconds 15`, alternately on an otherwise idle machine with 32 AMD EPYC cores, over loopback and so without encryption.
 
@@ -44,3 +44,8 @@ A killed home, measured as above. No operation failed.
 |---|---|---|---|
 | `5640539` | 195, 250, 189 | 5.2, 24.9, 4.7 | 2.33, 2.29, 2.30 |
 | `3cacc7f` | 204, 216, 222 | 5.6, 9.2, 7.7 | 2.34, 2.30, 2.34 |
+
+## All fixes up to 0.3.0
+
+[The benchmarks](../docs/benchmarks.md#this-release) have the runs of `7f6d071` against `abd95f6`, which has the slots' anchors and the keepers' stamps. It does 12%, 11% and 7% fewer operations per CPU-second.
+The median get takes 1,196, 1,130 and 1,081 µs, against 877, 860 and 852. The host held the later commit's runs up for 17, 4 and 29 CPU-seconds, and the earlier one's for under 1.
