@@ -39,6 +39,8 @@ class Attendance {
   };
 
   Belief judge(const Reading& reading, Time now);
+  // For how long the present stamp has been known to be old.
+  Duration waited(Time now) const { return now - old_since_.value_or(now); }
 
  private:
   // How far a stamp is behind the two clocks. Both count, since a restore can put the server's clock back.

@@ -110,6 +110,13 @@ Task<std::set<std::string>> Cluster::ask_everyone() {
   co_return answering_;
 }
 
+void Cluster::look_everywhere() {
+  if (env_.now() < look_everywhere_at_) return;
+  TESSERA_PROBE("every server asked for views");
+  look_everywhere_at_ = env_.now() + kWaitForAKeeper;
+  for (const std::string& address : roster_.addresses()) start_asking(address);
+}
+
 // Every client of a fleet meets the same trouble at once, and their looks must not delay its end. So a client
 // asks less often the longer the trouble has lasted and the slower the answers are. That adds at most an
 // eighth to its wait. One with many requests waiting asks more often, since its looks cost less than those

@@ -21,6 +21,9 @@ class Cluster {
   Task<Verdict> open();
   // Asks every server, and yields those that answered.
   Task<std::set<std::string>> ask_everyone();
+  // The same in the background, unless it was done lately. Servers that no keeper visits may have been given
+  // up, and only their successors know.
+  void look_everywhere();
   // Asks one of the shard's servers, in the background and not too often. Returns when it may ask next.
   Time look_for_views(const Shard& troubled, const std::string* informant = nullptr);
   // Call this every 25 ms or so while requests are in flight. If a server has owed a reply for a while, it
@@ -127,6 +130,7 @@ class Cluster {
   Roster roster_{env_, settings_.servers, settings_.reread_servers};
   std::map<uint32_t, Lookout> lookouts_;  // By group.
   Lookout for_missing_shards_;
+  Time look_everywhere_at_ = Time::min();
   Duration last_answer_took_{0};
   std::set<std::string> asking_;
   std::set<std::string> answering_;

@@ -37,6 +37,8 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
     using Belief = Attendance::Belief;
     const Moment last = std::exchange(self->answered_, sent);
     const Belief belief = self->of_voter_ ? self->attendance_.judge(reading, env.now()) : Belief::kAsOfThis;
+    if (belief == Belief::kNone && self->attendance_.waited(env.now()) > kWaitForAKeeper / 2)
+      self->cluster_.look_everywhere();
     if (belief != Belief::kNone) {
       self->sent_ = belief == Belief::kAsOfThis ? sent : last;
       self->signs_ = std::move(signs);

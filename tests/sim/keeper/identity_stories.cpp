@@ -308,6 +308,40 @@ void most_of_a_group_is_given_up(Stage& stage) {
   expect(stage.get(stage.client(), "item0").status == TESSERA_ABSENT, "the operator's word lets it go on");
 }
 
+// A new client hears the old servers first, and the new ones only when its wait for a keeper is half over.
+void a_whole_group_that_was_given_up_returns(Stage& stage) {
+  stage.must_reach("every server asked for views");
+  stage.put(stage.client(), "gold", "old");
+  Servers old = copy_holders(stage);
+  old.push_back(stage.bystanders().front());
+  for (ServerProcess* server : old) server->machine.pause();
+  const std::array added{&stage.add_server({}), &stage.add_server({}), &stage.add_server({})};
+  stage.edit([&](Spec& spec) {
+    for (const ServerProcess* server : added) spec.servers.push_back(server->role);
+  });
+  stage.world.run_for(3s);
+  stage.edit([&](Spec& spec) { vouch_for_silent_servers({}, stage.operator_thread.wall_ms(), spec); });
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  stage.accept_loss({.no_backup = true, .switched_off = true});
+  stage.until_failover();
+  stage.ledger.history.clear();
+  stage.put(stage.client(), "gold", "new");
+  for (ServerProcess* server : old) {
+    stage.hold(stage.keeper(), *server);
+    server->machine.resume();
+  }
+  ClientProcess& late = stage.add_client({.cluster_id = stage.view().geometry().cluster_id});
+  for (ServerProcess* server : added) stage.hold(late, *server);
+  late.start();
+  stage.await("the client has opened", [&] { return late.is_open(); });
+  const auto get = stage.start(late, {.key = "gold", .timeout = 5s});
+  stage.world.run_for(1100ms);
+  for (ServerProcess* server : added) stage.release(late, *server);
+  expect(stage.finish(get).value == "new", "it reads the new value");
+  for (ServerProcess* server : old) stage.release(stage.keeper(), *server);
+  stage.await_whole();
+}
+
 // ---- Voters ----
 
 void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
@@ -890,6 +924,7 @@ std::vector<Story> identity_stories() {
       {"AnAppendArrivesAfterARestore", an_append_arrives_after_a_restore, {.fold_age_ms = 10}, {}},
       {"AShardLeavesTwoMembersAtOneAddress", a_shard_leaves_two_members_at_one_address, {.shards = 2}, {}},
       {"APausedServerHasNotGoneBack", a_paused_server_has_not_gone_back, {}, {}},
+      {"AWholeGroupThatWasGivenUpReturns", a_whole_group_that_was_given_up_returns, {.servers = 3}, {"no_wait_for_a_keeper"}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {"no_roll_call"}},
       {"AClientIsCutOffWithServersThatAreGivenUp",
        a_client_is_cut_off_with_servers_that_are_given_up,
