@@ -49,7 +49,10 @@ class Attendance {
     Duration server{0};
   };
 
+  void learn_of_a_wrong_clock(Ages before, Ages now);
+
   int64_t stamp_ms_ = 0;
+  Ages ages_;  // In the last reading.
   std::optional<Time> last_sent_;
   std::optional<Time> believed_as_of_;
   std::optional<Time> old_since_;  // When the present stamp was first found to be old.

@@ -69,10 +69,27 @@ TEST(Attendance, BelievesAStampThatRoseLongAgoOnlyForEarlierRequests) {
   EXPECT_EQ(reader.read(20'010, 10'000), Belief::kNone);
 }
 
-TEST(Attendance, ServesASlowReaderWithAWrongClock) {
-  Reader reader{.own_error = 3'600'000};
+TEST(Attendance, ServesASlowReaderWhileBothClocksAreWrong) {
+  Reader reader{.own_error = 3'600'000, .server_error = 60'000};
   EXPECT_EQ(reader.read(100, 0, 3000), Belief::kNone);
   EXPECT_EQ(reader.read(3100, 3000, 3000), Belief::kAsOfTheLast);
+}
+
+TEST(Attendance, LearnsOfOneWrongClockFromTwoReadingsFarApart) {
+  for (Reader reader : {Reader{.own_error = 2000}, Reader{.server_error = -60'000}}) {
+    EXPECT_EQ(reader.read(400, 0), Belief::kNone);
+    EXPECT_EQ(reader.read(3400, 3000), Belief::kAsOfThis);
+    EXPECT_EQ(reader.read(9000, 9000), Belief::kAsOfThis);
+    EXPECT_NE(reader.read(21'500, 20'000), Belief::kAsOfThis);
+  }
+}
+
+TEST(Attendance, TakesNoRestoreOfAServersClockForAnErrorOfItsOwn) {
+  Reader reader;
+  EXPECT_EQ(reader.read(100, 0), Belief::kAsOfThis);
+  reader.server_error = -10'000;
+  EXPECT_NE(reader.read(20'100, 10'000), Belief::kAsOfThis);
+  EXPECT_EQ(reader.read(20'110, 10'000), Belief::kNone);
 }
 
 TEST(Attendance, LearnsOfAWrongClock) {

@@ -10,7 +10,7 @@ first.
 import time
 
 from lib.byhand import ByHand, ip
-from lib.harness import CONTROL, isolate, until, verdict
+from lib.harness import CONTROL, isolate, verdict
 from lib.membership import must
 
 isolate()
