@@ -13,6 +13,6 @@ once while the index kept growing and once behind 39 other puts. No answer is wr
 could merge them. Carrying requests across a resize was not tried. The two seeds give other runs since the code has changed, so they no longer show it.
 
 Clients that are near their servers and merely poll seldom [no longer wait so for one key](bug-one-second-tick-never-gets-its-turn.md). But one that inserts 500 keys in each tick of 0.6 s does pass its deadline
-(`hitch-refuses-saves-for-10-s.py --slow-tick`). Resizes are the likely cause, and it was not traced.
+([`slow-tick-inserts-reach-their-deadline`](bug-slow-tick-inserts-reach-their-deadline.md)).
 
 **Tests.** The script `slow-link-waits`, which is expected to fail. `TheHomeDiesOnASlowLink` holds six writers to 5 s.
