@@ -49,3 +49,13 @@ A killed home, measured as above. No operation failed.
 
 [The benchmarks](../docs/benchmarks.md#this-release) have the runs of `7f6d071` against `abd95f6`, which has the slots' anchors and the keepers' stamps. It does 12%, 11% and 7% fewer operations per CPU-second.
 The median get takes 1,196, 1,130 and 1,081 µs, against 877, 860 and 852. The host held the later commit's runs up for 17, 4 and 29 CPU-seconds, and the earlier one's for under 1.
+
+Through `tessera gateway --unordered`, on the default local cluster with `--memory 2GiB`, `redis-benchmark -c 32 --threads 4` gave these rates in thousands a second, alternately. It rounds a run's time to a quarter of a second.
+
+| load | `7f6d071` | `276bf7c` |
+|---|---|---|
+| 2 million `GET`s of absent keys, in pipelines of 16 | 1,142, 1,332, 1,332 | 666, 615, 615 |
+| 2 million `SET`s of new keys with 30 bytes, in pipelines of 16 | 381, 444, 420 | 363, 363, 363 |
+| 200,000 `INCR`s of 10,000 keys, one at a time | 47, 47, 47 | 44, 47, 44 |
+
+A get of an absent key costs about twice as much. It no longer has a copy of the index to go by, and it reads the anchors too; those two were not timed apart. Encrypted links were not timed.
