@@ -42,8 +42,13 @@ void Presence::look(const ClientSocket::State& socket, const Input& input, Time 
   // A close with a reply unread is a reset, so after any other close the client has all that it acknowledges.
   const uint64_t read = socket.closed ? socket.acknowledged_bytes : input.read_bytes;
   if (late_reply_behind_ && !socket.reset && read > *late_reply_behind_) late_reply_behind_.reset();
-  const bool idle = !input.owed && socket.unread_bytes == 0 && !socket.closed;
-  ignores_replies_ = idle && awaits_reading() && now >= unread_since_ + kSurelyClosesWithin;
+  ignores_replies_ =
+      awaits_reading() && now >= unread_since_ + kSurelyClosesWithin && !input.owed && !socket.closed;
+  // One that sends more after so long has not given up.
+  if (ignores_replies_ && socket.unread_bytes > 0) {
+    ignores_replies_ = false;
+    late_reply_behind_.reset();
+  }
   // The kernel gives only the age of the last bytes. If this thread was held up, others may be far older.
   const Duration unwatched = std::min(socket.since_sent, now - input.watched_until);
   const Duration lain = std::max(socket.since_received, unwatched >= kShortestTimeout ? unwatched : 0ns);

@@ -44,7 +44,7 @@ TEST(Presence, BytesKeepTheAgeThatALookFoundWheneverTheyAreRead) {
   EXPECT_TRUE(presence.timed_out());
 }
 
-TEST(Presence, AClientThatLeavesALateReplyUnreadHoldsUpOthersOnlyBrieflyOrWhileItWaits) {
+TEST(Presence, AClientThatLeavesALateReplyUnreadHoldsUpOthersOnlyBriefly) {
   Presence presence;
   presence.note_arrival(kStart);
   presence.note_command();
@@ -54,10 +54,12 @@ TEST(Presence, AClientThatLeavesALateReplyUnreadHoldsUpOthersOnlyBrieflyOrWhileI
   EXPECT_EQ(presence.seen_for_others(), kStart + 1s);
   presence.look({}, {}, kStart + 2s);
   EXPECT_EQ(presence.seen_for_others(), Time::max());
-  presence.look({.unread_bytes = 10}, {}, kStart + 3s);
-  EXPECT_EQ(presence.seen_for_others(), kStart + 3s);
-  presence.look({.closed = true, .reset = true}, {}, kStart + 4s);
-  EXPECT_TRUE(presence.closed_late());
+  Presence closing = presence;
+  closing.look({.closed = true, .reset = true}, {}, kStart + 3s);
+  EXPECT_TRUE(closing.closed_late());
+  presence.look({.unread_bytes = 10}, {.watched_until = kStart + 3s}, kStart + 3s);
+  EXPECT_FALSE(presence.under_way());
+  EXPECT_EQ(presence.seen_for_others(), kStart + 3s + kShortestTimeout);
 }
 
 TEST(Presence, TimeSpentSendingIsNoWait) {
