@@ -18,6 +18,9 @@ On a machine with two or three times as much work as cores, the longest wait is 
 lesser of the bytes received and sent. It now takes the greater, and also excuses a server that moves an eighth of what the others' links carry. So a link that is slow one way only goes unreported while the other way is busy.
 That bug's script is its test.
 
+**`slow-link-fills-the-cluster`.** The same test found that a nearly full group refused puts once a slow server's copies had moved to the others, because room for a further failover was kept on top. They now spend the room that was kept for a loss,
+so `can_lose` may be 0 meanwhile. `Room.ASlowServerThatKeepsItsBlocksCostsNoRoom` and that bug's script test it.
+
 **Cost.** A server that is wrongly found slow costs its shards a failover in place of a move. One that is merely busy is measured every second.
 
 **Tried, and not kept.** A planned change that let the standby take over still fenced and sealed the slow copy, which took 9 s.

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """While etcd is down, a server that has paused and woken counts again, so gets survive a later crash.
 
-Promises C1 and C19. etcd falls silent, and a holder of blocks pauses for 1.5 s. Since 507d3ae that death
-is drafted, but its return is not. Ten seconds later another holder of blocks dies, the only server that
-is out. In the control the pause comes 8 s into the outage.
+Promises C1 and C19. etcd falls silent, and a holder of blocks pauses for 1.5 s. Ten seconds later another
+holder of blocks dies, the only server that is out. In the control the pause comes 8 s into the outage.
 """
 
 import signal

@@ -154,12 +154,19 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
                                 missing_ > 1 ? Narrowing::kPastRacks : Narrowing::kPastServers);
   fits_at_full_width_ = share_that_fits(geometry, group, tenants, bare_.kept, Narrowing::kNone);
 
+  // The copies of a slow server go where they would after its loss, and take no room from the data.
+  if (std::ranges::any_of(group.servers, &Group::Server::slow)) {
+    Group fast = group;
+    for (Group::Server& server : fast.servers) server.slow = false;
+    fits_meanwhile_ = std::min(bare_.fits, Room(geometry, fast, tenants).share());
+    return;
+  }
   // A drain takes its server's room at once, and the shards that it sends away give theirs back slowly. Until
   // then it spends the room that was kept for a loss, but no more than the others will have in the end.
   if (group.draining == 0 || tenants.leaving == 0 || tenants.leaving == tenants.ordinals.size()) return;
   Tenants staying = tenants;
   staying.ordinals.resize(staying.ordinals.size() - std::exchange(staying.leaving, 0));
-  fits_during_drain_ = std::min(bare_.fits, Room(geometry, group, staying).share());
+  fits_meanwhile_ = std::min(bare_.fits, Room(geometry, group, staying).share());
 }
 
 // On the smallest servers a full log is most of a shard's share. Puts are refused before the log has
@@ -170,7 +177,7 @@ uint64_t Room::reserve(uint64_t fits) const {
 
 // A loss spends the room that was kept for it.
 uint64_t Room::share() const {
-  return missing_ == 0 ? std::max(std::min(ready_.fits, fits_after_loss_), fits_during_drain_) : bare_.fits;
+  return missing_ == 0 ? std::max(std::min(ready_.fits, fits_after_loss_), fits_meanwhile_) : bare_.fits;
 }
 
 uint64_t Room::quota_of(uint64_t fits, uint64_t further_columns) const {

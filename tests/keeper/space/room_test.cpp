@@ -245,6 +245,16 @@ TEST(Room, AnEditThatSendsShardsToAnotherGroupWeighsItWithItsServersBack) {
   EXPECT_NE(objection("abcabc", 1000).find("would have room"), std::string::npos);
 }
 
+TEST(Room, ASlowServerThatKeepsItsBlocksCostsNoRoom) {
+  View whole = view_of(4, 1, std::vector<uint64_t>(5, 384));
+  whole.spec.tuning.homes = 5;
+  for (size_t slow = 0; slow < 5; ++slow) {
+    View view = whole;
+    view.spec.servers[slow].slow = true;
+    EXPECT_GE(room_of(view).quota(), room_of(whole).quota()) << slow;
+  }
+}
+
 TEST(Room, ARackWithServersOutCostsSomeRoomAndNoProtection) {
   // The code, the racks, and how many of them each segment must survive.
   for (const auto& [k, m, racks, can_lose] :
