@@ -20,3 +20,4 @@ the same in both. A crash that leaves most of etcd running fails over as before,
 **Test.** `VotersModel.NoOldViewServesOnceThoseThatKnewBetterAreLost` ends every history of up to three commits with an old etcd and every mix of
 restarted, given-up and silent servers. It finds the old value under the former rule, and none under this one. The stories
 `TheHalfThatWentOnRestartsAndEtcdGoesBack`, `HalfOfASmallGroupRestarts` and `HalfOfASmallGroupRestartsWithEtcd`, and the script.
+`small-group-restarts-a-rack-and-etcds-leader` shows that an election in etcd calls for no operator.
