@@ -65,6 +65,7 @@ bool Resizer::due() {
     retry_at_ = std::min(retry_at_, owner_.env().now());
   }
   if (rehash_ && rehash_->outdated()) rehash_.reset();
+  restore_waits_ = should_drop_given_up();
   awaits_count_ = awaits_count_ && !segments_.counted();
   if (segments_.estimated()) sizing_.observe(owner_.env().now(), segments_.totals().keys);
   if (rehash_) return !rehash_->ready();

@@ -233,6 +233,21 @@ void paused_holders_wake_before_their_keys_are_given_up(Stage& stage) {
   expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
 }
 
+void a_restore_has_asked_for_room_before_a_loss(Stage& stage) {
+  const auto holders = store_items(stage);
+  store(&stage.home().region()[Directory(stage.view().geometry()).call(ShardId{0})],
+        Word{static_cast<uint64_t>(Call::kRoomToRestore), stage.view().epoch});
+  stage.world.run_for(2s);
+  lose_two(holders);
+  const std::set<int> lost = await_lost_items(stage);
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the loss is given up", [&] { return stage.view().losses_accepted == number; });
+  stage.world.run_for(5s);
+  expect(!stage.view().doubts_absence(), "the given-up slots stay");
+  stage.edit([&](Spec& spec) { spec.losses_settled = number; });
+  expect_exactly_absent(stage, lost);
+}
+
 void a_restore_finds_the_shard_full_of_given_up_slots(Stage& stage) {
   stage.must_reach("given-up slots dropped");
   ClientProcess& player = stage.client();
@@ -295,6 +310,7 @@ std::vector<Story> loss_stories() {
        a_restore_finds_the_shard_full_of_given_up_slots,
        {.k = 4, .servers = 7, .fold_age_ms = 200, .slots = 256, .max_segments = 16},
        {"drop_without_doubt"}},
+      {"ARestoreHasAskedForRoomBeforeALoss", a_restore_has_asked_for_room_before_a_loss, kWide, {}},
       {"TheWordThatThereIsNoBackupLapses", the_word_that_there_is_no_backup_lapses, kWide, {}},
       {"PausedHoldersWakeBeforeTheirKeysAreGivenUp",
        paused_holders_wake_before_their_keys_are_given_up,
