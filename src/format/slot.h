@@ -122,6 +122,12 @@ class Slot {
     return intact() && (!full() || are_close(version(), known) ||
                         (lost_as(kLostWithKey) && low_bits(word_.high, kLengthAt) == 0));
   }
+  // Whether a write or a move has come between the two. Nobody builds on a damaged slot, so that one was
+  // sound.
+  bool has_moved_on_from(Slot earlier) const {
+    return intact() && !lost() && version() - earlier.version() < uint64_t{1} << 32 &&
+           with_claims(0) != earlier.with_claims(0);
+  }
   bool lost() const { return full() && length() <= (kSeveralLost | kGivenUp); }
   bool given_up() const { return lost() && (length() & kGivenUp) != 0; }
   // Whether a key with another fingerprint is certainly not here.

@@ -38,5 +38,5 @@ with Cluster(memory="256MiB", fold_age_ms=200) as cluster:
     puts = census(cluster, "put", "player", 1000, SIZE, 1500)
 verdict(
     puts.count("=") >= 990,
-    f"{status['live_bytes'] / status['usable_bytes']:.0%} full; puts of new keys after accept-loss: {tally(puts)}",
+    f"{status['live_bytes'] / status['usable_bytes']:.0%} full; new keys after accept-loss: {tally(puts)}",
 )

@@ -240,7 +240,26 @@ Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt s
 
 Task<Fetch> check_strays(Shard& shard, std::shared_ptr<Route> route, Job& job, std::vector<SlotAt> strays) {
   TESSERA_PROBE("client asked the record of a stray slot");
-  for (const SlotAt stray : strays) {
+  // Such slots are much written. For a client that polls seldom, their records are gone by the time it asks.
+  std::vector<RecordRead> headers(strays.size());
+  std::vector<Word> again(strays.size());
+  Round reading;
+  HomeRound looking(shard, *route);
+  for (size_t i = 0; i < strays.size(); ++i) {
+    if (!strays[i].slot.lost()) headers[i].start(reading, shard, *route, strays[i].slot, kRecordHeaderBytes);
+    looking.read_slot(strays[i].index, again[i]);
+  }
+  ++shard.cluster().stats().round_trips;
+  const bool looked = co_await looking;
+  const bool read = co_await reading;
+  if (!looked) co_return Fetch::kTrouble;
+  for (size_t i = 0; i < strays.size(); ++i) {
+    const SlotAt stray = strays[i];
+    const Bytes header = read ? headers[i].bytes() : Bytes();
+    if (route->loaded(again[i]).has_moved_on_from(stray.slot) ||
+        (header.size() == kRecordHeaderBytes &&
+         RecordCodec::peek(header.data()).version == stray.slot.version()))
+      continue;
     Fetched record;
     const Fetch result = co_await fetch(shard, route, job, stray, record);
     if (result == Fetch::kFound) continue;

@@ -41,16 +41,14 @@ struct Strangers {
   std::array<Anchor, kBucketSlots> anchors;
 };
 
-// Nobody builds on a damaged slot, so one that has moved on was sound, even if its record has gone since.
+// Its record may have gone since it was read.
 Task<bool> is_sound(ShardOwner& owner, SegmentTable& segments, SlotAt seen) {
   TESSERA_PROBE("keeper asked the record of a stray slot");
   if (co_await ask_its_record(owner, segments, seen) == Standing::kSound) co_return true;
   Word word;
   if (!co_await read_words(owner, Copy(owner.home()), owner.layout().slot(seen.index), {&word, 1}))
     co_return false;
-  const Slot now(word);
-  co_return now.intact() && are_close(now.version(), seen.slot.version()) &&
-      now.with_claims(0) != seen.slot.with_claims(0);
+  co_return Slot(word).has_moved_on_from(seen.slot);
 }
 
 Task<bool> check_strangers(ShardOwner& owner, SegmentTable& segments, std::span<Strangers> all,

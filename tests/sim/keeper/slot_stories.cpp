@@ -165,6 +165,20 @@ void slots_drift_away_from_their_anchors(Stage& stage) {
   for (int i = 1; i < 8; ++i) stage.expect_value(key(i), "");
 }
 
+void a_slow_poller_looks_beside_a_slot_that_has_drifted(Stage& stage) {
+  stage.must_reach("client asked the record of a stray slot");
+  ClientProcess& smith = stage.client("sword");
+  leave_the_anchors_behind(stage);
+  ClientProcess& game = stage.open_client({}, 500ms);
+  const auto get = stage.start(game, {.key = "shield"});
+  const auto put = stage.start(game, putting("helmet", "new"));
+  while (!*get || !*put) {
+    stage.put(smith, "sword", std::string(400, 's'));
+    stage.world.run_for(10ms);
+  }
+  expect((*get)->status == TESSERA_ABSENT && (*put)->status == TESSERA_OK, "a busy neighbour starves nobody");
+}
+
 void a_bit_flips_in_a_live_slot_and_no_server_has_room(Stage& stage) {
   stage.must_reach("live slot mended in place");
   put_and_fold(stage, "sharp");
@@ -243,6 +257,10 @@ std::vector<Story> slot_stories() {
       {"ABitFlipsInALiveSlotAndNoServerHasRoom",
        a_bit_flips_in_a_live_slot_and_no_server_has_room,
        kSlow,
+       {}},
+      {"ASlowPollerLooksBesideASlotThatHasDrifted",
+       a_slow_poller_looks_beside_a_slot_that_has_drifted,
+       {.fold_age_ms = 10, .slots = 8},
        {}},
       {"BitsFlipInALiveSlotOneAfterAnother", bits_flip_in_a_live_slot_one_after_another, kSlow, {}},
       {"BitsFlipInASlotThatOnlyFoldingMeets",
