@@ -10,4 +10,4 @@
 
 **Cost.** None. It reads less than before.
 
-**Tests.** `tests/repros/slow-poller-starves-beside-a-stray.py`, and the story `ASlowPollerLooksBesideASlotThatHasDrifted`.
+**Tests.** `tests/repros/slow-poller-starves-beside-a-stray.py`, and the story `ASlowPollerLooksBesideASlotThatHasDrifted`. The script passed one run of five without the fix, and the story fails without it.
