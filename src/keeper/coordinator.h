@@ -28,8 +28,9 @@ class Coordinator {
   };
   struct Holders {
     std::vector<EtcdRun> runs;
-    size_t answers = 0;        // Also of the runs that hold something else.
-    bool has_changed = false;  // In some run.
+    std::vector<EtcdRun> behind;  // They hold it too, but their clocks are behind.
+    size_t answers = 0;           // Also of the runs that hold something else.
+    bool has_changed = false;     // In some run.
   };
 
   struct Pair {
@@ -70,7 +71,7 @@ class Coordinator {
       ++holders.answers;
       const bool holds = entry.value == wanted.value && entry.writes == wanted.writes;
       holders.has_changed = holders.has_changed || !holds;
-      if (holds && !member.is_behind(cluster_ms)) holders.runs.push_back(member.run);
+      if (holds) (member.is_behind(cluster_ms) ? holders.behind : holders.runs).push_back(member.run);
     }
     co_return holders;
   }

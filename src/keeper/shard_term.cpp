@@ -324,9 +324,11 @@ Task<Coordinator::Holders> ShardTerm::find_holders(std::vector<EtcdRun> enough) 
 // Whether the servers or etcd show that the shard has never gone on from this view. If they cannot, it marks
 // the view as unproven.
 Task<bool> ShardTerm::prove() {
-  if (!rests_on_etcd(view_, [this](const Member& member) { return presence_of(member, is_held(member)); }))
+  View view = view_;
+  if (outvoted_rivals_of_ == view.generation.promise()) view.former_voters.clear();
+  if (!rests_on_etcd(view, [this](const Member& member) { return presence_of(member, is_held(member)); }))
     co_return true;
-  const std::vector<EtcdRun> named = oldest_runs(view_);
+  const std::vector<EtcdRun> named = oldest_runs(view);
   if (!named.empty()) {
     if (env().now() < next_proof_at_) co_return false;
     const Coordinator::Holders holders = co_await find_holders(named);
@@ -334,7 +336,8 @@ Task<bool> ShardTerm::prove() {
     next_proof_at_ = env().now() + kBetweenTriesOfProof;
     if (holders.answers == 0 || !certain_) co_return false;
     if (!proof_awaited_since_) proof_awaited_since_ = env().now();
-    const size_t disowning = holders.answers - count_named(holders.runs, named);
+    const size_t disowning =
+        holders.answers - count_named(holders.runs, named) - count_named(holders.behind, named);
     if (2 * disowning < named.size() && env().now() < *proof_awaited_since_ + kLongestWaitForProof)
       co_return false;
   }
@@ -360,6 +363,13 @@ Task<bool> ShardTerm::announce() {
       round.write(*link, directory_.promise(shard_), bytes_of(promise));
   }
   co_await round;
+  // Voters that are gone make no such quorum, whatever is_quorum() allows for them.
+  const auto has_heard = [this](uint32_t id) {
+    return view_.member(id) != nullptr && is_held(*view_.member(id));
+  };
+  if (Tally(view_.former_voters, has_heard, are_most_of(health.etcd_runs, view_.former_etcd_runs))
+          .is_quorum())
+    outvoted_rivals_of_ = promise;
   co_return announced_ = holds_quorum(view_, health);
 }
 

@@ -115,7 +115,9 @@ class ShardTerm final : public ShardOwner {
   Time holders_until_;
   std::optional<Time> proof_awaited_since_;
   Time next_proof_at_;
-  View before_draft_;  // The view that the present one follows, if that is a draft.
+  Word outvoted_rivals_of_;  // A generation that a quorum of its former voters has heard of, so it has no
+                             // rival.
+  View before_draft_;        // The view that the present one follows, if that is a draft.
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;
