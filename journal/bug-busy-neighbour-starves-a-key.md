@@ -10,4 +10,6 @@
 
 **Cost.** One more round trip after a client's first lost claim on a key that has request ids.
 
-**Tests.** The story `ASlowPollerHasABusyNeighbour`, and the script, which now finds its pair of keys by the round trips of a get.
+**Tests.** The story `ASlowPollerHasABusyNeighbour`, and the script, which now finds its pair of keys by the round trips of a get. It erases the candidates in blocks, which cut a run from minutes to about 11 s.
+
+The story is the better guard. With this fix and the [later one for slow writers](bug-one-second-tick-never-gets-its-turn.md) both taken out, on a busy machine, the script failed 1 of 8 runs, and 0 of 2 with its earlier set-up.
