@@ -11,4 +11,4 @@
 **Test.** The script, which needs 24 cores.
 
 On a machine with two or three times as much work as cores, the script passed four runs of six. In the other two the load fell too far behind its rate, and the control, which has no crash, fell 7 s behind too.
-It stays among the expected failures until it has passed five times on a quiet one.
+On a quiet one it passed six runs of six.

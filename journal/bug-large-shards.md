@@ -6,8 +6,8 @@
 
 **Cause.** The copy of the index and the turns of the rebuild held folding up, so the log filled.
 
-**Fix.** A keeper's jobs now go in short steps beside folding (`bug-keepers-jobs.md`). The script needs a quiet machine and has not been run on this
-code, so the bug counts as open.
+**Fix.** A keeper's jobs now go in short steps beside folding (`bug-keepers-jobs.md`). The script needs a quiet machine. On a busy one, service held through
+none of its three events, so the bug is open.
 
 **Cost.** None that was measured.
 

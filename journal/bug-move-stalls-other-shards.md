@@ -11,4 +11,4 @@
 **Tests.** The stories `AClientClosesTheChunkOfABrokenConnection` and `ShardsTakeTurnsToMove`, and the script.
 
 On a machine with two or three times as much work as cores, the script passed four runs of six, and the other two waited 291 and 320 ms. In a run that passed, nearly all of a pause was the copy of the log to the new standby, at 120 ms.
-It stays among the expected failures until it has passed five times on a quiet one.
+On a quiet one it passed five runs of five, with longest writes of 32, 32, 181, 194 and 201 ms against its 250.

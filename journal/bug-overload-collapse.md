@@ -32,9 +32,9 @@ Stalls of 0.2 and 0.4 s as the threshold gave results within the noise of each o
 **Cost.** A client that reads, had nine or more requests in flight, and was not polled for half a second, refuses a burst of over 256 as busy until a get has been quick. A submit reads the clock for one new key in 128.
 
 **What remains.** Some accepted requests still reach their deadline. They are about as many as the writes of the hottest keys, whose starved writers take turns ([`slow-link-waits`](bug-slow-link-waits.md)), but they were not counted by kind.
-At full size on a quiet machine, one run did 60% of the calm rate, and 9.2 of 26.9 million accepted requests failed. Their cause was not traced. `many-writers` passed there, with a p99 of 44 ms.
+At full size on a quiet machine, one run did 60% of the calm rate, and 9.2 of 26.9 million accepted requests failed. Their cause was not traced. `many-writers` is fixed: it passed both runs there, with a p99 of 44 and 72 ms.
 
 A second reader found that script looser than the first one, because it counted answers that came many seconds late and let any planned move pass. It now has its warm-up back, with clients that drop a refused request. A second storm follows
-once the homes have spread, and no epoch may change in it. That version has not run on a quiet machine, and gave no verdict on a busy one.
+once the homes have spread, and no epoch may change in it. That version gave no verdict on a quiet machine or a busy one: a load exited with 3, which was not traced.
 
 **Tests.** `PressedClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <future>
 #include <limits>
+#include <mutex>
 #include <sstream>
 #include <stdexcept>
 #include <system_error>
@@ -248,12 +249,13 @@ std::vector<std::string> servers_in(const std::string& path) {
 }
 
 // This is called amid requests, and the fault that hides the servers may have made the file system hang too.
-// So another thread reads, and what takes long is given to a later call.
+// So another thread reads, and what takes long is given to a later call. A keeper's threads share one.
 class Rereader {
  public:
   explicit Rereader(std::string path) : path_(std::move(path)) {}
 
   std::vector<std::string> operator()() {
+    const std::scoped_lock lock(mutex_);
     if (!reading_.valid()) {
       const auto read = std::make_shared<std::packaged_task<std::vector<std::string>()>>(
           [path = path_] { return servers_in(path); });
@@ -274,7 +276,8 @@ class Rereader {
   static constexpr std::chrono::milliseconds kLongestWait{50};
 
   std::string path_;
-  std::shared_future<std::vector<std::string>> reading_;
+  std::mutex mutex_;
+  std::future<std::vector<std::string>> reading_;
 };
 
 }  // namespace
@@ -291,7 +294,8 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
     if (config) {
       config->client.secret.value =
           net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
-      config->client.reread_servers = Rereader(std::filesystem::absolute(name).string());
+      const auto rereader = std::make_shared<Rereader>(std::filesystem::absolute(name).string());
+      config->client.reread_servers = [rereader] { return (*rereader)(); };
     }
     return config;
   } catch (const std::exception& problem) {

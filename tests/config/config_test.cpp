@@ -59,6 +59,21 @@ TEST(Config, AFileThatHangsHoldsUpNoCallerAndIsReadInTheEnd) {
   EXPECT_TRUE(support::eventually([&] { return reread() == std::vector<std::string>{"a:1"}; }));
 }
 
+TEST(Config, SeveralThreadsMayReadTheServersAgain) {
+  const support::TempDir dir;
+  support::write_file(dir.path() / "s", "open sesame");
+  support::write_file(dir.path() / "c.toml", kLeast);
+  std::string error;
+  const auto reread = load_config(dir.path() / "c.toml", error).value_or(Config{}).client.reread_servers;
+  ASSERT_TRUE(reread) << error;
+  const auto read_often = [&] {
+    for (int i = 0; i < 200; ++i) EXPECT_THAT(reread(), testing::AnyOf(ElementsAre(), ElementsAre("a:1")));
+  };
+  const std::jthread one(read_often);
+  const std::jthread another(read_often);
+  read_often();
+}
+
 TEST(Config, ReadsEveryKeyAndTheSecretBesideTheFile) {
   const support::TempDir dir;
   support::write_file(dir.path() / "s", " open sesame\r\n");

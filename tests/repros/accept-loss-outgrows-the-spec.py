@@ -4,7 +4,8 @@
 docs/backup.md, "After a power cut". accept_listed_loss (src/admin/accept_loss.cpp) puts 28 bytes for each
 shard into the spec, and 4 more for each of its members. edit_spec then has find_fault (src/format/spec.cpp)
 weigh that against the room in a view, although View::follow leaves the losses out of views. So that 34
-servers and 8 shards show it, their names and racks are as long as is allowed. The control has short racks.
+servers and 8 shards show it, their names and racks are about as long as `create` allows. The control has
+short racks.
 By arithmetic, ordinary names need about 500 servers with the default shards, or 750 shards in groups of ten.
 """
 
@@ -23,7 +24,7 @@ class Racked(ByHand):
         if "rack" not in (text := file.read_text()):
             for n, name in enumerate(names):
                 text = text.replace(
-                    f'{name}:7100"\n', f'{name}:7100"\nrack = "{n:0{2 if CONTROL else 255}}"\n'
+                    f'{name}:7100"\n', f'{name}:7100"\nrack = "{n:0{2 if CONTROL else 250}}"\n'
                 )
             file.write_text(text)
         super().boot(node, members)
