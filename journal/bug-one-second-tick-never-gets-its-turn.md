@@ -1,6 +1,6 @@
 # `one-second-tick-never-gets-its-turn` and `many-slow-pollers-wait`
 
-**Found by** a tester of the fix for `slow-tick-never-gets-its-turn`, and the manual.
+**Found by** an independent test of the fix for `slow-tick-never-gets-its-turn`, and the manual.
 
 **How they showed.** Beside a client that increments a key 60 times a second, all 3 increments of a client that polls once a second reached their deadline. So did 49 of 100 clients that poll every 50 ms and each increment one key.
 

@@ -2,7 +2,7 @@
 
 This is **open**.
 
-**Found by** a tester of the client's limit on requests.
+**Found by** an independent test of the client's limit on requests.
 
 **How it shows.** With no fault, a game that polls every 0.6 s and inserts 500 keys in each tick had 15,402 of 17,500 puts reach their deadline. No answer is wrong.
 

@@ -1,6 +1,6 @@
 # `wrong-clock-idle-client-is-never-served`
 
-**Found by** a tester of [the fix that brought stamps](bug-group-goes-back-under-live-keepers.md), which caused it.
+**Found by** an independent test of [the fix that brought stamps](bug-group-goes-back-under-live-keepers.md), which caused it.
 
 **How it showed.** A client whose clock was 2 s ahead made a get every 3 s, with a timeout of 100 ms. In a healthy cluster, most such clients were never answered.
 
