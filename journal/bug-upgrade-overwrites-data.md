@@ -15,3 +15,6 @@ The programs of 0.1.0 cannot name those steps: they close at the greeting, and s
 
 **Tests.** `tests/repros/upgrade-overwrites-data.py`. `tests/repros/upgrade-from-first-release.py` tries the old manual's rolling upgrade on a loaded cluster of 0.1.0, then follows the changelog, and
 compares every key and expiry.
+
+That script once failed on a busy machine, because the old `ok-to-stop` still said yes 3 s after its keepers were killed. etcd lists a dead keeper for up to 2.5 s, and longer when it is starved. The script now waits
+until those keepers' leases are gone, so a yes can only rest on the new keepers. `rolling-upgrade-from-last-release.py` runs 0.3.0 beside this build.

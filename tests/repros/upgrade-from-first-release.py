@@ -10,4 +10,4 @@ from lib.harness import isolate
 from lib.upgrade import check_upgrade_from
 
 isolate()
-check_upgrade_from(programs_of("7f6d071", "TESSERA_FIRST_RELEASE_BIN"), lease_s=2)
+check_upgrade_from(programs_of("7f6d071", "TESSERA_FIRST_RELEASE_BIN"))

@@ -3,6 +3,7 @@ tries a rolling upgrade, which must stop with every key intact. `--control` leav
 """
 
 import re
+import subprocess
 import time
 
 from lib import harness
@@ -64,10 +65,21 @@ def expect_refusal(what, text, code=2):
         verdict(False, f"{what} does not refuse with the upgrade step: exit {code}, {text[-200:]}")
 
 
-def try_the_rolling_upgrade(cluster, old, new, expected, lease_s):
+def leases(cluster):
+    address = cluster.ips[cluster.etcds[0]] + ":2379"
+    listed = subprocess.check_output(["etcdctl", "--endpoints", address, "lease", "list"], text=True)
+    return set(listed.splitlines()[1:])
+
+
+def try_the_rolling_upgrade(cluster, old, new, expected):
     install(cluster, new)
-    restart(cluster, *cluster.keepers)
-    time.sleep(lease_s + 1)
+    cluster.kill(*cluster.keepers)
+    if not (of_the_dead := leases(cluster)):
+        raise SystemExit("etcd does not list the old keepers")
+    for node in cluster.keepers:
+        cluster.boot(node)
+    time.sleep(3)  # For the new keepers to announce themselves, if they do.
+    until(lambda: not leases(cluster) & of_the_dead, 20, "etcd has dropped the killed keepers")
     expect_refusal("a new keeper", (cluster.dir / "keeper-0.log").read_bytes())
     address = cluster.addresses[cluster.servers[0]]
     for words in ["get", "item:1"], ["ok-to-stop", address, "--wait", "--timeout-s", 20], ["create"]:
@@ -89,13 +101,12 @@ def try_the_rolling_upgrade(cluster, old, new, expected, lease_s):
         verdict(False, f"the rolling upgrade has changed {differences} keys")
 
 
-def check_upgrade_from(old, lease_s):
-    """`lease_s` is how long etcd goes on listing a killed keeper of the old release."""
+def check_upgrade_from(old):
     new, harness.BIN = harness.BIN, old
     with ByHand(servers=7, memory="512MiB", code="4+2", shards=4) as cluster:
         expected = with_gateway(cluster, load)
         if not CONTROL:
-            try_the_rolling_upgrade(cluster, old, new, expected, lease_s)
+            try_the_rolling_upgrade(cluster, old, new, expected)
 
         backup, config = cluster.dir / "upgrade.backup", cluster.dir / "cluster.toml"
         must(cluster, "backup", backup)

@@ -2,7 +2,7 @@
 """A loaded cluster of release 0.2.0 moves to this build whole, and a rolling upgrade stops with nothing lost.
 
 The first run builds commit 246464b into build/earlier-246464b, which takes minutes.
-TESSERA_RELEASE_BIN names the programs of one that is built already.
+TESSERA_SECOND_RELEASE_BIN names the programs of one that is built already.
 """
 
 from lib.earlier import programs_of
@@ -10,4 +10,4 @@ from lib.harness import isolate
 from lib.upgrade import check_upgrade_from
 
 isolate()
-check_upgrade_from(programs_of("246464b", "TESSERA_RELEASE_BIN"), lease_s=4)
+check_upgrade_from(programs_of("246464b", "TESSERA_SECOND_RELEASE_BIN"))
