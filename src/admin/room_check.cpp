@@ -1,5 +1,6 @@
 #include "admin/room_check.h"
 
+#include <array>
 #include <climits>
 #include <ranges>
 #include <set>
@@ -42,12 +43,55 @@ uint64_t storable_in(const View& view, uint64_t keys, bool for_moves = false,
   return storable_bytes(view.geometry(), for_moves ? room.quota_for_moves() : room.quota());
 }
 
-// How many racks the group of such a view could lose.
+// How many racks the data of such a view would outlast.
+int racks_that_data_survives(View view) {
+  return next_segment_can_lose(view, [&](uint32_t member) { return view.is_up(member); });
+}
+
+// How many the group could lose, and go on serving.
 int racks_to_spare(View view) {
   const IsAlive up = [&](uint32_t member) { return view.is_up(member); };
   view.voters = elect_voters(view);
-  return std::min({next_segment_can_lose(view, up), std::max(service_can_lose(view, up), 0),
+  return std::min({racks_that_data_survives(view), std::max(service_can_lose(view, up), 0),
                    view.voters.empty() ? INT_MAX : std::max(quorum_can_lose(view, up), 0)});
+}
+
+// Each counts by itself, since a group that a rack's loss would stop may have data that outlasts it.
+constexpr std::array kMeasures{racks_to_spare, racks_that_data_survives};
+
+// How a shard is less safe under one view than under another, if so.
+std::optional<std::string> find_lost_rack(const View& before, const View& after) {
+  for (const auto measure : kMeasures) {
+    if (measure(after) >= measure(before)) continue;
+    return "group " + std::to_string(working_group(after)) + " would survive the loss of " +
+           std::to_string(measure(after)) + " racks, and its data survives " +
+           std::to_string(measure(before));
+  }
+  return std::nullopt;
+}
+
+// Keepers hold a drain back only for a rack that may return. Once that is removed they would finish it.
+std::optional<std::string> find_weakening_drain(const ClusterStatus& status, const Spec& changed) {
+  Spec undrained = changed;
+  std::string addresses;
+  for (ServerSpec& server : undrained.servers) {
+    const ServerStatus* seen = status.find(server.address);
+    // One that was not draining when the status was read may have been given data since.
+    if (!server.draining || seen == nullptr || !seen->reachable || (seen->draining && !seen->holds_data))
+      continue;
+    server.draining = false;
+    addresses += " " + server.address;
+  }
+  if (addresses.empty()) return std::nullopt;
+  assign_shards(undrained);
+  for (const ShardStatus& shard : status.shards) {
+    const auto under = [&](const Spec& spec) { return with_all_up(foresee(spec, shard.shard, &status)); };
+    const auto loss = find_lost_rack(under(undrained), under(changed));
+    if (loss && find_lost_rack(under(status.spec), under(changed)))
+      return "a drain is under way, after which " + *loss +
+             "; add servers in other racks first, or run `tessera drain --undo" + addresses + "`";
+  }
+  return std::nullopt;
 }
 
 // Whether a server of the group takes data under one spec, and not under the other.
@@ -118,23 +162,26 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
 
 std::optional<std::string> find_lasting_weakness(const ClusterStatus& status, Spec changed) {
   assign_shards(changed);
-  const auto spare_in = [&](const Spec& spec) {
-    std::map<uint32_t, int> by_group;
-    for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
-      if (!by_group.contains(spec.shard_groups[shard]))
-        by_group[spec.shard_groups[shard]] = racks_to_spare(with_all_up(foresee(spec, shard, &status)));
+  for (const auto measure : kMeasures) {
+    const auto spare_in = [&](const Spec& spec) {
+      std::map<uint32_t, int> by_group;
+      for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
+        if (!by_group.contains(spec.shard_groups[shard]))
+          by_group[spec.shard_groups[shard]] = measure(with_all_up(foresee(spec, shard, &status)));
+      }
+      return by_group;
+    };
+    const int now = std::ranges::min(spare_in(status.spec) | std::views::values);
+    const auto then = spare_in(changed);
+    for (const ShardStatus& shard : status.shards) {
+      const uint32_t group = changed.shard_groups[shard.shard];
+      if (group == shard.group || then.at(group) >= now) continue;
+      return "shards would move to group " + std::to_string(group) + ", which survives the loss of " +
+             std::to_string(then.at(group)) + " racks, and the cluster survives " + std::to_string(now) +
+             "; add servers in other racks first";
     }
-    return by_group;
-  };
-  const int now = std::ranges::min(spare_in(status.spec) | std::views::values);
-  const auto then = spare_in(changed);
-  for (const ShardStatus& shard : status.shards) {
-    const uint32_t group = changed.shard_groups[shard.shard];
-    if (group == shard.group || then.at(group) >= now) continue;
-    return "shards would move to group " + std::to_string(group) + ", which survives the loss of " +
-           std::to_string(then.at(group)) + " racks, and the cluster survives " + std::to_string(now) +
-           "; add servers in other racks first";
   }
+  if (auto drain = find_weakening_drain(status, changed)) return drain;
   return find_lack_of_room(status, std::move(changed));
 }
 
@@ -152,15 +199,13 @@ std::optional<std::string> find_weakness(const ClusterStatus& status, Spec chang
     }
     // Servers that are down may return, and the change would then have cost a rack after all.
     for (const bool all_up : {false, true}) {
-      const auto spare = [&](const Spec& spec) {
+      const auto under = [&](const Spec& spec) {
         const View then = foresee(spec, shard.shard, &status);
-        return racks_to_spare(all_up ? with_all_up(then) : then);
+        return all_up ? with_all_up(then) : then;
       };
-      if (spare(changed) >= spare(status.spec)) continue;
-      return "group " + std::to_string(group) + " would survive the loss of " +
-             std::to_string(spare(changed)) + " racks, and its data survives " +
-             std::to_string(spare(status.spec)) +
-             (all_up ? " with every server up; remove those that are dead, or" : " now;") +
+      const auto loss = find_lost_rack(under(status.spec), under(changed));
+      if (!loss) continue;
+      return *loss + (all_up ? " with every server up; remove those that are dead, or" : " now;") +
              " add servers in other racks first";
     }
   }

@@ -19,7 +19,8 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
 std::optional<std::string> find_weakness(const ClusterStatus& status, Spec changed);
 
 // For an edit that brings servers back or removes them, and so must be possible while others are down. It
-// objects only if shards would move to where the cluster is weaker, or lacks room, even with every server up.
+// objects only to what would last with every server up: shards that move to a weaker group, a drain under way
+// that now costs a rack, or a lack of room.
 std::optional<std::string> find_lasting_weakness(const ClusterStatus& status, Spec changed);
 
 }  // namespace tessera

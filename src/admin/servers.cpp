@@ -244,4 +244,21 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
                                std::move(patience));
 }
 
+Task<Verdict> retune(Operator& admin, std::function<void(Tuning&)> change) {
+  Spec spec;
+  if (Verdict verdict = co_await admin.read(spec); verdict.status != TESSERA_OK) co_return verdict;
+  Tuning tuning = spec.tuning;
+  change(tuning);
+  SpecEdit edit = [&](Spec& edited) {
+    change(edited.tuning);
+    return Failure();
+  };
+  if (tuning.homes != spec.tuning.homes) {
+    // A cluster that shows nothing may be tuned too.
+    if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK)
+      edit = checked(find_lack_of_room, std::move(now), std::move(edit));
+  }
+  co_return co_await admin.edit(std::move(edit));
+}
+
 }  // namespace tessera

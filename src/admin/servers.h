@@ -1,4 +1,5 @@
-// The commands that change which servers a cluster has. Each may be repeated if its outcome was unknown.
+// The commands that change which servers a cluster has, or how it uses them. Each may be repeated if its
+// outcome was unknown.
 #pragma once
 
 #include "admin/operator.h"
@@ -19,5 +20,8 @@ Task<Verdict> undo_drain(Operator& admin, Addresses addresses, Patience patience
 // Takes servers out of the cluster that are drained, or dead and rebuilt. Once it has succeeded, no shard
 // uses them or will use them, so they can be stopped.
 Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience patience);
+
+// Stores a change of the settings. The number of homes decides where the copies lie, and so how much fits.
+Task<Verdict> retune(Operator& admin, std::function<void(Tuning&)> change);
 
 }  // namespace tessera

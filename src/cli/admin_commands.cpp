@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "admin/accept_loss.h"
+#include "admin/servers.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
@@ -50,10 +51,8 @@ void create(const Options& options) {
 void tune(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
   if (!options.tuning.empty()) {
-    admin.edit([&](Spec& spec) {
-      options.tuning.apply(spec.tuning);
-      return Failure();
-    });
+    admin.run(
+        [&](Operator& each) { return retune(each, [&](Tuning& tuning) { options.tuning.apply(tuning); }); });
     if (const auto keepers = admin.live_keepers(); keepers && keepers->empty()) {
       std::cerr << "The change is stored. It takes effect once a `tessera keeper` runs.\n";
     } else {

@@ -306,6 +306,31 @@ TEST(RoomCheck, GroupsGetShardsByTheirMemory) {
   EXPECT_EQ(std::ranges::count(grown.shard_groups, 1U), view.geometry().shards / 4);
 }
 
+TEST(RoomCheck, ADrainKeepsDataSafeFromARackWhoseLossWouldStopTheGroup) {
+  const View view = view_of(2, 2, std::vector<uint64_t>(6, 1024), "aaaabb");
+  for (const size_t server : {0, 5}) {
+    Spec drained = view.spec;
+    drained.servers[server].draining = true;
+    EXPECT_EQ(find_weakness(status_of(view, 1), drained).has_value(), server == 5);
+  }
+}
+
+TEST(RoomCheck, ADeadRackStaysListedWhileADrainCountsOnIt) {
+  const auto objection = [](std::string_view racks, bool holds_data) {
+    View view = without(view_of(2, 1, std::vector<uint64_t>(racks.size(), 1024), racks), racks.size());
+    view.spec.servers[2].draining = true;
+    ClusterStatus status = status_of(view, 1);
+    status.servers[2].draining = true;
+    status.servers[2].holds_data = holds_data;
+    view.spec.servers.pop_back();
+    return find_lasting_weakness(status, view.spec).value_or("");
+  };
+  EXPECT_NE(objection("aabcd", true).find("drain --undo s2"), std::string::npos);
+  EXPECT_EQ(objection("aabcd", false), "");
+  EXPECT_EQ(objection("aabcde", true), "");
+  EXPECT_EQ(objection("aaabc", true), "");  // The rack is lost with or without the drain.
+}
+
 TEST(RoomCheck, ANewClusterNeedsRoom) {
   const View view = view_of(4, 1, std::vector<uint64_t>(6, 256));
   EXPECT_FALSE(find_lack_of_room(view.spec));

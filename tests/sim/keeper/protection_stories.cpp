@@ -132,6 +132,25 @@ void a_rack_is_out_while_a_server_is_drained(Stage& stage) {
   });
 }
 
+void a_rack_is_removed_while_a_server_is_drained(Stage& stage) {
+  store_a_few_segments(stage);
+  const std::string leaving = stage.servers[2].role.address;
+  const std::string dead = stage.servers.back().role.address;
+  stage.servers.back().kill();
+  stage.world.run_for(2s);
+  stage.await_whole();
+  stage.edit([&](Spec& spec) { spec.servers[2].draining = true; });
+  stage.world.run_for(2s);
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  const Verdict removal = stage.run(remove_servers(admin, {dead}, {}));
+  stage.world.run_for(3s);
+  expect_a_rack_for_each_block(stage, "no block gives up its rack");
+  expect(removal.status == TESSERA_INVALID, "the removal is refused while the drain waits");
+  expect(stage.run(undo_drain(admin, {leaving}, {})).status == TESSERA_OK, "the drain can be undone");
+  expect(stage.run(remove_servers(admin, {dead}, {})).status == TESSERA_OK, "the removal is taken then");
+  stage.await_whole();
+}
+
 void one_server_is_left_of_a_rack(Stage& stage) {
   for (const size_t server : {9, 10}) {
     stage.servers[server].kill();
@@ -179,6 +198,10 @@ std::vector<Story> protection_stories() {
        a_rack_is_out_while_a_server_is_drained,
        {.fold_age_ms = 10, .racks = "aabcd"},
        {"drain_into_rack"}},
+      {"ARackIsRemovedWhileAServerIsDrained",
+       a_rack_is_removed_while_a_server_is_drained,
+       {.fold_age_ms = 10, .racks = "aabcd"},
+       {}},
       {"OneServerIsLeftOfARack",
        one_server_is_left_of_a_rack,
        {.servers = 11, .fold_age_ms = 200, .slots = 4096, .racks = "aaaabbbbccc", .max_segments = 512},
