@@ -47,7 +47,8 @@ def _address_of(data: bytes) -> ctypes.c_void_p:
 class UpdateInLine:
     def __init__(self, session: Session, request: _abi.Request, timeout: float, patience: float) -> None:
         """`patience` is for how long the function may hold up another thread's call."""
-        self._session, self._lend, self._request = session, session.lender(), request
+        self._session, self._request = session, request
+        self._number, self._lend = session.lender(request)
         self._order = session.order()
         self._timeout, self._patience = timeout, patience
         self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
@@ -76,7 +77,9 @@ class UpdateInLine:
             while (item := self._items.get()) is not None:
                 try:
                     run = functools.partial(function, item)
-                    change = Action.KEEP if raised else self._session.while_lent(run, self._let_go)
+                    change = (
+                        Action.KEEP if raised else self._session.while_lent(self._number, run, self._let_go)
+                    )
                 except Exception as exception:
                     raised, change = exception, Action.KEEP
                 self._changes.put(change)

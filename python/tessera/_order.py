@@ -1,4 +1,4 @@
-"""Keeps the order of a client's writes to one key, although it has two connections.
+"""Keeps the order of a client's writes to one key, although it has several connections.
 
 The library keeps that order within a connection. So a key is tied to the connection that is writing it, and
 stays tied if the write may still take effect.
@@ -25,10 +25,13 @@ class Order:
     def __init__(self) -> None:
         self._tied: dict[int, Connection] = {}
 
+    def connection_of(self, write: _abi.Request) -> Connection | None:
+        return self._tied.get(write.group)
+
     def run(
         self, connection: Connection, writes: Numbered, decode: Callable[[_abi.Result], T], timeout: float
     ) -> tuple[dict[int, T], list[Error], Numbered]:
-        """Returns the answers, the failures, and the writes that are tied to the other connection.
+        """Returns the answers, the failures, and the writes that are tied to other connections.
 
         The caller holds the connection. A signal's exception at any step leaves too much tied, at worst.
         """

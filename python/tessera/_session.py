@@ -2,7 +2,7 @@
 
 Python runs a signal handler between any two steps of a call, even while that is reading a poll's results. So
 a call from inside another has a connection of its own. All other calls share the usual one, except that a
-function whose update holds that uses a spare.
+function whose update holds that uses a spare, and one whose update holds the spare uses the next.
 """
 
 import os
@@ -18,7 +18,7 @@ from ._results import Error, OutcomeUnknown, Status
 T = TypeVar("T")
 
 
-_USUAL, _SPARE = 0, -1
+_USUAL = 0  # Spares have the numbers below.
 
 
 def _identity(path: bytes | None) -> tuple[int, int, int] | None:
@@ -35,6 +35,7 @@ class _Thread(threading.local):
     def __init__(self) -> None:
         # While it runs the function of an update that holds a connection: what frees that, by its number.
         self.let_go: dict[int, Callable[[], None]] = {}
+        self.lent_spares: set[int] = set()  # A signal may have left an update running on each.
 
 
 class Session:
@@ -84,7 +85,7 @@ class Session:
                 failures += failed
                 if not left:
                     break
-                number = _SPARE if number == _USUAL else _USUAL
+                number = self._number_of(order.connection_of(next(iter(left.values()))), number)
             if not failures:
                 return [answers[index] for index in range(len(requests))]
         except Error as raised:
@@ -98,28 +99,40 @@ class Session:
         """For the caller's next write. One from inside another call has no order with the rest."""
         return self._order if self._thread.depth == 0 else Order()
 
-    def lender(self) -> Callable[[Callable[[Connection], None]], None]:
-        """Returns what lends another thread the connection that the caller would write through."""
-        depth = self._thread.depth
-        return lambda action: self._use(action, depth, depth)
+    def lender(self, write: _abi.Request) -> tuple[int, Callable[[Callable[[Connection], None]], None]]:
+        """Returns the number of the connection that the write must use, and what lends it to a thread."""
+        depth, number = self._thread.depth, self._number_of(self.order().connection_of(write), self._choose())
+        return number, lambda action: self._use(action, depth, number)
 
-    def while_lent(self, function: Callable[[], T], let_go: Callable[[], None]) -> T:
+    def while_lent(self, number: int, function: Callable[[], T], let_go: Callable[[], None]) -> T:
         """Runs the function that the borrower is waiting for."""
-        holders, depth = self._thread.let_go, self._thread.depth
+        holders = self._thread.let_go
         try:
-            holders[depth] = let_go
+            holders[number] = let_go
+            if number < _USUAL:
+                self._thread.lent_spares.add(number)
             return function()
         finally:
-            holders.pop(depth, None)
+            holders.pop(number, None)
 
     def _choose(self) -> int:
         """The number of the connection for the caller's next call."""
         if self._thread.depth > 0 or _USUAL not in self._thread.let_go:
             return self._thread.depth
+        spare = min(self._thread.let_go) - 1
         # A file that has changed may name another cluster.
-        if _SPARE in self._connections or (self._file and self._file == _identity(self._options.config_path)):
-            return _SPARE
-        return _USUAL
+        if spare in self._connections or (self._file and self._file == _identity(self._options.config_path)):
+            return spare
+        return spare + 1
+
+    def _number_of(self, connection: Connection | None, otherwise: int) -> int:
+        return next((n for n, each in list(self._connections.items()) if each is connection), otherwise)
+
+    def _await_lent_spares(self) -> None:
+        for number in self._thread.lent_spares - self._thread.let_go.keys():
+            if connection := self._connections.get(number):
+                connection.use(lambda _: None)
+            self._thread.lent_spares.discard(number)
 
     def _use(self, action: Callable[[Connection], T], depth: int, number: int) -> T:
         def if_open(connection: Connection) -> T:
@@ -132,6 +145,8 @@ class Session:
             self._check_open()
             if let_go := self._thread.let_go.get(number):
                 let_go()
+            if depth == 0 and self._thread.lent_spares:
+                self._await_lent_spares()
             return self._connection(number).use(if_open)
         finally:
             self._thread.depth = before

@@ -207,6 +207,46 @@ def test_a_function_in_line_may_wait_for_the_client(
     assert runs == [False, False, False, True] + [False] * by_another_thread
 
 
+@pytest.mark.parametrize("interrupted", [False, True])
+def test_an_update_in_line_keeps_its_place_while_its_function_waits_in_line(
+    config: Path, monkeypatch: pytest.MonkeyPatch, interrupted: bool
+) -> None:
+    in_line: dict[str, list[int]] = {"purse": [], "stock": []}
+    ended, run = [], Connection.run
+
+    def slow_to_end(connection: Connection, requests: list[_abi.Request], *rest: Any) -> Any:
+        answer = run(connection, requests, *rest)
+        if (requests[0].op, requests[0].key) == (_abi.UPDATE, b"stock"):
+            time.sleep(0.5)
+            ended.append("stock")
+        return answer
+
+    def lose_three_times(key: str) -> bool:
+        in_line[key].append(len(_in_line._running))
+        return len(in_line[key]) <= 3 and bool(client.increment(key, 1))
+
+    def take(_: Item | None) -> bytes:
+        if not lose_three_times("stock"):
+            client.put("receipt", "1")
+            if interrupted:
+                raise KeyboardInterrupt
+        return b"taken"
+
+    def buy(_: Item | None) -> bytes:
+        if not lose_three_times("purse") and len(in_line["purse"]) == 4:
+            client.update("stock", take)
+        return b"paid"
+
+    monkeypatch.setattr(Connection, "run", slow_to_end)
+    with Client(config, timeout=30) as client:
+        client.multi_put({"purse": "0", "stock": "0"})
+        with contextlib.suppress(KeyboardInterrupt):
+            client.update("purse", buy)
+        expected = [b"3", b"3"] if interrupted else [b"paid", b"taken"]
+        assert client.multi_get(["purse", "stock"]) == expected and ended
+    assert in_line == {"purse": [0, 0, 0, 1], "stock": [1, 1, 1, 2]}
+
+
 @pytest.mark.parametrize("end", [OutcomeUnknown, KeyboardInterrupt])
 @pytest.mark.parametrize("in_doubt", ["before", "inside"])
 def test_a_write_in_doubt_keeps_its_key_on_its_connection(
