@@ -19,4 +19,4 @@ every lone equal write for 100 ms.
 from a resend, and is refused as before.
 
 **Test.** `EqualWrites.*`, `AbandonedTrails.OnlyTheSameInputGetsPastAGate` and `tests/repros/killed-counter-game-fails-all-others.py`, in which about
-35 writes now fail, and not 2,000.
+35 writes now fail, and not 2,000. Those are [still open](bug-killed-client-fails-equal-writes.md).

@@ -14,6 +14,9 @@ considered. It would fail as many innocent writes after each failover, and still
 
 A reply cannot be made to prove its own arrival either: the protocol has no message that a client must answer, and a proxy acknowledges and closes for a client that has gone just as for one that has not.
 
+The argument was checked again. It holds for a proxy, whose socket reads and acknowledges every reply. It did not hold for a reply that the network drops, because the gateway sees that nobody has acknowledged it.
+That part is [fixed](bug-dropped-reply-applies-twice.md).
+
 Behind a slow proxy, 11 of about 950 resends in three runs of a fuzzer applied twice. In the four that were traced, the proxy had acknowledged every reply and then closed in order.
 The double applies on direct connections had [another cause](bug-timeout-as-the-gateway-resumes.md).
 

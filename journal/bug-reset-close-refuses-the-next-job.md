@@ -11,6 +11,6 @@ after a busy client had been killed.
 
 **Fix.** A client may have missed only a reply that it had waited 100 ms for, and those that follow it within 100 ms. All others count as received when they are sent.
 
-**Cost.** A client that closes with a reset within 100 ms of so late a reply still has its writes remembered, because a close with the reply unread looks the same.
+**Cost.** A client that closes with a reset within 100 ms of so late a reply still has its writes remembered, because a close with the reply unread looks the same. That is [still open](bug-hitch-before-a-reset-refuses-the-next-job.md).
 
 **Test.** `Presence.AClientWhoseRepliesKeptComingHasMissedNone`, and the two scripts of these names in `tests/repros`.

@@ -1,17 +1,31 @@
 # stalled-client-applies-twice
 
-**Found by.** A check of the argument in [reply-lost-on-the-way](bug-reply-lost-on-the-way.md). It is open.
+**Found by.** A check of the argument in [reply-lost-on-the-way](bug-reply-lost-on-the-way.md).
 
 **How it showed.** The event loop of an ioredis client was blocked for longer than its `socketTimeout`. Its timer fired before it read the reply,
-which had come at once, so it closed and sent its `INCRBY` again. That gave 200.
+which had come at once, so it closed and sent its `INCRBY` again. That gave 200. A stall in the middle of a pipeline applied 2,047 writes twice.
 
-**Cause.** The gateway remembers a client's writes only if a reply was late.
+**Cause.** The gateway remembered a client's writes only if a reply was late. It took a prompt reply as received when it left.
 
-**Fix.** None was written. The gateway sees replies that lie unread for a while, and then a reset. It sees the same of a Jedis pipeline, which reads
-everything in its last instant and always closes with a reset. Remembering both would bring back
-[reset-close-refuses-the-next-job](bug-reset-close-refuses-the-next-job.md). A narrower rule could cover a client on the gateway's machine that is
-also silent during its stall, by asking its socket every 25 ms. It would miss one that goes on sending, or is on another machine.
+**Fix.** A connection keeps its writes until their replies have been read. It asks the client's socket for that, 100 ms after a reply. A client that
+has read nothing for so long has stalled, and if it then resets the connection, the writes that it had not read are remembered. Three things keep
+innocent clients out of that.
 
-**Cost.** None.
+- Jedis builds a pipeline with its replies unread, reads them all in a moment, and closes with a reset. So the kernel withholds the last reply of a
+  stalled client (`TCP_CORK`) until it is seen to read again. One that resets without that reply has surely missed it.
+- A sender that never reads would have had every second `INCR` refused, or all of them. So a connection counts only once it has read a reply.
+- Equal writes of others do not wait for news of a stalled client, as they do after a late reply. The sockets of stalled clients are in one epoll
+  set, and a pipeline's first write waits only while one of them has a reset that its thread has not handled.
 
-**Test.** `tests/repros/stalled-client-applies-twice.py`, which is expected to fail.
+Three ioredis games of 2, 20 and 200 players were blocked and paused at random for 25 s. In 23 reconnections 885 `INCR`s had applied twice. With the
+fix, in 22 reconnections none did, and none was missing.
+
+**What is left.** A client whose socket the gateway cannot ask is [still open](bug-stalled-remote-client-applies-twice.md). So is one that stalls
+before it has read any reply, which is byte for byte a sender that never reads.
+
+**Cost.** A connection that writes asks the kernel about ten times a second, and 40 times while its client has stalled. With
+[hidden-close-is-told-not-applied](bug-hidden-close-is-told-not-applied.md), on a busy machine, a write took up to 7% more of the gateway's CPU time
+under `redis-benchmark`. On connections that write five times a second it took 58 µs in place of 39. A client that stalls for 100 ms before its last
+reply, then reads it and resets within 25 ms, is [taken for one that has timed out](bug-hitch-before-a-reset-refuses-the-next-job.md).
+
+**Test.** `Uptake.*`, `Stalling.*` and `tests/repros/stalled-client-applies-twice.py`. `late-reader-refuses-the-next-job.py` has the innocent clients.

@@ -19,10 +19,24 @@ tcp_info info_of(int socket) {
 
 }  // namespace
 
-Transfer ClientSocket::send(Output& out) {
+Transfer ClientSocket::send(Output& out, bool withheld) {
+  release();
+  set_withholding(withheld);
   const Transfer sent = out.send_to(*stream_);
   sent_bytes_ += sent.bytes;
   return sent;
+}
+
+void ClientSocket::release() { set_withholding(false); }
+
+void ClientSocket::set_withholding(bool withholding) {
+  if (std::exchange(withholding_, withholding) == withholding) return;
+  const int value = withholding ? 1 : 0;
+  ::setsockopt(fd_, IPPROTO_TCP, TCP_CORK, &value, sizeof value);
+}
+
+void ClientSocket::watch_for_reset(ResetWatch& watch) {
+  if (!watched_) watched_.emplace(watch, fd_);
 }
 
 void ClientSocket::end_sending() {
@@ -51,6 +65,8 @@ ClientSocket::State ClientSocket::state() const {
           .reset = reset,
           .finished = over && !reset,
           .backed_up = acknowledged == transmitted && transmitted < sent_bytes_,
+          // A reset acknowledges nothing, and a delayed acknowledgement can cause one retransmission.
+          .losing = acknowledged < transmitted && info.tcpi_retransmits > (reset ? 1 : 0),
           .unread_bytes = static_cast<size_t>(unread),
           .transmitted_bytes = transmitted,
           .acknowledged_bytes = acknowledged,
@@ -61,17 +77,21 @@ ClientSocket::State ClientSocket::state() const {
 
 uint64_t ClientSocket::acknowledged_bytes() const { return sent_and_not_in(SIOCOUTQ); }
 
-// The kernel counts the end of the stream as one byte, here and in the peer's queue.
+// The kernel counts the end of the stream as one byte.
 uint64_t ClientSocket::sent_and_not_in(unsigned long queue) const {
   int waiting = 0;
   ::ioctl(fd_, queue, &waiting);
   return sent_bytes_ - std::clamp<int64_t>(waiting - (ended_ ? 1 : 0), 0, static_cast<int64_t>(sent_bytes_));
 }
 
+std::optional<uint64_t> ClientSocket::locally_read_bytes() const {
+  const std::optional<uint64_t> read = find_peer(fd_).value_or(Peer{}).read_bytes;
+  return read ? std::optional(std::min(*read, sent_bytes_)) : std::nullopt;
+}
+
 uint64_t ClientSocket::read_bytes() const {
   const uint64_t acknowledged = acknowledged_bytes();
-  const size_t unread = find_peer(fd_).value_or(Peer{}).unread_bytes;
-  return acknowledged - std::min<uint64_t>(unread - (ended_ && unread > 0 ? 1 : 0), acknowledged);
+  return locally_read_bytes().value_or(acknowledged);
 }
 
 }  // namespace tessera::gateway

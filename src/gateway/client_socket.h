@@ -1,6 +1,7 @@
 // A client's socket, and what the kernel knows of how far the replies have come.
 #pragma once
 
+#include "gateway/reset_watch.h"
 #include "gateway/resp/output.h"
 #include "net/loop.h"
 
@@ -13,6 +14,7 @@ class ClientSocket {
     bool reset = false;
     bool finished = false;   // Both sides have closed, and the client has acknowledged everything.
     bool backed_up = false;  // The client's buffer is full of replies, so its close would be a reset.
+    bool losing = false;     // The network has lost replies that the client still lacks.
     size_t unread_bytes = 0;
     uint64_t transmitted_bytes = 0;  // Those that have left this machine.
     uint64_t acknowledged_bytes = 0;
@@ -25,7 +27,11 @@ class ClientSocket {
       : fd_(socket.get()), stream_(loop.adopt(std::move(socket), events)) {}
 
   Transfer receive(MutableBytes into) { return stream_->receive(into); }
-  Transfer send(Output& out);
+  // If `withheld`, the kernel keeps the last packet until the next send() or release(), or for 200 ms.
+  Transfer send(Output& out, bool withheld);
+  void release();
+  void watch_for_reset(ResetWatch& watch);
+  void stop_watching() { watched_.reset(); }
   void set_reading(bool reading) { stream_->set_reading(reading); }
   // The client reads the end of the stream after the replies, and may still send.
   void end_sending();
@@ -36,17 +42,22 @@ class ClientSocket {
   uint64_t sent_bytes() const { return sent_bytes_; }
   // Those that the client's machine has received.
   uint64_t acknowledged_bytes() const;
-  // Those that the client has read. For a client on another machine, the acknowledged ones stand in.
+  // Those that the client has read, if its socket is open and on this machine.
+  std::optional<uint64_t> locally_read_bytes() const;
+  // For any other client, the acknowledged ones stand in.
   uint64_t read_bytes() const;
 
  private:
+  void set_withholding(bool withholding);
   bool has_delivered_end() const;
   uint64_t sent_and_not_in(unsigned long queue) const;
 
   const int fd_;
   std::unique_ptr<Stream> stream_;
+  std::optional<ResetWatch::Entry> watched_;
   uint64_t sent_bytes_ = 0;
   bool ended_ = false;
+  bool withholding_ = false;
 };
 
 }  // namespace tessera::gateway

@@ -66,6 +66,11 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
                 look_if_due(now());
                 wake_.soon();
               }),
+      follow_uptake_(loop,
+                     [this] {
+                       look_at_uptake_if_due(now());
+                       wake_.soon();
+                     }),
       linger_(loop, [this] { on_writable(); }),
       window_(session_, wake_),
       resends_(shared.open, shared.abandoned, shared.doubtful),
@@ -113,6 +118,7 @@ void Connection::look_at_client(Time at) {
   const uint64_t read = presence_.awaits_reading() ? socket_->read_bytes() : 0;
   const ClientSocket::State state = socket_->state();
   shedding_ |= state.reset;
+  if (state.closed && !presence_.closed()) end_uptake(state, at);
   presence_.look(state, {owes_client(), client_waits_, in_.size(), last_arrival_, watched_until, read}, at);
   presence_.timed_out() ? resends_.abandon(at) : resends_.note_seen(presence_.seen_for_others());
 }
@@ -123,9 +129,35 @@ void Connection::look_if_due(Time at) {
   if (socket_ && presence_.needs_look(at, followed ? kDoubtInterval : kFollowInterval)) look_at_client(at);
 }
 
+// The socket is watched before it is asked, so either this finds a reset or the client's resend waits.
+void Connection::look_at_uptake_if_due(Time at) {
+  if (!socket_ || presence_.closed() || at < uptake_.next_look().value_or(Time::max())) return;
+  const std::optional<uint64_t> read = socket_->locally_read_bytes();
+  read ? uptake_.look(*read, at) : uptake_.look_from_afar(socket_->acknowledged_bytes(), at);
+  resends_.note_read(uptake_.read_writes());
+  uptake_.stalled() ? socket_->watch_for_reset(session_.shared.stalled) : socket_->stop_watching();
+  if (!uptake_.withholds()) socket_->release();
+  if ((!read || uptake_.stalled()) && socket_->is_reset()) look_at_client(at);
+}
+
+void Connection::end_uptake(const ClientSocket::State& closed, Time at) {
+  const bool unsent = owes_client() || closed.transmitted_bytes < socket_->sent_bytes();
+  // Replies are also dropped by a client whose buffer is full, as one's is that reads after it has sent all.
+  const bool lost = closed.losing && socket_->sent_bytes() - closed.acknowledged_bytes < kSurelyFits;
+  if (lost) {
+    uptake_.look_from_afar(closed.acknowledged_bytes, at);
+    resends_.note_read(uptake_.read_writes());
+  }
+  if (lost || (closed.reset && (unsent ? uptake_.stalled() : uptake_.has_stalled_at_last_reply())))
+    resends_.abandon_unread(at);
+  uptake_.note_close();
+  socket_->stop_watching();
+  socket_->release();
+}
+
 // Other connections may be waiting to hear of this client.
 void Connection::follow_client() {
-  const bool may_miss = !session_.quitting && resends_.is_open() && presence_.may_miss_reply(now());
+  const bool may_miss = !session_.quitting && resends_.is_announced() && presence_.may_miss_reply(now());
   if (!owes_client() && (!presence_.in_doubt() || presence_.closed())) {
     presence_.end_pipeline();
     if (!awaits_reset()) {
@@ -133,11 +165,15 @@ void Connection::follow_client() {
       if (!may_miss && !presence_.under_way()) resends_.end_pipeline();
     }
   } else if (out_.empty() && !may_miss && !presence_.in_doubt() && !presence_.closed_late()) {
-    resends_.note_received(window_.unanswered_writes() + (jobs_.empty() ? 0 : 1));
+    resends_.note_received(unanswered_writes());
   }
   if (socket_ && !follow_.armed() &&
-      (resends_.is_open() || presence_.in_doubt() || presence_.awaits_reading() || !reading_))
+      (resends_.is_announced() || presence_.in_doubt() || presence_.awaits_reading() || !reading_))
     follow_.after(kFollowInterval);
+  if (socket_ && !presence_.closed() && (resends_.has_unread() || uptake_.stalled()) &&
+      (!follow_uptake_.armed() || uptake_.withholds())) {
+    if (const std::optional<Time> at = uptake_.next_look()) follow_uptake_.at(*at);
+  }
 }
 
 // The last replies will soon tell a client that has gone from one that has closed only its sending side.
@@ -187,7 +223,7 @@ void Connection::pump() {
   control_reading();
   follow_client();
   held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
-            resends_.held_bytes());
+            resends_.held_bytes() + uptake_.held_bytes());
 
   if (!may_close()) return;
   if (presence_.closed_late()) resends_.abandon(now());
@@ -298,13 +334,23 @@ void Connection::look_for_first_sending(const Sending& sending, Args words) {
   Shared& shared = session_.shared;
   if (words.empty() ? shared.doubtful.has_any(sending.arrived_at) : may_follow_unseen(sending.fingerprint))
     session_.doubtful_until = now() + kRememberedFor;
+  note_followed(sending.fingerprint);
+}
+
+void Connection::note_followed(const Fingerprint& write) {
+  if (write.writes && !resends_.is_announced() &&
+      session_.shared.open.has_any_unseen(write.hash, last_arrival_, in_.bytes(),
+                                          client_waits_ || end_of_input_)) {
+    session_.followed = {write, last_arrival_};
+  }
 }
 
 // A connection that has announced its own trail is past this, so two never wait for each other.
 bool Connection::may_follow_unseen(const Fingerprint& write) const {
   return write.writes && !resends_.is_open() &&
-         session_.shared.open.has_unseen(write.hash, presence_.read_at(), in_.bytes(),
-                                         client_waits_ || end_of_input_);
+         (session_.shared.stalled.has_any() ||
+          session_.shared.open.has_unseen(write.hash, presence_.read_at(), in_.bytes(),
+                                          client_waits_ || end_of_input_));
 }
 
 void Connection::control_shedding() {
@@ -367,9 +413,11 @@ bool Connection::may_write(const Fingerprint& write) {
                                                                                      : hold_write();
   }
   const bool opens = !resends_.is_open() && (write.accumulates || presence_.in_doubt());
-  if (opens || resends_.is_open()) resends_.announce(write, presence_.seen_at());
+  note_followed(write);
+  resends_.announce(write, presence_.seen_at(), opens);
   const Time at = now();
   opens&& presence_.needs_look(at, 0ns) ? look_at_client(at) : look_if_due(at);
+  look_at_uptake_if_due(at);
   if (presence_.timed_out() || shedding_) return refuse_the_rest();
   if (!presence_.in_doubt()) return true;
   if (!answered() || !out_.empty() || presence_.is_probing(socket_->sent_bytes())) return hold_write();
@@ -465,15 +513,25 @@ void Connection::send() {
   if (out_.empty() || socket_full_) return;
   last_sent_ = now();
   look_if_due(last_sent_);
+  if (resends_.has_unread()) look_at_uptake_if_due(last_sent_);
   const uint64_t before = socket_->sent_bytes();
-  const Transfer sent = socket_->send(out_);
-  if (sent.bytes > 0) presence_.note_reply(last_sent_, now(), before);
+  const Transfer sent = socket_->send(out_, uptake_.stalled() && answered() && starved_);
+  if (sent.bytes > 0) {
+    const Time until = now();
+    presence_.note_reply(last_sent_, until, before);
+    uptake_.note_reply(until, socket_->sent_bytes());
+  }
+  if (out_.empty())
+    uptake_.note_answered(resends_.writes() - std::min<uint64_t>(unanswered_writes(), resends_.writes()));
   active_ |= sent.bytes > 0;
   socket_full_ = !out_.empty();
   if (sent.error != StreamError::kNone) hang_up();
 }
 
 void Connection::hang_up() {
+  if (socket_ && !presence_.closed()) {
+    if (const ClientSocket::State state = socket_->state(); state.closed) end_uptake(state, now());
+  }
   socket_.reset();
   end_of_input_ = true;
   !presence_.closed() || presence_.closed_late() ? resends_.abandon(now()) : resends_.end_pipeline();

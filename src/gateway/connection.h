@@ -8,6 +8,7 @@
 #include "gateway/resp/buffer.h"
 #include "gateway/resp/parser.h"
 #include "gateway/session.h"
+#include "gateway/uptake.h"
 
 namespace tessera::gateway {
 
@@ -30,7 +31,10 @@ class Connection final : StreamEvents {
   void see_if_client_waits();
   void look_at_client(Time at);
   void look_if_due(Time at);
+  void look_at_uptake_if_due(Time at);
+  void end_uptake(const ClientSocket::State& closed, Time at);
   void follow_client();
+  size_t unanswered_writes() const { return window_.unanswered_writes() + (jobs_.empty() ? 0 : 1); }
   bool awaits_reset() const;
   void end_sending();
   void pump();
@@ -40,6 +44,7 @@ class Connection final : StreamEvents {
   bool dispatch(Args words);
   bool may_write(const Fingerprint& write);
   bool may_follow_unseen(const Fingerprint& write) const;
+  void note_followed(const Fingerprint& write);
   bool may_pass_gate(const Fingerprint& write);
   bool hold_write();
   bool refuse_the_rest();
@@ -78,10 +83,12 @@ class Connection final : StreamEvents {
   Timer recheck_;  // For rules that depend on time alone.
   Timer look_;
   Timer follow_;
+  Timer follow_uptake_;
   Timer linger_;
   Window window_;
   Resends resends_;
   Presence presence_;
+  Uptake uptake_;
   uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
   uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
   size_t writes_since_pause_ = 0;  // Since the client last proved that it was not in the middle of a resend.

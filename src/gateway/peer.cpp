@@ -3,10 +3,13 @@
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstring>
+#include <span>
 
 #include "net/descriptor.h"
 
@@ -35,6 +38,26 @@ struct Message {
   Body body;
 };
 
+struct Answer : Message<inet_diag_msg> {
+  std::array<char, 1024> attributes;
+};
+
+std::optional<uint64_t> received_bytes(std::span<const char> attributes) {
+  nlattr header{};
+  while (attributes.size() >= sizeof header) {
+    std::memcpy(&header, attributes.data(), sizeof header);
+    if (header.nla_len < sizeof header || header.nla_len > attributes.size()) break;
+    if (header.nla_type == INET_DIAG_INFO) {
+      tcp_info info{};
+      std::memcpy(&info, attributes.data() + sizeof header,
+                  std::min(sizeof info, header.nla_len - sizeof header));
+      return info.tcpi_bytes_received;
+    }
+    attributes = attributes.subspan(std::min<size_t>(NLA_ALIGN(header.nla_len), attributes.size()));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // TCP has no SO_PEERCRED, so this looks the peer's socket up by its two addresses. See sock_diag(7).
@@ -48,24 +71,27 @@ std::optional<Peer> find_peer(int socket) {
   }
   Message<inet_diag_req_v2> question{
       {.nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
-      {.sdiag_family = static_cast<uint8_t>(own.any.sa_family), .sdiag_protocol = IPPROTO_TCP}};
+      {.sdiag_family = static_cast<uint8_t>(own.any.sa_family),
+       .sdiag_protocol = IPPROTO_TCP,
+       .idiag_ext = 1 << (INET_DIAG_INFO - 1)}};
   inet_diag_sockid& wanted = question.body.id;
   copy_end(peer, wanted.idiag_src, wanted.idiag_sport);
   copy_end(own, wanted.idiag_dst, wanted.idiag_dport);
   wanted.idiag_cookie[0] = wanted.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
 
   const net::Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  Message<inet_diag_msg> answer{};
-  if (!kernel.is_open() || ::send(kernel.get(), &question, sizeof question, 0) < 0 ||
-      ::recv(kernel.get(), &answer, sizeof answer, MSG_DONTWAIT) != sizeof answer ||
-      answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
-    return std::nullopt;
-  }
+  if (!kernel.is_open() || ::send(kernel.get(), &question, sizeof question, 0) < 0) return std::nullopt;
+  Answer answer{};
+  const ssize_t attribute_bytes =
+      ::recv(kernel.get(), &answer, sizeof answer, MSG_DONTWAIT) - ssize_t{sizeof(Message<inet_diag_msg>)};
+  if (attribute_bytes < 0 || answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return std::nullopt;
   // Without such a connection, the kernel answers with whatever listens on the peer's port.
   if (answer.body.id.idiag_dport != wanted.idiag_dport) return std::nullopt;
   // A socket that its owner has closed is reported as root's, with no inode.
   if (answer.body.idiag_uid == 0 && answer.body.idiag_inode == 0) return Peer{};
-  return Peer{answer.body.idiag_uid, answer.body.idiag_rqueue};
+  Peer found{answer.body.idiag_uid, received_bytes(std::span(answer.attributes).first(attribute_bytes))};
+  if (found.read_bytes) *found.read_bytes -= std::min<uint64_t>(answer.body.idiag_rqueue, *found.read_bytes);
+  return found;
 }
 
 }  // namespace tessera::gateway

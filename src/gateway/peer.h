@@ -3,13 +3,14 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <optional>
 
 namespace tessera::gateway {
 
 struct Peer {
-  std::optional<uid_t> user;  // Nothing if its owner has closed the socket.
-  size_t unread_bytes = 0;    // The end of the stream counts as one.
+  std::optional<uid_t> user;           // Nothing if its owner has closed the socket.
+  std::optional<uint64_t> read_bytes;  // What its owner has read. The end of the stream counts as one.
 };
 
 std::optional<Peer> find_peer(int socket);

@@ -3,8 +3,6 @@
 namespace tessera::gateway {
 namespace {
 
-// Fewer bytes than this fit any socket's buffer, so nothing waits behind them.
-constexpr size_t kSurelyFits = 16 * kKiB;
 // A proxy acknowledges a reply before it learns that its client has gone.
 constexpr Duration kResetFollowsWithin = 100ms;
 

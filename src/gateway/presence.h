@@ -13,6 +13,8 @@ namespace tessera::gateway {
 
 // No client times out sooner, and one that has paused for this long is not in the middle of a pipeline.
 constexpr Duration kShortestTimeout = 100ms;
+// Fewer bytes than this fit any socket's buffer, so nothing waits behind them.
+constexpr size_t kSurelyFits = 16 * kKiB;
 
 class Presence {
  public:

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "gateway/command/command_list.h"
+#include "gateway/uptake.h"
 
 namespace tessera::gateway {
 namespace {
@@ -27,9 +28,12 @@ void Fingerprint::add(const Call& call) {
   for (size_t i = 0; i < call.args.size(); ++i) mix(call.args[i]);
 }
 
-void Resends::announce(const Fingerprint& write, Time seen_at) {
-  if (!is_open()) publish(first_, OpenTrails::Entry{begun_.empty() ? write.hash : begun_.front(), seen_at});
-  announce_unanswered(received_ < begun_.size() ? begun_[received_] : write.hash);
+void Resends::announce(const Fingerprint& write, Time seen_at, bool opens) {
+  const bool fresh = !is_announced() || (opens && !is_open());
+  open_to_others_ |= opens;
+  if (fresh)
+    publish(first_, OpenTrails::Entry{announced(begun_.empty() ? write.hash : begun_.front()), seen_at});
+  announce_unanswered(announced(received_ < begun_.size() ? begun_[received_] : write.hash));
 }
 
 // Once the first write has been answered, it comes again only with all that followed it.
@@ -50,24 +54,38 @@ void Resends::note(const Fingerprint& write, Bytes input, bool repeat) {
   if (begun_.size() == kWritesBeforeGate) gate_ = input.substr(0, Opening::kBytes);
   if (begun_.size() < kMaxTrailWrites) begun_.push_back(write.hash);
   accumulates_ |= write.accumulates || repeat;
+  if (++writes_ > kMaxUnreadWrites) note_read(writes_ - kMaxUnreadWrites);
 }
 
 void Resends::note_input(Bytes input) {
   if (begun_.size() > kWritesBeforeGate) gate_ += input.substr(0, Opening::kBytes - gate_.size());
   if (begun_.empty() || opening_.size() == Opening::kBytes) return;
   opening_ += input.substr(0, Opening::kBytes - opening_.size());
-  if (is_open())
+  if (is_announced())
     announce_unanswered(first_unanswered_ ? std::optional(first_unanswered_->hash) : std::nullopt);
 }
 
 void Resends::note_received(size_t waiting) {
   if (begun_.size() <= received_ + waiting) return;
   received_ = begun_.size() - waiting;
-  if (received_ > kMaxReceivedWrites) {
-    begun_.erase(begun_.begin() + kMaxReceivedWrites, begun_.begin() + static_cast<ptrdiff_t>(received_));
-    received_ = kMaxReceivedWrites;
+  const size_t read = std::min(received_, begun_.size() - unread_of(begun_, writes_));
+  if (read > kMaxReceivedWrites) {
+    begun_.erase(begun_.begin() + kMaxReceivedWrites, begun_.begin() + static_cast<ptrdiff_t>(read));
+    received_ -= read - kMaxReceivedWrites;
   }
-  if (is_open()) announce_unanswered(waiting > 0 ? std::optional(begun_[received_]) : std::nullopt);
+  if (is_announced())
+    announce_unanswered(waiting > 0 ? std::optional(announced(begun_[received_])) : std::nullopt);
+}
+
+void Resends::note_read(uint64_t writes) {
+  read_ = std::max(read_, writes);
+  for (; !ended_.empty() && ended_.front().writes <= read_; ended_.pop_front())
+    ended_bytes_ -= ended_.front().bytes();
+}
+
+// The trail ends with the connection's write of that number.
+size_t Resends::unread_of(const Trail& trail, uint64_t writes) const {
+  return std::min<uint64_t>(trail.size(), writes - read_);
 }
 
 void Resends::note_seen(Time at) {
@@ -76,20 +94,45 @@ void Resends::note_seen(Time at) {
   }
 }
 
+Resends::Ended Resends::take_pipeline() {
+  return {std::exchange(begun_, {}), Opening(gate_), accumulates_, writes_};
+}
+
 void Resends::end_pipeline() {
+  if (!begun_.empty() && has_unread()) ended_bytes_ += ended_.emplace_back(take_pipeline()).bytes();
+  forget_pipeline();
+}
+
+void Resends::forget_pipeline() {
   publish(first_, {});
   publish(first_unanswered_, {});
   begun_ = Trail();
   gate_.clear();
-  accumulates_ = false;
+  open_to_others_ = accumulates_ = false;
   received_ = 0;
 }
 
-void Resends::abandon(Time now) {
-  doubtful_.add(begun_, now);
+void Resends::abandon(Time now) { abandon(0, now); }
+
+void Resends::abandon_unread(Time now) {
+  for (Ended& each : std::exchange(ended_, {})) {
+    const size_t size = each.trail.size();
+    const size_t unread = unread_of(each.trail, each.writes);
+    remember(std::move(each), size, unread, now);
+  }
+  ended_bytes_ = 0;
+  abandon(unread_of(begun_, writes_), now);
+}
+
+void Resends::abandon(size_t unread, Time now) {
+  remember(take_pipeline(), received_, unread, now);
+  forget_pipeline();
+}
+
+void Resends::remember(Ended pipeline, size_t received, size_t unread, Time now) {
+  doubtful_.add(pipeline.trail, now);
   // A client is better served by repeating writes such as SET than by an error.
-  if (accumulates_) abandoned_.add(std::exchange(begun_, {}), received_, now, Opening(gate_));
-  end_pipeline();
+  if (pipeline.accumulates) abandoned_.add(std::move(pipeline.trail), received, now, pipeline.gate, unread);
 }
 
 }  // namespace tessera::gateway

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/memory.h"
+#include "gateway/reset_watch.h"
 #include "gateway/trails.h"
 #include "verbs/env.h"
 
@@ -35,6 +36,7 @@ struct Shared {
   OpenTrails open;
   AbandonedTrails abandoned{settings.buffer_bytes / kKiB};
   DoubtfulWrites doubtful;
+  ResetWatch stalled;  // The clients that have stalled, until their writes are remembered.
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};

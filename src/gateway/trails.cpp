@@ -13,10 +13,11 @@ constexpr size_t kMaxOffersAtFirst = 1024;
 Opening::Opening(Bytes input)
     : size(std::min(input.size(), kBytes)), hash(std::hash<Bytes>()(input.substr(0, size))) {}
 
-void AbandonedTrails::add(Trail trail, size_t received, Time now, Opening gate) {
+void AbandonedTrails::add(Trail trail, size_t received, Time now, Opening gate, size_t unread) {
   const std::scoped_lock lock(mutex_);
   hashes_ += trail.size();
   received = std::max(received, trail.size() - std::min(trail.size(), kMaxOffersAtFirst));
+  received = std::min(received, trail.size() - unread);
   const uint64_t number = first_number_ + entries_.size();
   for (size_t i = received; i < trail.size(); ++i) offers_.emplace(trail[i], number);
   entries_.push_back({.trail = std::move(trail), .received = received, .abandoned_at = now, .gate = gate});

@@ -48,8 +48,9 @@ class AbandonedTrails {
   explicit AbandonedTrails(size_t most_offers) : most_offers_(most_offers) {}
 
   // The client has had the replies to the first `received` writes. It repeats those only with its whole
-  // pipeline, so each can be claimed only after the one before it.
-  void add(Trail trail, size_t received, Time now, Opening gate = {});
+  // pipeline, so each can be claimed only after the one before it. It has been seen to lack the
+  // replies to the last `unread`, however many those are.
+  void add(Trail trail, size_t received, Time now, Opening gate = {}, size_t unread = 0);
   // Opens the gates that `input`, which starts with this write, fits. Returns false if it is too short to
   // tell.
   bool try_gates(uint64_t hash, Bytes input, Time now);
@@ -117,11 +118,18 @@ class OpenTrails {
     auto operator<=>(const Entry&) const = default;
   };
 
+  // A pipeline whose writes are all safe to repeat holds nobody up, so it is entered under other hashes.
+  static uint64_t repeatable(uint64_t hash) { return ~hash; }
+
   // The fresh entry is there before the old one goes.
   void replace(const std::optional<Entry>& old, const std::optional<Entry>& fresh);
   // Whether the client of such a write may have timed out before `time`. `input` starts with the write, and
   // is `whole` if no more will follow.
   bool has_unseen(uint64_t hash, Time time, Bytes input, bool whole);
+  // The same for pipelines of both kinds, in the order in which one can become the other.
+  bool has_any_unseen(uint64_t hash, Time time, Bytes input, bool whole) {
+    return has_unseen(repeatable(hash), time, input, whole) || has_unseen(hash, time, input, whole);
+  }
 
  private:
   struct alignas(64) Part {

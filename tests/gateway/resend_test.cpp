@@ -43,6 +43,16 @@ TEST_F(HiddenClose, AWriteThatHasBegunIsNotAppliedAgain) {
   EXPECT_EQ(other("GET held:n"), bulk("1"));
 }
 
+TEST_F(HiddenClose, AFailingResendOfWritesThatAreSafeToRepeatIsNotCalledUnapplied) {
+  send_stalled("SET full:a 1\r\nGET held:k\r\nPING\r\n");
+  ASSERT_THAT(slow->reply(), is_error("OOM"));
+  slow.reset();
+  EXPECT_THAT(other("SET full:a 2"), is_error("OOM"));
+  other.send(pipeline.substr(0, kKiB));
+  EXPECT_THAT(other.reply(), is_error("UNKNOWN"));
+  release();
+}
+
 TEST_F(HiddenClose, AWriteThatHasNotBegunGivesWayToItsResend) {
   send_stalled("GET held:k\r\nINCR n\r\n");
   slow.reset();

@@ -4,10 +4,34 @@ import contextlib
 import os
 import signal
 import socket
+import subprocess
 import threading
 from pathlib import Path
 
-from lib.harness import until
+from lib.harness import BIN, Resp, until
+
+PASSWORD = "a-password-for-the-tests"
+STALLING_GAME = """
+const Redis = require('ioredis');
+const [host, port, password, mode, stall] = process.argv.slice(1);
+const redis = new Redis({host, port: +port, password, socketTimeout: 300}), calls = [];
+const credit = () => calls.push(redis.incrby(mode + ':' + calls.length, 100).catch(() => {}));
+const block = ms => { for (const end = Date.now() + ms; Date.now() < end;); };
+const cases = {
+  before() { credit(), block(+stall); },
+  after() { redis.get('price').catch(() => {}), block(+stall), credit(), block(5); },
+  throughout() { for (let n = 0; n < 10; ++n) block(stall / 10), credit(), block(2); },
+  async pipeline() {
+    while (calls.length < 5000) credit();
+    await calls[500], await new Promise(setImmediate), block(+stall);
+  },
+};
+redis.on('error', () => {});
+redis.ping().then(() => setImmediate(async () => {
+  await cases[mode](), await Promise.all(calls);
+  console.log(calls.length), process.exit(0);
+}));
+"""
 
 
 def encode(*words):
@@ -27,6 +51,23 @@ def pause(*pids):
         os.kill(pid, signal.SIGSTOP)
     threads = [stat for pid in pids for stat in Path(f"/proc/{pid}/task").glob("*/stat")]
     until(lambda: all(") T " in stat.read_text() for stat in threads), 10, "the processes have stopped")
+
+
+def open_gateway(cluster):
+    """Starts a gateway for client-0 of a cluster whose nodes are apart. Returns its host and port."""
+    (file := cluster.dir / "password").touch(0o600)
+    file.write_text(PASSWORD)
+    port = 6379
+    cluster.start("gateway", port=port, bind="0.0.0.0", password_file=file)
+    until(lambda: Resp(port)("AUTH", PASSWORD) == "OK", 5, "the gateway answers")
+    return cluster.ips["client-0"].rpartition(".")[0] + ".1", port
+
+
+def stalling_game(cluster, host, port, case, stall_ms, inside=(), password=""):
+    """Runs an ioredis game that times out after 300 ms. Returns how many keys `case`:N it has credited."""
+    modules = os.environ.get("NODE_PATH") or BIN.parent / "tests/gateway/clients/node_modules"
+    command = [*inside, "node", "-e", STALLING_GAME, host, str(port), password, case, str(stall_ms)]
+    return int(subprocess.check_output(command, env=dict(cluster.env, NODE_PATH=str(modules)), timeout=60))
 
 
 def peak_mib(process):

@@ -1,0 +1,85 @@
+// Clients that leave prompt replies unread.
+#include "gateway/uptake.h"
+
+#include "gateway/in_process.h"
+
+namespace tessera::gateway {
+namespace {
+
+constexpr Time kStart = Time() + 1h;
+
+// The client has read the 7 bytes of its handshake's reply, and a write's reply has left behind them.
+Uptake after_one_write() {
+  Uptake uptake;
+  uptake.note_reply(kStart - 1s, 7);
+  uptake.look(7, kStart - 900ms);
+  uptake.note_reply(kStart, 11);
+  uptake.note_answered(1);
+  return uptake;
+}
+
+TEST(Uptake, AClientStallsOnlyIfAReplyIsStillUnreadWhenItCouldTimeOut) {
+  for (const bool reads : {false, true}) {
+    Uptake uptake = after_one_write();
+    EXPECT_EQ(uptake.next_look(), kStart + kShortestTimeout);
+    uptake.look(reads ? 11 : 7, kStart + kShortestTimeout);
+    EXPECT_EQ(uptake.has_stalled_at_last_reply(), !reads);
+    EXPECT_EQ(uptake.read_writes(), reads ? 1 : 0);
+    EXPECT_EQ(uptake.next_look().has_value(), !reads);
+  }
+}
+
+TEST(Uptake, TheLastReplyIsWithheldUntilAClientThatWentOnSendingReads) {
+  Uptake uptake = after_one_write();
+  uptake.look(7, kStart + 100ms);
+  uptake.note_reply(kStart + 500ms, 15);
+  uptake.look(7, kStart + 502ms);
+  EXPECT_TRUE(uptake.withholds());
+  EXPECT_FALSE(uptake.has_stalled_at_last_reply());
+  Uptake silent = uptake;
+  silent.look(7, kStart + 600ms);
+  EXPECT_FALSE(silent.withholds());
+  EXPECT_TRUE(silent.has_stalled_at_last_reply());
+  uptake.look(8, kStart + 700ms);
+  EXPECT_FALSE(uptake.stalled());
+}
+
+TEST(Uptake, AClientThatHasNeverReadWaitsForNoReply) {
+  Uptake uptake;
+  uptake.note_reply(kStart, 4);
+  uptake.note_answered(1);
+  uptake.look(0, kStart + 1s);
+  EXPECT_FALSE(uptake.stalled());
+  EXPECT_EQ(uptake.read_writes(), 1);
+}
+
+TEST(Uptake, ASocketThatHasGoneHasReadNothingMore) {
+  Uptake uptake = after_one_write();
+  uptake.look(7, kStart + 100ms);
+  uptake.look_from_afar(11, kStart + 125ms);
+  EXPECT_TRUE(uptake.has_stalled_at_last_reply());
+  EXPECT_EQ(uptake.read_writes(), 0);
+}
+
+TEST(Stalling, OnlyTheWritesWhoseRepliesWereUnreadAreRemembered) {
+  const InProcess gateway;
+  RawClient again = gateway.connect();
+  {
+    RawClient redis = gateway.connect();
+    ASSERT_EQ(redis("INCR read"), integer(1));
+    std::this_thread::sleep_for(1s);
+    redis.send("INCR first\r\n");
+    wait_for_commands(gateway, 2);
+    std::this_thread::sleep_for(50ms);
+    redis.send("INCR second\r\n");
+    wait_for_commands(gateway, 3);
+    std::this_thread::sleep_for(2s);
+  }
+  EXPECT_THAT(again("INCR second"), is_error("UNKNOWN"));
+  EXPECT_THAT(again("INCR first"), is_error("UNKNOWN"));
+  EXPECT_EQ(again("INCR first"), integer(2));
+  EXPECT_EQ(again("INCR read"), integer(2));
+}
+
+}  // namespace
+}  // namespace tessera::gateway
