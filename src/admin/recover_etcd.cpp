@@ -117,6 +117,11 @@ class Recovery {
         published = (co_await witnesses.read_latest(cluster_.peers())).value_or(published);
         continue;
       }
+      if (witnesses.show_a_missed_draft(view)) {
+        auto draft = co_await witnesses.read_latest_draft(cluster_.peers());
+        if (!draft) continue;
+        view = std::move(*draft);
+      }
 
       if (!witnesses.leave_no_doubt() && !assurances_.silent_are_dead && !TESSERA_MUTANT(recover_in_doubt)) {
         // Nor may a keeper go on without them.

@@ -72,7 +72,8 @@ Task<bool> ShardTerm::claim() {
   pause_.reset();
   // A draft has ended the pause, and the groups' next move must keep its distance.
   if (view->active && !paused_in.empty()) pause_ = Pause{.groups = paused_in};
-  const bool may_draft_on = certain_ && view_.drafts != 0;
+  // A recovery's view has a later origin, and would not be followed by this term's drafts.
+  const bool may_draft_on = certain_ && view_.drafts != 0 && view->origin <= view_.origin;
   if (co_await store(std::move(*view)) != CommitResult::kDone) {
     certain_ = certain_ || may_draft_on;  // A claim makes no generation that a draft could contradict.
     co_return false;

@@ -119,7 +119,17 @@ Task<bool> Witnesses::depose(Peers& peers, uint64_t term) const {
   co_return true;
 }
 
+bool Witnesses::show_a_missed_draft(const View& view) const {
+  return std::ranges::any_of(heard_, [&](const auto& entry) {
+    const Testimony& seen = entry.second;
+    const Origin draft = origin_in(seen.draft);
+    return draft.term < view.origin.term && draft.revision > view.origin.revision &&
+           seen.published.revision >= draft.revision && seen.owner.term <= view.origin.term;
+  });
+}
+
 bool Witnesses::contradict(const View& view) const {
+  if (show_a_missed_draft(view)) return true;
   return std::ranges::any_of(heard_, [&](const auto& entry) {
     const Testimony& seen = entry.second;
     return seen.published.revision > view.revision || age_of(seen.published) > age_of(view) ||

@@ -38,6 +38,9 @@ class Witnesses {
   // Of the latest draft that a server has been given.
   Origin latest_draft() const;
   Task<std::optional<View>> read_latest_draft(Peers& peers) const;
+  // Whether this view comes from a recovery that read the servers before they published a draft. Claims raise
+  // the view's revision, so only its origin tells.
+  bool show_a_missed_draft(const View& view) const;
   // Whether some server has seen a later view or term than this one.
   bool contradict(const View& view) const;
   // Whether a later epoch would certainly have shown, or else nobody is left to wait for.

@@ -1,4 +1,5 @@
 #include "admin/control_status.h"
+#include "keeper/failover/witnesses.h"
 #include "remote/peers.h"
 #include "remote/view_reader.h"
 #include "sim/stories.h"
@@ -111,6 +112,31 @@ void an_old_etcd_meets_a_draft(Stage& stage) {
   stage.await_whole();
 }
 
+// etcd is left as by a recovery that read the servers just before the draft, and by claims that have since
+// raised its revision to the draft's.
+void a_recovery_misses_a_draft(Stage& stage) {
+  stop_etcd_in_a_move(stage, "replayed");
+  stage.keeper().machine.pause();
+  const View draft = published_on(stage, stage.home());
+  View recovered = stage.view();
+  expect(!recovered.active && draft.active && draft.epoch == recovered.epoch, "a draft has ended the pause");
+  recovered.term = jump_above(recovered.term, 0);
+  recovered.generation = Generation{jump_above(recovered.generation.number, 0)}.next(1);
+  recovered.origin = {recovered.term, recovered.revision};
+  recovered.revision = draft.revision;
+  Etcd::Disk disk = stage.etcd.disk();
+  disk.items.at(view_key(ShardId{0})).value = archive::encode(recovered);
+  stage.etcd.revert(std::move(disk));
+  stage.replace_keeper();
+  stage.etcd.machine().resume();
+  stage.await("keepers ask for a recovery", [&] { return is_doubted(stage); }, 10s);
+  stage.keeper().machine.pause();
+  stage.recover_etcd();
+  expect(stage.view().active && stage.view().retired.size() == draft.retired.size(), "etcd has the draft");
+  stage.keeper().machine.resume();
+  stage.await_whole();
+}
+
 void start_to_outgrow_the_index(Stage& stage) {
   ClientProcess& writer = stage.client();
   for (int key = 0; key < kNewKeys; ++key) stage.start(writer, putting(fmt::format("new{}", key), "value"));
@@ -186,6 +212,7 @@ std::vector<Story> draft_stories() {
        {},
        {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
+      {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},
       {"ADraftReachesOneServerAndIsDropped", a_draft_reaches_one_server<false>, {}, {}},
       {"AKeeperHasNeitherEtcdNorMostServers",
