@@ -26,7 +26,7 @@ struct Pulse {
   Fitness fitness = Fitness::kUnfit;
   uint32_t age_ms = 0;       // For how long it has known its cluster. It stops at the largest value.
   uint32_t most_shards = 0;  // That its descriptors allow.
-  uint16_t lag_ms = 0;       // See Prober::lag().
+  uint16_t lag_ms = 0;       // The greater of Prober::lag() and EtcdWatch::lag().
   uint16_t suspect_count = 0;
   // A Bloom filter of the addresses that do not answer it. Beside ten, one other in 800 passes for one of
   // them.

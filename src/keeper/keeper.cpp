@@ -138,7 +138,7 @@ class Keeper::Impl {
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
-                  large_prober_.lag(), suspects);
+                  std::max(large_prober_.lag(), etcd_.lag()), suspects);
     post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem()) share_shards(spec);
@@ -218,8 +218,11 @@ class Keeper::Impl {
     }
     const bool without_etcd =
         without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
-    if (reason || without_etcd) return reason ? Fitness::kUnfit : Fitness::kWithoutEtcd;
-    if (yields_for_lag()) return Fitness::kReserve;
+    if (reason) return Fitness::kUnfit;
+    // Also without etcd, or a keeper would call its shards back whenever one call got through.
+    const bool yields = yields_for_lag();
+    if (without_etcd) return Fitness::kWithoutEtcd;
+    if (yields) return Fitness::kReserve;
     // A shard's new worker starts its timers afresh. If a keeper that keeps restarting got shards each time,
     // no worker would last long enough to cut a dead client.
     const Duration probation = std::min<Duration>((2 * spec.tuning.open_chunk_ms * 1ms) + 1s, 1min);
@@ -235,7 +238,8 @@ class Keeper::Impl {
       // The successor's link may be no better, and it must get the time to finish.
       after_lag_ = now < lags_until_ + kAfterLag ? std::min(2 * after_lag_, kLongestAfterLag) : kAfterLag;
       host_.log(Severity::kWarning,
-                "this keeper leaves its shards to the others, because its link is much slower");
+                "this keeper leaves its shards to the others, because its link to the servers or to etcd is "
+                "much slower");
     }
     lags_until_ = now + after_lag_;
     return true;

@@ -75,7 +75,7 @@ class Etcd::Client final : public Coordinator {
     World& world = thread_.machine().world;
     const Duration delay = world.dice.one_in(etcd_.trouble.late_odds) ? world.dice.any_scale(10ms, 6s)
                                                                       : world.dice.any_scale(100us, 3ms);
-    world.after(delay + etcd_.trouble.slowness,
+    world.after(delay + etcd_.trouble.slowness + thread_.machine().etcd_delay,
                 [&etcd = etcd_, &thread = thread_, state, restores = etcd_.restores_] {
                   if (restores == etcd.restores_) serve(etcd, thread, state);
                 });

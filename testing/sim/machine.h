@@ -93,6 +93,7 @@ class Machine {
   Duration clock_loss() const;
 
   Duration link_delay{};  // Added to all that it sends or receives.
+  Duration etcd_delay{};  // Added to each of its calls of etcd.
   World& world;
   Network& network;
   const uint32_t index;

@@ -14,6 +14,14 @@ constexpr Duration kBetweenHeartbeats = 1500ms;
 constexpr Duration kBetweenTrialCommits = 5s;
 // Each has every member list and compress its metrics.
 constexpr Duration kBetweenLooksForRuns = 5s;
+// A failover makes only a few calls, so it does no harm if each takes this long.
+constexpr Duration kHarmlessCall = 150ms;
+// So that one election, or one pause of this process, soon ceases to count.
+constexpr Duration kLongestCallThatCounts = 1s;
+
+Duration average_with(Duration average, Duration call) {
+  return ((3 * average) + std::min(call, kLongestCallThatCounts)) / 4;
+}
 
 }  // namespace
 
@@ -41,7 +49,10 @@ void EtcdWatch::announce(const Heartbeat& heartbeat) {
 Task<> EtcdWatch::keep_reading() {
   for (;;) {
     const Time began = env_.now();
+    reading_since_ = began;
     const auto entries = co_await coordinator_.list(kControlPrefix);
+    reading_since_.reset();
+    usual_read_ = average_with(usual_read_, entries ? env_.now() - began : kLongestCallThatCounts);
     if (entries) {
       co_await look_for_a_former_cluster(*entries);
       learn(*entries);
@@ -93,6 +104,11 @@ Task<> EtcdWatch::keep_finding_runs() {
     if (!std::exchange(patient, found) && found && members.size() < members_) continue;
     co_await returned_.wait_at_most(found ? kBetweenLooksForRuns : kBetweenReads);
   }
+}
+
+Duration EtcdWatch::lag() const {
+  const Duration so_far = reading_since_ ? env_.now() - *reading_since_ : Duration::zero();
+  return std::max({usual_read_, average_with(usual_read_, so_far), kHarmlessCall}) - kHarmlessCall;
 }
 
 std::vector<EtcdRun> EtcdWatch::runs(int64_t cluster_ms) const {

@@ -22,6 +22,8 @@ class EtcdWatch {
   void read_soon() { hurry_.notify(); }
   // When the last reading that succeeded began.
   Time read_at() const { return read_at_; }
+  // How much longer its readings have lately taken than a failover can afford. A lost packet makes one late.
+  Duration lag() const;
 
   // Why no view could be committed now, if there is a reason.
   std::optional<std::string> problem() const { return read_problem_ ? read_problem_ : commit_problem_; }
@@ -59,6 +61,8 @@ class EtcdWatch {
   Signal hurry_;
   Signal returned_;  // etcd answers again, or has been recovered, so it may be in other runs.
   Time read_at_;
+  std::optional<Time> reading_since_;
+  Duration usual_read_{0};
 
   std::optional<std::string> read_problem_ = "etcd has yet to answer";
   std::optional<std::string> commit_problem_;

@@ -267,6 +267,28 @@ void one_keepers_link_is_slow(Stage& stage) {
   stage.await("the slow keeper is better than none", [&] { return has_the_shard(slow); }, 6s);
 }
 
+// Each of its calls still ends in time.
+void one_keepers_link_to_etcd_is_slow(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& slow = stage.keeper();
+  KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(9s);
+  const auto has_the_shard = [&](const KeeperProcess& keeper) {
+    return stage.view().keeper.starts_with(keeper.machine.name);
+  };
+  const uint64_t term = stage.view().term;
+  stage.etcd.trouble.slowness = 700ms;
+  stage.world.run_for(10s);
+  stage.etcd.trouble.slowness = 0s;
+  stage.world.run_for(10s);
+  expect(has_the_shard(slow) && stage.view().term == term, "an etcd that is slow for all moves no shard");
+  slow.machine.etcd_delay = 700ms;
+  stage.await("the other keeper has the shard", [&] { return has_the_shard(spare); }, 6s);
+  spare.kill();
+  stage.await("the slow keeper is better than none", [&] { return has_the_shard(slow); }, 6s);
+  slow.machine.etcd_delay = 0s;
+}
+
 // Its link carries a few kilobytes a second, from the moment at which the failover begins.
 void a_keepers_link_slows_in_a_failover(Stage& stage) {
   KeeperProcess& slow = stage.keeper();
@@ -395,6 +417,7 @@ std::vector<Story> membership_stories() {
       {"AKeepersLinkDropsLargePackets", a_keepers_link_drops_large_packets, {}, {}},
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
       {"OneKeepersLinkIsSlow", one_keepers_link_is_slow, {}, {}},
+      {"OneKeepersLinkToEtcdIsSlow", one_keepers_link_to_etcd_is_slow, {}, {}},
       {"AKeepersLinkSlowsInAFailover",
        a_keepers_link_slows_in_a_failover,
        {.fold_age_ms = 60'000,
