@@ -2,8 +2,8 @@
 """While etcd is down indexes still grow, also if a holder of blocks died together with it.
 
 The runbook's TesseraEtcdUnreachable. etcd falls silent, and a server without any home or standby dies at
-the same moment. The commit of that death fails and may not be drafted, so the term stays uncertain and
-begins no resize. In the control the server dies 8 s later, when the keepers have noticed etcd's silence.
+the same moment. The commit of that death may not be drafted, so if it were sent and got no answer, no
+resize could begin. In the control the server dies 8 s later, when the keepers have noticed etcd's silence.
 """
 
 import signal
