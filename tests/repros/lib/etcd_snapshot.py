@@ -57,7 +57,7 @@ class Proxied(ByHand):
         super().boot(node, members)
 
 
-def split_and_restore(clock_goes_back):
+def split_and_restore(clock_goes_back, least_age_s=5):
     with Proxied(servers=4, code="2+2", shards=1, clients=4, memory="1GiB", apart=True) as cluster:
         east, west = (
             cluster.connect(client, threads=1, unordered=True, timeout_ms=4000)
@@ -75,19 +75,21 @@ def split_and_restore(clock_goes_back):
         cluster.cut(far, keepers + ["client-0"]), cluster.cut(near, cluster.clients[1:])
         until(lambda: east("SET", "probe", 1) == "OK", 20, "the east goes on")
         by_east = east("SET", "sword", "east", "NX")
-        time.sleep(max(0, taken_at + 5 - time.monotonic()))
+        time.sleep(max(0, taken_at + least_age_s - time.monotonic()))
 
         cluster.kill("etcd-0", *keepers)
         for keeper, machine in zip(keepers, cluster.clients[2:]):
             cluster.move(keeper, machine)
+        age_s = time.monotonic() - taken_at
         if not CONTROL:
             shutil.rmtree(cluster.dir / "etcd-0")
             (cluster.dir / "old").rename(cluster.dir / "etcd-0")
-            Proxy.keeps_start, Proxy.lag_s = True, (time.monotonic() - taken_at) * clock_goes_back
+            Proxy.keeps_start, Proxy.lag_s = True, age_s * clock_goes_back
         for node in "etcd-0", *keepers:
             cluster.boot(node)
         time.sleep(12)
         by_west = west("SET", "sword", "west", "NX")
     verdict(
-        not by_east == by_west == "OK", f"the create got {by_east} in the east, and {by_west} in the west"
+        not by_east == by_west == "OK",
+        f"with a snapshot of {age_s:.1f} s the create got {by_east} in the east, and {by_west} in the west",
     )
