@@ -28,7 +28,6 @@ The argument rests on three things:
 | etcd's clock is 2 s ahead. | The key was still created twice, in one run of two. A wait that allows for a clock that is 3 s ahead takes 7 s or more. |
 | Half of a 2+2 group dies with etcd's leader. | Service resumed after 6.4 s, in place of 2.0 s. |
 | A rack dies, and a member of etcd is far away. | 8.6 s, in place of 1.5 s. |
-| Half of a 2+2 group dies, and etcd's syncs take 500 ms. | 11.1 and 11.9 s, which breaks the promise. Without the wait that case is already near the limit, at 9.5 and 10.4 s in the same build. |
 
 So the wait left the wrong answer possible, and took most of the 10 s from every ordinary loss of a rack in such a group.
 

@@ -8,8 +8,8 @@ It is open. It is what is left of [`failed-commit-stops-growth-without-etcd`](bu
 
 **Cause.** The commit of the failover's fence gets no answer. It marks a member as down, so it cannot become a draft, and since etcd may hold it, no other draft may follow. Any commit that cannot become a draft does the same if etcd fails just after its trial.
 
-**Tried, and not kept.** A read of etcd before the fence kept the index growing, in the simulator. But a read waits behind other shards' commits. With syncs of 500 ms, on a busy machine, a failover took 6.6 to 7.2 s in place of 5.1 to 6.7 s,
-and the loss of half of a 2+2 group once took 10.4 s. That trades the 10 s after an ordinary crash for a rare refusal of new keys.
+**Tried, and not kept.** A read of etcd before the fence kept the index growing, in the simulator. But a read waits behind other shards' commits. With syncs of 500 ms, on a busy machine, a failover took 6.6 to 7.2 s in place of 5.1 to 6.7 s.
+That spends a part of the 10 s after every crash to prevent a rare refusal of new keys.
 
 **Considered.** Drafts could change members. But a draft that reached too few servers may be stored long afterwards, when another keeper has acted on the view before it. A successor would have to commit a view before all other work, and keepers of 0.3.0 do not.
 

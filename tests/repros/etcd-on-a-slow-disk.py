@@ -5,12 +5,11 @@ leader and commits every write.
 
 import http.client
 import json
-import subprocess
-import sys
 import time
 
 from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, verdict
+from lib.slow_disk import slow_etcds_syncs
 
 isolate()
 
@@ -26,26 +25,7 @@ def put():
 
 
 with ByHand(etcds=3) as cluster:
-    tracers = [
-        cluster.spawn(
-            "strace",
-            "-qq",
-            "-f",
-            "-o",
-            "/dev/null",
-            "-e",
-            "trace=fdatasync",
-            "-e",
-            f"inject=fdatasync:delay_enter={1 if CONTROL else 500}ms",
-            "-p",
-            cluster.pids[node],
-            stderr=subprocess.DEVNULL,
-        )
-        for node in cluster.etcds
-    ]
-    time.sleep(2)
-    if any(tracer.poll() is not None for tracer in tracers):
-        sys.exit("strace cannot slow etcd")
+    slow_etcds_syncs(cluster, 1 if CONTROL else 500)
     print("a put to etcd before:", put())
     waited = cluster.failover_seconds(20)
     print("and after:", put())
