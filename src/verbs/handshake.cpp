@@ -28,10 +28,11 @@ std::optional<LinkFault> Handshake::answer_greeting(Stream& stream) {
   proof_.wants_encryption = may_go_plain(secret_.encryption, path) ? 0 : 1;
   proof_.mac = wire::Derivation(secret_.value, greeting_.nonce, proof_).proof_mac();
   const Bytes piece = bytes_of(proof_);
+  // Before the send, in which this thread may lose its processor while the server reads its clock.
+  asked_at_ = env_.now();
   // A new connection's buffer has room for these few bytes.
   if (stream.send({&piece, 1}).bytes != piece.size()) return LinkFault::kBroken;
   greeted_ = true;
-  asked_at_ = env_.now();
   return std::nullopt;
 }
 

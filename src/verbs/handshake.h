@@ -26,7 +26,7 @@ class Handshake {
 
   // Valid once the handshake has succeeded.
   const wire::Welcome& welcome() const { return welcome_; }
-  // When the message left that the welcome answers.
+  // No later than the message left that the welcome answers.
   Time asked_at() const { return asked_at_; }
 
  private:
