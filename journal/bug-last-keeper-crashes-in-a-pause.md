@@ -6,6 +6,10 @@
 
 **Cause.** Clients use no view that is fenced, and only a keeper ends a pause.
 
-**What might do.** Gets could go on reading the fenced copies, provided that each asks all of them, and that the epoch word tells a fenced view from the active one that follows. Writes would still wait.
+**What was considered.** Gets could go on reading the fenced copies. A review of that idea found these obstacles, and nothing was built:
+
+- The active view that ends a pause has the epoch of the fenced one, and writers check only the epoch. So a writer that has learnt of it from another server may use a resized index while the copies still show the fenced revision. A get from the old index would be stale.
+- A get could rule that out by reading the voters' promise words behind its slot, since a keeper of 0.3.0 too writes those before it publishes. That takes a second kind of route, a round to most voters in every get, and another way to make an expiry final.
+- It would still leave the second half of a move. Once the heir is committed, the view no longer has the old home as a copy, and the heir's index lacks its replay. Writes would wait throughout.
 
 **Test.** The script, which is expected to fail.

@@ -10,6 +10,9 @@
 namespace tessera::gateway {
 namespace {
 
+// While no keeper runs, a new client waits 2 s for one. No command should spend its timeout on that.
+constexpr Duration kLongestStart = 2500ms;
+
 using Latencies = std::span<const uint64_t, TESSERA_LATENCY_BUCKETS>;
 
 void add_latencies(metrics::Page& page, const std::string& kind, const std::vector<Latencies>& of_workers) {
@@ -33,11 +36,13 @@ bool is_own_user_or_root(const net::Descriptor& socket) {
 }  // namespace
 
 Server::Server(net::Loop& loop, Settings settings, std::vector<Client> clients)
-    : shared_{std::move(settings)},
-      listener_(loop.listen_for_sockets(shared_.settings.address,
-                                        [this](net::Descriptor socket) { accept(std::move(socket)); })) {
-  shared_.port = listener_->port();
+    : shared_{std::move(settings)} {
   for (Client& client : clients) workers_.emplace_back(shared_, std::move(client));
+  const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
+  for (Worker& worker : workers_) worker.await_store(deadline);
+  listener_ = loop.listen_for_sockets(shared_.settings.address,
+                                      [this](net::Descriptor socket) { accept(std::move(socket)); });
+  shared_.port = listener_->port();
 }
 
 Server::~Server() {

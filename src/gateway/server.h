@@ -10,7 +10,8 @@ namespace tessera::gateway {
 
 class Server {
  public:
-  // Starts a worker for each client. Throws std::system_error if it cannot listen.
+  // Starts a worker for each client, and gives them some time to reach the store before it listens. Throws
+  // std::system_error if it cannot listen.
   Server(net::Loop& loop, Settings settings, std::vector<Client> clients);
   // Answers the commands that are in flight first.
   ~Server();

@@ -7,6 +7,9 @@ namespace {
 
 // Only read, so it does not matter whether anyone uses it.
 constexpr Bytes kProbeKey = "tessera:gateway:health";
+// A client that was idle for a second or so may have to wait for a keeper, for as long as the default
+// timeout.
+constexpr Duration kBetweenProbes = 250ms;
 constexpr Duration kTrimInterval = 10ms;
 // A thread that slept for longer could not tell that from being held up.
 constexpr Duration kLongestTurn = 20ms;
@@ -17,6 +20,11 @@ Worker::Worker(Shared& shared, Client client)
     : shared_(shared), thread_([this, own = std::move(client)]() mutable { run(std::move(own)); }) {}
 
 Worker::~Worker() { stop(); }
+
+void Worker::await_store(std::chrono::steady_clock::time_point deadline) {
+  std::unique_lock lock(mutex_);
+  probed_.wait_until(lock, deadline, [this] { return has_reached_store_; });
+}
 
 void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
@@ -81,12 +89,13 @@ Task<> Worker::tend(Backend& backend) {
 
 Task<> Worker::probe(Backend& backend) {
   Shared uncounted{shared_.settings};
-  for (;;) {
-    co_await sleep_for(loop_, 1s);
+  for (;; co_await sleep_for(loop_, kBetweenProbes)) {
     Channel channel(backend, uncounted);
     const tessera_result result = co_await channel.ask(Request::get(kProbeKey));
     const std::scoped_lock lock(mutex_);
     problem_ = failed(result.status) ? std::optional<std::string>(result.message) : std::nullopt;
+    has_reached_store_ = has_reached_store_ || !problem_;
+    probed_.notify_all();
   }
 }
 

@@ -1,6 +1,7 @@
 // One thread of the gateway, with a loop, a Tessera client and a share of the connections.
 #pragma once
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -16,6 +17,8 @@ class Worker {
   // Waits for the thread.
   ~Worker();
 
+  // Returns once the store has answered a probe, or at the deadline.
+  void await_store(std::chrono::steady_clock::time_point deadline);
   void serve(net::Descriptor socket, uint64_t id);
   size_t load() const { return load_; }
   // Lets the connections finish the commands that have begun.
@@ -41,6 +44,8 @@ class Worker {
   mutable std::mutex mutex_;
   tessera_stats stats_{};
   std::optional<std::string> problem_;
+  bool has_reached_store_ = false;
+  std::condition_variable probed_;
 
   std::jthread thread_;
 };

@@ -39,7 +39,7 @@ void Attendance::learn_of_a_wrong_clock(Ages before, Ages now) {
   if (new_by_own && !new_by_server) usual_.server = now.server - (now.own - usual_.own);
 }
 
-Attendance::Belief Attendance::judge(const Reading& reading, Time now) {
+Attendance::Belief Attendance::judge(const Reading& reading, Time now, Time searched_at) {
   // A stamp that is damaged beyond repair counts as the oldest possible.
   const Word word = nearest_intact(reading.stamp, passes_word_check).value_or(Word{1, 0});
   const auto stamp_ms = static_cast<int64_t>(word.low);
@@ -60,8 +60,9 @@ Attendance::Belief Attendance::judge(const Reading& reading, Time now) {
   if (stamp_ms < before_ms) believed_as_of_.reset();
 
   const bool watched = believed_as_of_ && now - *believed_as_of_ < kViewLease;
-  if (is_new || watched || reading.sent - *old_since_ >= kWaitForAKeeper ||
-      TESSERA_MUTANT(no_wait_for_a_keeper)) {
+  const bool has_waited = old_since_ && reading.sent - *old_since_ >= kWaitForAKeeper &&
+                          (searched_at >= *old_since_ || TESSERA_MUTANT(wait_without_search));
+  if (is_new || watched || has_waited || TESSERA_MUTANT(no_wait_for_a_keeper)) {
     believed_as_of_ = reading.sent;
     return Belief::kAsOfThis;
   }

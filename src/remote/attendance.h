@@ -38,7 +38,9 @@ class Attendance {
     kAsOfThis,
   };
 
-  Belief judge(const Reading& reading, Time now);
+  // A server that no keeper visits may also have been given up. So the wait for a keeper ends only once the
+  // reader has asked the other servers for later views. It last began to do that at `searched_at`.
+  Belief judge(const Reading& reading, Time now, Time searched_at = Time::max());
   // For how long the present stamp has been known to be old.
   Duration waited(Time now) const { return now - old_since_.value_or(now); }
 

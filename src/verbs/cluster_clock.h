@@ -46,6 +46,8 @@ class ClusterClock {
   bool is_known(Time at) const { return at < known_since_ + kReadingLasts; }
   // Whether those two are far apart, and it is worth waiting for servers that have yet to answer.
   bool awaits_readings() const { return awaits_until_ && env_.now() < *awaits_until_; }
+  // Whether most of the servers that have a say have recent readings.
+  bool has_heard_most() const { return has_heard_most_of(expected_); }
   // Whether a server's clock has ever been far from this machine's.
   bool has_met_dissent() const { return met_dissent_; }
   // Returns how far a server's clock is ahead of the cluster's time.

@@ -4,55 +4,16 @@ old value, and "whole" is true.
 """
 
 import contextlib
-import ctypes
 import os
 import signal
-import socket
 import sys
 import time
-from pathlib import Path
 
 from lib.byhand import ByHand
-from lib.harness import CONTROL, Resp, isolate, until, verdict
+from lib.harness import CONTROL, Resp, isolate, verdict
+from lib.snapshot import Snapshot, end_connections, freeze
 
 isolate()
-PIDFD_GETFD, PIECE = 438, 1 << 20
-
-
-def freeze(pid):
-    os.kill(pid, signal.SIGSTOP)
-    threads = list(Path(f"/proc/{pid}/task").glob("*/stat"))
-    until(lambda: all(") T " in thread.read_text() for thread in threads), 10, "the server to stop")
-
-
-def pieces_in_use(pid):
-    """Where the server's memory, which is its largest mapping, has pages. It is all zeros elsewhere."""
-    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
-    spans = [[int(end, 16) for end in line.split()[0].split("-")] for line in lines]
-    start, end = max(spans, key=lambda span: span[1] - span[0])
-    assert end - start >= 1 << 30
-    with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pages:
-        return [
-            at
-            for at in range(start, end - PIECE + 1, PIECE)
-            if max(os.pread(pages.fileno(), PIECE // 512, at // 512)[7::8]) >= 0x40  # Present, or swapped.
-        ]
-
-
-def end_connections(pid):
-    """Also throws away what they have received."""
-    process = os.pidfd_open(pid)
-    for link in Path(f"/proc/{pid}/fd").iterdir():
-        if os.readlink(link).startswith("socket:"):
-            with socket.socket(
-                fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(link.name), 0)
-            ) as end:
-                if not end.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
-                    with contextlib.suppress(OSError):  # The peer has hung up.
-                        end.shutdown(socket.SHUT_RDWR)
-                    with contextlib.suppress(OSError):
-                        while end.recv(PIECE, socket.MSG_DONTWAIT):
-                            pass
 
 
 class Virtual(ByHand):
@@ -62,16 +23,13 @@ class Virtual(ByHand):
         old memory, the same incarnation and port, and no connections. The control keeps its memory.
         """
         pid = self.pids[node := self.node_at(address)]
-        memory = os.open(f"/proc/{pid}/mem", os.O_RDWR)
-        freeze(pid)
-        snapshot = {at: os.pread(memory, PIECE, at) for at in pieces_in_use(pid)}
-        os.kill(pid, signal.SIGCONT)
+        snapshot = Snapshot(pid)
         self.wait_whole()
         yield
         time.sleep(3)
         freeze(pid), time.sleep(seconds)
-        for at in [] if CONTROL else pieces_in_use(pid):
-            assert os.pwrite(memory, snapshot.get(at, bytes(PIECE)), at) == PIECE
+        if not CONTROL:
+            snapshot.put_back()
         end_connections(pid)
         os.kill(pid, signal.SIGCONT)
         time.sleep(0.5)

@@ -8,34 +8,11 @@ write that group's time to the horizon.
 In the control the two wrong clocks, 10 minutes ahead, are in different groups.
 """
 
-import subprocess
-import uuid
-
 from lib.harness import CONTROL, Resp, isolate, verdict
-from lib.racked import Racked
-from lib.wrong_clock import SHIM
-
-WRONG = "memd-0", "memd-3" if CONTROL else "memd-1"
-
-
-class Machines(Racked):
-    """Each server is a machine, with a boot id of its own."""
-
-    def boot(self, node, members=None):
-        if node in self.servers:
-            boot_id, shim = self.dir / f"boot-{node}", self.dir / "shim.so"
-            boot_id.write_text(f"{uuid.uuid4()}\n")
-            if not shim.exists():
-                words = ["cc", "-shared", "-fPIC", "-DAHEAD=600", "-xc", "-", "-o", shim]
-                subprocess.run(words, input=SHIM, check=True)
-            show = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-            clock = ("env", f"LD_PRELOAD={shim}") if node in WRONG else ()
-            self.inside[node] = ("unshare", "-m", "sh", "-c", show, boot_id, *clock)
-        super().boot(node, members)
-
+from lib.wrong_clock import WrongMachines
 
 isolate()
-with Machines(groups="000111222", code="2+1", shards=3, memory="512MiB") as cluster:
+with WrongMachines({"memd-0", "memd-3" if CONTROL else "memd-1"}) as cluster:
     store, keys = Resp(cluster.gateway(threads=1)), [f"session:{n}" for n in range(60)]
     store("MGET", *keys)
     assert set(store.all(("SET", key, "owner", "EX", 300) for key in keys)) == {"OK"}

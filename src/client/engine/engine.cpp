@@ -120,6 +120,7 @@ void Engine::start_fresh() {
   started_at_step_ = cluster_.peers().sender().step();
   fresh_gets_.clear();
   const Moment begin = cluster_.moment();
+  cluster_.call_every_roll(begin.time);
   hold_timer_.cancel();
   hold_limit_ = Time::max();
   cluster_.set_longest_step(throttle_.longest_step());
@@ -253,6 +254,7 @@ void Engine::watch() {
   note_results_taken();
   throttle_.check_backlog(now, results_.in_flight(), cluster_.stats().view_changes);
   cluster_.look_if_stalled();
+  cluster_.call_every_roll(now);
   if (operations_ > 0)
     watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
 }

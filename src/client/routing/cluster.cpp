@@ -16,6 +16,8 @@ constexpr Duration kStalled = 100ms;
 // The trouble may be a congested network, which looks would keep congested.
 constexpr int kTimesTheCommonDelay = 4;
 constexpr Duration kBetweenOpeningRounds = 50ms;
+constexpr Duration kBetweenRollCalls = 100ms;
+constexpr Duration kWaitForOtherGroups = 1s;
 
 }  // namespace
 
@@ -61,6 +63,8 @@ Task<Verdict> Cluster::open() {
   choose_cluster(true);
   if (shards_.empty()) co_return explain();
   const auto first = std::ranges::find_if(shards_, [](const auto& shard) { return shard != nullptr; });
+  // The caller may ask for the time before its first request.
+  call_every_roll(env_.now());
   co_await (*first)->call_the_roll(deadline);
   co_return Verdict{};
 }
@@ -111,9 +115,11 @@ Task<std::set<std::string>> Cluster::ask_everyone() {
 }
 
 void Cluster::look_everywhere() {
-  if (env_.now() < look_everywhere_at_) return;
+  if (env_.now() < search_.began + kWaitForAKeeper) return;
   TESSERA_PROBE("every server asked for views");
-  look_everywhere_at_ = env_.now() + kWaitForAKeeper;
+  // The servers that the last search still waits for have had their time.
+  searched_at_ = search_.began;
+  search_ = {env_.now(), {roster_.addresses().begin(), roster_.addresses().end()}};
   for (const std::string& address : roster_.addresses()) start_asking(address);
 }
 
@@ -210,45 +216,61 @@ Task<> Cluster::hang_up_if_it_stalls(std::shared_ptr<Peer> peer) {
   if (peer->current()->quiet_since(env_.now() - (kStalled / 2))) peer->hang_up();
 }
 
+void Cluster::ask_all_voters() {
+  const Moment begin = moment();
+  // After an idle time, requests wait for these answers.
+  const Duration patience = begin.time < next_roll_call_ + kRenewAfter ? kRenewalPatience : 0ms;
+  next_roll_call_ = begin.time + kBetweenRollCalls;
+  if (TESSERA_MUTANT(only_used_groups_are_asked)) return;
+  for (const auto& [incarnation, poll] : voters_) {
+    if (!covers(poll->sent(), begin, kRenewAfter)) poll->ask(begin, kRenewAfter, patience);
+  }
+  // Otherwise the voters of a group that no request needs could all be replaced in time.
+  if (const auto& shard = shards_[roll_calls_++ % shards_.size()]) shard->follow_voters();
+}
+
 void Cluster::expect_clocks() {
   std::set<ClusterClock::Group> groups;
+  std::set<uint32_t> numbers;
+  voters_.clear();
   for (const auto& shard : shards_) {
-    if (!shard || !(hears_all_clocks_ || shard->has_called_the_roll()) || TESSERA_MUTANT(first_clocks_decide))
-      continue;
+    if (!shard || TESSERA_MUTANT(first_clocks_decide)) continue;
     ClusterClock::Group group;
     for (const Voter& voter : shard->view().voters) {
-      if (const Member* member = shard->view().member(voter.member)) group.insert(member->incarnation);
+      const Member* member = shard->view().member(voter.member);
+      if (member == nullptr) continue;
+      group.insert(member->incarnation);
+      if (member->up && !voters_.contains(member->incarnation))
+        voters_[member->incarnation] = poll_of(*member);
     }
     groups.insert(std::move(group));
+    numbers.insert(shard->view().spec.shard_groups[shard->view().shard]);
   }
   if (hears_all_clocks_) {
     ClusterClock::Group all;
     for (const ClusterClock::Group& group : groups) all.insert(group.begin(), group.end());
     groups = {all};
   }
-  peers_.sender().clock().expect(std::move(groups));
+  ClusterClock& clock = peers_.sender().clock();
+  // A majority of one group was none.
+  if (numbers.size() > 1 && !has_several_groups_) clock.forget_majority();
+  has_several_groups_ = numbers.size() > 1;
+  clock.expect(std::move(groups));
 }
 
-void Cluster::hear_other_clocks(Moment begin) {
-  ClusterClock& clock = peers_.sender().clock();
-  if (!clock.has_met_dissent() || TESSERA_MUTANT(one_group_decides)) return;
-  if (!hears_all_clocks_) {
-    std::set<uint32_t> groups;
-    std::set<uint32_t> called;
-    for (const auto& shard : shards_) {
-      if (!shard) continue;
-      const uint32_t group = shard->view().spec.shard_groups[shard->view().shard];
-      groups.insert(group);
-      if (shard->has_called_the_roll()) called.insert(group);
-    }
-    if (groups.size() == 1) return;
-    if (called != groups) clock.forget_majority();
-    hears_all_clocks_ = true;
-    expect_clocks();
-  }
-  for (const auto& shard : shards_) {
-    if (shard) shard->ask_voters(begin);
-  }
+bool Cluster::awaits_other_groups() {
+  if (!has_several_groups_ || TESSERA_MUTANT(one_group_decides)) return false;
+  const ClusterClock& clock = peers_.sender().clock();
+  if (clock.has_heard_most() && !clock.awaits_readings()) return false;
+  return std::ranges::any_of(voters_, [now = env_.now()](const auto& voter) {
+    return voter.second->may_answer_soon(now, kWaitForOtherGroups);
+  });
+}
+
+void Cluster::note_dissent() {
+  if (hears_all_clocks_ || !has_several_groups_ || !peers_.sender().clock().has_met_dissent()) return;
+  hears_all_clocks_ = true;
+  expect_clocks();
 }
 
 std::shared_ptr<EpochPoll> Cluster::poll_of(const Member& member) {
@@ -326,6 +348,7 @@ Task<> Cluster::ask(std::string address) {
   }
   if (peer == stranger) peer->hang_up();
   asking_.erase(address);
+  if (search_.awaited.erase(address) != 0 && search_.awaited.empty()) searched_at_ = search_.began;
   answered_.notify();
 }
 
@@ -355,6 +378,7 @@ void Cluster::adopt(std::vector<View> views) {
     for (const ServerSpec& server : shard->view().spec.servers) named.insert(server.address);
   }
   roster_.follow(std::move(named));
+  expect_clocks();
   problems_.clear();
   std::erase_if(polls_, [](const auto& poll) { return poll.second.expired(); });
   peers_.forget_unused();

@@ -16,7 +16,7 @@ class Cluster {
  public:
   Cluster(Env& env, ClientSettings settings);
 
-  // Ends when every shard has a view and most servers of a group have answered, or when no more can be
+  // Ends when every shard has a view and most servers have answered, or when no more can be
   // learned. While servers answer that hold no cluster yet, it keeps asking until its timeout.
   Task<Verdict> open();
   // Asks every server, and yields those that answered.
@@ -24,6 +24,8 @@ class Cluster {
   // The same in the background, unless it was done lately. Servers that no keeper visits may have been given
   // up, and only their successors know.
   void look_everywhere();
+  // When the latest such search began that has ended.
+  Time searched_at() const { return searched_at_; }
   // Asks one of the shard's servers, in the background and not too often. Returns when it may ask next.
   Time look_for_views(const Shard& troubled, const std::string* informant = nullptr);
   // Call this every 25 ms or so while requests are in flight. If a server has owed a reply for a while, it
@@ -33,12 +35,17 @@ class Cluster {
   // Hangs up on a server that a shard holds to be down, unless it answers and is the home of another.
   void drop(const std::shared_ptr<Peer>& peer, const Shard& from);
 
-  // Tells the clock whose readings to expect: those of the voters of the shards that are in use.
-  void expect_clocks();
-  // Once some clock is wrong, the groups that are in use may have most of the wrong ones. So from then on
-  // every group is asked for the time.
-  void hear_other_clocks(Moment begin);
-  bool hears_all_clocks() const { return hears_all_clocks_; }
+  // Call this when requests start, and while they wait. It asks the voters of all groups once a second, and
+  // not only those that the requests need. So no group's clocks decide the time alone, and a client that is
+  // busy with one group need not wait for a keeper when it turns to another. See remote/attendance.h.
+  void call_every_roll(Time now) {
+    if (now >= next_roll_call_) ask_all_voters();
+  }
+  // Whether too few of the cluster's servers have told the time, and another may do so soon.
+  bool awaits_other_groups();
+  // Once some clock is wrong, a group may have most of the wrong ones, and only most of all servers settle
+  // the time.
+  void note_dissent();
 
   // What shards share. Each lasts for as long as somebody holds it.
   std::shared_ptr<EpochPoll> poll_of(const Member& member);
@@ -95,6 +102,9 @@ class Cluster {
     Time looked_at;
     Time next_look;
   };
+  void ask_all_voters();
+  // Tells the clock whose readings to expect: those of all voters.
+  void expect_clocks();
   bool may_look(Lookout& lookout, bool news);
   const Member* pick_informant(const View& view);
   void start_asking(const std::string& address);
@@ -116,12 +126,16 @@ class Cluster {
   tessera_stats stats_{};
   uint64_t moments_ = 0;
   int jobs_ = 0;
+  Time next_roll_call_ = Time::min();
+  uint64_t roll_calls_ = 0;
+  bool has_several_groups_ = false;  // Among the voters whose clocks are expected.
   bool hears_all_clocks_ = false;
   Duration longest_step_ = 5ms;
 
   Signal polled_{env_};
   Signal heard_{env_};
   std::map<std::tuple<std::string, uint64_t, uint64_t>, std::weak_ptr<EpochPoll>> polls_;
+  std::map<uint64_t, std::shared_ptr<EpochPoll>> voters_;  // Those that are up, by incarnation.
 
   ClusterChoice choice_{settings_.servers, settings_.cluster_id};
   RegionHeader header_;  // Zero until the choice is made. It never changes after that.
@@ -130,7 +144,11 @@ class Cluster {
   Roster roster_{env_, settings_.servers, settings_.reread_servers};
   std::map<uint32_t, Lookout> lookouts_;  // By group.
   Lookout for_missing_shards_;
-  Time look_everywhere_at_ = Time::min();
+  struct Search {
+    Time began = Time::min();
+    std::set<std::string> awaited;
+  } search_;
+  Time searched_at_ = Time::min();
   Duration last_answer_took_{0};
   std::set<std::string> asking_;
   std::set<std::string> answering_;

@@ -20,6 +20,7 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   Link& link = self->peer_->link();
   if (link.failed()) co_return;
   const Moment sent = self->asking_ = self->cluster_.moment();
+  if (!self->owed_since_) self->owed_since_ = sent.time;
   ProgressWord progress;
   std::vector<Signs> signs(self->signs_.size());
   // No request goes on without a recent poll, so none goes by an old reading of the time.
@@ -33,12 +34,15 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   round.read(link, Directory::signs(ShardId{0}), mutable_bytes_in(signs));
   std::vector<WitnessTable> witnesses(self->of_voter_ ? 1 : 0);
   if (self->of_voter_) round.read(link, directory.witness(0), mutable_bytes_in(witnesses));
-  if (co_await round && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
+  const bool answered = co_await round;
+  if (answered) self->owed_since_.reset();
+  if (answered && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
     using Belief = Attendance::Belief;
     const Moment last = std::exchange(self->answered_, sent);
-    const Belief belief = self->of_voter_ ? self->attendance_.judge(reading, env.now()) : Belief::kAsOfThis;
-    if (belief == Belief::kNone && self->attendance_.waited(env.now()) > kWaitForAKeeper / 2)
-      self->cluster_.look_everywhere();
+    const Belief belief = self->of_voter_
+                              ? self->attendance_.judge(reading, env.now(), self->cluster_.searched_at())
+                              : Belief::kAsOfThis;
+    if (self->attendance_.waited(env.now()) > kWaitForAKeeper / 2) self->cluster_.look_everywhere();
     if (belief != Belief::kNone) {
       self->sent_ = belief == Belief::kAsOfThis ? sent : last;
       self->signs_ = std::move(signs);

@@ -11,6 +11,7 @@ namespace tessera {
 
 class Cluster;
 
+constexpr Duration kRenewAfter = Duration(kViewLease) / 2;
 // How long a READ that is not yet urgent waits for a message to ride on: two of a game's ticks.
 constexpr Duration kRenewalPatience = 110ms;
 
@@ -22,6 +23,10 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   // Sends the READ, unless one is under way that will serve a request that began at `begin` for `lease`.
   void ask(Moment begin, Duration lease, Duration patience);
   bool is_asking(Moment begin, Duration lease) const { return covers(asking_, begin, lease); }
+  // Whether a READ is under way, and the server has owed an answer for less than `limit`.
+  bool may_answer_soon(Time now, Duration limit) const {
+    return asking_.order != 0 && owed_since_ && now - *owed_since_ < limit;
+  }
 
   // When the latest READ that counts was sent.
   Moment sent() const { return sent_; }
@@ -41,7 +46,8 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   uint64_t life_;
   Moment sent_;
   Moment asking_;
-  Moment answered_;  // When the latest READ that was answered was sent.
+  Moment answered_;                 // When the latest READ that was answered was sent.
+  std::optional<Time> owed_since_;  // When the first READ was sent since the last answer.
   std::vector<Signs> signs_;
   bool of_voter_;
   WitnessTable witnesses_;

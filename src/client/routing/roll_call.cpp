@@ -11,7 +11,6 @@ void RollCall::note_new_view() {
       seats.push_back({voter.member, cluster_.poll_of(*member)});
   }
   seats_ = std::move(seats);
-  if (called_) cluster_.expect_clocks();
 }
 
 std::optional<uint64_t> RollCall::revision_on(const Seat& seat) const {
@@ -39,7 +38,6 @@ Moment RollCall::agreed() {
 }
 
 void RollCall::ask(Moment begin, Duration age, Duration patience) {
-  if (!std::exchange(called_, true)) cluster_.expect_clocks();
   for (const Seat& seat : seats_) {
     if (!covers(seat.poll->sent(), begin, age)) seat.poll->ask(begin, age, patience);
   }
@@ -50,8 +48,7 @@ bool RollCall::is_asking(Moment begin, Duration age) const {
 }
 
 bool RollCall::awaits_clocks(Moment begin) const {
-  return cluster_.peers().sender().clock().awaits_readings() &&
-         (cluster_.hears_all_clocks() || is_asking(begin, kViewLease));
+  return cluster_.peers().sender().clock().awaits_readings() && is_asking(begin, kViewLease);
 }
 
 const std::string* RollCall::informant() const {

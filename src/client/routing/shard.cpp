@@ -11,7 +11,6 @@ constexpr Duration kBetweenRefreshes = 500ms;
 constexpr Duration kBetweenReadsAhead = 10ms;
 constexpr Duration kHopelessWait = 250ms;
 constexpr Duration kLongestRetry = 15ms;
-constexpr Duration kRenewAfter = Duration(kViewLease) / 2;
 constexpr Duration kBetweenChecks = 20ms;  // While a renewal is under way.
 
 }  // namespace
@@ -68,14 +67,15 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
   const bool contested = agreed.order > uncontested_.order && route_->servers->is_contested();
   if (!contested) uncontested_ = agreed;
   const Moment checked = earlier(uncontested_, compared);
-  cluster_.hear_other_clocks(begin);
-  in_check_ = !covers(checked, begin, kViewLease) || roll_call_.awaits_clocks(begin);
+  cluster_.note_dissent();
+  in_check_ = !covers(checked, begin, kViewLease) || roll_call_.awaits_clocks(begin) ||
+              cluster_.awaits_other_groups();
 
   // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
   const Duration patience = in_check_ ? Duration::zero() : kRenewalPatience;
   if (!covers(agreed, begin, kRenewAfter)) {
     roll_call_.ask(begin, kRenewAfter, patience);
-    if (const std::string* address = roll_call_.informant()) cluster_.look_for_views(*this, address);
+    follow_voters();
   }
   if (contested || !covers(compared, begin, kRenewAfter)) route_->servers->compare(patience);
   if (in_check_) return kNone;
@@ -83,14 +83,19 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
   return route_;
 }
 
-void Shard::ask_voters(Moment begin) { roll_call_.ask(begin, kRenewAfter, {}); }
+void Shard::follow_voters() {
+  if (const std::string* address = roll_call_.informant()) cluster_.look_for_views(*this, address);
+}
 
 Task<> Shard::call_the_roll(Time deadline) {
   const Moment begin = cluster_.moment();
   roll_call_.ask(begin, kViewLease, {});
   if (route_) route_->servers->compare({});
-  while ((!covers(roll_call_.agreed(), begin, kViewLease) || roll_call_.awaits_clocks(begin)) &&
-         roll_call_.is_asking(begin, kViewLease) && cluster_.env().now() < deadline) {
+  const auto awaits_voters = [&] {
+    return (!covers(roll_call_.agreed(), begin, kViewLease) || roll_call_.awaits_clocks(begin)) &&
+           roll_call_.is_asking(begin, kViewLease);
+  };
+  while ((awaits_voters() || cluster_.awaits_other_groups()) && cluster_.env().now() < deadline) {
     co_await cluster_.polled().wait_at_most(std::min(kLongestRetry, deadline - cluster_.env().now()));
   }
 }

@@ -34,11 +34,10 @@ class Shard final : SegmentReader::Members {
   }
   // Only for telling whether a route is still the latest. No request may start on it.
   const std::shared_ptr<Route>& latest_route() const { return route_; }
-  // Waits until most of the shard's voters have answered, or until no more will.
+  // Waits until most of the shard's voters, and of all servers, have answered, or until no more will.
   Task<> call_the_roll(Time deadline);
-  bool has_called_the_roll() const { return roll_call_.has_been_called(); }
-  // Asks those that have not been asked lately, and waits for none.
-  void ask_voters(Moment begin);
+  // Fetches a newer view in the background, if a voter has shown that there is one.
+  void follow_voters();
   // Whether a quorum of its voters, asked now, shows no later view.
   Task<bool> view_is_latest(Time deadline);
   // For a request that has met trouble on `tried`, or found no route. It waits longer after each setback.

@@ -1,8 +1,10 @@
-"""A cluster of three servers, of which the first has a wrong clock."""
+"""Clusters in which some servers have a wrong clock."""
 
 import subprocess
+import uuid
 
 from lib.byhand import ByHand
+from lib.racked import Racked
 
 # It shifts the wall clock of one process.
 SHIM = b"""#include <sys/syscall.h>
@@ -15,15 +17,40 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
 }"""
 
 
+def with_clock_ahead(folder, seconds):
+    """Returns the words that go before a command whose wall clock is to be wrong."""
+    shim = folder / "shim.so"
+    if not shim.exists():
+        words = ["cc", "-shared", "-fPIC", f"-DAHEAD={seconds}", "-xc", "-", "-o", shim]
+        subprocess.run(words, input=SHIM, check=True)
+    return "env", f"LD_PRELOAD={shim}"
+
+
 class OneWrongMachine(ByHand):
+    """Three servers, of which the first has a wrong clock."""
+
     def __init__(self, ahead):
         super().__init__(servers=3, code="2+1", memory="512MiB")
         self.ahead = ahead
 
     def boot(self, node, members=None):
         if node == "memd-0":
-            shim = self.dir / "shim.so"
-            words = ["cc", "-shared", "-fPIC", f"-DAHEAD={self.ahead}", "-xc", "-", "-o", shim]
-            subprocess.run(words, input=SHIM, check=True)
-            self.inside[node] = ("env", f"LD_PRELOAD={shim}")
+            self.inside[node] = with_clock_ahead(self.dir, self.ahead)
+        super().boot(node, members)
+
+
+class WrongMachines(Racked):
+    """Each server is a machine, with a boot id of its own. The `wrong` ones are 10 minutes ahead."""
+
+    def __init__(self, wrong, groups="000111222"):
+        super().__init__(groups=groups, code="2+1", shards=3, memory="512MiB")
+        self.wrong = wrong
+
+    def boot(self, node, members=None):
+        if node in self.servers:
+            self.ahead, boot_id = with_clock_ahead(self.dir, 600), self.dir / f"boot-{node}"
+            boot_id.write_text(f"{uuid.uuid4()}\n")
+            show = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+            clock = self.ahead if node in self.wrong else ()
+            self.inside[node] = ("unshare", "-m", "sh", "-c", show, boot_id, *clock)
         super().boot(node, members)

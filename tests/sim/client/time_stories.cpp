@@ -231,19 +231,73 @@ void the_wrong_clocks_answer_first(Stage& stage) {
   stage.world.run_for(delay);
 }
 
+std::string key_of_shard(Stage& stage, uint32_t shard) {
+  const Geometry geometry = stage.view().geometry();
+  std::string key = "lock";
+  while (KeyHash(key, geometry.hash_seed).shard(geometry.shards) != shard) key += "+";
+  return key;
+}
+
 // Two of nine, and most of the group whose key a new client asks for.
 void the_wrong_clocks_share_a_group(Stage& stage) {
   const int64_t error_ms = stage.world.dice.pick({600'000, -600'000});
-  std::string key = "lock";
-  while (KeyHash(key, stage.view().geometry().hash_seed).shard(3) != 0) key += "+";
+  const std::string key = key_of_shard(stage, 0);
   call(stage, stage.client(), expiring(key, 5min));
   stage.ledger.most_wall_error_ms = std::abs(error_ms);
   for (ServerProcess* wrong : {&stage.home(), &stage.standby()}) wrong->machine.set_wall_error(error_ms);
   ClientProcess& bo = stage.client();
+  expect(std::abs(bo.time_ms() - bo.machine.wall_ms()) < 1000, "a client that has opened knows the time");
   expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
   stage.world.run_for(5s);
   const int64_t life_ms = call(stage, bo, expiring(key, 5min)).expires_at_ms - bo.machine.wall_ms();
   expect(life_ms > 299'000 && life_ms < 301'000, "a lifetime is exact");
+}
+
+// The readings that show the step ride on a get that does not wait for them.
+void two_clocks_step_under_a_polling_client(Stage& stage) {
+  const std::string key = key_of_shard(stage, 0);
+  call(stage, stage.client(), expiring(key, 5min));
+  ClientProcess& bo = stage.client();
+  stage.ledger.most_wall_error_ms = 600'000;
+  for (int gets = 0; gets < 8; ++gets, stage.world.run_for(1200ms)) {
+    for (ServerProcess* wrong : {&stage.home(), &stage.standby()})
+      wrong->machine.set_wall_error(gets < 4 ? 0 : 600'000);
+    expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
+  }
+}
+
+// Three of nine, which are a whole group, and the client that reads from it. The others answer late.
+void a_client_shares_the_wrong_time_of_a_group(Stage& stage) {
+  const std::string key = key_of_shard(stage, 0);
+  call(stage, stage.client(), expiring(key, 5min));
+  ClientProcess& bo = stage.client();
+  for (const ServerProcess& server : stage.servers) stage.network.reset_connections(server.machine);
+  stage.world.run_for(5s);
+  stage.ledger.most_wall_error_ms = 600'000;
+  bo.machine.set_wall_error(600'000);
+  for (ServerProcess& server : stage.servers) {
+    if (stage.view().member_at(server.role.address) != nullptr) {
+      server.machine.set_wall_error(600'000);
+    } else {
+      stage.hold(server, bo);
+      stage.world.after(900ms, [&stage, &bo, &server] { stage.release(server, bo); });
+    }
+  }
+  expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
+  stage.world.run_for(1s);
+}
+
+void a_client_turns_to_another_group_while_no_keeper_runs(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  const auto gets_at_once = [&](uint32_t shard) {
+    return call(stage, ann, {.key = key_of_shard(stage, shard), .timeout = 100ms}).status == TESSERA_ABSENT;
+  };
+  stage.keeper().kill();
+  for (int i = 0; i < 20; ++i, stage.world.run_for(250ms))
+    expect(gets_at_once(0), "a busy client does not wait");
+  expect(gets_at_once(1) && gets_at_once(2), "nor does it wait in a group that it has not used");
+  stage.add_keeper();
+  stage.await_whole();
 }
 
 void a_writer_with_a_fast_clock_states_its_true_age(Stage& stage) {
@@ -288,7 +342,19 @@ std::vector<Story> time_stories() {
       {"TheWrongClocksShareAGroup",
        the_wrong_clocks_share_a_group,
        {.servers = 9, .groups = 3, .shards = 3},
+       {}},
+      {"TwoClocksStepUnderAPollingClient",
+       two_clocks_step_under_a_polling_client,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {}},
+      {"AClientSharesTheWrongTimeOfAGroup",
+       a_client_shares_the_wrong_time_of_a_group,
+       {.servers = 9, .groups = 3, .shards = 3},
        {"one_group_decides"}},
+      {"AClientTurnsToAnotherGroupWhileNoKeeperRuns",
+       a_client_turns_to_another_group_while_no_keeper_runs,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {"only_used_groups_are_asked"}},
       {"AWriterWithAFastClockStatesItsTrueAge", a_writer_with_a_fast_clock_states_its_true_age, {}},
   };
 }

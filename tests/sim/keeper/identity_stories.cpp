@@ -308,8 +308,8 @@ void most_of_a_group_is_given_up(Stage& stage) {
   expect(stage.get(stage.client(), "item0").status == TESSERA_ABSENT, "the operator's word lets it go on");
 }
 
-// A new client hears the old servers first, and the new ones only when its wait for a keeper is half over.
-void a_whole_group_that_was_given_up_returns(Stage& stage) {
+// A new client hears the old servers first, and the new ones only `unheard` after its first request began.
+void given_up_group_returns(Stage& stage, Duration idle, Duration unheard) {
   stage.must_reach("every server asked for views");
   stage.put(stage.client(), "gold", "old");
   Servers old = copy_holders(stage);
@@ -334,13 +334,19 @@ void a_whole_group_that_was_given_up_returns(Stage& stage) {
   for (ServerProcess* server : added) stage.hold(late, *server);
   late.start();
   stage.await("the client has opened", [&] { return late.is_open(); });
+  stage.world.run_for(idle);
   const auto get = stage.start(late, {.key = "gold", .timeout = 5s});
-  stage.world.run_for(1100ms);
+  stage.world.run_for(unheard);
   for (ServerProcess* server : added) stage.release(late, *server);
   expect(stage.finish(get).value == "new", "it reads the new value");
   for (ServerProcess* server : old) stage.release(stage.keeper(), *server);
   stage.await_whole();
 }
+
+// By then its wait for a keeper is half over.
+void a_whole_group_that_was_given_up_returns(Stage& stage) { given_up_group_returns(stage, 0s, 1100ms); }
+
+void a_given_up_group_returns_to_an_idle_client(Stage& stage) { given_up_group_returns(stage, 3s, 100ms); }
 
 // ---- Voters ----
 
@@ -928,6 +934,10 @@ std::vector<Story> identity_stories() {
        a_whole_group_that_was_given_up_returns,
        {.servers = 3},
        {"no_wait_for_a_keeper"}},
+      {"AGivenUpGroupReturnsToAnIdleClient",
+       a_given_up_group_returns_to_an_idle_client,
+       {.servers = 3},
+       {"wait_without_search"}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {"no_roll_call"}},
       {"AClientIsCutOffWithServersThatAreGivenUp",
        a_client_is_cut_off_with_servers_that_are_given_up,
