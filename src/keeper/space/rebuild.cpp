@@ -52,13 +52,34 @@ std::optional<uint32_t> Rebuilder::better_place(const Segment& segment, uint32_t
     return there <= here || (there < kSharesAServer && keeps_protection(view, segment, column, *target))
                ? target
                : std::nullopt;
-  if (there <= here && extents_.excess_blocks(source) > leaving) return target;
+  const uint64_t wanted = wanted_.contains(source) ? wanted_.at(source) : 0;
+  if (there <= here && extents_.excess_blocks(source) + wanted > leaving) return target;
   // Between equals, a margin keeps blocks from going back and forth.
   const bool suits_better = std::ranges::count(suited, *target) > std::ranges::count(suited, source);
   const uint64_t margin =
       suits_better ? 0 : std::max<uint64_t>(extents_.extents_of(*target) / 16, 2 * shards_in_group(view)) + 2;
   return there < here || (there == here && free.at(*target) > free.at(source) + margin) ? target
                                                                                         : std::nullopt;
+}
+
+// The servers that have room may all hold a block of this segment, or share its racks. Blocks of other
+// segments can go there, and so make way on a server that suits this one.
+void Rebuilder::ask_for_room(const Segment& segment, uint32_t column, const Free& free, const Roles& roles,
+                             Free& wanted) const {
+  const View& view = owner_.view();
+  auto others = segment.columns;
+  others.erase(others.begin() + column);
+  const std::span<const Column> rest(others.data(), others.size());
+  const uint32_t source = segment.columns[column].member;
+  for (const auto& [member, extents] : free) {
+    if (extents > 0) continue;
+    const uint32_t here = is_eligible(view, source) ? crowding(view, rest, source) : kSharesAServer;
+    if (here == 0) return;
+    if (!is_eligible(view, member) || crowding(view, rest, member) >= here) continue;
+    Free with_room = free;
+    with_room[member] = 1;
+    if (better_place(segment, column, with_room, roles) == member) ++wanted[member];
+  }
 }
 
 // A block on a silent server may be all that can repair the damage, so it stays until that server has
@@ -73,12 +94,19 @@ bool Rebuilder::is_awaited(const SegmentState& state, uint32_t column) const {
 }
 
 void Rebuilder::plan() {
+  wanted_.clear();
+  wanted_ = queue_moves();
+  if (!wanted_.empty()) queue_moves();
+}
+
+Rebuilder::Free Rebuilder::queue_moves() {
   const Geometry& geometry = owner_.geometry();
   Free free = extents_.free_extents();
   const Roles roles(owner_.view());
   foreigners_ = members_of_other_groups(owner_.view());
   queue_.clear();
   Free leaving;
+  Free wanted;
   planned_at_ = owner_.env().now();
   for (auto& [id, state] : segments_.all()) {
     if (count_up(owner_.view(), state.segment) > state.too_few_blocks) state.too_few_blocks = 0;
@@ -92,11 +120,13 @@ void Rebuilder::plan() {
     for (const bool lost : {true, false}) {
       for (uint32_t column = 0; decodable && column < planned.columns.size(); ++column) {
         Column& place = planned.columns[column];
-        const auto target =
-            up(place) != lost && place == state.segment.columns[column] && !is_awaited(state, column)
-                ? better_place(planned, column, free, roles, leaving[place.member])
-                : std::nullopt;
-        if (!target) continue;
+        if (up(place) == lost || place != state.segment.columns[column] || is_awaited(state, column))
+          continue;
+        const auto target = better_place(planned, column, free, roles, leaving[place.member]);
+        if (!target) {
+          ask_for_room(planned, column, free, roles, wanted);
+          continue;
+        }
         // The group's other shards will be doing the same.
         const uint64_t shards =
             lost || !is_eligible(owner_.view(), place.member) ? 1 : shards_in_group(owner_.view());
@@ -113,6 +143,7 @@ void Rebuilder::plan() {
     return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare, block.segment,
                       block.column);
   });
+  return wanted;
 }
 
 uint64_t Rebuilder::bytes_to_move() const {

@@ -48,6 +48,10 @@ class Rebuilder {
   // `leaving` is how many blocks are already planned to leave the column's server.
   std::optional<uint32_t> better_place(const Segment& segment, uint32_t column, const Free& free,
                                        const Roles& roles, uint64_t leaving = 0) const;
+  // Fills the queue, and returns the room that blocks which found no place are waiting for.
+  Free queue_moves();
+  void ask_for_room(const Segment& segment, uint32_t column, const Free& free, const Roles& roles,
+                    Free& wanted) const;
   bool is_awaited(const SegmentState& state, uint32_t column) const;
   Task<> work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good);
   Task<bool> begin(std::optional<Transfer>& transfer);
@@ -61,7 +65,8 @@ class Rebuilder {
   SegmentTable& segments_;
   Extents& extents_;
   std::vector<uint32_t> foreigners_;  // As of the last plan, which each new view renews.
-  std::vector<Block> queue_;          // The most urgent last.
+  Free wanted_;  // So many blocks should leave each of these full servers, to let more urgent ones in.
+  std::vector<Block> queue_;  // The most urgent last.
   // One is copied while the other takes its extent or is entered in the tables.
   std::array<std::optional<Transfer>, 2> transfers_;
   std::array<Scratch, 2> scratches_;
