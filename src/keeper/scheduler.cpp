@@ -10,6 +10,7 @@ constexpr Duration kLongestStep = 250ms;
 constexpr Duration kStockInterval = 1s;
 constexpr Duration kSettles = 10s;
 constexpr Duration kReportInterval = 150ms;
+constexpr Duration kWaitForGrowth = 2s;
 constexpr Duration kAfterInterruption = 5ms;
 
 enum Lane : uint8_t {
@@ -29,7 +30,7 @@ Scheduler::Scheduler(ShardTerm& owner)
       extents_(owner),
       budget_(owner, segments_, extents_),
       checkpointer_(owner, extents_),
-      resizer_(owner, segments_, extents_),
+      resizer_(owner, segments_, extents_, budget_),
       folder_(owner, segments_, extents_),
       cleaner_(owner, segments_, extents_, scratch_),
       rebuilder_(owner, segments_, extents_),
@@ -143,7 +144,18 @@ bool Scheduler::should_refuse_puts() {
   if (!budget_.knows_room()) return owner_.full();
   // Deletes, which are all that a full shard takes, must not wait.
   folder_.set_room(owner_.full() ? owner_.geometry().log_bytes : budget_.log_room());
-  return budget_.full(folder_.log_bytes(), cleaning_is_stuck()) || resizer_.stuck();
+  const bool full = budget_.full(folder_.log_bytes(), cleaning_is_stuck());
+  awaits_growth_ = full && !owner_.full() && may_await_growth();
+  return (full && !awaits_growth_) || resizer_.stuck();
+}
+
+// A refusal that a larger index would take back at once is put off, briefly and once for each size. Nothing
+// is folded meanwhile, so the log holds writers back.
+bool Scheduler::may_await_growth() {
+  if (!resizer_.will_make_room(folder_.log_bytes())) return false;
+  if (std::exchange(awaited_at_slots_, owner_.layout().slots()) != owner_.layout().slots())
+    awaits_growth_until_ = owner_.env().now() + kWaitForGrowth;
+  return owner_.env().now() < awaits_growth_until_;
 }
 
 // Without an exact count the budget cannot tell when to refuse puts, and what looks live may be garbage.
@@ -153,7 +165,8 @@ bool Scheduler::cleaning_is_stuck() const {
 
 // Where garbage has taken the shard's room, writers wait for the log. That is better than being refused.
 bool Scheduler::folding_due() {
-  return owner_.tuning().fold_paused == 0 && folder_.due() && (!budget_.overdrawn() || cleaning_is_stuck());
+  return owner_.tuning().fold_paused == 0 && !awaits_growth_ && folder_.due() &&
+         (!budget_.overdrawn() || cleaning_is_stuck());
 }
 
 Task<bool> Scheduler::poll_or_fold() {

@@ -63,6 +63,7 @@ class Scheduler {
   void answer_call(Word call);
   bool heed(StripeWriter::Result result);
   bool should_refuse_puts();
+  bool may_await_growth();
 
   void queue_report();
   void write_report();
@@ -89,6 +90,9 @@ class Scheduler {
   bool move_waits_ = false;
   bool asks_for_new_home_ = false;
   bool look_for_unused_ = false;
+  bool awaits_growth_ = false;
+  uint64_t awaited_at_slots_ = 0;
+  Time awaits_growth_until_;
   bool cleaning_frees_nothing_ = false;  // Although the shard is overdrawn.
   uint64_t replace_home_ = 0;
   uint64_t swept_revision_ = 0;

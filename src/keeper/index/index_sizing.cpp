@@ -36,8 +36,17 @@ uint64_t slots_for(const View& view, uint64_t keys) {
                   view.geometry().first_index_slots);
 }
 
-void IndexSizing::observe(Time now, uint64_t keys) {
+uint64_t keys_for(const View& view, uint64_t slots) {
+  return static_cast<uint64_t>(real(slots) * loads_of(view).usual);
+}
+
+void IndexSizing::observe(Time now, uint64_t keys, uint64_t live_bytes) {
   keys_ = keys;
+  if (keys < weighed_.first) weighed_ = {keys, live_bytes};
+  if (const uint64_t added = keys - weighed_.first; added > keys / 100) {
+    bytes_of_a_key_ = kRecordHeaderBytes + ((live_bytes - std::min(live_bytes, weighed_.second)) / added);
+    weighed_ = {keys, live_bytes};
+  }
   if (!sample_ || std::abs(real(keys) - real(steady_.second)) > real(steady_.second) / 100)
     steady_ = {now, keys};
   if (!sample_) sample_ = {now, keys};
@@ -57,7 +66,7 @@ void IndexSizing::note_rehash(const Wish& wish, uint64_t slots) {
   if (slots <= too_small_) too_small_ = 0;
 }
 
-std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now) const {
+std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, bool early) const {
   const double keys = real(keys_);
   // It must end before the index is full. The count is a second or two old, and a rehash takes a while.
   const double lead_time_s = 2 + (2 * keys / kRehashedKeysPerSecond);
@@ -65,7 +74,7 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now) c
   const bool blocks_inserts = too_small_ >= view.slots();
   const uint64_t fitting = slots_for(view, keys_);
 
-  if (blocks_inserts || keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
+  if (blocks_inserts || early || keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
     const uint64_t least =
         std::max(fitting, whole_buckets(real(std::max(too_small_, view.slots())) * 1.06 + 1));
     if (least <= view.slots()) return std::nullopt;
@@ -73,7 +82,8 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now) c
     // While inserts wait, the count says nothing of how many there are. A small index costs little, and its
     // rehash is mostly round trips, so it takes a larger step.
     const uint64_t step = std::max(2 * too_small_, std::min(16 * too_small_, kSmallIndexSlots));
-    return Wish{least, std::max({least, ahead, blocks_inserts ? whole_buckets(real(step)) : 0})};
+    return Wish{least, std::max({least, ahead, blocks_inserts ? whole_buckets(real(step)) : 0}),
+                !blocks_inserts && keys_ <= most_keys(view)};
   }
 
   // Room that was taken for keys which never came goes back in full. Otherwise a rehash must gain much.

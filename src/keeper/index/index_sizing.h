@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "format/record.h"
 #include "format/view.h"
 #include "verbs/env.h"
 
@@ -21,18 +22,25 @@ constexpr IndexLoads kChurnLoads{.least = 0.35, .usual = 0.60, .most = 0.72};
 
 // The most keys that the shard's index holds before it grows, however slowly they arrive.
 uint64_t most_keys(const View& view);
-// The size of an index that holds so many keys at its usual load.
+// The size of an index that holds so many keys at its usual load, and the reverse.
 uint64_t slots_for(const View& view, uint64_t keys);
+uint64_t keys_for(const View& view, uint64_t slots);
+// Room for a larger index is kept once this many keys would need one. The second is the reverse.
+constexpr uint64_t keys_soon(uint64_t keys) { return keys + (keys / 16); }
+constexpr uint64_t keys_before(uint64_t soon) { return soon - (soon / 17); }
 
 class IndexSizing {
  public:
   struct Wish {
     uint64_t least_slots;
-    uint64_t slots;  // More, while keys are pouring in, if memory is plentiful.
+    uint64_t slots;         // More, while keys are pouring in, if memory is plentiful.
+    bool can_wait = false;  // It is to grow, but holds the keys that have come.
   };
 
-  // Call it often, with the number of keys that have been folded.
-  void observe(Time now, uint64_t keys);
+  // Call it often, with the keys that have been folded and their live bytes.
+  void observe(Time now, uint64_t keys, uint64_t live_bytes);
+  // What the shard would store more if it had so many keys, and the new ones were like the latest.
+  uint64_t bytes_until(uint64_t keys) const { return (keys - std::min(keys, keys_)) * bytes_of_a_key_; }
   // Inserts find their buckets full in the present index, or soon will.
   void note_crowded(uint64_t slots) { too_small_ = std::max(too_small_, slots); }
   // A rehash to this size has found no room for a key.
@@ -42,11 +50,15 @@ class IndexSizing {
   }
   void note_rehash(const Wish& wish, uint64_t slots);
 
-  std::optional<Wish> wish(const View& view, Time now) const;
+  // `early` asks for growth that the keys do not need yet.
+  std::optional<Wish> wish(const View& view, Time now, bool early = false) const;
 
  private:
   uint64_t keys_ = 0;
   double keys_per_s_ = 0;
+  uint64_t bytes_of_a_key_ = kRecordHeaderBytes;
+  // The keys and live bytes at the start of the present reading of that size.
+  std::pair<uint64_t, uint64_t> weighed_;
   // The count at the start of the present reading of that rate.
   std::optional<std::pair<Time, uint64_t>> sample_;
   // Since when the count has stayed within a percent of this.

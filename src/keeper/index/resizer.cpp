@@ -1,5 +1,7 @@
 #include "keeper/index/resizer.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "keeper/repair/losses.h"
 #include "keeper/space/placement.h"
@@ -45,10 +47,23 @@ bool Resizer::should_drop_given_up() const {
          view.losses_accepted > std::max({view.losses_to_settle(), view.losses_settled, view.unmarked_loss});
 }
 
+bool Resizer::will_make_room(uint64_t coming) const {
+  const View& view = owner_.view();
+  const uint64_t soon = keys_soon(segments_.totals().keys);
+  return soon > most_keys(view) && budget_.spare_bytes() <= sizing_.bytes_until(most_keys(view)) &&
+         !has_many_lost_slots() &&
+         budget_.has_room_for(budget_.spare_bytes() + coming + 1, slots_for(view, soon));
+}
+
 // At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
 std::optional<IndexSizing::Wish> Resizer::find_wish() const {
-  const auto wish = sizing_.wish(owner_.view(), owner_.env().now());
+  const auto wish = sizing_.wish(owner_.view(), owner_.env().now(), will_make_room());
   const IndexShape index = owner_.layout().index();
+  // However fast keys come, it is no gain if the shard would then be full sooner.
+  if (wish && wish->can_wait &&
+      !budget_.has_room_for(sizing_.bytes_until(keys_before(most_keys(owner_.view()))) + 1,
+                            wish->least_slots))
+    return std::nullopt;
   if (!wish || !has_many_lost_slots()) return wish;
   if (wish->slots < index.slots() || index.doubled_slots() > kMaxIndexSlots) return std::nullopt;
   uint64_t slots = index.doubled_slots();
@@ -67,7 +82,10 @@ bool Resizer::due() {
   if (rehash_ && rehash_->outdated()) rehash_.reset();
   restore_waits_ = should_drop_given_up();
   awaits_count_ = awaits_count_ && !segments_.counted();
-  if (segments_.estimated()) sizing_.observe(owner_.env().now(), segments_.totals().keys);
+  if (segments_.estimated()) {
+    const Census::Totals& totals = segments_.totals();
+    sizing_.observe(owner_.env().now(), totals.keys, totals.live_bytes);
+  }
   if (rehash_) return !rehash_->ready();
   return may_begin() && (should_drop_given_up() || overflow_check_due() || find_wish());
 }
@@ -106,7 +124,16 @@ uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
     spare = std::min(spare, free[copy.member] / 4 / shards_in_group(owner_.view()));
   const uint64_t extent_bytes = owner_.geometry().extent_bytes;
   const uint64_t extents = divide_up(wish.least_slots * kIndexBytesPerSlot, extent_bytes) + spare;
-  return std::min(wish.slots, extents * extent_bytes / (kBucketSlots * kIndexBytesPerSlot) * kBucketSlots);
+  const uint64_t most =
+      std::min(wish.slots, extents * extent_bytes / (kBucketSlots * kIndexBytesPerSlot) * kBucketSlots);
+  // Nor is a slot of any use if the shard would be full before it had a key.
+  uint64_t slots = std::min(wish.least_slots, most);
+  for (uint64_t step = std::bit_floor(most); step >= kBucketSlots; step /= 2) {
+    const uint64_t more = slots + step;
+    if (more <= most && budget_.has_room_for(sizing_.bytes_until(keys_for(owner_.view(), more)), more))
+      slots = more;
+  }
+  return slots;
 }
 
 Task<std::optional<double>> Resizer::share_full(uint64_t first, uint64_t count) {

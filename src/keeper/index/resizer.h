@@ -3,13 +3,14 @@
 
 #include "keeper/index/index_sizing.h"
 #include "keeper/index/rehash.h"
+#include "keeper/space/budget.h"
 
 namespace tessera {
 
 class Resizer {
  public:
-  Resizer(ShardOwner& owner, SegmentTable& segments, Extents& extents)
-      : owner_(owner), segments_(segments), extents_(extents) {}
+  Resizer(ShardOwner& owner, SegmentTable& segments, Extents& extents, Budget& budget)
+      : owner_(owner), segments_(segments), extents_(extents), budget_(budget) {}
 
   // An insert has found no free slot.
   void ask_for_growth();
@@ -17,6 +18,9 @@ class Resizer {
   void make_room_for_restore() { restore_waits_ = true; }
   // Inserts wait for a larger index, and the last attempt at one has failed.
   bool stuck() const { return inserts_wait_ && owner_.env().now() < retry_at_; }
+  // The room that is kept for a rehash is what fills the shard, and once that is over it has room for more,
+  // beyond the `coming` bytes.
+  bool will_make_room(uint64_t coming = 0) const;
 
   bool due();
   // Runs beside folding and cleaning.
@@ -43,6 +47,7 @@ class Resizer {
   ShardOwner& owner_;
   SegmentTable& segments_;
   Extents& extents_;
+  Budget& budget_;
   IndexSizing sizing_;
   IndexSizing::Wish wish_{};
   std::optional<Rehash> rehash_;

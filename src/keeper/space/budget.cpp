@@ -1,22 +1,29 @@
 #include "keeper/space/budget.h"
 
 #include "base/check.h"
+#include "format/layout.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
 
-const Room& Budget::room_for(uint64_t keys) {
-  tenants_.copy_extents = copy_extents_for(owner_.view(), keys);
+const Room& Budget::room_with(uint64_t copy_extents) {
+  tenants_.copy_extents = copy_extents;
   return rooms_.try_emplace(tenants_.copy_extents, owner_.geometry(), group_, tenants_).first->second;
 }
 
-uint64_t Budget::quota_for(uint64_t keys) {
+uint64_t Budget::quota_with(uint64_t copy_extents) {
   const uint32_t k = k_for(owner_.geometry(), group_.servers.size());
   uint64_t further_columns = 0;
   if (group_.missing > 1) {
     for (const auto& [id, state] : segments_.all()) further_columns += std::max(state.segment.k, k) - k;
   }
-  return room_for(keys).quota(further_columns);
+  return room_with(copy_extents).quota(further_columns);
+}
+
+bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
+  const Geometry& geometry = owner_.geometry();
+  return !planned_ || contents_.stored_bytes + bytes <=
+                          storable_bytes(geometry, quota_with(CopyLayout(geometry, index_slots).extents()));
 }
 
 void Budget::plan() {
@@ -44,8 +51,9 @@ void Budget::weigh() {
   }
   contents_.stored_bytes -= std::min(contents_.stored_bytes, segments_.doubtful_bytes());
   if (!planned_) return;
-  const Room& room = room_for(contents_.keys);
-  quota_ = quota_for(contents_.keys);
+  const uint64_t copy_extents = copy_extents_for(owner_.view(), contents_.keys);
+  const Room& room = room_with(copy_extents);
+  quota_ = quota_with(copy_extents);
   storable_ = storable_bytes(geometry, quota_);
   // Room is kept for a whole log, and writers leave the log's last quarter free.
   if (owner_.env().now() < lends_until_)
@@ -93,8 +101,9 @@ bool Budget::full(uint64_t log_bytes, bool cleaning_is_stuck) const {
 void Budget::describe(Report& report) {
   if (!planned_) return;
   report.stored_bytes = contents_.stored_bytes;
-  report.usable_bytes = usable_bytes(
-      contents_, [this](uint64_t keys) { return storable_bytes(owner_.geometry(), quota_for(keys)); });
+  report.usable_bytes = usable_bytes(contents_, [this](uint64_t keys) {
+    return storable_bytes(owner_.geometry(), quota_with(copy_extents_for(owner_.view(), keys)));
+  });
 }
 
 }  // namespace tessera

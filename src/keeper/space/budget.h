@@ -24,6 +24,8 @@ class Budget {
   bool nearly_overdrawn() const { return segments_.weight() > std::max(allowed_, soft_quota_ + 1) - 1; }
   // The stored bytes that the shard can still accept.
   uint64_t spare_bytes() const { return storable_ - std::min(storable_, contents_.stored_bytes); }
+  // Whether it could accept so many more beside an index of that size.
+  bool has_room_for(uint64_t bytes, uint64_t index_slots);
   // A fold has taken so much of the log, and added so much to the live records.
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
   // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
@@ -43,8 +45,8 @@ class Budget {
   void describe(Report& report);
 
  private:
-  const Room& room_for(uint64_t keys);
-  uint64_t quota_for(uint64_t keys);
+  const Room& room_with(uint64_t copy_extents);
+  uint64_t quota_with(uint64_t copy_extents);
 
   ShardOwner& owner_;
   SegmentTable& segments_;

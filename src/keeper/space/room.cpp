@@ -207,7 +207,7 @@ uint64_t storable_bytes(const Geometry& geometry, uint64_t quota) {
 
 uint64_t copy_extents_for(const View& view, uint64_t keys) {
   const CopyLayout now(view);
-  const uint64_t soon = keys + (keys / 16);
+  const uint64_t soon = keys_soon(keys);
   if (soon <= most_keys(view)) return now.extents();
   // A rehash needs the new index beside the old one, which is at least a sixteenth smaller.
   const CopyLayout larger(view.geometry(), slots_for(view, soon));

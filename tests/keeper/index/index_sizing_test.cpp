@@ -13,7 +13,8 @@ class Sizing : public testing::Test {
   void run(Duration time, int64_t keys_per_s) {
     for (const Time end = now_ + time; now_ < end; now_ += 100ms) {
       keys_ += keys_per_s / 10;
-      sizing_.observe(now_, keys_);
+      live_bytes_ += keys_per_s / 10 * value_bytes_;
+      sizing_.observe(now_, keys_, live_bytes_);
       highest_load_ = std::max(highest_load_, load());
       if (!wish_) {
         wish_ = sizing_.wish(view_, now_);
@@ -32,6 +33,8 @@ class Sizing : public testing::Test {
   IndexSizing sizing_;
   Time now_;
   uint64_t keys_ = 0;
+  int64_t value_bytes_ = 1000;
+  uint64_t live_bytes_ = 0;
   std::optional<IndexSizing::Wish> wish_;
   Time done_at_;
   int rehashes_ = 0;
@@ -47,6 +50,15 @@ TEST_F(Sizing, KeepsAheadOfALoadAndThenGivesBackWhatItDidNotNeed) {
   const int at_rest = rehashes_;
   run(600s, 0);
   EXPECT_EQ(rehashes_, at_rest);
+}
+
+TEST_F(Sizing, ExpectsKeysLikeTheLatest) {
+  run(3s, 100'000);
+  EXPECT_EQ(sizing_.bytes_until(keys_ + 5), 5 * (1000 + kRecordHeaderBytes));
+  value_bytes_ = 10;
+  run(200ms, 100'000);
+  EXPECT_EQ(sizing_.bytes_until(keys_ + 5), 5 * (10 + kRecordHeaderBytes));
+  EXPECT_EQ(sizing_.bytes_until(keys_ - 5), 0U);
 }
 
 TEST_F(Sizing, StaysDenseWhileKeysTrickleIn) {

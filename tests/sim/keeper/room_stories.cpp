@@ -8,12 +8,17 @@ const std::string kValue(550, 'v');
 std::string item(uint64_t number) { return fmt::format("item{}", number); }
 
 // Returns how many keys were stored before a put was refused.
-uint64_t fill_until_refused(Stage& stage, ClientProcess& client, uint64_t stored = 0) {
-  for (uint64_t keys = stored;; ++keys) {
+uint64_t fill_until_refused(Stage& stage, ClientProcess& client) {
+  for (uint64_t keys = 0;; ++keys) {
     const Answer answer = stage.finish(stage.start(client, putting(item(keys), kValue)));
     if (answer.status == TESSERA_FULL) return keys;
     expect(answer.status == TESSERA_OK, "a put is stored or refused as full");
   }
+}
+
+uint64_t usable_bytes(Stage& stage) {
+  const auto knows = [](const ClusterStatus& status) { return status.total.usable_bytes > 0; };
+  return stage.await_status("status knows the room", knows).total.usable_bytes;
 }
 
 // A copy is a quarter of a server here, and an even share of the room for a lost server is much less.
@@ -21,12 +26,8 @@ template <size_t kCopy>
 void a_full_cluster_loses_a_copy(Stage& stage) {
   stage.must_reach("fenced");
   ClientProcess& client = stage.client();
-  uint64_t keys = fill_until_refused(stage, client);
-  // An index that has grown too far shrinks once the writes have stopped, and then there is room again.
-  for (uint64_t before = 0; keys != before; keys = fill_until_refused(stage, client, keys)) {
-    before = keys;
-    stage.world.run_for(10s);
-  }
+  const uint64_t keys = fill_until_refused(stage, client);
+  stage.world.run_for(10s);
   const ClusterStatus status = stage.await_whole();
   expect(status.total.live_bytes * 100 >= status.total.usable_bytes * 97,
          fmt::format("status shows that it is full, with {} of {} bytes", status.total.live_bytes,
@@ -36,6 +37,19 @@ void a_full_cluster_loses_a_copy(Stage& stage) {
   expect(stage.get(client, item(keys - 1)).value == kValue, "it serves again");
   stage.await_status("every block is rebuilt",
                      [](const ClusterStatus& now) { return now.serving && !now.moving; });
+}
+
+// The last lost blocks can belong to segments that already have one on each server with room.
+void a_nearly_full_cluster_loses_a_server(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const uint64_t keys = usable_bytes(stage) * stage.world.dice.between(84, 92) / 100 / 1000;
+  for (uint64_t key = 0; key < keys; ++key) stage.put(client, fmt::format("{:.<400}", key), kValue);
+  stage.until_folded();
+  ServerProcess& lost = *stage.bystanders().at(stage.world.dice.below(5));
+  lost.kill();
+  stage.await_status("every block is rebuilt", [&](const ClusterStatus& now) {
+    return now.serving && !now.find(lost.role.address)->holds_data;
+  });
 }
 
 void groups_have_unequal_shares_of_the_shards(Stage& stage) {
@@ -124,12 +138,7 @@ void deletes_make_room_at_once(Stage& stage) {
 // All that the keeper has folded is new keys, while most of what waits in the log is overwrites.
 void overwrites_follow_a_load_while_the_keeper_is_starved(Stage& stage) {
   ClientProcess& client = stage.client();
-  const uint64_t usable =
-      stage
-          .await_status("status knows the room",
-                        [](const ClusterStatus& status) { return status.total.usable_bytes > 0; })
-          .total.usable_bytes;
-  const uint64_t keys = usable * 9 / 10 / (kValue.size() + 50);
+  const uint64_t keys = usable_bytes(stage) * 9 / 10 / (kValue.size() + 50);
   for (uint64_t key = 0; key < keys - 18; ++key) stage.put(client, item(key), kValue);
   stage.until_folded();
   stage.keeper().machine.pause();
@@ -230,6 +239,10 @@ std::vector<Story> room_stories() {
        {}},
       {"AFullClusterLosesItsHome", a_full_cluster_loses_a_copy<0>, large_copies, {}},
       {"AFullClusterLosesItsStandby", a_full_cluster_loses_a_copy<1>, large_copies, {}},
+      {"ANearlyFullClusterLosesAServer",
+       a_nearly_full_cluster_loses_a_server,
+       {.k = 4, .servers = 7, .fold_age_ms = 200, .slots = 2800, .max_segments = 256},
+       {}},
       {"OverwritesFollowALoadWhileTheKeeperIsStarved",
        overwrites_follow_a_load_while_the_keeper_is_starved,
        {.fold_age_ms = 200, .slots = 512, .log_bytes = 64 * kKiB, .max_segments = 16},
