@@ -62,13 +62,20 @@ void end_thread(void* mine) {
   delete static_cast<FreeLists*>(mine);
 }
 
+const pthread_key_t* key_of_thread_end() {
+  static pthread_key_t key;
+  static const bool has_key = pthread_key_create(&key, end_thread) == 0;
+  return has_key ? &key : nullptr;
+}
+
+// A child that was forked while another thread made the key would wait for that for ever.
+[[maybe_unused]] const pthread_key_t* const kMadeAtLoad = key_of_thread_end();
+
 }  // namespace
 
 bool start_thread() noexcept {
-  static pthread_key_t at_end;
-  static const bool has_key = pthread_key_create(&at_end, end_thread) == 0;
   lists = new (std::nothrow) FreeLists;
-  if (has_key) pthread_setspecific(at_end, lists);
+  if (const pthread_key_t* key = key_of_thread_end()) pthread_setspecific(*key, lists);
   return lists != nullptr;
 }
 

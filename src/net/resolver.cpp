@@ -84,13 +84,10 @@ class NameCache {
  public:
   using Waiter = std::function<void(const Resolved&)>;
 
-  // It is never destroyed, because a look-up may outlast main(). A forked child starts a new one, since it
-  // has none of the threads that the old one waits for.
+  // It is never destroyed, because a look-up may outlast main().
   static NameCache& instance() {
-    static NameCache* cache = [] {
-      ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(cache); });
-      return new NameCache;
-    }();
+    alignas(NameCache) static std::array<char, sizeof(NameCache)> room;
+    static auto* const cache = new (room.data()) NameCache;
     return *cache;
   }
 
@@ -158,6 +155,12 @@ class NameCache {
   std::mutex mutex_;
   std::map<std::string, Name> names_;
 };
+
+// A forked child starts a new cache, since it has none of the threads that the old one waits for. The first
+// is made as the library is loaded, or else a child could inherit it as half made, and wait for ever.
+[[maybe_unused]] const int kForksAreGuarded =
+    (NameCache::instance(),
+     ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&NameCache::instance()); }));
 
 }  // namespace
 

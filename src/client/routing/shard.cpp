@@ -59,7 +59,8 @@ void Shard::adopt(View view) {
 }
 
 const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
-  static const std::shared_ptr<Route> kNone;
+  // A destructor would need a guard, which a forked child could inherit as held.
+  [[clang::no_destroy]] static constinit const std::shared_ptr<Route> kNone;
   if (!route_) return route_;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
   const Moment compared = route_->servers->compared();
