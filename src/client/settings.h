@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,9 @@ struct ClientSettings {
   // and the client can use no other. See journal/switches.md.
   uint64_t cluster_id = 0;
   Secret secret;
+  // The longest that open() may take. With none, that is 10 s while servers are answering.
+  std::optional<Duration> connect_timeout;
   Duration timeout = 10s;            // Of a request that names none.
-  Duration connect_timeout = 2s;     // Of open().
   Duration silence = 1s;             // Until a connection that owes a reply is given up.
   Duration poll_budget = 2ms;        // Of a poll that may not wait, while bytes keep coming.
   uint64_t value_cache_bytes = 0;    // tessera_options says why it is off.

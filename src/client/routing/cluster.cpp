@@ -18,6 +18,9 @@ constexpr int kTimesTheCommonDelay = 4;
 constexpr Duration kBetweenOpeningRounds = 50ms;
 constexpr Duration kBetweenRollCalls = 100ms;
 constexpr Duration kWaitForOtherGroups = 1s;
+// These two apply to an open for which no timeout has been set.
+constexpr Duration kUsualOpen = 2s;
+constexpr Duration kLongestOpen = 10s;
 
 }  // namespace
 
@@ -33,7 +36,12 @@ Cluster::Cluster(Env& env, ClientSettings settings)
 
 Task<Verdict> Cluster::open() {
   if (roster_.configured().empty()) co_return Verdict{TESSERA_INVALID, "the configuration lists no servers"};
-  const Time deadline = env_.now() + settings_.connect_timeout;
+  // After `usual_end` it makes do with any view. With none it goes on for as long as a server is still
+  // answering, because a fleet that starts at once makes both its clients and the servers slow.
+  const Duration usual = settings_.connect_timeout.value_or(kUsualOpen);
+  const Time usual_end = env_.now() + usual;
+  const Time deadline = env_.now() + settings_.connect_timeout.value_or(kLongestOpen);
+  uint64_t opened = peers_.sender().connections_opened();
   const auto complete = [&] {
     return !shards_.empty() &&
            std::ranges::all_of(shards_, [](const auto& shard) { return shard != nullptr; });
@@ -50,22 +58,28 @@ Task<Verdict> Cluster::open() {
       choose_cluster(true);
       if (!shards_.empty()) continue;
       // Servers that answer and hold no cluster may be about to get one from a keeper.
-      if (answering_.empty() || explain().status == TESSERA_DENIED) break;
+      const bool awaits_keeper = !answering_.empty() && env_.now() < usual_end;
+      const uint64_t opened_before = std::exchange(opened, peers_.sender().connections_opened());
+      const bool broke_off = answering_.empty() && opened > opened_before;
+      if (!(awaits_keeper || broke_off) || explain().status == TESSERA_DENIED) break;
       co_await sleep_for(env_, std::min(kBetweenOpeningRounds, deadline - env_.now()));
       asked.clear();
       at_once = 1;
       continue;
     }
-    co_await answered_.wait_at_most(
-        std::min({patience, settings_.connect_timeout / 6, deadline - env_.now()}));
-    patience = std::min<Duration>(4 * patience, settings_.connect_timeout);
+    const Time next_end = env_.now() < usual_end ? usual_end : deadline;
+    co_await answered_.wait_at_most(std::min({patience, usual / 6, next_end - env_.now()}));
+    patience = std::min<Duration>(4 * patience, usual);
+    if (env_.now() < usual_end) continue;
+    choose_cluster(true);
+    if (!shards_.empty()) break;
   }
   choose_cluster(true);
   if (shards_.empty()) co_return explain();
   const auto first = std::ranges::find_if(shards_, [](const auto& shard) { return shard != nullptr; });
   // The caller may ask for the time before its first request.
   call_every_roll(env_.now());
-  co_await (*first)->call_the_roll(deadline);
+  co_await (*first)->call_the_roll(std::min(deadline, env_.now() + usual));
   co_return Verdict{};
 }
 
