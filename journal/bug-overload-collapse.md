@@ -35,6 +35,26 @@ Stalls of 0.2 and 0.4 s as the threshold gave results within the noise of each o
 At full size on a quiet machine, one run did 60% of the calm rate, and 9.2 of 26.9 million accepted requests failed. Their cause was not traced. `many-writers` is fixed: it passed both runs there, with a p99 of 44 and 72 ms.
 
 A second reader found that script looser than the first one, because it counted answers that came many seconds late and let any planned move pass. It now has its warm-up back, with clients that drop a refused request. A second storm follows
-once the homes have spread, and no epoch may change in it. That version gave no verdict on a quiet machine or a busy one: a load exited with 3, which was not traced.
+once the homes have spread, and no epoch may change in it. That version at first gave no verdict, because its load exited with 3. It has given one in every run since [an open outlasts slow servers](bug-many-clients-cannot-open.md).
 
-**Tests.** `PressedClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.
+## Why accepted requests fail
+
+A trace of one client in 60 showed that they had a processor only about once a second, with gaps of up to 7 s. Nearly all failures were of requests from the warm-up, which the script's figure leaves out. The clients that failed had
+started late, and had accepted a second's worth, about 2,400 requests, as their first batch. Their limit was set at that size, and two things then kept it there or doubled it:
+
+1. Only a slow get that began after another had ended could lower the limit, which took such a client 10 s. Now each further stall with no quick get before it lowers the limit too.
+2. A change of view made any get that had just ended count as quick, and the homes spread during the storm. Such a get now counts neither way.
+
+These are single storms at full size, on eight cores that other work shared, so they are rough. Each storm has several million accepted requests.
+
+| | requests that failed, with the warm-up | without it |
+|---|---|---|
+| Before | 0.6, 1.0, 1.1 and 1.3 million | 6, 7,000, 12,000 and 20,000 |
+| After | 0.3, 0.4 and 0.6 million | 0, 700 and 700 |
+
+**Cost.** A client that stalls twice in succession, with gets in flight and none answered quickly in between, can fall to 256 in flight. It regains the rest by doubling four times a second.
+
+**This stays open.** The median second did 30 to 41% of the calm rate in the two full runs, before and after, and about 55% in single storms. A first batch of thousands still fails in a client that has 1/225 of a core. Nothing tells a client with
+nothing in flight that it is about to starve, and a limit on every first batch would refuse ordinary bulk loads.
+
+**Tests.** `PressedClient.*`, `StalledClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.

@@ -63,6 +63,36 @@ TEST_F(PressedClient, DoublesItsLimitOnceInAQuickMoment) {
   EXPECT_EQ(window(), kNoLimit);
 }
 
+TEST_F(PressedClient, TakesNoSlowGetForAQuickOneBecauseAViewHasChanged) {
+  throttle_.note_batch(now_, 256, 256, random_);
+  throttle_.note_answered_read(now_);
+  throttle_.check_backlog(now_ += 3s, 256, 1);
+  EXPECT_EQ(window(), 256U);
+}
+
+// It has stalled with a large batch in flight.
+class StalledClient : public PressedClient {
+ protected:
+  StalledClient() {
+    throttle_.note_batch(now_ += 1min, 2000, 2000, random_);
+    throttle_.note_overdue(now_ += 1s, 1s);
+  }
+};
+
+TEST_F(StalledClient, NarrowsItsLimitAtItsNextStall) {
+  throttle_.note_overdue(now_ += 1ms, 1001ms);
+  EXPECT_EQ(window(), 2000U) << "that was the same stall";
+  throttle_.note_overdue(now_ += 1s, 1s);
+  EXPECT_EQ(window(), 500U);
+}
+
+TEST_F(StalledClient, KeepsItsLimitIfAGetWasQuickBetweenTwoStalls) {
+  run_batch(1ms, true);
+  const size_t before = window();
+  throttle_.note_overdue(now_ += 1s, 1s);
+  EXPECT_EQ(window(), before);
+}
+
 TEST_F(PressedClient, LosesItsLimitOnceThePressureHasEnded) {
   run_batch(100ms, false);
   ASSERT_EQ(window(), 256U);

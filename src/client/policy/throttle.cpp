@@ -75,30 +75,35 @@ Duration Throttle::standing_delay(Time now) const {
 
 // A client that is short of a processor may take seconds for each step. By the time that two gets had shown
 // it, its caller would have submitted more than can ever be answered. Writes alone are bounded by the log.
+// Each further stall with no quick get before it narrows the window, as a slow get would.
 void Throttle::note_overdue(Time now, Duration overdue) {
   if (overdue < kBacklog || in_flight_ < kLeastBatch || reads_ == 0) return;
   if (!has_window(now - overdue)) {
     window_ = std::max(in_flight_, kLeastWindow);
     suspected_at_ = now;
+  } else if (stalled_at_ && now - overdue >= *stalled_at_) {
+    window_ = std::max<size_t>(window_ * (kBacklog / 2) / overdue, kLeastWindow);
   }
-  window_set_at_ = now;
+  stalled_at_ = window_set_at_ = now;
 }
 
 // A gap does not bound a batch, and a caller that submits again what was refused makes ever larger ones. Nor
 // do the homes seem late to a client that is itself waiting for a processor. Either way even its quickest get
 // is slow, and it then accepts only as many requests as would make a get take half as long as a backlog.
 void Throttle::check_backlog(Time now, size_t in_flight, uint64_t view_changes) {
-  // A get that has waited for a failover shows no backlog.
-  if (std::exchange(view_changes_, view_changes) != view_changes) newest_read_ = now;
+  if (std::exchange(view_changes_, view_changes) != view_changes) view_changed_at_ = now;
   if (!has_window(now)) window_ = kNoWindow;
   if (in_flight >= window_) reached_at_ = now;
   // No get will tell of a recovery in a client that has gone over to writes.
   if (in_flight >= window_ && reads_ == 0 && !has_read_ && now - window_set_at_ >= kBacklog / 2)
     widen(now, 2 * window_);
   checked_ = true;
-  const Time began = newest_read_;
   if (!std::exchange(has_read_, false)) return;
+  // A get that has waited for a failover shows no backlog. But nor does it show room for more.
+  const Time began = std::max(newest_read_, view_changed_at_);
   if (now - began < kBacklog) slow_since_.reset();
+  if (now - began < kBacklog && now - newest_read_ >= kBacklog) return;
+  if (now - began < kBacklog) stalled_at_.reset();
   if (now - began >= kBacklog && !slow_since_) slow_since_ = now;
   // One stall is no backlog. That takes a slow read which began after another had ended.
   const bool backlog = began >= slow_since_.value_or(Time::max());

@@ -80,6 +80,8 @@ class Throttle {
   bool has_read_ = false;           // Since the last check.
   std::optional<Time> slow_since_;  // When the first of an unbroken run of slow reads ended.
   uint64_t view_changes_ = 0;
+  Time view_changed_at_;
+  std::optional<Time> stalled_at_;  // When the last stall was noted, if no get has been quick since.
   Time window_set_at_;
   Time reached_at_;  // When as many were last in flight as the window allows.
   std::optional<Time> widened_at_;
