@@ -8,4 +8,6 @@
 
 **Fix.** It states it in the cluster's time.
 
+**Cost.** None in messages or waits, since the client already has that time. Two clients' estimates of it differ slightly, which matters only between writers of about the same age.
+
 **Tests.** The story `AWriterWithAFastClockStatesItsTrueAge`, and the script.

@@ -8,4 +8,6 @@
 
 **Fix.** A writer that believes so has the words read beside its next claim.
 
+**Cost.** While a write holds priority, its client adds a READ of the priority words to a message for the home, at most once in 100 µs for each shard. No request waits for it. This was not measured.
+
 **Test.** `ASlowWriterAsksToHurryItsTurn` now requires the write to be applied. It passed 1,000 seeds.

@@ -8,6 +8,8 @@
 
 **Fix.** It also learns from two readings that are any time apart, if the stamp has risen, is new by one clock, and is just as old as before by the other. To mislead it, a server would have to go back twice, with its clock and by the same time, and be read only then.
 
+**Cost.** It sends nothing more, and keeps the last ages of each voter's stamp. The check for restored servers is weaker by the one case above.
+
 **What remains.** Such a client's first request waits for up to half a second.
 
 **Tests.** `Attendance.LearnsOfOneWrongClockFromTwoReadingsFarApart`, and the script.
