@@ -12,7 +12,9 @@ once while the index kept growing and once behind 39 other puts. No answer is wr
 **Why there is no fix here.** Each increment must see the one before it, and clients learn of each other only through servers that have no logic. So any protocol needs a round trip for each writer, and enough writers pass any deadline. Only logic on the server
 could merge them. Carrying requests across a resize was not tried. The two seeds give other runs since the code has changed, so they no longer show it.
 
-Clients that are near their servers and merely poll seldom [no longer wait so for one key](bug-one-second-tick-never-gets-its-turn.md). But one that inserts 500 keys in each tick of 0.6 s does pass its deadline
-([`slow-tick-inserts-reach-their-deadline`](bug-slow-tick-inserts-reach-their-deadline.md)).
+Clients that are near their servers and merely poll seldom [no longer wait so for one key](bug-one-second-tick-never-gets-its-turn.md).
+
+The script's 100 turns would have to take under two round trips each. A writer must see the slot that the last one published, read that record beside its claim, and have its own on the standbys before it publishes. Those are three, and each
+needs the answer to the one before. To claim before the last publish, or to apply the increments of others, would need new words in the servers' memory.
 
 **Tests.** The script `slow-link-waits`, which is expected to fail. `TheHomeDiesOnASlowLink` holds six writers to 5 s.

@@ -48,8 +48,8 @@ class Store {
   bool has_results() const;
   // Whether the homes are so overloaded that even gets are refused.
   bool is_throttled() const;
-  // Whether a get keeps finding its record replaced and gone, or a write that has long been losing is taking
-  // its turn. Either needs its next round trips to follow each other closely.
+  // Whether a get keeps finding its record replaced and gone, or a write that is late or has long been losing
+  // can go on. Either needs its next round trips to follow each other closely.
   bool is_racing() const;
   size_t in_flight() const;
 

@@ -121,6 +121,14 @@ void Driver::run_timers() noexcept {
   if (broken_) discard_store();
 }
 
+void Driver::hear(Time until) noexcept {
+  if (broken_) discard_store();
+  guarded([&] {
+    while (loop_.hear() && loop_.now() < until) {
+    }
+  });
+}
+
 bool Driver::turn(Limit limit) noexcept {
   if (broken_) discard_store();
   bool heard = false;

@@ -56,6 +56,8 @@ class Driver {
 
   // Starts what was submitted, without looking at the sockets.
   void run_timers() noexcept;
+  // Reads the sockets until they are empty or `until` has passed, but at least once. It runs no timer.
+  void hear(Time until) noexcept;
   // Waits for an event, a timer or the limit, and does all the work that there is.
   // Returns whether a socket was ready.
   bool turn(Limit limit) noexcept;

@@ -1,6 +1,11 @@
 #include "library/polled_client.h"
 
 namespace tessera::library {
+namespace {
+
+constexpr Duration kLongestShare = 50ms;
+
+}  // namespace
 
 tessera_status PolledClient::submit(const tessera_request& request) {
   if (!driver_->takes_requests()) {
@@ -39,22 +44,28 @@ void PolledClient::unpin_results() {
 }
 
 // After a gap the sockets come first. A write sent on a connection that was cut meanwhile is left in doubt.
+// One reading may not empty them. What it left would wait for another gap, and the backlog would grow until
+// chunks and views lapsed before they could be used.
 void PolledClient::start_submitted() {
   polled_at_ = driver_->now();
-  if (polled_at_ - heard_at_ > 1ms) {
+  const Duration gap = polled_at_ - heard_at_;
+  share_of_gap_ = std::min(gap / 20, kLongestShare);
+  if (gap > 1ms) {
     heard_at_ = polled_at_;
-    driver_->turn(0ns);
-  } else {
-    driver_->run_timers();
+    driver_->hear(polled_at_ + share_of_gap_);
   }
+  driver_->run_timers();
 }
 
 // Some request can succeed only if its round trips follow each other closely. That may take a tenth of the
-// time.
+// time. A client that polls seldom has few chances and may lack a processor, so it waits longer, and sleeps.
 void PolledClient::race() {
   if (polled_at_ < raced_at_ + (10 * budget_)) return;
   raced_at_ = polled_at_;
-  while (driver_->is_racing() && driver_->now() - polled_at_ < budget_) driver_->turn(0ns);
+  const Time end = polled_at_ + std::max(budget_, share_of_gap_);
+  const bool sleeps = share_of_gap_ > budget_ && !spins_;
+  for (Time now = driver_->now(); driver_->is_racing() && now < end; now = driver_->now())
+    driver_->turn(sleeps ? end - now : 0ns);
 }
 
 size_t PolledClient::poll(std::span<tessera_result> results, Limit wait) {

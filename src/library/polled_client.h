@@ -36,7 +36,8 @@ class PolledClient final : public tessera_client {
   bool spins_;
   Time polled_at_;
   Time raced_at_;
-  Time heard_at_;  // When the sockets were last read.
+  Time heard_at_;             // When the sockets were last read.
+  Duration share_of_gap_{0};  // What this poll may spend, of the time for which they had not been.
 };
 
 }  // namespace tessera::library

@@ -136,6 +136,8 @@ bool Loop::turn(std::optional<Duration> limit) {
   return any;
 }
 
+bool Loop::hear() { return state_->poller.deliver(0ns); }
+
 bool Loop::is_behind() const { return state_->poller.was_full(); }
 
 void Loop::post(std::function<void()> function) { state_->mailbox.post(std::move(function)); }

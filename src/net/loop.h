@@ -50,6 +50,9 @@ class Loop final : public Env {
   // the timers. Returns whether there were events.
   bool turn(std::optional<Duration> limit = std::nullopt);
 
+  // Delivers the events that there are, and runs no timer. Returns whether there were any.
+  bool hear();
+
   // Whether the last turn may have left some events for the next.
   bool is_behind() const;
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A game that polls every 0.6 s, and inserts 500 keys in each tick, has every put applied.
 
-There is no fault. Its inserts meet each other in a small index, which keeps being resized, and each of those
-setbacks costs several round trips. The control polls every 16 ms.
+There is no fault. Its replies are more than one reading of a socket takes, and a chunk lasts under two of its
+ticks. The control polls every 16 ms.
 """
 
 from lib.harness import CONTROL, Cluster, verdict

@@ -12,6 +12,7 @@ constexpr Duration kAskAfter = 20ms;
 constexpr Duration kLongestPause = 80ms;
 // The few that have waited this long look more often again.
 constexpr Duration kOverdue = 300ms;
+constexpr Duration kLate = 2s;
 // A fault ages all writers alike, and must not make them equals.
 constexpr Duration kClearlyOlder = 100ms;
 // Enough for a client that polls 20 times a second to claim, log and publish.
@@ -37,6 +38,12 @@ bool Contention::is_stale(SlotAt seen, bool plain_put) {
   return now - watched->since >=
          std::max(std::min(patience, kMostPatience + (8 * round_trip)),
                   follows ? kLeastPatience + (4 * *follows_another_) + (8 * round_trip) : 0ns);
+}
+
+// A connection that keeps breaking must not use up the slot's claims at once.
+bool Contention::is_own(SlotAt seen) const {
+  return left_ && left_->index == seen.index && left_->slot.granted_number() == seen.slot.granted_number() &&
+         seen.slot.claims() < kMaxClaims / 4;
 }
 
 uint64_t Contention::ticket() const { return write_id_ | (uint64_t{shard_.view().epoch} << kIdBits); }
@@ -78,6 +85,8 @@ void Contention::count_loss() {
 bool Contention::has_long_been_losing() const {
   return losses_ > 0 && shard_.cluster().env().now() - begin_ > kOverdue;
 }
+
+bool Contention::is_late() const { return shard_.cluster().env().now() - begin_ > kLate; }
 
 // The more writers there are, the longer each has waited. So together they look at a steady rate, and do
 // not swamp the home that the winner needs.

@@ -26,6 +26,10 @@ class Contention {
   bool left_by_fault(SlotAt seen) const {
     return seen.slot.claims() > 0 && seen.slot.granted_number() == left_by_fault_;
   }
+  // This write has made that claim, or may have, and will neither use nor release it.
+  void note_left(SlotAt claimed) { left_ = claimed; }
+  // Whether the slot's latest claim is that one, for which it need not wait.
+  bool is_own(SlotAt seen) const;
   // Whether an older writer of this key has asked the others to stand back.
   bool must_stand_back(const Route& route);
 
@@ -33,6 +37,8 @@ class Contention {
   void note_fault(const Route* route);
   uint32_t losses() const { return losses_; }
   bool has_long_been_losing() const;
+  // Whether it has taken long, for whatever reason.
+  bool is_late() const;
   // Counts a loss, and returns how long to wait before looking again.
   Duration back_off();
   // A waiting writer reads the priority words with each look at its slot. A plain put never asks for
@@ -73,6 +79,7 @@ class Contention {
   std::optional<Duration> follows_another_;
   bool after_fault_ = false;
   SlotVersion left_by_fault_{};  // The number of the first claim that was seen after it.
+  std::optional<SlotAt> left_;
   PooledVector<Watched> watched_;
   PooledVector<PriorityWord> shown_;  // It is empty unless the look under way reads them.
   Time look_due_at_;

@@ -20,6 +20,7 @@ void Write::look_up() {
     contention_.emplace(*shard_, hash_, job_.begin.time);
     ticket_.emplace(shard_->log(), job_);
   }
+  race_if_late();
   Shard::note_write(*route_);
   shard_->log().prepare();
   // A plan needs the cluster's time, which is known once the home and a standby have answered.

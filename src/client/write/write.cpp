@@ -72,7 +72,8 @@ void Write::decide() {
 
 void Write::take_turn() {
   const Slot slot = seen_.slot;
-  const bool claimed = slot.claims() > 0 && !contention_->is_stale(seen_, is_among_plain_puts());
+  const bool claimed = slot.claims() > 0 && !contention_->is_stale(seen_, is_among_plain_puts()) &&
+                       !contention_->is_own(seen_);
   // A failover has voided this write's claim, and those piled on it. Others could only wait them out.
   const bool voided = logged_ && logged_->epoch != route_->epoch && contention_->left_by_fault(seen_);
   if (voided) TESSERA_PROBE("claim of an ended epoch");
@@ -83,13 +84,19 @@ void Write::take_turn() {
   if (slot.claims() > 0) TESSERA_PROBE("claimed over");
   // A slow writer may never see a claim, and still lose every race for one.
   if (!is_among_plain_puts()) contention_->press(*route_);
-  set_racing(contention_->has_long_been_losing());
+  set_racing(contention_->has_long_been_losing() || contention_->is_late());
   slot.full() ? update() : insert();
 }
 
 // A turn that took several of a game's ticks would be overtaken, or would hold up all other writers.
 void Write::set_racing(bool racing) {
   engine_.count_racing(int{racing} - int{std::exchange(racing_, racing)});
+}
+
+// At one step a tick, it may never get from taking a chunk to its publish before the chunk lapses, or before
+// another shard's move cuts the connection.
+void Write::race_if_late() {
+  if (contention_->is_late()) set_racing(true);
 }
 
 // ---- Waiting for another writer ----
@@ -269,6 +276,7 @@ void Write::lose_claim() {
 // Gives up a claim that was granted, and under which nothing has been sent.
 void Write::release_claim() {
   if (claim_ && claim_->granted()) claim_->release();
+  if (claim_ && claim_->lapsed()) contention_->note_left(claim_->claimed());
   claim_.reset();
   held_on_.reset();
 }
@@ -347,6 +355,7 @@ void Write::after_commit(const Publication& publication) {
     contention_->count_loss();
     return see(publication.seen);
   }
+  if (claimed) contention_->note_left(base);
   logged_->unanswered = logged_->unanswered || publication.end == End::kUnanswered;
   // A claim, or the look before a publish, was a reading of the slot too.
   if ((claimed || publication.end != End::kNotSent) && !has_first_sight(base.index)) first_ = {base, route_};

@@ -83,6 +83,7 @@ class Write final : public Commit {
   void decide();
   void take_turn();
   void set_racing(bool racing);
+  void race_if_late();
   // Whether this is a plain put, and so was the slot's last write.
   bool is_among_plain_puts() const { return seen_.slot.blind() && all_blind(requests_); }
   void wait_for_others();
@@ -108,7 +109,10 @@ class Write final : public Commit {
   void finish_unchanged();
   template <class Step>
   bool awaits_room(uint64_t bytes, Step again) {
-    if (shard_->log().has_room(route_, bytes, *ticket_)) return false;
+    if (shard_->log().has_room(route_, bytes, *ticket_)) {
+      race_if_late();
+      return false;
+    }
     detour_then(shard_->log().make_room(route_, bytes, *ticket_), again);
     return true;
   }

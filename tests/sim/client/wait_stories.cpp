@@ -117,6 +117,42 @@ void a_writer_meets_its_own_claim_after_a_failover(Stage& stage) {
   expect(stage.world.now() - seen < 10ms, "it does not wait for its own claim");
 }
 
+// So it goes when another shard's move cuts the connection. This shard's epoch stays the same.
+void a_writer_meets_its_own_claim_on_a_new_connection(Stage& stage) {
+  tolerate_silence(stage, 3000);
+  ClientProcess& writer = stage.client("other");
+  stage.put(stage.client(), "hot", "1");
+  stage.put(writer, "other", "so that it has a chunk");
+  stage.standby().machine.pause();
+  const Stage::Pending pending = stage.start(writer, incrementing("hot"));
+  stage.world.run_for(50ms);
+  stage.network.reset_connections(stage.home().machine);
+  stage.world.run_for(5ms);
+  stage.standby().machine.resume();
+  expect(stage.finish(pending).status == TESSERA_OK, "the write is applied");
+  expect(writer.stats().write_conflicts == 0, "it does not wait for its own claim");
+  expect(stage.finish(stage.start(writer, {.op = TESSERA_GET, .key = "hot"})).value == "2", "it counts once");
+}
+
+void a_late_write_asks_to_hurry(Stage& stage) {
+  ClientProcess& game = stage.open_client({}, 200ms);
+  const auto races = [&](Duration held_up) {
+    const uint64_t messages = game.stats().messages;
+    const Stage::Pending pending = stage.start(game, incrementing("score"));
+    while (game.stats().messages == messages) stage.world.run_for(1ms);
+    game.machine.pause();
+    stage.world.run_for(held_up);
+    game.machine.resume();
+    bool raced = false;
+    for (; !pending->has_value(); stage.world.run_for(16ms)) raced = raced || game.is_racing();
+    expect(stage.finish(pending).status == TESSERA_OK && !game.is_racing(), "the write has ended");
+    return raced;
+  };
+  expect(!races(0ms), "no poll is prolonged for a write that is in good time");
+  stage.world.run_for(3s);
+  expect(races(2s), "a write that is late asks for its round trips to follow each other");
+}
+
 void a_writer_with_priority_sleeps_through_a_failover(Stage& stage) {
   tolerate_silence(stage, 400);
   ClientProcess& first = stage.client("first");
@@ -504,6 +540,28 @@ void the_servers_are_too_slow_for_an_open(Stage& stage) {
          "the error names the server that was awaited, and not: " + verdict.message);
 }
 
+// Each step of the open is answered well within the time that a server may be silent.
+void an_open_outlasts_servers_that_are_slow(Stage& stage) {
+  ClientSettings settings{.secret = kSecret};
+  for (ServerProcess& server : stage.servers) settings.servers.push_back(server.machine.name);
+  Machine& machine = stage.operator_thread.machine();
+  const auto open = [&](tessera_status expected) {
+    Store store(stage.operator_thread, settings);
+    const Duration start = stage.world.now();
+    const Verdict verdict = stage.run(store.open());
+    expect(verdict.status == expected, "the open ended otherwise: " + verdict.message);
+    return stage.world.now() - start;
+  };
+  machine.link_delay = 300ms;
+  expect(open(TESSERA_OK) > 2s, "the open was not slow");
+  settings.connect_timeout = 2s;
+  expect(open(TESSERA_UNAVAILABLE) < 2100ms, "a timeout that has been set still ends it");
+  settings.connect_timeout.reset();
+  machine.link_delay = 1min;
+  expect(open(TESSERA_UNAVAILABLE) < 2100ms, "servers that say nothing get no more time");
+  machine.link_delay = 0ms;
+}
+
 }  // namespace
 
 std::vector<Story> wait_stories() {
@@ -556,6 +614,9 @@ std::vector<Story> wait_stories() {
       {"ASlowWriterAsksToHurryItsTurn", a_slow_writer_asks_to_hurry_its_turn, {}},
       {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
       {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
+      {"AWriterMeetsItsOwnClaimOnANewConnection", a_writer_meets_its_own_claim_on_a_new_connection, {}},
+      {"ALateWriteAsksToHurry", a_late_write_asks_to_hurry, {}},
+      {"AnOpenOutlastsServersThatAreSlow", an_open_outlasts_servers_that_are_slow, {}},
   };
 }
 
