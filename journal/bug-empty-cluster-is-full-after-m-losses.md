@@ -1,12 +1,17 @@
-# `empty-cluster-is-full-after-m-losses`
+# `empty-cluster-is-full-after-m-losses` and `many-logs-leave-no-room-after-m-losses`
 
-**Found by** an independent check of clients' records. It is still open.
+**Found by** an independent check of clients' records. The second name is for the part that is still open.
 
-**How it shows.** 6+3 on eleven servers of 512 MiB with 16 shards, or 2+2 on five of 256 MiB, refuses every put after `m` crashes although it is nearly empty. Nothing is lost, and gets go on.
+**How it showed.** 6+3 on eleven servers of 512 MiB with 16 shards, or 2+2 on five of 256 MiB, refused every put after `m` crashes although it was nearly empty. Nothing was lost, and gets went on.
 
 **Cause.** The shards' logs and indexes take most of the servers that are left. What remains is two segments a shard or less, and a shard keeps two in reserve. `create` checks only the room after one loss.
 
-**Tried, and not kept.** Counting on narrower segments, with a reserve of one, let the script pass. But it left no room for some other sets of three servers, and one segment may be too few to clean in, which would turn a refusal into a wait.
-Refusing such clusters at `create` would stop ones that work today through one loss.
+**Fix.** After `m` losses, and at least two, a shard has a quota of at least one segment if narrow segments can hold twice that. No quota that was above 0 changes.
 
-**Test.** The script, which is expected to fail.
+**Cost.** Such a shard has one segment to clean in. An earlier try was dropped for fear that this would turn a refusal into a wait, so both shapes were overwritten twelve times at half their room, flooded until they refused, and emptied again. No overwrite failed, and deletes made room.
+The smaller one also got over a flood while its keepers were paused. A flood overshot the quota by up to 2.6 times, because the logs are larger than it.
+
+**Still open.** Of 409 shapes with an `m` of 2 or 3 and servers of 128 MiB to 1 GiB, nine have no room after some `m` losses. All have 8 or 16 shards, and at most 64 MiB of a server for each. They include the first shape above, for 2 of its 165 sets of three servers, where it was 76.
+A log cannot shrink, and a shard with less than two segments could not clean. Refusing such clusters at `create` would stop ones that work through one loss.
+
+**Tests.** `Room.SmallServersKeepSomeRoomThroughMLosses` and the first script. The second script is expected to fail.

@@ -3,8 +3,8 @@
 
 promises.md §4: with more than one server out, only "a cluster that is nearly full or is largely rewritten
 meanwhile refuses puts". Here 6+3 on eleven servers of 512 MiB with 16 shards has 539 MiB usable, holds 1
-MiB, and says "can lose 3". Three servers die, usable bytes fall to 0, and every put is refused until one
-returns. In the control one server dies.
+MiB, and says "can lose 3". Three servers die, and the logs take most of the others.
+In the control one server dies.
 """
 
 import time

@@ -152,6 +152,11 @@ Room::Room(const Geometry& geometry, const Group& group, const Tenants& tenants)
   }
   ready_.fits = share_that_fits(geometry, group, tenants, ready_.kept,
                                 missing_ > 1 ? Narrowing::kPastRacks : Narrowing::kPastServers);
+  // After m losses the copies can take nearly all of small servers. Rather than refuse every put, a shard
+  // then has one segment's worth, if narrow segments can hold that and as much again to clean in.
+  if (missing_ >= std::max(geometry.m, 2U) &&
+      share_that_fits(geometry, group, tenants, bare_.kept, Narrowing::kPastRacks) >= 2)
+    least_quota_ = 1;
   fits_at_full_width_ = share_that_fits(geometry, group, tenants, bare_.kept, Narrowing::kNone);
 
   // The copies of a slow server go where they would after its loss, and take no room from the data.
@@ -189,7 +194,8 @@ uint64_t Room::quota_of(uint64_t fits, uint64_t further_columns) const {
 }
 
 uint64_t Room::quota(uint64_t further_columns) const {
-  return quota_of(missing_ <= 1 ? share() : std::max(bare_.fits, ready_.fits), further_columns);
+  const uint64_t fits = missing_ <= 1 ? share() : std::max(bare_.fits, ready_.fits);
+  return std::max(quota_of(fits, further_columns), least_quota_);
 }
 
 uint64_t Room::quota_for_moves() const { return quota_of(std::min(share(), fits_at_full_width_), 0); }

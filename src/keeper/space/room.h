@@ -66,6 +66,7 @@ class Room {
   Division ready_;  // Those, the ones that would replace them after any one loss, and one for a planned move.
   uint64_t fits_after_loss_ = 0;
   uint64_t fits_at_full_width_ = 0;
+  uint64_t least_quota_ = 0;
   uint64_t fits_meanwhile_ = 0;  // While a slow link or a drain spends the room that was kept for a loss.
   uint64_t log_segments_;
   uint32_t k_;

@@ -245,6 +245,17 @@ TEST(Room, AnEditThatSendsShardsToAnotherGroupWeighsItWithItsServersBack) {
   EXPECT_NE(objection("abcabc", 1000).find("would have room"), std::string::npos);
 }
 
+TEST(Room, SmallServersKeepSomeRoomThroughMLosses) {
+  const View view = view_of(2, 2, std::vector<uint64_t>(5, 256));
+  for (uint32_t first = 1; first <= 5; ++first) {
+    for (uint32_t second = first + 1; second <= 5; ++second) {
+      const View rest = without(without(view, first), second);
+      EXPECT_GT(room_of(rest).quota(), 0U) << first << " and " << second;
+      EXPECT_NO_THROW(Filled{rest});
+    }
+  }
+}
+
 TEST(Room, ASlowServerThatKeepsItsBlocksCostsNoRoom) {
   View whole = view_of(4, 1, std::vector<uint64_t>(5, 384));
   whole.spec.tuning.homes = 5;
