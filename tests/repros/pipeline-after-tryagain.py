@@ -32,9 +32,9 @@ def pipeline(port, commands):
 
 with Cluster(servers=12, groups=2, memory="256MiB") as cluster:
     ports = {"default": cluster.gateway(threads=1), "--unordered": cluster.gateway(threads=1, unordered=True)}
-    prober = Resp(cluster.gateway(threads=1, unordered=True, timeout_ms=300))
+    prober = cluster.gateway(threads=1, timeout_ms=300)
     keys = [f"gold:{n}" for n in range(100)]
-    prober.all(("SET", key, 0) for key in keys)
+    Resp(prober).all(("SET", key, 0) for key in keys)
     keepers = [pid for name, pid in cluster.pids.items() if name.startswith("keeper")]
     if not CONTROL:
         for pid in keepers:
@@ -43,9 +43,15 @@ with Cluster(servers=12, groups=2, memory="256MiB") as cluster:
         wake = threading.Timer(5, lambda: [os.kill(pid, signal.SIGCONT) for pid in keepers])
         wake.daemon = True
         wake.start(), time.sleep(0.3)
-    keys = [
-        key for _, key in sorted(zip((got == b"0" for got in prober.all(("GET", key) for key in keys)), keys))
-    ]
+
+    def probe(key):
+        """Each has its own connection, because a key that waits fails those behind it."""
+        store = Resp(prober)
+        return store("GET", key) == b"0", store("SET", key, 0) == "OK"
+
+    with ThreadPoolExecutor(len(keys)) as pool:
+        answered = list(pool.map(probe, keys))
+    keys = [key for _, key in sorted(zip(answered, keys))]
 
     # The keys that wait now come first.
     filler = {"default": [("SET", keys[-3], b"x" * 1200)] * 20_000, "--unordered": []}
