@@ -190,7 +190,10 @@ bool Connection::in_doubt_of_client() const {
 // No event tells of a reset while the socket is not being read.
 void Connection::check_client() {
   if (!socket_ || (reading_ && !end_of_input_)) return;
-  if (socket_->is_reset()) return hang_up();
+  if (socket_->is_reset()) {
+    if (presence_.timed_out()) start_commands();  // It refuses them, and so learns which are resends.
+    return hang_up();
+  }
   if (doubted_at_ && socket_->acknowledged_bytes() > *doubted_at_) doubted_at_.reset();
   if (doubted_at_) recheck_.after(kDoubtInterval);
 }
@@ -311,6 +314,8 @@ bool Connection::shed(const Parser::Step& step) {
     if (!may_pass_gate(sending.fingerprint)) return false;
     session_.shared.abandoned.pass(sending.fingerprint.hash);
     ++writes_since_pause_;
+  } else if (sending.fingerprint.writes && !words.empty()) {
+    resends_.renew(sending.fingerprint, presence_.read_at(), now());
   }
   look_for_first_sending(sending, words);
   note_refused(kShed.substr(1), words);

@@ -124,6 +124,10 @@ void Resends::abandon_unread(Time now) {
   abandon(unread_of(begun_, writes_), now);
 }
 
+void Resends::renew(const Fingerprint& write, Time read_at, Time now) {
+  if (abandoned_.renew(write.hash, read_at, now)) doubtful_.add({write.hash}, now);
+}
+
 void Resends::abandon(size_t unread, Time now) {
   remember(take_pipeline(), received_, unread, now);
   forget_pipeline();

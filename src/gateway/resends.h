@@ -63,6 +63,8 @@ class Resends {
   void abandon(Time now);
   // It has also left without those that it had not read, whichever pipelines they belong to.
   void abandon_unread(Time now);
+  // It has left before this write could begin. If that is a resend, another may follow.
+  void renew(const Fingerprint& write, Time read_at, Time now);
 
   uint64_t writes() const { return writes_; }
   bool has_unread() const { return read_ < writes_; }

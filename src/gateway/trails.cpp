@@ -103,6 +103,21 @@ bool AbandonedTrails::claim(uint64_t hash, Time now) {
   return true;
 }
 
+bool AbandonedTrails::renew(uint64_t hash, Time sent_at, Time now) {
+  if (hashes_ == 0) return false;
+  const std::scoped_lock lock(mutex_);
+  drop_stale(sent_at);
+  const auto offer = offers_.lower_bound({hash, 0});
+  if (offer == offers_.end() || offer->first != hash) return false;
+  if (entries_[offer->second - first_number_].abandoned_at >= sent_at) return false;
+  offers_.erase(offer);
+  offer_those_behind(hash);
+  offers_.emplace(hash, first_number_ + entries_.size());
+  entries_.push_back({.trail = {hash}, .abandoned_at = now});
+  ++hashes_;
+  return true;
+}
+
 void AbandonedTrails::pass(uint64_t hash) {
   if (hashes_ == 0) return;
   const std::scoped_lock lock(mutex_);

@@ -56,6 +56,8 @@ class AbandonedTrails {
   bool try_gates(uint64_t hash, Bytes input, Time now);
   bool has(uint64_t hash, Time now);
   bool claim(uint64_t hash, Time now);
+  // If the write has been on offer since before `sent_at`, its time starts again.
+  bool renew(uint64_t hash, Time sent_at, Time now);
   // The write is not going to run, so it stays on offer, and those behind it join it.
   void pass(uint64_t hash);
   // Whether a trail has been dropped for lack of room, so that any write may be a repeat.

@@ -247,6 +247,17 @@ TEST(AbandonedTrails, ThoseThatStartAlikeAreAllRecognised) {
   EXPECT_FALSE(trails.has(3, now + 6s));
 }
 
+TEST(AbandonedTrails, AResendThatIsGivenUpRenewsEachOlderWriteOnce) {
+  AbandonedTrails trails(1000);
+  const Time now = Time() + 1h;
+  trails.add({1, 2, 3}, 2, now);
+  EXPECT_FALSE(trails.renew(1, now - 1s, now));
+  for (const uint64_t hash : {1, 2}) EXPECT_TRUE(trails.renew(hash, now + 3s, now + 4s)) << hash;
+  EXPECT_FALSE(trails.renew(1, now + 3s, now + 4s));
+  for (const uint64_t hash : {1, 2}) EXPECT_TRUE(trails.claim(hash, now + 8s)) << hash;
+  for (const uint64_t hash : {1, 2, 3}) EXPECT_FALSE(trails.has(hash, now + 8s)) << hash;
+}
+
 TEST(AbandonedTrails, LongOnesPushOutNoUnansweredWrite) {
   AbandonedTrails trails(1000);
   const Time now = Time() + 1h;
