@@ -23,9 +23,9 @@ fix, in 22 reconnections none did, and none was missing.
 **What is left.** A client whose socket the gateway cannot ask is [still open](bug-stalled-remote-client-applies-twice.md). So is one that stalls
 before it has read any reply, which is byte for byte a sender that never reads.
 
-**Cost.** A connection that writes asks the kernel about ten times a second, and 40 times while its client has stalled. With
+**Cost.** A connection that writes asks the kernel about ten times a second, and up to 40 times while its client has stalled. With
 [hidden-close-is-told-not-applied](bug-hidden-close-is-told-not-applied.md), on a busy machine, a write took up to 7% more of the gateway's CPU time
 under `redis-benchmark`. On connections that write five times a second it took 58 µs in place of 39. A client that stalls for 100 ms before its last
-reply, then reads it and resets within 25 ms, is [taken for one that has timed out](bug-hitch-before-a-reset-refuses-the-next-job.md).
+reply, then reads it and resets before the gateway looks again, is [taken for one that has timed out](bug-hitch-before-a-reset-refuses-the-next-job.md).
 
 **Test.** `Uptake.*`, `Stalling.*` and `tests/repros/stalled-client-applies-twice.py`. `late-reader-refuses-the-next-job.py` has the innocent clients.

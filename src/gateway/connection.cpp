@@ -170,10 +170,9 @@ void Connection::follow_client() {
   if (socket_ && !follow_.armed() &&
       (resends_.is_announced() || presence_.in_doubt() || presence_.awaits_reading() || !reading_))
     follow_.after(kFollowInterval);
-  if (socket_ && !presence_.closed() && (resends_.has_unread() || uptake_.stalled()) &&
-      (!follow_uptake_.armed() || uptake_.withholds())) {
-    if (const std::optional<Time> at = uptake_.next_look()) follow_uptake_.at(*at);
-  }
+  if (!socket_ || presence_.closed() || !(resends_.has_unread() || uptake_.stalled())) return;
+  const std::optional<Time> at = uptake_.next_idle_look();
+  if (at && (!follow_uptake_.armed() || *at < follow_uptake_at_)) follow_uptake_.at(follow_uptake_at_ = *at);
 }
 
 // The last replies will soon tell a client that has gone from one that has closed only its sending side.
@@ -295,7 +294,8 @@ void Connection::start_commands() {
 }
 
 bool Connection::take(const Parser::Step& step) {
-  if (step.kind == Parser::Kind::kCommand) return dispatch(parser_.args(in_.bytes()));
+  if (step.kind == Parser::Kind::kCommand)
+    return dispatch(parser_.args(in_.bytes()), in_.size() > step.bytes || !answered());
   if (step.kind == Parser::Kind::kNothing) return true;
   if (!refuse(step.error)) return false;
   if (step.kind == Parser::Kind::kMalformed) {
@@ -372,7 +372,7 @@ void Connection::control_shedding() {
   }
 }
 
-bool Connection::dispatch(Args words) {
+bool Connection::dispatch(Args words, bool pipelined) {
   if (resolved_ == nullptr) {
     try {
       resolved_ = &resolve(words);
@@ -398,16 +398,33 @@ bool Connection::dispatch(Args words) {
   if (fingerprint.writes && !(may_write(fingerprint) && may_pass_gate(fingerprint))) return false;
   held_at_.reset();
   AbandonedTrails& abandoned = session_.shared.abandoned;
-  const bool remembered = fingerprint.writes && abandoned.has(fingerprint.hash, last_arrival_);
+  pipelines_writes_ |= fingerprint.writes && pipelined;
+  const std::optional<uint64_t> remembered = remembered_as(fingerprint);
   const bool forgotten = fingerprint.accumulates && abandoned.has_forgotten(last_arrival_);
   if ((remembered || forgotten) && !answered()) return false;
-  const bool repeat = (remembered && abandoned.claim(fingerprint.hash, last_arrival_)) || forgotten;
+  if (remembered && !abandoned.claim(*remembered, last_arrival_)) {  // Another connection has just done so.
+    wake_.soon();
+    return false;
+  }
+  const bool repeat = remembered || forgotten;
   if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
   if (!taken && !window_.in_mid_command()) return false;
   resends_.note(fingerprint, in_.bytes(), repeat);
   writes_since_pause_ += fingerprint.writes ? 1 : 0;
   return taken;
+}
+
+// A client that has stalled sends its many writes again in one go, on a new connection.
+std::optional<uint64_t> Connection::remembered_as(const Fingerprint& write) const {
+  if (!write.writes) return std::nullopt;
+  AbandonedTrails& abandoned = session_.shared.abandoned;
+  if (abandoned.has(write.hash, last_arrival_)) return write.hash;
+  const uint64_t surplus = AbandonedTrails::surplus(write.hash);
+  if (pipelines_writes_ && last_arrival_ < created_at_ + kRememberedFor &&
+      abandoned.has(surplus, last_arrival_))
+    return surplus;
+  return std::nullopt;
 }
 
 // Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at

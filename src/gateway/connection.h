@@ -41,7 +41,8 @@ class Connection final : StreamEvents {
   void start_commands();
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
-  bool dispatch(Args words);
+  bool dispatch(Args words, bool pipelined);
+  std::optional<uint64_t> remembered_as(const Fingerprint& write) const;
   bool may_write(const Fingerprint& write);
   bool may_follow_unseen(const Fingerprint& write) const;
   void note_followed(const Fingerprint& write);
@@ -106,8 +107,9 @@ class Connection final : StreamEvents {
   bool input_full_ = false;  // There was no memory to read more.
   bool socket_drained_ = true;
   bool socket_full_ = false;
-  bool end_of_input_ = false;  // The client has closed its side, and may have gone.
-  bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
+  bool end_of_input_ = false;      // The client has closed its side, and may have gone.
+  bool client_waits_ = false;      // It has sent nothing for a while, and has kept its side open.
+  bool pipelines_writes_ = false;  // A write has come with other commands around it.
   bool reading_ = true;
   bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
   bool active_ = false;    // Bytes have moved since the last tend().
@@ -116,6 +118,7 @@ class Connection final : StreamEvents {
   unsigned anonymous_seconds_ = 0;
   Time last_arrival_;
   Time last_sent_;
+  Time follow_uptake_at_;
   // While it is unknown whether the client has gone, this has the bytes that were sent before its input
   // ended.
   std::optional<uint64_t> doubted_at_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
+#include <unordered_map>
 
 #include "gateway/command/command_list.h"
 #include "gateway/uptake.h"
@@ -115,13 +117,32 @@ void Resends::forget_pipeline() {
 void Resends::abandon(Time now) { abandon(0, now); }
 
 void Resends::abandon_unread(Time now) {
+  if (!abandoned_.has_room_for(writes_ - read_, now)) return;
+  std::unordered_map<uint64_t, size_t> counts;
+  const auto set_surplus_aside = [&](std::span<uint64_t> hashes) {
+    bool any = false;
+    for (uint64_t& hash : hashes) {
+      if (++counts[hash] <= kWritesBeforeGate) continue;
+      hash = AbandonedTrails::surplus(hash);
+      any = true;
+    }
+    return any;
+  };
   for (Ended& each : std::exchange(ended_, {})) {
     const size_t size = each.trail.size();
     const size_t unread = unread_of(each.trail, each.writes);
+    if (each.accumulates) set_surplus_aside(std::span(each.trail).last(unread));
     remember(std::move(each), size, unread, now);
   }
   ended_bytes_ = 0;
-  abandon(unread_of(begun_, writes_), now);
+  const size_t unread = unread_of(begun_, writes_);
+  const auto from = static_cast<ptrdiff_t>(std::min(begun_.size() - unread, received_));
+  Trail answered(begun_.begin() + from, begun_.begin() + static_cast<ptrdiff_t>(received_));
+  if (!accumulates_ || !set_surplus_aside(answered)) return abandon(unread, now);
+  // Any connection may still repeat the whole pipeline, so that keeps its own trail.
+  const size_t size = answered.size();
+  abandoned_.add(std::move(answered), 0, now, {}, size);
+  abandon(0, now);
 }
 
 void Resends::renew(const Fingerprint& write, Time read_at, Time now) {

@@ -21,9 +21,19 @@ void AbandonedTrails::add(Trail trail, size_t received, Time now, Opening gate, 
   const uint64_t number = first_number_ + entries_.size();
   for (size_t i = received; i < trail.size(); ++i) offers_.emplace(trail[i], number);
   entries_.push_back({.trail = std::move(trail), .received = received, .abandoned_at = now, .gate = gate});
-  if (received > 0) offer_next(number);
+  if (received > 0) {
+    uncut_.emplace(received, number);
+    offer_next(number);
+  }
   while (hashes_ > kMaxTrailWrites && cut_longest()) continue;
   drop_stale(now);
+}
+
+bool AbandonedTrails::has_room_for(size_t unread, Time now) {
+  const std::scoped_lock lock(mutex_);
+  drop_stale(now);
+  return std::max(offers_.size(), entries_.size()) + unread <=
+         std::min(most_offers_ / 2, kMaxTrailWrites / 4);
 }
 
 void AbandonedTrails::offer_next(uint64_t number) {
@@ -56,11 +66,10 @@ void AbandonedTrails::stop_offering(uint64_t number) {
 // Connections that were never idle have very long trails, which must not push out the unanswered writes of
 // the others. Returns false if there is nothing to cut.
 bool AbandonedTrails::cut_longest() {
-  const auto longest =
-      std::ranges::max_element(entries_, {}, [](const Entry& each) { return each.received - each.offered; });
-  auto& [trail, received, offered, abandoned_at, gate] = *longest;
-  if (received == offered) return false;
-  stop_offering(first_number_ + (longest - entries_.begin()));
+  if (uncut_.empty()) return false;
+  const uint64_t number = uncut_.extract(std::prev(uncut_.end())).value().second;
+  auto& [trail, received, offered, abandoned_at, gate] = entries_[number - first_number_];
+  stop_offering(number);
   trail.erase(trail.begin() + static_cast<ptrdiff_t>(offered),
               trail.begin() + static_cast<ptrdiff_t>(received));
   trail.shrink_to_fit();
@@ -135,6 +144,7 @@ void AbandonedTrails::drop_stale(Time now) {
       if (i < oldest.offered || i >= oldest.received) offers_.erase({oldest.trail[i], first_number_});
     }
     stop_offering(first_number_);
+    uncut_.erase({oldest.received, first_number_});
     hashes_ -= oldest.trail.size();
   }
 }

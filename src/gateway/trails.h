@@ -47,10 +47,16 @@ class AbandonedTrails {
   // An offer is a write that can be claimed now, and takes 64 bytes.
   explicit AbandonedTrails(size_t most_offers) : most_offers_(most_offers) {}
 
+  // A client that ends without reading can leave thousands of equal writes. Past the first few they are
+  // entered under this hash, which only a connection that looks like a resend tries.
+  static uint64_t surplus(uint64_t hash) { return ~hash; }
+
   // The client has had the replies to the first `received` writes. It repeats those only with its whole
   // pipeline, so each can be claimed only after the one before it. It has been seen to lack the
   // replies to the last `unread`, however many those are.
   void add(Trail trail, size_t received, Time now, Opening gate = {}, size_t unread = 0);
+  // Whether so many unread writes leave room for those of clients that have surely waited.
+  bool has_room_for(size_t unread, Time now);
   // Opens the gates that `input`, which starts with this write, fits. Returns false if it is too short to
   // tell.
   bool try_gates(uint64_t hash, Bytes input, Time now);
@@ -85,8 +91,9 @@ class AbandonedTrails {
   std::deque<Entry> entries_;
   uint64_t first_number_ = 0;
   std::multiset<Key> offers_;
-  std::set<Key> leads_;  // Offers that have a received write behind them.
-  std::set<Key> gates_;  // Writes that would be on offer but for their gates.
+  std::set<Key> leads_;                          // Offers that have a received write behind them.
+  std::set<Key> gates_;                          // Writes that would be on offer but for their gates.
+  std::set<std::pair<size_t, uint64_t>> uncut_;  // The `received` and the number of each entry that has any.
   std::atomic<size_t> hashes_ = 0;
 };
 

@@ -6,8 +6,8 @@ namespace tessera::gateway {
 namespace {
 
 constexpr Duration kLookInterval = 25ms;
-// A client that has begun to read waits this long for a reply that is withheld.
-constexpr Duration kWithholdingInterval = 2ms;
+// A client that is frozen can stay so for any time, with thousands of connections.
+constexpr Duration kLongestLookInterval = 10s;
 
 }  // namespace
 
@@ -37,11 +37,17 @@ void Uptake::drop_answers(uint64_t read_bytes) {
 
 std::optional<Time> Uptake::next_look() const {
   if (read_bytes_ >= sent_bytes_) return std::nullopt;
-  const Time soonest = looked_at_ + (withholds() ? kWithholdingInterval : kLookInterval);
+  const Time soonest = looked_at_ + kLookInterval;
   if (read_bytes_ < overdue_bytes_) return soonest;
   const auto unread =
       std::ranges::find_if(recent_, [&](const Sent& sent) { return sent.bytes > read_bytes_; });
   return std::max(soonest, (unread == recent_.end() ? replied_at_ : unread->at) + kShortestTimeout);
+}
+
+std::optional<Time> Uptake::next_idle_look() const {
+  const Duration pause = std::min<Duration>(looked_at_ - replied_at_, kLongestLookInterval);
+  const std::optional<Time> soonest = next_look();
+  return soonest && !withholds() ? std::max(*soonest, looked_at_ + pause) : soonest;
 }
 
 void Uptake::look(uint64_t read_bytes, Time now) {

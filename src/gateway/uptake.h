@@ -24,6 +24,8 @@ class Uptake {
 
   // Nothing if the client is known to have read every reply.
   std::optional<Time> next_look() const;
+  // The same if nothing else happens on the connection. The older the last reply, the rarer are the looks.
+  std::optional<Time> next_idle_look() const;
   // The client has read so many bytes.
   void look(uint64_t read_bytes, Time now);
   // Its socket could not be asked, and its machine has received so many bytes.

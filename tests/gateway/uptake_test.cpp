@@ -44,6 +44,15 @@ TEST(Uptake, TheLastReplyIsWithheldUntilAClientThatWentOnSendingReads) {
   EXPECT_FALSE(uptake.stalled());
 }
 
+TEST(Uptake, AFrozenClientIsLookedAtEverMoreRarely) {
+  Uptake uptake = after_one_write();
+  int looks = 0;
+  for (Time at = kStart; at < kStart + 1min; ++looks)
+    uptake.look(7, at = uptake.next_idle_look().value_or(at));
+  EXPECT_LT(looks, 25);
+  EXPECT_TRUE(uptake.has_stalled_at_last_reply());
+}
+
 TEST(Uptake, AClientThatHasNeverReadWaitsForNoReply) {
   Uptake uptake;
   uptake.note_reply(kStart, 4);

@@ -16,4 +16,6 @@ with Cluster(memory="256MiB", shards=1) as cluster:
         writes = stalling_game(cluster, "127.0.0.1", port, case, 50 if CONTROL else 500)
         gold = Resp(port).all(("GET", f"{case}:{n}") for n in range(writes))
         twice[case] = sum(each != b"100" for each in gold)
+    writes = stalling_game(cluster, "127.0.0.1", port, "equal", 50 if CONTROL else 500)
+    twice["equal"] = int(Resp(port)("GET", "equal")) // 100 - writes
 verdict(not any(twice.values()), f"the INCRBYs that did not apply exactly once were {twice}")

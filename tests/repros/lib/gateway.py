@@ -21,6 +21,10 @@ const cases = {
   before() { credit(), block(+stall); },
   after() { redis.get('price').catch(() => {}), block(+stall), credit(), block(5); },
   throughout() { for (let n = 0; n < 10; ++n) block(stall / 10), credit(), block(2); },
+  equal() {
+    while (calls.length < 2000) calls.push(redis.incrby('equal', 100).catch(() => {}));
+    block(+stall);
+  },
   async pipeline() {
     while (calls.length < 5000) credit();
     await calls[500], await new Promise(setImmediate), block(+stall);
