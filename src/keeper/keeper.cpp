@@ -30,6 +30,10 @@ constexpr Duration kAfterShortage = 3s;
 constexpr Duration kAfterLag = 1min;
 constexpr Duration kLongestAfterLag = 16min;
 constexpr Duration kLastingLag = 2s;
+// A link to etcd is measured with or without shards. While a keeper stays out, no other can yield to it.
+constexpr Duration kAfterEtcdLag = 5s;
+// A full link delays the servers too, so a lag of etcd that is over so many times theirs has another cause.
+constexpr int kEtcdLagOnAFullLink = 4;
 
 // A worker needs a descriptor for each server of its group, and a few for its loop. The rest of the keeper
 // watches every server in several ways, and serves etcd and the metrics.
@@ -220,9 +224,9 @@ class Keeper::Impl {
         without_etcd_(etcd_.problem().has_value(), clock_.now(), kToCatchUp) || etcd_.read_at() < woke_at_;
     if (reason) return Fitness::kUnfit;
     // Also without etcd, or a keeper would call its shards back whenever one call got through.
-    const bool yields = yields_for_lag();
+    const bool etcd_lags = yields_for_etcd_lag();
     if (without_etcd) return Fitness::kWithoutEtcd;
-    if (yields) return Fitness::kReserve;
+    if (yields_for_lag() || etcd_lags) return Fitness::kReserve;
     // A shard's new worker starts its timers afresh. If a keeper that keeps restarting got shards each time,
     // no worker would last long enough to cut a dead client.
     const Duration probation = std::min<Duration>((2 * spec.tuning.open_chunk_ms * 1ms) + 1s, 1min);
@@ -232,16 +236,28 @@ class Keeper::Impl {
   bool yields_for_lag() {
     const Time now = env_.now();
     // Any keeper lags behind its own transfer of a log, and a successor would have to start that again.
-    const bool lags = pulses_->another_is_much_quicker() && !board_.has_failovers_on_time(now);
+    const bool lags =
+        pulses_->another_is_much_quicker(large_prober_.lag()) && !board_.has_failovers_on_time(now);
     if (!lags_(lags, clock_.now(), kLastingLag)) return now < lags_until_;
     if (now >= lags_until_) {
       // The successor's link may be no better, and it must get the time to finish.
       after_lag_ = now < lags_until_ + kAfterLag ? std::min(2 * after_lag_, kLongestAfterLag) : kAfterLag;
       host_.log(Severity::kWarning,
-                "this keeper leaves its shards to the others, because its link to the servers or to etcd is "
-                "much slower");
+                "this keeper leaves its shards to the others, because its link is much slower");
     }
     lags_until_ = now + after_lag_;
+    return true;
+  }
+
+  bool yields_for_etcd_lag() {
+    const Time now = env_.now();
+    const bool is_excused =
+        board_.has_failovers_on_time(now) && etcd_.lag() <= kEtcdLagOnAFullLink * large_prober_.lag();
+    const bool lags = pulses_->another_is_much_quicker(etcd_.lag()) && !is_excused;
+    if (!etcd_lags_(lags, clock_.now(), kLastingLag)) return now < etcd_lags_until_;
+    if (std::exchange(etcd_lags_until_, now + kAfterEtcdLag) <= now)
+      host_.log(Severity::kWarning,
+                "this keeper leaves its shards to the others, because etcd answers them much sooner");
     return true;
   }
 
@@ -337,6 +353,7 @@ class Keeper::Impl {
   Time woke_at_;
   Time short_until_;
   Time lags_until_;
+  Time etcd_lags_until_;
   Duration after_lag_ = kAfterLag / 2;
   uint64_t most_workers_ = 0;
   bool below_its_share_ = false;
@@ -344,6 +361,7 @@ class Keeper::Impl {
   Lasting blind_;
   Lasting sees_less_;
   Lasting lags_;
+  Lasting etcd_lags_;
   Lasting without_etcd_;
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;

@@ -204,12 +204,12 @@ bool Pulses::another_sees_more() const {
          });
 }
 
-bool Pulses::another_is_much_quicker() const {
-  return mine_.lag_ms * 1ms >= kLeastLagThatCounts && others_can_take_all() &&
+bool Pulses::another_is_much_quicker(Duration lag) const {
+  return lag >= kLeastLagThatCounts && others_can_take_all() &&
          std::ranges::any_of(live(), [&](const Other* other) {
            return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
                   other->pulse.suspect_count <= mine_.suspect_count &&
-                  kMuchQuicker * other->pulse.lag_ms < mine_.lag_ms;
+                  kMuchQuicker * other->pulse.lag_ms < lag / 1ms;
          });
 }
 

@@ -48,8 +48,8 @@ class Pulses {
   bool another_hears(const std::string& address) const;
   // Whether a fit keeper has fewer suspects than this one, and the others can do without this one.
   bool another_sees_more() const;
-  // The same for a keeper whose lag is a fraction of this one's.
-  bool another_is_much_quicker() const;
+  // The same for a keeper whose lag is a fraction of that.
+  bool another_is_much_quicker(Duration lag) const;
   // See ClusterHealth::restored. It is read beside the pulses, because they visit every server.
   std::map<std::string, uint64_t> restored_servers() const;
   // How far this machine's clock is ahead of the cluster's time.

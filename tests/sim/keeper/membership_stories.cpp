@@ -267,6 +267,23 @@ void one_keepers_link_is_slow(Stage& stage) {
   stage.await("the slow keeper is better than none", [&] { return has_the_shard(slow); }, 6s);
 }
 
+void a_keeper_that_lacked_etcd_relieves_a_slow_one(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& slow = stage.keeper();
+  const KeeperProcess& spare = stage.add_keeper();
+  stage.world.run_for(9s);
+  stage.network.block(spare.machine, stage.etcd.machine());
+  stage.world.run_for(6s);
+  stage.network.unblock(spare.machine, stage.etcd.machine());
+  stage.world.run_for(8s);
+  expect(stage.view().keeper.starts_with(slow.machine.name), "the first keeper has the shard");
+  slow.machine.link_delay = 20ms;
+  stage.await(
+      "the other keeper has the shard", [&] { return stage.view().keeper.starts_with(spare.machine.name); },
+      8s);
+  slow.kill();
+}
+
 // Each of its calls still ends in time.
 void one_keepers_link_to_etcd_is_slow(Stage& stage) {
   stage.put_some();
@@ -418,6 +435,7 @@ std::vector<Story> membership_stories() {
       {"OneKeeperIsCutOffFromTheHome", one_keeper_is_cut_off_from_the_home, {}, {}},
       {"OneKeepersLinkIsSlow", one_keepers_link_is_slow, {}, {}},
       {"OneKeepersLinkToEtcdIsSlow", one_keepers_link_to_etcd_is_slow, {}, {}},
+      {"AKeeperThatLackedEtcdRelievesASlowOne", a_keeper_that_lacked_etcd_relieves_a_slow_one, {}, {}},
       {"AKeepersLinkSlowsInAFailover",
        a_keepers_link_slows_in_a_failover,
        {.fold_age_ms = 60'000,
