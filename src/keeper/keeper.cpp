@@ -86,8 +86,7 @@ class Keeper::Impl {
         review_(env, [this] { review(); }),
         prober_(env, settings_.secret, Prober::Size::kEmpty, [this] { on_news_of_servers(); }),
         large_prober_(env, settings_.secret, Prober::Size::kLarge, [this] { on_news_of_servers(); }),
-        etcd_(env, coordinator, host, settings_.name, settings_.secret, {.release = settings_.release},
-              [this] { review_.soon(); }) {}
+        etcd_(env, coordinator, host, settings_, [this] { review_.soon(); }) {}
 
   HealthBoard& board() { return board_; }
 

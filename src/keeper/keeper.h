@@ -46,6 +46,8 @@ struct KeeperSettings {
   // Those of the configuration file as it is now, which may list servers that an old copy of etcd lacks.
   std::function<std::vector<std::string>()> listed_servers;
   uint32_t writers_per_home = 256;  // With more, it raises the cluster's `homes`. 0 never does.
+  // If set, it is asked before the keeper follows its first spec, and so before any server is claimed for it.
+  std::function<Task<bool>(Spec)> is_of_another_cluster;
 };
 
 class Keeper {

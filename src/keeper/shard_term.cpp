@@ -216,7 +216,8 @@ bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
   if (has_quorum(view, health, std::bind_front(&ShardTerm::is_held, this))) return true;
   TESSERA_PROBE("no quorum of voters");
   complain("too few of its servers answer, so its view cannot change; it waits for most of its group");
-  if (etcd_has_lost_its_vote(view, health.etcd_runs)) complain(kEtcdHasLostItsVote);
+  if (context_.board.read()->in_touch && etcd_has_lost_its_vote(view, health.etcd_runs))
+    complain(kEtcdHasLostItsVote);
   return false;
 }
 

@@ -91,9 +91,16 @@ Task<> watch_for_a_mixed_file(Env& env, Coordinator& coordinator, ClientSettings
   for (Spec spec;; co_await sleep_for(env, 2s)) {
     if ((co_await read_spec(coordinator, spec)).status != TESSERA_OK) continue;
     const Kinship kinship = co_await compare_with_servers(env, settings, spec);
-    mixed = kinship == Kinship::kOtherCluster;
+    mixed = mixed || kinship == Kinship::kOtherCluster;
     if (kinship != Kinship::kUnknown) co_return;
   }
+}
+
+Task<bool> find_a_mixed_file(Env& env, ClientSettings settings, Spec spec, bool& mixed) {
+  const bool found =
+      co_await compare_with_servers(env, std::move(settings), std::move(spec)) == Kinship::kOtherCluster;
+  mixed = mixed || found;
+  co_return found;
 }
 
 Task<bool> rest(Env& env) {
@@ -104,9 +111,11 @@ Task<bool> rest(Env& env) {
 void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int signals, const Config& config,
                            const Options& options) {
   ThreadHost host(coordinator.session());
+  bool mixed = false;
   Keeper keeper(loop, coordinator, host,
                 {options.name, config.client.secret, TESSERA_VERSION, config.client.reread_servers,
-                 options.writers_per_home});
+                 options.writers_per_home,
+                 [&](Spec spec) { return find_a_mixed_file(loop, config.client, std::move(spec), mixed); }});
   const auto slow_servers = host.spawn([&](Env& env, Coordinator& its_coordinator) {
     return watch_for_slow_servers(env, its_coordinator, host, keeper.board(), config.client);
   });
@@ -124,7 +133,6 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
 
   bool signalled = false;
   auto watch = loop.watch(signals, [&] { signalled = true; });
-  bool mixed = false;
   Scope checks;
   checks.spawn(watch_for_a_mixed_file(loop, coordinator, config.client, mixed));
   while (!signalled && !mixed) loop.turn();

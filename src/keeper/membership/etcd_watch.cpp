@@ -25,14 +25,15 @@ Duration average_with(Duration average, Duration call) {
 
 }  // namespace
 
-EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name, Secret secret,
-                     Heartbeat heartbeat, std::function<void()> changed)
+EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, const KeeperSettings& settings,
+                     std::function<void()> changed)
     : env_(env),
       coordinator_(coordinator),
       host_(host),
-      name_(std::move(name)),
-      secret_(std::move(secret)),
-      heartbeat_(std::move(heartbeat)),
+      name_(settings.name),
+      secret_(settings.secret),
+      is_of_another_cluster_(settings.is_of_another_cluster),
+      heartbeat_{.release = settings.release},
       changed_(std::move(changed)),
       hurry_(env),
       returned_(env) {
@@ -133,9 +134,11 @@ void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
 Task<> EtcdWatch::look_for_a_former_cluster(const std::vector<Coordinator::Entry>& entries) {
   const auto entry = std::ranges::find(entries, kSpecKey, &Coordinator::Entry::key);
   const auto stored = entry != entries.end() ? archive::decode<Spec>(entry->value) : std::nullopt;
-  if (!stored || !spec_ || stored->geometry.cluster_id == former_cluster_) co_return;
-  if (co_await is_of_a_former_cluster(env_, secret_, *stored, spec_->geometry))
-    former_cluster_ = stored->geometry.cluster_id;
+  if (!stored || stored->geometry.cluster_id == former_cluster_ || (!spec_ && !is_of_another_cluster_))
+    co_return;
+  Task<bool> is_not_ours = spec_ ? is_of_a_former_cluster(env_, secret_, *stored, spec_->geometry)
+                                 : is_of_another_cluster_(*stored);
+  if (co_await std::move(is_not_ours)) former_cluster_ = stored->geometry.cluster_id;
 }
 
 void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {

@@ -12,9 +12,9 @@ namespace tessera {
 
 class EtcdWatch {
  public:
-  // `name` is the keeper's, with its random suffix. `changed` is called after each reading of etcd.
-  EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, std::string name, Secret secret,
-            Heartbeat heartbeat, std::function<void()> changed);
+  // The name in `settings` has its random suffix. `changed` is called after each reading of etcd.
+  EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, const KeeperSettings& settings,
+            std::function<void()> changed);
 
   // A change is sent at once.
   void announce(const Heartbeat& heartbeat);
@@ -55,6 +55,7 @@ class EtcdWatch {
   KeeperHost& host_;
   const std::string name_;
   const Secret secret_;
+  const std::function<Task<bool>(Spec)> is_of_another_cluster_;
   uint64_t former_cluster_ = 0;  // Its spec counts as none.
   Heartbeat heartbeat_;
   std::function<void()> changed_;

@@ -306,6 +306,22 @@ void one_keepers_link_to_etcd_is_slow(Stage& stage) {
   slow.machine.etcd_delay = 0s;
 }
 
+// A recovery would find half of the group silent, and stop the other keeper too.
+void half_a_small_group_dies_beside_a_keeper_without_etcd(Stage& stage) {
+  stage.put_some();
+  KeeperProcess& cut_off = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(11s);
+  const uint64_t failovers = stage.failovers();
+  stage.network.block(cut_off.machine, stage.etcd.machine());
+  stage.home().kill();
+  stage.bystanders().back()->kill();
+  stage.await(
+      "the other keeper fails over", [&] { return stage.failovers() > failovers && stage.view().active; },
+      10s);
+  expect(!cut_off.advises_recovery, "a keeper that cannot reach etcd does not say that etcd has restarted");
+}
+
 // Its link carries a few kilobytes a second, from the moment at which the failover begins.
 void a_keepers_link_slows_in_a_failover(Stage& stage) {
   KeeperProcess& slow = stage.keeper();
@@ -436,6 +452,10 @@ std::vector<Story> membership_stories() {
       {"OneKeepersLinkIsSlow", one_keepers_link_is_slow, {}, {}},
       {"OneKeepersLinkToEtcdIsSlow", one_keepers_link_to_etcd_is_slow, {}, {}},
       {"AKeeperThatLackedEtcdRelievesASlowOne", a_keeper_that_lacked_etcd_relieves_a_slow_one, {}, {}},
+      {"HalfASmallGroupDiesBesideAKeeperWithoutEtcd",
+       half_a_small_group_dies_beside_a_keeper_without_etcd,
+       {.k = 2, .m = 2, .servers = 4},
+       {}},
       {"AKeepersLinkSlowsInAFailover",
        a_keepers_link_slows_in_a_failover,
        {.fold_age_ms = 60'000,
