@@ -8,7 +8,7 @@ The first is fixed, and the second is **open**.
 
 **Cause.** A client asked other groups for the time only after it had met a clock that differed from its own. It usually met one by chance, as it looked for views.
 
-**Fix.** From the time that it opens, a client asks all groups, by [the same polls](bug-no-keeper-fails-the-first-get.md) that keep their stamps in view. Unless it has recent readings from most of all servers, an open or a request waits for those that have owed an answer
+**Fix.** From the time that it opens, a client asks all groups, by [the same polls](bug-no-keeper-fails-the-first-get.md) that keep their stamps in view. Unless it has recent readings from most of all servers, an open or a request waits for the others that have owed an answer
 for less than a second. Most servers include a right one, and the rules for a dispute do the rest.
 
 **Cost.** In a cluster of several groups, an open, and an idle client's first answer, wait for most of all servers. If half of them are silent, that takes a second, once.

@@ -1,6 +1,6 @@
 # `stalled-handshake-sets-the-time-back`
 
-**Found by** a check of the clients' record, in which three keys were answered 4 to 9 ms past their expiry on a loaded machine, and then by a review. That record is gone, so it is inferred that this was its cause.
+**Found by** a check of the clients' record, in which three keys were answered 4 to 9 ms past their expiry on a loaded machine, and then by a review. A second such check met it again, and traced it to the same line.
 
 **How it showed.** Each send of an opening client took 40 ms. It then returned a key to a get that began 82 ms after the expiry, and a lifetime was 40 ms short. All clocks were right.
 

@@ -80,11 +80,13 @@ void ClusterClock::expect(std::set<Group> groups) {
   if (known_since_ != Time::min()) settle();
 }
 
+bool ClusterClock::has_heard(uint64_t incarnation) const {
+  const auto reading = readings_.find(incarnation);
+  return reading != readings_.end() && counts(reading->second);
+}
+
 bool ClusterClock::has_heard_most_of(const Group& group) const {
-  const auto is_heard = [&](uint64_t server) {
-    const auto reading = readings_.find(server);
-    return reading != readings_.end() && counts(reading->second);
-  };
+  const auto is_heard = [this](uint64_t server) { return has_heard(server); };
   return 2 * std::ranges::count_if(group, is_heard) > std::ssize(group);
 }
 

@@ -46,7 +46,8 @@ class ClusterClock {
   bool is_known(Time at) const { return at < known_since_ + kReadingLasts; }
   // Whether those two are far apart, and it is worth waiting for servers that have yet to answer.
   bool awaits_readings() const { return awaits_until_ && env_.now() < *awaits_until_; }
-  // Whether most of the servers that have a say have recent readings.
+  // Whether that server has a recent reading, and whether most of those that have a say do.
+  bool has_heard(uint64_t incarnation) const;
   bool has_heard_most() const { return has_heard_most_of(expected_); }
   // Whether a server's clock has ever been far from this machine's.
   bool has_met_dissent() const { return met_dissent_; }

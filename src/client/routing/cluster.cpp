@@ -276,8 +276,8 @@ bool Cluster::awaits_other_groups() {
   if (!has_several_groups_ || TESSERA_MUTANT(one_group_decides)) return false;
   const ClusterClock& clock = peers_.sender().clock();
   if (clock.has_heard_most() && !clock.awaits_readings()) return false;
-  return std::ranges::any_of(voters_, [now = env_.now()](const auto& voter) {
-    return voter.second->may_answer_soon(now, kWaitForOtherGroups);
+  return std::ranges::any_of(voters_, [&, now = env_.now()](const auto& voter) {
+    return !clock.has_heard(voter.first) && voter.second->may_answer_soon(now, kWaitForOtherGroups);
   });
 }
 

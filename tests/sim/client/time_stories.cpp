@@ -300,6 +300,19 @@ void a_client_turns_to_another_group_while_no_keeper_runs(Stage& stage) {
   stage.await_whole();
 }
 
+void half_of_all_servers_fall_silent(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  const Request get{.key = key_of_shard(stage, 0), .timeout = 50ms};
+  std::vector<const ServerProcess*> others;
+  for (const ServerProcess& server : stage.servers) {
+    if (server.role.group >= 2) others.push_back(&server);
+  }
+  for (const ServerProcess* server : others) stage.hold(ann, *server);
+  for (int gets = 0; gets < 30; ++gets, stage.world.run_for(300ms))
+    expect(call(stage, ann, get).status == TESSERA_ABSENT, "a busy client waits for no other group");
+  for (const ServerProcess* server : others) stage.release(ann, *server);
+}
+
 void a_writer_with_a_fast_clock_states_its_true_age(Stage& stage) {
   stage.must_reach("priority asked for");
   const Request increment{.op = TESSERA_INCREMENT, .key = "score", .delta = 1};
@@ -355,6 +368,10 @@ std::vector<Story> time_stories() {
        a_client_turns_to_another_group_while_no_keeper_runs,
        {.servers = 9, .groups = 3, .shards = 3},
        {"only_used_groups_are_asked"}},
+      {"HalfOfAllServersFallSilent",
+       half_of_all_servers_fall_silent,
+       {.servers = 12, .groups = 4, .shards = 4},
+       {}},
       {"AWriterWithAFastClockStatesItsTrueAge", a_writer_with_a_fast_clock_states_its_true_age, {}},
   };
 }
