@@ -1,4 +1,6 @@
-# `slow-tick-inserts-reach-their-deadline`
+# `slow-tick-inserts-reach-their-deadline` and `slower-tick-inserts-reach-their-deadline`
+
+The second is **open**.
 
 **Found by** an independent test of the client's limit on requests.
 
@@ -14,6 +16,6 @@ so that it needs one tick and not seven. That second part came with [`drain-star
 
 **Cost.** In those two cases a poll can take a twentieth of the gap before it, and at most 50 ms, where the limit was 2 ms. That changes nothing for a game that polls 25 times a second or more. A poll that finds replies after a gap makes one more system call.
 
-**What remains.** A tick of 0.9 s passed. At 1.5 s, where the deadline holds six polls and no chunk lasts from one to the next, 680 puts failed. Such a program needs `io_thread`, a longer timeout, or polls that wait.
+**What remains.** A tick of 0.9 s passed. At 1.5 s, where the deadline holds six polls and no chunk lasts from one to the next, 680 puts failed in a run on a busy machine, and none in a run on a quieter one. Such a program needs `io_thread`, a longer timeout, or polls that wait.
 
-**Tests.** The script, and the story `ALateWriteAsksToHurry`.
+**Tests.** The story `ALateWriteAsksToHurry`, and both scripts. The second has that tick, and is listed as expected to fail.

@@ -15,6 +15,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 600
+TAKE_16_MINUTES = {"patient-write-forgets-its-id", "replayed-write-forgets-its-id"}
 NEED_ROOT = {"local-stranger", "brief-loss-ends-waiting-request"}
 NEED_A_QUIET_MACHINE = {
     "full-after-failover",
@@ -35,6 +36,7 @@ def listed(file: str) -> set[str]:
 def run(name: str, flags: list[str]) -> tuple[str, str]:
     """Returns the script's verdict, and its last line."""
     command = [HERE.parent / "support/isolated.sh", sys.executable, "-B", HERE / f"{name}.py", *flags]
+    limit_s = 2 * LIMIT_S if name in TAKE_16_MINUTES else LIMIT_S
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile() as output:
         os.chmod(folder, 0o755)  # One script acts as another user.
         try:
@@ -44,11 +46,11 @@ def run(name: str, flags: list[str]) -> tuple[str, str]:
                 stdout=output,
                 stderr=output,
                 env=dict(os.environ, TMPDIR=folder),
-                timeout=LIMIT_S,
+                timeout=limit_s,
             ).returncode
         except subprocess.TimeoutExpired:
             time.sleep(1)  # Its processes are ending, and may still write to the folder.
-            return "NO-VERDICT", f"it had not ended after {LIMIT_S} s"
+            return "NO-VERDICT", f"it had not ended after {limit_s} s"
         output.seek(0)
         lines = output.read().decode(errors="replace").splitlines() or [""]
     return {0: "right", 1: "WRONG"}.get(code, "NO-VERDICT"), lines[-1][:200]
@@ -56,7 +58,7 @@ def run(name: str, flags: list[str]) -> tuple[str, str]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="by default, all that need no quiet machine")
+    parser.add_argument("names", nargs="*", help="by default, all that are short and need no quiet machine")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--control", action="store_true", help="leave each script's trigger out")
     options = parser.parse_args()
@@ -74,6 +76,9 @@ def main() -> int:
             return None
         if name in NEED_A_QUIET_MACHINE and not options.names:
             print(f"skipped    {name}: it needs a quiet machine with 24 cores, so name it", flush=True)
+            return None
+        if name in TAKE_16_MINUTES and not options.names:
+            print(f"skipped    {name}: it takes 16 minutes, so name it", flush=True)
             return None
         began = time.monotonic()
         verdict, figure = run(name, ["--control"] * options.control)

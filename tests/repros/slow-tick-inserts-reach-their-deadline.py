@@ -28,5 +28,5 @@ int main(int, char** argv) {
 """
 
 with Cluster(memory="512MiB", shards=2, silence_ms=3000) as cluster:
-    refused, failed = cluster.output(cluster.build(GAME), 16 if CONTROL else 600)
+    refused, failed = cluster.output(cluster.build(GAME), 16 if CONTROL else globals().get("TICK_MS", 600))
 verdict(not refused and not failed, f"of 17500 puts, {refused} were refused and {failed} failed")

@@ -13,6 +13,10 @@ constexpr uint32_t kRememberIdsSeconds = 15 * 60;
 
 constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
 
+uint32_t forget_at_s(int64_t from_ms) {
+  return static_cast<uint32_t>((from_ms / 1000) + kRememberIdsSeconds);
+}
+
 bool same(tessera_version a, tessera_version b) {
   return a.slot != 0 && a.slot == b.slot && a.number == b.number;
 }
@@ -180,10 +184,11 @@ Cause Planner::find_room_for_id(const Submission& request) const {
 void Planner::remember_id(const Submission& request) {
   if (request.forgets_ids) {
     plan_.ids.clear();
+    plan_.new_ids = 0;
   } else if (request.has_id) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
-    plan_.ids.push_back({request.id.low, request.id.high, true,
-                         static_cast<uint32_t>((given_.lives_from_ms / 1000) + kRememberIdsSeconds)});
+    plan_.ids.push_back({request.id.low, request.id.high, true, forget_at_s(given_.lives_from_ms)});
+    ++plan_.new_ids;
   }
 }
 
@@ -280,6 +285,13 @@ Cause Planner::change(Submission& request, State& next) const {
 }
 
 }  // namespace
+
+void Plan::renew_ids(int64_t from_ms) {
+  for (RequestId& id : std::span(ids).last(new_ids)) {
+    id.forget_at_s = std::max<uint32_t>(id.forget_at_s, forget_at_s(from_ms));
+    if (ghost) expires_at_ms = std::max(expires_at_ms, int64_t{id.forget_at_s} * 1000);
+  }
+}
 
 int64_t expiry_of(const Submission& request, int64_t now_ms) {
   if (!request.expiry_is_relative) return request.expires_at_ms;

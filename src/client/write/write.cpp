@@ -291,6 +291,8 @@ void Write::start_commit() {
     release_claim();
     return end(kNoVersions);
   }
+  if (plan_.new_ids > 0 && !TESSERA_MUTANT(ids_from_begin))
+    plan_.renew_ids(cluster_.peers().sender().clock().latest_unix_ms(cluster_.env().now()));
   const Record record{.slot = base.index,
                       .version = base.slot.granted_number(),
                       .replaced = base.slot.version(),

@@ -117,6 +117,24 @@ Request marking(std::string key, Duration life) {
   return {.op = TESSERA_MARK, .key = std::move(key), .expiry = TESSERA_EXPIRY_AFTER, .expiry_ms = life / 1ms};
 }
 
+// The delete leaves a record that holds only its id, and that has an expiry of its own.
+void patient_writes_keep_their_ids(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  stage.put(stage.client(), "gift", "box");
+  const Request purchase{.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order", .timeout = 1h};
+  const Request removal{.op = TESSERA_DELETE, .key = "gift", .id = "opened", .timeout = 1h};
+  const uint64_t messages = ann.stats().messages;
+  const std::array writes{stage.start(ann, purchase), stage.start(ann, removal)};
+  while (ann.stats().messages == messages) stage.world.run_for(5us);
+  for (Machine* machine : {&ann.machine, &stage.keeper().machine}) machine->pause();
+  stage.world.run_for(16min);
+  for (Machine* machine : {&ann.machine, &stage.keeper().machine}) machine->resume();
+  for (const auto& write : writes) expect(stage.finish(write).status == TESSERA_OK, "the write is applied");
+  stage.until_folded();
+  for (const Request& request : {purchase, removal})
+    expect(call(stage, stage.client(), request).repeated, "an id counts from when its write was applied");
+}
+
 void marks_end_at_their_own_expiry(Stage& stage) {
   ClientProcess& ann = stage.client();
   const auto first = stage.start(ann, marking("twice", 100ms));
@@ -343,6 +361,7 @@ std::vector<Story> time_stories() {
       {"ARenewalRacesTheExpiry", a_renewal_races_the_expiry, {}, {"expire_under_claim"}},
       {"KeysExpireWithNoRoomInTheLog", keys_expire_with_no_room_in_the_log, {}},
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
+      {"PatientWritesKeepTheirIds", patient_writes_keep_their_ids, {}, {"ids_from_begin"}},
       {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
       {"AValueLandsAfterItsExpiry", a_value_lands_after_its_expiry, {}, {"expiry_at_begin"}},
       {"AScanMeetsExpiredKeysWithClaims",
