@@ -19,6 +19,6 @@ answered, or after 2.5 s.
 **What remains.** A client of the library that is new, or has been idle, still waits 2 s, now once in all. [The earlier entry](bug-group-goes-back-under-live-keepers.md) shows why some wait is needed. So does a gateway
 whose process or whose servers were paused just as the last keeper died.
 
-**Cost.** Every client connects to all servers as it opens, and sends each a small message every second while it is busy. A gateway starts 2 s later while no keeper runs, and 2.5 s later while its probe's shard does not serve.
+**Cost.** Every client connects to all servers as it opens, and sends each a small message every second while it is busy. So a client that uses one key needs a descriptor for each server too: a review saw 12 of 16 fail under a limit of 16 open files, with eight groups. A gateway starts 2 s later while no keeper runs, and 2.5 s later while its probe's shard does not serve.
 
 **Tests.** The story `AClientTurnsToAnotherGroupWhileNoKeeperRuns` with the mutant `only_used_groups_are_asked`, and the script.

@@ -10,29 +10,12 @@ A group's home and standby step 10 minutes ahead, as from one bad time source. I
 different groups.
 """
 
-import struct
-import subprocess
 import time
-import uuid
 
 from lib.harness import CONTROL, Resp, isolate, verdict
-from lib.racked import Racked
+from lib.wrong_clock import SteppingMachines
 
 WRONG = "memd-0", "memd-3" if CONTROL else "memd-1"
-# The wall clock is ahead by the seconds in a file.
-SHIM = b"""#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec* now) {
-  static volatile long* ahead;
-  if (!ahead) ahead = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("AHEAD"), O_RDONLY), 0);
-  int result = syscall(SYS_clock_gettime, clock, now);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) now->tv_sec += *ahead;
-  return result;
-}"""
 # A match's server, which reads its one key every 1.2 s.
 GAME = r"""
 #include <tessera/tessera.hpp>
@@ -44,24 +27,8 @@ int main(int, char** words) {
 """
 
 
-class Machines(Racked):
-    """Each server is a machine, with a boot id of its own."""
-
-    def boot(self, node, members=None):
-        if node in self.servers:
-            boot_id, shim, ahead = (self.dir / name for name in (f"boot-{node}", "shim.so", "ahead"))
-            boot_id.write_text(f"{uuid.uuid4()}\n")
-            if not shim.exists():
-                ahead.write_bytes(bytes(8))
-                subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=SHIM, check=True)
-            show = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-            clock = ("env", f"LD_PRELOAD={shim}", f"AHEAD={ahead}") if node in WRONG else ()
-            self.inside[node] = ("unshare", "-m", "sh", "-c", show, boot_id, *clock)
-        super().boot(node, members)
-
-
 isolate()
-with Machines(groups="000111222", code="2+1", shards=3, memory="512MiB") as cluster:
+with SteppingMachines(WRONG) as cluster:
     game = cluster.build(GAME)
     store, keys = Resp(cluster.gateway(threads=1)), [f"match:{n}" for n in range(300)]
     assert set(store.all(("SET", key, "owner", "EX", 300) for key in keys)) == {"OK"}
@@ -69,8 +36,7 @@ with Machines(groups="000111222", code="2+1", shards=3, memory="512MiB") as clus
         cluster.spawn(game, key)
     time.sleep(5)
     assert store("MGET", *keys) == [b"owner"] * 300
-    with open(cluster.dir / "ahead", "r+b") as clock:
-        clock.write(struct.pack("q", 600))
+    cluster.step()
     time.sleep(5)
     gone = store("MGET", *keys).count(None)
     locks = [f"lock:{n}" for n in range(30)]

@@ -233,10 +233,12 @@ Task<> Cluster::hang_up_if_it_stalls(std::shared_ptr<Peer> peer) {
 void Cluster::ask_all_voters() {
   const Moment begin = moment();
   // After an idle time, requests wait for these answers.
-  const Duration patience = begin.time < next_roll_call_ + kRenewAfter ? kRenewalPatience : 0ms;
+  const bool was_idle = begin.time >= next_roll_call_ + kRenewAfter;
+  const Duration patience = was_idle ? 0ms : kRenewalPatience;
   next_roll_call_ = begin.time + kBetweenRollCalls;
   if (TESSERA_MUTANT(only_used_groups_are_asked)) return;
   for (const auto& [incarnation, poll] : voters_) {
+    if (was_idle) poll->restart_wait(begin.time);
     if (!covers(poll->sent(), begin, kRenewAfter)) poll->ask(begin, kRenewAfter, patience);
   }
   // Otherwise the voters of a group that no request needs could all be replaced in time.

@@ -35,7 +35,9 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   std::vector<WitnessTable> witnesses(self->of_voter_ ? 1 : 0);
   if (self->of_voter_) round.read(link, directory.witness(0), mutable_bytes_in(witnesses));
   const bool answered = co_await round;
-  if (answered) self->owed_since_.reset();
+  self->has_failed_ = !answered;
+  if (answered)
+    self->owed_since_ = self->asking_.order > sent.order ? std::optional(self->asking_.time) : std::nullopt;
   if (answered && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
     using Belief = Attendance::Belief;
     const Moment last = std::exchange(self->answered_, sent);

@@ -27,6 +27,11 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   bool may_answer_soon(Time now, Duration limit) const {
     return asking_.order != 0 && owed_since_ && now - *owed_since_ < limit;
   }
+  // For a client that has been idle, and may not even have sent its READ. A server that has failed one gets
+  // no more time.
+  void restart_wait(Time now) {
+    if (owed_since_ && !has_failed_) owed_since_ = now;
+  }
 
   // When the latest READ that counts was sent.
   Moment sent() const { return sent_; }
@@ -47,7 +52,8 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   Moment sent_;
   Moment asking_;
   Moment answered_;                 // When the latest READ that was answered was sent.
-  std::optional<Time> owed_since_;  // When the first READ was sent since the last answer.
+  std::optional<Time> owed_since_;  // When the oldest READ was made that no answer has followed.
+  bool has_failed_ = false;         // The last READ that ended got no answer.
   std::vector<Signs> signs_;
   bool of_voter_;
   WitnessTable witnesses_;
