@@ -6,9 +6,10 @@
 
 **Cause.** The job looks just like a client that has stalled, and each of its unread writes could be claimed by anyone.
 
-**Fix.** Anyone can claim 32 equal ones. The rest are kept for a connection that is under 5 s old and pipelines its writes, as a resend by ioredis does.
+**Fix.** Anyone can claim 32 equal ones. The rest are kept for a connection that is under 5 s old and pipelines its writes, as a resend by ioredis does, or
+[has opened since and had one refused](bug-stalled-counter-applies-twice.md).
 
 **Cost.** An innocent connection of that kind still has up to one write refused for each unread reply. A stalled client that repeats more than 32 equal
-writes on an older connection, or one at a time, can apply the rest twice, as it did in 0.3.0.
+writes on an older connection can apply the rest twice, as it did in 0.3.0.
 
 **Test.** `tests/repros/exiting-job-fails-equal-writes.py`, and the case `equal` of `stalled-client-applies-twice.py`.

@@ -11,8 +11,8 @@ which had come at once, so it closed and sent its `INCRBY` again. That gave 200.
 has read nothing for so long has stalled, and if it then resets the connection, the writes that it had not read are remembered. Three things keep
 innocent clients out of that.
 
-- Jedis builds a pipeline with its replies unread, reads them all in a moment, and closes with a reset. So the kernel withholds the last reply of a
-  stalled client (`TCP_CORK`) until it is seen to read again. One that resets without that reply has surely missed it.
+- Jedis builds a pipeline with its replies unread, reads them all in a moment, and closes with a reset. So the gateway withholds the last byte from a
+  stalled client until it is seen to read again. One that resets without that byte has surely missed a reply.
 - A sender that never reads would have had every second `INCR` refused, or all of them. So a connection counts only once it has read a reply.
 - Equal writes of others do not wait for news of a stalled client, as they do after a late reply. The sockets of stalled clients are in one epoll
   set, and a pipeline's first write waits only while one of them has a reset that its thread has not handled.

@@ -21,18 +21,25 @@ tcp_info info_of(int socket) {
 
 Transfer ClientSocket::send(Output& out, bool withheld) {
   release();
-  set_withholding(withheld);
-  const Transfer sent = out.send_to(*stream_);
+  if (withholds()) return {};
+  if (withheld) withheld_ = out.take_last_byte();
+  Transfer sent = out.send_to(*stream_);
   sent_bytes_ += sent.bytes;
+  if (withheld_ && !out.empty()) {
+    out.append(Bytes(&*withheld_, 1));
+    withheld_.reset();
+  }
+  sent.bytes += withholds() ? 1 : 0;
   return sent;
 }
 
-void ClientSocket::release() { set_withholding(false); }
-
-void ClientSocket::set_withholding(bool withholding) {
-  if (std::exchange(withholding_, withholding) == withholding) return;
-  const int value = withholding ? 1 : 0;
-  ::setsockopt(fd_, IPPROTO_TCP, TCP_CORK, &value, sizeof value);
+void ClientSocket::release() {
+  if (!withheld_) return;
+  const Bytes last(&*withheld_, 1);
+  const Transfer sent = stream_->send(std::span(&last, 1));
+  if (sent.bytes == 0 && sent.error == StreamError::kNone) return;
+  ++sent_bytes_;
+  withheld_.reset();
 }
 
 void ClientSocket::watch_for_reset(ResetWatch& watch) {

@@ -27,9 +27,11 @@ class ClientSocket {
       : fd_(socket.get()), stream_(loop.adopt(std::move(socket), events)) {}
 
   Transfer receive(MutableBytes into) { return stream_->receive(into); }
-  // If `withheld`, the kernel keeps the last packet until the next send() or release(), or for 200 ms.
+  // If `withheld`, the last byte counts as sent, but leaves only with the next send() or release().
   Transfer send(Output& out, bool withheld);
+  // If the socket is full, call it again when that is writable.
   void release();
+  bool withholds() const { return withheld_.has_value(); }
   void watch_for_reset(ResetWatch& watch);
   void stop_watching() { watched_.reset(); }
   void set_reading(bool reading) { stream_->set_reading(reading); }
@@ -39,7 +41,7 @@ class ClientSocket {
   // A client that has closed its socket wholly answers any reply with a reset.
   bool is_reset() const;
   State state() const;
-  uint64_t sent_bytes() const { return sent_bytes_; }
+  uint64_t sent_bytes() const { return sent_bytes_ + (withholds() ? 1 : 0); }
   // Those that the client's machine has received.
   uint64_t acknowledged_bytes() const;
   // Those that the client has read, if its socket is open and on this machine.
@@ -48,7 +50,6 @@ class ClientSocket {
   uint64_t read_bytes() const;
 
  private:
-  void set_withholding(bool withholding);
   bool has_delivered_end() const;
   uint64_t sent_and_not_in(unsigned long queue) const;
 
@@ -57,7 +58,7 @@ class ClientSocket {
   std::optional<ResetWatch::Entry> watched_;
   uint64_t sent_bytes_ = 0;
   bool ended_ = false;
-  bool withholding_ = false;
+  std::optional<char> withheld_;
 };
 
 }  // namespace tessera::gateway

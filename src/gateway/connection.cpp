@@ -211,6 +211,7 @@ void Connection::on_writable() {
 
 void Connection::pump() {
   check_client();
+  if (socket_ && !uptake_.withholds()) socket_->release();
   window_.retire(out_);
   start_commands();
   control_shedding();
@@ -241,6 +242,7 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
+  if (socket_ && socket_->withholds()) return false;
   if (end_of_input_) {
     if (!awaits_reset()) return true;
     // A client that has since closed its socket wholly acknowledges only what comes next.
@@ -407,6 +409,7 @@ bool Connection::dispatch(Args words, bool pipelined) {
     return false;
   }
   const bool repeat = remembered || forgotten;
+  has_repeated_ |= repeat;
   if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
   if (!taken && !window_.in_mid_command()) return false;
@@ -421,10 +424,12 @@ std::optional<uint64_t> Connection::remembered_as(const Fingerprint& write) cons
   AbandonedTrails& abandoned = session_.shared.abandoned;
   if (abandoned.has(write.hash, last_arrival_)) return write.hash;
   const uint64_t surplus = AbandonedTrails::surplus(write.hash);
-  if (pipelines_writes_ && last_arrival_ < created_at_ + kRememberedFor &&
-      abandoned.has(surplus, last_arrival_))
-    return surplus;
-  return std::nullopt;
+  if (last_arrival_ >= created_at_ + kRememberedFor || !(pipelines_writes_ || has_repeated_))
+    return std::nullopt;
+  // Refusals are so quick that a resend may never get ahead of them. It has connected after the close,
+  // though.
+  const Time abandoned_by = pipelines_writes_ ? Time::max() : created_at_ + kShortestTimeout;
+  return abandoned.has(surplus, last_arrival_, abandoned_by) ? std::optional(surplus) : std::nullopt;
 }
 
 // Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at
@@ -591,7 +596,7 @@ void Connection::control_reading() {
 
 void Connection::tend() {
   // The kernel takes more replies only when megabytes have gone, so a slow reader shows only in its queues.
-  const bool unread = socket_ && (!out_.empty() || ended_at_ || doubted_at_);
+  const bool unread = socket_ && (!out_.empty() || socket_->withholds() || ended_at_ || doubted_at_);
   if (unread) {
     const uint64_t read = socket_->read_bytes();
     active_ |= std::exchange(read_by_client_, read) != read;

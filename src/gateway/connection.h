@@ -110,6 +110,7 @@ class Connection final : StreamEvents {
   bool end_of_input_ = false;      // The client has closed its side, and may have gone.
   bool client_waits_ = false;      // It has sent nothing for a while, and has kept its side open.
   bool pipelines_writes_ = false;  // A write has come with other commands around it.
+  bool has_repeated_ = false;      // A write has been refused as a resend.
   bool reading_ = true;
   bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
   bool active_ = false;    // Bytes have moved since the last tend().

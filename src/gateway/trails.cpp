@@ -94,12 +94,13 @@ bool AbandonedTrails::try_gates(uint64_t hash, Bytes input, Time now) {
   return enough;
 }
 
-bool AbandonedTrails::has(uint64_t hash, Time now) {
+bool AbandonedTrails::has(uint64_t hash, Time now, Time abandoned_by) {
   if (hashes_ == 0) return false;
   const std::scoped_lock lock(mutex_);
   drop_stale(now);
   const auto offer = offers_.lower_bound({hash, 0});
-  return offer != offers_.end() && offer->first == hash;
+  return offer != offers_.end() && offer->first == hash &&
+         entries_[offer->second - first_number_].abandoned_at <= abandoned_by;
 }
 
 bool AbandonedTrails::claim(uint64_t hash, Time now) {

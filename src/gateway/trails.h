@@ -60,7 +60,7 @@ class AbandonedTrails {
   // Opens the gates that `input`, which starts with this write, fits. Returns false if it is too short to
   // tell.
   bool try_gates(uint64_t hash, Bytes input, Time now);
-  bool has(uint64_t hash, Time now);
+  bool has(uint64_t hash, Time now, Time abandoned_by = Time::max());
   bool claim(uint64_t hash, Time now);
   // If the write has been on offer since before `sent_at`, its time starts again.
   bool renew(uint64_t hash, Time sent_at, Time now);

@@ -70,6 +70,27 @@ TEST(Uptake, ASocketThatHasGoneHasReadNothingMore) {
   EXPECT_EQ(uptake.read_writes(), 0);
 }
 
+TEST(Stalling, AClientGetsEveryByteHoweverItGoesOn) {
+  const InProcess gateway;
+  const std::string value(kMiB, 'v');
+  int count = 0;
+  for (const int large_replies : {0, 6}) {
+    for (const bool closes_its_side : {false, true}) {
+      RawClient redis = gateway.connect();
+      ASSERT_EQ(redis.call({"SET", "large", value}), kOk);
+      redis.send(repeat("GET large\r\n", large_replies));
+      for (int i = 0; i < 30; ++i) {
+        redis.send("SET k " + std::to_string(++count) + "\r\n");
+        std::this_thread::sleep_for(10ms);
+      }
+      if (closes_its_side) redis.close_own_side();
+      for (int i = 0; i < large_replies; ++i) ASSERT_THAT(redis.reply(), testing::EndsWith("\r\n"));
+      for (int i = 0; i < 30; ++i)
+        ASSERT_THAT(redis.reply(), testing::AnyOf(kOk, testing::MatchesRegex("-UN.*\r\n")));
+    }
+  }
+}
+
 TEST(Stalling, OnlyTheWritesWhoseRepliesWereUnreadAreRemembered) {
   const InProcess gateway;
   RawClient again = gateway.connect();

@@ -55,6 +55,19 @@ class Output {
     return total;
   }
 
+  // It must not be empty.
+  char take_last_byte() {
+    const char last = pieces_.back().back();
+    pieces_.back().pop_back();
+    if (pieces_.back().empty()) {
+      held_bytes_ -= pieces_.back().capacity();
+      pieces_.pop_back();
+    }
+    --size_;
+    drop(0);
+    return last;
+  }
+
   void clear() { drop(size_); }
 
  private:
