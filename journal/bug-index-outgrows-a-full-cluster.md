@@ -12,8 +12,10 @@
 
 **Tried, and not enough.** The first fix alone still failed 9 seeds of 40. Its first form judged by the room beside the present index, and let a step of 6% cost the smallest servers a quarter of their quota.
 
+**A fault of the fix.** A review found a cluster of 256 MiB servers that stayed full at 183 MiB, where 0.3.0 stored over 200, once in ten runs. Its index had taken a step that room had cut to the least, and such a step did not count as growing ahead, so it was never given back. It now counts (`Sizing.GivesBackAStepThatRoomHadCutShort`). That cause was read from the run's figures.
+
 **Cost.** Writers can be slowed for 2 s where they were refused. If small values follow large ones, the first step may be smaller than it was.
 
-**Not mended.** A rehash that takes longer than 2 s, or cannot begin, still lowers `usable_bytes` while it is due. On servers of 128 MiB the log holds more tiny records than the whole quota, so a flood of them overshoots. The index must then grow, and `usable_bytes` ends at a third to a half of the live bytes, as it did at a half before.
+**Not mended.** A rehash that takes longer than 2 s, or cannot begin, still lowers `usable_bytes` while it is due. On servers of 128 MiB the log holds more tiny records than the whole quota, so a flood of them overshoots. The index must then grow, and `usable_bytes` ends at a third to a half of the live bytes, as it did at a half before. A shard that such a flood has overfilled may also keep the room for a rehash that would gain nothing, and one of 256 MiB servers then reported 0 usable bytes.
 
 **Tests.** Both stories, which again assert after the first refusal and passed 150 seeds each, `Sizing.ExpectsKeysLikeTheLatest`, and that script.

@@ -62,7 +62,7 @@ void IndexSizing::observe(Time now, uint64_t keys, uint64_t live_bytes) {
 
 void IndexSizing::note_rehash(const Wish& wish, uint64_t slots) {
   sample_.reset();
-  grew_ahead_ = slots > wish.least_slots;
+  grew_ahead_ = wish.slots > wish.least_slots;  // Even if there was room only for the least.
   if (slots <= too_small_) too_small_ = 0;
 }
 

@@ -61,6 +61,20 @@ TEST_F(Sizing, ExpectsKeysLikeTheLatest) {
   EXPECT_EQ(sizing_.bytes_until(keys_ - 5), 0U);
 }
 
+TEST_F(Sizing, GivesBackAStepThatRoomHadCutShort) {
+  run(2s, 100'000);
+  keys_ += 70'000;
+  sizing_.observe(now_, keys_, live_bytes_);
+  const auto wish = sizing_.wish(view_, now_);
+  ASSERT_TRUE(wish && wish->slots > wish->least_slots);
+  view_.index_slots = wish->least_slots;
+  sizing_.note_rehash(*wish, wish->least_slots);
+  // There is no room for a further step while the load dies down.
+  for (const Time end = now_ + 60s; now_ < end; now_ += 100ms) sizing_.observe(now_, keys_, live_bytes_);
+  run(60s, 0);
+  EXPECT_EQ(view_.slots(), 400'000);
+}
+
 TEST_F(Sizing, StaysDenseWhileKeysTrickleIn) {
   run(10s, 100'000);
   run(60s, 0);
