@@ -6,7 +6,7 @@ It is open. It is what is left of [`failed-commit-stops-growth-without-etcd`](bu
 
 **How it shows.** etcd falls silent, and a home or standby pauses before the keepers have noticed that. The shard serves again when the server wakes, but its index cannot grow until etcd is back.
 
-**Cause.** The commit of the failover's fence gets no answer. It marks a member as down, so it cannot become a draft, and since etcd may hold it, no other draft may follow. Any commit that cannot become a draft does the same if etcd fails just after its trial.
+**Cause.** The commit of the failover's fence gets no answer. It marks a member as down, so it cannot become a draft, and since etcd may hold it, no other draft may follow. Any commit that cannot become a draft does the same if etcd fails just after the read that goes before it, or answers reads and takes no writes.
 
 **Tried, and not kept.** A read of etcd before the fence kept the index growing, in the simulator. But a read waits behind other shards' commits. With syncs of 500 ms, on a busy machine, a failover took 6.6 to 7.2 s in place of 5.1 to 6.7 s.
 That spends a part of the 10 s after every crash to prevent a rare refusal of new keys.

@@ -239,11 +239,11 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
     co_return CommitResult::kInterrupted;
   // If such a commit got no answer, no draft could follow it, and the index could not grow until etcd is
   // back. The board takes seconds to show that etcd has failed. A shard that must fail over cannot spare the
-  // time to ask.
+  // time to ask, and a trial commit would queue on a slow disk ahead of that shard's commits.
   const bool needs_an_answer =
       !precondition.empty() || (view_.active && next.active && !may_be_drafted(view_, next));
   if (needs_an_answer && !lacks_etcd() && holds_enough_for_draft(view_, view_) &&
-      !co_await context_.coordinator.could_commit())
+      !co_await context_.coordinator.list(kDoubtKey))
     co_return CommitResult::kInterrupted;
   next.unproven = view_.unproven && !std::ranges::all_of(next.copies, [&](const Copy& copy) {
                     return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));

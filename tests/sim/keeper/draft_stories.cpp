@@ -98,16 +98,6 @@ void a_holder_of_blocks_dies_with_etcd(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
-void a_holder_of_blocks_dies_as_etcd_fills_up(Stage& stage) {
-  stage.put_some();
-  stage.etcd.trouble.full = true;
-  stage.bystanders().back()->kill();
-  stage.world.run_for(7s);
-  outgrow_the_index(stage);
-  stage.etcd.trouble.full = false;
-  expect_etcd_to_catch_up(stage);
-}
-
 void the_home_and_the_keeper_die_after_the_index_grew_without_etcd(Stage& stage) {
   stage.put_some();
   lose_etcd(stage);
@@ -228,7 +218,6 @@ std::vector<Story> draft_stories() {
       {"EtcdStopsAfterAMovesFenceInASmallGroup", etcd_stops_after_a_moves_fence, {.m = 2}, {}},
       {"TheIndexGrowsWithoutEtcd", the_index_grows_without_etcd, {}, {}},
       {"AHolderOfBlocksDiesWithEtcd", a_holder_of_blocks_dies_with_etcd, {}, {}},
-      {"AHolderOfBlocksDiesAsEtcdFillsUp", a_holder_of_blocks_dies_as_etcd_fills_up, {}, {}},
       {"TheHomeAndTheKeeperDieAfterTheIndexGrewWithoutEtcd",
        the_home_and_the_keeper_die_after_the_index_grew_without_etcd,
        {},
