@@ -15,7 +15,7 @@ constexpr int64_t kAbsentEntry = -1;
 
 struct ClientSettings {
   std::vector<std::string> servers;  // Any that answers tells the client of the rest.
-  // Returns that list as it is now. A client calls it when the servers that it knows do not answer.
+  // Returns that list as last read. A client calls it when the servers that it knows do not answer.
   std::function<std::vector<std::string>()> reread_servers;
   // 0 takes the cluster that `servers` stand for (see ClusterChoice), and is the default because a file is
   // written before its cluster exists. Set it where clusters share a secret and addresses pass between them,

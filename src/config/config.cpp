@@ -250,9 +250,11 @@ std::vector<std::string> servers_in(const std::string& path) {
 
 // This is called amid requests, and the fault that hides the servers may have made the file system hang too.
 // So another thread reads, and what takes long is given to a later call. A keeper's threads share one.
+// While the file cannot be read, its last list stands.
 class Rereader {
  public:
-  explicit Rereader(std::string path) : path_(std::move(path)) {}
+  Rereader(std::string path, std::vector<std::string> servers)
+      : path_(std::move(path)), servers_(std::move(servers)) {}
 
   std::vector<std::string> operator()() {
     const std::scoped_lock lock(mutex_);
@@ -263,13 +265,14 @@ class Rereader {
       try {
         net::start_guest_thread("tessera-config", [read] { (*read)(); }).detach();
       } catch (const std::system_error&) {
-        return {};
+        return servers_;
       }
       reading_ = std::move(servers);
       reading_.wait_for(kLongestWait);
     }
-    if (reading_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return {};
-    return std::exchange(reading_, {}).get();
+    if (reading_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return servers_;
+    if (auto read = std::exchange(reading_, {}).get(); !read.empty()) servers_ = std::move(read);
+    return servers_;
   }
 
  private:
@@ -277,6 +280,7 @@ class Rereader {
 
   std::string path_;
   std::mutex mutex_;
+  std::vector<std::string> servers_;
   std::future<std::vector<std::string>> reading_;
 };
 
@@ -294,7 +298,8 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
     if (config) {
       config->client.secret.value =
           net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
-      const auto rereader = std::make_shared<Rereader>(std::filesystem::absolute(name).string());
+      const auto rereader =
+          std::make_shared<Rereader>(std::filesystem::absolute(name).string(), config->client.servers);
       config->client.reread_servers = [rereader] { return (*rereader)(); };
     }
     return config;

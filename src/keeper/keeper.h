@@ -43,7 +43,7 @@ struct KeeperSettings {
   std::string name;  // Shown to operators. The keeper adds a random suffix.
   Secret secret;
   std::string release;
-  // Those of the configuration file as it is now, which may list servers that an old copy of etcd lacks.
+  // Those of the configuration file as it was last read. It may list servers that an old copy of etcd lacks.
   std::function<std::vector<std::string>()> listed_servers;
   uint32_t writers_per_home = 256;  // With more, it raises the cluster's `homes`. 0 never does.
   // If set, it is asked before the keeper follows its first spec, and so before any server is claimed for it.

@@ -19,6 +19,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 constexpr const char* kLeast = "secret_file = 's'\n[[server]]\naddress = 'a:1'\n";
+constexpr const char* kEdited = "secret_file = 's'\n[[server]]\naddress = 'b:2'\n";
 
 std::string error_of(const std::string& text) {
   std::string error;
@@ -31,15 +32,15 @@ TEST(Config, APipeIsReadOnlyOnce) {
   const std::filesystem::path pipe = dir.path() / "c.toml";
   support::write_file(dir.path() / "s", "open sesame");
   ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
-  const auto hand_over = [&] { std::ofstream(pipe) << kLeast; };
-  const std::jthread once(hand_over);
+  const auto hand_over = [&](const char* text) { std::ofstream(pipe) << text; };
+  const std::jthread once(hand_over, kLeast);
   std::string error;
   const Config config = load_config(pipe, error).value_or(Config{});
   ASSERT_THAT(config.client.servers, ElementsAre("a:1")) << error;
 
   auto again = std::async(std::launch::async, config.client.reread_servers);
-  if (again.wait_for(10s) == std::future_status::timeout) hand_over();
-  EXPECT_THAT(again.get(), ElementsAre());
+  if (again.wait_for(10s) == std::future_status::timeout) hand_over(kEdited);
+  EXPECT_THAT(again.get(), ElementsAre("a:1"));
 }
 
 // A lease makes every open of the file wait.
@@ -51,12 +52,15 @@ TEST(Config, AFileThatHangsHoldsUpNoCallerAndIsReadInTheEnd) {
   std::string error;
   const auto reread = load_config(file, error).value_or(Config{}).client.reread_servers;
   ASSERT_TRUE(reread) << error;
+  support::write_file(file, kEdited);
   std::signal(SIGIO, SIG_IGN);
   const int held = ::open(file.c_str(), O_RDWR | O_CLOEXEC);
   if (::fcntl(held, F_SETLEASE, F_WRLCK) != 0) GTEST_SKIP() << "this file system has no leases";
-  EXPECT_THAT(reread(), ElementsAre());
+  EXPECT_THAT(reread(), ElementsAre("a:1"));
   ::close(held);
-  EXPECT_TRUE(support::eventually([&] { return reread() == std::vector<std::string>{"a:1"}; }));
+  EXPECT_TRUE(support::eventually([&] { return reread() == std::vector<std::string>{"b:2"}; }));
+  std::filesystem::remove(file);
+  EXPECT_THAT(reread(), ElementsAre("b:2"));
 }
 
 TEST(Config, SeveralThreadsMayReadTheServersAgain) {
@@ -67,7 +71,7 @@ TEST(Config, SeveralThreadsMayReadTheServersAgain) {
   const auto reread = load_config(dir.path() / "c.toml", error).value_or(Config{}).client.reread_servers;
   ASSERT_TRUE(reread) << error;
   const auto read_often = [&] {
-    for (int i = 0; i < 200; ++i) EXPECT_THAT(reread(), testing::AnyOf(ElementsAre(), ElementsAre("a:1")));
+    for (int i = 0; i < 200; ++i) EXPECT_THAT(reread(), ElementsAre("a:1"));
   };
   const std::jthread one(read_often);
   const std::jthread another(read_often);
