@@ -17,11 +17,22 @@ ClientSettings for_bulk(ClientSettings settings) {
   return settings;
 }
 
+// Repeats a step while the cluster is unavailable, until the patience has run out.
+void insist(const std::function<Verdict()>& step) {
+  for (const Clock::time_point give_up_at = Clock::now() + kPatience;;) {
+    const Verdict verdict = step();
+    if (verdict.status == TESSERA_OK) return;
+    if (verdict.status != TESSERA_UNAVAILABLE || Clock::now() > give_up_at)
+      throw Failure(verdict.status, verdict.message);
+    std::this_thread::sleep_for(kRetryAfter);
+    check_interruption();
+  }
+}
+
 }  // namespace
 
 Session::Session(ClientSettings settings) : store_(loop_, for_bulk(std::move(settings))) {
-  const Verdict opened = loop_.run(store_.open());
-  if (opened.status != TESSERA_OK) throw Failure(opened.status, opened.message);
+  insist([&] { return loop_.run(store_.open()); });
 }
 
 Session::~Session() {
@@ -41,19 +52,17 @@ const tessera_result& Session::read_page(uint64_t cursor, bool with_values) {
                              .cursor = cursor,
                              .count = kPageKeys,
                              .with_values = with_values ? 1U : 0U};
-  for (const Clock::time_point give_up_at = Clock::now() + kPatience;;) {
+  const tessera_result& page = results_.front();
+  insist([&] {
     if (const tessera_status refused = store_.submit(scan); refused != TESSERA_OK)
       throw Failure(refused, store_.last_error());
     while (poll().empty()) {
     }
-    const tessera_result& page = results_.front();
-    if (page.status == TESSERA_OK) return page;
-    if (page.status != TESSERA_UNAVAILABLE || Clock::now() > give_up_at) {
-      throw Failure(page.status,
-                    "cannot read shard " + std::to_string(cursor_shard(cursor)) + ": " + page.message);
-    }
-    std::this_thread::sleep_for(kRetryAfter);
-  }
+    if (page.status == TESSERA_OK) return Verdict{};
+    return Verdict{static_cast<tessera_status>(page.status),
+                   "cannot read shard " + std::to_string(cursor_shard(cursor)) + ": " + page.message};
+  });
+  return page;
 }
 
 }  // namespace tessera::backup
