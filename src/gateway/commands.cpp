@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
+#include <future>
+
 #include "command/options.h"
 #include "gateway/heap.h"
 #include "gateway/server.h"
@@ -17,6 +19,7 @@ namespace {
 
 // A thread needs this much of --buffer-memory, for its client and for one command on the largest value.
 constexpr uint64_t kBytesOfAThread = 64 * kMiB;
+constexpr Duration kTurnToOpen = 100ms;
 
 struct Flags {
   Settings settings;
@@ -70,10 +73,16 @@ uint64_t connections_that_fit(uint64_t wanted, unsigned threads) {
 std::vector<Client> open_clients(unsigned count, uint64_t bytes) {
   ClientOptions options;
   options.max_in_flight_mib = std::clamp<uint64_t>(bytes / count / kMiB, 4, 256);
+  // They take turns, because their file may be a pipe. But each waits for a group that is silent, and those
+  // waits must not add up.
+  std::vector<std::future<Client>> opening(count);
+  for (std::future<Client>& each : opening) {
+    each = std::async(std::launch::async, [&options] { return Client(options); });
+    each.wait_for(kTurnToOpen);
+  }
   std::vector<Client> clients;
-  clients.reserve(count);
-  while (clients.size() < count) clients.emplace_back(options);
-  for (const Client& client : clients) {
+  for (std::future<Client>& each : opening) {
+    const Client& client = clients.emplace_back(each.get());
     if (!client.is_open()) cli::fail(cli::exit_code(client.open_status()), client.last_error());
   }
   return clients;
