@@ -128,7 +128,8 @@ void Resends::abandon_unread(Time now) {
     }
     return any;
   };
-  for (Ended& each : std::exchange(ended_, {})) {
+  for (; !ended_.empty(); ended_.pop_front()) {
+    Ended& each = ended_.front();
     const size_t size = each.trail.size();
     const size_t unread = unread_of(each.trail, each.writes);
     if (each.accumulates) set_surplus_aside(std::span(each.trail).last(unread));
