@@ -1,14 +1,18 @@
 # `cut-off-keeper-says-lost-too-soon`
 
-It is open.
-
 **Found by** the simulator, as seed 5025021 of 0.3.0.
 
-**How it shows.** A home dies while its keeper is cut off from the standby, and the other keeper has just been short of descriptors. A get answers "lost" 4 s after the death, and the shard serves again, with all its data, a second later.
+**How it showed.** A home died while its keeper was cut off from the standby, and the other keeper had just been short of descriptors. A get answered "lost" 4 s after the death, and the shard served again, with all its data, a second later.
 
-**Cause.** A keeper is unfit until 3 s after a shortage, and its word on a server counts for nothing meanwhile, since it could not tell a silent one. So the cut-off keeper marks the standby as down, and the shard as stranded. It yields about a second after
-the other is fit again, but a client says "lost" once it has seen a stranded shard for 3 s.
+**Cause.** A keeper is unfit until 3 s after a shortage, and its word on a server counts for nothing meanwhile, since it could not tell a silent one. So the cut-off keeper marked the standby as down, and the shard as stranded. A client
+said "lost" once it had seen a stranded shard for 3 s, on that keeper's word alone. With a lone keeper it did so for as long as the cut lasted.
 
-**Why it is not fixed.** Trusting an unfit keeper's pulse could hold up the failover of a server that is really dead. A client that waits longer would still say "lost" after a longer shortage, and would be slower after every real loss. Neither was built.
+**Fix.** While requests wait for a stranded shard, the client pings the servers that have its copies and that the view has down. If one answers, the requests go on waiting, and give `TESSERA_UNAVAILABLE` at their deadline.
+Gets already asked such servers for their blocks. The keeper is unchanged.
 
-**Test.** The script, which is expected to fail.
+Two other ways were not built. Trusting an unfit keeper's pulse could hold up the failover of a server that is really dead. A client that waits longer would still say "lost" after a longer shortage, and would be slower after every real loss.
+
+**Cost.** A waiting client sends each such server four pings a second. If that server then goes silent, "lost" comes up to a second later. A client that is cut off from the standby too cannot tell it from a paused one, and says "lost"
+as it does when more than `m` servers are paused.
+
+**Tests.** The stories `TheHomeDiesWhileItsKeeperMissesTheStandby` and `AStandbyThatOnlyClientsHeardGoesSilent`, and the script.

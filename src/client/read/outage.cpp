@@ -22,6 +22,15 @@ bool index_is_gone(Shard& shard) {
   return shard.view().stranded && !shard.view().unproven && std::ranges::all_of(shard.view().copies, ended);
 }
 
+// Why a stranded shard waits although its data may all be there. Null if there is no such reason.
+const char* reason_to_hope(Shard& shard) {
+  if (shard.view().unproven)
+    return "this key's shard waits for the operator, since etcd and its servers have restarted";
+  // A keeper that is cut off marks healthy servers down, unless another keeper vouches for them.
+  return shard.hears_a_dropped_copy() ? "this key's shard waits for a keeper that reaches its servers"
+                                      : nullptr;
+}
+
 // Whether a server that is up has no later view. A client that was idle may have missed a whole restore.
 Task<bool> view_is_current(Shard& shard) {
   const View& view = shard.view();
@@ -67,9 +76,8 @@ Cause cause_of_doubt(Shard& shard) {
 
 bool is_hopeless(Shard& shard, Job& job) {
   if (job.delay.kind == Cause::Kind::kRecordGone) return true;
-  if (shard.view().stranded && shard.view().unproven) {
-    job.delay = {TESSERA_UNAVAILABLE,
-                 "this key's shard waits for the operator, since etcd and its servers have restarted"};
+  if (const char* reason = shard.view().stranded ? reason_to_hope(shard) : nullptr) {
+    job.delay = {TESSERA_UNAVAILABLE, reason};
     job.lost_since.reset();
     return false;
   }

@@ -39,6 +39,7 @@ void Shard::adopt(View view) {
   }
   view_ = std::move(view);
   roll_call_.note_new_view();
+  if (!view_.stranded) dropped_.clear();
   up_.clear();
   for (const Member& member : view_.members) {
     if (member.up) up_.emplace_back(member.id, cluster_.peers().hold(member.address, member.incarnation));
@@ -270,6 +271,33 @@ bool Shard::can_do_without(const Peer& server) const {
   const auto avoided =
       std::ranges::count_if(up_, [&](const auto& entry) { return cluster_.avoids(*entry.second); });
   return std::ranges::count(view_.copies, listed->first, &Copy::member) == 0 && avoided < geometry_.m;
+}
+
+bool Shard::hears_a_dropped_copy() {
+  bool hears = false;
+  for (const Member& member : view_.members) {
+    const auto is_among = [&](const std::vector<Copy>& copies) {
+      return std::ranges::count(copies, member.id, &Copy::member) != 0;
+    };
+    if (member.up || (!is_among(view_.copies) && !is_among(view_.retired))) continue;
+    if (cluster_.env().now() >= dropped_[member.id].ask_at)
+      checks_.spawn(ask_dropped(member.id, cluster_.peers().hold(member.address, member.incarnation)));
+    hears = hears || dropped_[member.id].answers;
+  }
+  return hears;
+}
+
+Task<> Shard::ask_dropped(uint32_t member, std::shared_ptr<Peer> peer) {
+  dropped_[member].ask_at = Time::max();
+  const std::shared_ptr<Link> link = peer->shared_link();
+  Round round;
+  round.ping(*link);
+  const bool answers = co_await round;
+  const auto found = dropped_.find(member);
+  if (found == dropped_.end()) co_return;
+  found->second.ask_at = cluster_.env().now() + kHopelessWait;
+  // Requests that wait must not reach their deadlines with the cause that they last found.
+  if (std::exchange(found->second.answers, answers) != answers) view_changed_.notify();
 }
 
 Link* Shard::if_down(uint32_t member) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "client/log/log_writer.h"
 #include "client/policy/priorities.h"
@@ -84,6 +85,9 @@ class Shard final : SegmentReader::Members {
   Link* if_up(uint32_t member) override;
   // Whether the server has no copy of this shard, and parity could stand in for its blocks.
   bool can_do_without(const Peer& server) const;
+  // Whether a server with a copy, which the view has down, answered this client when it was last asked. This
+  // asks again in the background.
+  bool hears_a_dropped_copy();
 
   Cluster& cluster() { return cluster_; }
   const RecordCodec& codec() const { return codec_; }
@@ -93,6 +97,7 @@ class Shard final : SegmentReader::Members {
  private:
   Link* if_lagging(uint32_t member) override;
   Link* if_down(uint32_t member) override;
+  Task<> ask_dropped(uint32_t member, std::shared_ptr<Peer> peer);
   void read_next_entries(Time now);
   bool needs_new_view() const;
   void keep_looking();
@@ -109,6 +114,11 @@ class Shard final : SegmentReader::Members {
   RecordCodec codec_;
   View view_;
   std::vector<std::pair<uint32_t, std::shared_ptr<Peer>>> up_;
+  struct Dropped {
+    Time ask_at = Time::min();
+    bool answers = false;
+  };
+  std::map<uint32_t, Dropped> dropped_;  // By member.
   std::shared_ptr<Route> route_;
   RollCall roll_call_;
   Moment uncontested_;

@@ -188,6 +188,39 @@ void a_firewall_refuses_one_keeper(Stage& stage) {
   stage.on_view = nullptr;
 }
 
+// The other keeper's word counts for nothing, so the shard is stranded until that one is fit again.
+void the_home_dies_while_its_keeper_misses_the_standby(Stage& stage) {
+  ClientProcess& reader = stage.client("gold");
+  KeeperProcess& cut_off = stage.keeper();
+  KeeperProcess& starved = stage.add_keeper();
+  stage.world.run_for(2s);
+  ServerProcess& standby = stage.standby();
+  stage.network.deny_descriptors(starved.machine, true);
+  stage.hold(cut_off, standby);
+  stage.home().kill();
+  const Stage::Pending get = stage.start(reader, {.key = "gold"});
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 3s);
+  stage.world.run_for(1s);
+  stage.network.deny_descriptors(starved.machine, false);
+  expect(stage.finish(get).status == TESSERA_OK, "a get waits for a standby that answers its client");
+  stage.release(cut_off, standby);
+}
+
+void a_standby_that_only_clients_heard_goes_silent(Stage& stage) {
+  ClientProcess& reader = stage.client("gold");
+  ServerProcess& standby = stage.standby();
+  const auto get = [&] { return stage.finish(stage.start(reader, {.key = "gold"})).status; };
+  stage.hold(stage.keeper(), standby);
+  stage.home().kill();
+  expect(get() == TESSERA_UNAVAILABLE && stage.view().stranded,
+         "a key is not lost while its standby answers");
+  standby.machine.pause();
+  expect(get() == TESSERA_LOST, "it is once the client hears no copy either");
+  standby.machine.resume();
+  stage.release(stage.keeper(), standby);
+  stage.until_failover();
+}
+
 void the_homes_link_drops_large_packets(Stage& stage) {
   stage.put_some();
   const ServerProcess& home = stage.home();
@@ -444,6 +477,11 @@ std::vector<Story> membership_stories() {
       {"EtcdIsFull", etcd_is_full, {}, {}},
       {"AKeeperRunsOutOfDescriptors", a_keeper_runs_out_of_descriptors, {}, {}},
       {"AFirewallRefusesOneKeeper", a_firewall_refuses_one_keeper, {}, {}},
+      {"TheHomeDiesWhileItsKeeperMissesTheStandby",
+       the_home_dies_while_its_keeper_misses_the_standby,
+       {},
+       {}},
+      {"AStandbyThatOnlyClientsHeardGoesSilent", a_standby_that_only_clients_heard_goes_silent, {}, {}},
       {"TheHomesLinkDropsLargePackets", the_homes_link_drops_large_packets, {}, {}},
       {"AKeeperKeepsRestarting", a_keeper_keeps_restarting, {.shards = 4}, {}},
       {"TheLastKeeperIsStoppedDuringAMove", the_last_keeper_is_stopped_during_a_move, {}, {}},
