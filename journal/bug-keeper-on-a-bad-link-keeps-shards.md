@@ -12,9 +12,10 @@ above a keeper that lacks etcd, and takes shards if no other can.
 **`busy-keeper-yields-in-a-failover`.** An independent test of the fix found that a sound keeper lagged behind its own transfer of a long log and yielded, so that each keeper began the failover again: 15 s in place of 8.
 Lag now counts only while the keeper has no failover [that is on time](bug-slow-keeper-keeps-its-failover.md).
 
-A part of that bug is open. Its script, whose transfer takes 7.7 s, ended after 14 s in 2 of 22 runs with the keepers of 0.3.1. It passed 6 runs with those of 0.3.0, whose rule is the same, but an earlier run had failed too. In the one run whose logs were kept, the first keeper yielded for its lag of the servers
-2.9 s after the death. The second was then behind from its start, and yielded too. Probably such a transfer has so little to spare that a short stall at its start leaves it behind for the 2 s that count. No fix was tried.
+That left a part of the bug, in 0.3.0 too. The script, whose transfer takes 7.7 s, ended after 14 s in about one run of ten. "On time" meant ahead of a straight line from the server's death to 9.5 s later. But every transfer starts
+behind that line, by the steps before it and the batches that are under way, and one with little to spare needs five times as long to catch up. In a trace the keeper was 0.1 s behind for 2.5 s, and yielded. A failover now also counts as on time if the
+pace of its last second would do (`keeper/failover/schedule.h`). Moving the line's start to the first batch would not have saved the traced run.
 
 **Cost.** A keeper that is starved of processor time yields in the same way. A narrow link looks well once it is idle, so its keeper takes shards again for a few seconds now and then.
 
-**Tests.** The story `OneKeepersLinkIsSlow`, and both bugs' scripts.
+**Tests.** The story `OneKeepersLinkIsSlow`, the unit tests `Schedule.*`, and both bugs' scripts. With `--stall` the second script failed in most runs before its last fix.

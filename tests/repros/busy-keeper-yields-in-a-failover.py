@@ -2,10 +2,11 @@
 """A failover that its keeper's link can carry within 10 s is not begun again by each keeper in turn.
 
 Three keepers have equal links of 100 Mbit/s, with queues of 200 ms. The home dies with 75 MB in its log. In
-the control there is one keeper.
+the control there is one keeper. With `--stall` the links carry a tenth of that for the first 0.5 s.
 """
 
 import subprocess
+import sys
 import time
 
 from lib.byhand import ByHand, ip
@@ -27,17 +28,29 @@ cluster = LossBased(apart=True, clients=1, shards=1, memory="2GiB", log_size="25
 for table in cluster.ips, cluster.inside:
     table["keeper-2"] = table.pop("client-0")
 cluster.keepers = ["keeper-0"] if CONTROL else [*cluster.keepers, "keeper-2"]
-with cluster:
+
+
+def limit_links(rate):
     for keeper in cluster.keepers:
         for where, device in ((), keeper), (cluster.inside[keeper], "eth0"):
-            rule = f"tc qdisc add dev {device} root tbf rate 100mbit burst 64k latency 200ms"
+            rule = f"tc qdisc replace dev {device} root tbf rate {rate} burst 64k latency 200ms"
             subprocess.run([*where, *rule.split()], check=True)
+
+
+with cluster:
+    limit_links("100mbit")
     cluster.run("tune", fold_paused=1).check_returncode()
     assert set(census(cluster, "put", "k", 3750, 20_000)) == {"="}
     store = Resp(cluster.gateway(timeout_ms=300))
     time.sleep(5)
-    cluster.kill(cluster.node_at(cluster.home()))
+    home = cluster.node_at(cluster.home())
+    if "--stall" in sys.argv:
+        limit_links("10mbit")
+    cluster.kill(home)
     start = time.monotonic()
+    if "--stall" in sys.argv:
+        time.sleep(0.5)
+        limit_links("100mbit")
     until(lambda: store("SET", "probe", 1) == "OK", 60, "service")
     waited = time.monotonic() - start
     for keeper in cluster.keepers:

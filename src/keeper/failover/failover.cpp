@@ -8,6 +8,7 @@
 #include "keeper/failover/log_transfer.h"
 #include "keeper/failover/new_copies.h"
 #include "keeper/failover/replay.h"
+#include "keeper/failover/schedule.h"
 #include "keeper/repair/losses.h"
 #include "remote/expiry_horizon.h"
 
@@ -162,9 +163,8 @@ class Failover {
         spare_logs.push_back(fenced_.copies[i]);
     }
     ReplaySet* found = replays() ? &found_ : nullptr;
-    const auto note_progress = [this](double share) {
-      *pace_ = began_at_ + std::chrono::duration_cast<Duration>(kTimeAllowed * share);
-    };
+    Schedule schedule(began_at_, began_at_ + kTimeAllowed);
+    const auto note_progress = [&](double share) { *pace_ = schedule.note(owner_.env().now(), share); };
     if (!co_await transfer_log(owner_, log_holder(), table_, receivers, found, spare_logs, note_progress)) {
       if (found_.unreadable) co_await owner_.commit(with_unreadable_logs(owner_));
       co_return false;

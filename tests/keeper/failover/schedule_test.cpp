@@ -1,0 +1,53 @@
+#include "keeper/failover/schedule.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera {
+namespace {
+
+constexpr Time kStart = Time() + 1h;
+
+// Returns for how long a transfer counts as behind without a break, at most. It gets going after `delay`,
+// then takes `length`, and reports after every `step`.
+Duration longest_behind(Duration delay, Duration length, Duration step = 100ms) {
+  Schedule schedule(kStart, kStart + 9500ms);
+  Time due = kStart;
+  Duration longest{0};
+  for (Duration worked{0}, behind = delay; worked < length; worked += 10ms) {
+    const Time now = kStart + delay + worked;
+    if (worked % step == 0s) due = schedule.note(now, 1.0 * worked / length);
+    behind = now > due ? behind + 10ms : 0s;
+    longest = std::max(longest, behind);
+  }
+  return longest;
+}
+
+TEST(Schedule, ForgivesALateStartOnceThePaceWouldDo) {
+  EXPECT_LT(longest_behind(500ms, 7700ms), 2s);
+  EXPECT_LT(longest_behind(900ms, 7700ms), 2s);
+}
+
+TEST(Schedule, NeverExcusesATransferThatWillEndLate) {
+  EXPECT_EQ(longest_behind(100ms, 10s), 10100ms);
+  EXPECT_EQ(longest_behind(3s, 7700ms), 10700ms);
+  EXPECT_EQ(longest_behind(100ms, 12s, 2400ms), 12100ms);
+}
+
+TEST(Schedule, TakesNoBurstForAPace) {
+  Schedule schedule(kStart, kStart + 9500ms);
+  for (int burst = 1; burst <= 3; ++burst) {
+    for (int batch = 1; batch <= 6; ++batch) {
+      const Time now = kStart + (burst * 2400ms) + (batch * 1ms);
+      EXPECT_LT(schedule.note(now, ((6 * (burst - 1)) + batch) / 36.0), now);
+    }
+  }
+}
+
+TEST(Schedule, FallsBehindSoonAfterTheTransferStops) {
+  Schedule schedule(kStart, kStart + 9500ms);
+  schedule.note(kStart + 1s, 0.05);
+  EXPECT_LT(schedule.note(kStart + 2s, 0.2), kStart + 2500ms);
+}
+
+}  // namespace
+}  // namespace tessera
