@@ -77,6 +77,21 @@ TEST_F(Limits, TooManyInFlightIsBusyUntilAPoll) {
   EXPECT_EQ(narrow.get("n").value, "54");
 }
 
+TEST_F(Limits, GetsThatWaitForMemoryKeepTheirOrder) {
+  ASSERT_THAT(client.put("k", random_bytes(600'000, 1)), is_ok());
+  Client narrow = open({.max_in_flight_mib = 1});
+  constexpr uint64_t kGets = 200;
+  // These are not merged, and there is room for one answer at a time.
+  for (uint64_t i = 0; i < kGets; ++i)
+    ASSERT_EQ(narrow.submit(Request::get("k").if_changed({}).timeout(60s).tag(i)), TESSERA_OK);
+  for (uint64_t answered = 0; answered < kGets;) {
+    for (const tessera_result& result : narrow.poll(Client::kWhileInFlight)) {
+      ASSERT_EQ(result.status, TESSERA_OK);
+      ASSERT_LT(answered++, result.tag + 32);
+    }
+  }
+}
+
 TEST_F(Limits, AKeyRemembers4096RequestIds) {
   for (int i = 0; i < 4096; ++i) ASSERT_THAT(client.increment("n", 1, std::to_string(i)), is_ok()) << i;
   EXPECT_THAT(client.increment("n", 1, "one more"), ended(TESSERA_BUSY));

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kWatchInterval = 25ms;
 constexpr size_t kOperationsBetweenLooks = 128;
 
+bool is_older(const Operation& a, const Operation& b) { return a.turn().number < b.turn().number; }
+
 }  // namespace
 
 Engine::Engine(Cluster& cluster, Results& results)
@@ -92,6 +94,7 @@ void Engine::note_deadline(Time deadline) {
 }
 
 void Engine::add(Operation& operation) {
+  operation.turn().number = ++added_;
   fresh_.push_back(operation);
   ++operations_;
   // After a stall, a caller may submit all that it has missed before it polls.
@@ -211,6 +214,8 @@ bool Engine::admit_fetch(Operation& get, uint64_t bytes) {
   const uint64_t held = fetched_bytes_ + results_.answer_bytes();
   if (held > 0 && held + bytes > cluster_.settings().max_in_flight_bytes) {
     get.unlink();
+    get.turn().awaited_bytes = bytes;
+    line_is_mixed_ |= !awaiting_memory_.empty() && is_older(get, awaiting_memory_.back());
     awaiting_memory_.push_back(get);
     return false;
   }
@@ -219,13 +224,18 @@ bool Engine::admit_fetch(Operation& get, uint64_t bytes) {
 }
 
 void Engine::note_results_taken() {
-  // Each looks its key up again. Any that find no room then come back, so only a few are woken at a time.
+  // Each looks its key up again, and the quickest get the room. A caller may be unable to use any answer
+  // before the oldest, so the oldest are woken, and no more than fit.
   constexpr int kAtOnce = 64;
-  if (awaiting_memory_.empty() ||
-      fetched_bytes_ + results_.answer_bytes() > cluster_.settings().max_in_flight_bytes / 2)
-    return;
-  for (int i = 0; i < kAtOnce && !awaiting_memory_.empty(); ++i)
+  const uint64_t most = cluster_.settings().max_in_flight_bytes;
+  uint64_t bytes = fetched_bytes_ + results_.answer_bytes();
+  if (awaiting_memory_.empty() || bytes > most / 2) return;
+  if (std::exchange(line_is_mixed_, false)) awaiting_memory_.sort(is_older);
+  for (int i = 0; i < kAtOnce && !awaiting_memory_.empty(); ++i) {
+    bytes += awaiting_memory_.front().turn().awaited_bytes;
+    if (i > 0 && bytes > most) break;
     releasing_.splice(releasing_.end(), awaiting_memory_, awaiting_memory_.begin());
+  }
   release([](Operation& /*get*/) { return false; });
 }
 

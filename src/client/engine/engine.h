@@ -89,6 +89,8 @@ class Engine {
   List<Operation> releasing_;    // On their way from one of the other lists to `running_`.
   std::map<ShardId, Lot> lots_;  // By shard.
   size_t operations_ = 0;
+  uint64_t added_ = 0;
+  bool line_is_mixed_ = false;  // `awaiting_memory_` is not in the order in which the gets were added.
   int racing_ = 0;
   uint64_t fetched_bytes_ = 0;        // Of the large values that gets are fetching.
   Time next_deadline_ = Time::max();  // No request's is earlier.

@@ -35,7 +35,15 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
   // the results that they have.
   virtual void end(Cause cause) = 0;
 
+  // In the engine's line for memory.
+  struct Turn {
+    uint64_t number = 0;  // Older operations have lower ones.
+    uint64_t awaited_bytes = 0;
+  };
+
   Job& job() { return job_; }
+  Turn& turn() { return turn_; }
+  const Turn& turn() const { return turn_; }
   ShardId shard_number() const { return shard_number_; }
 
  protected:
@@ -127,6 +135,7 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
 
   Step next_ = nullptr;
   Signs signs_;
+  Turn turn_;
   ShardId shard_number_;
   bool needs_epoch_ = false;
 };
