@@ -12,6 +12,8 @@ constexpr Duration kSettles = 10s;
 constexpr Duration kReportInterval = 150ms;
 constexpr Duration kWaitForGrowth = 2s;
 constexpr Duration kAfterInterruption = 5ms;
+// A put that a replay has left in doubt may need to find its record in the log. See Write::keeps_number().
+constexpr Duration kWaitForDoubts = 1s;
 
 enum Lane : uint8_t {
   kLog = 1,
@@ -84,6 +86,8 @@ bool Scheduler::may_be_on(uint32_t member) {
 }
 
 Task<bool> Scheduler::prepare() {
+  if (std::exchange(replayed_epoch_, owner_.view().replayed_epoch) != owner_.view().replayed_epoch)
+    doubts_settled_at_ = owner_.env().now() + kWaitForDoubts;
   has_retired_copies_ = !owner_.view().retired.empty();
   folder_.set_keeps_notes(has_retired_copies_);
   const auto& copies = owner_.view().copies;
@@ -139,7 +143,8 @@ bool Scheduler::should_refuse_puts() {
   budget_.weigh();
   // Only folding shows what writes and deletes have done to the room. And a move pauses the shard for as long
   // as its log takes to copy.
-  folder_.set_urgent(owner_.full() || move_waits_ || folder_.log_bytes() > budget_.spare_bytes());
+  const bool hurries_move = move_waits_ && owner_.env().now() >= doubts_settled_at_;
+  folder_.set_urgent(owner_.full() || hurries_move || folder_.log_bytes() > budget_.spare_bytes());
   // A new keeper takes back no refusal before it knows the room.
   if (!budget_.knows_room()) return owner_.full();
   // Deletes, which are all that a full shard takes, must not wait.

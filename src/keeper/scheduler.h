@@ -88,6 +88,8 @@ class Scheduler {
   // reach them.
   bool has_retired_copies_ = false;
   bool move_waits_ = false;
+  Epoch replayed_epoch_{};
+  Time doubts_settled_at_;
   bool asks_for_new_home_ = false;
   bool look_for_unused_ = false;
   bool awaits_growth_ = false;

@@ -52,6 +52,7 @@ void Commit::log(SlotAt base, const Record& record, uint32_t fingerprint, bool l
 
   Round& round = new_round();
   address_ = chunk_->append(round, frame_);
+  frame_end_ = chunk_->end_of_last_frame();
   published_ = record.to_slot(fingerprint, address_);
   if (look_first) round.read(chunk_->link(0), route_->slot_address(base.index), mutable_bytes_of(before_));
   // Behind the append: a failover either finds the record, or is seen here.
@@ -137,7 +138,7 @@ void Commit::after_publish() {
 }
 
 void Commit::conclude(Publication publication) {
-  publication.frame_end = chunk_->end_of_last_frame();
+  publication.frame_end = frame_end_;
   chunk_.reset();
   after_commit(publication);
 }

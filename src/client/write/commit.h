@@ -88,6 +88,7 @@ class Commit : public Operation {
   std::shared_ptr<Chunk> chunk_;
   Buffer frame_;
   RecordAddress address_{};  // Of the record, in the log.
+  FrameEnd frame_end_;       // Other writes may append behind it, and their frames may reach no log.
   SlotAt base_;
   Slot published_;
   Word before_;

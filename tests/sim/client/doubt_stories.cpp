@@ -155,6 +155,54 @@ void a_put_meets_a_fence_and_is_read_and_replaced(Stage& stage) {
          "the answer has the version that was read");
 }
 
+// Once the home has been replaced, Bo reads and replaces the put of Ann, who is paused.
+void expect_the_version_that_was_read(Stage& stage, ClientProcess& ann, const Stage::Pending& put) {
+  ClientProcess& bo = stage.client("bo");
+  const Answer read = stage.get(bo, "session");
+  expect(read.value == "ann", "the story's put is applied by the replay");
+  stage.put(bo, "session", "bo");
+  stage.world.run_for(300ms);
+  ann.machine.resume();
+  const Answer answer = stage.finish(put);
+  expect(answer.status == TESSERA_OK && answer.version.number == read.version.number,
+         "the answer has the version that was read");
+}
+
+// Her next record follows in the same chunk, and reaches no log.
+void a_put_in_doubt_is_followed_by_a_lost_append(Stage& stage) {
+  stage.put(stage.client(), "session", "0");
+  ClientProcess& ann = stage.client("ann");
+  ServerProcess& heir = stage.standby();
+  const auto put = stage.start(ann, putting("session", "ann"));
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  stage.hold(ann, heir);
+  const auto next = stage.start(ann, putting("ann", "again"));
+  stage.world.run_for(20ms);
+  stage.home().kill();
+  stage.until_probe("replayed");
+  ann.machine.pause();
+  stage.release(ann, heir);
+  expect_the_version_that_was_read(stage, ann, put);
+  stage.finish(next);
+}
+
+// A move that waits for its turn has the log folded early.
+void a_move_waits_behind_a_put_in_doubt(Stage& stage) {
+  stage.put(stage.client(), "session", "0");
+  ClientProcess& ann = stage.client("ann");
+  const auto put = stage.start(ann, putting("session", "ann"));
+  stage.until_probe("logged");
+  stage.hold(ann, stage.home());
+  stage.home().kill();
+  ann.machine.pause();
+  stage.until_failover();
+  stage.edit([heir = stage.home().role.address](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = server.address == heir;
+  });
+  expect_the_version_that_was_read(stage, ann, put);
+}
+
 // Her record is folded away unpublished, so after the failover her number goes to Bo.
 void a_puts_number_goes_to_a_rival(Stage& stage) {
   stage.put(stage.client(), "session", "0");
@@ -200,6 +248,8 @@ std::vector<Story> doubt_stories() {
        a_puts_number_goes_to_a_rival,
        {.fold_age_ms = 10},
        {"folded_frame_counts"}},
+      {"APutInDoubtIsFollowedByALostAppend", a_put_in_doubt_is_followed_by_a_lost_append, {}},
+      {"AMoveWaitsBehindAPutInDoubt", a_move_waits_behind_a_put_in_doubt, {}},
       {"AnOwnersPutIsReadAndReplaced", an_owners_put_is_read_and_replaced, {}},
   };
 }
