@@ -1,6 +1,6 @@
 # `slow-etcd-disk-stops-a-small-group`
 
-It is open.
+It is open, but a read that times out is no longer taken for a restart of etcd.
 
 **Found by** a measurement for [`etcd-snapshot-that-keeps-time`](bug-etcd-snapshot-that-keeps-time.md). 0.3.0 has it too.
 
@@ -8,8 +8,17 @@ It is open.
 A large group usually takes 5 to 7 s on such a disk, but took 10 to 14 s in 3 of 28 runs, and in 2 of 14 with 0.3.0. So `etcd-on-a-slow-disk.py` fails now and then too.
 
 **Cause.** A failover that needs etcd's vote reads its view through every member, before and after its first commit. A read waits for the commits ahead of it, and on such a disk one call takes up to 3.5 s.
-In the longest runs the keeper found too few members with the view, said that etcd had restarted, and began the failover again. Probably a read had passed its limit of 4 s. A commit is also sent again every 250 ms, which may add to etcd's queue.
+A commit is also sent again every 250 ms, which may add to etcd's queue.
 
-**Why it is not fixed.** The read after the commit is what keeps an old copy of etcd from voting twice, so it cannot go. Sending commits again less often would slow the failover that meets an election. Nothing was built.
+**The part that is fixed.** In some of the longest runs a read passed its limit of 4 s on most members. The keeper then said that etcd had restarted, advised `recover-etcd --force --keep-survivors`, and began the failover again.
+Now such a read is made up to three times, as long as every answer comes from a run that was expected. The keeper gives that advice at once only if it has seen another run, and otherwise after 10 s without etcd's vote. What counts as a vote is unchanged.
 
-**Test.** The script, which is expected to fail.
+The first attempt repeated only the failover's own reads, and the keeper still missed the vote in 2 of 15 failovers. Its regular look for etcd's members had timed out too, and a failover goes by that until the next. With that look repeated as well,
+it missed the vote in none of 40. They took 9 to 16 s, apart from three that took 21 to 34 s. Those began again for another reason, probably a commit that timed out.
+
+**Cost.** If most members stop answering a keeper while another still serves it, the keeper notices up to 8 s later.
+
+**Why the rest is not fixed.** The read after the commit is what keeps an old copy of etcd from voting twice, so it cannot go. Sending commits again less often would slow the failover that meets an election. `tessera status` reads
+only once, so on such a disk it can still say that etcd has restarted.
+
+**Tests.** The stories `AReadOfEtcdsVoteTimesOut`, `SeveralReadsOfEtcdsVoteTimeOut`, `ReadsOfEtcdsVoteGoOnTimingOut` and `ALookForEtcdsMembersTimesOut`. The script is expected to fail.

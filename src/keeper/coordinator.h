@@ -98,6 +98,14 @@ class Coordinator {
   virtual bool was_denied() const { return false; }
 };
 
+// A read through each member can time out behind the commits on a slow disk. It is made again, up to this
+// many times in all, if the runs that it found are too few and every answer came from one that was expected.
+constexpr int kMostReadsOfMembers = 3;
+inline bool lack_only_answers(std::span<const EtcdRun> runs, size_t answers,
+                              std::span<const EtcdRun> expected) {
+  return !expected.empty() && !are_most_of(runs, expected) && count_named(runs, expected) == answers;
+}
+
 // What a list() of one key found, as commit() expects it.
 inline std::string value_of(const std::vector<Coordinator::Entry>& entries) {
   return entries.empty() ? std::string() : entries.front().value;

@@ -119,7 +119,7 @@ Task<bool> ShardTerm::servers_allow(View& view) {
     // A keeper that could not announce its view would only take the shard from one that can.
     if (!(view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())) {
       complain("too few of its servers answer to be sure of its latest view");
-      if (etcd_has_lost_its_vote(view, health->etcd_runs)) complain(kEtcdHasLostItsVote);
+      tell_of_etcds_vote(view, health->etcd_runs);
       co_return false;
     }
     co_return view.voters.empty() || witnesses.most_voters_remember() || co_await etcd_has_the_latest_spec();
@@ -213,12 +213,24 @@ Presence ShardTerm::presence_of(const Member& member, bool counts) const {
 }
 
 bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
-  if (has_quorum(view, health, std::bind_front(&ShardTerm::is_held, this))) return true;
+  if (has_quorum(view, health, std::bind_front(&ShardTerm::is_held, this))) {
+    vote_missed_since_.reset();
+    return true;
+  }
   TESSERA_PROBE("no quorum of voters");
   complain("too few of its servers answer, so its view cannot change; it waits for most of its group");
-  if (context_.board.read()->in_touch && etcd_has_lost_its_vote(view, health.etcd_runs))
-    complain(kEtcdHasLostItsVote);
+  tell_of_etcds_vote(view, health.etcd_runs);
   return false;
+}
+
+// A run that the view does not name shows a restart. One that is missing may only have been slow to answer.
+void ShardTerm::tell_of_etcds_vote(const View& view, std::span<const EtcdRun> runs) {
+  if (!context_.board.read()->in_touch || !etcd_has_lost_its_vote(view, runs))
+    return vote_missed_since_.reset();
+  if (!vote_missed_since_) vote_missed_since_ = env().now();
+  if (count_named(runs, oldest_runs(view)) < runs.size() ||
+      env().now() >= *vote_missed_since_ + kLongestWaitForProof)
+    complain(kEtcdHasLostItsVote);
 }
 
 // A draft names no other runs of etcd, since none of them has seen it.
@@ -321,10 +333,16 @@ Task<Coordinator::Holders> ShardTerm::find_holders(std::vector<EtcdRun> enough) 
   const uint64_t asked_about = view_.revision;
   // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
   if (announced_ && env().now() < holders_until_ && are_most_of(holders_.runs, enough)) co_return holders_;
-  const Coordinator::Holders holders = co_await context_.coordinator.find_holders(
-      {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, std::move(enough),
-      cluster_ms());
-  if (view_.revision != asked_about) co_return Coordinator::Holders();
+  Coordinator::Holders holders;
+  for (int reads = 0; reads < kMostReadsOfMembers; ++reads) {
+    holders = co_await context_.coordinator.find_holders(
+        {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, enough, cluster_ms());
+    if (view_.revision != asked_about) co_return Coordinator::Holders();
+    const auto health = context_.board.read();
+    if (!lack_only_answers(holders.runs, holders.answers, enough) || !health->in_touch || health->doubted ||
+        disturbed())
+      break;
+  }
   // Another keeper may have begun a term and left. No commit would fail to show that, since none is tried.
   if (holders.has_changed) certain_ = false;
   holders_until_ = env().now() + kHoldersLast;

@@ -86,6 +86,7 @@ class ShardTerm final : public ShardOwner {
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
   ClusterHealth health_for_election() const;
   bool holds_quorum(const View& view, const ClusterHealth& health);
+  void tell_of_etcds_vote(const View& view, std::span<const EtcdRun> runs);
   Presence presence_of(const Member& member, bool counts) const;
   Task<Coordinator::Holders> find_holders(std::vector<EtcdRun> enough);
   Task<ClusterHealth> with_etcds_vote(const View& view);
@@ -115,6 +116,7 @@ class ShardTerm final : public ShardOwner {
   Time holders_until_;
   std::optional<Time> proof_awaited_since_;
   Time next_proof_at_;
+  std::optional<Time> vote_missed_since_;
   Word outvoted_rivals_of_;  // A generation that a quorum of its former voters has heard of, so it has no
                              // rival.
   View before_draft_;        // The view that the present one follows, if that is a draft.

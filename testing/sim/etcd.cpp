@@ -31,7 +31,17 @@ class Etcd::Client final : public Coordinator {
                      found.empty() ? Entry{key} : found.front()};
     };
     const auto reading = co_await call(read);
-    co_return reading ? std::vector{*reading} : std::vector<Reading>();
+    std::vector<Reading> readings;
+    for (size_t member = 0; reading && member < etcd_.members; ++member)
+      readings.emplace_back(*reading).member.run += member << 32;
+    uint32_t& short_ones =
+        key.starts_with(kViewPrefix) ? etcd_.trouble.short_reads : etcd_.trouble.short_looks;
+    if (short_ones > 0) {
+      --short_ones;
+      readings.resize(readings.size() - std::min<size_t>(readings.size(), 2));
+      co_await sleep_for(thread_, kCallLimit);
+    }
+    co_return readings;
   }
 
   Task<bool> transact(Transaction transaction) override {
@@ -40,7 +50,7 @@ class Etcd::Client final : public Coordinator {
     }));
   }
 
-  Task<size_t> count_members() override { co_return 1; }
+  Task<size_t> count_members() override { co_return etcd_.members; }
 
   Task<bool> could_commit() override {
     return answered(

@@ -29,6 +29,9 @@ class Etcd {
     uint32_t late_odds = 0;  // A request is applied up to seconds late, maybe after its caller gave up.
     Duration slowness{};     // Added to every request.
     bool full = false;       // It refuses transactions, and still answers reads and renews leases.
+    // For so many of the next reads of a view through each member, the last two members are too slow.
+    uint32_t short_reads = 0;
+    uint32_t short_looks = 0;  // The same for the reads that only look for the members.
   };
 
   explicit Etcd(Network& network) : machine_(network.add_machine("etcd")) {}
@@ -53,6 +56,7 @@ class Etcd {
   void restart_leases();
 
   Trouble trouble;
+  size_t members = 1;  // They share one machine, and restart together.
   // For each key that a transaction has put, once all of it is applied.
   std::function<void(const std::string& key, const std::string& value)> on_commit;
 

@@ -1,5 +1,7 @@
 #include "keeper/membership/etcd_watch.h"
 
+#include <ranges>
+
 #include "format/archive.h"
 #include "keeper/membership/later_spec.h"
 
@@ -21,6 +23,12 @@ constexpr Duration kLongestCallThatCounts = 1s;
 
 Duration average_with(Duration average, Duration call) {
   return ((3 * average) + std::min(call, kLongestCallThatCounts)) / 4;
+}
+
+// Whatever their clocks show.
+std::vector<EtcdRun> all_runs_of(const std::vector<EtcdSighting>& members) {
+  const auto runs = std::views::transform(members, &EtcdSighting::run);
+  return {runs.begin(), runs.end()};
 }
 
 }  // namespace
@@ -91,10 +99,15 @@ Task<> EtcdWatch::keep_trying_commits() {
 
 // A failover may be waiting for the first look, so that one leaves late members to the next.
 Task<> EtcdWatch::keep_finding_runs() {
+  int short_looks = 0;
   for (bool patient = false;;) {
     const Time began = env_.now();
     const std::vector<EtcdSighting> members = co_await coordinator_.sight_members(patient);
     const bool found = !members.empty();
+    if (found && lack_only_answers(all_runs_of(members), members.size(), all_runs_of(sighted_)) &&
+        ++short_looks < kMostReadsOfMembers)
+      continue;
+    short_looks = 0;
     if (found) std::tie(sighted_, sighted_at_) = std::pair(members, began);
     // With none found, the runs that were seen before are no more than a hope.
     members_up_ = found ? 0 : sighted_.size() + 1;
