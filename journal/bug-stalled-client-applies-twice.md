@@ -8,7 +8,7 @@ which had come at once, so it closed and sent its `INCRBY` again. That gave 200.
 **Cause.** The gateway remembered a client's writes only if a reply was late. It took a prompt reply as received when it left.
 
 **Fix.** A connection keeps its writes until their replies have been read. It asks the client's socket for that, 100 ms after a reply. A client that
-has read nothing for so long has stalled, and if it then resets the connection, the writes that it had not read are remembered. Three things keep
+has read nothing for so long has stalled, and if it then resets or [closes](bug-stalled-asyncio-client-applies-twice.md) the connection, the writes that it had not read are remembered. Three things keep
 innocent clients out of that.
 
 - Jedis builds a pipeline with its replies unread, reads them all in a moment, and closes with a reset. So the gateway withholds the last byte from a

@@ -141,15 +141,15 @@ void Connection::look_at_uptake_if_due(Time at) {
 }
 
 void Connection::end_uptake(const ClientSocket::State& closed, Time at) {
-  const bool unsent = owes_client() || closed.transmitted_bytes < socket_->sent_bytes();
+  // One that is still owed replies may have closed only its sending side, and one that has quit meant to go.
+  const bool left = closed.reset || (!owes_client() && closed.unread_bytes == 0 && !session_.quitting);
   // Replies are also dropped by a client whose buffer is full, as one's is that reads after it has sent all.
   const bool lost = closed.losing && socket_->sent_bytes() - closed.acknowledged_bytes < kSurelyFits;
   if (lost) {
     uptake_.look_from_afar(closed.acknowledged_bytes, at);
     resends_.note_read(uptake_.read_writes());
   }
-  if (lost || (closed.reset && (unsent ? uptake_.stalled() : uptake_.has_stalled_at_last_reply())))
-    resends_.abandon_unread(at);
+  if (lost || (left && uptake_.stalled())) resends_.abandon_unread(at);
   uptake_.note_close();
   socket_->stop_watching();
   socket_->release();
@@ -409,7 +409,7 @@ bool Connection::dispatch(Args words, bool pipelined) {
     return false;
   }
   const bool repeat = remembered || forgotten;
-  has_repeated_ |= repeat;
+  repeats_ += repeat ? 1 : 0;
   if (repeat) resends_.announce(fingerprint, presence_.seen_at());
   const bool taken = repeat ? refuse(kRepeated, words) : start(command, words, queued);
   if (!taken && !window_.in_mid_command()) return false;
@@ -418,18 +418,24 @@ bool Connection::dispatch(Args words, bool pipelined) {
   return taken;
 }
 
-// A client that has stalled sends its many writes again in one go, on a new connection.
 std::optional<uint64_t> Connection::remembered_as(const Fingerprint& write) const {
   if (!write.writes) return std::nullopt;
   AbandonedTrails& abandoned = session_.shared.abandoned;
-  if (abandoned.has(write.hash, last_arrival_)) return write.hash;
   const uint64_t surplus = AbandonedTrails::surplus(write.hash);
-  if (last_arrival_ >= created_at_ + kRememberedFor || !(pipelines_writes_ || has_repeated_))
-    return std::nullopt;
+  if (!abandoned.has(write.hash, last_arrival_))
+    return may_claim_surplus(surplus) ? std::optional(surplus) : std::nullopt;
+  // A resend that has had its share leaves the rest for the others, which need those to be recognised.
+  const bool has_had_share = repeats_ >= kWritesBeforeGate && !abandoned.leads_on(write.hash);
+  return has_had_share && may_claim_surplus(surplus) ? surplus : write.hash;
+}
+
+// A client that has stalled sends its many writes again in one go, on a new connection.
+bool Connection::may_claim_surplus(uint64_t surplus) const {
+  if (last_arrival_ >= created_at_ + kRememberedFor || !(pipelines_writes_ || repeats_ > 0)) return false;
   // Refusals are so quick that a resend may never get ahead of them. It has connected after the close,
   // though.
   const Time abandoned_by = pipelines_writes_ ? Time::max() : created_at_ + kShortestTimeout;
-  return abandoned.has(surplus, last_arrival_, abandoned_by) ? std::optional(surplus) : std::nullopt;
+  return session_.shared.abandoned.has(surplus, last_arrival_, abandoned_by);
 }
 
 // Of a write and its resend, at most one begins. The trail is announced first, and the client is looked at
@@ -608,6 +614,12 @@ void Connection::tend() {
   if ((hoards && quiet_seconds_ > kStuckSeconds) || (delays && quiet_seconds_ > kStuckAtEndSeconds) ||
       anonymous_seconds_ > kAnonymousSeconds) {
     hang_up();
+  }
+  // The kernel holds this client's replies, but its writes are remembered here.
+  stalled_seconds_ = uptake_.stalled() ? stalled_seconds_ + 1 : 0;
+  if (stalled_seconds_ > kStuckSeconds && session_.memory.is_short()) {
+    uptake_.take_as_read();
+    resends_.note_read(uptake_.read_writes());
   }
   if (quiet_seconds_ == 1 || session_.memory.is_short()) {
     in_.trim();

@@ -43,6 +43,7 @@ class Connection final : StreamEvents {
   bool take(const Parser::Step& step);
   bool dispatch(Args words, bool pipelined);
   std::optional<uint64_t> remembered_as(const Fingerprint& write) const;
+  bool may_claim_surplus(uint64_t surplus) const;
   bool may_write(const Fingerprint& write);
   bool may_follow_unseen(const Fingerprint& write) const;
   void note_followed(const Fingerprint& write);
@@ -93,6 +94,7 @@ class Connection final : StreamEvents {
   uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
   uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
   size_t writes_since_pause_ = 0;  // Since the client last proved that it was not in the middle of a resend.
+  size_t repeats_ = 0;             // Writes that have been refused as resends.
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
   Buffer in_{session_.memory};
@@ -110,12 +112,12 @@ class Connection final : StreamEvents {
   bool end_of_input_ = false;      // The client has closed its side, and may have gone.
   bool client_waits_ = false;      // It has sent nothing for a while, and has kept its side open.
   bool pipelines_writes_ = false;  // A write has come with other commands around it.
-  bool has_repeated_ = false;      // A write has been refused as a resend.
   bool reading_ = true;
   bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
   bool active_ = false;    // Bytes have moved since the last tend().
   unsigned quiet_seconds_ = 0;
   uint64_t read_by_client_ = 0;  // As tend() last saw it.
+  unsigned stalled_seconds_ = 0;
   unsigned anonymous_seconds_ = 0;
   Time last_arrival_;
   Time last_sent_;

@@ -103,6 +103,12 @@ bool AbandonedTrails::has(uint64_t hash, Time now, Time abandoned_by) {
          entries_[offer->second - first_number_].abandoned_at <= abandoned_by;
 }
 
+bool AbandonedTrails::leads_on(uint64_t hash) {
+  const std::scoped_lock lock(mutex_);
+  const auto lead = leads_.lower_bound({hash, 0});
+  return lead != leads_.end() && lead->first == hash;
+}
+
 bool AbandonedTrails::claim(uint64_t hash, Time now) {
   const std::scoped_lock lock(mutex_);
   drop_stale(now);

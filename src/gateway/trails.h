@@ -61,6 +61,8 @@ class AbandonedTrails {
   // tell.
   bool try_gates(uint64_t hash, Bytes input, Time now);
   bool has(uint64_t hash, Time now, Time abandoned_by = Time::max());
+  // Whether a claim of this write would put others on offer.
+  bool leads_on(uint64_t hash);
   bool claim(uint64_t hash, Time now);
   // If the write has been on offer since before `sent_at`, its time starts again.
   bool renew(uint64_t hash, Time sent_at, Time now);

@@ -13,9 +13,14 @@ constexpr Duration kLongestLookInterval = 10s;
 
 void Uptake::note_reply(Time at, uint64_t sent_bytes) {
   age(at);
+  if (recent_.empty() || at >= recent_.back().at + kLookInterval) {
+    // The replies since the last entry must not pass for as young as this one.
+    if (sent_bytes_ > (recent_.empty() ? overdue_bytes_ : recent_.back().bytes))
+      recent_.push_back({replied_at_, sent_bytes_});
+    recent_.push_back({at, sent_bytes});
+  }
   sent_bytes_ = sent_bytes;
   replied_at_ = at;
-  if (recent_.empty() || at >= recent_.back().at + kLookInterval) recent_.push_back({at, sent_bytes});
 }
 
 void Uptake::age(Time now) {
@@ -37,15 +42,16 @@ void Uptake::drop_answers(uint64_t read_bytes) {
 
 std::optional<Time> Uptake::next_look() const {
   if (read_bytes_ >= sent_bytes_) return std::nullopt;
-  const Time soonest = looked_at_ + kLookInterval;
-  if (read_bytes_ < overdue_bytes_) return soonest;
+  if (read_bytes_ < overdue_bytes_) return looked_at_ + kLookInterval;
   const auto unread =
       std::ranges::find_if(recent_, [&](const Sent& sent) { return sent.bytes > read_bytes_; });
-  return std::max(soonest, (unread == recent_.end() ? replied_at_ : unread->at) + kShortestTimeout);
+  return (unread == recent_.end() ? replied_at_ : unread->at) + kShortestTimeout;
 }
 
 std::optional<Time> Uptake::next_idle_look() const {
-  const Duration pause = std::min<Duration>(looked_at_ - replied_at_, kLongestLookInterval);
+  // Not before a stall would have been seen.
+  const Duration quiet = looked_at_ - std::max(replied_at_, read_after_) - kShortestTimeout;
+  const Duration pause = std::min<Duration>(quiet, kLongestLookInterval);
   const std::optional<Time> soonest = next_look();
   return soonest && !withholds() ? std::max(*soonest, looked_at_ + pause) : soonest;
 }

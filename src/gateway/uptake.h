@@ -1,8 +1,8 @@
 // How far a client has read its replies, and whether it has stalled.
 //
-// A client whose own process is held up can time out with prompt replies unread. Its close is then a reset.
-// Some clients close with a reset after they have read everything, so only what was seen before tells the two
-// apart.
+// A client whose own process is held up can time out with prompt replies unread. Its close is then a reset,
+// unless it reads them as it wakes, and drops them. A client that has had every reply can close in either way
+// too, so only what was seen before tells the two apart.
 #pragma once
 
 #include <boost/container/deque.hpp>
@@ -30,6 +30,8 @@ class Uptake {
   void look(uint64_t read_bytes, Time now);
   // Its socket could not be asked, and its machine has received so many bytes.
   void look_from_afar(uint64_t acknowledged_bytes, Time now);
+  // The writes that have been answered count as read, whatever the client does.
+  void take_as_read() { drop_answers(sent_bytes_); }
   void note_close() { stalled_ = false; }
 
   // Of the connection's writes, how many the client will not send again for lack of their replies.

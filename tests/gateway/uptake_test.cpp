@@ -44,6 +44,18 @@ TEST(Uptake, TheLastReplyIsWithheldUntilAClientThatWentOnSendingReads) {
   EXPECT_FALSE(uptake.stalled());
 }
 
+TEST(Uptake, AStallIsSeenInTimeHoweverTheRepliesAndTheLooksFall) {
+  for (const Duration second_reply : {0ms, 85ms}) {
+    Uptake uptake;
+    uptake.note_reply(kStart - 1ms, 7);
+    uptake.note_reply(kStart, 11);
+    if (second_reply > 0ms) uptake.note_reply(kStart + second_reply, 15);
+    Time at = kStart;
+    while (!uptake.stalled()) uptake.look(7, at = uptake.next_idle_look().value_or(at));
+    EXPECT_EQ(at, kStart + kShortestTimeout);
+  }
+}
+
 TEST(Uptake, AFrozenClientIsLookedAtEverMoreRarely) {
   Uptake uptake = after_one_write();
   int looks = 0;
