@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """While etcd's disk hangs indexes still grow, also if a holder of blocks dies just after it began to.
 
-The runbook's TesseraEtcdUnreachable, and promises.md: writes go on while etcd is down. Until its next write such
-an etcd answers reads, so the read in ShardTerm::commit() lets through a commit that gets no answer and that no
-draft may follow. In the control the server dies 15 s later, when the keepers have noticed.
+The runbook's TesseraEtcdUnreachable, and promises.md: writes go on while etcd is down. Until its next write
+such an etcd answers reads, so the read in ShardTerm::commit() lets through a commit that gets no answer and
+that no draft may follow. In the control the server dies 15 s later, when the keepers have noticed.
 """
 
 import subprocess
