@@ -16,6 +16,6 @@
 
 **Cost.** Writers can be slowed for 2 s where they were refused. If small values follow large ones, the first step may be smaller than it was.
 
-**Not mended.** A rehash that takes longer than 2 s, or cannot begin, still lowers `usable_bytes` while it is due. On servers of 128 MiB the log holds more tiny records than the whole quota, so a flood of them overshoots. The index must then grow, and `usable_bytes` ends at a third to a half of the live bytes, as it did at a half before. A shard that such a flood has overfilled may also keep the room for a rehash that would gain nothing, and one of 256 MiB servers then reported 0 usable bytes.
+**Not mended.** A rehash that takes longer than 2 s, or cannot begin, still lowers `usable_bytes` while it is due. What a flood of tiny records does to small servers is in [a file of its own](bug-tiny-records-overfill-small-servers.md).
 
 **Tests.** Both stories, which again assert after the first refusal and passed 150 seeds each, `Sizing.ExpectsKeysLikeTheLatest`, and that script.

@@ -13,6 +13,14 @@ constexpr uint64_t kLeastQuota = 3;
 
 uint64_t less(uint64_t amount, uint64_t taken) { return amount - std::min(amount, taken); }
 
+// The largest amount up to `limit` that `fits`, or 0. Any less must fit too.
+uint64_t most_that(auto fits, uint64_t limit) {
+  uint64_t amount = 0;
+  for (uint64_t step = std::bit_floor(limit); step > 0; step /= 2)
+    amount += amount + step <= limit && fits(amount + step) ? step : 0;
+  return amount;
+}
+
 using Placement = std::vector<std::vector<uint32_t>>;  // For each shard, the members that hold its copies.
 
 Placement place_copies(const Geometry& geometry, const Group& group, const Tenants& tenants) {
@@ -225,9 +233,13 @@ uint64_t usable_bytes(const DataSize& contents, const std::function<uint64_t(uin
   const auto real = [](uint64_t number) { return static_cast<double>(number); };
   const uint64_t now = storable(contents.keys);
   if (contents.stored_bytes >= now) {
-    return now == 0
-               ? 0
-               : static_cast<uint64_t>(real(contents.live_bytes) * real(now) / real(contents.stored_bytes));
+    // Fewer keys may need no room for a rehash, and so have more for their records.
+    const auto fits = [&](uint64_t live) {
+      const double share = real(live) / real(contents.live_bytes);
+      return real(contents.stored_bytes) * share <=
+             real(storable(static_cast<uint64_t>(real(contents.keys) * share)));
+    };
+    return most_that(fits, contents.live_bytes);
   }
   // The first few keys say little about the rest, so they are averaged with bytes that have no overhead.
   const double sample = real(contents.live_bytes) + (real(now) / 256);
@@ -237,9 +249,7 @@ uint64_t usable_bytes(const DataSize& contents, const std::function<uint64_t(uin
     return real(contents.stored_bytes) + (real(more) * stored_for_a_byte) <=
            real(storable(contents.keys + static_cast<uint64_t>(real(more) * keys_for_a_byte)));
   };
-  uint64_t more = 0;
-  for (uint64_t step = std::bit_floor(now); step > 0; step /= 2) more += fits(more + step) ? step : 0;
-  return contents.live_bytes + more;
+  return contents.live_bytes + most_that(fits, now);
 }
 
 }  // namespace tessera

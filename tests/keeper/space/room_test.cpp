@@ -161,6 +161,14 @@ TEST(Room, UsableBytesAreThoseAtWhichTheShardIsFull) {
   EXPECT_LT(usable_bytes({1, kGiB, 2 * kGiB}, storable), kGiB);
 }
 
+TEST(Room, UsableBytesOfAnOverfullShardCountOnTheRoomThatFewerKeysLeave) {
+  // From 900 keys on, the room that is kept for a rehash leaves none for segments.
+  const auto storable = [](uint64_t keys) { return keys < 900 ? kGiB : 0; };
+  EXPECT_EQ(usable_bytes({1000, 16'000, 48'000}, storable), (900 * 16) - 1);
+  EXPECT_EQ(usable_bytes({1000, kGiB, 2 * kGiB}, storable), kGiB / 2);
+  EXPECT_EQ(usable_bytes({1000, 16'000, 48'000}, [](uint64_t) { return 0; }), 0U);
+}
+
 // The status of a cluster whose shards are that full, in percent.
 ClusterStatus status_of(const View& view, uint64_t percent) {
   ClusterStatus status{.geometry = view.geometry(), .spec = view.spec};
