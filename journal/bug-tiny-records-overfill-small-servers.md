@@ -26,7 +26,7 @@ Writes in the log are confirmed, so the index grows for them, and the quota can 
 
 The worst case is the same, but it is more usual now. The likely reason is that 0.3.0 sometimes refused the load early, which was the other bug. Most of these runs were made before the fix above.
 
-Five flooded clusters, of three codes, lost the `m` servers with the most copies. All 2,000 keys that were sampled in each were right. Deletes are taken throughout, and bring the room back.
+Five flooded clusters, of three codes, lost the `m` servers with the most copies. All 2,000 keys that were sampled in each were right. Deletes are taken throughout, and bring the room back. That took 70% of the keys, and takes 20% since [a full shard shrinks its index](bug-when-an-index-shrinks.md).
 
 A fix would have to hold writers back before anything has been folded, by a guess at their keys. That would slow the start of every bulk load, so it was not tried.
 

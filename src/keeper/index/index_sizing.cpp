@@ -14,6 +14,10 @@ constexpr Duration kSampleTime = 250ms;
 // Keys that were announced are no longer expected once none have come for this long.
 // A low estimate, for a keeper that is also folding.
 constexpr double kRehashedKeysPerSecond = 1e6;
+// Each rehash makes scans start again, so keys that come in waves must cause ever fewer.
+constexpr Duration kLeastHold = 30s;
+constexpr Duration kLongestHold = 24h;
+constexpr Duration kLongestWave = 1h;
 
 IndexLoads loads_of(const View& view) { return view.index_churns ? kChurnLoads : kSteadyLoads; }
 double real(uint64_t number) { return static_cast<double>(number); }
@@ -42,6 +46,7 @@ uint64_t keys_for(const View& view, uint64_t slots) {
 
 void IndexSizing::observe(Time now, uint64_t keys, uint64_t live_bytes) {
   keys_ = keys;
+  too_many_keys_ = std::max(too_many_keys_, keys);
   if (keys < weighed_.first) weighed_ = {keys, live_bytes};
   if (const uint64_t added = keys - weighed_.first; added > keys / 100) {
     bytes_of_a_key_ = kRecordHeaderBytes + ((live_bytes - std::min(live_bytes, weighed_.second)) / added);
@@ -60,13 +65,19 @@ void IndexSizing::observe(Time now, uint64_t keys, uint64_t live_bytes) {
   sample_ = {now, keys};
 }
 
-void IndexSizing::note_rehash(const Wish& wish, uint64_t slots) {
+void IndexSizing::note_rehash(Time now, const Wish& wish, uint64_t slots) {
+  if (const auto shrunk_at = std::exchange(shrunk_at_, std::nullopt); wish.shrinks) {
+    shrunk_at_ = now;
+  } else if (shrunk_at) {
+    hold_ = now - *shrunk_at < kLongestWave ? std::clamp(4 * hold_, kLeastHold, kLongestHold) : 0s;
+    held_until_ = now + hold_;
+  }
   sample_.reset();
   grew_ahead_ = wish.slots > wish.least_slots;  // Even if there was room only for the least.
   if (slots <= too_small_) too_small_ = 0;
 }
 
-std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, bool early) const {
+std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, Pressure pressure) const {
   const double keys = real(keys_);
   // It must end before the index is full. The count is a second or two old, and a rehash takes a while.
   const double lead_time_s = 2 + (2 * keys / kRehashedKeysPerSecond);
@@ -74,7 +85,8 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, b
   const bool blocks_inserts = too_small_ >= view.slots();
   const uint64_t fitting = slots_for(view, keys_);
 
-  if (blocks_inserts || early || keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
+  if (blocks_inserts || pressure == Pressure::kToGrow ||
+      keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
     const uint64_t least =
         std::max(fitting, whole_buckets(real(std::max(too_small_, view.slots())) * 1.06 + 1));
     if (least <= view.slots()) return std::nullopt;
@@ -86,14 +98,18 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, b
                 !blocks_inserts && keys_ <= most_keys(view)};
   }
 
-  // Room that was taken for keys which never came goes back in full. Otherwise a rehash must gain much.
-  const double least_load = grew_ahead_ ? loads_of(view).usual - 0.03 : loads_of(view).least;
+  const bool pressed = pressure == Pressure::kToShrink;
+  if (now < held_until_ && !pressed) return std::nullopt;
+  // Room that was taken for keys which never came goes back in full, as does room that records need.
+  // Otherwise a rehash must gain much.
+  const double least_load = grew_ahead_ || pressed ? loads_of(view).usual - 0.03 : loads_of(view).least;
   const bool settled = seconds(now - steady_.first) > lead_time_s / 2 + 1;
-  // A size that was too small for more keys may do for far fewer.
+  // A size that was too small for more keys may do for far fewer. A full shard tries it sooner.
+  const bool has_fewer = keys_ < too_small_ / 3 || (pressed && keys_soon(keys_) < too_many_keys_);
   const uint64_t smaller =
-      fitting > too_small_ || keys_ < too_small_ / 3 ? fitting : whole_buckets(real(too_small_) * 1.06 + 1);
+      fitting > too_small_ || has_fewer ? fitting : whole_buckets(real(too_small_) * 1.06 + 1);
   if (!settled || keys >= real(view.slots()) * least_load || smaller >= view.slots()) return std::nullopt;
-  return Wish{smaller, smaller};
+  return Wish{.least_slots = smaller, .slots = smaller, .shrinks = true};
 }
 
 }  // namespace tessera

@@ -35,23 +35,29 @@ class IndexSizing {
     uint64_t least_slots;
     uint64_t slots;         // More, while keys are pouring in, if memory is plentiful.
     bool can_wait = false;  // It is to grow, but holds the keys that have come.
+    bool shrinks = false;
   };
+  // What the shard's room calls for, although the keys do not.
+  enum class Pressure { kNone, kToGrow, kToShrink };
 
   // Call it often, with the keys that have been folded and their live bytes.
   void observe(Time now, uint64_t keys, uint64_t live_bytes);
   // What the shard would store more if it had so many keys, and the new ones were like the latest.
   uint64_t bytes_until(uint64_t keys) const { return (keys - std::min(keys, keys_)) * bytes_of_a_key_; }
   // Inserts find their buckets full in the present index, or soon will.
-  void note_crowded(uint64_t slots) { too_small_ = std::max(too_small_, slots); }
+  void note_crowded(uint64_t slots) {
+    too_small_ = std::max(too_small_, slots);
+    too_many_keys_ = keys_;
+  }
   // A rehash to this size has found no room for a key.
   void note_too_small(uint64_t slots) {
     too_small_ = slots;
+    too_many_keys_ = keys_;
     sample_.reset();
   }
-  void note_rehash(const Wish& wish, uint64_t slots);
+  void note_rehash(Time now, const Wish& wish, uint64_t slots);
 
-  // `early` asks for growth that the keys do not need yet.
-  std::optional<Wish> wish(const View& view, Time now, bool early = false) const;
+  std::optional<Wish> wish(const View& view, Time now, Pressure pressure = Pressure::kNone) const;
 
  private:
   uint64_t keys_ = 0;
@@ -64,7 +70,12 @@ class IndexSizing {
   // Since when the count has stayed within a percent of this.
   std::pair<Time, uint64_t> steady_;
   uint64_t too_small_ = 0;
-  bool grew_ahead_ = false;  // The index has room for keys that were expected.
+  uint64_t too_many_keys_ = 0;     // The most since that was found, because the count lags behind.
+  bool grew_ahead_ = false;        // The index has room for keys that were expected.
+  std::optional<Time> shrunk_at_;  // If it has not grown since.
+  // How long it stays large after a growth that undid a shrink, and until when.
+  Duration hold_{};
+  Time held_until_;
 };
 
 }  // namespace tessera

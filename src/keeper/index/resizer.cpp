@@ -55,9 +55,16 @@ bool Resizer::will_make_room(uint64_t coming) const {
          budget_.has_room_for(budget_.spare_bytes() + coming + 1, slots_for(view, soon));
 }
 
+IndexSizing::Pressure Resizer::pressure() const {
+  using enum IndexSizing::Pressure;
+  if (will_make_room()) return kToGrow;
+  return owner_.full() && budget_.would_gain_by(slots_for(owner_.view(), segments_.totals().keys)) ? kToShrink
+                                                                                                   : kNone;
+}
+
 // At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
 std::optional<IndexSizing::Wish> Resizer::find_wish() const {
-  const auto wish = sizing_.wish(owner_.view(), owner_.env().now(), will_make_room());
+  const auto wish = sizing_.wish(owner_.view(), owner_.env().now(), pressure());
   const IndexShape index = owner_.layout().index();
   // However fast keys come, it is no gain if the shard would then be full sooner.
   if (wish && wish->can_wait &&
@@ -182,7 +189,7 @@ Task<> Resizer::finish(const ChunkTable& sealed, View& next) {
   const Progress progress = co_await rehash_->finish(sealed, next);
   if (progress != Progress::kGoesOn) co_return give_up(progress);
   if (rehash_->slots() < before) TESSERA_PROBE("index shrunk");
-  sizing_.note_rehash(wish_, rehash_->slots());
+  sizing_.note_rehash(owner_.env().now(), wish_, rehash_->slots());
   patience_ = {};
   awaits_count_ = next.unmarked_loss != owner_.view().unmarked_loss;
   // The checkpoints now hold every key of the live index, and not only those that were folded.

@@ -37,6 +37,7 @@ class Resizer {
   bool may_begin() const;
   bool has_many_lost_slots() const;
   bool should_drop_given_up() const;
+  IndexSizing::Pressure pressure() const;
   std::optional<IndexSizing::Wish> find_wish() const;
   bool overflow_check_due() const;
   Task<bool> check_overflow();

@@ -26,6 +26,10 @@ bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
                           storable_bytes(geometry, quota_with(CopyLayout(geometry, index_slots).extents()));
 }
 
+bool Budget::would_gain_by(uint64_t index_slots) {
+  return planned_ && quota_with(CopyLayout(owner_.geometry(), index_slots).extents()) > quota_;
+}
+
 void Budget::plan() {
   const View& view = owner_.view();
   // A shard that the spec has sent elsewhere goes on taking room here until it has really left.

@@ -26,6 +26,8 @@ class Budget {
   uint64_t spare_bytes() const { return storable_ - std::min(storable_, contents_.stored_bytes); }
   // Whether it could accept so many more beside an index of that size.
   bool has_room_for(uint64_t bytes, uint64_t index_slots);
+  // Whether it would have more room beside an index of that size than it has now.
+  bool would_gain_by(uint64_t index_slots);
   // A fold has taken so much of the log, and added so much to the live records.
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
   // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
