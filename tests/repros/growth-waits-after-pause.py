@@ -34,12 +34,22 @@ int main(int, char** words) {
 }
 """
 
+
+def index_stays_small(cluster):
+    for _ in range(20):
+        time.sleep(0.3)
+        if not 0 < cluster.status()["index_slots"] < 85_000 / 0.7:
+            return False
+    return True
+
+
 isolate()
 with ByHand(servers=7, shards=1, fold_age_ms=200, memory="64MiB") as cluster:
     create = cluster.build(CREATE)
     cluster.output(create, "old:", 85_000)
     until(lambda: cluster.status()["log_bytes"] == 0, 20, "the log is folded")
-    time.sleep(2)
+    # A fast load grows the index ahead. Until that is given back, the memory would be full before the index.
+    until(lambda: index_stays_small(cluster), 120, "the index fits its keys")
     status = cluster.status()
     shard = status["shards"][0]
     holders = [s for s in status["servers"] if s["address"] not in (shard["home"], *shard["standbys"])]
@@ -51,7 +61,7 @@ with ByHand(servers=7, shards=1, fold_age_ms=200, memory="64MiB") as cluster:
     lap = 0
     while "must grow" not in cluster.output(create, f"new{(lap := lap + 1)}:", 1000)["message"]:
         if lap > 100:
-            sys.exit("the index grew during the pause")
+            sys.exit("the index did not fill during the pause")
     time.sleep(max(start + (3 if CONTROL else 35) - time.monotonic(), 0))
     for server in paused:
         cluster.processes[server].send_signal(signal.SIGCONT)

@@ -30,8 +30,17 @@ with Cluster(servers=6, code="4+2", memory="256MiB", shards=1, silence_ms=2000) 
     for server in damaged:
         server.image = os.pread(server.memory, 128 << 20, server.base)
     # A value that only one of them has lies in a stripe, and in no old log.
-    having = {key: [s for s in damaged if s.has(values[key][600:632])] for key in list(values)[:9000:199]}
-    hit = [(servers[0], key) for key, servers in having.items() if len(servers) == 1]
+    having = {key: [s for s in damaged if s.has(values[key][600:632])] for key in list(values)[:9000:149]}
+    # Folding shuffles the values, so two may share a stripe. They then have the same cell of their extents.
+    geometry, hit, taken = cluster.status()["geometry"], [], set()
+    for key, servers in having.items():
+        if len(servers) != 1:
+            continue
+        places = servers[0].places(values[key][600:632])
+        cells = {at % geometry["extent_bytes"] // geometry["cell_bytes"] for at in places}
+        if cells and not cells & taken:
+            hit.append((servers[0], key))
+            taken |= cells
     if not hit:
         sys.exit("found no value in a stripe")
     for server, key in hit:
