@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `Stalling.OnlyTheWritesWhoseRepliesWereUnreadAreRemembered`, in the `asan` build.
+
+**What was not reproduced.** That run was looking for the cause of a gateway that had once vanished under faults, and this is unlikely to be it. No gateway ended in 361 further faults with sanitizers, nor in 75 without,
+and reading the code for lifetimes and uncaught exceptions found nothing.
