@@ -38,7 +38,16 @@ uint32_t ChunkTaker::lowest_start(uint32_t units) const {
 void ChunkTaker::choose_window(const Demand& demand) {
   const uint32_t units = shard_.geometry().log_units();
   const uint32_t needed = units_for(demand.frame_bytes);
-  if (holds_reservation() && reservation_.units == needed) return;
+  // Only a keeper clears a reserved run, and none may be folding. So now and then its holder looks elsewhere.
+  // The window of a large frame is all that it may use.
+  if (const auto window = std::exchange(reserved_window_, {})) {
+    first_ = window->start;
+    window_.resize(window->units);
+  }
+  if (holds_reservation() && reservation_.units == needed) {
+    if (is_large(needed) || misses_ % 4 != 3) return;
+    reserved_window_ = Run{first_, static_cast<uint32_t>(window_.size())};
+  }
   // Small chunks keep out of the last quarter, so that longer frames seldom need to reserve.
   uint32_t begin = lowest_start(needed);
   reach_ = std::clamp(reach_, std::min(units_for(kLeastReachBytes), units / 4 * 3), units / 4 * 3);
@@ -212,7 +221,7 @@ bool ChunkTaker::is_clearly_older(Duration waited) const {
 }
 
 void ChunkTaker::reserve(uint32_t units, Duration waited, bool same_run) {
-  if (another_holds_reservation() && !is_clearly_older(waited)) return;
+  if (reserved_window_ || (another_holds_reservation() && !is_clearly_older(waited))) return;
   TESSERA_PROBE("run of the log reserved");
   // The keeper is already clearing the present run, so whoever takes the reservation over keeps that.
   const bool goes_on = same_run && reservation_.ticket != 0 && reservation_.units == units &&

@@ -68,8 +68,9 @@ class ChunkTaker {
   Shard& shard_;
   PooledVector<std::shared_ptr<Link>> links_;
   uint32_t first_ = 0;
-  uint32_t full_looks_ = 0;    // In a row.
-  PooledVector<Word> window_;  // Of the home's chunk table, from `first_`.
+  uint32_t full_looks_ = 0;             // In a row.
+  PooledVector<Word> window_;           // Of the home's chunk table, from `first_`.
+  std::optional<Run> reserved_window_;  // The one to return to, while this try looks elsewhere.
   bool crowded_ = false;
   uint32_t reach_ = 0;  // Small chunks are sought below this unit.
   Duration pace_{0};

@@ -252,6 +252,17 @@ void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
   expect(stage.world.now() - start < 2500ms, "a large put need not wait out the chunks of the dead");
 }
 
+// Every look takes so long that a miss leads to a reservation, and no keeper clears the reserved run.
+void a_slow_writer_fills_half_of_an_unfolded_log(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  stage.keeper().machine.pause();
+  stage.network.weather.latency = 7ms;
+  // A frame takes at most seven units.
+  for (uint32_t units = 0; units < stage.view().geometry().log_units() / 2; units += 7)
+    stage.put(client, "match", fmt::format("{:.<340}", units));
+  stage.keeper().machine.resume();
+}
+
 // Runs a game's ticks of a few gets each. However late the home is, none of them may be refused.
 int count_ticks_held(Stage& stage, ClientProcess& client, int ticks) {
   bool held = false;
@@ -418,6 +429,10 @@ std::vector<Story> overload_stories() {
       {"DeadClientsLeaveNoRunForALargeValue",
        dead_clients_leave_no_run_for_a_large_value,
        {.log_bytes = 8 * kKiB},
+       {}},
+      {"ASlowWriterFillsHalfOfAnUnfoldedLog",
+       a_slow_writer_fills_half_of_an_unfolded_log,
+       {.log_bytes = 128 * kKiB, .log_unit_bytes = 64, .extent_bytes = 32 * kKiB},
        {}},
       {"ASlowWriterGetsThroughAFloodOfFastOnes",
        a_slow_writer_gets_through_a_flood_of_fast_ones,
