@@ -278,9 +278,21 @@ bool Cluster::awaits_other_groups() {
   if (!has_several_groups_ || TESSERA_MUTANT(one_group_decides)) return false;
   const ClusterClock& clock = peers_.sender().clock();
   if (clock.has_heard_most() && !clock.awaits_readings()) return false;
-  return std::ranges::any_of(voters_, [&, now = env_.now()](const auto& voter) {
-    return !clock.has_heard(voter.first) && voter.second->may_answer_soon(now, kWaitForOtherGroups);
-  });
+  const Time now = env_.now();
+  bool awaits = false;
+  for (const auto& [incarnation, poll] : voters_) {
+    if (clock.has_heard(incarnation)) continue;
+    // A look for views dials again, and learns of the voters that have taken this one's place.
+    if (poll->take_lost_contact() && !TESSERA_MUTANT(lost_voters_stay_lost)) {
+      asking_for_time_.try_emplace(poll->address(), now);
+      start_asking(poll->address());
+    }
+    if (poll->was_never_asked()) poll->ask(moment(), kRenewAfter, {});
+    awaits = awaits || poll->may_answer_soon(now, kWaitForOtherGroups);
+  }
+  return awaits || std::ranges::any_of(asking_for_time_, [&](const auto& each) {
+           return now - each.second < kWaitForOtherGroups;
+         });
 }
 
 void Cluster::note_dissent() {
@@ -364,6 +376,7 @@ Task<> Cluster::ask(std::string address) {
   }
   if (peer == stranger) peer->hang_up();
   asking_.erase(address);
+  asking_for_time_.erase(address);
   if (search_.awaited.erase(address) != 0 && search_.awaited.empty()) searched_at_ = search_.began;
   answered_.notify();
 }

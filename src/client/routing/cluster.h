@@ -41,7 +41,8 @@ class Cluster {
   void call_every_roll(Time now) {
     if (now >= next_roll_call_) ask_all_voters();
   }
-  // Whether too few of the cluster's servers have told the time, and another may do so soon.
+  // Whether too few of the cluster's servers have told the time, and another may do so soon. It calls
+  // again on those with which the client has lost contact.
   bool awaits_other_groups();
   // Once some clock is wrong, a group may have most of the wrong ones, and only most of all servers settle
   // the time.
@@ -151,6 +152,7 @@ class Cluster {
   Time searched_at_ = Time::min();
   Duration last_answer_took_{0};
   std::set<std::string> asking_;
+  std::map<std::string, Time> asking_for_time_;  // Those of them that requests wait for, and since when.
   std::set<std::string> answering_;
   struct Problem {
     tessera_status status = TESSERA_OK;

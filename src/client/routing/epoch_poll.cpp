@@ -17,8 +17,10 @@ void EpochPoll::ask(Moment begin, Duration lease, Duration patience) {
 }
 
 Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
-  Link& link = self->peer_->link();
+  const std::shared_ptr<Link> held = self->peer_->shared_link();
+  Link& link = *held;
   if (link.failed()) co_return;
+  const bool was_open = link.open();
   const Moment sent = self->asking_ = self->cluster_.moment();
   if (!self->owed_since_) self->owed_since_ = sent.time;
   ProgressWord progress;
@@ -36,6 +38,12 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   if (self->of_voter_) round.read(link, directory.witness(0), mutable_bytes_in(witnesses));
   const bool answered = co_await round;
   self->has_failed_ = !answered;
+  if (answered) {
+    self->lost_contact_ = false;
+  } else if (link.fault() == LinkFault::kRestarted ? !std::exchange(self->met_restart_, true)
+                                                   : was_open && link.fault() == LinkFault::kBroken) {
+    self->lost_contact_ = true;
+  }
   if (answered)
     self->owed_since_ = self->asking_.order > sent.order ? std::optional(self->asking_.time) : std::nullopt;
   if (answered && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {

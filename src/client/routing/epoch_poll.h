@@ -31,7 +31,12 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   // no more time.
   void restart_wait(Time now) {
     if (owed_since_ && !has_failed_) owed_since_ = now;
+    met_restart_ = false;
   }
+  bool was_never_asked() const { return !owed_since_ && answered_.order == 0; }
+  // Whether a READ has failed although a server may well answer there: its connection broke, or a new process
+  // has the address. Each such event is reported once.
+  bool take_lost_contact() { return std::exchange(lost_contact_, false); }
 
   // When the latest READ that counts was sent.
   Moment sent() const { return sent_; }
@@ -54,6 +59,8 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   Moment answered_;                 // When the latest READ that was answered was sent.
   std::optional<Time> owed_since_;  // When the oldest READ was made that no answer has followed.
   bool has_failed_ = false;         // The last READ that ended got no answer.
+  bool lost_contact_ = false;
+  bool met_restart_ = false;  // Since the client was last idle.
   std::vector<Signs> signs_;
   bool of_voter_;
   WitnessTable witnesses_;

@@ -305,6 +305,34 @@ void a_client_shares_the_wrong_time_of_a_group(Stage& stage) {
   stage.world.run_for(1s);
 }
 
+// Bo is idle while the other groups are restarted, and may not even have seen his connections end.
+void a_client_with_a_wrong_time_has_missed_restarts(Stage& stage) {
+  const std::string key = key_of_shard(stage, 0);
+  call(stage, stage.client(), expiring(key, 9min));
+  ClientProcess& bo = stage.client();
+  stage.world.run_for(1s);
+  const auto is_of_his_group = [&](const ServerProcess& server) {
+    return stage.view().member_at(server.role.address) != nullptr;
+  };
+  if (stage.world.dice.below(2) == 0) bo.machine.pause();
+  for (ServerProcess& server : stage.servers) {
+    if (is_of_his_group(server)) continue;
+    server.kill();
+    server.start();
+    stage.world.run_for(1s);
+    stage.await_whole();
+  }
+  stage.ledger.most_wall_error_ms = 600'000;
+  bo.machine.set_wall_error(600'000);
+  for (ServerProcess& server : stage.servers) {
+    if (is_of_his_group(server)) server.machine.set_wall_error(600'000);
+  }
+  stage.world.run_for(5s);
+  const auto get = stage.start(bo, {.key = key});
+  bo.machine.resume();
+  expect(stage.finish(get).status == TESSERA_OK, "the lock has not expired");
+}
+
 void a_client_turns_to_another_group_while_no_keeper_runs(Stage& stage) {
   ClientProcess& ann = stage.client();
   const auto gets_at_once = [&](uint32_t shard) {
@@ -383,6 +411,10 @@ std::vector<Story> time_stories() {
        a_client_shares_the_wrong_time_of_a_group,
        {.servers = 9, .groups = 3, .shards = 3},
        {"one_group_decides"}},
+      {"AClientWithAWrongTimeHasMissedRestarts",
+       a_client_with_a_wrong_time_has_missed_restarts,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {"lost_voters_stay_lost"}},
       {"AClientTurnsToAnotherGroupWhileNoKeeperRuns",
        a_client_turns_to_another_group_while_no_keeper_runs,
        {.servers = 9, .groups = 3, .shards = 3},
