@@ -1,8 +1,6 @@
-# `patient-write-forgets-its-id` and `replayed-write-forgets-its-id`
+# `patient-write-forgets-its-id`
 
-The second is **open**.
-
-**Found by** an independent test of the core. The second was found while fixing the first.
+**Found by** an independent test of the core.
 
 **How it showed.** An increment with a request id and a timeout of an hour waited out a pause of the servers of 15 minutes, and was applied. Another client repeated it a second later, and it was applied again.
 
@@ -12,7 +10,6 @@ The second is **open**.
 
 **Cost.** A write with an id reads the clock once more, and a key keeps the id longer by the time that the write waited.
 
-**What remains.** A record that has been logged cannot change. If a failover or a paused home applies it over five minutes later, its id has less than ten left. To count from the write's deadline would mend that,
-but a program with long timeouts would then fill a key's 4,096 ids and be refused. A second write that renews the id was not tried.
+A record that is applied long after it was logged is [another bug](bug-replayed-write-forgets-its-id.md).
 
-**Tests.** The story `PatientWritesKeepTheirIds`, the mutant `ids_from_begin`, and both scripts, which take 16 minutes. The second is expected to fail.
+**Tests.** The story `PatientWritesKeepTheirIds`, the mutant `ids_from_begin`, and the script, which takes 16 minutes.

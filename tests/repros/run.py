@@ -15,7 +15,12 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 600
-TAKE_16_MINUTES = {"patient-write-forgets-its-id", "replayed-write-forgets-its-id"}
+TAKE_16_MINUTES = {
+    "orphaned-write-forgets-its-id",
+    "own-retry-outlasts-its-id",
+    "patient-write-forgets-its-id",
+    "replayed-write-forgets-its-id",
+}
 NEED_ROOT = {"local-stranger", "brief-loss-ends-waiting-request"}
 NEED_A_QUIET_MACHINE = {
     "full-after-failover",

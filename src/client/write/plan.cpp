@@ -47,6 +47,7 @@ class Planner {
   explicit Planner(const PlanInput& input);
 
   void apply(Submission& request);
+  void renew_id(const Submission& request, int64_t from_ms);
   Plan finish() &&;
 
  private:
@@ -192,6 +193,17 @@ void Planner::remember_id(const Submission& request) {
   }
 }
 
+void Planner::renew_id(const Submission& request, int64_t from_ms) {
+  // A later write may have dropped it. It then goes in front, because the last id may have written the value.
+  if (remembered(request) == nullptr && plan_.ids.size() < given_.max_request_ids)
+    plan_.ids.insert(plan_.ids.begin(), {request.id.low, request.id.high});
+  for (RequestId& id : plan_.ids) {
+    if (same_id(id, request.id)) id.forget_at_s = std::max(id.forget_at_s, forget_at_s(from_ms));
+  }
+  plan_.kept_version = version_;
+  changed_ = true;
+}
+
 Cause Planner::repeat(Submission& request) const {
   request.result.repeated = 1;
   if (request.op == TESSERA_INCREMENT && state_.present)
@@ -308,6 +320,16 @@ Plan make_plan(List<Submission>& requests, const PlanInput& input) {
   plan.blind = !input.memory_full && all_blind(requests);
   return plan;
 }
+
+Plan plan_renewal(const List<Submission>& applied, int64_t from_ms, const PlanInput& input) {
+  Planner planner(input);
+  for (const Submission& request : applied) {
+    if (has_spent_id(request)) planner.renew_id(request, from_ms);
+  }
+  return std::move(planner).finish();
+}
+
+bool has_spent_id(const Submission& request) { return request.has_id && request.result.status == TESSERA_OK; }
 
 bool all_blind(const List<Submission>& requests) {
   return !requests.empty() && std::ranges::all_of(requests, is_blind);

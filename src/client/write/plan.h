@@ -17,7 +17,8 @@ struct Plan {
   Bytes value;
   Buffer value_owner;
   std::vector<RequestId> ids;
-  size_t new_ids = 0;  // So many at the end are of this plan's requests.
+  size_t new_ids = 0;              // So many at the end are of this plan's requests.
+  tessera_version kept_version{};  // Users go on seeing this one, if it is not zero.
 
   // A write may wait for long before it is logged, and the key must remember its id from then on.
   void renew_ids(int64_t from_ms);
@@ -38,6 +39,9 @@ struct PlanInput {
 
 // Also sets each request's result, which stands only if the plan is then carried out.
 Plan make_plan(List<Submission>& requests, const PlanInput& input);
+// Has the key remember the ids of requests that it has applied, from that time on. Nothing else changes.
+Plan plan_renewal(const List<Submission>& applied, int64_t from_ms, const PlanInput& input);
+bool has_spent_id(const Submission& request);
 
 // The Unix time at which the request asks its value or mark to expire, or 0 for never.
 int64_t expiry_of(const Submission& request, int64_t now_ms);

@@ -20,7 +20,7 @@ Write::Write(Engine& engine, Cluster& cluster, const Submission& first)
       hash_(first.hash) {}
 
 Write::~Write() {
-  for (List<Submission>* requests : {&requests_, &queued_})
+  for (List<Submission>* requests : {&requests_, &queued_, &applied_})
     requests->clear_and_dispose(std::default_delete<Submission>());
 }
 
@@ -139,7 +139,7 @@ void Write::after_look() {
 
 // A write that arrived meanwhile would otherwise wait for this one's turn, and then for its own.
 void Write::admit_queued() {
-  if (queued_.empty() || logged_ || maybe_applied_) return;
+  if (queued_.empty() || logged_ || maybe_applied_ || !applied_.empty()) return;
   // Among plain puts, one ends sooner by being overwritten, which it must see happen after it began.
   if (is_among_plain_puts()) return;
   TESSERA_PROBE("queued writes joined a waiting one");
@@ -291,8 +291,7 @@ void Write::start_commit() {
     release_claim();
     return end(kNoVersions);
   }
-  if (plan_.new_ids > 0 && !TESSERA_MUTANT(ids_from_begin))
-    plan_.renew_ids(cluster_.peers().sender().clock().latest_unix_ms(cluster_.env().now()));
+  if (plan_.new_ids > 0 && !TESSERA_MUTANT(ids_from_begin)) plan_.renew_ids(latest_ms());
   const Record record{.slot = base.index,
                       .version = base.slot.granted_number(),
                       .replaced = base.slot.version(),
@@ -305,7 +304,8 @@ void Write::start_commit() {
                       .expires_at_ms = plan_.expires_at_ms,
                       .key = tombstone ? Bytes() : key_,
                       .value = plan_.value,
-                      .request_ids = bytes_in(plan_.ids)};
+                      .request_ids = bytes_in(plan_.ids),
+                      .kept_version = {plan_.kept_version.slot, plan_.kept_version.number}};
   if (awaits_room(frame_bytes(record.size()), &Write::start_commit)) return;
   const bool number_lapsed = claim_ ? claim_->lapsed() : held_on_->failed();
   // A request that has been told "not applied" must not be in the record.
@@ -319,6 +319,7 @@ void Write::start_commit() {
 
   contention_->pass_on(*route_);
   attempts_.emplace_back(record.version, record.epoch);
+  if (plan_.new_ids > 0 && !ids_logged_ms_) ids_logged_ms_ = latest_ms();
   logged_before_ = logged_.has_value();
   logged_ = {{route_->index_epoch, base.index, base.slot.version(), route_->epoch},
              logged_ ? std::min(logged_->number, record.version) : record.version,
@@ -381,21 +382,22 @@ void Write::remember_published(SlotAt published, SlotAt base, bool claimed) {
 // ---- Planning and ending ----
 
 void Write::plan(const Fetched* current, SlotAt seen) {
+  give_up_if_ids_may_be_forgotten();
   lost_a_request_ = false;
   planned_as_full_ = shard_->full();
   if (planned_as_full_ && cluster_.settings().restores) shard_->call_keeper(*route_, Call::kRoomToRestore);
   const bool judges_expiry = seen.slot.expires() && !TESSERA_MUTANT(expiry_at_begin);
   const Time seen_at = judges_expiry ? cluster_.env().now() : job_.begin.time;
-  plan_ = make_plan(requests_,
-                    {.current = current,
-                     .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record)
-                                                   : tessera_version{},
-                     .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
-                     .lives_from_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
-                     .expired_through_ms = horizon_.expired_through_ms(cluster_, seen_at),
-                     .memory_full = shard_->full(),
-                     .max_value_bytes = shard_->geometry().max_value_bytes,
-                     .max_request_ids = shard_->geometry().max_request_ids});
+  const PlanInput input{.current = current,
+                        .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record)
+                                                      : tessera_version{},
+                        .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
+                        .lives_from_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
+                        .expired_through_ms = horizon_.expired_through_ms(cluster_, seen_at),
+                        .memory_full = shard_->full(),
+                        .max_value_bytes = shard_->geometry().max_value_bytes,
+                        .max_request_ids = shard_->geometry().max_request_ids};
+  plan_ = applied_.empty() ? make_plan(requests_, input) : plan_renewal(applied_, latest_ms(), input);
 }
 
 void Write::retry() {
@@ -417,7 +419,7 @@ void Write::applied(tessera_version version) {
   for (Submission& request : requests_) {
     if (request.wrote_last) request.result.version = version;
   }
-  end({});
+  if (!awaits_renewal()) end({});
 }
 
 void Write::end(Cause cause) {
@@ -426,13 +428,14 @@ void Write::end(Cause cause) {
   if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned))
     engine_.abandoned().add(key_, *logged_);
   while (!requests_.empty()) engine_.finish(requests_.front(), cause, logged_ || maybe_applied_);
+  while (!applied_.empty()) engine_.finish(applied_.front(), {}, false);
   if (cause.status == TESSERA_OK) engine_.settle_surplus();
   engine_.retire(*this, queued_);
 }
 
 Time Write::expire(Time now) {
   Time next = Time::max();
-  for (List<Submission>* requests : {&requests_, &queued_}) {
+  for (List<Submission>* requests : {&requests_, &applied_, &queued_}) {
     const bool under_way = requests == &requests_;
     for (auto place = requests->begin(); place != requests->end();) {
       Submission& request = *place++;
@@ -440,7 +443,8 @@ Time Write::expire(Time now) {
         next = std::min(next, request.deadline);
         continue;
       }
-      engine_.finish(request, job_.delay, under_way && (logged_ || maybe_applied_));
+      engine_.finish(request, requests == &applied_ ? Cause{} : job_.delay,
+                     under_way && (logged_ || maybe_applied_));
       lost_a_request_ = lost_a_request_ || under_way;
     }
   }
