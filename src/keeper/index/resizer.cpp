@@ -58,8 +58,8 @@ bool Resizer::will_make_room(uint64_t coming) const {
 IndexSizing::Pressure Resizer::pressure() const {
   using enum IndexSizing::Pressure;
   if (will_make_room()) return kToGrow;
-  return owner_.full() && budget_.would_gain_by(slots_for(owner_.view(), segments_.totals().keys)) ? kToShrink
-                                                                                                   : kNone;
+  return owner_.full() && budget_.gain_by(slots_for(owner_.view(), segments_.totals().keys)) > 0 ? kToShrink
+                                                                                                 : kNone;
 }
 
 // At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
@@ -71,6 +71,7 @@ std::optional<IndexSizing::Wish> Resizer::find_wish() const {
       !budget_.has_room_for(sizing_.bytes_until(keys_before(most_keys(owner_.view()))) + 1,
                             wish->least_slots))
     return std::nullopt;
+  if (wish && wish->shrinks && budget_.gain_by(wish->slots) < 0) return std::nullopt;
   if (!wish || !has_many_lost_slots()) return wish;
   if (wish->slots < index.slots() || index.doubled_slots() > kMaxIndexSlots) return std::nullopt;
   uint64_t slots = index.doubled_slots();

@@ -6,18 +6,21 @@
 
 namespace tessera {
 
-const Room& Budget::room_with(uint64_t copy_extents) {
-  tenants_.copy_extents = copy_extents;
-  return rooms_.try_emplace(tenants_.copy_extents, owner_.geometry(), group_, tenants_).first->second;
+const Room& Budget::room_with(uint64_t copy_extents, uint32_t homes) {
+  if (const auto known = rooms_.find({copy_extents, homes}); known != rooms_.end()) return known->second;
+  Tenants tenants = tenants_;
+  tenants.copy_extents = copy_extents;
+  tenants.homes = homes;
+  return rooms_.try_emplace({copy_extents, homes}, owner_.geometry(), group_, tenants).first->second;
 }
 
-uint64_t Budget::quota_with(uint64_t copy_extents) {
+uint64_t Budget::quota_of(const Room& room) const {
   const uint32_t k = k_for(owner_.geometry(), group_.servers.size());
   uint64_t further_columns = 0;
   if (group_.missing > 1) {
     for (const auto& [id, state] : segments_.all()) further_columns += std::max(state.segment.k, k) - k;
   }
-  return room_with(copy_extents).quota(further_columns);
+  return room.quota(further_columns);
 }
 
 bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
@@ -26,8 +29,12 @@ bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
                           storable_bytes(geometry, quota_with(CopyLayout(geometry, index_slots).extents()));
 }
 
-bool Budget::would_gain_by(uint64_t index_slots) {
-  return planned_ && quota_with(CopyLayout(owner_.geometry(), index_slots).extents()) > quota_;
+int64_t Budget::gain_by(uint64_t index_slots) {
+  if (!planned_) return 0;
+  const uint64_t extents = CopyLayout(owner_.geometry(), index_slots).extents();
+  const uint32_t homes = count_homes(group_, owner_.geometry().m, owner_.view().spec.tuning.homes,
+                                     tenants_.ordinals.size() * extents);
+  return static_cast<int64_t>(quota_of(room_with(extents, homes))) - static_cast<int64_t>(quota_);
 }
 
 void Budget::plan() {
@@ -56,8 +63,8 @@ void Budget::weigh() {
   contents_.stored_bytes -= std::min(contents_.stored_bytes, segments_.doubtful_bytes());
   if (!planned_) return;
   const uint64_t copy_extents = copy_extents_for(owner_.view(), contents_.keys);
-  const Room& room = room_with(copy_extents);
-  quota_ = quota_with(copy_extents);
+  const Room& room = room_with(copy_extents, tenants_.homes);
+  quota_ = quota_of(room);
   storable_ = storable_bytes(geometry, quota_);
   // Room is kept for a whole log, and writers leave the log's last quarter free.
   if (owner_.env().now() < lends_until_)

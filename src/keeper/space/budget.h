@@ -26,8 +26,9 @@ class Budget {
   uint64_t spare_bytes() const { return storable_ - std::min(storable_, contents_.stored_bytes); }
   // Whether it could accept so many more beside an index of that size.
   bool has_room_for(uint64_t bytes, uint64_t index_slots);
-  // Whether it would have more room beside an index of that size than it has now.
-  bool would_gain_by(uint64_t index_slots);
+  // The segments that an index of that size would add to its quota. A smaller index can cost some, since the
+  // group's shards may then crowd onto fewer homes.
+  int64_t gain_by(uint64_t index_slots);
   // A fold has taken so much of the log, and added so much to the live records.
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
   // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
@@ -47,8 +48,9 @@ class Budget {
   void describe(Report& report);
 
  private:
-  const Room& room_with(uint64_t copy_extents);
-  uint64_t quota_with(uint64_t copy_extents);
+  const Room& room_with(uint64_t copy_extents, uint32_t homes);
+  uint64_t quota_with(uint64_t copy_extents) { return quota_of(room_with(copy_extents, tenants_.homes)); }
+  uint64_t quota_of(const Room& room) const;
 
   ShardOwner& owner_;
   SegmentTable& segments_;
@@ -57,7 +59,7 @@ class Budget {
   uint64_t revision_ = 0;  // Of the view that the next three follow from.
   Group group_;
   Tenants tenants_;
-  std::map<uint64_t, Room> rooms_;  // By the extents of a copy.
+  std::map<std::pair<uint64_t, uint32_t>, Room> rooms_;  // By the extents of a copy, and the homes.
 
   bool planned_ = false;
   uint64_t quota_ = owner_.geometry().max_segments;
