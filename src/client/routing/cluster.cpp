@@ -241,8 +241,48 @@ void Cluster::ask_all_voters() {
     if (was_idle) poll->restart_wait(begin.time);
     if (!covers(poll->sent(), begin, kRenewAfter)) poll->ask(begin, kRenewAfter, patience);
   }
+  // The open has just given them their time.
+  if (roll_calls_ > 0 && !TESSERA_MUTANT(missed_groups_have_no_say)) ask_missing_groups(begin.time, was_idle);
   // Otherwise the voters of a group that no request needs could all be replaced in time.
   if (const auto& shard = shards_[roll_calls_++ % shards_.size()]) shard->follow_voters();
+}
+
+const Spec& Cluster::any_spec() const {
+  return (*std::ranges::find_if(shards_, [](const auto& shard) { return shard != nullptr; }))->view().spec;
+}
+
+std::vector<std::string> Cluster::servers_of_missing_shards() const {
+  const Spec& spec = any_spec();
+  std::set<uint32_t> groups;
+  for (ShardId number{}; number < geometry_.shards; ++number) {
+    if (!shards_[number]) groups.insert(spec.shard_groups[number]);
+  }
+  std::vector<std::string> addresses;
+  for (const ServerSpec& server : spec.servers) {
+    if (groups.contains(server.group)) addresses.push_back(server.address);
+  }
+  return addresses;
+}
+
+void Cluster::ask_missing_groups(Time now, bool was_idle) {
+  const bool begins_wait = was_idle && !awaits_missing_until_;
+  if (begins_wait) awaits_missing_until_ = now + kWaitForOtherGroups;
+  if (now < ask_missing_at_ && !awaits_missing_groups()) return;
+  ask_missing_at_ = now + kRenewAfter;
+  for (const std::string& address : servers_of_missing_shards()) {
+    if (begins_wait) problems_.erase(address);
+    start_asking(address);
+  }
+}
+
+bool Cluster::awaits_missing_groups() {
+  if (!awaits_missing_until_ || env_.now() >= *awaits_missing_until_) return false;
+  if (2 * voters_.size() > any_spec().servers.size() && !peers_.sender().clock().has_met_dissent())
+    return false;
+  return std::ranges::any_of(servers_of_missing_shards(), [&](const std::string& address) {
+    const auto problem = problems_.find(address);
+    return problem == problems_.end() || problem->second.fault != LinkFault::kRefused;
+  });
 }
 
 void Cluster::expect_clocks() {
@@ -275,6 +315,7 @@ void Cluster::expect_clocks() {
 }
 
 bool Cluster::awaits_other_groups() {
+  if (awaits_missing_groups()) return true;
   if (!has_several_groups_ || TESSERA_MUTANT(one_group_decides)) return false;
   const ClusterClock& clock = peers_.sender().clock();
   if (clock.has_heard_most() && !clock.awaits_readings()) return false;

@@ -104,6 +104,11 @@ class Cluster {
     Time next_look;
   };
   void ask_all_voters();
+  // A group that did not answer the open has no voters yet, and would never get a say in the time.
+  const Spec& any_spec() const;
+  std::vector<std::string> servers_of_missing_shards() const;
+  void ask_missing_groups(Time now, bool was_idle);
+  bool awaits_missing_groups();
   // Tells the clock whose readings to expect: those of all voters.
   void expect_clocks();
   bool may_look(Lookout& lookout, bool news);
@@ -129,7 +134,9 @@ class Cluster {
   int jobs_ = 0;
   Time next_roll_call_ = Time::min();
   uint64_t roll_calls_ = 0;
-  bool has_several_groups_ = false;  // Among the voters whose clocks are expected.
+  Time ask_missing_at_ = Time::min();
+  std::optional<Time> awaits_missing_until_;  // Requests wait for them only once.
+  bool has_several_groups_ = false;           // Among the voters whose clocks are expected.
   bool hears_all_clocks_ = false;
   Duration longest_step_ = 5ms;
 

@@ -395,6 +395,28 @@ void a_client_with_a_wrong_time_has_missed_restarts(Stage& stage) {
   expect(stage.finish(get).status == TESSERA_OK, "the lock has not expired");
 }
 
+// Either two clocks of Bo's group are wrong, or all three and his own.
+void a_client_opens_without_the_other_groups(Stage& stage) {
+  const std::string key = key_of_shard(stage, 0);
+  call(stage, stage.client(), expiring(key, 5min));
+  stage.ledger.most_wall_error_ms = 600'000;
+  const bool shares_the_time = stage.world.dice.below(2) == 0;
+  ClientProcess& bo = stage.add_client({.silence = 1s});
+  if (shares_the_time) bo.machine.set_wall_error(600'000);
+  for (ServerProcess& server : stage.servers) {
+    if (stage.view().member_at(server.role.address) == nullptr) {
+      stage.hold(server, bo);
+      stage.world.after(5s, [&stage, &bo, &server] { stage.release(server, bo); });
+    } else if (shares_the_time || &server == &stage.home() || &server == &stage.standby()) {
+      server.machine.set_wall_error(600'000);
+    }
+  }
+  bo.start();
+  stage.await("Bo has opened", [&] { return bo.is_open(); });
+  stage.world.run_for(10s);
+  expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
+}
+
 void a_client_turns_to_another_group_while_no_keeper_runs(Stage& stage) {
   ClientProcess& ann = stage.client();
   const auto gets_at_once = [&](uint32_t shard) {
@@ -481,6 +503,10 @@ std::vector<Story> time_stories() {
        a_client_with_a_wrong_time_has_missed_restarts,
        {.servers = 9, .groups = 3, .shards = 3},
        {"lost_voters_stay_lost"}},
+      {"AClientOpensWithoutTheOtherGroups",
+       a_client_opens_without_the_other_groups,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {"missed_groups_have_no_say"}},
       {"AClientTurnsToAnotherGroupWhileNoKeeperRuns",
        a_client_turns_to_another_group_while_no_keeper_runs,
        {.servers = 9, .groups = 3, .shards = 3},
