@@ -1,4 +1,4 @@
-# What the fixes of 0.2.0 and 0.3.0 cost
+# What the fixes of 0.2.0, 0.3.0 and 0.3.1 cost
 
 `tessera compare --cases main --only tessera --warmup 20 --seconds 15`, alternately on an otherwise idle machine with 32 AMD EPYC cores, over loopback and so without encryption.
 
@@ -47,7 +47,17 @@ A killed home, measured as above. No operation failed.
 
 ## All fixes up to 0.3.0
 
-[The benchmarks](../docs/benchmarks.md#this-release) have the runs of `7f6d071` against `abd95f6`, which has the slots' anchors and the keepers' stamps. It does 12%, 11% and 7% fewer operations per CPU-second.
+These are runs of `7f6d071` against `abd95f6`, which has the slots' anchors and the keepers' stamps. It does 12%, 11% and 7% fewer operations per CPU-second.
+
+| commit | operations per CPU-second | p99, ms | resident bytes for each stored | longest wait at the kill, ms | seconds until whole |
+|---|---|---|---|---|---|
+| `7f6d071` | 172,632 | 2.3, 3.7 | 1.87 | 188 | 1.7 |
+| `abd95f6` | 151,903 | 2.7, 4.2 | 1.98 | 190 | 2.1 |
+| `7f6d071` | 176,397 | 2.4, 3.7 | 1.88 | 186 | 1.9 |
+| `abd95f6` | 157,360 | 2.8, 4.3 | 2.00 | 190 | 2.4 |
+| `7f6d071` | 175,483 | 2.4, 3.7 | 1.88 | 193 | 1.9 |
+| `abd95f6` | 163,505 | 2.6, 3.8 | 1.98 | 218 | 2.3 |
+
 The median get takes 1,196, 1,130 and 1,081 µs, against 877, 860 and 852. The host held the later commit's runs up for 17, 4 and 29 CPU-seconds, and the earlier one's for under 1.
 
 Through `tessera gateway --unordered`, on the default local cluster with `--memory 2GiB`, `redis-benchmark -c 32 --threads 4` gave these rates in thousands a second, alternately. It rounds a run's time to a quarter of a second.
@@ -59,3 +69,16 @@ Through `tessera gateway --unordered`, on the default local cluster with `--memo
 | 200,000 `INCR`s of 10,000 keys, one at a time | 47, 47, 47 | 44, 47, 44 |
 
 A get of an absent key costs about twice as much. It no longer has a copy of the index to go by, and it reads the anchors too; those two were not timed apart. Encrypted links were not timed.
+
+## All fixes up to 0.3.1
+
+[The benchmarks](../docs/benchmarks.md#this-release) have the runs of `7f6d071` against `bbf6fee`. It does 8% fewer, 1% fewer and 8% more operations per CPU-second. No change since 0.3.0 was meant to save CPU time,
+so the better figures are probably the spread of the machine.
+
+| measure | `7f6d071` | `bbf6fee` |
+|---|---|---|
+| The median get, µs | 836, 893, 942 | 1,114, 1,081, 999 |
+| The p99 of gets in the run with a killed home, ms | 6.8, 6.0, 7.7 | 5.9, 21.5, 22.3 |
+
+The longest wait at the kill is worse in each pair, by 20, 43 and 53 ms, and the rebuild takes a third longer. The host held the later commit's runs up for 37, 32 and 14 CPU-seconds, and the earlier one's for under 1.
+No fix was timed by itself.
