@@ -9,6 +9,8 @@
 **Cause.** The servers and the gateway were each paused for 150 ms at several points of a job of 3,000 writes. A pause that ended 17 to 32 ms before the last
 reply failed all of the next job, and one that ended 500 ms or more before failed none. A client may be giving up just as so late a reply arrives, and its
 close is then a reset too. Since [stalled-client-applies-twice](bug-stalled-client-applies-twice.md) was fixed, a pause of the client itself at that point does the same.
+That counts until the gateway next asks the client's socket, which is up to 10 s later after a long pause. A job that pauses and resets in each run is
+refused for as long as it recurs within 5 s, because a resend that stalls again looks the same.
 
 **What was rejected.** The gateway could trust a client that it has seen read the late reply. But a proxy on its machine reads that too, and then passes on
 the reset of a client that has timed out, whose resend would apply twice.

@@ -8,7 +8,7 @@ which had come at once, so it closed and sent its `INCRBY` again. That gave 200.
 **Cause.** The gateway remembered a client's writes only if a reply was late. It took a prompt reply as received when it left.
 
 **Fix.** A connection keeps its writes until their replies have been read. It asks the client's socket for that, 100 ms after a reply. A client that
-has read nothing for so long has stalled, and if it then resets or [closes](bug-stalled-asyncio-client-applies-twice.md) the connection, the writes that it had not read are remembered. Three things keep
+has read nothing for so long has stalled, and if it then resets the connection, the writes that it had not read are remembered. Three things keep
 innocent clients out of that.
 
 - Jedis builds a pipeline with its replies unread, reads them all in a moment, and closes with a reset. So the gateway withholds the last byte from a
@@ -21,7 +21,8 @@ Three ioredis games of 2, 20 and 200 players were blocked and paused at random f
 fix, in 22 reconnections none did, and none was missing.
 
 **What is left.** A client whose socket the gateway cannot ask is [still open](bug-stalled-remote-client-applies-twice.md). So is one that stalls
-before it has read any reply, which is byte for byte a sender that never reads.
+before it has read any reply, which is byte for byte a sender that never reads, and one that
+[reads its reply as it times out](bug-stalled-asyncio-client-applies-twice.md).
 
 **Cost.** A connection that writes asks the kernel about ten times a second, and up to 40 times while its client has stalled. With
 [hidden-close-is-told-not-applied](bug-hidden-close-is-told-not-applied.md), on a busy machine, a write took up to 7% more of the gateway's CPU time

@@ -141,15 +141,14 @@ void Connection::look_at_uptake_if_due(Time at) {
 }
 
 void Connection::end_uptake(const ClientSocket::State& closed, Time at) {
-  // One that is still owed replies may have closed only its sending side, and one that has quit meant to go.
-  const bool left = closed.reset || (!owes_client() && closed.unread_bytes == 0 && !session_.quitting);
   // Replies are also dropped by a client whose buffer is full, as one's is that reads after it has sent all.
   const bool lost = closed.losing && socket_->sent_bytes() - closed.acknowledged_bytes < kSurelyFits;
   if (lost) {
     uptake_.look_from_afar(closed.acknowledged_bytes, at);
     resends_.note_read(uptake_.read_writes());
   }
-  if (lost || (left && uptake_.stalled())) resends_.abandon_unread(at);
+  // One that closes in order has read its replies, or is still there to read them.
+  if (lost || (closed.reset && uptake_.stalled())) resends_.abandon_unread(at);
   uptake_.note_close();
   socket_->stop_watching();
   socket_->release();

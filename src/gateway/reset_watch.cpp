@@ -8,7 +8,7 @@ ResetWatch::ResetWatch() : epoll_(net::or_throw(::epoll_create1(EPOLL_CLOEXEC), 
 
 ResetWatch::Entry::Entry(ResetWatch& watch, int socket) : watch_(watch), socket_(socket) {
   ++watch_.sockets_;
-  epoll_event event{.events = EPOLLHUP | EPOLLRDHUP};
+  epoll_event event{.events = EPOLLHUP};
   ::epoll_ctl(watch_.epoll_.get(), EPOLL_CTL_ADD, socket_, &event);
 }
 

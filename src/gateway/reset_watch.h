@@ -1,4 +1,4 @@
-// Tells any thread that a client has reset or closed its connection, before its own thread has seen that.
+// Tells any thread that a client has reset its connection, before that connection's own thread has seen it.
 #pragma once
 
 #include <atomic>
@@ -24,7 +24,7 @@ class ResetWatch {
 
   ResetWatch();
 
-  // Whether any of the sockets has been reset or closed.
+  // Whether any of the sockets has been reset.
   bool has_any() const;
 
  private:

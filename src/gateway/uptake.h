@@ -1,8 +1,8 @@
 // How far a client has read its replies, and whether it has stalled.
 //
-// A client whose own process is held up can time out with prompt replies unread. Its close is then a reset,
-// unless it reads them as it wakes, and drops them. A client that has had every reply can close in either way
-// too, so only what was seen before tells the two apart.
+// A client whose own process is held up can time out with prompt replies unread. Its close is then a reset.
+// Some clients close with a reset after they have read everything, so only what was seen before tells the two
+// apart.
 #pragma once
 
 #include <boost/container/deque.hpp>

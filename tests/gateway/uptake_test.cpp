@@ -103,6 +103,18 @@ TEST(Stalling, AClientGetsEveryByteHoweverItGoesOn) {
   }
 }
 
+TEST(Stalling, AClientThatReadsLateAndClosesInOrderHasNotTimedOut) {
+  const InProcess gateway;
+  for (int run = 1; run <= 3; ++run) {
+    RawClient redis = gateway.connect();
+    ASSERT_EQ(redis("PING"), "+PONG\r\n");
+    redis.send("INCR runs\r\n");
+    wait_for_commands(gateway, 2 * run);
+    std::this_thread::sleep_for(500ms);
+    ASSERT_EQ(redis.reply(), integer(run));
+  }
+}
+
 TEST(Stalling, OnlyTheWritesWhoseRepliesWereUnreadAreRemembered) {
   const InProcess gateway;
   RawClient again = gateway.connect();
