@@ -6,9 +6,8 @@
 
 **Cause.** A client that opens waits up to a second for the clocks of the other groups, and the gateway opened its threads' clients one after another.
 
-**Fix.** Each client opens on a thread of its own. The next begins when the last has opened, or after 100 ms. They do not all begin at once, because the configuration may come through a pipe,
-which has to be read in turns.
+**Fix.** Each client opens on a thread of its own. The next begins when the last has opened, or after 100 ms.
 
-**Cost.** A pipe that takes over 100 ms to hand the file over can now have two readers, and the gateway then fails to start. One thread, or a plain file, avoids that.
+**Cost.** None is left. At first [a slow pipe could have two readers](bug-slow-pipe-stops-a-gateway.md). With a pipe, the clients now open one after another, as they did.
 
 **Test.** The script.

@@ -237,12 +237,22 @@ std::optional<Config> parse_config(std::string_view text, const std::string& nam
 
 namespace {
 
-std::vector<std::string> servers_in(const std::string& path) {
+std::string name_of(const std::string& path) {
+  const char* from_environment = std::getenv("TESSERA_CONFIG");  // NOLINT(concurrency-mt-unsafe)
+  return path.empty() && from_environment != nullptr ? from_environment : path;
+}
+
+std::filesystem::path secret_of(const Config& config, const std::string& name) {
+  return std::filesystem::path(name).parent_path() / config.secret_file;
+}
+
+// It is empty for a file that cannot be read.
+Config peek_at(const std::string& path) {
   try {
-    // A pipe has given what it had, and would block.
+    // A pipe gives what it has only once, and then blocks.
     if (!std::filesystem::is_regular_file(path)) return {};
     std::string ignored;
-    return parse_config(read_file(path), path, ignored).value_or(Config{}).client.servers;
+    return parse_config(read_file(path), path, ignored).value_or(Config{});
   } catch (const std::exception&) {
     return {};
   }
@@ -260,7 +270,7 @@ class Rereader {
     const std::scoped_lock lock(mutex_);
     if (!reading_.valid()) {
       const auto read = std::make_shared<std::packaged_task<std::vector<std::string>()>>(
-          [path = path_] { return servers_in(path); });
+          [path = path_] { return peek_at(path).client.servers; });
       std::future<std::vector<std::string>> servers = read->get_future();
       try {
         net::start_guest_thread("tessera-config", [read] { (*read)(); }).detach();
@@ -287,8 +297,7 @@ class Rereader {
 }  // namespace
 
 std::optional<Config> load_config(const std::string& path, std::string& error) {
-  const char* from_environment = std::getenv("TESSERA_CONFIG");  // NOLINT(concurrency-mt-unsafe)
-  const std::string name = path.empty() && from_environment != nullptr ? from_environment : path;
+  const std::string name = name_of(path);
   if (name.empty()) {
     error = "no configuration file: name one (--config F), or set TESSERA_CONFIG";
     return std::nullopt;
@@ -296,8 +305,7 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
   try {
     std::optional<Config> config = parse_config(read_file(name), name, error);
     if (config) {
-      config->client.secret.value =
-          net::read_secret(std::filesystem::path(name).parent_path() / config->secret_file);
+      config->client.secret.value = net::read_secret(secret_of(*config, name));
       const auto rereader =
           std::make_shared<Rereader>(std::filesystem::absolute(name).string(), config->client.servers);
       config->client.reread_servers = [rereader] { return (*rereader)(); };
@@ -307,6 +315,13 @@ std::optional<Config> load_config(const std::string& path, std::string& error) {
     error = problem.what();
     return std::nullopt;
   }
+}
+
+bool is_in_regular_files(const std::string& path) {
+  const std::string name = name_of(path);
+  const Config config = peek_at(name);
+  std::error_code ignored;
+  return !config.secret_file.empty() && std::filesystem::is_regular_file(secret_of(config, name), ignored);
 }
 
 std::string format_config(const Config& config) {

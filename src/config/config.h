@@ -29,6 +29,9 @@ std::optional<Config> load_config(const std::string& path, std::string& error);
 // The same for text that is in memory, without reading the secret. Errors call the text `name`.
 std::optional<Config> parse_config(std::string_view text, const std::string& name, std::string& error);
 
+// Whether the file and its secret are regular files. A pipe takes one reader at a time, and this opens none.
+bool is_in_regular_files(const std::string& path);
+
 // The text of a file with these servers, etcd settings and secret file. It leaves [client] out.
 std::string format_config(const Config& config);
 

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "command/options.h"
+#include "config/config.h"
 #include "gateway/heap.h"
 #include "gateway/server.h"
 #include "metrics/endpoint.h"
@@ -73,12 +74,17 @@ uint64_t connections_that_fit(uint64_t wanted, unsigned threads) {
 std::vector<Client> open_clients(unsigned count, uint64_t bytes) {
   ClientOptions options;
   options.max_in_flight_mib = std::clamp<uint64_t>(bytes / count / kMiB, 4, 256);
-  // They take turns, because their file may be a pipe. But each waits for a group that is silent, and those
-  // waits must not add up.
+  // Each waits for a group that is silent, and those waits should not add up. But each reads the files too,
+  // and two that read one pipe would share its bytes.
+  const bool may_overlap = is_in_regular_files("");
   std::vector<std::future<Client>> opening(count);
   for (std::future<Client>& each : opening) {
     each = std::async(std::launch::async, [&options] { return Client(options); });
-    each.wait_for(kTurnToOpen);
+    if (may_overlap) {
+      each.wait_for(kTurnToOpen);
+    } else {
+      each.wait();
+    }
   }
   std::vector<Client> clients;
   for (std::future<Client>& each : opening) {

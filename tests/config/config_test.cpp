@@ -43,6 +43,17 @@ TEST(Config, APipeIsReadOnlyOnce) {
   EXPECT_THAT(again.get(), ElementsAre("a:1"));
 }
 
+TEST(Config, APipeIsToldFromARegularFileWithoutBeingOpened) {
+  for (const std::string pipe : {"c.toml", "s", "neither"}) {
+    const support::TempDir dir;
+    support::write_file(dir.path() / "c.toml", kLeast);
+    support::write_file(dir.path() / "s", "open sesame");
+    std::filesystem::remove(dir.path() / pipe);
+    ASSERT_EQ(::mkfifo((dir.path() / pipe).c_str(), 0600), 0);
+    EXPECT_EQ(is_in_regular_files(dir.path() / "c.toml"), pipe == "neither") << pipe;
+  }
+}
+
 // A lease makes every open of the file wait.
 TEST(Config, AFileThatHangsHoldsUpNoCallerAndIsReadInTheEnd) {
   const support::TempDir dir;
