@@ -10,7 +10,7 @@
 reply failed all of the next job, and one that ended 500 ms or more before failed none. A client may be giving up just as so late a reply arrives, and its
 close is then a reset too. Since [stalled-client-applies-twice](bug-stalled-client-applies-twice.md) was fixed, a pause of the client itself at that point does the same.
 That counts until the gateway next asks the client's socket, which is up to 10 s later after a long pause. A job that pauses and resets in each run is
-refused for as long as it recurs within 5 s, because a resend that stalls again looks the same.
+[refused for as long as it recurs](bug-late-reader-that-resets-is-refused.md).
 
 **What was rejected.** The gateway could trust a client that it has seen read the late reply. But a proxy on its machine reads that too, and then passes on
 the reset of a client that has timed out, whose resend would apply twice.
