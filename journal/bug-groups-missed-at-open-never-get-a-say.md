@@ -10,6 +10,6 @@
 
 **Cost.** A client that opened while half of all servers were silent waits for a second once more, if they still are. To wait after every idle time would hold up the healthy groups' keys for the whole outage.
 
-**What remains.** A client that makes requests while the other groups still leave it unanswered is `cut-off-client-shares-a-wrong-time`. If it then idles while they return, its next request does not wait for them either.
+**What remains.** A client that makes requests while the other groups still leave it unanswered is `cut-off-client-shares-a-wrong-time`. If it then idles while they return, its next request waits for them [only if its own clock was overruled](bug-groups-that-return-later-are-not-waited-for.md).
 
 **Tests.** The story `AClientOpensWithoutTheOtherGroups`, the mutant `missed_groups_have_no_say`, and the script.

@@ -85,6 +85,8 @@ bool ClusterClock::has_heard(uint64_t incarnation) const {
   return reading != readings_.end() && counts(reading->second);
 }
 
+bool ClusterClock::overrules_own_clock() const { return std::chrono::abs(own_error()) > kDissent; }
+
 bool ClusterClock::has_heard_most_of(const Group& group) const {
   const auto is_heard = [this](uint64_t server) { return has_heard(server); };
   return 2 * std::ranges::count_if(group, is_heard) > std::ssize(group);

@@ -89,6 +89,7 @@ class Cluster {
   bool in_batch() { return peers_.sender().lockstep > 0ms; }
   void count_jobs(int change) {
     jobs_ += change;
+    ran_out_of_jobs_ = ran_out_of_jobs_ || jobs_ == 0;
     // The last few of a batch stay in step too.
     if (batching() || jobs_ == 0) peers_.sender().lockstep = batching() ? longest_step_ : 0ms;
   }
@@ -132,11 +133,12 @@ class Cluster {
   tessera_stats stats_{};
   uint64_t moments_ = 0;
   int jobs_ = 0;
+  bool ran_out_of_jobs_ = false;  // Since the last roll call.
   Time next_roll_call_ = Time::min();
   uint64_t roll_calls_ = 0;
   Time ask_missing_at_ = Time::min();
-  std::optional<Time> awaits_missing_until_;  // Requests wait for them only once.
-  bool has_several_groups_ = false;           // Among the voters whose clocks are expected.
+  std::optional<Time> awaits_missing_until_;
+  bool has_several_groups_ = false;  // Among the voters whose clocks are expected.
   bool hears_all_clocks_ = false;
   Duration longest_step_ = 5ms;
 

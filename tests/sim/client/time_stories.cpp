@@ -417,6 +417,42 @@ void a_client_opens_without_the_other_groups(Stage& stage) {
   expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
 }
 
+// Bo's clock is right, and two of his group's are wrong.
+void the_other_groups_return_after_a_clients_first_gets(Stage& stage) {
+  const std::string key = key_of_shard(stage, 0);
+  stage.put(stage.client(), key, "no expiry");
+  ClientProcess& bo = stage.add_client({.silence = 1s});
+  std::vector<ServerProcess*> others;
+  for (ServerProcess& server : stage.servers) {
+    if (stage.view().member_at(server.role.address) == nullptr) others.push_back(&server);
+  }
+  for (ServerProcess* server : others) stage.hold(*server, bo);
+  stage.ledger.most_wall_error_ms = 600'000;
+  stage.home().machine.set_wall_error(600'000);
+  stage.standby().machine.set_wall_error(600'000);
+  bo.start();
+  stage.await("Bo has opened", [&] { return bo.is_open(); });
+  for (int i = 0; i < 2; ++i) {
+    stage.world.run_for(2s);
+    expect(stage.get(bo, key).status == TESSERA_OK, "Bo's own group serves him");
+  }
+  stage.world.run_for(2s);
+  const Stage::Pending slow = stage.start(bo, {.op = TESSERA_GET, .key = key});
+  while (!*slow) {
+    stage.world.run_for(20ms);
+    bo.machine.pause();
+    stage.world.run_for(1200ms);
+    bo.machine.resume();
+  }
+  expect(stage.finish(slow).status == TESSERA_OK, "the wait does not begin again at each poll");
+  call(stage, stage.client(), expiring(key, 5min));
+  stage.world.run_for(10s);
+  // They are further away than Bo's own group.
+  for (ServerProcess* server : others)
+    stage.world.after(50ms, [&stage, &bo, server] { stage.release(*server, bo); });
+  expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
+}
+
 void a_client_turns_to_another_group_while_no_keeper_runs(Stage& stage) {
   ClientProcess& ann = stage.client();
   const auto gets_at_once = [&](uint32_t shard) {
@@ -507,6 +543,10 @@ std::vector<Story> time_stories() {
        a_client_opens_without_the_other_groups,
        {.servers = 9, .groups = 3, .shards = 3},
        {"missed_groups_have_no_say"}},
+      {"TheOtherGroupsReturnAfterAClientsFirstGets",
+       the_other_groups_return_after_a_clients_first_gets,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {"missed_groups_get_one_wait"}},
       {"AClientTurnsToAnotherGroupWhileNoKeeperRuns",
        a_client_turns_to_another_group_while_no_keeper_runs,
        {.servers = 9, .groups = 3, .shards = 3},
