@@ -7,8 +7,11 @@ namespace tessera {
 
 class Store::Impl {
  public:
-  Impl(Env& env, ClientSettings settings)
-      : env_(env), settings_(settings), cluster_(env, std::move(settings)) {}
+  Impl(Env& env, ClientSettings settings, AbandonedRecords* shared)
+      : env_(env),
+        settings_(settings),
+        cluster_(env, std::move(settings)),
+        engine_(cluster_, results_, shared != nullptr ? *shared : own_abandoned_) {}
 
   tessera_status submit(const tessera_request& given, uint64_t tag) {
     if (reaches_limit(given, results_.in_flight(), settings_.max_in_flight) ||
@@ -87,14 +90,18 @@ class Store::Impl {
   Cluster cluster_;
   std::string error_;
   Results results_{cluster_.stats()};
-  Engine engine_{cluster_, results_};
+  AbandonedRecords own_abandoned_;
+  Engine engine_;
 };
 
 size_t Sharding::shard_of(tessera_bytes key) const {
   return static_cast<size_t>(KeyHash(bytes(key), hash_seed).shard(shards));
 }
 
-Store::Store(Env& env, ClientSettings settings) : impl_(std::make_unique<Impl>(env, std::move(settings))) {}
+Store::Store(Env& env, ClientSettings settings)
+    : impl_(std::make_unique<Impl>(env, std::move(settings), nullptr)) {}
+Store::Store(Env& env, ClientSettings settings, AbandonedRecords& abandoned)
+    : impl_(std::make_unique<Impl>(env, std::move(settings), &abandoned)) {}
 Store::~Store() = default;
 
 Task<Verdict> Store::open() { return impl_->cluster_.open(); }

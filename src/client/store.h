@@ -11,6 +11,8 @@
 
 namespace tessera {
 
+class AbandonedRecords;
+
 struct Verdict {
   tessera_status status = TESSERA_OK;
   std::string message;
@@ -27,6 +29,8 @@ struct Sharding {
 class Store {
  public:
   Store(Env& env, ClientSettings settings);
+  // For one of several stores that serve a client in turn. They share `abandoned`, which must outlast them.
+  Store(Env& env, ClientSettings settings, AbandonedRecords& abandoned);
   ~Store();
 
   // Learns the cluster from its servers. Submit only after this has succeeded. It may be tried again.

@@ -52,7 +52,7 @@ void Driver::discard_store() noexcept {
 }
 
 void Driver::start_opening() {
-  if (!store_) store_.emplace(loop_, settings_);
+  if (!store_) store_.emplace(loop_, settings_, abandoned_);
   opening_.emplace().spawn(open());
 }
 

@@ -7,6 +7,7 @@
 #include <bitset>
 
 #include "client/store.h"
+#include "client/write/abandoned.h"
 #include "library/intake.h"
 #include "net/loop.h"
 
@@ -95,6 +96,7 @@ class Driver {
 
   ClientSettings settings_;
   net::Loop loop_;
+  AbandonedRecords abandoned_;
   std::optional<Store> store_;
   bool broken_ = false;  // The store met an exception, and is kept only for the results that it has lent.
   Verdict verdict_;

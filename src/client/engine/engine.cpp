@@ -16,14 +16,17 @@ bool is_older(const Operation& a, const Operation& b) { return a.turn().number <
 
 }  // namespace
 
-Engine::Engine(Cluster& cluster, Results& results)
+Engine::Engine(Cluster& cluster, Results& results, AbandonedRecords& abandoned)
     : cluster_(cluster),
       env_(cluster.env()),
       results_(results),
+      abandoned_(abandoned),
       start_timer_(env_, [this] { start_in_phase(); }),
       hold_timer_(env_, [this] { start_fresh(); }),
       lateness_timer_(env_, [this] { check_lateness(); }),
-      watch_timer_(env_, [this] { watch(); }) {}
+      watch_timer_(env_, [this] { watch(); }) {
+  abandoned_.take_in_notes();
+}
 
 Engine::~Engine() {
   tasks_.reset();

@@ -15,7 +15,7 @@ class Write;
 
 class Engine {
  public:
-  Engine(Cluster& cluster, Results& results);
+  Engine(Cluster& cluster, Results& results, AbandonedRecords& abandoned);
   Engine(const Engine&) = delete;
   ~Engine();
 
@@ -79,10 +79,10 @@ class Engine {
   Cluster& cluster_;
   Env& env_;
   Results& results_;
+  AbandonedRecords& abandoned_;
 
   KeyTable<Write> writes_;    // All that have not ended.
   KeyTable<Get> fresh_gets_;  // Only one that has not started can answer another request.
-  AbandonedRecords abandoned_;
   List<Operation> fresh_;
   List<Operation> running_;
   List<Operation> awaiting_memory_;

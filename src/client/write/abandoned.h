@@ -7,6 +7,8 @@
 #include <map>
 #include <string>
 
+#include "base/buffer.h"
+#include "base/task.h"
 #include "format/slot.h"
 
 namespace tessera {
@@ -19,8 +21,27 @@ struct LoggedAt {
   Epoch epoch;
 };
 
+// They outlast a store that is discarded after a failed allocation, and pass to the next one.
 class AbandonedRecords {
  public:
+  // A write allocates this before it logs, so that it can leave its record here when no memory is to be had.
+  struct Note : ListHook, Pooled {
+    Buffer data;  // It holds the key.
+    Bytes key;
+    LoggedAt at{};
+  };
+
+  AbandonedRecords() = default;
+  AbandonedRecords(const AbandonedRecords&) = delete;
+  ~AbandonedRecords() { notes_.clear_and_dispose(std::default_delete<Note>()); }
+
+  // For a write that is destroyed before it has ended. Its record counts once take_in_notes() has returned.
+  void leave(std::unique_ptr<Note> note) noexcept { notes_.push_back(*note.release()); }
+  void take_in_notes() {
+    for (; !notes_.empty(); notes_.pop_front_and_dispose(std::default_delete<Note>()))
+      add(notes_.front().key, notes_.front().at);
+  }
+
   void add(Bytes key, const LoggedAt& at) { records_.insert_or_assign(std::string(key), at); }
 
   const LoggedAt* find(Bytes key) const {
@@ -42,6 +63,7 @@ class AbandonedRecords {
 
  private:
   std::map<std::string, LoggedAt, std::less<>> records_;
+  List<Note> notes_;
   std::string last_surplus_;
 };
 

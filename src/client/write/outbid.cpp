@@ -9,7 +9,9 @@ namespace tessera {
 bool Write::awaits_abandoned_record() {
   const LoggedAt* abandoned = engine_.abandoned().find(key_);
   if (abandoned == nullptr) return false;
-  if (abandoned->index_epoch != route_->index_epoch || route_->replayed_epoch > abandoned->epoch) {
+  // An earlier store's record may even be of a cluster that has been created anew since.
+  if (abandoned->index_epoch != route_->index_epoch || route_->replayed_epoch > abandoned->epoch ||
+      abandoned->index >= route_->layout.slots()) {
     engine_.abandoned().remove(key_);
     return false;
   }

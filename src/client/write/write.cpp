@@ -20,6 +20,12 @@ Write::Write(Engine& engine, Cluster& cluster, const Submission& first)
       hash_(first.hash) {}
 
 Write::~Write() {
+  if (note_ && logged_) {
+    note_->data = data_;
+    note_->key = key_;
+    note_->at = static_cast<const LoggedAt&>(*logged_);
+    engine_.abandoned().leave(std::move(note_));
+  }
   for (List<Submission>* requests : {&requests_, &queued_, &applied_})
     requests->clear_and_dispose(std::default_delete<Submission>());
 }
@@ -317,6 +323,7 @@ void Write::start_commit() {
     return resume();
   }
 
+  if (!note_) note_ = std::make_unique<AbandonedRecords::Note>();
   contention_->pass_on(*route_);
   attempts_.emplace_back(record.version, record.epoch);
   if (plan_.new_ids > 0 && !ids_logged_ms_) ids_logged_ms_ = latest_ms();
@@ -427,6 +434,7 @@ void Write::end(Cause cause) {
   if (contention_ && route_) contention_->withdraw(*route_);
   if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned))
     engine_.abandoned().add(key_, *logged_);
+  note_.reset();
   while (!requests_.empty()) engine_.finish(requests_.front(), cause, logged_ || maybe_applied_);
   while (!applied_.empty()) engine_.finish(applied_.front(), {}, false);
   if (cause.status == TESSERA_OK) engine_.settle_surplus();

@@ -194,6 +194,7 @@ class Write final : public Commit {
   bool maybe_applied_ = false;    // An earlier record's fate was hidden, and planning afresh is safe.
   uint32_t next_in_buckets_ = 0;  // How far a search of `buckets_` has come.
   std::optional<Logged> logged_;
+  std::unique_ptr<AbandonedRecords::Note> note_;  // Set from before the first record until the write ends.
   // The number and epoch of each record that `logged_` stands for. No other write of the slot has the same.
   boost::container::small_vector<std::pair<SlotVersion, RecordEpoch>, 1> attempts_;
   std::optional<int64_t> ids_logged_ms_;  // The first time, in any record that may have been applied.
