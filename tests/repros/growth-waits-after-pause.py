@@ -2,8 +2,8 @@
 """Once paused servers are back, new keys can be created within 10 s.
 
 Promises: C21 and C14 (docs/promises.md: if they were only paused "everything returns", and service resumes
-within 10 s). Two holders of blocks at 4+1 are paused for about 35 s, while keys are created and the index
-fills up. That it cannot grow meanwhile is documented. In the control they are paused for 3 s.
+within 10 s). Two holders of blocks at 4+1 are paused while keys are created and the index fills up, and for
+35 s more. That it cannot grow meanwhile is documented. In the control they return as soon as it is full.
 
 Each rehash that meets an unreadable record doubles the wait before the next, up to 60 s. The servers' return
 once did not end that wait, so inserts went on failing for about as long as the pause had lasted.
@@ -56,13 +56,14 @@ with ByHand(servers=7, shards=1, fold_age_ms=200, memory="64MiB") as cluster:
     paused = [cluster.node_at(s["address"]) for s in sorted(holders, key=lambda s: -s["allocated_bytes"])[:2]]
     for server in paused:
         cluster.processes[server].send_signal(signal.SIGSTOP)
-    start = time.monotonic()
     time.sleep(2)
     lap = 0
-    while "must grow" not in cluster.output(create, f"new{(lap := lap + 1)}:", 1000)["message"]:
-        if lap > 100:
-            sys.exit("the index did not fill during the pause")
-    time.sleep(max(start + (3 if CONTROL else 35) - time.monotonic(), 0))
+    # The waits double from when the index fills, so the pause counts from then. It must end full too.
+    for pause_s in (0, 0 if CONTROL else 35):
+        time.sleep(pause_s)
+        while "must grow" not in cluster.output(create, f"new{(lap := lap + 1)}:", 1000)["message"]:
+            if lap > 100:
+                sys.exit("the index did not fill during the pause")
     for server in paused:
         cluster.processes[server].send_signal(signal.SIGCONT)
     back, last = time.monotonic(), None
