@@ -23,6 +23,7 @@ struct ServerReading {
   std::shared_ptr<Link> link;  // Null unless it answered.
   std::vector<ExtentEntry> extents;
   std::vector<EpochWord> epochs;
+  Word joined;
   Duration round_trip{0};
   std::optional<uint64_t> life;  // Empty if its memory has gone back in time.
 };
@@ -167,6 +168,7 @@ class Inspection {
     Round round;
     if (header == RegionHeader::of(geometry)) {
       reading.extents.resize(reading.link->welcome().region_bytes / geometry.extent_bytes);
+      round.read(*reading.link, kJoinedAt, mutable_bytes_of(reading.joined));
       round.read(*reading.link, directory.extent_entry(0), mutable_bytes_in(reading.extents));
       for (ShardId shard{}; shard < geometry.shards; ++shard) {
         round.read(*reading.link, directory.signs(shard), mutable_bytes_of(reading.epochs[shard]));
@@ -427,6 +429,7 @@ class Inspection {
       server.objection = "the others would have no room to take the place of " + spec.address;
     if (const auto found = servers_.find(spec.address); found != servers_.end()) {
       server.reachable = server.joined = true;
+      if (found->second.joined != Word{}) server.joined_at_ms = found->second.joined.low;
       server.region_bytes = found->second.link->welcome().region_bytes;
       server.allocated_bytes =
           (found->second.extents.size() - std::ranges::count_if(found->second.extents, &ExtentEntry::free)) *

@@ -32,6 +32,7 @@ struct ServerStatus {
   uint32_t homes = 0;
   uint32_t standbys = 0;
   uint64_t incarnation = 0;
+  std::optional<uint64_t> joined_at_ms;  // Empty if it does not answer, or no keeper has claimed it.
   uint64_t region_bytes = 0;
   uint64_t allocated_bytes = 0;
   Duration clock_error{0};  // How far its machine's clock is ahead of the cluster's time.

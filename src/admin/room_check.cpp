@@ -11,6 +11,9 @@
 namespace tessera {
 namespace {
 
+// Servers that have yet to join, or to return, are taken to do so after all others and in the spec's order.
+constexpr uint64_t kJoinsLater = uint64_t{1} << 63;
+
 // The view that a shard would come to have under this spec. Without a status, every server counts as up.
 View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
   View view{.shard = shard, .spec = spec};
@@ -21,7 +24,7 @@ View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
     view.members.push_back(
         {.id = id,
          .address = server.address,
-         .joined_at_ms = id,
+         .joined_at_ms = (seen != nullptr ? seen->joined_at_ms : std::nullopt).value_or(kJoinsLater + id),
          .up = seen == nullptr || seen->reachable,
          .region_bytes = seen != nullptr && seen->reachable ? seen->region_bytes : server.memory_bytes,
          .rack = seen != nullptr ? seen->rack : server.rack});

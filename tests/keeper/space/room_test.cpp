@@ -176,6 +176,7 @@ ClusterStatus status_of(const View& view, uint64_t percent) {
     status.servers.push_back({.address = member.address,
                               .rack = member.rack,
                               .reachable = member.up,
+                              .joined_at_ms = member.joined_at_ms,
                               .region_bytes = member.region_bytes});
   const uint64_t stored_bytes = storable_bytes(view.geometry(), room_of(view).quota()) * percent / 100;
   for (ShardId shard{}; shard < view.geometry().shards; ++shard)
@@ -212,6 +213,21 @@ TEST(RoomCheck, ADeadServerStaysListedIfTheRestCouldNotKeepRoomForALoss) {
   removed.servers.pop_back();
   EXPECT_TRUE(find_lack_of_room(status_of(view, 90), removed));
   EXPECT_FALSE(find_lack_of_room(status_of(view, 50), removed));
+}
+
+TEST(RoomCheck, GoesByTheOrderInWhichServersJoined) {
+  // The other seven have less room once the first has restarted.
+  for (const uint64_t joined_at_ms : {0, 100}) {
+    View view = view_of(3, 1, std::vector<uint64_t>(8, 192), "abcdeabf");
+    view.members[0].joined_at_ms = joined_at_ms;
+    ClusterStatus status = status_of(view, 0);
+    view.spec.servers[7].draining = true;
+    const uint64_t room = storable_bytes(view.geometry(), room_of(view).quota());
+    for (const uint64_t stored_bytes : {room - 1, room}) {
+      for (ShardStatus& shard : status.shards) shard.stored_bytes = stored_bytes;
+      EXPECT_EQ(find_lack_of_room(status, view.spec).has_value(), stored_bytes == room) << joined_at_ms;
+    }
+  }
 }
 
 TEST(Room, ADrainThatSendsAShardAwayKeepsTheQuota) {
