@@ -9,8 +9,8 @@
 
 **Tried, and not enough.** The second fix at first changed only the 45%, and the script still failed.
 
-**Cost.** After a load that pauses and goes on, or after waves, an index can stay several times too large for that long, and `usable_bytes` is lower meanwhile. A shard that fills up then refuses puts for the few seconds that the shrink takes.
+**Cost.** After a load that pauses and goes on, or after waves, an index can stay several times too large for that long, and `usable_bytes` is lower meanwhile. That [had to be bounded](bug-held-index-refuses-puts.md).
 
-**Not mended.** A new keeper of the shard starts again at 30 s. Waves that fill a shard each time, or that are more than an hour apart, still resize its index each time.
+**Not mended.** A new keeper of the shard starts again at 30 s. Waves whose index takes over an eighth of the room that is left, or that are more than an hour apart, still resize its index each time.
 
 **Tests.** `Sizing.WavesOfKeysCauseEverFewerRehashes`, `Sizing.AFullShardTakesWhatItsIndexCanSpare`, `Sizing.AFullShardReturnsToSuchASizeOnlyWithFewerKeys`, and the two scripts.

@@ -98,8 +98,8 @@ std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, P
                 !blocks_inserts && keys_ <= most_keys(view)};
   }
 
+  if (now < held_until_ && pressure == Pressure::kNone) return std::nullopt;
   const bool pressed = pressure == Pressure::kToShrink;
-  if (now < held_until_ && !pressed) return std::nullopt;
   // Room that was taken for keys which never came goes back in full, as does room that records need.
   // Otherwise a rehash must gain much.
   const double least_load = grew_ahead_ || pressed ? loads_of(view).usual - 0.03 : loads_of(view).least;

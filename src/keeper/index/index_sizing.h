@@ -38,7 +38,7 @@ class IndexSizing {
     bool shrinks = false;
   };
   // What the shard's room calls for, although the keys do not.
-  enum class Pressure { kNone, kToGrow, kToShrink };
+  enum class Pressure { kNone, kToGrow, kToEndHold, kToShrink };
 
   // Call it often, with the keys that have been folded and their live bytes.
   void observe(Time now, uint64_t keys, uint64_t live_bytes);

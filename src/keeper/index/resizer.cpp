@@ -14,6 +14,8 @@ using Progress = Rehash::Progress;
 constexpr Duration kBetweenOverflowChecks = 1s;
 constexpr Duration kLeastPatience = 100ms;
 constexpr uint64_t kFewLostIn = 64;  // Slots.
+// An index that stays large for the next wave of keys may take so much of the room that is left.
+constexpr uint64_t kHoldCostsOneIn = 8;
 constexpr uint64_t kOverflowSample = 1024;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
 constexpr double kCrowdedOverflow = 0.1;
@@ -58,8 +60,11 @@ bool Resizer::will_make_room(uint64_t coming) const {
 IndexSizing::Pressure Resizer::pressure() const {
   using enum IndexSizing::Pressure;
   if (will_make_room()) return kToGrow;
-  return owner_.full() && budget_.gain_by(slots_for(owner_.view(), segments_.totals().keys)) > 0 ? kToShrink
-                                                                                                 : kNone;
+  const int64_t gain = budget_.gain_by(slots_for(owner_.view(), segments_.totals().keys));
+  if (gain <= 0) return kNone;
+  if (owner_.full()) return kToShrink;
+  return storable_bytes(owner_.geometry(), gain) > budget_.spare_bytes() / kHoldCostsOneIn ? kToEndHold
+                                                                                           : kNone;
 }
 
 // At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.

@@ -152,6 +152,21 @@ TEST_F(Sizing, AFullShardTakesWhatItsIndexCanSpare) {
   EXPECT_EQ(rehashes_, 0);
 }
 
+TEST_F(Sizing, StaysLargeForWavesOnlyWhileTheRoomIsNotMissed) {
+  run(10s, 100'000);
+  run(60s, 0);
+  run_waves(30, 2'000'000);
+  ASSERT_LT(load(), 0.45);
+  pressure_ = IndexSizing::Pressure::kToEndHold;
+  run(10s, 0);
+  EXPECT_GE(load(), 0.72);
+
+  rehashes_ = 0;
+  run(2s, -100'000);
+  run(60s, 0);
+  EXPECT_EQ(rehashes_, 0) << "a shard that is not full still shrinks only for a large gain";
+}
+
 TEST_F(Sizing, NeverReturnsToASizeAtWhichInsertsWaited) {
   run(10s, 100'000);
   run(60s, 0);
