@@ -2,7 +2,9 @@
 
 #include "admin/accept_loss.h"
 #include "admin/admin.h"
+#include "format/directory.h"
 #include "format/hash.h"
+#include "keeper/failover/witnesses.h"
 
 namespace tessera::sim {
 
@@ -37,6 +39,7 @@ Task<> Losses::strike(uint32_t disasters) {
 Task<> Losses::watch() {
   while (watching_) {
     co_await sleep_for(cluster_.operator_thread, dice_.any_scale(ending_ ? 1s : 100ms, 4s));
+    co_await heed_keepers();
     ClusterStatus status = co_await cluster_.inspect();
     if (status.verdict.status != TESSERA_OK) continue;
     if (std::ranges::any_of(status.shards, &ShardStatus::has_losses)) {
@@ -47,6 +50,28 @@ Task<> Losses::watch() {
       watching_ = false;
     }
   }
+}
+
+// A draft can be lost with most of its servers, so that etcd goes on without it, and then return with one of
+// them. Keepers rightly doubt etcd then. A doubt that the servers' memory does not bear out is left standing.
+void Losses::saw_probe(std::string_view name) {
+  if (name != "servers are ahead of etcd") return;
+  for (const auto& [shard, stored] : cluster_.views()) {
+    for (ServerProcess& server : cluster_.servers) {
+      if (server.running() &&
+          age_of(load<EpochWord>(&server.region()[Directory::signs(shard)])) > age_of(stored))
+        etcd_was_behind_ = true;
+    }
+  }
+}
+
+Task<> Losses::heed_keepers() {
+  if (!etcd_was_behind_ || std::ranges::none_of(cluster_.keepers, &KeeperProcess::advises_recovery))
+    co_return;
+  const Failure failure = co_await recover_coordinator(cluster_.operator_thread, *cluster_.coordinator,
+                                                       cluster_.with_addresses(), {});
+  cluster_.world.trace(Detail::kEvents, "operator: {}", failure.value_or("etcd is recovered"));
+  if (!failure) etcd_was_behind_ = false;
 }
 
 Task<> Losses::accept(ClusterStatus listed) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/cluster.h"
+#include "sim/probes.h"
 
 namespace tessera::sim {
 
@@ -18,6 +19,8 @@ class Losses {
  private:
   Task<> strike(uint32_t disasters);
   Task<> watch();
+  void saw_probe(std::string_view name);
+  Task<> heed_keepers();
   Task<> accept(ClusterStatus listed);
 
   Cluster& cluster_;
@@ -25,7 +28,9 @@ class Losses {
   bool striking_ = false;
   bool watching_ = false;
   bool ending_ = false;
+  bool etcd_was_behind_ = false;
   std::vector<std::pair<ShardId, checker::Time>> accepted_;
+  ProbeWatch probes_{[this](std::string_view name) { saw_probe(name); }};
 };
 
 }  // namespace tessera::sim
