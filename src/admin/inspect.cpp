@@ -273,7 +273,7 @@ class Inspection {
     return least;
   }
 
-  // Notes whether the shard is unseen, and whether it is short.
+  // Notes whether the shard is unseen, whether it is short, and whether it is unsettled.
   void note_gaps(const View& view, const IsAlive& alive) {
     // Only a quorum is sure to know of the latest view. A group that the shard has left keeps an old one.
     if (view.revision == 0 ||
@@ -287,6 +287,16 @@ class Inspection {
     if (std::cmp_less_equal(std::ranges::count_if(view.copies, protects), status_.geometry.m) ||
         (segments && std::ranges::any_of(*segments, lacks_a_block)))
       short_.insert(view.shard);
+    // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
+    // And the present keeper may have moved a block there, which no table shows yet.
+    const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
+    // The view itself must survive too, should etcd not. A keeper sends it only behind its segment table.
+    const auto told = [&](const Copy& copy) {
+      const ServerReading* server = reading_of(view, copy.member);
+      return server != nullptr && server->epochs[view.shard].revision >= view.revision;
+    };
+    if (!std::ranges::all_of(view.members, noted) || !std::ranges::all_of(view.copies, told))
+      unsettled_.insert(view.shard);
   }
 
   void judge_shard(const View& view, const FailoverRoom& room) {
@@ -354,17 +364,11 @@ class Inspection {
           std::min({shard.can_lose, next_segment_can_lose(view, alive),
                     std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
                     std::max(quorum_can_lose(view, alive, shard.report.etcd_vote_at_risk == 0), 0)});
-    // Until the view has a loss, even of an empty server, a keeper that takes over counts it as a new one.
-    const auto noted = [&](const Member& member) { return !member.up || alive(member.id); };
-    // The view itself must survive too, should etcd not.
-    const auto told = [&](const Copy& copy) {
-      return reading_of(view, copy.member)->epochs[view.shard].revision >= view.revision;
-    };
     shard.whole = shard.serving && view.former_voters.empty() &&
                   Tally(view.voters, alive, !view.etcd_runs.empty()).is_unanimous() &&
                   !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
-                  std::ranges::all_of(view.members, noted) && std::ranges::all_of(view.copies, told);
+                  !unsettled_.contains(view.shard);
   }
 
   // Why the shard should not have to do without that member, which is `involved` if it holds a part of it.
@@ -414,9 +418,16 @@ class Inspection {
     if (auto objection = find_objection(view, *member, involved)) server.objection = std::move(objection);
     // Restarts would otherwise follow each other until all m losses were spent, with none left for a crash.
     const bool is_alive = member->up && reading_of(view, id) != nullptr;
-    if (!server.objection && involved && is_alive && short_.contains(view.shard) &&
-        !TESSERA_MUTANT(stop_while_short))
+    // A block may be on its way to a server that has none yet.
+    if (server.objection || !is_alive || !(involved || is_eligible(view, id)) ||
+        TESSERA_MUTANT(stop_while_short))
+      return;
+    if (short_.contains(view.shard)) {
       server.objection = "what an earlier server held has yet to be rebuilt";
+    } else if (unsettled_.contains(view.shard) && !TESSERA_MUTANT(stop_while_unsettled)) {
+      server.objection =
+          "shard " + std::to_string(view.shard) + " has yet to take up a change of its servers";
+    }
   }
 
   void judge_server(const ServerSpec& spec, const FailoverRoom& room) {
@@ -509,6 +520,7 @@ class Inspection {
   std::set<ShardId> outdated_;   // Shards whose epoch ended as their tables were read.
   std::set<ShardId> unseen_;     // Shards that may have a later view than was read, on other servers.
   std::set<ShardId> short_;      // Shards that lack a copy or a block.
+  std::set<ShardId> unsettled_;  // Shards whose view lacks a loss, or has yet to reach a copy.
   std::set<ShardId> half_read_;  // Shards with a copy that went silent before its table was read.
   Spec spec_;
   std::vector<View> views_;

@@ -59,6 +59,7 @@ class Worker final : public KeeperHost::Running {
 
     View next = co_await owner_.survey([this](uint32_t member) { return scheduler_->may_be_on(member); });
     if (owner_.deposed()) co_return env_.now();
+    co_await save_segments(next);
     co_await follow(std::move(next));
     while (owner_.voters_are_due() && co_await owner_.commit(owner_.view())) {
     }
@@ -68,6 +69,17 @@ class Worker final : public KeeperHost::Running {
                          });
     if (!co_await owner_.publish() || !serving) co_return env_.now() + kRetry;
     co_return co_await scheduler_->step();
+  }
+
+  // An interrupted job may have moved a block to a server that has since been lost. The copies must learn of
+  // that before they learn of the loss, or status would take it for the loss of an empty server. If a copy is
+  // lost too, the failover writes the table.
+  Task<> save_segments(const View& next) {
+    SegmentTable& segments = scheduler_->segments();
+    const auto is_up = [&](const Copy& copy) { return next.is_up(copy.member); };
+    if (segments.loaded() && !segments.in_sync() && next.active && std::ranges::all_of(next.copies, is_up) &&
+        !TESSERA_MUTANT(view_before_table))
+      co_await segments.write_to(owner_.view().copies);
   }
 
   // Brings the view into line with the servers and the spec.

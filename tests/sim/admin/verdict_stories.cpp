@@ -57,6 +57,77 @@ void a_restart_follows_one_whose_blocks_are_missing(Stage& stage) {
   hung.machine.resume();
 }
 
+// The servers without a copy: those that hold the blocks of the only segment, and one that holds nothing.
+struct Holders {
+  std::vector<ServerProcess*> of_blocks;
+  ServerProcess* spare = nullptr;
+};
+
+Holders fill_one_segment(Stage& stage) {
+  stage.put_some(4);
+  stage.until_folded();
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 1000; });
+  stage.world.run_for(1s);
+  const std::vector<Segment> segments = stage.image().segments(stage.view().copies.front());
+  expect(segments.size() == 1, "one segment holds everything");
+  Holders holders;
+  for (const Column& column : segments.front().columns)
+    holders.of_blocks.push_back(stage.image().server(column.member));
+  for (ServerProcess* server : stage.bystanders()) {
+    if (std::ranges::count(holders.of_blocks, server) == 0) holders.spare = server;
+  }
+  return holders;
+}
+
+// The keeper moves the first block to the spare, which restarts while no table shows that.
+Holders lose_a_block_that_only_the_keeper_knows_of(Stage& stage) {
+  const Holders holders = fill_one_segment(stage);
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers)
+      server.draining = server.address == holders.of_blocks[0]->role.address;
+  });
+  stage.until_probe("block moved");
+  stage.hold(stage.keeper(), stage.standby());
+  expect(is_ok_to_stop(stage, *holders.spare), "the spare can be stopped");
+  holders.spare->kill();
+  holders.spare->start();
+  return holders;
+}
+
+void a_restart_follows_one_that_took_an_unrecorded_block(Stage& stage) {
+  ServerProcess& next = *lose_a_block_that_only_the_keeper_knows_of(stage).of_blocks[1];
+  expect(!is_ok_to_stop(stage, next), "the next restart waits until the keeper has noticed the first");
+  stage.release(stage.keeper(), stage.standby());
+  stage.await_whole();
+}
+
+void a_view_has_the_loss_of_an_unrecorded_block(Stage& stage) {
+  const Holders holders = lose_a_block_that_only_the_keeper_knows_of(stage);
+  const uint32_t lost = stage.view().member_at(holders.spare->role.address)->id;
+  stage.world.run_for(300ms);
+  stage.network.reset_connections(stage.standby().machine);
+  stage.release(stage.keeper(), stage.standby());
+  stage.await("the copies have a view with the loss", [&] {
+    const View& view = stage.view();
+    const auto has_it = [&](const Copy& copy) {
+      return stage.image().published(copy).revision == view.revision;
+    };
+    return !view.is_up(lost) && view.former_voters.empty() && std::ranges::all_of(view.copies, has_it);
+  });
+  stage.keeper().machine.pause();
+  expect(!stage.run(stage.inspect()).whole, "status counts the block as lost, as the keeper does");
+  expect(!is_ok_to_stop(stage, *holders.of_blocks[1]), "the next restart waits until it is rebuilt");
+  stage.keeper().machine.resume();
+}
+
+void an_empty_server_is_to_stop_while_a_block_is_missing(Stage& stage) {
+  const Holders holders = fill_one_segment(stage);
+  stage.keeper().machine.pause();
+  holders.of_blocks[0]->kill();
+  expect(!is_ok_to_stop(stage, *holders.spare), "it may get a block before it stops");
+  stage.keeper().machine.resume();
+}
+
 void etcd_goes_back_under_a_keeper_with_nothing_to_commit(Stage& stage) {
   stage.put_some();
   const Etcd::Disk backup = stage.etcd.disk();
@@ -113,6 +184,18 @@ std::vector<Story> verdict_stories() {
        a_restart_follows_one_whose_blocks_are_missing,
        {.k = 3, .m = 2, .fold_age_ms = 10},
        {"stop_while_short"}},
+      {"ARestartFollowsOneThatTookAnUnrecordedBlock",
+       a_restart_follows_one_that_took_an_unrecorded_block,
+       {.servers = 6, .fold_age_ms = 10},
+       {"stop_while_unsettled"}},
+      {"AViewHasTheLossOfAnUnrecordedBlock",
+       a_view_has_the_loss_of_an_unrecorded_block,
+       {.servers = 6, .fold_age_ms = 10},
+       {"view_before_table"}},
+      {"AnEmptyServerIsToStopWhileABlockIsMissing",
+       an_empty_server_is_to_stop_while_a_block_is_missing,
+       {.servers = 6, .fold_age_ms = 10},
+       {}},
       {"EtcdGoesBackUnderAKeeperWithNothingToCommit",
        etcd_goes_back_under_a_keeper_with_nothing_to_commit,
        {},
