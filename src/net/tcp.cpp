@@ -141,6 +141,9 @@ class TcpStream final : public Stream, Poller::Handler {
 
   void on_ready(uint32_t events) override {
     if (!untried_.empty()) return finish_dialling(events);
+    // This empties the queue of errors, where an ICMP answer to a SYN would keep the socket ready for good.
+    if (const int off = 0; (events & EPOLLERR) != 0)
+      ::setsockopt(socket_->fd(), IPPROTO_IP, IP_RECVERR, &off, sizeof off);
     const Poller& owner = poller();
     if ((events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0) {
       if (tls() != nullptr) tls()->flush();
