@@ -16,6 +16,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 600
 TAKE_16_MINUTES = {
+    "held-up-repeat-applies-again",
     "orphaned-write-forgets-its-id",
     "own-retry-outlasts-its-id",
     "patient-write-forgets-its-id",
