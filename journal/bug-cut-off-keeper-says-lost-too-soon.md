@@ -1,6 +1,6 @@
 # `cut-off-keeper-says-lost-too-soon`
 
-**Found by** the simulator, as seed 5025021 of 0.3.0.
+**Found by** the simulator, as seed 5025021 of 0.3.0, and again as [seed 8043937](bugs-simulator.md#seed-8043937-on-570b626).
 
 **How it showed.** A home died while its keeper was cut off from the standby, and the other keeper had just been short of descriptors. A get answered "lost" 4 s after the death, and the shard served again, with all its data, a second later.
 

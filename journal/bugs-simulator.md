@@ -206,3 +206,14 @@ In seed 6107650, 16 shards that each purged every 3 s were never all at rest, so
 | 8138643, 8180415 on `570b626` | **Two restarts that `ok-to-stop` had cleared lost a segment.** The first server held a block whose move no table showed yet. | See [its entry](bug-restart-after-an-unrecorded-move.md). | `ARestartFollowsOneThatTookAnUnrecordedBlock` |
 | 8037047 on `570b626` | A fault of the test. An index was resized without etcd, and then five of six servers crashed while the sixth was cut off. etcd went on without that draft, and the shard was given up. The sixth returned with the draft before the new era had begun, so keepers asked for `recover-etcd`, which the operator of `losses` never ran. | It does so if a server's memory had a later view than etcd when the keeper raised the doubt. The seed then passes on that commit. | |
 | 7000096 on `4fcdf5a` | The same fault: that operator did not run `recover-etcd` when etcd was doubted. Here the server with the draft then crashed too. | The same, and the seed then passes on that commit. Looking at the servers only when the operator came round was too late for it. | |
+
+## Seed 8043937 on `570b626`
+
+A rack with the home died while the shard's keeper was refused by the standby, and the other keeper had only just restarted. Every key answered "lost" after 3 s, although the standby answered the client.
+No data was lost, and status had been right to say "whole".
+
+This is [`cut-off-keeper-says-lost-too-soon`](bug-cut-off-keeper-says-lost-too-soon.md), which `09b41d1` fixed later. With only that commit's change to the client applied to `570b626`, the seed runs the same up to the
+crash, and then passes: every key is read 3.5 s after it. The story `TheHomeDiesWhileItsKeeperMissesTheStandby` covers it.
+
+The shard waited so long because the restarted keeper stood down too. The rack was more than `m` servers, so it compared heartbeats, and that of its own last run seemed to see better. `Heartbeat::answers` should show that a keeper
+has been alive since the trouble began, but a count that is left from earlier trouble passes too. The new keeper took the shard once that lease had lapsed. That costs at most the lease of 4 s, so it was left as it is.

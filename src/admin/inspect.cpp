@@ -26,6 +26,10 @@ struct ServerReading {
   Word joined;
   Duration round_trip{0};
   std::optional<uint64_t> life;  // Empty if its memory has gone back in time.
+
+  bool is(const Member& member) const {
+    return link->welcome().incarnation == member.incarnation && life == member.life;
+  }
 };
 
 class Inspection {
@@ -195,10 +199,14 @@ class Inspection {
     const Member* member = view.member(id);
     if (member == nullptr) return nullptr;
     const auto found = servers_.find(member->address);
-    return found != servers_.end() && found->second.link->welcome().incarnation == member->incarnation &&
-                   found->second.life == member->life
-               ? &found->second
-               : nullptr;
+    return found != servers_.end() && found->second.is(*member) ? &found->second : nullptr;
+  }
+
+  // Whether that member has answered at any address, whatever the view says of it.
+  bool has_answered(const View& view, uint32_t id) const {
+    const Member* member = view.member(id);
+    return member != nullptr && std::ranges::any_of(std::views::values(servers_),
+                                                    [&](const auto& server) { return server.is(*member); });
   }
 
   // Of each server that has answered.
@@ -273,6 +281,15 @@ class Inspection {
     return least;
   }
 
+  // Of the segments that could be read, whether those members are enough for each, and for the index.
+  bool suffice(const View& view, const IsAlive& members) const {
+    const auto is_readable = [&](const Segment& segment) {
+      return segment_can_lose(view, segment, members) >= 0;
+    };
+    return (view.copies.empty() ? view.revision != 0 : index_can_lose(view, members) >= 0) &&
+           (!segments_[view.shard] || std::ranges::all_of(*segments_[view.shard], is_readable));
+  }
+
   // Notes whether the shard is unseen, whether it is short, and whether it is unsettled.
   void note_gaps(const View& view, const IsAlive& alive) {
     // Only a quorum is sure to know of the latest view. A group that the shard has left keeps an old one.
@@ -306,7 +323,11 @@ class Inspection {
     };
     // Such a server is no loss, but nothing counts on it for protection.
     const IsAlive only_cut_off = [&](uint32_t member) { return is_silent_only_here(view, member); };
-    const IsAlive exists = [&](uint32_t member) { return alive(member) || only_cut_off(member); };
+    const IsAlive serves = [&](uint32_t member) { return alive(member) || only_cut_off(member); };
+    // Nor is one that only the keepers miss, although the shard cannot use it.
+    const IsAlive exists = [&](uint32_t member) {
+      return serves(member) || (has_answered(view, member) && !TESSERA_MUTANT(list_unheard));
+    };
     const auto must_be_left = [&](uint32_t member) {
       return view.is_up(member) && !is_eligible(view, member);
     };
@@ -314,7 +335,7 @@ class Inspection {
     shard.group = spec_.shard_groups[view.shard];
     shard.epoch = view.epoch;
     shard.keeper = view.keeper;
-    shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, exists) < 0;
+    shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, serves) < 0;
     shard.serving = view.active && !shard.lacks_quorum;
     note_gaps(view, alive);
     shard.moving = view.spec.serial != spec_.serial || view.copies.size() > status_.geometry.m + 1 ||
@@ -356,8 +377,8 @@ class Inspection {
     shard.index_slots = view.index_slots;
     if (shard.report.counted != 0) shard.stored_bytes = shard.report.stored_bytes;
     shard.can_lose = shard.log_lost ? -1 : can_lose(view, alive);
-    if (!shard.log_lost && !shard.index_lost && lost.empty() &&
-        std::ranges::any_of(view.members, only_cut_off, &Member::id))
+    if (!shard.log_lost && std::ranges::any_of(view.members, only_cut_off, &Member::id) &&
+        suffice(view, serves))
       shard.can_lose = std::max(shard.can_lose, 0);
     if (shard.can_lose > 0)
       shard.can_lose =
@@ -441,6 +462,9 @@ class Inspection {
     if (const auto found = servers_.find(spec.address); found != servers_.end()) {
       server.reachable = server.joined = true;
       if (found->second.joined != Word{}) server.joined_at_ms = found->second.joined.low;
+      const auto is_missed = [&](const Member& member) { return !member.up && found->second.is(member); };
+      server.unheard = std::ranges::any_of(
+          views_, [&](const View& view) { return std::ranges::any_of(view.members, is_missed); });
       server.region_bytes = found->second.link->welcome().region_bytes;
       server.allocated_bytes =
           (found->second.extents.size() - std::ranges::count_if(found->second.extents, &ExtentEntry::free)) *

@@ -23,6 +23,8 @@ struct ServerStatus {
   bool silent =
       false;  // It is not reachable, and has not refused the connection either. It may only be cut off.
   bool joined = false;  // Every shard of its group counts this incarnation as up.
+  // It answers with the memory of a member that a shard has as down. The keepers may be cut off from it.
+  bool unheard = false;
   bool draining = false;
   bool slow = false;  // See ServerSpec::slow.
   // Some shard has an index, a log or a block there, or may have for all that could be read.

@@ -188,6 +188,7 @@ void accept_loss(const Options& options) {
       admin.until([](const ClusterStatus&) { return std::nullopt; }, options.waiting.patience(kBriefWait));
   admin.spec();  // Refuses a file whose servers and etcd belong to different clusters.
   const std::string losses = losses_text(found);
+  std::cerr << unheard_text(found);
   if (losses.empty()) fail(kNotApplied, "nothing is lost");
   std::cout << "Unreadable:\n" << losses << std::flush;
   if (!options.yes) {

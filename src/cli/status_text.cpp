@@ -18,10 +18,14 @@ std::string or_dash(const std::string& text) { return text.empty() ? "-" : text;
 
 std::string health_text(const ClusterStatus& status) {
   const size_t silent = std::ranges::count(status.servers, true, &ServerStatus::silent);
+  const size_t unheard = std::ranges::count(status.servers, true, &ServerStatus::unheard);
   if (std::ranges::any_of(status.shards,
                           [](const auto& shard) { return shard.unproven && shard.index_lost; }))
     return "DATA UNREADABLE: etcd has restarted while servers were lost; `tessera accept-loss` lists the "
            "choices";
+  if (status.can_lose < 0 && unheard > 0 && std::ranges::none_of(status.shards, &ShardStatus::has_new_losses))
+    return "DATA OUT OF REACH: the keepers do not hear " + count_text(unheard, "server") +
+           " that this machine does";
   if (status.can_lose < 0 && silent > 0)
     return "DATA OUT OF REACH: no answer from " + count_text(silent, "server") +
            ", which may only be cut off";
@@ -118,6 +122,7 @@ std::string clocks_text(const ClusterStatus& status, const StatusExtras& extras)
 std::string state_text(const ServerStatus& server) {
   if (!server.reachable)
     return server.draining && !server.holds_data ? "drained, down" : server.silent ? "SILENT" : "DOWN";
+  if (server.unheard) return "UNHEARD";
   if (server.slow)
     return !server.draining ? "SLOW LINK" : server.holds_data ? "SLOW LINK, draining" : "SLOW LINK, drained";
   if (server.draining) return server.holds_data ? "draining" : "drained";
@@ -217,6 +222,19 @@ std::string losses_text(const ClusterStatus& status) {
     }
   }
   return text;
+}
+
+std::string unheard_text(const ClusterStatus& status) {
+  std::vector<std::string> addresses;
+  for (const ServerStatus& server : status.servers) {
+    if (server.unheard) addresses.push_back(server.address);
+  }
+  if (addresses.empty()) return "";
+  return fmt::format(
+      "The keepers have {} as down, but a server that answers here is not given up. Check that a keeper "
+      "runs, "
+      "and reaches it.\n",
+      fmt::join(addresses, " and "));
 }
 
 std::string summary_text(const ClusterStatus& status, const StatusExtras& extras) {

@@ -19,6 +19,8 @@ std::string count_text(uint64_t count, const std::string& noun);
 
 // A line for each shard that has unreadable data. Empty if there is none.
 std::string losses_text(const ClusterStatus& status);
+// A sentence about the servers that answer here, and that the keepers have as down. Empty if there is none.
+std::string unheard_text(const ClusterStatus& status);
 
 // What the memory servers alone cannot tell.
 struct StatusExtras {

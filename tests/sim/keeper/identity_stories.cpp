@@ -223,11 +223,19 @@ void a_paused_server_has_not_gone_back(Stage& stage) {
 
 Servers copy_holders(Stage& stage) { return {&stage.home(), &stage.standby()}; }
 
+// A server that answers the operator is not given up. Waiting for a silent one would outlast a view lease.
+void hide_from_keeper_and_operator(Stage& stage, const Servers& servers) {
+  for (ServerProcess* server : servers) {
+    stage.hold(stage.keeper(), *server);
+    stage.network.reject(stage.operator_thread.machine(), server->machine, true);
+  }
+}
+
 void given_up_servers_return(Stage& stage) {
   stage.must_reach("fenced");
   ClientProcess& idle = stage.client("sword");
   const Servers gone = copy_holders(stage);
-  for (ServerProcess* server : gone) stage.hold(stage.keeper(), *server);
+  hide_from_keeper_and_operator(stage, gone);
   stage.await("the shard is stranded", [&] { return stage.view().stranded; });
   stage.accept_loss();
   stage.until_failover();
@@ -246,7 +254,7 @@ void a_client_is_cut_off_with_servers_that_are_given_up(Stage& stage) {
   const Servers others = stage.bystanders();
   ClientProcess& confined = stage.client("sword");
   for (ServerProcess* server : others) stage.hold(confined, *server);
-  for (ServerProcess* server : gone) stage.hold(stage.keeper(), *server);
+  hide_from_keeper_and_operator(stage, gone);
   stage.accept_loss();
   stage.until_failover();
   stage.ledger.history.clear();

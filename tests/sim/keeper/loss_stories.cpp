@@ -87,6 +87,48 @@ void the_copies_pause_while_a_loss_of_blocks_is_given_up(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+void the_keeper_alone_misses_the_last_copy(Stage& stage) {
+  store_items(stage);
+  ServerProcess& standby = stage.standby();
+  stage.hold(stage.keeper(), standby);
+  stage.home().kill();
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  stage.world.run_for(2s);
+  const ClusterStatus listed = stage.run(stage.inspect());
+  stage.edit([&](Spec& spec) { accept_listed_loss(listed, {.no_backup = true}, spec); });
+  stage.world.run_for(6s);
+  stage.release(stage.keeper(), standby);
+  stage.until_failover();
+  expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
+  expect(!listed.serving && listed.can_lose < 0, "status showed the outage");
+}
+
+// Returns the holder that the keeper is cut off from. With it, every segment can be decoded.
+ServerProcess& lose_one_holder_and_hide_another(Stage& stage) {
+  const auto holders = store_items(stage);
+  stage.hold(stage.keeper(), *holders[1]);
+  holders[0]->kill();
+  holders[0]->start();
+  stage.world.run_for(5s);
+  const ClusterStatus listed = stage.run(stage.inspect());
+  stage.edit([&](Spec& spec) { accept_listed_loss(listed, {.no_backup = true}, spec); });
+  stage.world.run_for(6s);
+  return *holders[1];
+}
+
+void the_keeper_alone_misses_a_holder(Stage& stage) {
+  stage.release(stage.keeper(), lose_one_holder_and_hide_another(stage));
+  stage.await_whole();
+  expect(items_that_answer(stage, TESSERA_OK).size() == kItems, "nothing was given up");
+}
+
+void a_holder_that_the_keeper_missed_is_stopped(Stage& stage) {
+  lose_one_holder_and_hide_another(stage).kill();
+  const std::set<int> lost = await_lost_items(stage);
+  stage.accept_loss();
+  expect_exactly_absent(stage, lost);
+}
+
 void an_acceptance_that_no_keeper_took_up_meets_a_later_outage(Stage& stage) {
   const auto holders = store_items(stage);
   const auto pause_two = [&](bool paused) {
@@ -290,6 +332,9 @@ std::vector<Story> loss_stories() {
        the_copies_pause_while_a_loss_of_blocks_is_given_up,
        kWide,
        {"give_up_any_index"}},
+      {"TheKeeperAloneMissesTheLastCopy", the_keeper_alone_misses_the_last_copy, kWide, {"list_unheard"}},
+      {"TheKeeperAloneMissesAHolder", the_keeper_alone_misses_a_holder, kWide, {}},
+      {"AHolderThatTheKeeperMissedIsStopped", a_holder_that_the_keeper_missed_is_stopped, kWide, {}},
       {"AnAcceptanceThatNoKeeperTookUpMeetsALaterOutage",
        an_acceptance_that_no_keeper_took_up_meets_a_later_outage,
        kWide,
