@@ -45,8 +45,12 @@ std::vector<pid_t> Story::start_load() {
   work();
   // A log that fills is folded whatever the age of its records, and the test would then show less than it
   // says.
-  if (folded_bytes_ && cluster.status().at("folded_bytes") != *folded_bytes_)
-    throw std::runtime_error("records that should be only in the logs have been folded");
+  if (!folded_bytes_) return clients;
+  if (const json status = cluster.status(); status.at("folded_bytes") != *folded_bytes_) {
+    throw std::runtime_error(
+        "records that should be only in the logs have been folded, since folded_bytes was " +
+        std::to_string(*folded_bytes_) + ": " + status.dump());
+  }
   return clients;
 }
 
