@@ -85,12 +85,14 @@ class Monitor {
   metrics::Endpoint endpoint_;
 };
 
-// Sets `mixed` if the file's servers turn out to belong to another cluster than the one in etcd. A keeper may
-// start before its cluster exists, and with a file whose servers have all left, so it does not wait for this.
-Task<> watch_for_a_mixed_file(Env& env, Coordinator& coordinator, ClientSettings settings, bool& mixed) {
-  for (Spec spec;; co_await sleep_for(env, 2s)) {
-    if ((co_await read_spec(coordinator, spec)).status != TESSERA_OK) continue;
-    const Kinship kinship = co_await compare_with_servers(env, settings, spec);
+// Sets `mixed` if the file's servers turn out to belong to another cluster than the one that the keeper
+// follows. etcd may have gone back to an earlier one since. A keeper may start before its cluster exists, and
+// with a file whose servers have all left, so it does not wait for this.
+Task<> watch_for_a_mixed_file(Env& env, const HealthBoard& board, ClientSettings settings, bool& mixed) {
+  for (;; co_await sleep_for(env, 2s)) {
+    const auto health = board.read();
+    if (!health) continue;
+    const Kinship kinship = co_await compare_with_servers(env, settings, health->spec);
     mixed = mixed || kinship == Kinship::kOtherCluster;
     if (kinship != Kinship::kUnknown) co_return;
   }
@@ -134,7 +136,7 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
   bool signalled = false;
   auto watch = loop.watch(signals, [&] { signalled = true; });
   Scope checks;
-  checks.spawn(watch_for_a_mixed_file(loop, coordinator, config.client, mixed));
+  checks.spawn(watch_for_a_mixed_file(loop, keeper.board(), config.client, mixed));
   while (!signalled && !mixed) loop.turn();
   watch = {};  // The signal stays pending, and would keep the loop awake.
   sd_notify(0, "STOPPING=1");
