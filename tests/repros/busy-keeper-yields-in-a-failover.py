@@ -3,8 +3,10 @@
 
 Three keepers have equal links of 100 Mbit/s, with queues of 200 ms. The home dies with 75 MB in its log. In
 the control there is one keeper. With `--stall` the links carry a tenth of that for the first 0.5 s.
+`--pause` is for pause-restarts-a-long-failover.
 """
 
+import signal
 import subprocess
 import sys
 import time
@@ -51,6 +53,11 @@ with cluster:
     if "--stall" in sys.argv:
         time.sleep(0.5)
         limit_links("100mbit")
+    if "--pause" in sys.argv:
+        for wait, number in (5, signal.SIGSTOP), (1.5, signal.SIGCONT):
+            time.sleep(wait)
+            for server in cluster.servers:
+                cluster.processes[server].send_signal(number)
     until(lambda: store("SET", "probe", 1) == "OK", 60, "service")
     waited = time.monotonic() - start
     for keeper in cluster.keepers:

@@ -17,7 +17,7 @@ import subprocess
 import time
 
 from lib.byhand import ByHand
-from lib.harness import CONTROL, isolate, verdict
+from lib.harness import CONTROL, isolate, until, verdict
 from lib.membership import must, summary
 
 isolate()
@@ -30,7 +30,7 @@ with ByHand(memory="512MiB") as cluster:
         for keeper in cluster.keepers:
             cluster.processes[keeper].wait()
 
-    cluster.load("put", "k", KEYS, SIZE)
+    until(lambda: cluster.load("put", "k", KEYS, SIZE)["stored"] == KEYS, 60, "the keys are stored")
     if CONTROL:
         must(cluster, "drain", cluster.home(), timeout_s=40), must(cluster, "wait", timeout_s=20)
         stop_keepers()
