@@ -15,6 +15,7 @@ TEST_P(OneServer, DiesWhileRecordsAreInTheLog) {
   story.start_load();
 
   story.cluster.kill(server_in(story.testbed.roles(), GetParam()));
+  story.fold_logs_that_fill();
   story.work();
   story.expect_stored_keys_intact();
 
@@ -151,6 +152,7 @@ TEST(StaleCheckpoint, EveryMissingUpdateIsReapplied) {
   story.start_load();
 
   story.cluster.kill(story.testbed.roles().home);
+  story.fold_logs_that_fill();
   story.work();
   story.expect_promises_kept();
 }

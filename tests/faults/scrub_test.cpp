@@ -75,6 +75,7 @@ TEST_F(Scrub, DamagedLogIsRepairedByTheReplay) {
   story_.start_load();
 
   story_.cluster.kill(roles.home);
+  story_.fold_logs_that_fill();
   story_.work();
   story_.expect_promises_kept();
   story_.cluster.wait_for([](const json& status) { return status.at("repairs") > 1000; });

@@ -29,27 +29,30 @@ void Story::store_in_stripes() {
 }
 
 void Story::store_in_logs() {
-  tessera({"tune", "--fold-age-ms=3600000"});
-  cluster.wait_for([](const json& status) { return status.at("tuning").at("fold_age_ms") == 3'600'000; });
-  folded_bytes_ = cluster.status().at("folded_bytes").get<uint64_t>();
+  // The age alone holds nothing back once a starved writer has reserved a run of the log.
+  tessera({"tune", "--fold-age-ms=3600000", "--fold-paused=1"});
+  const json before =
+      cluster.wait_for([](const json& status) { return status.at("tuning").at("fold_age_ms") == 3'600'000; });
+  for (const json& shard : before.at("shards")) folded_bytes_.push_back(shard.at("folded_bytes"));
   stored.sweep(TESSERA_PUT);
   const uint64_t bytes = uint64_t{stored.keys().size()} * stored.keys().value_bytes;
   cluster.wait_for([&](const json& status) { return status.at("log_bytes") >= bytes; });
 }
 
-void Story::resume_folding() { tessera({"tune", "--fold-age-ms=2000"}); }
+void Story::fold_logs_that_fill() { tessera({"tune", "--fold-paused=0", "--no-wait"}); }
+
+void Story::resume_folding() { tessera({"tune", "--fold-age-ms=2000", "--fold-paused=0"}); }
 
 std::vector<pid_t> Story::start_load() {
   load.sweep(TESSERA_PUT);
   std::vector<pid_t> clients = load.start(4, kClientRate);
   work();
-  // A log that fills is folded whatever the age of its records, and the test would then show less than it
-  // says.
-  if (!folded_bytes_) return clients;
-  if (const json status = cluster.status(); status.at("folded_bytes") != *folded_bytes_) {
-    throw std::runtime_error(
-        "records that should be only in the logs have been folded, since folded_bytes was " +
-        std::to_string(*folded_bytes_) + ": " + status.dump());
+  if (folded_bytes_.empty()) return clients;
+  const json shards = cluster.status().at("shards");
+  for (size_t i = 0; i < folded_bytes_.size(); ++i) {
+    // A shard's total starts again when another keeper takes it.
+    if (const uint64_t folded = shards.at(i).at("folded_bytes"); folded != folded_bytes_[i] && folded != 0)
+      throw std::runtime_error("records that should be only in the logs have been folded: " + shards.dump());
   }
   return clients;
 }

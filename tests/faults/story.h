@@ -28,8 +28,10 @@ class Story {
 
   // Writes the stored keys, and waits until only stripes hold them.
   void store_in_stripes();
-  // Puts folding off for an hour, and writes the stored keys. Only the logs hold them.
+  // Stops folding, and writes the stored keys. Only the logs hold them.
   void store_in_logs();
+  // For after the fault. Records still wait for an hour, unless their room is needed.
+  void fold_logs_that_fill();
   void resume_folding();
 
   // Starts four clients, and lets them work for a moment.
@@ -54,7 +56,7 @@ class Story {
   chaos::Load load;
 
  private:
-  std::optional<uint64_t> folded_bytes_;  // When folding was put off.
+  std::vector<uint64_t> folded_bytes_;  // By each shard, when folding was stopped.
 };
 
 // Picks servers by role.

@@ -53,6 +53,7 @@ TEST(TwoParitiesInTurn, SuccessorDiesDuringRecovery) {
   ASSERT_TRUE(rig::eventually([&] { return story.network.bytes_held() > 0; }));
   story.cluster.kill(roles.standbys.at(0));
   story.network.heal();
+  story.fold_logs_that_fill();
 
   story.work();
   story.resume_folding();
