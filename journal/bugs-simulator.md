@@ -204,7 +204,7 @@ In seed 6107650, 16 shards that each purged every 3 s were never all at rest, so
 | seed | what went wrong | fix | test |
 |---|---|---|---|
 | 8138643, 8180415 on `570b626` | **Two restarts that `ok-to-stop` had cleared lost a segment.** The first server held a block whose move no table showed yet. | See [its entry](bug-restart-after-an-unrecorded-move.md). | `ARestartFollowsOneThatTookAnUnrecordedBlock` |
-| 8037047 on `570b626` | A fault of the test. An index was resized without etcd, and then five of six servers crashed while the sixth was cut off. etcd went on without that draft, and the shard was given up. The sixth returned with the draft before the new era had begun, so keepers asked for `recover-etcd`, which the operator of `losses` never ran. | It does so if a server's memory had a later view than etcd when the keeper raised the doubt. The seed then passes on that commit. | |
+| 8037047 on `570b626` | A fault of the test. An index was resized without etcd, and then five of six servers crashed while the sixth was cut off. etcd went on without that draft, and the shard was given up. The sixth returned with the draft before the new era had begun, so keepers asked for `recover-etcd`, which the operator of `losses` never ran. | It does so if, when the keeper raised the doubt, a server's memory had a later view than etcd, from a term that etcd had left behind. The seed then passes on that commit. A review found that any ordinary draft met the condition without its last part: a keeper that ignored drafts failed 3 of 200 seeds, and now fails 56. | |
 | 7000096 on `4fcdf5a` | The same fault: that operator did not run `recover-etcd` when etcd was doubted. Here the server with the draft then crashed too. | The same, and the seed then passes on that commit. Looking at the servers only when the operator came round was too late for it. | |
 
 ## Seed 8043937 on `570b626`

@@ -4,6 +4,7 @@
 #include "admin/admin.h"
 #include "format/directory.h"
 #include "format/hash.h"
+#include "keeper/failover/drafts.h"
 #include "keeper/failover/witnesses.h"
 
 namespace tessera::sim {
@@ -58,7 +59,9 @@ void Losses::saw_probe(std::string_view name) {
   if (name != "servers are ahead of etcd") return;
   for (const auto& [shard, stored] : cluster_.views()) {
     for (ServerProcess& server : cluster_.servers) {
-      if (server.running() &&
+      if (!server.running()) continue;
+      const auto draft = load<DraftWord>(&server.region()[Directory(stored.geometry()).draft(shard)]);
+      if (origin_in(draft).term < stored.origin.term &&
           age_of(load<EpochWord>(&server.region()[Directory::signs(shard)])) > age_of(stored))
         etcd_was_behind_ = true;
     }
