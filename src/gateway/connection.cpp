@@ -147,11 +147,27 @@ void Connection::end_uptake(const ClientSocket::State& closed, Time at) {
     uptake_.look_from_afar(closed.acknowledged_bytes, at);
     resends_.note_read(uptake_.read_writes());
   }
-  // One that closes in order has read its replies, or is still there to read them.
-  if (lost || (closed.reset && uptake_.stalled())) resends_.abandon_unread(at);
-  uptake_.note_close();
-  socket_->stop_watching();
+  if (lost) resends_.abandon_unread(at);
   socket_->release();
+  if (!lost && uptake_.stalled()) stalled_end_ = StalledEnd{at, socket_->sent_bytes()};
+  uptake_.note_close();
+  stalled_end_ ? judge_stall(at) : socket_->stop_watching();
+}
+
+// A stalled client that closes in order has read its replies, or is still there to read them. One that leaves
+// them unread sends a reset, which comes just behind the end if it shuts its socket down first, as Java does.
+// A reset that a later reply may have drawn says nothing about the earlier ones.
+void Connection::judge_stall(Time at) {
+  if (!socket_ || !stalled_end_) return;
+  if (socket_->sent_bytes() == stalled_end_->sent_bytes) {
+    if (socket_->is_reset()) {
+      resends_.abandon_unread(at);
+    } else if (at < stalled_end_->at + kShortestTimeout) {
+      return recheck_.after(kDoubtInterval);
+    }
+  }
+  stalled_end_.reset();
+  socket_->stop_watching();
 }
 
 // Other connections may be waiting to hear of this client.
@@ -209,6 +225,7 @@ void Connection::on_writable() {
 }
 
 void Connection::pump() {
+  if (stalled_end_) judge_stall(now());
   check_client();
   if (socket_ && !uptake_.withholds()) socket_->release();
   window_.retire(out_);
@@ -241,7 +258,7 @@ bool Connection::may_close() {
     if (!recheck_.armed()) recheck_.after(kCloseInterval);
   }
   if (!(session_.quitting || (starved_ && end_of_input_)) || !answered() || !out_.empty()) return false;
-  if (socket_ && socket_->withholds()) return false;
+  if (socket_ && (socket_->withholds() || stalled_end_)) return false;
   if (end_of_input_) {
     if (!awaits_reset()) return true;
     // A client that has since closed its socket wholly acknowledges only what comes next.
@@ -564,6 +581,8 @@ void Connection::hang_up() {
   if (socket_ && !presence_.closed()) {
     if (const ClientSocket::State state = socket_->state(); state.closed) end_uptake(state, now());
   }
+  judge_stall(now());
+  stalled_end_.reset();
   socket_.reset();
   end_of_input_ = true;
   !presence_.closed() || presence_.closed_late() ? resends_.abandon(now()) : resends_.end_pipeline();

@@ -25,6 +25,12 @@ class Connection final : StreamEvents {
   void stop();
 
  private:
+  // When the close of a stalled client was seen, and how much it had been sent by then.
+  struct StalledEnd {
+    Time at;
+    uint64_t sent_bytes = 0;
+  };
+
   void on_readable() override;
   void on_writable() override;
 
@@ -33,6 +39,7 @@ class Connection final : StreamEvents {
   void look_if_due(Time at);
   void look_at_uptake_if_due(Time at);
   void end_uptake(const ClientSocket::State& closed, Time at);
+  void judge_stall(Time at);
   void follow_client();
   size_t unanswered_writes() const { return window_.unanswered_writes() + (jobs_.empty() ? 0 : 1); }
   bool awaits_reset() const;
@@ -128,8 +135,9 @@ class Connection final : StreamEvents {
   std::optional<Time> held_at_;  // When the next write was last made to wait for news of a client.
   Duration held_for_{0};
   std::optional<Time> stopped_at_;
-  std::optional<Time> ended_at_;     // When the gateway closed its sending side.
-  std::optional<Time> stuck_since_;  // Since when neither commands nor replies have had room.
+  std::optional<Time> ended_at_;           // When the gateway closed its sending side.
+  std::optional<StalledEnd> stalled_end_;  // While a reset may yet follow it.
+  std::optional<Time> stuck_since_;        // Since when neither commands nor replies have had room.
   Scope jobs_;
 };
 
