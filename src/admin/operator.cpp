@@ -11,7 +11,8 @@ Pending confirmed(Pending pending) {
     std::optional<std::string> open = pending(status);
     if (open || first.empty()) first = open ? std::vector<ShardStatus>() : status.shards;
     const auto renewed = [](const ShardStatus& then, const ShardStatus& now) {
-      return now.index_lost || now.log_lost || now.report.written_at_ms != then.report.written_at_ms;
+      return now.index_lost || now.log_lost || (now.can_lose < 0 && !now.serving) ||
+             now.report.written_at_ms != then.report.written_at_ms;
     };
     if (!open && !std::ranges::equal(first, status.shards, renewed))
       open = "waiting for the keepers to report";

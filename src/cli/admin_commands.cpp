@@ -178,7 +178,11 @@ void vouch_after_a_power_cut(Admin& admin, const Acceptance& acceptance) {
 }
 
 void accept_loss(const Options& options) {
-  Admin admin(keeper::require_config_with_etcd());
+  const Config usual = keeper::require_config_with_etcd();
+  Config patient = usual;
+  // A server that the keepers have as down must not be given up for a lost packet or two.
+  patient.client.silence = std::max<Duration>(patient.client.silence, 4s);
+  Admin admin(std::move(patient));
   Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
   // A command that has given up waiting must leave nothing behind that a later outage could set off.
   if (const Duration limit = options.waiting.patience().limit; limit != 0s)
@@ -206,7 +210,7 @@ void accept_loss(const Options& options) {
     number = accept_listed_loss(found, acceptance, spec);
     return Failure();
   });
-  if (options.waiting.waits()) await_loss(options, admin.config(), found, number, acceptance);
+  if (options.waiting.waits()) await_loss(options, usual, found, number, acceptance);
   std::cout << (options.no_backup
                     ? "The loss is accepted, and those keys become absent.\n"
                     : "The loss is accepted. Those keys answer \"lost\", and take no writes, until "

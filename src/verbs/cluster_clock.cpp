@@ -85,7 +85,13 @@ bool ClusterClock::has_heard(uint64_t incarnation) const {
   return reading != readings_.end() && counts(reading->second);
 }
 
-bool ClusterClock::overrules_own_clock() const { return std::chrono::abs(own_error()) > kDissent; }
+bool ClusterClock::few_overrule_own_clock(size_t all_servers) const {
+  const Duration own = own_offset();
+  const size_t against = std::ranges::count_if(readings_, [&](const auto& each) {
+    return counts(each.second) && std::chrono::abs(each.second.offset.nearest_to(own) - own) > kDissent;
+  });
+  return 2 * against < all_servers && std::chrono::abs(own_error()) > kDissent;
+}
 
 bool ClusterClock::has_heard_most_of(const Group& group) const {
   const auto is_heard = [this](uint64_t server) { return has_heard(server); };

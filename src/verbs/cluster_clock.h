@@ -56,8 +56,8 @@ class ClusterClock {
     return reading.offset.nearest_to(offset_.least) - offset_.least;
   }
   Duration own_error() const { return own_offset() - offset_.nearest_to(own_offset()); }
-  // Whether the servers that were heard have put the time far from this machine's clock.
-  bool overrules_own_clock() const;
+  // Whether under half of all servers have put the time far from this machine's clock. So few may be wrong.
+  bool few_overrule_own_clock(size_t all_servers) const;
   // The readings of the connected servers, by incarnation.
   const std::map<uint64_t, Reading>& readings() const { return readings_; }
 

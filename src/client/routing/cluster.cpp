@@ -268,7 +268,7 @@ void Cluster::ask_missing_groups(Time now, bool was_idle) {
   // To wait after every idle time would hold up the healthy groups' keys for a whole outage. That is worth it
   // only if those groups have overruled this machine's clock. A request that spans two polls waits once.
   const bool waits_again = std::exchange(ran_out_of_jobs_, false) &&
-                           peers_.sender().clock().overrules_own_clock() &&
+                           peers_.sender().clock().few_overrule_own_clock(any_spec().servers.size()) &&
                            !TESSERA_MUTANT(missed_groups_get_one_wait);
   const bool begins_wait = was_idle && (!awaits_missing_until_ || waits_again);
   if (begins_wait) awaits_missing_until_ = now + kWaitForOtherGroups;
