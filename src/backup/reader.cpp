@@ -6,6 +6,14 @@
 #include "backup/failure.h"
 
 namespace tessera::backup {
+namespace {
+
+// With so many, keys spread as evenly as in a random order. See journal/bug-restore-outgrows-its-index.md.
+constexpr uint32_t kMixingPasses = 4;
+// A block with fewer is read only once. Beside values of that size, an index takes next to no room.
+constexpr uint32_t kLeastEntriesToMix = 128;
+
+}  // namespace
 
 // Without O_NONBLOCK, opening a pipe would wait for a writer before it could be refused.
 Reader::Reader(const std::filesystem::path& path)
@@ -26,38 +34,56 @@ Reader::Reader(const std::filesystem::path& path)
   if (header_.checksum != checksum_of(header_)) refuse("is damaged in its header");
 }
 
-bool Reader::next(Block& block) {
-  // Only the chain of headers is followed under the lock.
-  std::unique_lock lock(mutex_);
-  if (ended_) return false;
-  const uint64_t offset = offset_;
-  const auto damaged = [&] { refuse("is damaged in the block at byte " + std::to_string(offset)); };
-  BlockHeader header;
-  read(offset, mutable_bytes_of(header));
-  if (header.payload_bytes > kMaxPayloadBytes) damaged();
-  const uint64_t end = offset_ += sizeof header + header.payload_bytes;
-  const uint64_t entries = entries_ += header.entries;
-  ended_ = header.entries == 0;
-  lock.unlock();
+// Only the chain of headers is followed under the lock.
+std::optional<Reader::Visit> Reader::next_visit() {
+  const std::scoped_lock lock(mutex_);
+  while (pass_ < passes_) {
+    const uint64_t offset = offset_;
+    BlockHeader header;
+    read(offset, mutable_bytes_of(header));
+    if (header.payload_bytes > kMaxPayloadBytes) refuse_block(offset);
+    offset_ += sizeof header + header.payload_bytes;
+    entries_ += header.entries;
+    const Visit visit{header, offset, entries_, pass_, header.entries < kLeastEntriesToMix ? 1 : passes_};
+    if (header.entries == 0) {
+      offset_ = sizeof(FileHeader);
+      entries_ = 0;
+      if (++pass_ == passes_) return visit;
+    } else if (visit.part < visit.parts) {
+      return visit;
+    }
+  }
+  return std::nullopt;
+}
 
-  block.bytes.resize(end - offset);
+bool Reader::next(Block& block) {
+  const std::optional<Visit> visit = next_visit();
+  if (!visit) return false;
+  const auto& [header, offset, entries, part, parts] = *visit;
+
+  block.bytes.resize(sizeof header + header.payload_bytes);
   store(block.bytes.data(), header);
   read(offset + sizeof header, MutableBytes(block.bytes).subspan(sizeof header));
-  if (header.checksum != checksum_of(bytes_in(block.bytes), header_, offset)) damaged();
+  if (header.checksum != checksum_of(bytes_in(block.bytes), header_, offset)) refuse_block(offset);
   const Bytes payload = bytes_in(block.bytes).substr(sizeof header);
   if (header.entries > 0) {
-    if (!decode_entries(payload, header.entries, block.entries)) damaged();
+    if (!decode_entries(payload, header.entries, block.entries)) refuse_block(offset);
+    size_t taken = 0;
+    for (size_t i = part; i < block.entries.size(); i += parts) block.entries[taken++] = block.entries[i];
+    block.entries.resize(taken);
+    block.file_bytes = block.bytes.size() / parts;
     return true;
   }
-  if (payload != bytes_of(entries)) damaged();
-  if (end != file_bytes_) refuse("has bytes after its end");
+  if (payload != bytes_of(entries)) refuse_block(offset);
+  if (offset + block.bytes.size() != file_bytes_) refuse("has bytes after its end");
   return false;
 }
 
-void Reader::rewind() {
+void Reader::rewind(Order order) {
   offset_ = sizeof(FileHeader);
   entries_ = 0;
-  ended_ = false;
+  pass_ = 0;
+  passes_ = order == Order::kMixed ? kMixingPasses : 1;
 }
 
 void Reader::read(uint64_t offset, MutableBytes into) const {
@@ -68,6 +94,10 @@ void Reader::read(uint64_t offset, MutableBytes into) const {
     into = into.subspan(got);
     offset += got;
   }
+}
+
+void Reader::refuse_block(uint64_t offset) const {
+  refuse("is damaged in the block at byte " + std::to_string(offset));
 }
 
 void Reader::refuse(const std::string& why) const { throw Failure(TESSERA_INVALID, name_ + " " + why); }

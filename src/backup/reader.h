@@ -12,10 +12,15 @@ namespace tessera::backup {
 struct Block {
   std::vector<char> bytes;
   std::vector<Entry> entries;  // They point into `bytes`.
+  uint64_t file_bytes = 0;     // Their share of the file.
 };
 
 class Reader {
  public:
+  // A file lists keys in the order of their buckets. Inserted like that, they crowd an index that held them
+  // with ease. kMixed goes through the file several times instead, and takes a part of each block each time.
+  enum class Order { kOfFile, kMixed };
+
   explicit Reader(const std::filesystem::path& path);
 
   const FileHeader& header() const { return header_; }
@@ -24,9 +29,19 @@ class Reader {
   // Threads may call it at once. The file is sound once each of them has got false.
   bool next(Block& block);
   // Starts again in the same file, even if another has taken its name.
-  void rewind();
+  void rewind(Order order = Order::kOfFile);
 
  private:
+  struct Visit {
+    BlockHeader header;
+    uint64_t offset;
+    uint64_t entries;  // Of the file, up to the end of this block.
+    uint32_t part;
+    uint32_t parts;
+  };
+
+  std::optional<Visit> next_visit();
+  [[noreturn]] void refuse_block(uint64_t offset) const;
   void read(uint64_t offset, MutableBytes into) const;
   [[noreturn]] void refuse(const std::string& why) const;
 
@@ -38,7 +53,8 @@ class Reader {
   std::mutex mutex_;
   uint64_t offset_ = sizeof(FileHeader);
   uint64_t entries_ = 0;
-  bool ended_ = false;
+  uint32_t pass_ = 0;
+  uint32_t passes_ = 1;
 };
 
 }  // namespace tessera::backup

@@ -164,7 +164,7 @@ class Loader {
   void finish(uint64_t tag) {
     Slot& slot = slots_[tag >> kSlotShift];
     if (--slot.unfinished > 0) return;
-    crew_.advance(slot.block.entries.size(), slot.block.bytes.size());
+    crew_.advance(slot.block.entries.size(), slot.block.file_bytes);
     held_bytes_ -= slot.block.bytes.size();
     window_.give_back(std::exchange(longest_wait_, {}));
   }
@@ -194,7 +194,7 @@ uint64_t verify(Reader& file, unsigned threads) {
   Crew crew("checking", file.file_bytes());
   crew.run(threads, [&] {
     for (Block block; !crew.stopping() && file.next(block);)
-      crew.advance(block.entries.size(), block.bytes.size());
+      crew.advance(block.entries.size(), block.file_bytes);
   });
   return crew.keys();
 }
@@ -226,7 +226,7 @@ void forget_ids_of_absent_keys(const ClientSettings& settings) {
 
 void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally) {
-  file.rewind();
+  file.rewind(Reader::Order::kMixed);
   Crew crew("restoring", file.file_bytes());
   Window window(threads * kBlocksInFlight);
   crew.run(threads, [&] {

@@ -65,6 +65,29 @@ TEST_F(BackupFile, HoldsNothingOrTheLargestEntry) {
   EXPECT_TRUE(read_all(path) == Contents({{key, {value, INT64_MAX}}}));
 }
 
+TEST_F(BackupFile, MixedOrderHasEachEntryOnceAndKeepsNeighboursApart) {
+  int count = 0;
+  Writer writer(path, 1);
+  for (const int entries : {1000, 1, 127, 128, 1003}) {
+    BlockBuilder block;
+    for (int i = 0; i < entries; ++i) block.add({std::to_string(count++), "v"});
+    writer.append(block);
+  }
+  writer.commit();
+
+  Reader reader(path);
+  reader.rewind(Reader::Order::kMixed);
+  std::map<int, int> places;
+  int place = 0;
+  for (Block block; reader.next(block);) {
+    EXPECT_FALSE(block.entries.empty());
+    for (const Entry& entry : block.entries) places[std::stoi(std::string(entry.key))] = place++;
+  }
+  EXPECT_EQ(place, count);
+  ASSERT_EQ(places.size(), count);
+  for (int key = 1; key < 1000; ++key) ASSERT_GT(std::abs(places[key] - places[key - 1]), count / 5) << key;
+}
+
 TEST_F(BackupFile, AnyFlippedBitAnyCutAndAnyAdditionIsRefused) {
   const std::string sound = write({{"a", "1", 5}, {"b", "22", 0}});
   for (size_t bit = 0; bit < 8 * sound.size(); ++bit) {

@@ -77,6 +77,8 @@ std::optional<IndexSizing::Wish> Resizer::find_wish() const {
                             wish->least_slots))
     return std::nullopt;
   if (wish && wish->shrinks && budget_.gain_by(wish->slots) < 0) return std::nullopt;
+  // The keys that are to come back fitted beside an index of this size. It would not grow to the same again.
+  if (wish && wish->shrinks && owner_.view().awaits_restore() && !owner_.full()) return std::nullopt;
   if (!wish || !has_many_lost_slots()) return wish;
   if (wish->slots < index.slots() || index.doubled_slots() > kMaxIndexSlots) return std::nullopt;
   uint64_t slots = index.doubled_slots();

@@ -320,6 +320,24 @@ void a_restore_finds_the_shard_full_of_given_up_slots(Stage& stage) {
   expect_exactly_absent(stage, lost);
 }
 
+void an_empty_index_awaits_its_restore(Stage& stage) {
+  ClientProcess& writer = stage.client();
+  for (int number = 0; number < 600; ++number) stage.put(writer, item(number), "v");
+  writer.leave();
+  stage.until_folded();
+  stage.world.run_for(10s);
+  const uint64_t slots = stage.view().slots();
+  lose_two({&stage.home(), stage.image().server(stage.view().copies.at(1).member)});
+  stage.world.run_for(5s);
+  const uint64_t number = stage.accept_loss({});
+  stage.await("the index is given up", [&] { return stage.view().awaits_restore(); });
+  stage.world.run_for(20s);
+  expect(stage.view().slots() == slots, "the index keeps the size at which it held the keys");
+  stage.edit([&](Spec& spec) { spec.losses_settled = number; });
+  stage.await("it shrinks once the restore has ended", [&] { return stage.view().slots() < slots; });
+  stage.ledger.history.clear();
+}
+
 }  // namespace
 
 std::vector<Story> loss_stories() {
@@ -356,6 +374,7 @@ std::vector<Story> loss_stories() {
        {.k = 4, .servers = 7, .fold_age_ms = 200, .slots = 256, .max_segments = 16},
        {"drop_without_doubt"}},
       {"ARestoreHasAskedForRoomBeforeALoss", a_restore_has_asked_for_room_before_a_loss, kWide, {}},
+      {"AnEmptyIndexAwaitsItsRestore", an_empty_index_awaits_its_restore, kWide, {}},
       {"TheWordThatThereIsNoBackupLapses", the_word_that_there_is_no_backup_lapses, kWide, {}},
       {"PausedHoldersWakeBeforeTheirKeysAreGivenUp",
        paused_holders_wake_before_their_keys_are_given_up,
