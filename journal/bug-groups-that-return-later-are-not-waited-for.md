@@ -8,7 +8,7 @@
 
 **Fix.** It waits after each idle time for as long as the servers that it has heard overrule its own clock. If they do not, it goes by no later time than its own. Only a client that has had no request in flight begins a new wait, or else one that polls less than once a second would begin one at each poll.
 
-**Cost.** A client that has missed a group, which is still silent, waits for a second after each idle time if its own clock is wrong, or most of those that it has heard are.
+**Cost.** A client that has missed a group, which is still silent, waits for a second after each idle time if its own clock is wrong, or most of those that it has heard are. [That ends](bug-wrong-clock-waits-at-every-request.md) once half of all servers agree against it.
 
 **Not chosen.** To wait whenever any clock is wrong would charge that second for a single wrong server. To count the missed servers as unheard voters would let one slow clock keep keys past their expiry.
 

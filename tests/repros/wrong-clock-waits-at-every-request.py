@@ -1,10 +1,6 @@
 #!/usr/bin/env python3
 """A game whose own clock is wrong gets the keys of healthy groups at once while another group is dark.
 
-docs/promises.md: "Other keys work", and only "most wall clocks" need be right. Cluster::ask_missing_groups
-(src/client/routing/cluster.cpp:270) begins a wait of 1 s after every idle time, for every request, also for
-keys with no expiry. So with a timeout under 1 s each request of a quiet client fails for the whole outage.
-
 One group of three is silent. A game whose clock is 5 s ahead opens, and every 3 s gets or puts a key of a
 healthy group, with a timeout of 500 ms. In the control its clock is right.
 """
@@ -29,13 +25,15 @@ int main(int, char** words) {
   if (!client.is_open()) return 2;
   std::string key;
   for (int n = 0; key.empty(); ++n)
-    if (client.call(Request::get("k" + std::to_string(n)).timeout(1500ms)).found()) key = "k" + std::to_string(n);
+    if (client.call(Request::get("k" + std::to_string(n)).timeout(1500ms)).found())
+      key = "k" + std::to_string(n);
   for (int n = 0; n < 9; ++n) {
     std::this_thread::sleep_for(gap);
     const auto start = std::chrono::steady_clock::now();
     const auto answer = client.call((n % 2 ? Request::put(key, "v") : Request::get(key)).timeout(timeout));
     // The first idle time has its one wait with any clock.
-    if (n) std::printf("%s:%d ", tessera_status_name(answer.status), int((std::chrono::steady_clock::now() - start) / 1ms));
+    const int took = int((std::chrono::steady_clock::now() - start) / 1ms);
+    if (n) std::printf("%s:%d ", tessera_status_name(answer.status), took);
   }
 }
 """
