@@ -149,10 +149,13 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
     for (const ShardStatus& each : status.shards) {
       if (each.group == groups.second) present.insert(each.shard);
     }
-    for (const bool for_moves : {moves_blocks, false}) {
-      const uint64_t storable =
-          storable_in(view, shard->report.keys, for_moves, for_moves ? std::set<ShardId>() : present);
-      if (shard->stored_bytes < storable || storable >= storable_in(before, shard->report.keys, for_moves))
+    // Once the servers that are down have returned, room is kept for a loss again.
+    for (const auto [for_moves, all_up] :
+         {std::pair{moves_blocks, false}, {false, false}, {false, moves_blocks}}) {
+      const uint64_t storable = storable_in(all_up ? with_all_up(view) : view, shard->report.keys, for_moves,
+                                            for_moves ? std::set<ShardId>() : present);
+      if (shard->stored_bytes < storable ||
+          storable >= storable_in(all_up ? with_all_up(before) : before, shard->report.keys, for_moves))
         continue;
       return "group " + std::to_string(groups.second) + " would have room for " +
              std::to_string(storable / kMiB) + " MiB of each shard, and a shard would take " +
