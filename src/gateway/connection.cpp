@@ -156,13 +156,14 @@ void Connection::end_uptake(const ClientSocket::State& closed, Time at) {
 
 // A stalled client that closes in order has read its replies, or is still there to read them. One that leaves
 // them unread sends a reset, which comes just behind the end if it shuts its socket down first, as Java does.
-// A reset that a later reply may have drawn says nothing about the earlier ones.
+// A reset that a later reply may have drawn says nothing about the earlier ones. Once both sides have ended,
+// no reset shows, and the watch would take the socket for one that had been reset.
 void Connection::judge_stall(Time at) {
   if (!socket_ || !stalled_end_) return;
   if (socket_->sent_bytes() == stalled_end_->sent_bytes) {
     if (socket_->is_reset()) {
       resends_.abandon_unread(at);
-    } else if (at < stalled_end_->at + kShortestTimeout) {
+    } else if (!ended_at_ && at < stalled_end_->at + kShortestTimeout) {
       return recheck_.after(kDoubtInterval);
     }
   }
