@@ -8,6 +8,6 @@
 
 **Fix.** `accept-loss` waits 4 s for every server while it makes its list.
 
-**Cost.** Each of those looks takes 4 s in place of one while a server is silent. A server that stays silent for longer is still given up, as the operator asked.
+**Cost.** That look takes 4 s in place of one while a server is silent. A server that stays silent for longer is still given up, as the operator asked.
 
 **Test.** The script, which fails without the fix.

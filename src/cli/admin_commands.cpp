@@ -178,18 +178,19 @@ void vouch_after_a_power_cut(Admin& admin, const Acceptance& acceptance) {
 }
 
 void accept_loss(const Options& options) {
-  const Config usual = keeper::require_config_with_etcd();
-  Config patient = usual;
-  // A server that the keepers have as down must not be given up for a lost packet or two.
-  patient.client.silence = std::max<Duration>(patient.client.silence, 4s);
-  Admin admin(std::move(patient));
+  Admin admin(keeper::require_config_with_etcd());
   Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
   // A command that has given up waiting must leave nothing behind that a later outage could set off.
   if (const Duration limit = options.waiting.patience().limit; limit != 0s)
     acceptance.lasts = std::min(acceptance.lasts, limit);
   if (options.yes && options.switched_off) vouch_after_a_power_cut(admin, acceptance);
-  const ClusterStatus found =
-      admin.until([](const ClusterStatus&) { return std::nullopt; }, options.waiting.patience(kBriefWait));
+  const Pending nothing = [](const ClusterStatus&) { return std::nullopt; };
+  admin.until(nothing, options.waiting.patience(kBriefWait));
+  // A server that the keepers have as down must not be given up for a lost packet or two. Only the list waits
+  // so long, because the time until the loss lapses runs from then on.
+  Config patient = admin.config();
+  patient.client.silence = std::max<Duration>(patient.client.silence, 4s);
+  const ClusterStatus found = Admin(std::move(patient)).until(nothing, options.waiting.patience(kBriefWait));
   admin.spec();  // Refuses a file whose servers and etcd belong to different clusters.
   const std::string losses = losses_text(found);
   std::cerr << unheard_text(found);
@@ -210,7 +211,7 @@ void accept_loss(const Options& options) {
     number = accept_listed_loss(found, acceptance, spec);
     return Failure();
   });
-  if (options.waiting.waits()) await_loss(options, usual, found, number, acceptance);
+  if (options.waiting.waits()) await_loss(options, admin.config(), found, number, acceptance);
   std::cout << (options.no_backup
                     ? "The loss is accepted, and those keys become absent.\n"
                     : "The loss is accepted. Those keys answer \"lost\", and take no writes, until "

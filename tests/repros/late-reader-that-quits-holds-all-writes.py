@@ -38,6 +38,7 @@ with Cluster(servers=3, code="2+1", shards=1, memory="256MiB", silence_ms=3000) 
 held = sum(wait for wait in waits if wait > 0.08)
 verdict(
     not refused and held < SECONDS / 2,
-    f"{refused} of {len(waits)} writes of another client were refused, and they were held for {held:.1f} s of "
+    f"{refused} of {len(waits)} writes of another client were refused, "
+    f"and they were held for {held:.1f} s of "
     f"{SECONDS}, the longest for {max(waits) * 1000:.0f} ms",
 )
