@@ -14,3 +14,6 @@ The check now goes shard by shard, and accepts a count that has started again.
 **What was tried.** A stale report, a home that is silent for `status`, a keeper's pause of 3 s and a full log were each suspected first. None of them gave the failure.
 
 **Test.** The five tests.
+
+**What remains.** A review ran the eight cases 20 times each at a load of 60 to 100. One run of `MixesNoOldAndNewBytes/Home` had a wait of 10.7 s. That case kills a keeper and a home together, with a silence of 3 s,
+and its longest waits on that machine were 5.3 to 9.0 s on 0.3.0 too. So it can fail on a starved machine. Its limit is unchanged.
