@@ -11,3 +11,5 @@
 **Cost.** None that is known.
 
 **Test.** The script, which fails without the fix.
+
+**A slip on the way.** The first version counted readings before two servers had answered, which overflowed a time. The simulator's seeds showed that under UBSan. No reading counts until then.

@@ -78,7 +78,9 @@ class ClusterClock {
     return env_.offset_of([this] { return env_.wall_ms(); });
   }
   void count_readings();
-  bool counts(const Reading& reading) const { return reading.asked_at >= known_since_ - kReadingLasts; }
+  bool counts(const Reading& reading) const {
+    return known_since_ != Time::min() && reading.asked_at >= known_since_ - kReadingLasts;
+  }
   bool has_heard_most_of(const Group& group) const;
   void settle();
   void take_median();
