@@ -7,7 +7,7 @@
 **Cause.** The copy of the index and the turns of the rebuild held folding up, so the log filled.
 
 **Fix.** A keeper's jobs now go in short steps beside folding (`bug-keepers-jobs.md`). The script needs a quiet machine. On a busy one, service held through
-none of its three events, so the bug is open.
+none of its three events. It passed its one run on a quiet machine, with a longest wait of 239 ms. One pass is too few, so the bug is open.
 
 **Cost.** None that was measured.
 

@@ -1,0 +1,5 @@
+# orphaned-write-forgets-its-id
+
+**It is open**, and its script is expected to fail. It shares a mechanism with [replayed-write-forgets-its-id](bug-replayed-write-forgets-its-id.md), whose entry covers it too.
+
+**Test.** `tests/repros/orphaned-write-forgets-its-id.py`.
