@@ -1,49 +1,64 @@
 #!/usr/bin/env python3
-"""Runs the scripts of this folder side by side, from the root of a built checkout.
+"""Runs the scripts of the folders here side by side, from the root of a built checkout.
 
-It fails only if a script of settled.txt does not pass. docs/building.md describes the lists.
+It fails on any unexpected result. docs/building.md describes a script's line of marks.
 """
 
 import argparse
 import os
+import re
 import subprocess
 import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 600
-TAKE_16_MINUTES = {
-    "held-up-repeat-applies-again",
-    "orphaned-write-forgets-its-id",
-    "own-retry-outlasts-its-id",
-    "patient-write-forgets-its-id",
-    "replayed-write-forgets-its-id",
-}
-NEED_ROOT = {"local-stranger", "brief-loss-ends-waiting-request"}
-NEED_A_QUIET_MACHINE = {
-    "full-after-failover",
-    "large-shards",
-    "long-replay-never-ends",
-    "many-clients-cannot-open",
-    "many-writers",
-    "move-stalls-other-shards",
-    "overload-collapse",
-    "slow-server",
-}
+MARKS = {"test", "open", "long", "quiet", "root"}
 
 
-def listed(file: str) -> set[str]:
-    return set((HERE / file).read_text().split())
+@dataclass(frozen=True)
+class Script:
+    path: Path
+    marks: frozenset[str]
+
+    @property
+    def name(self) -> str:
+        return self.path.stem
 
 
-def run(name: str, flags: list[str]) -> tuple[str, str]:
+def find_scripts() -> dict[str, Script]:
+    scripts: dict[str, Script] = {}
+    for path in sorted(HERE.rglob("*-*.py"), key=lambda path: path.name):
+        marks = frozenset(" ".join(re.findall(r"^# Marks:(.*)", path.read_text(), re.MULTILINE)).split())
+        if unknown := marks - MARKS:
+            sys.exit(f"{path} has an unknown mark: {', '.join(sorted(unknown))}")
+        if path.stem in scripts:
+            sys.exit(f"two scripts have the name {path.stem}")
+        scripts[path.stem] = Script(path, marks)
+    return scripts
+
+
+def select(scripts: dict[str, Script], word: str) -> list[Script]:
+    """Returns the script of that name, those with that mark, or the usual ones of that folder or of all."""
+    if word in scripts:
+        return [scripts[word]]
+    if word in MARKS:
+        return [script for script in scripts.values() if word in script.marks]
+    if word != "all" and not (HERE / word).is_dir():
+        sys.exit(f"no script, mark or folder has the name {word}")
+    usual = [script for script in scripts.values() if not script.marks & {"long", "quiet"}]
+    return [script for script in usual if word in ("all", script.path.parent.name)]
+
+
+def run(script: Script, flags: list[str], log: Path) -> tuple[str, str]:
     """Returns the script's verdict, and its last line."""
-    command = [HERE.parent / "support/isolated.sh", sys.executable, "-B", HERE / f"{name}.py", *flags]
-    limit_s = 2 * LIMIT_S if name in TAKE_16_MINUTES else LIMIT_S
-    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile() as output:
+    command = [str(HERE.parent / "support/isolated.sh"), sys.executable, "-B", str(script.path), *flags]
+    limit_s = 2 * LIMIT_S if "long" in script.marks else LIMIT_S
+    with tempfile.TemporaryDirectory() as folder, log.open("wb") as output:
         os.chmod(folder, 0o755)  # One script acts as another user.
         try:
             code = subprocess.run(
@@ -51,52 +66,46 @@ def run(name: str, flags: list[str]) -> tuple[str, str]:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                env=dict(os.environ, TMPDIR=folder),
+                env=dict(os.environ, TMPDIR=folder, PYTHONPATH=str(HERE)),
                 timeout=limit_s,
             ).returncode
         except subprocess.TimeoutExpired:
             time.sleep(1)  # Its processes are ending, and may still write to the folder.
             return "NO-VERDICT", f"it had not ended after {limit_s} s"
-        output.seek(0)
-        lines = output.read().decode(errors="replace").splitlines() or [""]
+    lines = log.read_text(errors="replace").splitlines() or [""]
     return {0: "right", 1: "WRONG"}.get(code, "NO-VERDICT"), lines[-1][:200]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="by default, all that are short and need no quiet machine")
+    parser.add_argument("words", nargs="*", default=["all"], help="scripts' names, folders or marks")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--control", action="store_true", help="leave each script's trigger out")
+    parser.add_argument("--logs", type=Path, default=Path("build/repros"), help="where each output goes")
     options = parser.parse_args()
-    scripts = {file.stem for file in HERE.glob("*-*.py")}
-    settled, expected = listed("settled.txt"), listed("expected-failures.txt")
-    if strays := (settled | expected | set(options.names)) - scripts:
-        parser.error(f"there is no script for {', '.join(sorted(strays))}")
-    if both := settled & expected:
-        parser.error(f"both lists name {', '.join(sorted(both))}")
+    scripts = find_scripts()
+    chosen = list(dict.fromkeys(script for word in options.words for script in select(scripts, word)))
+    if os.geteuid():
+        for script in [script for script in chosen if "root" in script.marks]:
+            print(f"skipped    {script.name}: it needs root")
+            chosen.remove(script)
+    options.logs.mkdir(parents=True, exist_ok=True)
 
-    def report(name: str) -> str | None:
+    def report(script: Script) -> str | None:
         """Prints the script's line, and returns it if it fails the run."""
-        if name in NEED_ROOT and os.geteuid():
-            print(f"skipped    {name}: it needs root", flush=True)
-            return None
-        if name in NEED_A_QUIET_MACHINE and not options.names:
-            print(f"skipped    {name}: it needs a quiet machine with 24 cores, so name it", flush=True)
-            return None
-        if name in TAKE_16_MINUTES and not options.names:
-            print(f"skipped    {name}: it takes 16 minutes, so name it", flush=True)
-            return None
         began = time.monotonic()
-        verdict, figure = run(name, ["--control"] * options.control)
-        standing = "settled" if name in settled else "open bug" if name in expected else "on trial"
-        line = f"{verdict:<10} {name} ({standing}, {time.monotonic() - began:.0f} s): {figure}"
-        print(line, flush=True)
-        return line if name in settled and verdict != "right" else None
+        verdict, figure = run(script, ["--control"] * options.control, options.logs / f"{script.name}.log")
+        is_open = "open" in script.marks
+        standing = "open bug" if is_open else "fixed"
+        line = f"{verdict:<10} {script.name} ({standing}, {time.monotonic() - began:.0f} s): {figure}"
+        print(line + "\n", end="", flush=True)
+        return None if verdict == ("WRONG" if is_open and not options.control else "right") else line
 
     with ThreadPoolExecutor(options.jobs) as pool:
-        failures = [line for line in pool.map(report, options.names or sorted(scripts)) if line]
+        failures = [line for line in pool.map(report, chosen) if line]
     for line in failures:
         print("FAILED", line)
+    print(f"{len(chosen) - len(failures)} passed, {len(failures)} failed")
     return 1 if failures else 0
 
 

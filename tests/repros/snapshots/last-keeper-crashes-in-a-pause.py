@@ -1,0 +1,64 @@
+#!/usr/bin/env python3
+# Marks: open
+"""With every keeper down and every server healthy, gets go on, also if the keepers crashed during a drain.
+
+docs/promises.md, "When the assumptions fail". The keepers get SIGKILL in one of the pauses of a planned move.
+In the control they get it once the drain is over.
+"""
+
+import os
+import signal
+import subprocess
+import time
+
+from lib.byhand import ByHand
+from lib.harness import CONTROL, isolate, until, verdict
+from lib.membership import must, summary
+
+isolate()
+KEYS, SIZE = 20_000, 1000
+with ByHand(memory="512MiB") as cluster:
+
+    def stop_keepers():
+        for keeper in cluster.keepers:
+            cluster.processes[keeper].kill()
+        for keeper in cluster.keepers:
+            cluster.processes[keeper].wait()
+
+    until(lambda: cluster.load("put", "k", KEYS, SIZE)["stored"] == KEYS, 60, "the keys are stored")
+    if CONTROL:
+        must(cluster, "drain", cluster.home(), timeout_s=40), must(cluster, "wait", timeout_s=20)
+        stop_keepers()
+    else:
+        watch = cluster.spawn(
+            "etcdctl",
+            f"--endpoints={cluster.ips['etcd-0']}:2379",
+            "watch",
+            "--prefix",
+            "",
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            env=dict(os.environ, ETCDCTL_API="3"),
+        )
+        time.sleep(0.5)
+        must(cluster, "drain", cluster.home(), no_wait=True)
+        signal.signal(signal.SIGALRM, lambda *_: watch.kill()), signal.alarm(40)
+        previous = b""
+        for line in watch.stdout:
+            if previous == b"PUT\n" and b"pause/shard/" in line:
+                time.sleep(0.002)
+                stop_keepers()
+                if not cluster.status()["serving"]:
+                    break
+                for keeper in cluster.keepers:  # That pause had ended already.
+                    cluster.boot(keeper)
+            previous = line
+        else:
+            stop_keepers()
+    time.sleep(2)
+    read = cluster.load("get", "k", KEYS, SIZE)
+    print(summary(cluster, 6))
+verdict(
+    not read["not_right"],
+    f"{read['not_right']} of {read['asked']} gets failed at their 10 s deadline, with every server up",
+)
