@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "format/vote_only.h"
 #include "keeper/failover/election.h"
 #include "keeper/space/placement.h"
 
@@ -80,9 +81,9 @@ std::optional<std::string> find_weakening_drain(const ClusterStatus& status, con
   for (ServerSpec& server : undrained.servers) {
     const ServerStatus* seen = status.find(server.address);
     // One that was not draining when the status was read may have been given data since.
-    if (!server.draining || seen == nullptr || !seen->reachable || (seen->draining && !seen->holds_data))
+    if (!is_leaving(server) || seen == nullptr || !seen->reachable || (seen->draining && !seen->holds_data))
       continue;
-    server.draining = false;
+    set_leaving(server, false);
     addresses += " " + server.address;
   }
   if (addresses.empty()) return std::nullopt;
@@ -97,11 +98,11 @@ std::optional<std::string> find_weakening_drain(const ClusterStatus& status, con
   return std::nullopt;
 }
 
-// Whether a server of the group takes data under one spec, and not under the other.
+// Whether a server of the group takes data or votes under one spec, and not under the other.
 bool loses_a_server(const Spec& before, const Spec& after, uint32_t group) {
   return std::ranges::any_of(before.servers, [&](const ServerSpec& server) {
     const ServerSpec* then = after.find(server.address);
-    return server.group == group && !server.draining && (then == nullptr || then->draining);
+    return server.group == group && !is_leaving(server) && (then == nullptr || is_leaving(*then));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "format/directory.h"
+#include "format/vote_only.h"
 
 namespace tessera {
 namespace {
@@ -15,7 +16,8 @@ bool is_wholly_draining(const Spec& spec, uint32_t group) {
 }
 
 bool takes_data(const Spec& spec, const ServerSpec& server, uint32_t group) {
-  return server.group == group && (!server.draining || is_wholly_draining(spec, group));
+  return server.group == group && !only_votes(server) &&
+         (!server.draining || is_wholly_draining(spec, group));
 }
 
 bool is_usable_in(const View& view, const Member& member, uint32_t group) {
@@ -125,7 +127,7 @@ Group group_of(const View& view) {
   Group group;
   std::map<std::string_view, uint32_t> domains;
   for (const ServerSpec& server : view.spec.servers) {
-    if (server.group != number) continue;
+    if (server.group != number || only_votes(server)) continue;
     const uint32_t place = group.places++;
     if (!takes_data(view.spec, server, number)) {
       ++group.draining;

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "format/layout.h"
+#include "format/vote_only.h"
 
 namespace tessera {
 namespace {
@@ -47,7 +48,8 @@ std::vector<uint32_t> rank_sites(const View& view, ShardId shard, uint32_t homes
   std::vector<uint32_t> ranked =
       rank_servers(group_of(view), view.geometry().m, homes, place_in_group(view, shard));
   for (const Member& member : view.members) {
-    if (member.up && !is_eligible(view, member.id)) ranked.push_back(member.id);
+    if (member.up && !is_eligible(view, member.id) && !only_votes(*view.spec.find(member.address)))
+      ranked.push_back(member.id);
   }
   return ranked;
 }
@@ -130,8 +132,8 @@ std::optional<Segment> place_segment(const View& view, uint32_t k,
     segment.columns.push_back({*member});
     used.insert(*member);
   }
-  const size_t servers =
-      std::ranges::count_if(view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
+  const size_t servers = std::ranges::count_if(
+      view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
   if (used.size() < std::clamp<size_t>(servers, 2, segment.columns.size())) return std::nullopt;
   std::ranges::sort(segment.columns, {}, [&](const Column& column) {
     return std::pair(roles.claim_to_parity(column.member), column.member);

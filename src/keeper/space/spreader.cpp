@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "format/archive.h"
+#include "format/vote_only.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -36,8 +37,9 @@ uint32_t Spreader::homes_wanted() const {
   const uint32_t writers_per_home = owner_.context().settings.writers_per_home;
   if (writers_per_home == 0 || writers_ <= writers_per_home) return 1;
   const View& view = owner_.view();
-  const uint64_t servers =
-      std::ranges::count(view.spec.servers, view.spec.shard_groups[view.shard], &ServerSpec::group);
+  const uint64_t servers = std::ranges::count_if(view.spec.servers, [&](const ServerSpec& server) {
+    return server.group == view.spec.shard_groups[view.shard] && !only_votes(server);
+  });
   return static_cast<uint32_t>(std::min<uint64_t>(
       {std::bit_ceil(divide_up(writers_, writers_per_home)), shards_in_group(view), servers}));
 }

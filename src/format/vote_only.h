@@ -1,0 +1,39 @@
+// A small group makes up its votes with servers that only vote. See format/voters.h.
+//
+// The spec lists such a server as one that is drained, with a mark in place of its memory. So it takes no
+// data, and a program of 0.3, which knows no such role, merely leaves it unused.
+#pragma once
+
+#include "format/spec.h"
+
+namespace tessera {
+
+// Values of ServerSpec::memory_bytes that no server has.
+constexpr uint64_t kMarkOfVoter = 1;
+constexpr uint64_t kMarkOfLeavingVoter = 2;
+
+inline bool only_votes(const ServerSpec& server) {
+  return server.draining &&
+         (server.memory_bytes == kMarkOfVoter || server.memory_bytes == kMarkOfLeavingVoter);
+}
+
+inline ServerSpec as_voter(ServerSpec server) {
+  server.draining = true;
+  server.memory_bytes = kMarkOfVoter;
+  return server;
+}
+
+// Whether it is being drained: of its data and its vote, or of its vote if it has nothing else.
+inline bool is_leaving(const ServerSpec& server) {
+  return server.draining && server.memory_bytes != kMarkOfVoter;
+}
+
+inline void set_leaving(ServerSpec& server, bool leaves) {
+  if (only_votes(server)) {
+    server.memory_bytes = leaves ? kMarkOfLeavingVoter : kMarkOfVoter;
+  } else {
+    server.draining = leaves;
+  }
+}
+
+}  // namespace tessera
