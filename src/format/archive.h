@@ -1,26 +1,65 @@
-// A compact binary form for any struct that lists its members in `void fields(auto& io)`.
+// A compact binary form for any struct that lists its members in `void fields(auto& io)`, by these calls:
+//
+//   io(a, b)              The fields of format 3. No more may be added.
+//   io.retired(a, b)      Fields of format 3 that level 4 leaves out. For one whose member is gone, pass a
+//                         temporary: level 3 then writes that, and skips what it reads.
+//   io.tagged(1, c)       A field of format 4. These come last, with rising tags. One that is zero or empty,
+//                         or equals a third argument, is not stored. At level 3 it must be so.
+//
+// At level 4 every struct ends with a zero in the place of a tag. A tag that the reader does not know fails
+// the whole reading: it may carry a rule, and a keeper that skipped it would drop it from the next view.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/check.h"
 
 namespace tessera {
 
+// In the region's header and etcd's MACs. Format 4 is a superset of format 3, and leaves it there.
 constexpr uint32_t kFormatVersion = 3;
+// A level is the format that a cluster or a shard may write. `tessera upgrade` raises it.
+constexpr uint32_t kOldestLevel = 3;
+constexpr uint32_t kLatestLevel = 4;
 
 namespace archive {
 
 class Writer {
  public:
-  void operator()(auto&... values) { (put(values), ...); }
+  explicit Writer(uint32_t level) : level_(level) {}
+  void operator()(auto&... values) {
+    TESSERA_CHECK(last_tag_ == 0, "a field without a tag follows one with a tag");
+    (put(values), ...);
+  }
+  void retired(auto&&... values) {
+    if (level_ == kOldestLevel) (*this)(values...);
+  }
+  template <class T>
+  void tagged(uint8_t tag, T& value, std::type_identity_t<T> absent = {}) {
+    TESSERA_CHECK(tag > std::exchange(last_tag_, tag), "tags must rise");
+    const std::string bytes = alone(value);
+    if (bytes == alone(absent)) return;
+    fits_level_ = fits_level_ && level_ > kOldestLevel;
+    put(tag);
+    out_ += bytes;
+  }
+  void level(uint32_t /*stored_in_front*/) {}
+  bool fits_level() const { return fits_level_; }
   std::string take() { return std::move(out_); }
 
  private:
+  static std::string alone(auto& value) {
+    Writer writer(kLatestLevel);
+    writer(value);
+    return writer.take();
+  }
+
   template <class T>
   void put(T& value) {
     if constexpr (std::is_arithmetic_v<T> || TypedNumber<T>) {
@@ -30,20 +69,44 @@ class Writer {
       put(count);
       for (auto& element : value) put(element);
     } else {
+      const uint8_t outer_tag = std::exchange(last_tag_, 0);
       value.fields(*this);
+      last_tag_ = outer_tag;
+      if (level_ > kOldestLevel) out_ += '\0';
     }
   }
 
+  uint32_t level_;
+  uint8_t last_tag_ = 0;
+  bool fits_level_ = true;
   std::string out_;
 };
 
 class Reader {
  public:
-  explicit Reader(Bytes in) : in_(in) {}
+  explicit Reader(Bytes in) : in_(in) {
+    get(level_);
+    good_ = good_ && level_ >= kOldestLevel && level_ <= kLatestLevel;
+  }
   void operator()(auto&... values) { (get(values), ...); }
+  void retired(auto&&... values) {
+    if (level_ == kOldestLevel) (*this)(values...);
+  }
+  template <class T>
+  void tagged(uint8_t tag, T& value, std::type_identity_t<T> absent = {}) {
+    value = std::move(absent);
+    if (level_ > kOldestLevel && takes(tag)) get(value);
+  }
+  void level(uint32_t& level) const { level = level_; }
   bool ended_well() const { return good_ && in_.empty(); }
 
  private:
+  bool takes(uint8_t tag) {
+    if (!in_.starts_with(static_cast<char>(tag))) return false;
+    in_.remove_prefix(1);
+    return true;
+  }
+
   template <class T>
   void get(T& value) {
     if constexpr (std::is_same_v<T, bool>) {
@@ -73,29 +136,49 @@ class Reader {
       }
     } else {
       value.fields(*this);
+      good_ = good_ && (level_ == kOldestLevel || takes(0));
     }
   }
 
   Bytes in_;
   bool good_ = true;
+  uint32_t level_ = 0;
 };
 
+// Empty if a tagged field is set that the level cannot store.
 template <class T>
-std::string encode(T value) {
-  uint32_t version = kFormatVersion;
-  Writer writer;
-  writer(version, value);
-  return writer.take();
+std::optional<std::string> try_encode(T value, uint32_t level) {
+  Writer writer(level);
+  writer(level, value);
+  return writer.fits_level() ? std::optional(writer.take()) : std::nullopt;
 }
 
-// Empty if the bytes are cut short, too long, or of another format version.
+template <class T>
+std::string encode(T value, uint32_t level) {
+  auto bytes = try_encode(std::move(value), level);
+  TESSERA_CHECK(bytes.has_value(), "a field of format 4 is set at level 3");
+  return std::move(*bytes);
+}
+
+// A view and a spec have levels of their own. Anything else is written so that every release can read it.
+template <class T>
+std::string encode(T value) {
+  uint32_t level = kOldestLevel;
+  if constexpr (requires { value.level(); }) {
+    level = value.level();
+  } else if constexpr (requires { value.level; }) {
+    level = value.level;
+  }
+  return encode(std::move(value), level);
+}
+
+// Empty if the bytes are cut short or too long, or have a level or a tag that this release does not know.
 template <class T>
 std::optional<T> decode(Bytes bytes) {
-  uint32_t version = 0;
   T value;
   Reader reader(bytes);
-  reader(version, value);
-  if (!reader.ended_well() || version != kFormatVersion) return std::nullopt;
+  reader(value);
+  if (!reader.ended_well()) return std::nullopt;
   return value;
 }
 

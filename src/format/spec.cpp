@@ -31,7 +31,8 @@ size_t most_member_bytes(const Spec& spec) {
   size_t most = 0;
   for (const ServerSpec& server : spec.servers) {
     const Member member{.address = server.address, .rack = server.rack};
-    most = std::max(most, by_group[server.group] += archive::encode(member).size() + sizeof(Voter));
+    most =
+        std::max(most, by_group[server.group] += archive::encode(member, spec.level).size() + sizeof(Voter));
   }
   return 2 * most;
 }
@@ -177,8 +178,10 @@ std::optional<std::string> find_fault(const Spec& spec) {
     return "there are more groups than the cluster's " + std::to_string(g.shards) + " shards";
   Spec in_a_view = spec;
   in_a_view.losses.clear();  // See View::follow.
+  const auto stored = archive::try_encode(std::move(in_a_view), spec.level);
+  if (!stored) return "this needs format " + std::to_string(kLatestLevel) + "; run `tessera upgrade` first";
   // The last eighth is left to the copies, which list their extents.
-  if (archive::encode(in_a_view).size() + most_member_bytes(spec) > g.view_bytes / 8 * 7)
+  if (stored->size() + most_member_bytes(spec) > g.view_bytes / 8 * 7)
     return "too many servers, or names too long, to fit a view";
 
   const Tuning& t = spec.tuning;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "format/archive.h"
 #include "format/loss.h"
 
 namespace tessera {
@@ -84,6 +85,7 @@ struct ServerSpec {
 };
 
 struct Spec {
+  uint32_t level = kLatestLevel;  // Of the format. It never falls.
   uint64_t serial = 0;  // Rises with every edit, so that keepers ignore a spec from an old copy of etcd.
   Geometry geometry;
   Tuning tuning;
@@ -104,6 +106,7 @@ struct Spec {
   // server's host was added under another address, and so has only borrowed this one.
   const ServerSpec& entry_of(const std::string& address, uint64_t host) const;
   void fields(auto& io) {
+    io.level(level);
     io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted, losses_settled,
        losses, losses_lapse_at_ms);
   }

@@ -120,6 +120,8 @@ struct View {
   std::vector<Ending> endings;  // The last few. They let a write that is in doubt tell what came after it.
   Spec spec;
 
+  // A shard takes up a spec of a higher level only with a new epoch, so each epoch's records have one level.
+  uint32_t level() const { return spec.level; }
   const Geometry& geometry() const { return spec.geometry; }
   uint64_t stored_generation() const { return generation.number - drafts; }
   uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }

@@ -13,7 +13,7 @@ void fuzz(Bytes bytes) {
   parse_published(bytes);
   if (const auto view = archive::decode<View>(bytes)) {
     const std::string published = publishable(*view);
-    TESSERA_CHECK(published.size() == kWordBytes + bytes.size() &&
+    TESSERA_CHECK(published.size() <= kWordBytes + bytes.size() &&
                       publishable(parse_published(published).value_or(View{})) == published,
                   "a view changes when it is published");
   }
