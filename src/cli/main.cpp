@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "command/program.h"
+#include "format/known_answers.h"
 #include "gateway/commands.h"
 #include "keeperd/commands.h"
 #include "net/descriptor.h"
@@ -30,6 +31,10 @@ void add_lab_commands(CLI::App& app, char** argv) {
 }  // namespace tessera::cli
 
 int main(int argc, char** argv) {
+  if (const auto fault = tessera::find_library_fault()) {
+    std::cerr << "tessera: " << *fault << '\n';
+    return tessera::cli::kBadInput;
+  }
   const char* description = "Tessera: a key-value store in the memory of servers that may fail.";
   return tessera::cli::run_program(argc, argv, description, [argv](CLI::App& app) {
     app.set_version_flag("--version", "tessera " TESSERA_VERSION);

@@ -38,22 +38,23 @@ void ErasureCode::decode(uint32_t column, uint32_t sources, std::span<char*> fro
 ErasureCode::Tables ErasureCode::decoding_tables(uint32_t column, uint32_t sources) const {
   TESSERA_CHECK(std::popcount(sources) == k_, "decoding takes exactly k columns");
   const auto k = static_cast<size_t>(k_);
+  // The weights are the column's row of the matrix times the inverse of the sources' rows. That product is
+  // the last row of the inverse of [sources 0; column 1], so nothing has to multiply. Only ec_encode_data()
+  // can read what ec_init_tables() writes, whose layout depends on the processor, and gf_mul() is also the
+  // name of a function in the OpenSSL that the client library carries.
   std::vector<unsigned char> rows;
+  const auto add_row = [&](size_t row, unsigned char last) {
+    rows.insert(rows.end(), &matrix_[row * k], &matrix_[row * k] + k);
+    rows.push_back(last);
+  };
   for (size_t source = 0; source < k + m_; ++source) {
-    if ((sources >> source & 1) != 0) rows.insert(rows.end(), &matrix_[source * k], &matrix_[source * k] + k);
+    if ((sources >> source & 1) != 0) add_row(source, 0);
   }
-  std::vector<unsigned char> inverse(k * k);
-  TESSERA_CHECK(gf_invert_matrix(rows.data(), inverse.data(), k_) == 0, "the code's matrix is singular");
-  // The weights are the column's row of the matrix times the inverse, which is itself an encoding. ISA-L's
-  // gf_mul() must not be called: the library links OpenSSL statically, and that has a function of this name.
+  add_row(column, 1);
+  std::vector<unsigned char> inverse(rows.size());
+  TESSERA_CHECK(gf_invert_matrix(rows.data(), inverse.data(), k_ + 1) == 0, "the code's matrix is singular");
   Tables tables(kTableBytes * k);
-  std::vector<unsigned char> weights(&matrix_[column * k], &matrix_[column * k] + k);
-  ec_init_tables(k_, 1, weights.data(), tables.data());
-  std::array<unsigned char*, kMaxColumns> inverse_rows{};
-  for (size_t row = 0; row < k; ++row) inverse_rows[row] = &inverse[row * k];
-  unsigned char* product = weights.data();
-  ec_encode_data_base(k_, k_, 1, tables.data(), inverse_rows.data(), &product);
-  ec_init_tables(k_, 1, weights.data(), tables.data());
+  ec_init_tables(k_, 1, &inverse[k * (k + 1)], tables.data());
   return tables;
 }
 

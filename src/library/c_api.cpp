@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/config.h"
+#include "format/known_answers.h"
 #include "library/polled_client.h"
 #include "library/threaded_client.h"
 
@@ -58,6 +59,7 @@ void apply(const tessera_options& given, ClientSettings& settings) {
 }
 
 Verdict open(const tessera_options& given, tessera_client*& client) {
+  if (const auto fault = find_library_fault()) return {TESSERA_INVALID, *fault};
   std::string problem;
   auto config = load_config(given.config_path != nullptr ? given.config_path : "", problem);
   if (!config) return {TESSERA_INVALID, problem};
