@@ -1,5 +1,6 @@
 #include "admin/admin.h"
 
+#include "admin/rack_names.h"
 #include "admin/room_check.h"
 #include "client/routing/cluster.h"
 
@@ -89,6 +90,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   geometry.hash_seed = env.random();
   spec.serial = 1;
   if (Failure fault = find_fault(spec)) co_return fault;
+  if (Failure clash = find_clash_of_racks({}, spec.servers)) co_return clash;
 
   std::vector<std::string> addresses;
   addresses.reserve(spec.servers.size());
@@ -156,7 +158,9 @@ Task<Verdict> edit_spec(Env& env, Coordinator& coordinator, SpecEdit edit) {
     if (stored == tried) co_return Verdict{};  // Only the reply was lost.
     // Losing to another edit is no failure: one of the rivals wins each round, so all of them finish.
     if (std::exchange(tried_over, stored) == stored) ++failures;
+    const std::vector<ServerSpec> servers_before = spec.servers;
     if (Failure failure = edit(spec)) co_return refusal(*failure);
+    if (Failure clash = find_clash_of_racks(servers_before, spec.servers)) co_return refusal(*clash);
     ++spec.serial;
     if (Failure fault = find_fault(spec)) co_return refusal(*fault);
     assign_shards(spec);

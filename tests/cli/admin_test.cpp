@@ -35,6 +35,10 @@ TEST(Admin, CreatesAClusterOfProcessesThatWereStartedByHand) {
   }
   EXPECT_THAT(tessera({"tune", "--config", file}), ends_with(2, "no cluster"));
   EXPECT_THAT(tessera({"create", "--config", file, "--code", "2+4"}), ends_with(2, "needs from 6"));
+  Config slip = config;
+  for (size_t i = 0; i < slip.servers.size(); ++i) slip.servers[i].rack = std::string(1, "aAbcd"[i]);
+  support::write_file(dir.path() / "slip.toml", format_config(slip));
+  EXPECT_THAT(tessera({"create", "--config", dir.path() / "slip.toml"}), ends_with(2, "only by case"));
   EXPECT_THAT(tessera(create), ends_with(0, "once a `tessera keeper` runs"));
   EXPECT_EQ(tessera(create).code, 2);
   Process keeper({program("tessera"), "keeper", "--config", file, "--writers-per-home", "0"});
