@@ -1,5 +1,6 @@
 // Commands that only look. `status` works without etcd and without keepers.
 #include "admin/ok_to_stop.h"
+#include "admin/readiness.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/status_json.h"
@@ -64,6 +65,15 @@ void ok_to_stop(const Options& options) {
   std::cout << "Yes: " << options.address << " can be stopped now.\n";
 }
 
+void ready(const Options& options) {
+  const ClusterStatus status = Admin(keeper::require_config()).status();
+  if (const auto reason = why_not_ready(status, require_server(status, options.address))) {
+    std::cout << "No: " << *reason << ".\n";
+    throw CLI::RuntimeError(kNotApplied);
+  }
+  std::cout << "Yes: " << options.address << " has joined, and its group is whole.\n";
+}
+
 }  // namespace
 
 void add_status_commands(CLI::App& app) {
@@ -86,6 +96,11 @@ void add_status_commands(CLI::App& app) {
   ask.add_flag("--wait", options->wait, "Wait until the answer is yes");
   options->waiting.add_timeout_option(ask);
   ask.callback([options] { ok_to_stop(*options); });
+
+  CLI::App& probe = add_cluster_command(app, kGroup, "ready",
+                                        "Exit with 0 if a server has joined and its group is whole, or 1");
+  probe.add_option("SERVER", options->address, "Its address")->required();
+  probe.callback([options] { ready(*options); });
 }
 
 }  // namespace tessera::cli

@@ -130,6 +130,42 @@ TEST(Membership, ARollingRestartFailsNoOperation) {
   data.verify();
 }
 
+TEST(Membership, ARollingUpdateThatWaitsForReadinessLosesNothing) {
+  const LocalCluster cluster;
+  const RestingData data(cluster);
+  for (int i = 5; i >= 0; --i) {
+    const std::string node = "memd-" + std::to_string(i);
+    cluster.restart(node);
+    ASSERT_TRUE(
+        support::eventually([&] { return cluster.tessera({"ready", cluster.address(node)}).code == 0; },
+                            std::chrono::minutes(1)));
+  }
+  data.verify();
+}
+
+TEST(Membership, NoServerIsReadyUntilItsGroupIsWhole) {
+  // Without a spare, a loss cannot be repaired until its server is back.
+  const LocalCluster cluster({"--servers", "10", "--groups", "2", "--memory", "256MiB"});
+  const auto ready = [&](const std::string& node) {
+    return cluster.tessera({"ready", cluster.address(node)});
+  };
+  const RestingData data(cluster);
+  EXPECT_THAT(ready("memd-0"), ends_with(0, "Yes"));
+  EXPECT_THAT(cluster.tessera({"ready", "127.0.0.1:1"}), ends_with(2, "not in the cluster"));
+
+  cluster.kill("memd-0");
+  EXPECT_THAT(ready("memd-0"), ends_with(1, "does not answer"));
+  EXPECT_THAT(ready("memd-2"), ends_with(1, "not whole"));
+  EXPECT_THAT(ready("memd-1"), succeeds()) << "it is in the other group";
+
+  for (const char* keeper : {"keeper-0", "keeper-1"}) cluster.kill(keeper);
+  cluster.start("memd-0");
+  EXPECT_THAT(ready("memd-0"), ends_with(1, "has yet to join"));
+  cluster.start("keeper-0");
+  cluster.wait_until_whole();
+  EXPECT_THAT(ready("memd-0"), succeeds());
+}
+
 TEST(Membership, OkToStopSaysNoUntilALossIsRepaired) {
   const LocalCluster cluster;
   const RestingData data(cluster);
@@ -177,6 +213,9 @@ TEST(Racks, AnAddedServerGetsTheRackThatWasMeant) {
   EXPECT_THAT(cluster.tessera({"add-server", added[0]}), ends_with(2, "--rack"));
   EXPECT_THAT(cluster.tessera({"add-server", added[0], "--rack", " "}), ends_with(2, "--rack"));
   EXPECT_THAT(cluster.tessera({"add-server", added[0], "--rack", "caf\xe9"}), ends_with(2, "UTF-8"));
+  EXPECT_THAT(cluster.tessera({"add-server", added[0], "--rack", "Rack-0"}), ends_with(2, "only by case"));
+  EXPECT_THAT(cluster.tessera({"add-server", added[0], added[1], "--rack", "café,CAFÉ"}),
+              ends_with(2, "only by case"));
   ASSERT_THAT(awaited(cluster, {"add-server", added[0], added[1], "--rack", "rack-0, café"}), succeeds());
   support::write_file(cluster.config(), support::read_file(cluster.config()) + "\n[[server]]\naddress = '" +
                                             added[2] + "'\nrack = 'rack-2'\n");
