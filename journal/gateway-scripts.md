@@ -30,6 +30,19 @@ rewrites `a .. b` as `a .. __glue .. b`, and the glue's metamethod prints the nu
 **cjson.** Debian's library allocates with `malloc`, outside the sandbox. Sixty rounds of `t = {t, t}` make a table that is tiny in Lua and has
 no end as JSON. The gateway decodes with nlohmann's parser straight onto Lua's stack, and encodes with a bound.
 
-**Keys that a script has not declared.** At first they were an error, since only the declared keys have been read. But a standalone Redis allows them, and its own
-tests use them. Reading such a key in mid-script would need a script that can wait, and the library's function cannot. So the script is dropped, and runs again with
-that key added. That costs one try for each such key, and nothing for scripts that declare theirs.
+**Keys that a script has not declared.** While the store had transactions, a script that met such a key was dropped and ran again with
+that key added, at the cost of one try for each. A standalone Redis allows such keys, and its own tests use them.
+
+**Taking scripts out was a mistake.** 0.3 had no `EVAL`, on the theory that a missing command gives a clear error. Libraries swallow that error.
+django-redis falls back to `GET` and `SET`, so 2,000 increments from eight threads gave about 740, and PHP's sessions were never unlocked.
+The sandbox came back unchanged, on one key, as one more kind of command in a batch.
+
+| a script's second key | result |
+|---|---|
+| Run it key by key | It would not be atomic, which is the only reason to write a script. |
+| Fail that `redis.call` | `redis.pcall` would catch it, and the script would commit half of its work. |
+| Refuse two different `KEYS` at once, and end a script that reaches for another key with an error that it cannot catch (chosen) | Nothing is applied. |
+
+**What remains.** django-redis takes the same fallback after any error reply, so also after `UNKNOWN` in a failover. The only errors that redis-py does not
+pass to it are those on which clients send a command again, which would be worse. A request id on every script would settle each doubt, but
+a key holds only 4,096 ids, and counters are the hot keys. The manual names the case.

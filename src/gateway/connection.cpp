@@ -52,9 +52,9 @@ bool is_http(Bytes first_word) { return is(first_word, "post") || is(first_word,
 
 }  // namespace
 
-Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
-                       const Time& caught_up_at, std::function<void()> on_end)
-    : session_(backend, shared, id),
+Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
+                       Shared& shared, uint64_t id, const Time& caught_up_at, std::function<void()> on_end)
+    : session_(backend, interpreter, shared, id),
       caught_up_at_(caught_up_at),
       created_at_(loop.now()),
       on_end_(std::move(on_end)),
@@ -503,7 +503,7 @@ bool Connection::refuse_the_rest() {
 }
 
 bool Connection::start(const Command& command, Args words, bool queued) {
-  if (!queued && command.on_keys()) return window_.start(command, words.from(1));
+  if (!queued && command.key_of(words.from(1))) return window_.start(command, words.from(1));
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
@@ -515,6 +515,8 @@ bool Connection::start(const Command& command, Args words, bool queued) {
     if (queued) {
       session_.multi.queue(command, words.from(1));
       lone_reply_.status("QUEUED");
+    } else if (command.is_script()) {
+      Batch::run_without_key({&command, words.from(1)}, session_);
     } else if (const Job* job = std::get_if<Job>(&command.run)) {
       jobs_.spawn(run_job((*job)(words.from(1), session_, lone_reply_)));
     } else {

@@ -16,8 +16,8 @@ class Connection final : StreamEvents {
  public:
   // `caught_up_at` is kept at a time by which the loop has delivered all events.
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
-  Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Shared& shared, uint64_t id,
-             const Time& caught_up_at, std::function<void()> on_end);
+  Connection(net::Loop& loop, net::Descriptor socket, Backend& backend, Interpreter& interpreter,
+             Shared& shared, uint64_t id, const Time& caught_up_at, std::function<void()> on_end);
 
   // To be called about once a second.
   void tend();

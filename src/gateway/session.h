@@ -6,11 +6,13 @@
 #include "gateway/memory.h"
 #include "gateway/resp/output.h"
 #include "gateway/resp/reply.h"
+#include "gateway/script/interpreter.h"
 
 namespace tessera::gateway {
 
 struct Session {
-  Session(Backend& backend, Shared& all, uint64_t number) : shared(all), channel(backend, all), id(number) {}
+  Session(Backend& backend, Interpreter& of_thread, Shared& all, uint64_t number)
+      : shared(all), channel(backend, all), interpreter(of_thread), id(number) {}
 
   // Whether the command may be the resend of a write that has begun.
   bool may_repeat(const Sending& sending) const {
@@ -29,6 +31,7 @@ struct Session {
 
   Shared& shared;
   Channel channel;
+  Interpreter& interpreter;
   Account memory{shared.memory};
   const uint64_t id;
   Protocol protocol = Protocol::kResp2;

@@ -6,6 +6,7 @@
 
 #include "gateway/memory.h"
 #include "gateway/reset_watch.h"
+#include "gateway/script/cache.h"
 #include "gateway/trails.h"
 #include "verbs/env.h"
 
@@ -37,6 +38,7 @@ struct Shared {
   AbandonedTrails abandoned{settings.buffer_bytes / kKiB};
   DoubtfulWrites doubtful;
   ResetWatch stalled;  // The clients that have stalled, until their writes are remembered.
+  ScriptCache scripts;
 
   std::atomic<uint64_t> connections = 0;
   Budget memory{settings.budget_bytes()};

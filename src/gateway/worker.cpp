@@ -30,11 +30,12 @@ void Worker::serve(net::Descriptor socket, uint64_t id) {
   ++load_;
   ++shared_.connections;
   loop_.post([this, id, held = std::make_shared<net::Descriptor>(std::move(socket))] {
-    connections_.try_emplace(id, loop_, std::move(*held), *backend_, shared_, id, caught_up_at_, [this, id] {
-      --load_;
-      --shared_.connections;
-      connections_.erase(id);
-    });
+    connections_.try_emplace(id, loop_, std::move(*held), *backend_, interpreter_, shared_, id, caught_up_at_,
+                             [this, id] {
+                               --load_;
+                               --shared_.connections;
+                               connections_.erase(id);
+                             });
   });
 }
 
@@ -82,6 +83,7 @@ Task<> Worker::tend(Backend& backend) {
   for (;;) {
     co_await sleep_for(loop_, 1s);
     for (auto& [id, connection] : connections_) connection.tend();
+    interpreter_.trim();
     const std::scoped_lock lock(mutex_);
     stats_ = backend.client().stats();
   }

@@ -36,6 +36,7 @@ class Worker {
   Shared& shared_;
   net::Loop loop_;
   Backend* backend_ = nullptr;
+  Interpreter interpreter_{shared_.memory};
   std::map<uint64_t, Connection> connections_;
   Time caught_up_at_;  // Every event that had come by then has been delivered.
   bool stopping_ = false;

@@ -184,6 +184,26 @@ TEST_F(GatewayOnCluster, ClientsGetRightAnswersWhileAHomeIsKilled) {
   EXPECT_GT(expected, 0);
 }
 
+TEST_F(GatewayOnCluster, LibrariesThatUseScriptsWorkUnmodifiedWhileAHomeIsKilled) {
+  const std::filesystem::path scripts = TESSERA_CLIENTS_DIR;
+  const std::filesystem::path stop_file = cluster.dir() / "stop";
+  const Arguments arguments = {port(), kPassword, stop_file};
+  Process python(Arguments{"/usr/bin/python3", scripts / "libraries.py"} + arguments);
+  EXPECT_NO_THROW(wait_until_it_says(python, "running"));
+  Process node(Arguments{"node", scripts / "libraries.js"} + arguments);
+  Process php(Arguments{"php", scripts / "sessions.php"} + arguments);
+  EXPECT_NO_THROW({
+    for (const Process* client : {&node, &php}) wait_until_it_says(*client, "running");
+    cluster.kill(home());
+    cluster.wait_until_whole();
+  });
+  support::write_file(stop_file, "");
+  for (Process* client : {&python, &node, &php}) {
+    const Ran ran = client->wait();
+    EXPECT_EQ(ran.code, 0) << ran;
+  }
+}
+
 size_t peak_mib_of(const Process& process) {
   const std::string status = support::read_file("/proc/" + std::to_string(process.pid()) + "/status");
   const size_t peak_mib = std::stoul(status.substr(status.find("VmHWM:") + 6)) / kKiB;

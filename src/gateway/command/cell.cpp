@@ -1,10 +1,12 @@
 #include "gateway/command/cell.h"
 
+#include <utility>
+
 namespace tessera::gateway {
 
 void Cell::load(const tessera_item& item) {
   present_ = was_present_ = item.present != 0;
-  changed_ = was_set_ = false;
+  changed_ = was_set_ = borrowed_ = false;
   value_ = present_ ? view_of(item.value) : Bytes();
   expires_at_ms_ = present_ ? item.expires_at_ms : 0;
   earliest_ms_ = item.earliest_ms;
@@ -29,12 +31,22 @@ tessera_action Cell::store(tessera_item& item) const {
 
 void Cell::point_at(Bytes value) {
   value_ = value;
-  present_ = changed_ = was_set_ = true;
+  present_ = changed_ = was_set_ = borrowed_ = true;
 }
 
 void Cell::assign(std::string value) {
   owned_ = std::move(value);
   point_at(owned_);
+  borrowed_ = false;
+}
+
+void Cell::own_value() {
+  if (!std::exchange(borrowed_, false)) return;
+  if (present_) {
+    value_ = owned_ = value_;
+  } else if (lapsed_) {
+    lapsed_->value = c_bytes(owned_ = view_of(lapsed_->value));
+  }
 }
 
 void Cell::expire_at(int64_t when_ms) {

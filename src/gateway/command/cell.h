@@ -27,6 +27,8 @@ class Cell {
   // These keep the expiry.
   void point_at(Bytes value);
   void assign(std::string value);
+  // Copies what the cell was given to point at, which need then last no longer.
+  void own_value();
 
   // A time that had surely passed when the store was asked hides the key from later commands. But only the
   // store decides that a value has expired: it knows when the change takes effect, and which clocks to trust.
@@ -39,6 +41,7 @@ class Cell {
   bool was_present_ = false;
   bool was_set_ = false;
   bool changed_ = false;
+  bool borrowed_ = false;
   Bytes value_;
   int64_t expires_at_ms_ = 0;
   int64_t earliest_ms_ = 0;

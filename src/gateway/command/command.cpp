@@ -12,11 +12,25 @@ size_t Command::stride(Args args) const {
   return join == Join::kOk ? 2 : 1;
 }
 
+std::optional<Bytes> Command::key_of(Args args) const {
+  if (on_keys()) return args[0];
+  const Args keys = is_script() ? keys_of_script(args) : Args();
+  return keys.empty() ? std::nullopt : std::optional(keys[0]);
+}
+
+Args keys_of_script(Args args) {
+  const int64_t count = integer_argument(args[1]);
+  if (count < 0) throw Refusal("ERR Number of keys can't be negative");
+  if (std::cmp_greater(count, args.size() - 2))
+    throw Refusal("ERR Number of keys can't be greater than number of args");
+  return args.from(2, count);
+}
+
 const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
     for (const auto family : {string_commands(), expiry_commands(), keyspace_commands(), multi_commands(),
-                              handshake_commands()}) {
+                              script_commands(), handshake_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;
@@ -46,6 +60,13 @@ const Command& resolve(Args words) {
     const size_t stride = command->stride(args);
     if (args.size() % stride != 0) throw wrong_arity(command->name);
     for (size_t i = 0; i < args.size(); i += stride) check_key(args[i]);
+  } else if (command->is_script()) {
+    const Args keys = keys_of_script(words.from(1));
+    for (size_t i = 0; i < keys.size(); ++i) {
+      check_key(keys[i]);
+      if (keys[i] != keys[0])
+        throw Refusal("ERR a script takes one key: Tessera cannot change several keys atomically");
+    }
   }
   return *command;
 }
@@ -74,6 +95,17 @@ int64_t integer_argument(Bytes word) {
 void apply(const Command& command, Args args, Cell& cell, Reply& reply) {
   try {
     std::get<OnCell>(command.run)(args, cell, reply);
+  } catch (const Refusal& refusal) {
+    reply.error(refusal.what());
+  }
+}
+
+void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply) {
+  if (command.join == Join::kArray) reply.array(1);
+  if (command.on_keys()) return apply(command, args, cell, reply);
+  try {
+    if (command.is_script()) return std::get<Script>(command.run)(args, cell, session, reply);
+    std::get<Local>(command.run)(args, session, reply);
   } catch (const Refusal& refusal) {
     reply.error(refusal.what());
   }

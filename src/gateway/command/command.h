@@ -14,9 +14,10 @@ namespace tessera::gateway {
 
 struct Session;
 
-// The kinds of command. None is given the command's name among its `args`. The first runs again after each
-// conflict, so it must change nothing but the cell.
+// The kinds of command. None is given the command's name among its `args`. The first two run again after each
+// conflict, so they must change nothing but the cell.
 using OnCell = void (*)(Args args, Cell& cell, Reply& reply);
+using Script = void (*)(Args args, Cell& cell, Session& session, Reply& reply);
 // These start when all earlier commands have been answered, and hold back later ones. A job may throw only
 // before it returns its task.
 using Local = void (*)(Args args, Session& session, Reply& reply);
@@ -35,14 +36,15 @@ struct Command {
     kWrites = 1,
     kBeforeAuth = 2,
     kSteersMulti = 4,    // It runs at once inside MULTI.
-    kQueueable = 8,      // A local command that MULTI may hold. It may run more than once.
-    kUsesDatabase = 16,  // A job that works on keys.
-    kAccumulates = 32    // A write that changes its keys further if it is repeated.
+    kQueueable = 8,      // A local command that MULTI and scripts may hold. It may run more than once.
+    kUsesDatabase = 16,  // A job or a script that works on keys.
+    kAccumulates = 32,   // A write that changes its keys further if it is repeated.
+    kNoScript = 64,      // Scripts may not call it, although MULTI may hold it.
   };
 
   Bytes name;
   int arity;  // As COMMAND reports it: words with the name, and negative for "at least".
-  std::variant<OnCell, Local, Job> run;
+  std::variant<OnCell, Script, Local, Job> run;
   unsigned flags = 0;
   Join join = Join::kNone;
 
@@ -58,6 +60,9 @@ struct Command {
     return arity < 0 ? std::cmp_greater_equal(words, -arity) : std::cmp_equal(words, arity);
   }
   bool on_keys() const { return std::holds_alternative<OnCell>(run); }
+  bool is_script() const { return std::holds_alternative<Script>(run); }
+  // The first of its keys, if it has any. It must have been resolved with these arguments.
+  std::optional<Bytes> key_of(Args args) const;
   // How many of `args` belong to each key.
   size_t stride(Args args) const;
 };
@@ -74,10 +79,14 @@ std::span<const Command> string_commands();
 std::span<const Command> expiry_commands();
 std::span<const Command> keyspace_commands();
 std::span<const Command> multi_commands();
+std::span<const Command> script_commands();
 std::span<const Command> handshake_commands();
 
 const std::vector<const Command*>& all_commands();
 const Command* find_command(Bytes name);
+
+// The KEYS among the arguments of an EVAL. Throws a Refusal if their number is wrong.
+Args keys_of_script(Args args);
 
 // Finds the command that `words` name, and checks their number and the size of each key.
 const Command& resolve(Args words);
@@ -88,5 +97,7 @@ int64_t integer_argument(Bytes word);
 
 // Runs a command on one of its keys, and replies with its refusal if it throws one.
 void apply(const Command& command, Args args, Cell& cell, Reply& reply);
+// The same for the whole of a command that MULTI or a script may hold. If it has a key, that is the cell's.
+void apply_whole(const Command& command, Args args, Cell& cell, Session& session, Reply& reply);
 
 }  // namespace tessera::gateway

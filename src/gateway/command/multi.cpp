@@ -107,7 +107,7 @@ constexpr auto kCommands = std::to_array<Command>({
      .run = watch,
      .flags = Command::kSteersMulti | Command::kUsesDatabase,
      .on_refused = fail_watch},
-    {.name = "unwatch", .arity = 1, .run = unwatch, .flags = Command::kQueueable},
+    {.name = "unwatch", .arity = 1, .run = unwatch, .flags = Command::kQueueable | Command::kNoScript},
     {.name = "multi", .arity = 1, .run = multi, .flags = Command::kSteersMulti, .on_refused = open_refused},
     {.name = "discard",
      .arity = 1,
@@ -131,15 +131,15 @@ void Multi::interrupt(Watch guard) {
 }
 
 void Multi::queue(const Command& command, Args args) {
-  if (!command.on_keys() && !command.has(Command::kQueueable)) {
+  if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
     throw Refusal("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
-  if (command.on_keys()) {
+  if (const std::optional<Bytes> named = command.key_of(args)) {
     if (command.stride(args) != args.size()) throw Refusal("ERR a command inside MULTI takes one key");
-    if (watch.left_over && watch.key && *watch.key != args[0]) watch = {};
-    if (const std::optional<std::string>& bound = key ? key : watch.key; bound && *bound != args[0])
+    if (watch.left_over && watch.key && *watch.key != *named) watch = {};
+    if (const std::optional<std::string>& bound = key ? key : watch.key; bound && *bound != *named)
       throw Refusal(kOneKey);
-    key = args[0];
+    key = *named;
   }
   fingerprint.add({&command, args});
   if (spoiled) return;

@@ -4,6 +4,14 @@
 
 namespace tessera::gateway {
 
+void Batch::run_without_key(Call call, Session& session) {
+  Batch batch;
+  batch.reset(session, Form::kLone);
+  batch.add(call);
+  batch.finish({.status = TESSERA_ABSENT});
+  batch.retire(session.output);
+}
+
 void Batch::reset(Session& session, Form form) {
   session_ = &session;
   sending_ = session.starting;
@@ -28,7 +36,7 @@ void Batch::drop_replies() {
 }
 
 void Batch::add(Call call) {
-  if (call.command->on_keys()) key_ = call.args[0];
+  if (const std::optional<Bytes> key = call.command->key_of(call.args)) key_ = key;
   writes_ |= call.command->has(Command::kWrites);
   calls_.push_back(call);
 }
@@ -93,16 +101,12 @@ void Batch::run_commands(const tessera_item& item) {
   const size_t loaded_bytes = op_ == TESSERA_GET ? 0 : 2 * item.value.size;
   Reply reply(replies_, session_->protocol, kMaxReplyBytes, &replies_charge_);
   if (form_ == Form::kExec) reply.array(calls_.size());
+  session_->interpreter.renew_budget();
   for (const auto& [command, args] : calls_) {
-    if (command->on_keys()) {
-      if (form_ == Form::kExec && command->join == Join::kArray) reply.array(1);
+    if (form_ == Form::kLone && command->on_keys()) {
       apply(*command, args, cell_, reply);
     } else {
-      try {
-        std::get<Local>(command->run)(args, *session_, reply);
-      } catch (const Refusal& refusal) {
-        reply.error(refusal.what());
-      }
+      apply_whole(*command, args, cell_, *session_, reply);
     }
     if (!cell_charge_.ask(loaded_bytes + cell_.held_bytes())) throw Shortage();
     check_whole(reply);

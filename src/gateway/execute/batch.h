@@ -16,6 +16,9 @@ class Batch {
     kExec,  // The replies form one array, and a failure is one error.
   };
 
+  // Adds the reply to the session's output.
+  static void run_without_key(Call call, Session& session);
+
   // Makes the batch empty, for the command that the session is starting.
   void reset(Session& session, Form form);
   // All must name the same key. The bytes that they are given must last until the next reset().
@@ -37,6 +40,7 @@ class Batch {
   void retire(Output& out);
   void drop_replies();
 
+  Bytes key() const { return *key_; }
   bool writes() const { return writes_; }
   size_t reply_capacity() const { return replies_.capacity(); }
 

@@ -10,7 +10,7 @@ namespace {
 class KeyOrder final : public Order {
  public:
   Admission admit(Operation& operation, tessera_request& /*request*/, const Operations& queue) override {
-    const Bytes key = operation.args.view()[0];
+    const Bytes key = operation.batch.key();
     operation.key_hash = std::hash<Bytes>()(key);
     if (running_near(operation) == 0) return {};
     const auto latest = std::find_if(queue.rbegin(), queue.rend(), [&](const auto& each) {
@@ -22,7 +22,7 @@ class KeyOrder final : public Order {
       return {earlier.batch.writes() && operation.batch.writes()};
     // A read may share an earlier read's answer only if it had arrived before that one began. Otherwise it
     // could miss a write that was acknowledged in between.
-    return {earlier.arrival == operation.arrival && earlier.args.view()[0] == key, &earlier};
+    return {earlier.arrival == operation.arrival && earlier.batch.key() == key, &earlier};
   }
 
   void on_sent(Operation& operation) override { ++running_near(operation); }

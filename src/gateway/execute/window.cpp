@@ -105,7 +105,7 @@ bool Window::start_key(const Command& command, Args args, bool last) {
 
 bool Window::read_again(Operation& operation) {
   if (running_ > 0 && fetching_ * expected_value_bytes_ >= kWindowBytes) return false;
-  tessera_request request = Request::get(operation.args.view()[0]).if_changed(operation.version);
+  tessera_request request = Request::get(operation.batch.key()).if_changed(operation.version);
   const tessera_status status = session_.channel.submit(request, operation);
   if (status == TESSERA_BUSY) {
     session_.channel.await_room(wake_);

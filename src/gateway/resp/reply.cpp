@@ -31,6 +31,14 @@ void Reply::map(size_t pairs) {
   }
 }
 
+void Reply::boolean(bool value) {
+  if (protocol_ == Protocol::kResp3) {
+    raw(value ? "#t\r\n" : "#f\r\n");
+  } else {
+    integer(value ? 1 : 0);
+  }
+}
+
 void Reply::line(char type, Bytes text) {
   if (!has_room(text.size() + 3)) return;
   out_->push_back(type);

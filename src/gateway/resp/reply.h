@@ -32,6 +32,9 @@ class Reply {
   void null_array() { raw(protocol_ == Protocol::kResp3 ? "_\r\n" : "*-1\r\n"); }
   void array(size_t count) { number('*', static_cast<int64_t>(count)); }
   void map(size_t pairs);
+  void set(size_t count) { number(protocol_ == Protocol::kResp3 ? '~' : '*', static_cast<int64_t>(count)); }
+  void boolean(bool value);
+  void real(Bytes digits) { protocol_ == Protocol::kResp3 ? line(',', digits) : bulk(digits); }
   // Replies that are encoded already.
   void raw(Bytes encoded) {
     if (has_room(encoded.size())) out_->append(encoded);

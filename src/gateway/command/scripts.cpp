@@ -1,0 +1,80 @@
+// EVAL, EVALSHA and SCRIPT.
+#include <array>
+
+#include "gateway/resp/text.h"
+#include "gateway/session.h"
+
+namespace tessera::gateway {
+namespace {
+
+std::string sha1_argument(Bytes word) {
+  std::string sha1 = excerpt(word);
+  std::ranges::transform(sha1, sha1.begin(), to_lower);
+  return sha1;
+}
+
+std::string load(Bytes source, Session& session) {
+  std::string sha1 = sha1_of(source);
+  session.interpreter.compile(sha1, source);
+  session.shared.scripts.add(sha1, source);
+  return sha1;
+}
+
+template <bool BySha1, bool ReadOnly>
+void eval(Args args, Cell& cell, Session& session, Reply& reply) {
+  const std::string sha1 = BySha1 ? sha1_argument(args[0]) : load(args[0], session);
+  const auto cached = BySha1 ? session.shared.scripts.find(sha1) : nullptr;
+  if (BySha1 && !cached) throw Refusal("NOSCRIPT No matching script. Please use EVAL.");
+  const Args keys = keys_of_script(args);
+  session.interpreter.run({.sha1 = sha1,
+                           .source = cached ? Bytes(*cached) : args[0],
+                           .keys = keys,
+                           .arguments = args.from(2 + keys.size()),
+                           .read_only = ReadOnly,
+                           .cell = cell,
+                           .session = session},
+                          reply);
+}
+
+void script(Args args, Session& session, Reply& reply) {
+  if (is(args[0], "load") && args.size() == 2) {
+    reply.bulk(load(args[1], session));
+  } else if (is(args[0], "show") && args.size() == 2) {
+    const auto source = session.shared.scripts.find(sha1_argument(args[1]));
+    if (!source) throw Refusal("NOSCRIPT No matching script.");
+    reply.bulk(*source);
+  } else if (is(args[0], "exists") && args.size() > 1) {
+    reply.array(args.size() - 1);
+    for (size_t i = 1; i < args.size(); ++i)
+      reply.integer(session.shared.scripts.find(sha1_argument(args[i])) ? 1 : 0);
+  } else if (is(args[0], "flush") &&
+             (args.size() == 1 || (args.size() == 2 && (is(args[1], "sync") || is(args[1], "async"))))) {
+    session.shared.scripts.clear();
+    reply.ok();
+  } else if (is(args[0], "kill") && args.size() == 1) {
+    // A script ends by itself within its budget.
+    throw Refusal("NOTBUSY No scripts in execution right now.");
+  } else {
+    throw unknown_subcommand("script", args);
+  }
+}
+
+template <bool BySha1, bool ReadOnly>
+constexpr Command evaluates(Bytes name) {
+  return {name, -3, eval<BySha1, ReadOnly>,
+          Command::kUsesDatabase | (ReadOnly ? 0U : Command::kWrites | Command::kAccumulates)};
+}
+
+constexpr auto kCommands = std::to_array<Command>({
+    evaluates<false, false>("eval"),
+    evaluates<true, false>("evalsha"),
+    evaluates<false, true>("eval_ro"),
+    evaluates<true, true>("evalsha_ro"),
+    {.name = "script", .arity = -2, .run = script, .flags = Command::kQueueable | Command::kNoScript},
+});
+
+}  // namespace
+
+std::span<const Command> script_commands() { return kCommands; }
+
+}  // namespace tessera::gateway

@@ -1,0 +1,193 @@
+// What scripts can do, and what they cannot.
+#include "gateway/in_process.h"
+
+namespace tessera::gateway {
+namespace {
+
+class Scripts : public testing::Test {
+ protected:
+  // The script is given the key a.
+  std::string eval(const std::string& source) { return redis.call({"EVAL", source, "1", "a", "word"}); }
+
+  InProcess gateway;
+  RawClient redis = gateway.connect();
+};
+
+TEST_F(Scripts, ValuesConvertAsInRedis) {
+  EXPECT_EQ(eval("return {KEYS[1], ARGV[1], 3.9, true, false, {ok='fine'}, {err='NO way'}, nil, 1}"),
+            "*7\r\n" + bulk("a") + bulk("word") + integer(3) + integer(1) + kNull + "+fine\r\n-NO way\r\n");
+  EXPECT_EQ(eval("return {redis.call('get', 'a') == false, redis.call('set', 'a', 10/2).ok, "
+                 "redis.call('incr', 'a'), redis.call('mget', 'a')}"),
+            "*4\r\n" + integer(1) + bulk("OK") + integer(6) + encode({"6"}));
+  EXPECT_EQ(eval("redis.setresp(3); redis.call('del', 'a'); return redis.call('get', 'a') == nil"),
+            integer(1));
+  EXPECT_EQ(eval("return redis.status_reply('a\\r\\n+b')"), "+a??+b\r\n");
+}
+
+TEST_F(Scripts, NumbersPrintAsInLua51) {
+  EXPECT_EQ(eval("return 'k:' .. 10/2 .. ':' .. 2^3 .. ':' .. 0.5"), bulk("k:5:8:0.5"));
+  EXPECT_EQ(eval("return {tostring(4/2), table.concat({1.0, 2.5}, ' '), string.format('%s %d%% %.1f', 1.0, "
+                 "7/2, 1)}"),
+            encode({"2", "1 2.5", "1 3% 1.0"}));
+  EXPECT_EQ(eval("local function f(...) return ... end -- it's ..\nreturn f('..\\'..' .. [=[ ]]..]=]) --[[ "
+                 ".. ]] .. \"..\""),
+            bulk("..'.. ]]...."));
+  EXPECT_EQ(eval("return 'x'" + repeat(" .. 'x'", 89)), bulk(std::string(90, 'x')));
+  EXPECT_EQ(eval("return {unpack({1, 2})}"), "*2\r\n:1\r\n:2\r\n");
+  EXPECT_EQ(eval("return bit.bor(bit.lshift(1, 31), 1)"), integer(INT32_MIN + 1));
+}
+
+TEST_F(Scripts, JsonGoesBothWays) {
+  EXPECT_EQ(eval(R"(return cjson.encode(cjson.decode('{"a":[1,2.5,null,true,"\\n\\"",{},{"b":-3e2}]}')))"),
+            bulk(R"({"a":[1,2.5,null,true,"\n\"",{},{"b":-300}]})"));
+  for (const std::string source : {"cjson.decode('{')", "cjson.decode(string.rep('[', 100000))",
+                                   "cjson.encode(0/0)", "local t = {}; t[1] = t; cjson.encode(t)",
+                                   "local t = {}; for i = 1, 60 do t = {t, t} end; cjson.encode(t)"}) {
+    EXPECT_THAT(eval(source), is_error("ERR")) << source;
+  }
+}
+
+TEST_F(Scripts, AreKnownToEveryConnectionByTheirDigest) {
+  const std::string sha1 = "fd758d1589d044dd850a6f05d52f2eefd27f033f";
+  EXPECT_THAT(redis("EVALSHA " + sha1 + " 1 a"), is_error("NOSCRIPT"));
+  EXPECT_EQ(redis.call({"SCRIPT", "LOAD", "return redis.call('get',KEYS[1])"}), bulk(sha1));
+  redis("SET a 1");
+  EXPECT_EQ(gateway.connect()("EVALSHA " + sha1 + " 1 a"), bulk("1"));
+  redis("SCRIPT FLUSH");
+  EXPECT_EQ(redis("SCRIPT EXISTS " + sha1), "*1\r\n:0\r\n");
+  EXPECT_THAT(redis("SCRIPT LOAD 'not lua'"), is_error("ERR"));
+}
+
+TEST_F(Scripts, AnErrorKeepsTheWritesBeforeIt) {
+  EXPECT_THAT(eval("redis.call('set', 'a', 'x' .. 1); redis.call('incr', 'a')"),
+              is_error("ERR value is not an integer"));
+  EXPECT_EQ(redis("GET a"), bulk("x1"));
+  EXPECT_THAT(redis.call({"EVAL_RO", "redis.call('del', 'a')", "1", "a"}), is_error("ERR"));
+  EXPECT_EQ(redis("EXISTS a"), integer(1));
+}
+
+TEST_F(Scripts, ReachNothingOfTheMachineOrOfOtherScripts) {
+  for (const std::string source : {"loadstring(string.dump(function() end))()",
+                                   "loadstring('x = 1')()",
+                                   "loadstring('return io')()",
+                                   "getmetatable(_G).__index = {}",
+                                   "rawset(getmetatable(_G), 'x', 1)",
+                                   "cmsgpack.pack = nil",
+                                   "redis.call('flushall')",
+                                   "redis.call('eval', 'return 1', 0)",
+                                   "redis.call('auth', 'x')",
+                                   "redis.call('unwatch')",
+                                   "redis.call('script', 'flush')",
+                                   "os.exit()",
+                                   "return io",
+                                   "return load",
+                                   "return dofile",
+                                   "return require",
+                                   "return debug",
+                                   "return print",
+                                   "return string.dump(pairs)",
+                                   "\x1bLua",
+                                   "x = 1",
+                                   "_G.x = 1",
+                                   "rawset(_G, 'x', 1)",
+                                   "redis.call = nil",
+                                   "setmetatable(_G, nil)",
+                                   "getmetatable('').__index.rep = nil",
+                                   "table.insert(string, 1)",
+                                   "__glue.x = 1",
+                                   "setmetatable({}, {__gc = function() end})"}) {
+    EXPECT_THAT(eval(source), is_error("ERR")) << source;
+  }
+}
+
+TEST_F(Scripts, ASecondKeyIsRefusedAndNothingIsApplied) {
+  EXPECT_THAT(redis("EVAL 'return 1' 2 a b"), is_error("ERR a script takes one key"));
+  EXPECT_EQ(redis("EVAL 'return #KEYS' 2 a a"), integer(2));
+  for (const std::string call : {"'get', 'b'", "'del', 'a', 'b'", "'mset', 'a', 1, 'b', 2"}) {
+    EXPECT_THAT(eval("redis.call('set', 'a', 1); pcall(redis.pcall, " + call + "); return 1"),
+                is_error("ERR a script may use only the one key"));
+  }
+  EXPECT_THAT(redis.call({"EVAL", "return redis.call('incr', 'a')", "0"}),
+              is_error("ERR a script may use only"));
+  EXPECT_EQ(redis("EXISTS a b"), integer(0));
+  for (const std::string keys : {"-1", "2 a", "x a", "9223372036854775807 a"})
+    EXPECT_THAT(redis("EVAL 'return 1' " + keys), is_error("ERR")) << keys;
+  EXPECT_THAT(redis("EVAL 'return 1' 1 " + std::string(1025, 'k')), is_error("ERR a key may have"));
+}
+
+TEST_F(Scripts, KeepTheirPlaceInAPipelineAndInATransaction) {
+  const std::string count = encode({"EVAL", "return redis.call('incr', KEYS[1])", "1", "n"});
+  const std::string read = encode({"EVAL_RO", "return redis.call('get', KEYS[1])", "1", "n"});
+  const std::string keyless = encode({"EVAL", "return ARGV[1]", "0", "7"});
+  redis.send(count + count + read + read + keyless + "MULTI\r\nINCR n\r\n" + count + keyless + "EXEC\r\n");
+  for (const std::string reply : {":1", ":2", "$1\r\n2", "$1\r\n2", "$1\r\n7", "+OK", "+QUEUED", "+QUEUED",
+                                  "+QUEUED", "*3\r\n:3\r\n:4\r\n$1\r\n7"})
+    EXPECT_EQ(redis.reply(), reply + "\r\n");
+  for (const std::string line : {"MULTI", "INCR n"}) redis(line);
+  EXPECT_THAT(eval("return 1"), is_error("ERR a transaction takes one key"));
+  EXPECT_THAT(redis("EXEC"), is_error("EXECABORT"));
+}
+
+// The words of a call are freed when it returns.
+TEST_F(Scripts, AValueOutlastsTheCallThatSetIt) {
+  EXPECT_EQ(
+      eval("redis.call('set', 'a', string.rep('v', 99), 'ex', 50); redis.call('echo', string.rep('w', 99)); "
+           "return redis.call('ttl', 'a')"),
+      integer(50));
+  EXPECT_EQ(redis("GET a"), bulk(std::string(99, 'v')));
+  EXPECT_EQ(eval("redis.call('set', 'a', string.rep('v', 99), 'pxat', 1); return redis.call('exists', 'a')"),
+            integer(0));
+  EXPECT_EQ(redis("GET a"), kNull);
+}
+
+TEST_F(Scripts, MessagePackGoesBothWays) {
+  using namespace std::string_literals;
+  EXPECT_EQ(eval("return cmsgpack.pack({1, -33, 300, 0.5, 'a', {k = false}}, 2^40)"),
+            bulk("\x96\x01\xd0\xdf\xcd\x01\x2c\xca\x3f\0\0\0\xa1\x61\x81\xa1k\xc2\xcf\0\0\x01\0\0\0\0\0"s));
+  EXPECT_EQ(eval("local all = {0.1, -2^40, -129, 70000, string.rep('x', 40), string.rep('y', 70000)}\n"
+                 "for i = 7, 20 do all[i] = i end\n"
+                 "local back = cmsgpack.unpack(cmsgpack.pack({list = all})).list\n"
+                 "for i = 1, 20 do assert(back[i] == all[i]) end return #back"),
+            integer(20));
+  for (const std::string source : {"cmsgpack.unpack('\\xdd\\xff\\xff\\xff\\xff')", "cmsgpack.unpack('\\xc1')",
+                                   "cmsgpack.unpack(string.rep('\\x91', 1e6))"}) {
+    EXPECT_THAT(eval(source), is_error("ERR")) << source;
+  }
+}
+
+TEST_F(Scripts, SettingsOfJsonLastForOneScript) {
+  EXPECT_THAT(eval("cjson.encode_max_depth(1); return cjson.encode({{1}})"), is_error("ERR"));
+  EXPECT_EQ(eval("return cjson.encode({{1}})"), bulk("[[1]]"));
+  EXPECT_EQ(eval("return loadstring('return \"k\" .. 4/2')()"), bulk("k2"));
+  EXPECT_THAT(eval("os.exit()"), testing::HasSubstr("attempt to call field 'exit' (a nil value)"));
+}
+
+TEST_F(Scripts, OneThatPassesALimitIsStoppedAndAppliesNothing) {
+  std::vector<std::string> sources = {
+      "while true do end",
+      "while true do pcall(function() while true do end end) end",
+      "local function spin() while true do end end; while true do xpcall(spin, spin) end",
+      "local t = {}; for i = 1, 1e9 do t[i] = string.rep('x', 1e6) .. i end",
+      "local t = {}; t[1] = t; t[2] = t; return t",
+      "while true do redis.pcall('setrange', 'a', 4000000, 'x') end"};
+#if !__has_feature(thread_sanitizer)  // It holds a signal back until the thread calls into the C library.
+  sources.insert(sources.end(),
+                 {"string.find(string.rep('a', 200), string.rep('a-', 30) .. 'b')", "string.rep('', 1e18)"});
+#endif
+  for (const std::string& source : sources) {
+    EXPECT_THAT(redis.call({"EVAL", "redis.call('set', 'a', 1); " + source, "1", "a"}), is_error("ERR"))
+        << source;
+    EXPECT_EQ(eval("return redis.call('exists', 'a')"), integer(0)) << source;
+  }
+}
+
+TEST_F(Scripts, OneThatIsStoppedDoesNotTakeItsPipelineWithIt) {
+  redis.send("INCR n\r\n" + encode({"EVAL", "redis.call('incr', 'n'); while true do end", "1", "n"}) +
+             "INCR n\r\n");
+  EXPECT_EQ(redis.reply(), integer(1));
+  EXPECT_THAT(redis.reply(), is_error("ERR"));
+  EXPECT_EQ(redis.reply(), integer(2));
+}
+
+}  // namespace
+}  // namespace tessera::gateway
