@@ -42,10 +42,6 @@ void ClientSocket::release() {
   withheld_.reset();
 }
 
-void ClientSocket::watch_for_reset(ResetWatch& watch) {
-  if (!watched_) watched_.emplace(watch, fd_);
-}
-
 void ClientSocket::end_sending() {
   // A stream without a round trip has closed its descriptor, whose number may be another's by now.
   if (stream_->network_round_trip()) ended_ = ::shutdown(fd_, SHUT_WR) == 0;

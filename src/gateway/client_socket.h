@@ -1,7 +1,8 @@
 // A client's socket, and what the kernel knows of how far the replies have come.
 #pragma once
 
-#include "gateway/reset_watch.h"
+#include <optional>
+
 #include "gateway/resp/output.h"
 #include "net/loop.h"
 
@@ -32,12 +33,11 @@ class ClientSocket {
   // If the socket is full, call it again when that is writable.
   void release();
   bool withholds() const { return withheld_.has_value(); }
-  void watch_for_reset(ResetWatch& watch);
-  void stop_watching() { watched_.reset(); }
   void set_reading(bool reading) { stream_->set_reading(reading); }
   // The client reads the end of the stream after the replies, and may still send.
   void end_sending();
 
+  int descriptor() const { return fd_; }
   // A client that has closed its socket wholly answers any reply with a reset.
   bool is_reset() const;
   State state() const;
@@ -55,7 +55,6 @@ class ClientSocket {
 
   const int fd_;
   std::unique_ptr<Stream> stream_;
-  std::optional<ResetWatch::Entry> watched_;
   uint64_t sent_bytes_ = 0;
   bool ended_ = false;
   std::optional<char> withheld_;

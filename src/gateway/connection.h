@@ -3,16 +3,14 @@
 
 #include "gateway/client_socket.h"
 #include "gateway/execute/window.h"
-#include "gateway/presence.h"
-#include "gateway/resends.h"
+#include "gateway/guard/guard.h"
 #include "gateway/resp/buffer.h"
 #include "gateway/resp/parser.h"
 #include "gateway/session.h"
-#include "gateway/uptake.h"
 
 namespace tessera::gateway {
 
-class Connection final : StreamEvents {
+class Connection final : StreamEvents, Guarded {
  public:
   // `caught_up_at` is kept at a time by which the loop has delivered all events.
   // `on_end` may destroy the connection. It is called only when nothing is in flight.
@@ -25,50 +23,29 @@ class Connection final : StreamEvents {
   void stop();
 
  private:
-  // When the close of a stalled client was seen, and how much it had been sent by then.
-  struct StalledEnd {
-    Time at;
-    uint64_t sent_bytes = 0;
-  };
-
   void on_readable() override;
   void on_writable() override;
+  View view() override;
+  void on_reset() override { shedding_ = true; }
 
   void see_if_client_waits();
-  void look_at_client(Time at);
-  void look_if_due(Time at);
-  void look_at_uptake_if_due(Time at);
-  void end_uptake(const ClientSocket::State& closed, Time at);
-  void judge_stall(Time at);
-  void follow_client();
-  size_t unanswered_writes() const { return window_.unanswered_writes() + (jobs_.empty() ? 0 : 1); }
-  bool awaits_reset() const;
   void end_sending();
   void pump();
   void start_commands();
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
-  bool dispatch(Args words, bool pipelined);
-  std::optional<uint64_t> remembered_as(const Fingerprint& write) const;
-  bool may_claim_surplus(uint64_t surplus) const;
-  bool may_write(const Fingerprint& write);
-  bool may_follow_unseen(const Fingerprint& write) const;
-  void note_followed(const Fingerprint& write);
-  bool may_pass_gate(const Fingerprint& write);
-  bool hold_write();
-  bool refuse_the_rest();
-  bool start(const Command& command, Args words, bool queued);
-  bool has_held_for(Duration time) const;
-  Task<> run_job(Task<> job);
-  bool refuse(Bytes error, Args words = {});
-  Sending sending_of(const Command* command, Args words) const;
-  void look_for_first_sending(const Sending& sending, Args words);
-  void note_refused(Bytes error, Args words);
-  bool shed(const Parser::Step& step);
-  // Whether commands are refused until the connection has caught up with its client.
-  bool shedding() const {
-    return shedding_ || presence_.timed_out() || session_.ending || session_.channel.shedding();
+  bool dispatch(const Envelope& envelope, bool pipelined);
+  bool start(const Command& command, const Envelope& envelope);
+  bool is_queued(const Command& command) const {
+    return session_.multi.open && !command.has(Command::kSteersMulti);
   }
+  Task<> run_job(Task<> job);
+  bool refuse(Bytes error, const Envelope& envelope = {});
+  void note_refused(Bytes error, const Envelope& envelope);
+  bool shed(const Parser::Step& step);
+  Envelope envelope_of(const Parser::Step& step) const;
+  // Whether commands are refused until the connection has caught up with its client.
+  bool shedding() const { return shedding_ || session_.ending || session_.channel.shedding(); }
   void control_shedding();
   Time now() const { return session_.channel.env().now(); }
   // Whether every command that has been taken has its reply.
@@ -85,23 +62,14 @@ class Connection final : StreamEvents {
   bool may_close();
 
   Session session_;
-  const Time& caught_up_at_;
-  const Time created_at_;
   std::function<void()> on_end_;
   Timer wake_;
   Timer recheck_;  // For rules that depend on time alone.
   Timer look_;
-  Timer follow_;
-  Timer follow_uptake_;
   Timer linger_;
   Window window_;
-  Resends resends_;
-  Presence presence_;
-  Uptake uptake_;
   uint64_t refused_ = 0;   // Commands that were shed and have no reply yet. Counting them needs no memory.
   uint64_t doubtful_ = 0;  // The last of those, from the first that may be a resend.
-  size_t writes_since_pause_ = 0;  // Since the client last proved that it was not in the middle of a resend.
-  size_t repeats_ = 0;             // Writes that have been refused as resends.
   Parser parser_;
   const Command* resolved_ = nullptr;  // Of a command that is waiting.
   Buffer in_{session_.memory};
@@ -111,33 +79,28 @@ class Connection final : StreamEvents {
   std::string lone_text_;  // The reply to a command that runs alone.
   Reply lone_reply_{lone_text_, Protocol::kResp2};
   std::optional<ClientSocket> socket_;  // Nothing once it is broken.
+  Guard guard_;
 
   bool starved_ = true;      // Every whole command that has been received has started.
   bool input_full_ = false;  // There was no memory to read more.
   bool socket_drained_ = true;
   bool socket_full_ = false;
-  bool end_of_input_ = false;      // The client has closed its side, and may have gone.
-  bool client_waits_ = false;      // It has sent nothing for a while, and has kept its side open.
-  bool pipelines_writes_ = false;  // A write has come with other commands around it.
+  bool end_of_input_ = false;  // The client has closed its side, and may have gone.
+  bool client_waits_ = false;  // It has sent nothing for a while, and has kept its side open.
   bool reading_ = true;
   bool shedding_ = false;  // Unlike the channel's shedding, this lets commands that have begun go on.
   bool active_ = false;    // Bytes have moved since the last tend().
   unsigned quiet_seconds_ = 0;
   uint64_t read_by_client_ = 0;  // As tend() last saw it.
-  unsigned stalled_seconds_ = 0;
   unsigned anonymous_seconds_ = 0;
   Time last_arrival_;
   Time last_sent_;
-  Time follow_uptake_at_;
   // While it is unknown whether the client has gone, this has the bytes that were sent before its input
   // ended.
   std::optional<uint64_t> doubted_at_;
-  std::optional<Time> held_at_;  // When the next write was last made to wait for news of a client.
-  Duration held_for_{0};
   std::optional<Time> stopped_at_;
-  std::optional<Time> ended_at_;           // When the gateway closed its sending side.
-  std::optional<StalledEnd> stalled_end_;  // While a reset may yet follow it.
-  std::optional<Time> stuck_since_;        // Since when neither commands nor replies have had room.
+  std::optional<Time> ended_at_;     // When the gateway closed its sending side.
+  std::optional<Time> stuck_since_;  // Since when neither commands nor replies have had room.
   Scope jobs_;
 };
 

@@ -4,10 +4,9 @@
 #include <atomic>
 #include <string>
 
+#include "gateway/guard/guard.h"
 #include "gateway/memory.h"
-#include "gateway/reset_watch.h"
 #include "gateway/script/cache.h"
-#include "gateway/trails.h"
 #include "verbs/env.h"
 
 namespace tessera::gateway {
@@ -34,10 +33,7 @@ struct Settings {
 struct Shared {
   const Settings settings;
   uint16_t port = 0;
-  OpenTrails open;
-  AbandonedTrails abandoned{settings.buffer_bytes / kKiB};
-  DoubtfulWrites doubtful;
-  ResetWatch stalled;  // The clients that have stalled, until their writes are remembered.
+  GuardMemory guards{settings.buffer_bytes};
   ScriptCache scripts;
 
   std::atomic<uint64_t> connections = 0;

@@ -13,10 +13,13 @@ void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& o
   for (const std::string& word : words) owned.add(word);
   std::string text;
   gateway::Reply reply(text, gateway::Protocol::kResp2);
+  const gateway::Envelope envelope(owned.view());
   try {
-    const gateway::Command& command = gateway::resolve(owned.view());
+    const gateway::Command& command = gateway::resolve(envelope, false);
+    TESSERA_CHECK(!envelope.id || command.stride(envelope.words.from(1)) == envelope.words.size() - 1,
+                  "a request id was given to several keys");
     if (!command.on_keys()) return;
-    const gateway::Args args = owned.view().from(1);
+    const gateway::Args args = envelope.words.from(1);
     apply(command, args.from(0, command.stride(args)), cell, reply);
   } catch (const gateway::Refusal& refusal) {
     reply.error(refusal.what());

@@ -17,6 +17,9 @@ using testing::AnyOf;
 using testing::HasSubstr;
 using testing::StartsWith;
 
+// NOLINTNEXTLINE(misc-redundant-expression)
+constexpr bool kSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+
 TEST_F(GatewayOnCluster, SharesItsKeysWithOtherClients) {
   const std::string value("a\0\r\n\xff", 5);
   EXPECT_EQ(cli({"-x", "set", "k"}, value).out, "OK\n");
@@ -212,8 +215,7 @@ size_t peak_mib_of(const Process& process) {
 }
 
 TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToTheLargest) {
-  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
-    GTEST_SKIP() << "it adds memory of its own";
+  if (kSanitized) GTEST_SKIP() << "it adds memory of its own";
   constexpr size_t kLimitMib = 256;
   const Process bounded(gateway_command() + Arguments{"--buffer-memory", std::to_string(kLimitMib) + "MiB"});
   wait_until_it_says(bounded, "listening on");
@@ -243,8 +245,7 @@ TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenReadersTurnFromSmallValuesToThe
 }
 
 TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenSmallCommandsAskForMuch) {
-  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
-    GTEST_SKIP() << "it adds memory of its own";
+  if (kSanitized) GTEST_SKIP() << "it adds memory of its own";
   constexpr size_t kLimitMib = 256;
   RawClient loader = connect();
   std::vector<std::string> mget = {"MGET"};
@@ -276,8 +277,7 @@ TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenSmallCommandsAskForMuch) {
 }
 
 TEST_F(GatewayOnCluster, StaysWithinItsMemoryWhenManyConnectionsWalkTheKeys) {
-  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
-    GTEST_SKIP() << "it adds memory of its own";
+  if (kSanitized) GTEST_SKIP() << "it adds memory of its own";
   constexpr size_t kLimitMib = 128;
   std::vector<std::string> mset = {"MSET"};
   for (int i = 0; i < 16'000; ++i)

@@ -1,5 +1,5 @@
 // The moments that a test of real sockets cannot aim at.
-#include "gateway/presence.h"
+#include "gateway/guard/presence.h"
 
 #include <gtest/gtest.h>
 

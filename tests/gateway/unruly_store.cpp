@@ -13,6 +13,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/random.h"
 #include "net/descriptor.h"
@@ -42,6 +43,7 @@ struct Pending {
   tessera_request request;
   std::string key;
   std::string value;
+  std::string id;
   std::list<std::string> scanned;
   std::vector<tessera_entry> entries;
 
@@ -59,6 +61,7 @@ struct Data {
   std::mutex mutex;
   std::map<std::string, Stored> keys;
   std::map<std::string, uint64_t> marks;  // The versions of absent keys. They never expire here.
+  std::set<std::pair<std::string, std::string>> spent_ids;  // With their keys.
   uint64_t versions = 0;
 
   void write(const std::string& key, std::string value, int64_t expires_at_ms) {
@@ -93,6 +96,7 @@ struct Data {
       return request.update(request.update_context, &item);
     };
     call();
+    if (spent_ids.contains({key, pending.id})) return TESSERA_OK;
     item = {.version = marks.contains(key) ? mark(key) : tessera_version{}};
     if (const auto found = keys.find(key); found != keys.end())
       item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
@@ -112,10 +116,13 @@ struct Data {
     });
     tessera_result result{.tag = pending.request.tag, .message = "as scripted"};
     const bool if_changed = pending.request.if_changed != 0;
+    result.repeated = spent_ids.contains({pending.key, pending.id}) ? 1 : 0;
     if (pending.times_out()) {
       result.status = pending.touches("lost:") ? TESSERA_LOST : TESSERA_UNAVAILABLE;
     } else if (pending.request.op == TESSERA_UPDATE) {
       result.status = update(pending);
+    } else if (result.repeated != 0) {
+      return result;
     } else if (pending.touches("full:") && writes(pending)) {
       result.status = TESSERA_FULL;
     } else if (pending.request.op == TESSERA_PUT) {
@@ -144,6 +151,7 @@ struct Data {
       result.expires_at_ms = found->second.expires_at_ms;
       result.version = {1, found->second.version};
     }
+    if (!pending.id.empty() && result.status == TESSERA_OK) spent_ids.emplace(pending.key, pending.id);
     if (pending.touches("doubt:") && writes(pending) && result.status == TESSERA_OK)
       result.status = TESSERA_UNKNOWN;
     return result;
@@ -178,7 +186,8 @@ void tessera_close(tessera_client* client) { delete client; }
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   if (client->pending.size() == kMaxInFlight) return TESSERA_BUSY;
-  Pending pending{*request, std::string(view_of(request->key)), std::string(view_of(request->value))};
+  Pending pending{*request, std::string(view_of(request->key)), std::string(view_of(request->value)),
+                  std::string(view_of(request->request_id))};
   Clock::time_point due = Clock::now() + client->random.below(300) * 1us;
   if (pending.times_out()) due += request->timeout_ms * 1ms;
   if (pending.touches("slow:")) due += 100ms;

@@ -1,5 +1,5 @@
 // Clients that leave prompt replies unread.
-#include "gateway/uptake.h"
+#include "gateway/guard/uptake.h"
 
 #include "gateway/in_process.h"
 

@@ -30,7 +30,7 @@ const std::vector<const Command*>& all_commands() {
   static const auto all = [] {
     std::vector<const Command*> commands;
     for (const auto family : {string_commands(), expiry_commands(), keyspace_commands(), multi_commands(),
-                              script_commands(), handshake_commands()}) {
+                              script_commands(), once_commands(), handshake_commands()}) {
       for (const Command& command : family) commands.push_back(&command);
     }
     return commands;

@@ -80,16 +80,28 @@ std::span<const Command> expiry_commands();
 std::span<const Command> keyspace_commands();
 std::span<const Command> multi_commands();
 std::span<const Command> script_commands();
+std::span<const Command> once_commands();
 std::span<const Command> handshake_commands();
 
 const std::vector<const Command*>& all_commands();
 const Command* find_command(Bytes name);
+
+// A command as it was sent, with any ONCE around it taken off.
+struct Envelope {
+  Envelope() = default;
+  explicit Envelope(Args sent);
+
+  Args words;
+  std::optional<Bytes> id;
+};
 
 // The KEYS among the arguments of an EVAL. Throws a Refusal if their number is wrong.
 Args keys_of_script(Args args);
 
 // Finds the command that `words` name, and checks their number and the size of each key.
 const Command& resolve(Args words);
+// It also checks the request id, and that the command can have one.
+const Command& resolve(const Envelope& envelope, bool in_multi);
 void check_key(Bytes key);
 Refusal wrong_arity(Bytes name);
 Refusal unknown_subcommand(Bytes command, Args args);

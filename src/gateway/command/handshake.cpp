@@ -109,7 +109,7 @@ void reset(Args /*args*/, Session& session, Reply& reply) {
   session.protocol = Protocol::kResp2;
   session.authenticated = session.shared.settings.password.empty();
   session.name.clear();
-  session.other_database = false;
+  session.other_database = session.never_resends = false;
   session.multi.clear();
   reply.status("RESET");
 }
@@ -131,6 +131,10 @@ void client(Args args, Session& session, Reply& reply) {
     session.name.empty() ? reply.null() : reply.bulk(session.name);
   } else if (args.size() == 2 && is(args[0], "setname")) {
     session.name = name_argument(args[1]);
+    reply.ok();
+  } else if (args.size() == 2 && is(args[0], "no-resend")) {
+    if (!is(args[1], "on") && !is(args[1], "off")) throw Refusal(kSyntaxError);
+    session.never_resends = is(args[1], "on");
     reply.ok();
   } else if (args.size() == 3 && is(args[0], "setinfo")) {
     reply.ok();  // Only CLIENT LIST would show it.

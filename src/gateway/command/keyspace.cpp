@@ -214,7 +214,7 @@ Task<> erase_all(Session& session, Reply& reply) {
   if (error.empty()) {
     reply.ok();
   } else {
-    reply.error(erased.any ? partly_applied(error) : session.error_of(session.starting, error));
+    reply.error(erased.any ? partly_applied(error) : session.guard.error_of(session.starting, error));
   }
 }
 

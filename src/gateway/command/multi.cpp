@@ -141,7 +141,6 @@ void Multi::queue(const Command& command, Args args) {
       throw Refusal(kOneKey);
     key = *named;
   }
-  fingerprint.add({&command, args});
   if (spoiled) return;
   queued.add(command, args);
   if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {

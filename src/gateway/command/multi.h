@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "gateway/command/command_list.h"
-#include "gateway/resends.h"
 
 namespace tessera::gateway {
 
@@ -34,7 +33,6 @@ struct Multi {
   bool interrupted = false;        // That refusal was temporary.
   std::optional<std::string> key;  // Of the queued commands.
   CommandList queued;
-  Fingerprint fingerprint;  // Of the queued commands.
 };
 
 }  // namespace tessera::gateway

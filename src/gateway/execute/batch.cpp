@@ -15,6 +15,7 @@ void Batch::run_without_key(Call call, Session& session) {
 void Batch::reset(Session& session, Form form) {
   session_ = &session;
   sending_ = session.starting;
+  request_id_ = session.request_id;
   form_ = form;
   writes_ = false;
   calls_.clear();
@@ -55,6 +56,7 @@ Task<> Batch::execute() {
 tessera_request Batch::request() {
   tessera_request request = Request::get(*key_);
   if ((writes_ || watched_) && !make_blind(request)) request = Request::update(*key_, &Batch::update, this);
+  if (request.op != TESSERA_GET) request.request_id = c_bytes(request_id_);
   op_ = request.op;
   return request;
 }
@@ -75,7 +77,7 @@ tessera_action Batch::run(tessera_item& item) {
     gave_up_ = status;
     release_cell();
     drop_replies();
-    Reply(replies_, session_->protocol).error(session_->error_of(sending_, overrun.what()));
+    Reply(replies_, session_->protocol).error(session_->guard.error_of(sending_, overrun.what()));
     return TESSERA_KEEP;
   };
   gave_up_ = TESSERA_OK;
@@ -120,17 +122,23 @@ void Batch::release_cell() {
 
 void Batch::finish(const tessera_result& result) {
   status_ = result.status;
+  repeated_ = result.status == TESSERA_OK && op_ != TESSERA_GET && result.repeated != 0;
   Reply reply(replies_, session_->protocol);
   if (failed(result.status)) {
     gave_up_ = TESSERA_OK;
     replies_.clear();
-    reply.error(session_->error_of(sending_, error_for(result)));
+    reply.error(session_->guard.error_of(sending_, error_for(result)));
   } else if (op_ == TESSERA_GET) {
     tessera_item item{.present = result.status == TESSERA_OK ? 1 : 0,
                       .value = result.value,
                       .expires_at_ms = result.expires_at_ms,
                       .latest_ms = session_->channel.time_ms()};
     run(item);
+  } else if (repeated_) {
+    // The commands may have run on some value, but nobody knows whether that run is the one that was stored.
+    gave_up_ = TESSERA_OK;
+    replies_.clear();
+    reply.status("REPEATED");
   } else if (op_ == TESSERA_PUT) {
     reply.ok();
   } else if (op_ == TESSERA_DELETE) {

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "gateway/command/command_list.h"
-#include "gateway/resends.h"
+#include "gateway/guard/guard.h"
 #include "gateway/resp/output.h"
 
 namespace tessera::gateway {
@@ -34,6 +34,8 @@ class Batch {
 
   // Of the last finish(). A command that has replied with an error of its own has not failed.
   uint32_t status() const { return status_; }
+  // Whether its request id had been spent. The reply then says only that.
+  bool repeated() const { return repeated_; }
   bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
   Bytes replies() const { return replies_; }
   // Moves the replies to the output, whose owner counts their memory from then on.
@@ -42,6 +44,7 @@ class Batch {
 
   Bytes key() const { return *key_; }
   bool writes() const { return writes_; }
+  bool is_guarded() const { return sending_.fingerprint.writes; }
   size_t reply_capacity() const { return replies_.capacity(); }
 
  private:
@@ -53,6 +56,7 @@ class Batch {
 
   Session* session_ = nullptr;
   Sending sending_;
+  std::string request_id_;
   Form form_ = Form::kLone;
   bool writes_ = false;
   std::vector<Call> calls_;
@@ -64,6 +68,7 @@ class Batch {
   uint32_t op_ = TESSERA_GET;
   uint32_t gave_up_ = TESSERA_OK;  // Why the last run ended without replies. `replies_` then has the error.
   uint32_t status_ = TESSERA_OK;
+  bool repeated_ = false;
   std::string replies_;
   Charge replies_charge_;
 };

@@ -95,7 +95,7 @@ bool Window::start_key(const Command& command, Args args, bool last) {
   }
   if (leader != nullptr) leader->follower = operation.get();
   operation->reply_bytes = 0;
-  writes_ += next_arg_ == 0 && operation->batch.writes() ? 1 : 0;
+  writes_ += next_arg_ == 0 && operation->batch.is_guarded() ? 1 : 0;
   command_bytes_ += operation->args.bytes();
   note_running(*operation);
   if (status != TESSERA_OK) finish(*operation, session_.channel.refusal());
@@ -165,13 +165,13 @@ void Window::retire(Output& out) {
       return;
     }
     if (!operation.done || !order_->settle(operation)) break;
-    if (operation.command->join != Join::kNone) {
+    if (operation.command->join != Join::kNone && !operation.batch.repeated()) {
       joined_.add(*operation.command, operation.batch);
       if (operation.last) joined_.retire(*operation.command, out);
     } else {
       operation.batch.retire(out);
     }
-    writes_ -= operation.last && operation.batch.writes() ? 1 : 0;
+    writes_ -= operation.last && operation.batch.is_guarded() ? 1 : 0;
     command_bytes_ -= operation.args.bytes();
     reply_bytes_ -= operation.reply_bytes;
     retired_arrival_ = operation.arrival;

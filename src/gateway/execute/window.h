@@ -111,7 +111,7 @@ class Window {
   Operations queue_;
   size_t next_arg_ = 0;  // Of a command that is partly started.
   JoinedReply joined_;
-  size_t writes_ = 0;  // Commands, however many keys each has.
+  size_t writes_ = 0;  // Guarded commands, however many keys each has.
   size_t running_ = 0;
   size_t fetching_ = 0;
   size_t put_off_ = 0;

@@ -72,15 +72,6 @@ std::string error_for(const tessera_result& result) {
   }
 }
 
-std::string perhaps_applied_before(Bytes error) {
-  const Bytes code = error.substr(0, error.find(' '));
-  if (code != "UNAVAILABLE" && code != "OOM" && code != "LOST" && code != "EXECABORT")
-    return std::string(error);
-  return "UNKNOWN the write may have been applied: a client has just left without the reply to the same one, "
-         "and this sending got " +
-         std::string(code);
-}
-
 std::string partly_applied(Bytes error) {
   return "UNKNOWN the command may have changed some of its keys: " +
          std::string(error.substr(error.find(' ') + 1));

@@ -74,8 +74,4 @@ std::string error_for(const tessera_result& result);
 // For a command on several keys that may have changed some of them before `error`.
 std::string partly_applied(Bytes error);
 
-// For a write that may be the resend of one that was applied. An error that the first sending would have met
-// too stays as it is.
-std::string perhaps_applied_before(Bytes error);
-
 }  // namespace tessera::gateway

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
-"""A client that has read every reply and closes with a reset fails no other's writes, even after a hitch.
+"""A client that never resends, and closes with a reset after a hitch, fails no other's writes.
 
 This is reset-close-refuses-the-next-job with the cluster paused for 150 ms just before the job's last reply.
 The control closes without SO_LINGER.
@@ -20,6 +19,7 @@ CREDITS = [("INCRBY", f"gold:{n}", 10) for n in range(100)]
 isolate()
 with Cluster(memory="256MiB", shards=1, silence_ms=3000) as cluster:
     job = Resp(port := cluster.gateway())
+    assert job("CLIENT", "NO-RESEND", "ON") == "OK"
     servers = [pid for name, pid in cluster.pids.items() if name.startswith("memd")]
     if not CONTROL:
         job.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# Marks: open
-"""A write is applied once although a proxy holds its reply back until the client has timed out and sent it
-again.
+# Marks: test
+"""A write with ONCE is applied once although a proxy holds its reply back until the client has timed out and
+sent it again.
 
 In the control the proxy passes replies on at once.
 """
@@ -11,6 +11,8 @@ import time
 
 from lib.gateway import copy, encode, in_background
 from lib.harness import CONTROL, Cluster, Resp, isolate, verdict
+
+CREDIT = ("ONCE", "order-7", "INCRBY", "gold", 100)
 
 isolate()
 with Cluster(memory="256MiB", shards=1) as cluster:
@@ -28,12 +30,11 @@ with Cluster(memory="256MiB", shards=1) as cluster:
 
     in_background(relay)
     with socket.create_connection(listener.getsockname(), 1) as client:
-        client.sendall(encode("INCRBY", "gold", 100))
+        client.sendall(encode(*CREDIT))
         try:
             answered = bool(client.recv(100))
         except TimeoutError:
             answered = False
-    if not answered:
-        check("INCRBY", "gold", 100)
+    again = None if answered else check(*CREDIT)
     gold = int(check("GET", "gold"))
-verdict(gold == 100, f"one INCRBY 100 left {gold}")
+verdict(gold == 100 and again in (None, "REPEATED"), f"one INCRBY 100 left {gold}, and a resend got {again}")

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open
-"""A write is applied once although redis-py's asyncio client stalls past its timeout.
+"""A write with ONCE is applied once although redis-py's asyncio client stalls past its timeout.
 
 It is on the gateway's machine, and the reply lies unread for a second. On waking, asyncio reads the socket
 and fires the timeout in one turn, so the close is no reset. In the control the stall ends before the timeout.
@@ -17,7 +16,7 @@ async def main(port, key, stall):
     store = redis.asyncio.Redis(port=int(port), host="127.0.0.1", socket_timeout=0.5,
                                 retry_on_timeout=True, retry=Retry(NoBackoff(), 3))
     await store.ping()
-    credit = asyncio.create_task(store.incrby(key, 100))
+    credit = asyncio.create_task(store.execute_command("ONCE", "order-7", "INCRBY", key, 100))
     for _ in range(8):
         await asyncio.sleep(0)
     time.sleep(float(stall))

@@ -19,6 +19,9 @@ const credit = () => calls.push(redis.incrby(mode + ':' + calls.length, 100).cat
 const block = ms => { for (const end = Date.now() + ms; Date.now() < end;); };
 const cases = {
   before() { credit(), block(+stall); },
+  once() {
+    calls.push(redis.call('ONCE', 'order-7', 'INCRBY', 'once:0', 100).catch(() => {})), block(+stall);
+  },
   after() { redis.get('price').catch(() => {}), block(+stall), credit(), block(5); },
   throughout() { for (let n = 0; n < 10; ++n) block(stall / 10), credit(), block(2); },
   equal() {

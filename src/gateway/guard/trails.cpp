@@ -1,4 +1,4 @@
-#include "gateway/trails.h"
+#include "gateway/guard/trails.h"
 
 #include <algorithm>
 

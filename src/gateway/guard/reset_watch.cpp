@@ -1,4 +1,4 @@
-#include "gateway/reset_watch.h"
+#include "gateway/guard/reset_watch.h"
 
 #include <sys/epoll.h>
 

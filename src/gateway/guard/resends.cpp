@@ -1,4 +1,4 @@
-#include "gateway/resends.h"
+#include "gateway/guard/resends.h"
 
 #include <algorithm>
 #include <bit>
@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "gateway/command/command_list.h"
-#include "gateway/uptake.h"
+#include "gateway/guard/uptake.h"
 
 namespace tessera::gateway {
 namespace {

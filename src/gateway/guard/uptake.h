@@ -8,7 +8,7 @@
 #include <boost/container/deque.hpp>
 #include <optional>
 
-#include "gateway/presence.h"
+#include "gateway/guard/presence.h"
 
 namespace tessera::gateway {
 

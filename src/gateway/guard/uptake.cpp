@@ -1,4 +1,4 @@
-#include "gateway/uptake.h"
+#include "gateway/guard/uptake.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "gateway/presence.h"
+#include "gateway/guard/presence.h"
 
 namespace tessera::gateway {
 namespace {

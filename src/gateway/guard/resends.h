@@ -13,7 +13,7 @@
 #include <boost/container/deque.hpp>
 #include <string>
 
-#include "gateway/trails.h"
+#include "gateway/guard/trails.h"
 
 namespace tessera::gateway {
 
