@@ -16,3 +16,5 @@ That counts until the gateway next asks the client's socket, which is up to 10 s
 the reset of a client that has timed out, whose resend would apply twice.
 
 **Test.** `tests/repros/hitch-before-a-reset-refuses-the-next-job.py`, which is expected to fail.
+
+**Since then** the caller can say, with `ONCE` or `CLIENT NO-RESEND`, and the script tests that. For bare commands this is a stated limit. See `gateway-once.md`.

@@ -15,3 +15,5 @@ that arrives in small pieces. Forgetting the writes whose replies were read befo
 is still sending. Each would trade a true error for a wrong answer, so neither was built.
 
 **Test.** `tests/repros/killed-client-fails-equal-writes.py`, which is expected to fail.
+
+**Since then** the caller can say, with `ONCE` or `CLIENT NO-RESEND`, and the script tests that. For bare commands this is a stated limit. See `gateway-once.md`.

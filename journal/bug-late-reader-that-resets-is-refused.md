@@ -14,3 +14,5 @@ The others got `UNKNOWN`. No answer is wrong.
 and a resend that stalled again would apply twice. Neither was built.
 
 **Test.** `tests/repros/late-reader-that-resets-is-refused.py`, which is expected to fail.
+
+**Since then** the caller can say, with `ONCE` or `CLIENT NO-RESEND`, and the script tests that. For bare commands this is a stated limit. See `gateway-once.md`.

@@ -21,3 +21,5 @@ Behind a slow proxy, 11 of about 950 resends in three runs of a fuzzer applied t
 The double applies on direct connections had [another cause](bug-timeout-as-the-gateway-resumes.md).
 
 **Test.** `tests/repros/reply-lost-on-the-way.py`, which is expected to fail.
+
+**Since then** the caller can say, with `ONCE` or `CLIENT NO-RESEND`, and the script tests that. For bare commands this is a stated limit. See `gateway-once.md`.

@@ -35,3 +35,5 @@ and [a write after a late close](bug-close-long-after-reading-refuses-a-write.md
 - Withholding a reply's last byte helps only once a stall has been seen, and this reply has left by then.
 
 **Test.** `tests/repros/stalled-asyncio-client-applies-twice.py`, which is expected to fail.
+
+**Since then** the caller can say, with `ONCE` or `CLIENT NO-RESEND`, and the script tests that. For bare commands this is a stated limit. See `gateway-once.md`.

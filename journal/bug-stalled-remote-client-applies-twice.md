@@ -15,3 +15,5 @@ Doing so only for libraries that name themselves in `CLIENT SETINFO` and set no 
 would also have to guess how many replies were unread. Neither was built.
 
 **Test.** `tests/repros/stalled-remote-client-applies-twice.py`, which is expected to fail.
+
+**Since then** the caller can say, with `ONCE` or `CLIENT NO-RESEND`, and the script tests that. For bare commands this is a stated limit. See `gateway-once.md`.
