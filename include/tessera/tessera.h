@@ -84,8 +84,9 @@ typedef struct tessera_item {
   /* Of the value, or of an absent key's mark. All zeros if it follows this client's own write, and is stored
    * with it. */
   tessera_version version;
-  /* The cluster's time as this attempt began, from fresh readings of the servers' clocks. The two differ only
-   * while some clock is wrong. Take an expiry as passed by the first, and add a life to the second. */
+  /* The bounds of the cluster's time as this attempt began. Take an expiry as passed by the first, and add a
+   * life to the second. While that time is unknown, the first is 0 and the second an estimate. A function that
+   * then sets an expiry is called again once the time is known. */
   int64_t earliest_ms;
   int64_t latest_ms;
 } tessera_item;
@@ -212,7 +213,7 @@ TESSERA_API void tessera_unpin_results(tessera_client* client);
 TESSERA_API int tessera_fd(const tessera_client* client);
 TESSERA_API int64_t tessera_poll_due_us(const tessera_client* client);
 
-/* The cluster's Unix time, by which keys expire. It is the median of several machines' clocks, so use it in
+/* The cluster's Unix time, by which keys expire. It is the last on which most servers agreed, so use it in
  * place of this machine's clock to compute an expiry or a time to live. It never blocks. */
 TESSERA_API int64_t tessera_time_ms(tessera_client* client);
 

@@ -488,7 +488,7 @@ class Inspection {
       const wire::Welcome& welcome = servers_.at(server.address).link->welcome();
       server.incarnation = welcome.incarnation;
       server.load = welcome.load;
-      if (const auto reading = clock.readings().find(welcome.incarnation); reading != clock.readings().end())
+      if (const auto reading = clock.readings().find(server.address); reading != clock.readings().end())
         server.clock_error = clock.error_of(reading->second);
     }
   }

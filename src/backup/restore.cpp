@@ -115,10 +115,12 @@ class Loader {
 
   void submit() {
     if (Clock::now() < resume_at_) return;
-    const int64_t now_ms = session_.store().time_ms();
+    const std::optional<int64_t> now_ms = session_.store().time_ms();
     for (; !unsent_.empty() && in_flight_ < kMaxPutsInFlight; unsent_.pop_front()) {
       const uint64_t tag = unsent_.front();
       const Entry& entry = entry_of(tag);
+      if (entry.expires_at_ms != 0 && !now_ms)
+        throw Failure(TESSERA_UNAVAILABLE, "too few servers answered with clocks that agree to tell which keys have expired");
       if (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms) {
         ++tally_.expired;
         finish(tag);

@@ -28,6 +28,9 @@ struct Cause {
 constexpr Cause kNoAnswer{TESSERA_UNAVAILABLE, "the key's servers did not answer before the deadline",
                           Cause::Kind::kNoAnswer};
 
+constexpr Cause kNoTime{TESSERA_UNAVAILABLE,
+                        "it needs the cluster's time, and too few servers answered with clocks that agree"};
+
 constexpr Cause kFateHidden{TESSERA_UNKNOWN,
                             "a fault interrupted the write, and later writes hide whether it was applied"};
 
@@ -109,6 +112,7 @@ struct Job {
   uint32_t setbacks = 0;
   std::optional<Time> lost_since;  // Every try since then has found its data lost.
   bool met_loss = false;           // In the latest try.
+  bool needs_time = false;  // The next try waits until the cluster's time is known.
   bool abandoned = false;          // All of its requests have reached their deadlines.
 };
 

@@ -121,7 +121,11 @@ bool Store::has_results() const { return !impl_->results_.empty(); }
 size_t Store::in_flight() const { return impl_->results_.in_flight(); }
 bool Store::wind_down() { return impl_->cluster_.hurry_progress(); }
 void Store::leave() { impl_->cluster_.leave(); }
-int64_t Store::time_ms() { return impl_->cluster_.peers().sender().cluster_ms(impl_->env_.now()); }
+std::optional<int64_t> Store::time_ms() {
+  SendScheduler& sender = impl_->cluster_.peers().sender();
+  if (!sender.clock().has_ever_agreed()) return std::nullopt;
+  return sender.cluster_ms(impl_->env_.now());
+}
 int64_t Store::latest_time_ms() {
   return impl_->cluster_.peers().sender().clock().latest_unix_ms(impl_->env_.now());
 }

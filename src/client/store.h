@@ -64,9 +64,9 @@ class Store {
   void leave();
 
   tessera_stats stats() const;
-  // The cluster's Unix time, by which keys expire.
-  int64_t time_ms();
-  // The latest that this time may be, to which a caller can add a lifetime.
+  // The cluster's Unix time, carried on from when most machines last agreed. It is empty if they never have.
+  std::optional<int64_t> time_ms();
+  // An estimate of the latest that this time may be, to which a caller can add a lifetime.
   int64_t latest_time_ms();
 
  private:

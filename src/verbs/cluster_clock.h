@@ -1,23 +1,34 @@
 // The cluster's time, by which keys expire and request ids are forgotten.
 //
 // Each memory server tells its wall clock when a connection is set up, and in a word that anyone may READ.
-// The cluster's time is the median of the machines' clocks, so no minority can move it, even by answering
-// first. Between two readings it advances with this machine's monotonic clock.
+// The time is known only while most of all the cluster's machines agree on it. So no minority can move it,
+// whoever answers first and whoever is cut off. Between two readings it advances with this machine's
+// monotonic clock.
 #pragma once
 
 #include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 
 #include "verbs/env.h"
 
 namespace tessera {
 
+// The bounds of the Unix time at one instant. Expiries are judged by the first, and lifetimes are added to
+// the second, so that no key expires early.
+struct ClusterTime {
+  int64_t earliest_ms = 0;
+  int64_t latest_ms = 0;
+};
+
 class ClusterClock {
  public:
   // For how long a reading counts. A monotonic clock may be wrong by a twentieth of this meanwhile.
   static constexpr Duration kReadingLasts = 3s;
+  // Clocks that are this close agree, and set off no alert.
+  static constexpr Duration kAgreement = 2s;
 
   // The bounds of a clock's offset from this machine's monotonic clock.
   struct Range {
@@ -35,66 +46,61 @@ class ClusterClock {
     uint32_t connections = 0;
   };
 
-  explicit ClusterClock(Env& env) : env_(env) { offset_.least = offset_.most = own_offset(); }
+  explicit ClusterClock(Env& env) : env_(env) { estimate_.least = estimate_.most = own_offset(); }
 
-  // These return the cluster's Unix time, in milliseconds, at an instant of the monotonic clock. They differ
-  // only while some clock is wrong. Expiries are judged by the first, and lifetimes are added to the second,
-  // so that no key expires early.
-  int64_t unix_ms(Time at) const { return (at.time_since_epoch() + offset_.least) / 1ms; }
-  int64_t latest_unix_ms(Time at) const { return (at.time_since_epoch() + offset_.most) / 1ms; }
-  // Whether two servers' readings still counted at that instant. A shard that serves has two servers.
-  bool is_known(Time at) const { return at < known_since_ + kReadingLasts; }
-  // Whether those two are far apart, and it is worth waiting for servers that have yet to answer.
-  bool awaits_readings() const { return awaits_until_ && env_.now() < *awaits_until_; }
-  // Whether that server has a recent reading, and whether most of those that have a say do.
-  bool has_heard(uint64_t incarnation) const;
-  bool has_heard_most() const { return has_heard_most_of(expected_); }
-  // Whether a server's clock has ever been far from this machine's.
-  bool has_met_dissent() const { return met_dissent_; }
-  // Returns how far a server's clock is ahead of the cluster's time.
+  // The time at the instant `at`, for a request that began at `begin`. It is empty unless most machines agree
+  // in readings that are recent enough for that request.
+  std::optional<ClusterTime> agreed(Time begin, Time at);
+
+  // These return an estimate, which is always to be had. It serves for schedules and reports, and must never
+  // end the life of a key or of a request id.
+  int64_t unix_ms(Time at) const { return time_at(estimate_, at).earliest_ms; }
+  int64_t latest_unix_ms(Time at) const { return time_at(estimate_, at).latest_ms; }
+  // Whether that estimate goes back to a time on which most machines agreed.
+  bool has_ever_agreed() const { return has_ever_agreed_; }
+  // Returns how far a server's clock is ahead of the estimate.
   Duration error_of(const Reading& reading) const {
-    return reading.offset.nearest_to(offset_.least) - offset_.least;
+    return reading.offset.nearest_to(estimate_.least) - estimate_.least;
   }
-  Duration own_error() const { return own_offset() - offset_.nearest_to(own_offset()); }
-  // Whether under half of all servers have put the time far from this machine's clock. So few may be wrong.
-  bool few_overrule_own_clock(size_t all_servers) const;
-  // The readings of the connected servers, by incarnation.
-  const std::map<uint64_t, Reading>& readings() const { return readings_; }
+  Duration own_error() const { return own_offset() - estimate_.nearest_to(own_offset()); }
+  // The readings of the connected servers, by address.
+  const std::map<std::string, Reading>& readings() const { return readings_; }
 
-  // The servers of these groups have a say, and one that has no recent reading may have any time.
-  using Group = std::set<uint64_t>;  // Of incarnations.
-  void expect(std::set<Group> groups);
-  // For when it turns out that too few had a say.
-  void forget_majority();
+  // Names the addresses of all the servers that have a say. An owner that names none has only the estimate.
+  void set_servers(std::set<std::string> addresses);
+  const std::set<std::string>& servers() const { return servers_; }
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
-  void connect(uint64_t incarnation, uint64_t machine);
-  void disconnect(uint64_t incarnation);
+  void connect(const std::string& address, uint64_t machine);
+  void disconnect(const std::string& address);
   // A connected server has just answered a message that left at `asked`, and its clock then showed `wall_ms`.
-  void note(uint64_t incarnation, Time asked, int64_t wall_ms);
+  void note(const std::string& address, Time asked, int64_t wall_ms);
 
  private:
+  // The outcome of a count of the readings that were asked for since some time.
+  struct Count {
+    std::optional<Range> offset;
+    Time oldest = Time::max();  // Of those readings.
+  };
+
+  static ClusterTime time_at(Range offset, Time at) {
+    return {(at.time_since_epoch() + offset.least) / 1ms, (at.time_since_epoch() + offset.most) / 1ms};
+  }
   Duration own_offset() const {
     return env_.offset_of([this] { return env_.wall_ms(); });
   }
-  void count_readings();
-  bool counts(const Reading& reading) const {
-    return known_since_ != Time::min() && reading.asked_at >= known_since_ - kReadingLasts;
-  }
-  bool has_heard_most_of(const Group& group) const;
-  void settle();
-  void take_median();
+  enum class Among : uint8_t { kAllServers, kThoseHeard };
+  Count count(Time since, Among among) const;
+  void update_estimate();
 
   Env& env_;
-  std::map<uint64_t, Reading> readings_;
-  Time known_since_ = Time::min();  // When the second newest reading was asked for.
-  std::set<Group> groups_;
-  std::set<uint64_t> expected_;            // All their servers.
-  std::optional<Range> settled_;           // The offset when most of a group had last been heard.
-  std::optional<Duration> last_majority_;  // The offset on which most machines last agreed.
-  std::optional<Time> awaits_until_;
-  Range offset_;
-  bool met_dissent_ = false;
+  std::map<std::string, Reading> readings_;
+  std::set<std::string> servers_;
+  // These two spare a count until something changes.
+  Count last_count_;
+  Time fails_since_ = Time::max();
+  Range estimate_;
+  bool has_ever_agreed_ = false;
 };
 
 }  // namespace tessera

@@ -29,6 +29,7 @@ Link::Link(SendScheduler& sender, uint64_t incarnation)
 Link::Link(SendScheduler& sender, const std::string& address, uint64_t incarnation)
     : Link(sender, incarnation) {
   fault_ = Fault::kNone;
+  address_ = address;
   stream_ = sender.env.connect(address, *this);
   watch_silence();
 }
@@ -39,7 +40,7 @@ Link::~Link() {
 
 void Link::leave_sender() {
   std::erase(sender_.open_links_, this);
-  sender_.clock_.disconnect(welcome().incarnation);
+  sender_.clock_.disconnect(address_);
 }
 
 void SendScheduler::check_clocks() {
@@ -332,7 +333,7 @@ inline void Link::count_received(size_t bytes) {
   if (reply.ticket == kLastRead) return share_last_read(body);
   if (reply.ticket == kClockRead) {
     clock_unanswered_ = false;
-    return sender_.clock_.note(welcome().incarnation, clock_asked_at_, load<int64_t>(body.data()));
+    return sender_.clock_.note(address_, clock_asked_at_, load<int64_t>(body.data()));
   }
   if (reply.ticket != kNoTicket) reply.round->listener_->on_reply(reply.ticket, buffer, body);
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
@@ -350,10 +351,10 @@ void Link::shake_hands() {
   welcomed_ = true;
   ++sender_.connections_opened_;
   sender_.local_fault_ = Fault::kNone;
-  sender_.clock_.connect(welcome().incarnation, welcome().machine);
+  sender_.clock_.connect(address_, welcome().machine);
   sender_.open_links_.push_back(this);
   clock_asked_at_ = handshake_.asked_at();
-  sender_.clock_.note(welcome().incarnation, clock_asked_at_, welcome().wall_ms);
+  sender_.clock_.note(address_, clock_asked_at_, welcome().wall_ms);
   silence_timer_.cancel();
   flush();
 }

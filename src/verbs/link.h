@@ -55,7 +55,7 @@ class SendScheduler {
   bool is_application = false;  // See wire::Proof.
   Traffic traffic;
 
-  // Returns the cluster's Unix time, in milliseconds, at an instant of the monotonic clock. That clock
+  // Returns an estimate of the cluster's Unix time at an instant of the monotonic clock. That clock
   // drifts, so an owner that keeps asking also has the servers' clocks read again every few seconds.
   int64_t cluster_ms(Time at) {
     if (at > next_clock_check_) check_clocks();
@@ -244,6 +244,7 @@ class Link final : StreamEvents, public ListHook {
   uint64_t verbs_forgotten_ = 0;  // Answered, and no longer in `replies_`.
   uint64_t verbs_answered_ = 0;   // When the link failed.
 
+  std::string address_;
   Time clock_asked_at_;
   bool clock_unsent_ = false;
   bool clock_unanswered_ = false;

@@ -71,7 +71,7 @@ class ClientProcess final : public Process {
   void submit(Request request, Done done);
   size_t in_flight() const { return flights_.size(); }
   tessera_stats stats() const { return store_.value().stats(); }
-  int64_t time_ms() { return store_.value().time_ms(); }
+  int64_t time_ms() { return store_.value().latest_time_ms(); }
   bool is_racing() const { return store_.value().is_racing(); }
   size_t told_to_wait() const { return told_to_wait_.size(); }
   // See Store::wind_down().

@@ -12,7 +12,7 @@ std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current, b
   List<Submission> requests;
   requests.push_back(request);
   const Plan plan =
-      make_plan(requests, {.current = current, .version = {1, 7}, .memory_full = true, .max_request_ids = 1});
+      make_plan(requests, {.current = current, .version = {1, 7}, .time = ClusterTime{}, .memory_full = true, .max_request_ids = 1});
   EXPECT_EQ(plan.kind != Plan::Kind::kNothing, request.result.status == TESSERA_OK && op != TESSERA_MARK);
   return {request.result.status, request.result.version.number};
 }
@@ -37,7 +37,7 @@ TEST(Plan, AFullClusterTakesNoRequestIdWithAValueThatHasExpired) {
   put.expires_at_ms = 1;
   List<Submission> requests;
   requests.push_back(put);
-  EXPECT_EQ(make_plan(requests, {.now_ms = 2, .memory_full = true, .max_request_ids = 1}).kind,
+  EXPECT_EQ(make_plan(requests, {.time = ClusterTime{2, 2}, .memory_full = true, .max_request_ids = 1}).kind,
             Plan::Kind::kNothing);
   EXPECT_EQ(put.result.status, TESSERA_FULL);
 }
@@ -57,7 +57,7 @@ TEST(Plan, AnUpdateIsShownBothOfTwoTiedClocks) {
   };
   List<Submission> requests;
   requests.push_back(request);
-  make_plan(requests, {.now_ms = 1000, .lives_from_ms = 3000});
+  make_plan(requests, {.time = ClusterTime{1000, 3000}});
   EXPECT_EQ(shown.earliest_ms, 1000);
   EXPECT_EQ(shown.latest_ms, 3000);
 }

@@ -20,9 +20,26 @@ class WrongMachine : public Env, public testing::TestWithParam<int64_t> {
   }
 
  protected:
-  void hear(ClusterClock& clock, uint64_t machine) {
-    clock.connect(machine, machine);
-    clock.note(machine, now(), machine == kThisMachine ? wall_ms() : true_ms());
+  // The servers are named 0, 1 and so on.
+  ClusterClock clock_of(int servers) {
+    std::set<std::string> addresses;
+    for (int server = 0; server < servers; ++server) addresses.insert(std::to_string(server));
+    ClusterClock clock(*this);
+    clock.set_servers(std::move(addresses));
+    return clock;
+  }
+  void hear(ClusterClock& clock, int server, uint64_t machine, int64_t shown_ms) {
+    if (!clock.readings().contains(std::to_string(server))) clock.connect(std::to_string(server), machine);
+    clock.note(std::to_string(server), now(), shown_ms);
+  }
+  // Of a server on a machine of its own.
+  void hear_right(ClusterClock& clock, int server) { hear(clock, server, 100 + server, true_ms()); }
+  void hear_wrong(ClusterClock& clock, int server) { hear(clock, server, 100 + server, wall_ms()); }
+  void hear_local(ClusterClock& clock, int server) { hear(clock, server, kThisMachine, wall_ms()); }
+  bool knows_time(ClusterClock& clock) { return clock.agreed(now(), now()).has_value(); }
+  bool knows_true_time(ClusterClock& clock) {
+    const ClusterTime time = clock.agreed(now(), now()).value_or(ClusterTime{});
+    return time.earliest_ms == true_ms() - 1 && time.latest_ms == true_ms() + 1;
   }
   int64_t true_ms() const { return kTrueMs + (stalled_ / 1ms); }
 
@@ -30,63 +47,78 @@ class WrongMachine : public Env, public testing::TestWithParam<int64_t> {
 };
 
 TEST_P(WrongMachine, HasOneVoteForItsClientAndItsServer) {
-  ClusterClock clock(*this);
-  hear(clock, kThisMachine);
-  hear(clock, 1);
-  EXPECT_LE(clock.unix_ms(now()), kTrueMs) << "a key would expire early";
-  EXPECT_GE(clock.latest_unix_ms(now()), kTrueMs) << "a lifetime would be short";
-  hear(clock, 2);
-  EXPECT_EQ(clock.unix_ms(now()), kTrueMs - 1);
-  EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
+  ClusterClock clock = clock_of(3);
+  hear_local(clock, 0);
+  hear_right(clock, 1);
+  EXPECT_FALSE(knows_time(clock));
+  hear_right(clock, 2);
+  EXPECT_TRUE(knows_true_time(clock));
 }
 
 TEST_P(WrongMachine, WinsNoTieAfterItHasBeenOutvoted) {
-  ClusterClock clock(*this);
-  for (const uint64_t machine : {kThisMachine, uint64_t{1}, uint64_t{2}}) hear(clock, machine);
-  clock.disconnect(2);
-  hear(clock, 1);
-  EXPECT_EQ(clock.unix_ms(now()), kTrueMs - 1);
+  ClusterClock clock = clock_of(3);
+  hear_local(clock, 0);
+  for (const int server : {1, 2}) hear_right(clock, server);
+  EXPECT_TRUE(knows_true_time(clock));
+  clock.disconnect("2");
+  EXPECT_FALSE(knows_time(clock));
+  hear_right(clock, 1);
+  EXPECT_FALSE(knows_time(clock));
+  EXPECT_EQ(clock.unix_ms(now()), kTrueMs - 1) << "the estimate stays with the last majority";
   EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
 }
 
 TEST_P(WrongMachine, HasOneVoteForAllItsServers) {
-  ClusterClock clock(*this);
-  clock.expect({ClusterClock::Group{1, 2, 10, 11, 12}});
-  for (const uint64_t server : {10, 11, 12}) {
-    clock.connect(server, kThisMachine);
-    clock.note(server, now(), wall_ms());
-  }
-  hear(clock, 1);
-  EXPECT_TRUE(clock.awaits_readings());
-  EXPECT_LE(clock.unix_ms(now()), kTrueMs) << "a key would expire early";
-  EXPECT_GE(clock.latest_unix_ms(now()), kTrueMs) << "a lifetime would be short";
-  hear(clock, 2);
-  EXPECT_FALSE(clock.awaits_readings());
-  EXPECT_EQ(clock.unix_ms(now()), kTrueMs - 1);
-  EXPECT_EQ(clock.latest_unix_ms(now()), kTrueMs + 1);
+  ClusterClock clock = clock_of(5);
+  hear_right(clock, 0);
+  for (const int server : {2, 3, 4}) hear_local(clock, server);
+  EXPECT_FALSE(knows_time(clock));
+  hear_right(clock, 1);
+  EXPECT_TRUE(knows_true_time(clock));
 }
 
 TEST_P(WrongMachine, DecidesNothingByAnsweringFirstAfterAStall) {
-  ClusterClock clock(*this);
-  clock.expect({ClusterClock::Group{1, 2, 3, 10, 11}});
-  for (const uint64_t machine : {1, 2, 3}) hear(clock, machine);
-  for (const uint64_t server : {10, 11}) clock.connect(server, kThisMachine);
+  ClusterClock clock = clock_of(5);
+  for (const int server : {0, 1, 2}) hear_right(clock, server);
+  EXPECT_TRUE(knows_true_time(clock));
   stalled_ = 4s;
-  for (const uint64_t server : {10, 11}) clock.note(server, now(), wall_ms());
-  EXPECT_LE(clock.unix_ms(now()), true_ms()) << "a key would expire early";
-  EXPECT_GE(clock.latest_unix_ms(now()), true_ms()) << "a lifetime would be short";
-  hear(clock, 1);
-  EXPECT_EQ(clock.unix_ms(now()), true_ms() - 1);
-  EXPECT_EQ(clock.latest_unix_ms(now()), true_ms() + 1);
+  for (const int server : {3, 4}) hear_local(clock, server);
+  EXPECT_FALSE(knows_time(clock));
+  EXPECT_TRUE(clock.agreed(now() - 4s, now())) << "a request from before the stall goes on";
+  EXPECT_FALSE(knows_time(clock));
+  for (const int server : {0, 1, 2}) hear_right(clock, server);
+  EXPECT_TRUE(knows_true_time(clock));
 }
 
-TEST_P(WrongMachine, FollowsMostOfOneGroupWhenAllClocksHaveBeenSet) {
-  ClusterClock clock(*this);
-  clock.expect({{1, 2, 3}, {4, 5, 6}});
-  for (const uint64_t machine : {1, 2, 3, 4, 5, 6}) hear(clock, machine);
+TEST_P(WrongMachine, LearnsNoTimeFromAMinorityThatSharesItsOwn) {
+  ClusterClock clock = clock_of(9);
+  for (const int server : {0, 1, 2, 3}) hear_wrong(clock, server);
+  hear_wrong(clock, 9);
+  EXPECT_FALSE(knows_time(clock)) << "a server that is not listed has no say";
+  for (const int server : {4, 5, 6, 7}) hear_right(clock, server);
+  EXPECT_FALSE(knows_time(clock));
+  EXPECT_FALSE(clock.has_ever_agreed());
+  hear_right(clock, 8);
+  EXPECT_TRUE(knows_true_time(clock));
+}
+
+TEST_P(WrongMachine, FollowsAMajorityWhenAllClocksHaveBeenSet) {
+  ClusterClock clock = clock_of(6);
+  for (int server = 0; server < 6; ++server) hear_right(clock, server);
   stalled_ = 4s;
-  for (const uint64_t machine : {1, 2}) clock.note(machine, now(), wall_ms());
-  EXPECT_LE(std::abs(clock.unix_ms(now()) - wall_ms()), 1);
+  for (const int server : {0, 1}) hear_wrong(clock, server);
+  EXPECT_FALSE(knows_time(clock));
+  hear_wrong(clock, 2);
+  EXPECT_EQ(clock.agreed(now(), now()).value_or(ClusterTime{}).earliest_ms, wall_ms())
+      << "half of the servers and this machine are most";
+}
+
+TEST_P(WrongMachine, NeedsMostServersOfAClusterOnOneMachine) {
+  ClusterClock clock = clock_of(6);
+  for (const int server : {0, 1, 2}) hear(clock, server, 1, true_ms());
+  EXPECT_FALSE(knows_time(clock));
+  hear(clock, 3, 1, true_ms());
+  EXPECT_TRUE(knows_true_time(clock));
 }
 
 // Its thread loses the processor for 50 ms, just before or just after it next reads the wall clock.
@@ -107,12 +139,12 @@ class BusyMachine : public WrongMachine {
 TEST_P(BusyMachine, TakesNoPauseForAnErrorOfItsClock) {
   ClusterClock clock(*this);
   for (const uint64_t machine : {1, 2, 3}) {
-    clock.connect(machine, machine);
+    clock.connect(std::to_string(machine), machine);
     const int64_t shown = wall_ms();
     const Time asked = now() - 100ms;
     elapsed_ += 100ms;
     pause_ = 50ms;
-    clock.note(machine, asked, shown);
+    clock.note(std::to_string(machine), asked, shown);
     pause_ = 0ms;
   }
   EXPECT_LE(std::abs(clock.unix_ms(now()) - wall_ms()), 1);

@@ -1,5 +1,6 @@
 #include "client/engine/operation.h"
 
+#include "base/check.h"
 #include "client/engine/engine.h"
 
 namespace tessera {
@@ -11,6 +12,9 @@ void Operation::resume() {
   const std::shared_ptr<Route>& route = shard_->route(job_.begin);
   if (!route) return retry();
   if (route != route_) route_ = route;
+  if (job_.needs_time && !cluster_.time().is_known(job_.begin.time))
+    return detour_then(await_time(), &Operation::resume);
+  job_.needs_time = false;
   look_up();
 }
 
@@ -23,6 +27,15 @@ void Operation::on_round_end() {
 
 Task<bool> Operation::sleep(Duration pause) {
   co_await sleep_for(cluster_.env(), pause);
+  co_return true;
+}
+
+Task<bool> Operation::await_time() {
+  TESSERA_PROBE("time awaited");
+  job_.delay = kNoTime;
+  while (job_.needs_time && !job_.abandoned && !cluster_.time().is_known(job_.begin.time))
+    co_await cluster_.time().ask();
+  job_.delay = kNoAnswer;
   co_return true;
 }
 

@@ -131,6 +131,7 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
   void on_round_end() final;
   void go_on_if(bool good) { good ? (this->*next_)() : retry(); }
   Task<bool> sleep(Duration pause);
+  Task<bool> await_time();
   void spawn(Task<> task);
 
   Step next_ = nullptr;

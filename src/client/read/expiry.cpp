@@ -13,25 +13,25 @@ constexpr Duration kLongestPause = 15ms;
 
 }  // namespace
 
-int64_t HorizonRead::expired_through_ms(Cluster& cluster, Time seen_at) const {
-  SendScheduler& sender = cluster.peers().sender();
-  const int64_t now_ms = sender.cluster_ms(seen_at);
+std::optional<int64_t> HorizonRead::expired_through_ms(Cluster& cluster, const Job& job, Time seen_at) const {
+  const std::optional<ClusterTime> time = cluster.time().at(job.begin.time, seen_at);
+  if (!time) return std::nullopt;
   // Another client may be sure of a time that this one only thinks possible.
-  const int64_t horizon = horizon_ms(word_, sender.clock().latest_unix_ms(seen_at));
-  return TESSERA_MUTANT(no_horizon) ? now_ms : std::max(now_ms, horizon);
+  const int64_t horizon = TESSERA_MUTANT(no_horizon) ? 0 : horizon_ms(word_, time->latest_ms);
+  return std::max(time->earliest_ms, horizon);
 }
 
 Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen,
                             Fetched expired) {
   if (route->raised_horizon_ms < expired.record.expires_at_ms) {
-    const int64_t now_ms = shard.cluster().peers().sender().cluster_ms(job.begin.time);
-    const int64_t to_ms = std::max(now_ms, expired.record.expires_at_ms);
+    const std::optional<ClusterTime> time = shard.cluster().time().at(job.begin.time, job.begin.time);
+    if (!time) co_return Fetch::kTrouble;
+    const int64_t to_ms = std::max(time->earliest_ms, expired.record.expires_at_ms);
     std::vector<std::shared_ptr<Link>> kept;
     std::vector<Link*> links;
     for (const Replica& replica : route->replicas)
       links.push_back(kept.emplace_back(replica.peer->shared_link()).get());
-    const int64_t latest_ms = shard.cluster().peers().sender().clock().latest_unix_ms(job.begin.time);
-    if (!co_await raise_horizon(links, to_ms, latest_ms)) co_return Fetch::kTrouble;
+    if (!co_await raise_horizon(links, to_ms, time->latest_ms)) co_return Fetch::kTrouble;
     // If the epoch still stands behind the raise, any later failover carries the horizon to its new copies.
     if (!co_await shard.confirm(route, shard.cluster().moment(), Shard::Trust::kExact))
       co_return Fetch::kTrouble;

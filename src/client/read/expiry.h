@@ -11,13 +11,17 @@ class Engine;
 class HorizonRead {
  public:
   void start(Round& round, Link& home) { round.read_last(home, kExpiryHorizonAt, mutable_bytes_of(word_)); }
-  // Returns the Unix time up to which records count as expired. `seen_at` must not precede the READ that
-  // showed their slots, or a record that was published after its own expiry would pass for alive.
-  int64_t expired_through_ms(Cluster& cluster, Time seen_at) const;
+  // Returns the Unix time up to which records count as expired, if the cluster's time is known. `seen_at` must
+  // not precede the READ that showed their slots, or a record that was published after its own expiry would
+  // pass for alive.
+  std::optional<int64_t> expired_through_ms(Cluster& cluster, const Job& job, Time seen_at) const;
 
  private:
   Word word_;
 };
+
+// A ghost is absent to a reader whatever the time.
+inline bool may_expire(const Record& record) { return record.expires_at_ms != 0 && !record.ghost; }
 
 // Makes the expiry of the sighted record final. Fetch::kFound means that the key may be reported as absent,
 // and Fetch::kChanged that its slot must be read again.

@@ -197,17 +197,22 @@ void Get::after_fetch(Fetch fetch) {
 void Get::judge(const Fetched& found) {
   const Record& record = found.record;
   if (record.key != key()) return next_candidate();
-  const bool may_expire = record.expires_at_ms != 0;
-  if (may_expire || !shard_->confirmed(*route_, job_.begin, Trust::kLease)) {
+  const bool expires = may_expire(record);
+  if (expires || !shard_->confirmed(*route_, job_.begin, Trust::kLease)) {
     if (&found != &extras().found) extras_->found = found;
     if (awaits_standbys(Trust::kLease, &Get::judge_kept_record)) return;
   }
-  if (may_expire && !std::exchange(knows_horizon_, true)) {
+  if (expires && !std::exchange(knows_horizon_, true)) {
     horizon_.start(new_round(), home());
     return await_home(&Get::judge_kept_record);
   }
-  if (may_expire && record.expired(horizon_.expired_through_ms(cluster_, seen_at_)))
-    return detour(finalize_expiry(engine_, *shard_, route_, job_, candidate_, found), &Get::after_expiry);
+  if (expires) {
+    const std::optional<int64_t> expired_through_ms = horizon_.expired_through_ms(cluster_, job_, seen_at_);
+    job_.needs_time = !expired_through_ms;
+    if (job_.needs_time) return retry();
+    if (record.expired(*expired_through_ms))
+      return detour(finalize_expiry(engine_, *shard_, route_, job_, candidate_, found), &Get::after_expiry);
+  }
 
   Hints& hints = cluster_.hints();
   hints.note(hash_, candidate_);

@@ -66,9 +66,14 @@ Task<> settle(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& j
     item.result = co_await fetch(shard, route, job, item.seen, item.fetched);
     if (item.result == Fetch::kTrouble || item.result == Fetch::kLost) co_return;
     if (item.result == Fetch::kFound) {
-      if (!item.fetched.record.expired(
-              horizon.expired_through_ms(shard.cluster(), shard.cluster().env().now())))
-        co_return;
+      if (!may_expire(item.fetched.record)) co_return;
+      const std::optional<int64_t> expired_through_ms =
+          horizon.expired_through_ms(shard.cluster(), job, shard.cluster().env().now());
+      if (!expired_through_ms) {
+        job.needs_time = true;
+        break;
+      }
+      if (!item.fetched.record.expired(*expired_through_ms)) co_return;
       const Fetch end = co_await finalize_expiry(engine, shard, route, job, item.seen, item.fetched);
       if (end == Fetch::kFound) item.seen.slot = {};
       if (end != Fetch::kChanged) break;
@@ -129,12 +134,12 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
       if (wants_more(item)) finish_read(shard, *route, wish, item);
     }
   } while (std::ranges::any_of(items, wants_more));
-  // The cluster's time is known only once a standby has answered too.
   if (!co_await shard.confirm(route, job.begin, Shard::Trust::kLease)) co_return false;
-  const int64_t expired_through_ms = horizon.expired_through_ms(shard.cluster(), listed_at);
+  // Without the time, any record with an expiry needs a closer look.
+  const int64_t expired_through_ms = horizon.expired_through_ms(shard.cluster(), job, listed_at).value_or(INT64_MAX);
   TaskGroup stragglers(shard.cluster().env());
   for (Item& item : items) {
-    if (!item.usable || item.fetched.record.expired(expired_through_ms)) {
+    if (!item.usable || (may_expire(item.fetched.record) && item.fetched.record.expired(expired_through_ms))) {
       stragglers.spawn(settle(engine, shard, route, job, horizon, item));
     }
   }

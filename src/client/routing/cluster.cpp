@@ -75,9 +75,10 @@ Task<Verdict> Cluster::open() {
   choose_cluster(true);
   if (shards_.empty()) co_return explain();
   const auto first = std::ranges::find_if(shards_, [](const auto& shard) { return shard != nullptr; });
-  // The caller may ask for the time before its first request.
   call_every_roll(env_.now());
   co_await (*first)->call_the_roll(std::min(deadline, env_.now() + usual));
+  // The caller may ask for the time before its first request.
+  co_await time_.ask_once(usual_end);
   co_return Verdict{};
 }
 
@@ -303,7 +304,6 @@ Task<> Cluster::ask(std::string address) {
   }
   if (peer == stranger) peer->hang_up();
   asking_.erase(address);
-  asking_for_time_.erase(address);
   if (search_.awaited.erase(address) != 0 && search_.awaited.empty()) searched_at_ = search_.began;
   answered_.notify();
 }
@@ -334,7 +334,7 @@ void Cluster::adopt(std::vector<View> views) {
     for (const ServerSpec& server : shard->view().spec.servers) named.insert(server.address);
   }
   roster_.follow(std::move(named));
-  expect_clocks();
+  note_new_views();
   problems_.clear();
   std::erase_if(polls_, [](const auto& poll) { return poll.second.expired(); });
   peers_.forget_unused();

@@ -5,6 +5,7 @@
 
 #include "client/routing/hints.h"
 #include "client/routing/shard.h"
+#include "client/routing/timekeeping.h"
 #include "client/store.h"
 #include "remote/cluster_choice.h"
 #include "remote/laggards.h"
@@ -36,17 +37,12 @@ class Cluster {
   void drop(const std::shared_ptr<Peer>& peer, const Shard& from);
 
   // Call this when requests start, and while they wait. It asks the voters of all groups once a second, and
-  // not only those that the requests need. So no group's clocks decide the time alone, and a client that is
+  // not only those that the requests need. So the time is at hand when a request needs it, and a client that is
   // busy with one group need not wait for a keeper when it turns to another. See remote/attendance.h.
   void call_every_roll(Time now) {
     if (now >= next_roll_call_) ask_all_voters();
   }
-  // Whether too few of the cluster's servers have told the time, and another may do so soon. It calls
-  // again on those with which the client has lost contact.
-  bool awaits_other_groups();
-  // Once some clock is wrong, a group may have most of the wrong ones, and only most of all servers settle
-  // the time.
-  void note_dissent();
+  Timekeeping& time() { return time_; }
 
   // What shards share. Each lasts for as long as somebody holds it.
   std::shared_ptr<EpochPoll> poll_of(const Member& member);
@@ -89,7 +85,6 @@ class Cluster {
   bool in_batch() { return peers_.sender().lockstep > 0ms; }
   void count_jobs(int change) {
     jobs_ += change;
-    ran_out_of_jobs_ = ran_out_of_jobs_ || jobs_ == 0;
     // The last few of a batch stay in step too.
     if (batching() || jobs_ == 0) peers_.sender().lockstep = batching() ? longest_step_ : 0ms;
   }
@@ -105,13 +100,7 @@ class Cluster {
     Time next_look;
   };
   void ask_all_voters();
-  // A group that did not answer the open has no voters yet, and would never get a say in the time.
-  const Spec& any_spec() const;
-  std::vector<std::string> servers_of_missing_shards() const;
-  void ask_missing_groups(Time now, bool was_idle);
-  bool awaits_missing_groups();
-  // Tells the clock whose readings to expect: those of all voters.
-  void expect_clocks();
+  void note_new_views();
   bool may_look(Lookout& lookout, bool news);
   const Member* pick_informant(const View& view);
   void start_asking(const std::string& address);
@@ -133,13 +122,8 @@ class Cluster {
   tessera_stats stats_{};
   uint64_t moments_ = 0;
   int jobs_ = 0;
-  bool ran_out_of_jobs_ = false;  // Since the last roll call.
   Time next_roll_call_ = Time::min();
   uint64_t roll_calls_ = 0;
-  Time ask_missing_at_ = Time::min();
-  std::optional<Time> awaits_missing_until_;
-  bool has_several_groups_ = false;  // Among the voters whose clocks are expected.
-  bool hears_all_clocks_ = false;
   Duration longest_step_ = 5ms;
 
   Signal polled_{env_};
@@ -161,7 +145,6 @@ class Cluster {
   Time searched_at_ = Time::min();
   Duration last_answer_took_{0};
   std::set<std::string> asking_;
-  std::map<std::string, Time> asking_for_time_;  // Those of them that requests wait for, and since when.
   std::set<std::string> answering_;
   struct Problem {
     tessera_status status = TESSERA_OK;
@@ -171,6 +154,7 @@ class Cluster {
   std::map<std::string, Problem> problems_;  // Why each of these servers gave no view when it was last asked.
   Signal answered_;
   Laggards laggards_{env_, peers_, [this](const Peer& peer) { return can_do_without(peer); }};
+  Timekeeping time_{*this, peers_};
   Scope tasks_;
 };
 

@@ -20,12 +20,9 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   const std::shared_ptr<Link> held = self->peer_->shared_link();
   Link& link = *held;
   if (link.failed()) co_return;
-  const bool was_open = link.open();
   const Moment sent = self->asking_ = self->cluster_.moment();
-  if (!self->owed_since_) self->owed_since_ = sent.time;
   ProgressWord progress;
   std::vector<Signs> signs(self->signs_.size());
-  // No request goes on without a recent poll, so none goes by an old reading of the time.
   link.read_clock();
   Env& env = self->cluster_.env();
   const Directory directory(self->cluster_.geometry());
@@ -37,15 +34,6 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   std::vector<WitnessTable> witnesses(self->of_voter_ ? 1 : 0);
   if (self->of_voter_) round.read(link, directory.witness(0), mutable_bytes_in(witnesses));
   const bool answered = co_await round;
-  self->has_failed_ = !answered;
-  if (answered) {
-    self->lost_contact_ = false;
-  } else if (link.fault() == LinkFault::kRestarted ? !std::exchange(self->met_restart_, true)
-                                                   : was_open && link.fault() == LinkFault::kBroken) {
-    self->lost_contact_ = true;
-  }
-  if (answered)
-    self->owed_since_ = self->asking_.order > sent.order ? std::optional(self->asking_.time) : std::nullopt;
   if (answered && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
     using Belief = Attendance::Belief;
     const Moment last = std::exchange(self->answered_, sent);

@@ -23,20 +23,6 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   // Sends the READ, unless one is under way that will serve a request that began at `begin` for `lease`.
   void ask(Moment begin, Duration lease, Duration patience);
   bool is_asking(Moment begin, Duration lease) const { return covers(asking_, begin, lease); }
-  // Whether a READ is under way, and the server has owed an answer for less than `limit`.
-  bool may_answer_soon(Time now, Duration limit) const {
-    return asking_.order != 0 && owed_since_ && now - *owed_since_ < limit;
-  }
-  // For a client that has been idle, and may not even have sent its READ. A server that has failed one gets
-  // no more time.
-  void restart_wait(Time now) {
-    if (owed_since_ && !has_failed_) owed_since_ = now;
-    met_restart_ = false;
-  }
-  bool was_never_asked() const { return !owed_since_ && answered_.order == 0; }
-  // Whether a READ has failed although a server may well answer there: its connection broke, or a new process
-  // has the address. Each such event is reported once.
-  bool take_lost_contact() { return std::exchange(lost_contact_, false); }
 
   // When the latest READ that counts was sent.
   Moment sent() const { return sent_; }
@@ -57,10 +43,6 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   Moment sent_;
   Moment asking_;
   Moment answered_;                 // When the latest READ that was answered was sent.
-  std::optional<Time> owed_since_;  // When the oldest READ was made that no answer has followed.
-  bool has_failed_ = false;         // The last READ that ended got no answer.
-  bool lost_contact_ = false;
-  bool met_restart_ = false;  // Since the client was last idle.
   std::vector<Signs> signs_;
   bool of_voter_;
   WitnessTable witnesses_;

@@ -47,10 +47,6 @@ bool RollCall::is_asking(Moment begin, Duration age) const {
   return std::ranges::any_of(seats_, [&](const Seat& seat) { return seat.poll->is_asking(begin, age); });
 }
 
-bool RollCall::awaits_clocks(Moment begin) const {
-  return cluster_.peers().sender().clock().awaits_readings() && is_asking(begin, kViewLease);
-}
-
 const std::string* RollCall::informant() const {
   const auto knows_better = [&](const Seat& seat) {
     return revision_on(seat).value_or(0) > view_.revision && seat.poll->is_connected();

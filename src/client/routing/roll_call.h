@@ -21,8 +21,6 @@ class RollCall {
   // Asks each voter that has not been asked within `age` of `begin`.
   void ask(Moment begin, Duration age, Duration patience);
   bool is_asking(Moment begin, Duration age) const;
-  // Whether the clocks that have been read leave the time open, and a voter's answer may yet settle it.
-  bool awaits_clocks(Moment begin) const;
   // The address of a voter that has shown a newer view and is still connected, or null.
   const std::string* informant() const;
 

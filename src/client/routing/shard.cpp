@@ -69,9 +69,7 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
   const bool contested = agreed.order > uncontested_.order && route_->servers->is_contested();
   if (!contested) uncontested_ = agreed;
   const Moment checked = earlier(uncontested_, compared);
-  cluster_.note_dissent();
-  in_check_ = !covers(checked, begin, kViewLease) || roll_call_.awaits_clocks(begin) ||
-              cluster_.awaits_other_groups();
+  in_check_ = !covers(checked, begin, kViewLease);
 
   // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
   const Duration patience = in_check_ ? Duration::zero() : kRenewalPatience;
@@ -94,10 +92,9 @@ Task<> Shard::call_the_roll(Time deadline) {
   roll_call_.ask(begin, kViewLease, {});
   if (route_) route_->servers->compare({});
   const auto awaits_voters = [&] {
-    return (!covers(roll_call_.agreed(), begin, kViewLease) || roll_call_.awaits_clocks(begin)) &&
-           roll_call_.is_asking(begin, kViewLease);
+    return !covers(roll_call_.agreed(), begin, kViewLease) && roll_call_.is_asking(begin, kViewLease);
   };
-  while ((awaits_voters() || cluster_.awaits_other_groups()) && cluster_.env().now() < deadline) {
+  while (awaits_voters() && cluster_.env().now() < deadline) {
     co_await cluster_.polled().wait_at_most(std::min(kLongestRetry, deadline - cluster_.env().now()));
   }
 }

@@ -35,7 +35,7 @@ class Shard final : SegmentReader::Members {
   }
   // Only for telling whether a route is still the latest. No request may start on it.
   const std::shared_ptr<Route>& latest_route() const { return route_; }
-  // Waits until most of the shard's voters, and of all servers, have answered, or until no more will.
+  // Waits until most of the shard's voters have answered, or until no more will.
   Task<> call_the_roll(Time deadline);
   // Fetches a newer view in the background, if a voter has shown that there is one.
   void follow_voters();

@@ -23,15 +23,6 @@ void Write::look_up() {
   race_if_late();
   Shard::note_write(*route_);
   shard_->log().prepare();
-  // A plan needs the cluster's time, which is known once the home and a standby have answered.
-  if (!cluster_.peers().sender().clock().is_known(job_.begin.time)) {
-    Round& round = new_round();
-    for (const Replica& replica : route_->replicas) {
-      replica.peer->link().read_clock();
-      round.ping(replica.peer->link());
-    }
-    return await_unfenced(&Write::after_greeting);
-  }
   if (awaits_abandoned_record()) return;
   if (logged_ && logged_->index_epoch != route_->index_epoch) return follow_rehash();
   // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
@@ -47,8 +38,6 @@ void Write::look_up() {
   doubts_absence_ = doubts_absence(*shard_);
   await_home(&Write::search_buckets);
 }
-
-void Write::after_greeting() { round().failed() ? retry() : resume(); }
 
 // A held number lapses with the epoch, and with the connection, which a copy of this process does not have.
 uint32_t Write::holding_period() const {

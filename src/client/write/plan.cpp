@@ -48,6 +48,8 @@ class Planner {
 
   void apply(Submission& request);
   void renew_id(const Submission& request, int64_t from_ms);
+  // Whether the key now has a value or a mark that expires.
+  bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
   Plan finish() &&;
 
  private:
@@ -70,6 +72,7 @@ class Planner {
   void replace(State next);
 
   const PlanInput& given_;
+  const ClusterTime time_;  // If it is unknown, nothing has run out by it.
   Plan plan_;
   State state_;
   // It is zero if there is none yet, and the planned record's own will serve.
@@ -81,12 +84,12 @@ class Planner {
   PooledVector<Submission*> idle_;  // The marks and the refused requests since that write.
 };
 
-Planner::Planner(const PlanInput& input) : given_(input) {
+Planner::Planner(const PlanInput& input) : given_(input), time_(input.time.value_or(ClusterTime{TESSERA_MUTANT(estimate_drops_ids) ? input.estimate_ms : 0, input.estimate_ms})) {
   if (given_.current == nullptr) return;
   const Record& record = given_.current->record;
   for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
     const auto id = load<RequestId>(record.request_ids.data() + at);
-    if (int64_t{id.forget_at_s} * 1000 > given_.now_ms) plan_.ids.push_back(id);
+    if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.push_back(id);
   }
   if (record.ghost) {
     if (record.value.size() == sizeof marked_until_ms_) marked_until_ms_ = load<int64_t>(record.value.data());
@@ -188,7 +191,7 @@ void Planner::remember_id(const Submission& request) {
     plan_.new_ids = 0;
   } else if (request.has_id) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
-    plan_.ids.push_back({request.id.low, request.id.high, true, forget_at_s(given_.lives_from_ms)});
+    plan_.ids.push_back({request.id.low, request.id.high, true, forget_at_s(time_.latest_ms)});
     ++plan_.new_ids;
   }
 }
@@ -215,7 +218,7 @@ Cause Planner::repeat(Submission& request) const {
 Cause Planner::mark(Submission& request) {
   if (version_.slot != 0) return {};
   if (!state_.present && given_.memory_full) return kFull;
-  if (!state_.present && marked_until_ms_ == 0) marked_until_ms_ = expiry_of(request, given_.lives_from_ms);
+  if (!state_.present && marked_until_ms_ == 0) marked_until_ms_ = expiry_of(request, time_.latest_ms);
   changed_ = true;
   marks_.push_back(&request);
   return {};
@@ -235,9 +238,9 @@ Cause Planner::check_condition(const Submission& request) const {
 Cause Planner::evaluate(Submission& request, State& next) const {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
   next = state_;
-  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, given_.lives_from_ms);
+  if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, time_.latest_ms);
   if (const Cause refusal = change(request, next); refusal.status != TESSERA_OK) return refusal;
-  if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= given_.now_ms)) next = {};
+  if (!next.present || (next.expires_at_ms != 0 && next.expires_at_ms <= time_.earliest_ms)) next = {};
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
   // id would grow the record, though.
   if (next.present && given_.memory_full &&
@@ -278,8 +281,8 @@ Cause Planner::change(Submission& request, State& next) const {
                         .value = {state_.value.data(), state_.value.size()},
                         .expires_at_ms = state_.expires_at_ms,
                         .version = version_,
-                        .earliest_ms = given_.now_ms,
-                        .latest_ms = given_.lives_from_ms};
+                        .earliest_ms = time_.earliest_ms,
+                        .latest_ms = time_.latest_ms};
       const tessera_action action = request.update(request.update_context, &item);
       if (action == TESSERA_REMOVE) {
         next.present = false;
@@ -314,10 +317,18 @@ int64_t expiry_of(const Submission& request, int64_t now_ms) {
 
 Plan make_plan(List<Submission>& requests, const PlanInput& input) {
   Planner planner(input);
-  for (Submission& request : requests) planner.apply(request);
+  // A plain put replaces an expired value as it would any other.
+  const bool ignores_past = !input.memory_full && all_blind(requests);
+  if (!input.time && (std::ranges::any_of(requests, needs_time) || (planner.expires() && !ignores_past)))
+    return {.lacks_time = true};
+  for (Submission& request : requests) {
+    planner.apply(request);
+    // Only its function's answer shows whether an update starts a lifetime.
+    if (!input.time && planner.expires()) return {.lacks_time = true};
+  }
   Plan plan = std::move(planner).finish();
   // With full memory some are refused, so what is written may be only the old record's expiry.
-  plan.blind = !input.memory_full && all_blind(requests);
+  plan.blind = ignores_past;
   return plan;
 }
 
@@ -330,6 +341,10 @@ Plan plan_renewal(const List<Submission>& applied, int64_t from_ms, const PlanIn
 }
 
 bool has_spent_id(const Submission& request) { return request.has_id && request.result.status == TESSERA_OK; }
+
+bool needs_time(const Submission& request) {
+  return request.has_id || request.expiry_is_relative || request.expires_at_ms != 0;
+}
 
 bool all_blind(const List<Submission>& requests) {
   return !requests.empty() && std::ranges::all_of(requests, is_blind);

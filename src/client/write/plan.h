@@ -4,6 +4,7 @@
 
 #include "client/job.h"
 #include "client/routing/hints.h"
+#include "verbs/cluster_clock.h"
 
 namespace tessera {
 
@@ -11,6 +12,7 @@ struct Plan {
   enum class Kind : uint8_t { kNothing, kRecord, kTombstone };
 
   Kind kind = Kind::kNothing;
+  bool lacks_time = false;  // Nothing can be done or answered until the cluster's time is known.
   bool blind = false;
   bool ghost = false;
   int64_t expires_at_ms = 0;
@@ -27,10 +29,10 @@ struct Plan {
 struct PlanInput {
   const Fetched* current = nullptr;  // Null if no slot holds the key.
   tessera_version version{};
-  // The cluster's time before any READ. A plan that finds its own value expired at once writes nothing, and
-  // so takes effect at its READ.
-  int64_t now_ms = 0;
-  int64_t lives_from_ms = 0;       // The latest that this time may be. Lifetimes are added to it.
+  // The cluster's time before any READ, if it is known. A plan that finds its own value expired at once writes
+  // nothing, and so takes effect at its READ.
+  std::optional<ClusterTime> time;
+  int64_t estimate_ms = 0;  // An update function is shown this otherwise.
   int64_t expired_through_ms = 0;  // For the current record. See HorizonRead.
   bool memory_full = false;
   uint64_t max_value_bytes = 0;
@@ -46,6 +48,8 @@ bool has_spent_id(const Submission& request);
 // The Unix time at which the request asks its value or mark to expire, or 0 for never.
 int64_t expiry_of(const Submission& request, int64_t now_ms);
 
+// Whether it needs the cluster's time, whatever the key holds.
+bool needs_time(const Submission& request);
 // They are all plain puts: nothing of the key's past shows in their results or its future.
 bool all_blind(const List<Submission>& requests);
 // Planning needs more of a record with no request ids than its key.

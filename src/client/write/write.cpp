@@ -34,6 +34,7 @@ void Write::set_begin(Moment begin) {
   requests_.splice(requests_.end(), queued_);
   job_.begin = begin;
   job_.abandoned = false;
+  job_.needs_time = std::ranges::any_of(requests_, needs_time);
 }
 
 void Write::prefetch_more() const {
@@ -218,6 +219,8 @@ void Write::after_update_identity(Identity identity) {
 
 // The results rest on the home's bytes alone, like a get's.
 void Write::finish_unchanged() {
+  job_.needs_time = plan_.lacks_time;
+  if (job_.needs_time) return resume();
   if (awaits_standbys(Trust::kLease, &Write::finish_unchanged)) return;
   lost_a_request_ ? resume() : applied({});
 }
@@ -398,9 +401,9 @@ void Write::plan(const Fetched* current, SlotAt seen) {
   const PlanInput input{.current = current,
                         .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record)
                                                       : tessera_version{},
-                        .now_ms = cluster_.peers().sender().cluster_ms(job_.begin.time),
-                        .lives_from_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
-                        .expired_through_ms = horizon_.expired_through_ms(cluster_, seen_at),
+                        .time = cluster_.time().at(job_.begin.time, job_.begin.time),
+                        .estimate_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
+                        .expired_through_ms = horizon_.expired_through_ms(cluster_, job_, seen_at).value_or(0),
                         .memory_full = shard_->full(),
                         .max_value_bytes = shard_->geometry().max_value_bytes,
                         .max_request_ids = shard_->geometry().max_request_ids};
@@ -454,6 +457,8 @@ Time Write::expire(Time now) {
       engine_.finish(request, requests == &applied_ ? Cause{} : job_.delay,
                      under_way && (logged_ || maybe_applied_));
       lost_a_request_ = lost_a_request_ || under_way;
+      // Those that are left may need none.
+      if (under_way) job_.needs_time = false;
     }
   }
   job_.abandoned = requests_.empty();

@@ -57,7 +57,6 @@ class Write final : public Commit {
 
   // find_slot.cpp
   void look_up() override;
-  void after_greeting();
   void use_hint(Hint& hint);
   void read_slot(SlotIndex index);
   void after_slot();

@@ -306,14 +306,12 @@ void the_wrong_clocks_answer_first(Stage& stage) {
   stage.await("the client has opened", [&] { return bo.is_open(); });
   expect(stage.get(bo, "lock").status == TESSERA_OK, "the lock has not expired");
   const int64_t life_ms = call(stage, bo, expiring("login", 5min)).expires_at_ms - bo.machine.wall_ms();
-  expect(life_ms > 299'000, "a lifetime is never short");
-  expect(life_ms < 301'000 || delay > 1s, "a short wait for the other clocks makes it exact");
+  expect(life_ms > 299'000 && life_ms < 301'000, "a lifetime is exact");
   stage.world.run_for(delay);
 }
 
-std::string key_of_shard(Stage& stage, uint32_t shard) {
+std::string key_of_shard(Stage& stage, uint32_t shard, std::string key = "lock") {
   const Geometry geometry = stage.view().geometry();
-  std::string key = "lock";
   while (KeyHash(key, geometry.hash_seed).shard(geometry.shards) != shard) key += "+";
   return key;
 }
@@ -453,6 +451,95 @@ void the_other_groups_return_after_a_clients_first_gets(Stage& stage) {
   expect(stage.get(bo, key).status == TESSERA_OK, "the lock has not expired");
 }
 
+// Makes the clocks of shard 0's group wrong, and cuts the process off from all other servers.
+void cut_off_with_a_wrong_group(Stage& stage, Process& process, int64_t error_ms) {
+  stage.ledger.most_wall_error_ms = std::abs(error_ms);
+  for (ServerProcess& server : stage.servers) {
+    if (stage.view().member_at(server.role.address) == nullptr) {
+      stage.hold(server, process);
+    } else {
+      server.machine.set_wall_error(error_ms);
+    }
+  }
+  if (stage.world.dice.below(4) != 0) process.machine.set_wall_error(error_ms);
+}
+
+// Bo has either opened before the cut, or opens during it.
+void a_client_is_cut_off_with_a_wrong_group(Stage& stage) {
+  const std::string gold = key_of_shard(stage, 0, "gold");
+  const std::string lock = key_of_shard(stage, 0);
+  const Request purchase{.op = TESSERA_INCREMENT, .key = gold, .delta = 100, .id = "order"};
+  ClientProcess& ann = stage.client();
+  call(stage, ann, purchase);
+  call(stage, ann, expiring(lock, 5min));
+  const bool opens_first = stage.world.dice.below(2) == 0;
+  ClientProcess& bo = opens_first ? stage.client() : stage.add_client({.silence = 1s});
+  cut_off_with_a_wrong_group(stage, bo, stage.world.dice.pick({1'200'000, 1'200'000, -1'200'000}));
+  if (!opens_first) bo.start();
+  stage.await("Bo has opened", [&] { return bo.is_open(); });
+
+  const auto status_within = [&](Duration timeout, Request request) {
+    request.timeout = timeout;
+    return call(stage, bo, std::move(request)).status;
+  };
+  for (int round = 0; round < 3; ++round) {
+    stage.world.run_for(4s);
+    expect(status_within(round == 0 ? 3s : 100ms, {.op = TESSERA_INCREMENT, .key = gold, .delta = 1}) == TESSERA_OK &&
+               status_within(100ms, {.key = gold}) == TESSERA_OK,
+           "a request that needs no time waits for no clock");
+  }
+  Request theft = putting(lock, "bo");
+  theft.condition = TESSERA_IF_ABSENT;
+  for (const Request& request : {Request{.key = lock}, Request{.op = TESSERA_SCAN, .page_keys = 64}, theft,
+                                 expiring(gold, 1min), marking(key_of_shard(stage, 0, "new"), 1min), purchase})
+    expect(status_within(2s, request) == TESSERA_UNAVAILABLE, "one that needs the time is refused");
+
+  const auto patient = stage.start(bo, {.key = lock});
+  stage.world.run_for(1s);
+  for (const ServerProcess& server : stage.servers) {
+    if (stage.view().member_at(server.role.address) == nullptr) stage.release(server, bo);
+  }
+  expect(stage.finish(patient).status == TESSERA_OK, "the lock has not expired");
+  expect(call(stage, ann, purchase).repeated, "the request id is remembered");
+}
+
+void a_keeper_is_cut_off_with_a_wrong_group(Stage& stage) {
+  const std::string lock = key_of_shard(stage, 0);
+  ClientProcess& ann = stage.client();
+  call(stage, ann, expiring(lock, 5min));
+  const Request removal{.op = TESSERA_DELETE, .key = key_of_shard(stage, 0, "gift"), .id = "opened"};
+  stage.put(ann, removal.key, "box");
+  call(stage, ann, removal);
+  stage.until_folded();
+  stage.must_reach("time awaited");
+  cut_off_with_a_wrong_group(stage, stage.keeper(), 1'200'000);
+  stage.world.run_for(40s);
+  for (const ServerProcess& server : stage.servers) {
+    if (stage.view().member_at(server.role.address) == nullptr) stage.release(server, stage.keeper());
+  }
+  stage.await_whole();
+  expect(stage.get(ann, lock).status == TESSERA_OK, "the lock has not expired");
+  expect(call(stage, ann, removal).repeated, "the request id is remembered");
+}
+
+// Of three servers, one is paused and one has a wrong clock.
+void the_clocks_that_answer_are_split(Stage& stage) {
+  ClientProcess& ann = stage.client();
+  call(stage, ann, expiring("brief", 1s));
+  stage.ledger.most_wall_error_ms = 600'000;
+  stage.home().machine.set_wall_error(stage.world.dice.pick({600'000, -600'000}));
+  ServerProcess& third = *stage.bystanders().at(0);
+  stage.hold(third, ann);
+  stage.world.run_for(5s);
+  const std::array pending{stage.start(ann, {.key = "brief"}), stage.start(ann, expiring("lock", 1min))};
+  stage.put(ann, "plain", "needs no time");
+  stage.world.run_for(2s);
+  stage.release(third, ann);
+  expect(stage.finish(pending[0]).status == TESSERA_ABSENT, "no key outlives its expiry");
+  const int64_t life_ms = stage.finish(pending[1]).expires_at_ms - ann.machine.wall_ms();
+  expect(life_ms > 50'000 && life_ms < 61'000, "a lifetime is neither short nor long");
+}
+
 void a_client_turns_to_another_group_while_no_keeper_runs(Stage& stage) {
   ClientProcess& ann = stage.client();
   const auto gets_at_once = [&](uint32_t shard) {
@@ -522,7 +609,7 @@ std::vector<Story> time_stories() {
        {}},
       {"AFastClockRunsForLong", a_fast_clock_runs_for_long, {}},
       {"TheQuestionForTheTimeIsLate", the_question_for_the_time_is_late, {}},
-      {"TheWrongClocksAnswerFirst", the_wrong_clocks_answer_first, {}, {"first_clocks_decide"}},
+      {"TheWrongClocksAnswerFirst", the_wrong_clocks_answer_first, {}, {}},
       {"TheWrongClocksShareAGroup",
        the_wrong_clocks_share_a_group,
        {.servers = 9, .groups = 3, .shards = 3},
@@ -534,19 +621,28 @@ std::vector<Story> time_stories() {
       {"AClientSharesTheWrongTimeOfAGroup",
        a_client_shares_the_wrong_time_of_a_group,
        {.servers = 9, .groups = 3, .shards = 3},
-       {"one_group_decides"}},
+       {"those_heard_decide"}},
       {"AClientWithAWrongTimeHasMissedRestarts",
        a_client_with_a_wrong_time_has_missed_restarts,
        {.servers = 9, .groups = 3, .shards = 3},
-       {"lost_voters_stay_lost"}},
+       {}},
       {"AClientOpensWithoutTheOtherGroups",
        a_client_opens_without_the_other_groups,
        {.servers = 9, .groups = 3, .shards = 3},
-       {"missed_groups_have_no_say"}},
+       {}},
       {"TheOtherGroupsReturnAfterAClientsFirstGets",
        the_other_groups_return_after_a_clients_first_gets,
        {.servers = 9, .groups = 3, .shards = 3},
-       {"missed_groups_get_one_wait"}},
+       {}},
+      {"AClientIsCutOffWithAWrongGroup",
+       a_client_is_cut_off_with_a_wrong_group,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {"those_heard_decide", "missed_groups_have_no_say", "estimate_drops_ids"}},
+      {"AKeeperIsCutOffWithAWrongGroup",
+       a_keeper_is_cut_off_with_a_wrong_group,
+       {.servers = 9, .groups = 3, .shards = 3},
+       {}},
+      {"TheClocksThatAnswerAreSplit", the_clocks_that_answer_are_split, {.servers = 3}, {"split_clocks_decide"}},
       {"AClientTurnsToAnotherGroupWhileNoKeeperRuns",
        a_client_turns_to_another_group_while_no_keeper_runs,
        {.servers = 9, .groups = 3, .shards = 3},

@@ -1,0 +1,79 @@
+#include "client/routing/timekeeping.h"
+
+#include "base/check.h"
+#include "client/routing/cluster.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kBetweenAskings = 100ms;
+
+// A connection that the client already has to that address, or else one to whichever server is there now.
+std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
+  for (auto each = peers.all().lower_bound({address, 0});
+       each != peers.all().end() && each->first.first == address; ++each) {
+    const Link* link = each->second->current();
+    if (link != nullptr && !link->failed()) return each->second->shared_link();
+  }
+  return peers.at(address).shared_link();
+}
+
+}  // namespace
+
+// A dead server has a say for as long as it is a voter. So those that keepers have replaced cannot add up to
+// a silent half.
+void Timekeeping::follow(const std::vector<const View*>& views) {
+  std::set<std::string> addresses;
+  std::set<uint32_t> groups;
+  const Spec* newest = &views.front()->spec;
+  for (const View* view : views) {
+    if (view->spec.serial > newest->serial) newest = &view->spec;
+    groups.insert(view->spec.shard_groups[view->shard]);
+    for (const Member& member : view->members) {
+      if (member.up || std::ranges::count(view->voters, member.id, &Voter::member) != 0)
+        addresses.insert(member.address);
+    }
+  }
+  for (const ServerSpec& server : newest->servers) {
+    if (!groups.contains(server.group) && !server.draining && !TESSERA_MUTANT(missed_groups_have_no_say))
+      addresses.insert(server.address);
+  }
+  peers_.sender().clock().set_servers(std::move(addresses));
+}
+
+Task<> Timekeeping::ask() {
+  Env& env = cluster_.env();
+  if (env.now() >= ask_again_at_) {
+    // The last asking was not enough. The servers that it went to may all have been replaced.
+    if (env.now() < ask_again_at_ + kBetweenAskings) cluster_.look_everywhere();
+    start_asking();
+  }
+  co_await answered_.wait_at_most(kBetweenAskings);
+}
+
+Task<> Timekeeping::ask_once(Time deadline) {
+  Env& env = cluster_.env();
+  const Time begin = env.now();
+  if (!is_known(begin)) start_asking();
+  while (!is_known(begin) && !asking_.empty() && env.now() < deadline)
+    co_await answered_.wait_at_most(deadline - env.now());
+}
+
+void Timekeeping::start_asking() {
+  ask_again_at_ = cluster_.env().now() + kBetweenAskings;
+  for (const std::string& address : peers_.sender().clock().servers()) {
+    if (asking_.insert(address).second) cluster_.spawn(read_clock(address));
+  }
+}
+
+Task<> Timekeeping::read_clock(std::string address) {
+  const std::shared_ptr<Link> link = link_to(peers_, address);
+  link->read_clock();
+  Round round;
+  round.ping(*link);
+  co_await round;
+  asking_.erase(address);
+  answered_.notify();
+}
+
+}  // namespace tessera
