@@ -198,8 +198,10 @@ Nemesis::Undo Nemesis::inflict(Fault fault, Machine* actor) {
       drift(choose_caller(actor));
       return nullptr;
     default:
-      // Half the runs have one server with a wrong clock, and the others any number of clients and keepers.
-      jump_wall_clock(probe_salt_ % 2 == 0 ? cluster_.servers.front().machine : choose_caller(actor));
+      // A run has one server with a wrong clock, or any number of clients and keepers, or a minority of the
+      // servers and those callers too. An operator's changes could make that minority the most.
+      if (probe_salt_ % 3 == 2 && plan_.changes.empty()) return cut_off_with_wrong_clocks(choose_caller(actor));
+      jump_wall_clock(probe_salt_ % 3 == 0 ? cluster_.servers.front().machine : choose_caller(actor));
       return nullptr;
   }
 }
@@ -398,6 +400,21 @@ void Nemesis::drift(Machine& machine) {
                               : dice_.pick({0.001, 0.1, 0.5, 1.0, 1.0, 2.0, 10.0});
   world_.trace(Detail::kEvents, "the clock of {} runs at {}", machine.name, rate);
   machine.set_clock_rate(rate);
+}
+
+// The first servers are of one group, so the caller may well go on using that.
+Nemesis::Undo Nemesis::cut_off_with_wrong_clocks(Machine& caller) {
+  jump_wall_clock(caller);
+  const int64_t error_ms = caller.wall_ms() - cluster_.operator_thread.wall_ms();
+  const size_t wrong = (cluster_.servers.size() - 1) / 2;
+  std::vector<Machine*> others;
+  for (size_t i = 0; i < cluster_.servers.size(); ++i) {
+    ServerProcess& server = cluster_.servers[i];
+    if (i < wrong) server.machine.set_wall_error(error_ms);
+    if (i >= wrong && server.role.group != cluster_.servers.front().role.group) others.push_back(&server.machine);
+  }
+  world_.trace(Detail::kEvents, "so are those of the first {} servers", wrong);
+  return others.empty() ? nullptr : block({&caller}, others);
 }
 
 void Nemesis::jump_wall_clock(Machine& machine) {

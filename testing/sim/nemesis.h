@@ -49,6 +49,7 @@ class Nemesis {
   Undo partition();
   void flip_bits();
   void drift(Machine& machine);
+  Undo cut_off_with_wrong_clocks(Machine& caller);
   void jump_wall_clock(Machine& machine);
 
   ServerProcess& choose_server();
