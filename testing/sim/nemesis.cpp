@@ -406,7 +406,13 @@ void Nemesis::drift(Machine& machine) {
 Nemesis::Undo Nemesis::cut_off_with_wrong_clocks(Machine& caller) {
   jump_wall_clock(caller);
   const int64_t error_ms = caller.wall_ms() - cluster_.operator_thread.wall_ms();
-  const size_t wrong = (cluster_.servers.size() - 1) / 2;
+  // They stay a minority however many servers lose their votes.
+  std::map<uint32_t, uint32_t> votes;
+  for (const ServerProcess& server : cluster_.servers)
+    votes[server.role.group] = std::min(votes[server.role.group] + 1, cluster_.layout.spec.geometry.least_votes());
+  size_t least_votes = 0;
+  for (const auto& [group, count] : votes) least_votes += count;
+  const size_t wrong = (least_votes - 1) / 2;
   std::vector<Machine*> others;
   for (size_t i = 0; i < cluster_.servers.size(); ++i) {
     ServerProcess& server = cluster_.servers[i];

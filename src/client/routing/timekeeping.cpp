@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "client/routing/cluster.h"
+#include "format/vote_only.h"
 
 namespace tessera {
 namespace {
@@ -20,18 +21,23 @@ std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
 
 }  // namespace
 
-// A silent server keeps its say until it is drained or removed, since its clock may be one of the right ones.
+// A silent server keeps its say for as long as it is a voter. So those that keepers have replaced one after
+// another cannot add up to a silent half.
 void Timekeeping::follow(const std::vector<const View*>& views) {
   std::set<std::string> addresses;
+  std::set<uint32_t> groups;
   const Spec* newest = &views.front()->spec;
   for (const View* view : views) {
     if (view->spec.serial > newest->serial) newest = &view->spec;
+    groups.insert(view->spec.shard_groups[view->shard]);
     for (const Member& member : view->members) {
-      if (member.up) addresses.insert(member.address);
+      if (member.up || std::ranges::count(view->voters, member.id, &Voter::member) != 0)
+        addresses.insert(member.address);
     }
   }
   for (const ServerSpec& server : newest->servers) {
-    if (!server.draining && !TESSERA_MUTANT(missed_groups_have_no_say)) addresses.insert(server.address);
+    if (!groups.contains(server.group) && !is_leaving(server) && !TESSERA_MUTANT(missed_groups_have_no_say))
+      addresses.insert(server.address);
   }
   peers_.sender().clock().set_servers(std::move(addresses));
 }

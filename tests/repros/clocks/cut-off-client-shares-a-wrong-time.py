@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """With six of nine servers' clocks right, no key expires early, also if a client reaches only the other
 three and has their wrong time.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A game whose own clock is wrong gets the keys of a healthy group at once while a larger group is dark.
 
 The larger group of two is silent. A game whose clock is 5 s ahead opens, and every 3 s gets or puts a key of
