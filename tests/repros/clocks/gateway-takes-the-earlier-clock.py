@@ -2,23 +2,17 @@
 """With one server down and one server's clock behind, a lock that is taken through a gateway lasts, also if
 that gateway runs beside the server whose clock is right.
 
-Promises: docs/api.md ("One wrong clock therefore changes nothing"), docs/architecture.md ("Where a tie
-remains, keys expire by the earlier clock, and lifetimes start from the later"), the runbook's
-TesseraClockOff, and B1. Since d189fe6 a client beside a server no longer breaks a tie
-(src/verbs/cluster_clock.cpp:58), and Store::time_ms() (src/client/store.cpp:110) gives the earlier of
-the two clocks. The gateway adds EX and PX to that (src/gateway/command/expiry.cpp:30), and not to the
-later one. So its keys have expired already for every client on another machine, whose own clock breaks
-the tie.
+The lock may have to wait until the third server returns.
 
 Each machine has a boot id of its own. --control runs that gateway on a machine without a server.
 """
 
 import subprocess
-import time
 import uuid
 
 from lib.byhand import ByHand
 from lib.harness import CONTROL, Resp, isolate, until, verdict
+from lib.wrong_clock import during_the_tie, silence_third_server
 
 # It sets back the wall clock of one process.
 SHIM = b"""#include <sys/syscall.h>
@@ -53,13 +47,12 @@ def locks_lost(name):
 isolate()
 with ThreeMachines(servers=3, code="2+1", memory="512MiB") as cluster:
     machine = () if CONTROL else cluster.inside["memd-1"]
-    cluster.spawn(*machine, *cluster.command("gateway", port=6379, threads=1), stdout=subprocess.DEVNULL)
+    cluster.spawn(*machine, *cluster.command("gateway", port=6379, threads=1, timeout_ms=10_000), stdout=subprocess.DEVNULL)
     owner = until(lambda: Resp(6379), 10, "the gateway listens")
     before = locks_lost("before")
-    cluster.kill("memd-2")
-    time.sleep(3)
+    silence_third_server(cluster)
     until(lambda: owner("SET", "probe", 1) == "OK", 10, "puts work")
-    after = locks_lost("after")
+    [after] = during_the_tie(cluster, lambda: locks_lost("after"))
 verdict(
     not before and not after,
     f"a rival took {before} of 10 fresh 5-minute locks with all servers up, and {after} with one down",

@@ -14,10 +14,10 @@ absent for everybody.
 """
 
 import subprocess
-import time
+from functools import partial
 
 from lib.harness import CONTROL, isolate, verdict
-from lib.wrong_clock import OneWrongMachine
+from lib.wrong_clock import OneWrongMachine, during_the_tie, silence_third_server
 
 
 class WithCommands(OneWrongMachine):
@@ -36,12 +36,9 @@ with WithCommands(-600) as cluster:
 with WithCommands(600) as cluster:
     for key in keys:
         cluster.run("put", key, "owner", ttl="5m").check_returncode()
-    cluster.kill("memd-2")
-    time.sleep(2)
-    assert all(cluster.run("get", key).stdout == b"owner" for key in keys)
-    for key in keys:
-        cluster.run_there("get", key)
-    gone = sum(cluster.run("get", key).returncode == 1 for key in keys)
+    silence_third_server(cluster)
+    during_the_tie(cluster, *(partial(cluster.run_there, "get", key) for key in keys))
+    gone = sum(cluster.run("get", key).stdout != b"owner" for key in keys)
 verdict(
     not taken and not gone,
     (

@@ -11,18 +11,22 @@ starts then. A client sends EXPIREAT and INCRBY on a counter of 100, with and wi
 import time
 
 from lib.harness import CONTROL, Resp, isolate, until, verdict
-from lib.wrong_clock import OneWrongMachine
+from lib.wrong_clock import OneWrongMachine, during_the_tie, silence_third_server
 
 isolate()
 with OneWrongMachine(600) as cluster:
     if not CONTROL:
-        cluster.kill("memd-2")
-    time.sleep(3)
-    store = Resp(cluster.gateway(threads=1))
+        silence_third_server(cluster)
+    port = cluster.gateway(threads=1, timeout_ms=10_000)
+    store = Resp(port)
     until(lambda: store("MSET", "a", 100, "b", 100, "c", 100) == "OK", 15, "writes work")
     later = int(time.time()) + 300
-    print("one by one:", store("EXPIREAT", "a", later), store("INCRBY", "a", 5))
-    print("pipelined:", store.all([("EXPIREAT", "b", later), ("INCRBY", "b", 5)]))
-    print("MULTI:", store.all([("MULTI",), ("EXPIREAT", "c", later), ("INCRBY", "c", 5), ("EXEC",)]))
+    answers = during_the_tie(
+        cluster,
+        lambda: [store("EXPIREAT", "a", later), store("INCRBY", "a", 5)],
+        lambda: Resp(port).all([("EXPIREAT", "b", later), ("INCRBY", "b", 5)]),
+        lambda: Resp(port).all([("MULTI",), ("EXPIREAT", "c", later), ("INCRBY", "c", 5), ("EXEC",)]),
+    )
+    print("one by one, pipelined and in MULTI:", answers)
     found = [(store("GET", key), store("EXPIRETIME", key)) for key in "abc"]
 verdict(found == [(b"105", later)] * 3, f"three counters of 100, plus 5, with their expiry times: {found}")

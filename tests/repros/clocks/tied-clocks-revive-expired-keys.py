@@ -2,12 +2,7 @@
 """A key that one client has seen expire is absent for all, also with one server down and one server's clock
 two hours behind.
 
-Promises: docs/api.md ("One wrong clock therefore changes nothing", "A key that one client has seen
-expire is absent for all"), C37. Since d189fe6 a client beside a server no longer breaks a tie
-(src/verbs/cluster_clock.cpp:58), even when its machine's clock is the right one, and goes by the earlier
-clock. It then takes the expiry horizon for damage, because that is over an hour ahead
-(src/remote/expiry_horizon.cpp:14). So it reads a key that has expired, and can make it permanent for
-all.
+A request may have to wait until the third server returns.
 
 Each machine has a boot id of its own. --control runs the second client on a machine without a server.
 """
@@ -15,9 +10,11 @@ Each machine has a boot id of its own. --control runs the second client on a mac
 import subprocess
 import time
 import uuid
+from functools import partial
 
 from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, verdict
+from lib.wrong_clock import during_the_tie, silence_third_server
 
 # It sets back the wall clock of one process.
 SHIM = b"""#include <sys/syscall.h>
@@ -50,16 +47,16 @@ def there(*words):
 
 isolate()
 with ThreeMachines(servers=3, code="2+1", memory="512MiB") as cluster:
-    cluster.kill("memd-2")
-    time.sleep(3)
-    read = back = 0
-    for key in (f"ban:{n}" for n in range(5)):
+    keys = [f"ban:{n}" for n in range(5)]
+    for key in keys:
         cluster.run("put", key, "old", ttl="200ms").check_returncode()
-        time.sleep(0.3)
-        assert cluster.run("get", key).returncode == 1
-        read += there("get", key).stdout == b"old"
-        there("expire", key, "--never")
-        back += cluster.run("get", key).stdout == b"old"
+    time.sleep(0.3)
+    assert all(cluster.run("get", key).returncode == 1 for key in keys)
+    silence_third_server(cluster)
+    gets = [partial(there, "get", key) for key in keys]
+    ends = during_the_tie(cluster, *gets, *(partial(there, "expire", key, "--never") for key in keys))
+    read = sum(end.stdout == b"old" for end in ends[:5])
+    back = sum(cluster.run("get", key).returncode != 1 for key in keys)
 verdict(
     not read and not back,
     f"of 5 keys that a client had seen expire, another read {read}, and its persist brought back {back}",

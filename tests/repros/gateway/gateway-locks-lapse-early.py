@@ -9,25 +9,25 @@ ahead, and keys are given a time five minutes from now.
 """
 
 import time
+from functools import partial
 
 from lib.harness import CONTROL, Resp, isolate, until, verdict
-from lib.wrong_clock import OneWrongMachine
+from lib.wrong_clock import OneWrongMachine, during_the_tie, silence_third_server
 
 isolate()
 lost = 0
 for ahead in -600, 600:
     with OneWrongMachine(ahead) as cluster:
-        store = Resp(cluster.gateway(threads=1))
+        port = cluster.gateway(threads=1, timeout_ms=10_000)
+        store = Resp(port)
         if not CONTROL:
-            cluster.kill("memd-2")
-        time.sleep(4)
+            silence_third_server(cluster)
         until(lambda: store("MSET", "b", 1, "c", 1, "e", 1) == "OK", 10, "writes work")
         later = int(time.time()) + 300
-        commands = [("SET", "a", 1, "NX", "EX", 300), ("EXPIRE", "b", 300), ("EXPIREAT", "c", later)]
-        commands += [("SET", "d", 1, "EX", 300), ("MULTI",), ("EXPIREAT", "e", later), ("EXEC",)]
-        assert store.all(commands) == ["OK", 1, 1, "OK", "OK", "QUEUED", [1]]
-        if not CONTROL:
-            cluster.boot("memd-2")
+        commands = [[("SET", "a", 1, "NX", "EX", 300)], [("EXPIRE", "b", 300)], [("EXPIREAT", "c", later)]]
+        commands += [[("SET", "d", 1, "EX", 300)], [("MULTI",), ("EXPIREAT", "e", later), ("EXEC",)]]
+        answers = during_the_tie(cluster, *(partial(Resp(port).all, each) for each in commands))
+        assert answers == [["OK"], [1], [1], ["OK"], ["OK", "QUEUED", [1]]]
         cluster.run("wait").check_returncode()
         time.sleep(4)
         lost += 5 - Resp(cluster.gateway(threads=1))("EXISTS", *"abcde")

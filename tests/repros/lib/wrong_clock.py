@@ -1,8 +1,13 @@
 """Clusters in which some servers have a wrong clock."""
 
+import signal
 import struct
 import subprocess
+import time
 import uuid
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from lib.byhand import ByHand
 from lib.racked import Racked
@@ -39,6 +44,21 @@ def with_clock_ahead(folder, seconds):
         words = ["cc", "-shared", "-fPIC", f"-DAHEAD={seconds}", "-xc", "-", "-o", shim]
         subprocess.run(words, input=SHIM, check=True)
     return "env", f"LD_PRELOAD={shim}"
+
+
+def silence_third_server(cluster: ByHand) -> None:
+    """Leaves two servers, whose clocks may tie, and returns once no reading of the third one's counts."""
+    cluster.processes["memd-2"].send_signal(signal.SIGSTOP)
+    time.sleep(4)
+
+
+def during_the_tie(cluster: ByHand, *actions: Callable[[], Any]) -> list[Any]:
+    """Runs the actions side by side. The third server returns after 3 s, since they may wait for its clock."""
+    with ThreadPoolExecutor(len(actions)) as pool:
+        results = [pool.submit(action) for action in actions]
+        time.sleep(3)
+        cluster.processes["memd-2"].send_signal(signal.SIGCONT)
+        return [result.result() for result in results]
 
 
 class OneWrongMachine(ByHand):
