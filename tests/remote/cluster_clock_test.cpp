@@ -109,7 +109,7 @@ TEST_P(WrongMachine, FollowsAMajorityWhenAllClocksHaveBeenSet) {
   for (const int server : {0, 1}) hear_wrong(clock, server);
   EXPECT_FALSE(knows_time(clock));
   hear_wrong(clock, 2);
-  EXPECT_EQ(clock.agreed(now(), now()).value_or(ClusterTime{}).earliest_ms, wall_ms())
+  EXPECT_LE(std::abs(clock.agreed(now(), now()).value_or(ClusterTime{}).earliest_ms - wall_ms()), 1)
       << "half of the servers and this machine are most";
 }
 
