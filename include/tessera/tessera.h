@@ -85,8 +85,8 @@ typedef struct tessera_item {
    * with it. */
   tessera_version version;
   /* The bounds of the cluster's time as this attempt began. Take an expiry as passed by the first, and add a
-   * life to the second. While that time is unknown, the first is 0 and the second an estimate. A function that
-   * then sets an expiry is called again once the time is known. */
+   * life to the second. While that time is unknown, the first is 0 and the second an estimate. A function
+   * that then sets an expiry is called again once the time is known. */
   int64_t earliest_ms;
   int64_t latest_ms;
 } tessera_item;

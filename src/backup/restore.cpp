@@ -120,7 +120,8 @@ class Loader {
       const uint64_t tag = unsent_.front();
       const Entry& entry = entry_of(tag);
       if (entry.expires_at_ms != 0 && !now_ms)
-        throw Failure(TESSERA_UNAVAILABLE, "too few servers answered with clocks that agree to tell which keys have expired");
+        throw Failure(TESSERA_UNAVAILABLE,
+                      "too few servers answered with clocks that agree to tell which keys have expired");
       if (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms) {
         ++tally_.expired;
         finish(tag);

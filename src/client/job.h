@@ -112,7 +112,7 @@ struct Job {
   uint32_t setbacks = 0;
   std::optional<Time> lost_since;  // Every try since then has found its data lost.
   bool met_loss = false;           // In the latest try.
-  bool needs_time = false;  // The next try waits until the cluster's time is known.
+  bool needs_time = false;         // The next try waits until the cluster's time is known.
   bool abandoned = false;          // All of its requests have reached their deadlines.
 };
 

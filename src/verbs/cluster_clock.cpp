@@ -74,7 +74,8 @@ std::optional<ClusterTime> ClusterClock::agreed(Time begin, Time at) {
   const Time since = begin - kReadingLasts;
   if (!last_count_.offset || last_count_.oldest <= since) {
     if (since >= fails_since_) return std::nullopt;
-    const Count fresh = count(since, TESSERA_MUTANT(those_heard_decide) ? Among::kThoseHeard : Among::kAllServers);
+    const Count fresh =
+        count(since, TESSERA_MUTANT(those_heard_decide) ? Among::kThoseHeard : Among::kAllServers);
     if (!fresh.offset) {
       fails_since_ = since;
       return std::nullopt;

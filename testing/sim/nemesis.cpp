@@ -200,7 +200,8 @@ Nemesis::Undo Nemesis::inflict(Fault fault, Machine* actor) {
     default:
       // A run has one server with a wrong clock, or any number of clients and keepers, or a minority of the
       // servers and those callers too. An operator's changes could make that minority the most.
-      if (probe_salt_ % 3 == 2 && plan_.changes.empty()) return cut_off_with_wrong_clocks(choose_caller(actor));
+      if (probe_salt_ % 3 == 2 && plan_.changes.empty())
+        return cut_off_with_wrong_clocks(choose_caller(actor));
       jump_wall_clock(probe_salt_ % 3 == 0 ? cluster_.servers.front().machine : choose_caller(actor));
       return nullptr;
   }
@@ -409,7 +410,8 @@ Nemesis::Undo Nemesis::cut_off_with_wrong_clocks(Machine& caller) {
   // They stay a minority however many servers lose their votes.
   std::map<uint32_t, uint32_t> votes;
   for (const ServerProcess& server : cluster_.servers)
-    votes[server.role.group] = std::min(votes[server.role.group] + 1, cluster_.layout.spec.geometry.least_votes());
+    votes[server.role.group] =
+        std::min(votes[server.role.group] + 1, cluster_.layout.spec.geometry.least_votes());
   size_t least_votes = 0;
   for (const auto& [group, count] : votes) least_votes += count;
   const size_t wrong = (least_votes - 1) / 2;
@@ -417,7 +419,8 @@ Nemesis::Undo Nemesis::cut_off_with_wrong_clocks(Machine& caller) {
   for (size_t i = 0; i < cluster_.servers.size(); ++i) {
     ServerProcess& server = cluster_.servers[i];
     if (i < wrong) server.machine.set_wall_error(error_ms);
-    if (i >= wrong && server.role.group != cluster_.servers.front().role.group) others.push_back(&server.machine);
+    if (i >= wrong && server.role.group != cluster_.servers.front().role.group)
+      others.push_back(&server.machine);
   }
   world_.trace(Detail::kEvents, "so are those of the first {} servers", wrong);
   return others.empty() ? nullptr : block({&caller}, others);

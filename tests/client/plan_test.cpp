@@ -11,8 +11,11 @@ std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current, b
   request.has_id = has_id;
   List<Submission> requests;
   requests.push_back(request);
-  const Plan plan =
-      make_plan(requests, {.current = current, .version = {1, 7}, .time = ClusterTime{}, .memory_full = true, .max_request_ids = 1});
+  const Plan plan = make_plan(requests, {.current = current,
+                                         .version = {1, 7},
+                                         .time = ClusterTime{},
+                                         .memory_full = true,
+                                         .max_request_ids = 1});
   EXPECT_EQ(plan.kind != Plan::Kind::kNothing, request.result.status == TESSERA_OK && op != TESSERA_MARK);
   return {request.result.status, request.result.version.number};
 }

@@ -11,9 +11,9 @@ class Engine;
 class HorizonRead {
  public:
   void start(Round& round, Link& home) { round.read_last(home, kExpiryHorizonAt, mutable_bytes_of(word_)); }
-  // Returns the Unix time up to which records count as expired, if the cluster's time is known. `seen_at` must
-  // not precede the READ that showed their slots, or a record that was published after its own expiry would
-  // pass for alive.
+  // Returns the Unix time up to which records count as expired, if the cluster's time is known. `seen_at`
+  // must not precede the READ that showed their slots, or a record that was published after its own expiry
+  // would pass for alive.
   std::optional<int64_t> expired_through_ms(Cluster& cluster, const Job& job, Time seen_at) const;
 
  private:

@@ -136,10 +136,12 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   } while (std::ranges::any_of(items, wants_more));
   if (!co_await shard.confirm(route, job.begin, Shard::Trust::kLease)) co_return false;
   // Without the time, any record with an expiry needs a closer look.
-  const int64_t expired_through_ms = horizon.expired_through_ms(shard.cluster(), job, listed_at).value_or(INT64_MAX);
+  const int64_t expired_through_ms =
+      horizon.expired_through_ms(shard.cluster(), job, listed_at).value_or(INT64_MAX);
   TaskGroup stragglers(shard.cluster().env());
   for (Item& item : items) {
-    if (!item.usable || (may_expire(item.fetched.record) && item.fetched.record.expired(expired_through_ms))) {
+    if (!item.usable ||
+        (may_expire(item.fetched.record) && item.fetched.record.expired(expired_through_ms))) {
       stragglers.spawn(settle(engine, shard, route, job, horizon, item));
     }
   }

@@ -37,8 +37,8 @@ class Cluster {
   void drop(const std::shared_ptr<Peer>& peer, const Shard& from);
 
   // Call this when requests start, and while they wait. It asks the voters of all groups once a second, and
-  // not only those that the requests need. So the time is at hand when a request needs it, and a client that is
-  // busy with one group need not wait for a keeper when it turns to another. See remote/attendance.h.
+  // not only those that the requests need. So the time is at hand when a request needs it, and a client that
+  // is busy with one group need not wait for a keeper when it turns to another. See remote/attendance.h.
   void call_every_roll(Time now) {
     if (now >= next_roll_call_) ask_all_voters();
   }

@@ -42,7 +42,7 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   uint64_t life_;
   Moment sent_;
   Moment asking_;
-  Moment answered_;                 // When the latest READ that was answered was sent.
+  Moment answered_;  // When the latest READ that was answered was sent.
   std::vector<Signs> signs_;
   bool of_voter_;
   WitnessTable witnesses_;

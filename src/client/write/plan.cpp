@@ -84,7 +84,10 @@ class Planner {
   PooledVector<Submission*> idle_;  // The marks and the refused requests since that write.
 };
 
-Planner::Planner(const PlanInput& input) : given_(input), time_(input.time.value_or(ClusterTime{TESSERA_MUTANT(estimate_drops_ids) ? input.estimate_ms : 0, input.estimate_ms})) {
+Planner::Planner(const PlanInput& input)
+    : given_(input),
+      time_(input.time.value_or(
+          ClusterTime{TESSERA_MUTANT(estimate_drops_ids) ? input.estimate_ms : 0, input.estimate_ms})) {
   if (given_.current == nullptr) return;
   const Record& record = given_.current->record;
   for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {

@@ -398,15 +398,16 @@ void Write::plan(const Fetched* current, SlotAt seen) {
   if (planned_as_full_ && cluster_.settings().restores) shard_->call_keeper(*route_, Call::kRoomToRestore);
   const bool judges_expiry = seen.slot.expires() && !TESSERA_MUTANT(expiry_at_begin);
   const Time seen_at = judges_expiry ? cluster_.env().now() : job_.begin.time;
-  const PlanInput input{.current = current,
-                        .version = current != nullptr ? version_of(shard_->geometry(), seen, current->record)
-                                                      : tessera_version{},
-                        .time = cluster_.time().at(job_.begin.time, job_.begin.time),
-                        .estimate_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
-                        .expired_through_ms = horizon_.expired_through_ms(cluster_, job_, seen_at).value_or(0),
-                        .memory_full = shard_->full(),
-                        .max_value_bytes = shard_->geometry().max_value_bytes,
-                        .max_request_ids = shard_->geometry().max_request_ids};
+  const PlanInput input{
+      .current = current,
+      .version =
+          current != nullptr ? version_of(shard_->geometry(), seen, current->record) : tessera_version{},
+      .time = cluster_.time().at(job_.begin.time, job_.begin.time),
+      .estimate_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
+      .expired_through_ms = horizon_.expired_through_ms(cluster_, job_, seen_at).value_or(0),
+      .memory_full = shard_->full(),
+      .max_value_bytes = shard_->geometry().max_value_bytes,
+      .max_request_ids = shard_->geometry().max_request_ids};
   plan_ = applied_.empty() ? make_plan(requests_, input) : plan_renewal(applied_, latest_ms(), input);
 }
 

@@ -47,7 +47,11 @@ def locks_lost(name):
 isolate()
 with ThreeMachines(servers=3, code="2+1", memory="512MiB") as cluster:
     machine = () if CONTROL else cluster.inside["memd-1"]
-    cluster.spawn(*machine, *cluster.command("gateway", port=6379, threads=1, timeout_ms=10_000), stdout=subprocess.DEVNULL)
+    cluster.spawn(
+        *machine,
+        *cluster.command("gateway", port=6379, threads=1, timeout_ms=10_000),
+        stdout=subprocess.DEVNULL,
+    )
     owner = until(lambda: Resp(6379), 10, "the gateway listens")
     before = locks_lost("before")
     silence_third_server(cluster)

@@ -30,7 +30,9 @@ with TwentyMinutesFast({"memd-0", "memd-1", "memd-2"}) as cluster:
         assert cluster.run("incr", key, 100, request_id="order-1").returncode == 0
     signal_other_groups(signal.SIGSTOP)
     commands = [(*cluster.ahead, *cluster.command("incr", key, 0, timeout_ms=4000)) for key in keys]
-    writers = [cluster.spawn(*each, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for each in commands]
+    writers = [
+        cluster.spawn(*each, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for each in commands
+    ]
     assert 0 in [writer.wait() for writer in writers], "a write that needs no time goes through"
     signal_other_groups(signal.SIGCONT)
     for key in keys:

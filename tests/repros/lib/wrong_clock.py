@@ -53,7 +53,7 @@ def silence_third_server(cluster: ByHand) -> None:
 
 
 def during_the_tie(cluster: ByHand, *actions: Callable[[], Any]) -> list[Any]:
-    """Runs the actions side by side. The third server returns after 3 s, since they may wait for its clock."""
+    """Runs the actions side by side. The third server, for which they may wait, returns after 3 s."""
     with ThreadPoolExecutor(len(actions)) as pool:
         results = [pool.submit(action) for action in actions]
         time.sleep(3)

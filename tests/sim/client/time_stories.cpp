@@ -484,14 +484,16 @@ void a_client_is_cut_off_with_a_wrong_group(Stage& stage) {
   };
   for (int round = 0; round < 3; ++round) {
     stage.world.run_for(4s);
-    expect(status_within(round == 0 ? 3s : 100ms, {.op = TESSERA_INCREMENT, .key = gold, .delta = 1}) == TESSERA_OK &&
+    expect(status_within(round == 0 ? 3s : 100ms, {.op = TESSERA_INCREMENT, .key = gold, .delta = 1}) ==
+                   TESSERA_OK &&
                status_within(100ms, {.key = gold}) == TESSERA_OK,
            "a request that needs no time waits for no clock");
   }
   Request theft = putting(lock, "bo");
   theft.condition = TESSERA_IF_ABSENT;
-  for (const Request& request : {Request{.key = lock}, Request{.op = TESSERA_SCAN, .page_keys = 64}, theft,
-                                 expiring(gold, 1min), marking(key_of_shard(stage, 0, "new"), 1min), purchase})
+  for (const Request& request :
+       {Request{.key = lock}, Request{.op = TESSERA_SCAN, .page_keys = 64}, theft, expiring(gold, 1min),
+        marking(key_of_shard(stage, 0, "new"), 1min), purchase})
     expect(status_within(2s, request) == TESSERA_UNAVAILABLE, "one that needs the time is refused");
 
   const auto patient = stage.start(bo, {.key = lock});
@@ -642,7 +644,10 @@ std::vector<Story> time_stories() {
        a_keeper_is_cut_off_with_a_wrong_group,
        {.servers = 9, .groups = 3, .shards = 3},
        {}},
-      {"TheClocksThatAnswerAreSplit", the_clocks_that_answer_are_split, {.servers = 3}, {"split_clocks_decide"}},
+      {"TheClocksThatAnswerAreSplit",
+       the_clocks_that_answer_are_split,
+       {.servers = 3},
+       {"split_clocks_decide"}},
       {"AClientTurnsToAnotherGroupWhileNoKeeperRuns",
        a_client_turns_to_another_group_while_no_keeper_runs,
        {.servers = 9, .groups = 3, .shards = 3},
