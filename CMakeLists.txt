@@ -6,6 +6,7 @@ project(Tessera VERSION 0.3.1 LANGUAGES C CXX)
 option(TESSERA_SIMULATION "Build the simulator, with probes and mutants, and none of the programs" OFF)
 option(TESSERA_FUZZ "Link the fuzzers of tests/fuzz" OFF)
 option(TESSERA_TESTS "Build the tests" ON)
+set(TESSERA_TEST_PREFIX "" CACHE STRING "Tells a sanitizer's tests from others in one run of ctest")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -29,6 +30,20 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
+# Parsing these headers is about half of a file's compile time, which repays precompiling them for a target of some
+# size. A compiler cache would not keep what is built from precompiled headers.
+set(TESSERA_COMMON_HEADERS algorithm array atomic chrono coroutine deque functional map memory mutex optional ranges set
+                           span string thread unordered_map vector boost/container/small_vector.hpp)
+function(tessera_precompile target)
+  get_target_property(sources ${target} SOURCES)
+  list(LENGTH sources count)
+  if(count GREATER_EQUAL 4 AND NOT CMAKE_CXX_COMPILER_LAUNCHER)
+    foreach(header IN LISTS TESSERA_COMMON_HEADERS ARGN)
+      target_precompile_headers(${target} PRIVATE <${header}>)
+    endforeach()
+  endif()
+endfunction()
+
 # Makes the current folder one static library, tessera_<name>. Its link line says what it may include.
 function(tessera_folder name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
@@ -37,6 +52,7 @@ function(tessera_folder name)
   target_include_directories(tessera_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/.. ${PROJECT_SOURCE_DIR}/src
                                                     ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(tessera_${name} PUBLIC ${ARGN})
+  tessera_precompile(tessera_${name})
 endfunction()
 
 set(TESSERA_ISOLATED ${PROJECT_SOURCE_DIR}/tests/support/isolated.sh)
@@ -52,11 +68,14 @@ function(tessera_tests name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${arg_UNPARSED_ARGUMENTS})
+  tessera_precompile(${name}_test gmock/gmock.h)
   if(NOT TESSERA_SIMULATION)
     set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR ${TESSERA_ISOLATED})
   endif()
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-    PROPERTIES LABELS ${name} PROCESSORS ${arg_PROCESSORS} RESOURCE_GROUPS "${arg_PROCESSORS},cores:1")
+  # By their cost the widest tests start first. Otherwise narrow ones take each core as it comes free.
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120 TEST_PREFIX "${TESSERA_TEST_PREFIX}"
+    PROPERTIES LABELS ${name} COST ${arg_PROCESSORS} PROCESSORS ${arg_PROCESSORS}
+               RESOURCE_GROUPS "${arg_PROCESSORS},cores:1")
 endfunction()
 
 function(tessera_add_folders_in parent)

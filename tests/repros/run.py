@@ -54,26 +54,26 @@ def select(scripts: dict[str, Script], word: str) -> list[Script]:
     return [script for script in usual if word in ("all", script.path.parent.name)]
 
 
-def run(script: Script, flags: list[str], log: Path) -> tuple[str, str]:
-    """Returns the script's verdict, and its last line."""
-    command = [str(HERE.parent / "support/isolated.sh"), sys.executable, "-B", str(script.path), *flags]
+def run(script: Script, flags: list[str], log: Path) -> tuple[str, str, float]:
+    """Returns the script's verdict, its last line, and the processor seconds that it used."""
     limit_s = 2 * LIMIT_S if "long" in script.marks else LIMIT_S
-    with tempfile.TemporaryDirectory() as folder, log.open("wb") as output:
+    command = ["timeout", "--foreground", "--signal=KILL", str(limit_s)]
+    command += [str(HERE.parent / "support/isolated.sh"), sys.executable, "-B", str(script.path), *flags]
+    began = time.monotonic()
+    # The processes of a script that ran out of time may still be writing to its folder.
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, log.open("wb") as output:
         os.chmod(folder, 0o755)  # One script acts as another user.
-        try:
-            code = subprocess.run(
-                command,
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=output,
-                env=dict(os.environ, TMPDIR=folder, PYTHONPATH=str(HERE)),
-                timeout=limit_s,
-            ).returncode
-        except subprocess.TimeoutExpired:
-            time.sleep(1)  # Its processes are ending, and may still write to the folder.
-            return "NO-VERDICT", f"it had not ended after {limit_s} s"
+        environment = dict(os.environ, TMPDIR=folder, PYTHONPATH=str(HERE))
+        child = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=environment
+        )
+        _, status, usage = os.wait4(child.pid, 0)
+        child.returncode = os.waitstatus_to_exitcode(status)
+    verdict = {0: "right", 1: "WRONG"}.get(child.returncode, "NO-VERDICT")
     lines = log.read_text(errors="replace").splitlines() or [""]
-    return {0: "right", 1: "WRONG"}.get(code, "NO-VERDICT"), lines[-1][:200]
+    if time.monotonic() - began >= limit_s:
+        lines.append(f"it had not ended after {limit_s} s")
+    return verdict, lines[-1][:200], usage.ru_utime + usage.ru_stime
 
 
 def main() -> int:
@@ -82,9 +82,16 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--control", action="store_true", help="leave each script's trigger out")
     parser.add_argument("--logs", type=Path, default=Path("build/repros"), help="where each output goes")
+    parser.add_argument("--without", nargs="+", default=[], choices=MARKS, help="leave out these marks")
+    parser.add_argument("--list", action="store_true", help="only print the scripts' names")
+    parser.add_argument("--show-output", action="store_true", help="print all that a failed script printed")
     options = parser.parse_args()
     scripts = find_scripts()
     chosen = list(dict.fromkeys(script for word in options.words for script in select(scripts, word)))
+    chosen = [script for script in chosen if script.marks.isdisjoint(options.without)]
+    if options.list:
+        print(*(script.name for script in chosen), sep="\n")
+        return 0
     if os.geteuid():
         for script in [script for script in chosen if "root" in script.marks]:
             print(f"skipped    {script.name}: it needs root")
@@ -94,12 +101,16 @@ def main() -> int:
     def report(script: Script) -> str | None:
         """Prints the script's line, and returns it if it fails the run."""
         began = time.monotonic()
-        verdict, figure = run(script, ["--control"] * options.control, options.logs / f"{script.name}.log")
+        log = options.logs / f"{script.name}.log"
+        verdict, figure, processor_s = run(script, ["--control"] * options.control, log)
         is_open = "open" in script.marks
         standing = "open bug" if is_open else "fixed"
-        line = f"{verdict:<10} {script.name} ({standing}, {time.monotonic() - began:.0f} s): {figure}"
-        print(line + "\n", end="", flush=True)
-        return None if verdict == ("WRONG" if is_open and not options.control else "right") else line
+        cost = f"{time.monotonic() - began:.0f} s, {processor_s:.0f} CPU s"
+        line = f"{verdict:<10} {script.name} ({standing}, {cost}): {figure}"
+        is_expected = verdict == ("WRONG" if is_open and not options.control else "right")
+        output = log.read_text(errors="replace") if options.show_output and not is_expected else ""
+        print(f"{output}{line}\n", end="", flush=True)
+        return None if is_expected else line
 
     with ThreadPoolExecutor(options.jobs) as pool:
         failures = [line for line in pool.map(report, chosen) if line]

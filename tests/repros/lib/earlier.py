@@ -1,10 +1,11 @@
 """Programs of an earlier commit, for the scripts about upgrades."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
-from lib.harness import CHECKOUT
+from lib.harness import CHECKOUT, leave
 
 
 def programs_of(commit, variable):
@@ -18,7 +19,7 @@ def programs_of(commit, variable):
         subprocess.run(
             (
                 f"git -C ../.. archive {commit} | tar -x && cmake --preset release -DTESSERA_TESTS=OFF &&"
-                " cmake --build build/release -j 4"
+                " cmake --build build/release -j ${JOBS:-4}"
             ),
             shell=True,
             cwd=tree,
@@ -26,3 +27,10 @@ def programs_of(commit, variable):
             stdout=subprocess.DEVNULL,
         )
     return folder
+
+
+if __name__ == "__main__":  # Builds them all beforehand, so that no build starves a script.
+    for script in Path(__file__).parent.parent.glob("*/*-*.py"):
+        for arguments in re.findall(r'programs_of\("(\w+)", "(\w+)"\)', script.read_text()):
+            print(programs_of(*arguments))
+    leave(0)
