@@ -26,14 +26,16 @@ with ByHand(shards=16, memory="1GiB") as cluster:
         global starts
         while not ended.is_set() and not (CONTROL and starts):
             starts += 1
-            cluster.spawn(
+            keeper = cluster.spawn(
                 "prlimit",
                 "--core=0",
                 f"--stack={8 << 20}",
                 f"--data={64 << 20}",
                 *cluster.command("keeper", name="keeper-1"),
                 stderr=subprocess.DEVNULL,
-            ).wait()
+            )
+            cluster.meant_to_crash.append(keeper)
+            keeper.wait()
             ended.wait(1)
 
     threading.Thread(target=supervise, daemon=True).start()
