@@ -198,7 +198,9 @@ class Directory {
  private:
   static constexpr uint64_t kPrioritiesAt = 512;
   static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
-  static_assert((4 * kWordBytes) + sizeof(Report) + sizeof(LogSigns) <= kPrioritiesAt);
+  // Before the draft word, for the numbers of the archive's passes: begun, saved and shipped.
+  static constexpr uint64_t kReservedBytes = 3 * kWordBytes;
+  static_assert((4 * kWordBytes) + sizeof(Report) + kReservedBytes + sizeof(LogSigns) <= kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t view_bytes_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "format/extensions.h"
 
 namespace tessera {
 namespace {
@@ -16,6 +17,8 @@ constexpr uint64_t kGhost = 4;
 constexpr uint64_t kHasExpiry = 8;
 constexpr uint64_t kHasIds = 16;
 constexpr uint64_t kHasKeptVersion = 32;
+constexpr uint64_t kHasExtensions = 64;
+constexpr uint64_t kAnnotations = kHasIds | kHasKeptVersion | kHasExtensions;
 
 constexpr uint64_t kInStripe = 0x5bd1e9955bd1e995;
 
@@ -53,17 +56,21 @@ bool starts_well(Bytes start, Slot slot, uint32_t key_tag) {
 uint64_t flags_of(const Record& record) {
   return (record.tombstone ? kTombstone : 0) | (record.blind ? kBlind : 0) | (record.ghost ? kGhost : 0) |
          (record.expires_at_ms != 0 ? kHasExpiry : 0) | (record.request_ids.empty() ? 0 : kHasIds) |
-         (record.kept_version != Word{} ? kHasKeptVersion : 0);
+         (record.kept_version != Word{} ? kHasKeptVersion : 0) | (record.extensions.empty() ? 0 : kHasExtensions);
 }
 
 SlotFlags slot_flags(uint64_t flags) {
   return {.blind = (flags & kBlind) != 0,
           .expires = (flags & kHasExpiry) != 0,
-          .annotated = (flags & (kHasIds | kHasKeptVersion)) != 0};
+          .annotated = (flags & kAnnotations) != 0};
 }
 
 // Writes the fields that follow the value, and returns their end.
 char* append_options(char* end, const Record& record) {
+  if (!record.extensions.empty()) {
+    const auto size = static_cast<uint32_t>(record.extensions.size());
+    end = append(append(end, record.extensions), bytes_of(size));
+  }
   if (record.kept_version != Word{}) end = append(end, bytes_of(record.kept_version));
   if (record.expires_at_ms != 0) end = append(end, bytes_of(record.expires_at_ms));
   if (!record.request_ids.empty()) {
@@ -90,7 +97,8 @@ bool take_options(uint64_t flags, Record& record) {
   if ((flags & kHasIds) != 0) record.request_ids = take_bytes(take(uint32_t{0}) * sizeof(RequestId));
   if ((flags & kHasExpiry) != 0) record.expires_at_ms = take(int64_t{0});
   if ((flags & kHasKeptVersion) != 0) record.kept_version = take(Word{});
-  return fits && flags == flags_of(record);
+  if ((flags & kHasExtensions) != 0) record.extensions = take_bytes(take(uint32_t{0}));
+  return fits && flags == flags_of(record) && are_extensions(record.extensions);
 }
 
 uint32_t crc32c(Bytes bytes, uint32_t start) {
@@ -107,7 +115,8 @@ uint32_t FrameTrailer::crc_of(Bytes piece, uint64_t nonce, uint64_t offset) {
 uint64_t Record::size() const {
   return kRecordHeaderBytes + key.size() + value.size() + (kept_version != Word{} ? sizeof kept_version : 0) +
          (expires_at_ms != 0 ? sizeof expires_at_ms : 0) +
-         (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t));
+         (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t)) +
+(extensions.empty() ? 0 : extensions.size() + sizeof(uint32_t));
 }
 
 Slot Record::to_slot(uint32_t fingerprint, RecordAddress address) const {
@@ -220,7 +229,7 @@ std::optional<Record> RecordCodec::decode(Bytes bytes, Place place) const {
   Record record = peek(bytes.data());
   record.key = bytes.substr(kRecordHeaderBytes, fields.key_length);
   record.value = bytes.substr(kRecordHeaderBytes + fields.key_length);
-  if ((fields.flags & (kHasExpiry | kHasIds | kHasKeptVersion)) != 0 && !take_options(fields.flags, record))
+  if ((fields.flags & (kHasExpiry | kAnnotations)) != 0 && !take_options(fields.flags, record))
     return std::nullopt;
   return record;
 }

@@ -4,7 +4,7 @@
 //   checksum 64
 //   check 8 | version 48 | flags 7 | size 24 | key length 11 | gap 7 | epoch 18 | place 5
 //   key, value, and then whichever of these it has:
-//   kept version 128 | expiry 64 | request ids 128 each and their count 32
+//   extensions and their size 32 | kept version 128 | expiry 64 | request ids 128 each and their count 32
 //
 // A record does not name its slot, because keys move when the index is resized. In the log it lies in a
 // frame, which does:
@@ -87,7 +87,7 @@ struct Record {
   uint32_t key_tag = 0;
   RecordEpoch epoch{};  // In which it was logged.
   uint32_t place = 0;   // Of its slot among the key's, in the index of that epoch. See IndexShape.
-  bool tombstone = false;
+  bool tombstone = false;  // At level 4 it has the key that it deletes, if it deletes one.
   bool blind = false;
   bool ghost =
       false;  // The key is absent, but has request ids or a mark. Its value is the mark's expiry, if any.
@@ -96,9 +96,10 @@ struct Record {
   Bytes value;
   Bytes request_ids;
   Word kept_version;  // The version that users see, if it is not this record's own. Zero is none.
+  Bytes extensions;   // See format/extensions.h. Only at level 4.
 
   // Whether a write that replaces this record must read all of it first.
-  bool annotated() const { return !request_ids.empty() || kept_version != Word{}; }
+  bool annotated() const { return !request_ids.empty() || kept_version != Word{} || !extensions.empty(); }
   uint64_t size() const;
   uint64_t stored_size() const { return round_up(size(), kRecordAlignment); }
   bool expired(int64_t wall_ms) const { return expires_at_ms != 0 && expires_at_ms <= wall_ms; }
@@ -106,7 +107,7 @@ struct Record {
   Slot to_slot(uint32_t fingerprint, RecordAddress address) const;
 };
 
-// The size of the largest record, with its frame.
+// The size of the largest record, with its frame. Extensions must fit into what the other parts leave of it.
 uint64_t largest_frame(uint64_t max_value_bytes, uint64_t max_request_ids);
 
 // Checksums differ by cluster and shard, and between the log and stripes. So a record that was logged and

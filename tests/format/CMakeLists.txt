@@ -1,2 +1,2 @@
 tessera_tests(format tessera_format)
-target_compile_definitions(format_test PRIVATE TESSERA_FORMAT_3_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}/format-3.hex")
+target_compile_definitions(format_test PRIVATE TESSERA_FORMAT_SAMPLES="${CMAKE_CURRENT_SOURCE_DIR}")

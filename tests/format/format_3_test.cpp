@@ -1,30 +1,17 @@
 // format-3.hex holds bytes as format 3 stores them. Clients, keepers and servers of different releases share
 // such bytes, so a release that fails here needs a new kFormatVersion. Never edit the file to make it pass.
-#include <fstream>
-
 #include "format/chunk.h"
 #include "format/code.h"
 #include "format/directory.h"
 #include "format/layout.h"
 #include "format/record.h"
-#include "format/samples.h"
+#include "format/stored_samples.h"
 
 namespace tessera {
 namespace {
 
-// Compares with the sample of that name, and returns the sample.
 std::string expect_sample(const std::string& name, Bytes written) {
-  std::ifstream file(TESSERA_FORMAT_3_SAMPLES);
-  std::string sample;
-  for (std::string label, hex; file >> label >> hex;) {
-    for (size_t at = 0; label == name && at < hex.size(); at += 2)
-      sample += static_cast<char>(std::stoi(hex.substr(at, 2), nullptr, 16));
-  }
-  std::string hex;
-  for (const unsigned char byte : written)
-    hex += {"0123456789abcdef"[byte / 16], "0123456789abcdef"[byte % 16]};
-  EXPECT_TRUE(written == sample) << "this build writes\n" << name << " " << hex;
-  return sample;
+  return expect_sample_in("format-3.hex", name, written);
 }
 
 const Geometry kGeometry{.cluster_id = 0x0102030405060709,

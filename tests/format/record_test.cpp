@@ -1,6 +1,7 @@
 // Records, and the frames that hold them in a log.
 #include "format/record.h"
 
+#include "format/extensions.h"
 #include "format/samples.h"
 #include "tessera/tessera.h"
 
@@ -11,7 +12,7 @@ using Place = RecordCodec::Place;
 
 auto fields_of(const Record& r) {
   return std::tuple(r.version, r.replaced, r.epoch, r.place, r.tombstone, r.blind, r.ghost, r.expires_at_ms,
-                    r.key, r.value, r.request_ids, r.kept_version);
+                    r.key, r.value, r.request_ids, r.kept_version, r.extensions);
 }
 
 Bytes record_in(const Buffer& frame) { return record_of_frame(frame.bytes()); }
@@ -26,6 +27,10 @@ TEST(Record, DecodesToWhatWasEncoded) {
   for (int i = 0; i < 3000; ++i) {
     const bool largest = i == 0;
     const SlotVersion replaced = SlotVersion{random_bits(random, 47)};
+    std::string extensions;
+    for (uint8_t tag = 1; tag < 4 && !largest; ++tag) {
+      if (random.below(4) == 0) extensions += extension(tag, some(random_bits(random, 8)));
+    }
     const Record record{.slot = SlotIndex{static_cast<uint32_t>(random_bits(random, 32))},
                         .version = replaced + 1 + random_bits(random, 6) + (random.below(2) * kEmptySlotJump),
                         .replaced = replaced,
@@ -39,7 +44,8 @@ TEST(Record, DecodesToWhatWasEncoded) {
                         .key = some(largest ? kMaxKeyBytes : random_bits(random, 10)),
                         .value = some(largest ? bytes.size() : random_bits(random, 16)),
                         .request_ids = some(sizeof(RequestId) * (largest ? 4096 : random_bits(random, 2))),
-                        .kept_version = {largest ? 1 : random_bits(random, 2), random_bits(random, 1)}};
+                        .kept_version = {largest ? 1 : random_bits(random, 2), random_bits(random, 1)},
+.extensions = extensions};
     const Buffer frame = codec.encode_frame(record);
     ASSERT_EQ(frame.size(), largest ? largest_frame(bytes.size(), 4096) : frame_bytes(record.stored_size()));
     const Record logged = RecordCodec::peek_logged(record_in(frame).data());
@@ -70,7 +76,8 @@ TEST(Record, ItsSlotSaysWhetherAWriterMustReadIt) {
   const RecordCodec codec(5, ShardId{3});
   const KeyHash hash("key", 5);
   const RequestId id{.low = 1};
-  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.kept_version = {1, 2}}}) {
+  const std::string extensions = extension(1, "");
+  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.kept_version = {1, 2}}, Record{.extensions = extensions}}) {
     const bool plain = record.size() == kRecordHeaderBytes;
     record.version = SlotVersion{1};
     record.key_tag = hash.tag();
@@ -81,6 +88,21 @@ TEST(Record, ItsSlotSaysWhetherAWriterMustReadIt) {
     EXPECT_EQ(RecordCodec::peek_slot(record_in(frame).data(), hash.fingerprint(), RecordAddress{8}), slot);
     EXPECT_EQ(RecordCodec::starts_plain(record_in(frame), {SlotIndex{0}, slot}, "key", hash), plain);
   }
+}
+
+TEST(Record, OneWhoseExtensionsAreMalformedIsRefused) {
+  const RecordCodec codec(5, ShardId{3});
+  const auto decodes = [&](const std::string& extensions) {
+    const Buffer frame = codec.encode_frame({.version = SlotVersion{1}, .extensions = extensions});
+    return codec.decode(record_in(frame), Place::kLog).has_value();
+  };
+  const std::string both = extension(1, "first") + extension(255, "second");
+  EXPECT_TRUE(decodes(both));
+  for (size_t size = 1; size < both.size(); ++size)
+    EXPECT_EQ(decodes(both.substr(0, size)), size == extension(1, "first").size()) << size;
+  EXPECT_FALSE(decodes(extension(0, "")));
+  EXPECT_FALSE(decodes(extension(2, "") + extension(2, "")));
+  EXPECT_FALSE(decodes(extension(2, "") + extension(1, "")));
 }
 
 class OneRecord : public testing::Test {

@@ -311,7 +311,7 @@ void Write::start_commit() {
                       .blind = plan_.blind && !tombstone && !plan_.ghost,
                       .ghost = plan_.ghost,
                       .expires_at_ms = plan_.expires_at_ms,
-                      .key = tombstone ? Bytes() : key_,
+                      .key = tombstone && shard_->view().level() < 4 ? Bytes() : key_,
                       .value = plan_.value,
                       .request_ids = bytes_in(plan_.ids),
                       .kept_version = {plan_.kept_version.slot, plan_.kept_version.number}};
