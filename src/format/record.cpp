@@ -56,7 +56,8 @@ bool starts_well(Bytes start, Slot slot, uint32_t key_tag) {
 uint64_t flags_of(const Record& record) {
   return (record.tombstone ? kTombstone : 0) | (record.blind ? kBlind : 0) | (record.ghost ? kGhost : 0) |
          (record.expires_at_ms != 0 ? kHasExpiry : 0) | (record.request_ids.empty() ? 0 : kHasIds) |
-         (record.kept_version != Word{} ? kHasKeptVersion : 0) | (record.extensions.empty() ? 0 : kHasExtensions);
+         (record.kept_version != Word{} ? kHasKeptVersion : 0) |
+         (record.extensions.empty() ? 0 : kHasExtensions);
 }
 
 SlotFlags slot_flags(uint64_t flags) {
@@ -116,7 +117,7 @@ uint64_t Record::size() const {
   return kRecordHeaderBytes + key.size() + value.size() + (kept_version != Word{} ? sizeof kept_version : 0) +
          (expires_at_ms != 0 ? sizeof expires_at_ms : 0) +
          (request_ids.empty() ? 0 : request_ids.size() + sizeof(uint32_t)) +
-(extensions.empty() ? 0 : extensions.size() + sizeof(uint32_t));
+         (extensions.empty() ? 0 : extensions.size() + sizeof(uint32_t));
 }
 
 Slot Record::to_slot(uint32_t fingerprint, RecordAddress address) const {

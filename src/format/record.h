@@ -85,8 +85,8 @@ struct Record {
   SlotVersion version{};
   SlotVersion replaced{};
   uint32_t key_tag = 0;
-  RecordEpoch epoch{};  // In which it was logged.
-  uint32_t place = 0;   // Of its slot among the key's, in the index of that epoch. See IndexShape.
+  RecordEpoch epoch{};     // In which it was logged.
+  uint32_t place = 0;      // Of its slot among the key's, in the index of that epoch. See IndexShape.
   bool tombstone = false;  // At level 4 it has the key that it deletes, if it deletes one.
   bool blind = false;
   bool ghost =

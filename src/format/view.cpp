@@ -43,6 +43,15 @@ void View::follow(Spec next) {
       loss = std::move(accepted);
   }
   if (loss.no_backup) losses_without_backup = loss.number;
+  // An old copy of etcd may have been edited since.
+  next.level = std::max(next.level, level());
+  // The epoch ends, so that the log is sealed before anybody writes at the new level.
+  if (next.level > level() && active && !TESSERA_MUTANT(raise_without_fence)) {
+    TESSERA_PROBE("level raised");
+    fenced_epoch = epoch;
+    ++epoch;
+    active = false;
+  }
   spec = std::move(next);
 }
 

@@ -43,6 +43,9 @@ Task<> Changes::make(Change change) {
       return add_servers(count_groups(spec_), spec_.geometry.least_servers());
     case kDrain:
       return drain();
+    case kUpgrade:
+      world_.trace(Detail::kEvents, "operator: upgrade");
+      return edit([](Spec& spec) { spec.level = kLatestLevel; });
     case kRetune:
       return retune();
     case kScrub:

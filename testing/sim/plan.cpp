@@ -278,6 +278,15 @@ void bend_losses(Plan& plan, Dice& dice) {
   plan.workload.haste_odds = dice.pick({1U, 2U, 30U});
 }
 
+// A third of the clusters come from the release before, and most of those are upgraded during the run.
+void draw_level(Plan& plan, Dice& dice) {
+  if (!dice.one_in(3)) return;
+  plan.layout.spec.level = kOldestLevel;
+  std::vector<Change>& changes = plan.faults.changes;
+  if (!dice.one_in(3))
+    changes.insert(changes.begin() + static_cast<ptrdiff_t>(dice.below(changes.size() + 1)), kUpgrade);
+}
+
 constexpr std::array kProfiles{
     Profile{"mixed", bend_nothing},       Profile{"calm", bend_calm},
     Profile{"races", bend_races},         Profile{"inserts", bend_inserts},
@@ -304,6 +313,7 @@ Plan make_plan(uint64_t seed, const Profile* profile) {
   const Profile& chosen = profile != nullptr ? *profile : drawn;
   plan.profile = chosen.name;
   chosen.bend(plan, dice);
+  draw_level(plan, dice);
   // The workload may add some keys as it goes.
   const WorkloadPlan& workload = plan.workload;
   const uint64_t keys = workload.keys + 50;
@@ -321,12 +331,13 @@ std::string describe(const Plan& plan) {
   return fmt::format(
       "{}: {}+{} on {} servers of {} bytes, {} shards, {} homes, {} keepers; lease {} ms, silence {} ms, "
       "open chunk "
-      "{} ms, fold age {} ms; extent {}, cell {}, log {} by {}, {} slots; {} clients, {} keys of {} bytes",
+      "{} ms, fold age {} ms; extent {}, cell {}, log {} by {}, {} slots; {} clients, {} keys of {} bytes; "
+      "level {}",
       plan.profile, geometry.k, geometry.m, layout.spec.servers.size(), layout.region_bytes, geometry.shards,
       tuning.homes, layout.keepers, geometry.lease_ms, tuning.silence_ms, tuning.open_chunk_ms,
       tuning.fold_age_ms, geometry.extent_bytes, geometry.cell_bytes, geometry.log_bytes,
       geometry.log_unit_bytes, geometry.first_index_slots, plan.workload.clients.size(), plan.workload.keys,
-      plan.workload.value_bytes);
+      plan.workload.value_bytes, layout.spec.level);
 }
 
 }  // namespace tessera::sim

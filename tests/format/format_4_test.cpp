@@ -1,5 +1,5 @@
-// format-4.hex holds what format 4 adds to format 3. A field that is unset changes none of these bytes, so a new
-// one gets a sample of its own. Once format 4 is released, never edit the file to make a test pass.
+// format-4.hex holds what format 4 adds to format 3. A field that is unset changes none of these bytes, so a
+// new one gets a sample of its own. Once format 4 is released, never edit the file to make a test pass.
 #include "format/extensions.h"
 #include "format/record.h"
 #include "format/stored_samples.h"
@@ -19,7 +19,8 @@ Record expect_record(const std::string& name, const Record& record, std::string&
 
 TEST(Format4, Records) {
   std::string sample;
-  Record record{.version = SlotVersion{1234}, .replaced = SlotVersion{1230}, .tombstone = true, .key = "gone"};
+  Record record{
+      .version = SlotVersion{1234}, .replaced = SlotVersion{1230}, .tombstone = true, .key = "gone"};
   EXPECT_EQ(expect_record("tombstone", record, sample).key, "gone");
 
   const std::string extensions = extension(1, "a") + extension(200, "bcd");

@@ -45,7 +45,7 @@ TEST(Record, DecodesToWhatWasEncoded) {
                         .value = some(largest ? bytes.size() : random_bits(random, 16)),
                         .request_ids = some(sizeof(RequestId) * (largest ? 4096 : random_bits(random, 2))),
                         .kept_version = {largest ? 1 : random_bits(random, 2), random_bits(random, 1)},
-.extensions = extensions};
+                        .extensions = extensions};
     const Buffer frame = codec.encode_frame(record);
     ASSERT_EQ(frame.size(), largest ? largest_frame(bytes.size(), 4096) : frame_bytes(record.stored_size()));
     const Record logged = RecordCodec::peek_logged(record_in(frame).data());
@@ -77,7 +77,8 @@ TEST(Record, ItsSlotSaysWhetherAWriterMustReadIt) {
   const KeyHash hash("key", 5);
   const RequestId id{.low = 1};
   const std::string extensions = extension(1, "");
-  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.kept_version = {1, 2}}, Record{.extensions = extensions}}) {
+  for (Record record : {Record{}, Record{.request_ids = bytes_of(id)}, Record{.kept_version = {1, 2}},
+                        Record{.extensions = extensions}}) {
     const bool plain = record.size() == kRecordHeaderBytes;
     record.version = SlotVersion{1};
     record.key_tag = hash.tag();

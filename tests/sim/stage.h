@@ -26,6 +26,7 @@ class Stage : public Cluster {
     uint32_t shards = 1;
     uint32_t extent_bytes = 4 * kKiB;
     uint32_t max_segments = 64;
+    uint32_t level = kLatestLevel;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 

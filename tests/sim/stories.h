@@ -54,6 +54,8 @@ std::vector<Story> segment_table_stories();
 std::vector<Story> etcd_stories();
 // Views that keepers make while they lack etcd.
 std::vector<Story> draft_stories();
+// A cluster of format 3 whose level is raised.
+std::vector<Story> upgrade_stories();
 // The ways back after a power cut.
 std::vector<Story> power_cut_stories();
 // Commands that race each other, and keepers that miss some of their edits.

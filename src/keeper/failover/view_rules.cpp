@@ -8,6 +8,9 @@ namespace tessera {
 
 void check_succession(const View& before, const View& next) {
   TESSERA_INVARIANT(8, next.epoch >= before.epoch, next.shard, before.epoch, next.epoch);
+  const bool keeps_level = next.level() == before.level() || TESSERA_MUTANT(raise_without_fence);
+  TESSERA_INVARIANT(8, keeps_level || (next.level() > before.level() && !next.active), next.shard, next.epoch,
+                    before.level(), next.level());
   if (next.active) {
     TESSERA_INVARIANT(8, next.copies.size() >= 2 || TESSERA_MUTANT(one_server), next.shard, next.epoch,
                       next.copies.size());
