@@ -88,14 +88,13 @@ void folding_leaves_the_last_segment_to_cleaning(Stage& stage) {
   stage.until_folded();
 }
 
-// The fold ends before the checkpoints, so its segment holds only copies of records that are still in the
-// log.
-Task<StripeWriter::Result> clean_up_after_a_fold(StandIn& keeper) {
+// Folds until the probe, where the link to that copy breaks. The live slots still point into the log.
+Task<> interrupt_a_fold(StandIn& keeper, std::string_view probe, size_t copy) {
   co_await keeper.take_over();
   {
     LogFolder folder(keeper.owner, keeper.segments, keeper.extents);
     const ProbeWatch watch([&](std::string_view name) {
-      if (name == "stripes written") keeper.owner.link(keeper.owner.standbys().front()).close();
+      if (name == probe) keeper.owner.link(keeper.owner.view().copies.at(copy)).close();
     });
     expect(co_await folder.poll() && co_await folder.fold() == StripeWriter::Result::kInterrupted,
            "the story has interrupted a fold");
@@ -104,6 +103,34 @@ Task<StripeWriter::Result> clean_up_after_a_fold(StandIn& keeper) {
   co_await keeper.owner.survey([](uint32_t) { return true; });
   while (!keeper.segments.counted()) co_await keeper.segments.count_more();
   for (auto& [id, state] : keeper.segments.all()) state.open = false;
+}
+
+Task<StripeWriter::Result> clean_what_only_a_checkpoint_points_at(StandIn& keeper) {
+  co_await interrupt_a_fold(keeper, "checkpoints written", 0);
+  const uint32_t victim = keeper.segments.all().begin()->first;
+  Scratch scratch;
+  Cleaner cleaner(keeper.owner, keeper.segments, keeper.extents, scratch);
+  StripeWriter::Result result = StripeWriter::Result::kMoved;
+  while (keeper.segments.find(victim) != nullptr && result == StripeWriter::Result::kMoved) {
+    expect(cleaner.due(Cleaner::Mood::kShortOfMemory), "the segment is worth cleaning");
+    result = co_await cleaner.clean_more();
+  }
+  co_return result;
+}
+
+void a_fold_is_interrupted_after_the_checkpoints(Stage& stage) {
+  stage.put_some(3);
+  stage.world.run_for(100ms);
+  expect(stand_in_for_keeper(stage, clean_what_only_a_checkpoint_points_at) == StripeWriter::Result::kMoved,
+         "the segment is cleaned");
+  stage.home().kill();  // Before the next fold writes the checkpoint again.
+  stage.until_failover();
+}
+
+// The fold ends before the checkpoints, so its segment holds only copies of records that are still in the
+// log.
+Task<StripeWriter::Result> clean_up_after_a_fold(StandIn& keeper) {
+  co_await interrupt_a_fold(keeper, "stripes written", 1);
   co_await keeper.pad_table(0);
   for (const uint32_t id : keeper.padding) keeper.segments.find(id)->segment.damaged = true;
   Scratch scratch;
@@ -316,6 +343,10 @@ std::vector<Story> segment_table_stories() {
   return {
       {"FoldingLeavesTheLastSegmentToCleaning", folding_leaves_the_last_segment_to_cleaning, {}, {}},
       {"AnInterruptedFoldFillsTheTable", an_interrupted_fold_fills_the_table, {}, {}},
+      {"AFoldIsInterruptedAfterTheCheckpoints",
+       a_fold_is_interrupted_after_the_checkpoints,
+       {},
+       {"drop_saved_copy"}},
       {"DeadKeepersLeaveManyEmptySegments", dead_keepers_leave_many_empty_segments, {.servers = 3}, {}},
       {"TwoVictimsAreSplitAndTheFirstIsOldest", two_victims_are_split_into_the_last_segment<0>, {}, {}},
       {"TwoVictimsAreSplitAndTheSecondIsOldest", two_victims_are_split_into_the_last_segment<1>, {}, {}},
