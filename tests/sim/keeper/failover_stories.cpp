@@ -17,6 +17,19 @@ ServerProcess& holder_of_most_blocks(Stage& stage) {
       std::ranges::max_element(blocks, {}, [](auto entry) { return entry.second; })->first);
 }
 
+// As after a lost packet: what follows on the same connection waits, and a new connection does not.
+void a_probe_of_the_home_is_held_up(Stage& stage) {
+  stage.put_some();
+  stage.world.run_for(3s);
+  const Epoch epoch = stage.view().epoch;
+  Machine& home = stage.home().machine;
+  home.link_delay = 250ms;
+  stage.world.run_for(45ms);  // One probe leaves in this time.
+  home.link_delay = 0ms;
+  stage.world.run_for(2s);
+  expect(stage.view().epoch == epoch, "the home is not taken for dead");
+}
+
 void one_is_paused_while_stripes_are_written_and_another_crashes(Stage& stage) {
   stage.must_reach("narrow segment");
   ServerProcess& paused = *stage.bystanders().front();
@@ -536,6 +549,7 @@ std::vector<Story> failover_stories() {
   constexpr Stage::Cast kFolding{.fold_age_ms = 10};
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
   return {
+      {"AProbeOfTheHomeIsHeldUp", a_probe_of_the_home_is_held_up, {}, {"one_probe"}},
       {"OneIsPausedWhileStripesAreWrittenAndAnotherCrashes",
        one_is_paused_while_stripes_are_written_and_another_crashes,
        kNoSpare,
