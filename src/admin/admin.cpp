@@ -3,6 +3,7 @@
 #include "admin/rack_names.h"
 #include "admin/room_check.h"
 #include "client/routing/cluster.h"
+#include "format/vote_only.h"
 
 namespace tessera {
 namespace {
@@ -50,6 +51,13 @@ Failure find_alias(const std::vector<std::string>& addresses, const std::vector<
   return std::nullopt;
 }
 
+constexpr const char* kTooSmall = " has too little memory for this cluster";
+
+void take_measurements(const Checked& checked, ServerSpec& server) {
+  if (!only_votes(server)) server.memory_bytes = checked.region_bytes;
+  server.host = checked.host;
+}
+
 Failure etcd_failure(const Coordinator& coordinator) { return coordinator.last_error(); }
 
 Verdict verdict_on(const Checked& server) {
@@ -88,9 +96,11 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   Geometry& geometry = spec.geometry;
   geometry.cluster_id = env.random() | 1;
   geometry.hash_seed = env.random();
-  spec.serial = 1;
   if (Failure fault = find_fault(spec)) co_return fault;
   if (Failure clash = find_clash_of_racks({}, spec.servers)) co_return clash;
+  spec.serial = 0;
+  if (Failure lack = find_lack_of_votes(spec)) co_return lack;
+  spec.serial = 1;
 
   std::vector<std::string> addresses;
   addresses.reserve(spec.servers.size());
@@ -101,8 +111,9 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
     if (checked[i].failure) co_return checked[i].failure;
     if (checked[i].header != RegionHeader{})
       co_return addresses[i] + " already belongs to a cluster; see `tessera status`";
-    spec.servers[i].memory_bytes = checked[i].region_bytes;
-    spec.servers[i].host = checked[i].host;
+    if (only_votes(spec.servers[i]) && extents_in(geometry, checked[i].region_bytes) == 0)
+      co_return addresses[i] + kTooSmall;
+    take_measurements(checked[i], spec.servers[i]);
   }
   spec.shard_groups.clear();
   assign_shards(spec);
@@ -131,10 +142,8 @@ Task<Verdict> vet_newcomers(Env& env, Spec spec, std::span<ServerSpec> newcomers
     if (server.header != RegionHeader{} && server.header != RegionHeader::of(spec.geometry))
       co_return refusal(addresses[i] +
                         " belongs to another cluster; remove it from that one, then restart it");
-    if (extents_in(spec.geometry, server.region_bytes) == 0)
-      co_return refusal(addresses[i] + " has too little memory for this cluster");
-    newcomers[i].memory_bytes = server.region_bytes;
-    newcomers[i].host = server.host;
+    if (extents_in(spec.geometry, server.region_bytes) == 0) co_return refusal(addresses[i] + kTooSmall);
+    take_measurements(server, newcomers[i]);
   }
   const Failure alias = find_alias(addresses, checked);
   co_return alias ? refusal(*alias) : Verdict{};

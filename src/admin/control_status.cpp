@@ -2,7 +2,6 @@
 
 #include "admin/same_cluster.h"
 #include "format/archive.h"
-#include "keeper/failover/election.h"
 
 namespace tessera {
 namespace {
@@ -23,13 +22,6 @@ std::optional<std::string> ControlStatus::obstacle() const {
   if (etcd_error) return "a failover needs etcd (" + *etcd_error + ")";
   if (doubted) return "etcd has lost data; run `tessera recover-etcd`";
   if (keepers.empty()) return "no keeper is running";
-  if (lost_its_vote) return kEtcdHasLostItsVote;
-  for (const KeeperStatus& keeper : keepers) {
-    if (needs_its_vote && keeper.heartbeat.lacks_an_etcd_member)
-      return "a small group needs etcd's vote, so each keeper must reach every member of etcd, read its "
-             "/metrics and find its clock right; " +
-             keeper.name + " does not";
-  }
   return std::nullopt;
 }
 
@@ -52,19 +44,6 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
   const auto views = co_await coordinator.list(kViewPrefix);
   if (!views) status.etcd_error = coordinator.last_error();
   if (views && (status.spec_serial < shown.spec.serial || lacks_a_view(*views, shown))) status.doubted = true;
-  status.needs_its_vote =
-      std::ranges::any_of(shown.views, [](const View& view) { return votes(view, kEtcdVoter); });
-  if (!status.needs_its_vote) co_return status;
-  // A silent member then costs no wait.
-  const auto differ = [](const View& one, const View& other) { return one.etcd_runs != other.etcd_runs; };
-  const auto is_changing = [](const View& view) { return !view.former_voters.empty(); };
-  const bool share_runs = std::ranges::adjacent_find(shown.views, differ) == shown.views.end() &&
-                          std::ranges::none_of(shown.views, is_changing);
-  std::vector<EtcdRun> shared_runs = share_runs ? shown.views.front().etcd_runs : std::vector<EtcdRun>();
-  const std::vector<EtcdRun> runs =
-      runs_of(co_await coordinator.sight_members(true, std::move(shared_runs)), shown.now_ms);
-  status.lost_its_vote =
-      std::ranges::any_of(shown.views, [&](const View& view) { return etcd_has_lost_its_vote(view, runs); });
   co_return status;
 }
 

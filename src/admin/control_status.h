@@ -15,8 +15,6 @@ struct KeeperStatus {
 struct ControlStatus {
   std::optional<std::string> etcd_error;  // Why etcd takes no commit.
   bool doubted = false;                   // etcd has lost data, and has yet to be recovered.
-  bool lost_its_vote = false;             // In some shard that needs it.
-  bool needs_its_vote = false;
   uint64_t spec_serial = 0;
   std::vector<KeeperStatus> keepers;
 

@@ -6,6 +6,7 @@
 #include "client/routing/cluster.h"
 #include "format/chunk.h"
 #include "format/layout.h"
+#include "format/vote_only.h"
 #include "keeper/failover/election.h"
 #include "keeper/space/failover_room.h"
 #include "keeper/space/placement.h"
@@ -145,7 +146,7 @@ class Inspection {
       for (const Member& member : view.members) {
         if (spec_.find(member.address) != nullptr) continue;
         spec_.servers.push_back(*view.spec.find(member.address));
-        spec_.servers.back().draining = true;
+        set_leaving(spec_.servers.back(), true);
       }
     }
   }
@@ -293,8 +294,7 @@ class Inspection {
   // Notes whether the shard is unseen, whether it is short, and whether it is unsettled.
   void note_gaps(const View& view, const IsAlive& alive) {
     // Only a quorum is sure to know of the latest view. A group that the shard has left keeps an old one.
-    if (view.revision == 0 ||
-        (!Tally(view.voters, alive, false).is_quorum() && !TESSERA_MUTANT(believe_old_view)))
+    if (view.revision == 0 || (!Tally(view.voters, alive).is_quorum() && !TESSERA_MUTANT(believe_old_view)))
       unseen_.insert(view.shard);
     const auto protects = [&](const Copy& copy) { return copy.complete && alive(copy.member); };
     const auto lacks_a_block = [&](const Segment& segment) {
@@ -314,6 +314,10 @@ class Inspection {
     };
     if (!std::ranges::all_of(view.members, noted) || !std::ranges::all_of(view.copies, told))
       unsettled_.insert(view.shard);
+    // The retired voter of an old view would otherwise hold up the upgrade that removes it.
+    const auto can_vote = [&](uint32_t member) { return member == kRetiredVoter || view.is_up(member); };
+    if (!Tally(view.voters, can_vote).is_unanimous() || !Tally(view.former_voters, can_vote).is_unanimous())
+      short_of_votes_.insert(view.shard);
   }
 
   void judge_shard(const View& view, const FailoverRoom& room) {
@@ -381,12 +385,10 @@ class Inspection {
         suffice(view, serves))
       shard.can_lose = std::max(shard.can_lose, 0);
     if (shard.can_lose > 0)
-      shard.can_lose =
-          std::min({shard.can_lose, next_segment_can_lose(view, alive),
-                    std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
-                    std::max(quorum_can_lose(view, alive, shard.report.etcd_vote_at_risk == 0), 0)});
-    shard.whole = shard.serving && view.former_voters.empty() &&
-                  Tally(view.voters, alive, !view.etcd_runs.empty()).is_unanimous() &&
+      shard.can_lose = std::min({shard.can_lose, next_segment_can_lose(view, alive),
+                                 std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
+                                 std::max(quorum_can_lose(view, alive), 0)});
+    shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
                   !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
                   !unsettled_.contains(view.shard);
@@ -400,8 +402,11 @@ class Inspection {
       return "some data would be unreadable without " + member.address;
     // A shard serves only with a home and a standby.
     if ((involved && std::ranges::count_if(view.members, others, &Member::id) < 2) ||
-        (member.up && votes(view, member.id) && quorum_can_lose(view, others) < 0))
-      return "too few servers of its group would be left without " + member.address;
+        (member.up && votes(view, member.id) && quorum_can_lose(view, others) < 0)) {
+      const auto lack = find_lack_of_votes(spec_, spec_.shard_groups[view.shard]);
+      return "too few servers of its group would be left without " + member.address +
+             (lack ? "; " + *lack : "");
+    }
     return std::nullopt;
   }
 
@@ -413,8 +418,8 @@ class Inspection {
       server.joined = server.joined && view.is_up(id) && reading_of(view, id) != nullptr;
     // A shard that has not let go of the server may use it.
     const ServerSpec* known = view.spec.find(spec.address);
-    const bool unaware = spec.draining && (known == nullptr || !known->draining ||
-                                           (member != nullptr && !TESSERA_MUTANT(use_drained)));
+    const bool unaware = is_leaving(spec) && (known == nullptr || !is_leaving(*known) ||
+                                              (member != nullptr && !TESSERA_MUTANT(use_drained)));
     if (unaware && (member != nullptr || !TESSERA_MUTANT(drained_unseen))) server.holds_data = true;
     // A server that answers would have shown a later view that lists it.
     const bool unseen = unseen_.contains(view.shard) &&
@@ -440,7 +445,7 @@ class Inspection {
     // Restarts would otherwise follow each other until all m losses were spent, with none left for a crash.
     const bool is_alive = member->up && reading_of(view, id) != nullptr;
     // A block may be on its way to a server that has none yet.
-    if (server.objection || !is_alive || !(involved || is_eligible(view, id)) ||
+    if (server.objection || !is_alive || !(involved || is_eligible(view, id) || votes(view, id)) ||
         TESSERA_MUTANT(stop_while_short))
       return;
     if (short_.contains(view.shard)) {
@@ -448,6 +453,9 @@ class Inspection {
     } else if (unsettled_.contains(view.shard) && !TESSERA_MUTANT(stop_while_unsettled)) {
       server.objection =
           "shard " + std::to_string(view.shard) + " has yet to take up a change of its servers";
+    } else if (short_of_votes_.contains(view.shard)) {
+      server.objection =
+          "a voter of shard " + std::to_string(view.shard) + " is down, or has yet to get its vote";
     }
   }
 
@@ -455,7 +463,8 @@ class Inspection {
     ServerStatus server{.address = spec.address,
                         .rack = spec.rack,
                         .group = spec.group,
-                        .draining = spec.draining,
+                        .voter = only_votes(spec),
+                        .draining = is_leaving(spec),
                         .slow = spec.slow};
     if (!room.suffices_without(spec.address))
       server.objection = "the others would have no room to take the place of " + spec.address;
@@ -502,27 +511,16 @@ class Inspection {
     status_.can_lose = std::ranges::min(shards, {}, &ShardStatus::can_lose).can_lose;
     Report& total = status_.total = shards.front().report;
     for (const ShardStatus& shard : std::span(shards).subspan(1)) {
-      for (const auto field : {&Report::keys,
-                               &Report::live_bytes,
-                               &Report::used_bytes,
-                               &Report::allocated_bytes,
-                               &Report::stored_bytes,
-                               &Report::garbage_bytes,
-                               &Report::log_bytes,
-                               &Report::index_slots,
-                               &Report::to_move_bytes,
-                               &Report::damaged_segments,
-                               &Report::lost_keys,
-                               &Report::full,
-                               &Report::etcd_vote_at_risk,
-                               &Report::logged_writes,
-                               &Report::folded_bytes,
-                               &Report::cleaned_bytes,
-                               &Report::moved_bytes,
-                               &Report::repairs,
-                               &Report::expired_keys,
-                               &Report::clients_cut,
-                               &Report::failovers}) {
+      for (const auto field : {&Report::keys,          &Report::live_bytes,
+                               &Report::used_bytes,    &Report::allocated_bytes,
+                               &Report::stored_bytes,  &Report::garbage_bytes,
+                               &Report::log_bytes,     &Report::index_slots,
+                               &Report::to_move_bytes, &Report::damaged_segments,
+                               &Report::lost_keys,     &Report::full,
+                               &Report::logged_writes, &Report::folded_bytes,
+                               &Report::cleaned_bytes, &Report::moved_bytes,
+                               &Report::repairs,       &Report::expired_keys,
+                               &Report::clients_cut,   &Report::failovers}) {
         total.*field += shard.report.*field;
       }
       for (const auto field : {&Report::scrubs_done, &Report::scrub_percent, &Report::counted}) {
@@ -541,11 +539,12 @@ class Inspection {
   Cluster cluster_;
   ClusterStatus status_;
   bool overtaken_ = false;
-  std::set<ShardId> outdated_;   // Shards whose epoch ended as their tables were read.
-  std::set<ShardId> unseen_;     // Shards that may have a later view than was read, on other servers.
-  std::set<ShardId> short_;      // Shards that lack a copy or a block.
-  std::set<ShardId> unsettled_;  // Shards whose view lacks a loss, or has yet to reach a copy.
-  std::set<ShardId> half_read_;  // Shards with a copy that went silent before its table was read.
+  std::set<ShardId> outdated_;        // Shards whose epoch ended as their tables were read.
+  std::set<ShardId> unseen_;          // Shards that may have a later view than was read, on other servers.
+  std::set<ShardId> short_;           // Shards that lack a copy or a block.
+  std::set<ShardId> unsettled_;       // Shards whose view lacks a loss, or has yet to reach a copy.
+  std::set<ShardId> short_of_votes_;  // Shards that count on a voter which is down.
+  std::set<ShardId> half_read_;       // Shards with a copy that went silent before its table was read.
   Spec spec_;
   std::vector<View> views_;
   std::map<std::string, ServerReading> servers_;

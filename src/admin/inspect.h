@@ -25,6 +25,7 @@ struct ServerStatus {
   bool joined = false;  // Every shard of its group counts this incarnation as up.
   // It answers with the memory of a member that a shard has as down. The keepers may be cut off from it.
   bool unheard = false;
+  bool voter = false;  // It only votes.
   bool draining = false;
   bool slow = false;  // See ServerSpec::slow.
   // Some shard has an index, a log or a block there, or may have for all that could be read.

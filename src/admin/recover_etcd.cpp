@@ -24,6 +24,18 @@ void mark_as_vanished(View& view) {
   view.losses_settled = view.spec.losses_settled;
 }
 
+// This records the operator's word that the others are gone, and never went on alone. It cannot be used
+// twice, since the survivors must hear of the next view.
+void leave_the_votes_to_survivors(const Witnesses& witnesses, View& view) {
+  std::vector<Voter> survivors;
+  for (const Member& member : view.members) {
+    if (witnesses.is_present(member.id)) survivors.push_back({member.id});
+  }
+  if (survivors.empty()) return;
+  view.voters = std::move(survivors);
+  view.former_voters.clear();
+}
+
 // A keeper may have committed one view to an old copy of etcd before it found that it could not announce it.
 bool is_as_new(const View& stored, const View& published) {
   return stored.revision != 0 && age_of(stored) >= age_of(published) &&
@@ -38,8 +50,6 @@ class Recovery {
 
   Task<Failure> run() {
     if (!co_await read_mark()) co_return coordinator_.last_error();
-    // Before the servers are asked, since their answers vouch for no etcd that starts later.
-    runs_ = runs_of(co_await coordinator_.sight_members(), 0);
     if (const Verdict verdict = co_await cluster_.open(); verdict.status != TESSERA_OK)
       co_return verdict.message;
     if (!co_await erase_a_former_cluster()) co_return coordinator_.last_error();
@@ -89,14 +99,6 @@ class Recovery {
     co_return co_await coordinator_.transact({.expects = {stored}, .erases = {kSpecKey}});
   }
 
-  Task<bool> etcd_proves(const View& view) {
-    const Coordinator::Entry entry{
-        .key = view_key(view.shard), .value = archive::encode(view), .writes = view.etcd_writes};
-    const Coordinator::Holders holders = co_await coordinator_.find_holders(
-        entry, oldest_runs(view), cluster_.peers().sender().cluster_ms(env_.now()));
-    co_return are_most_of(holders.runs, oldest_runs(view));
-  }
-
   Task<Failure> store_view(View published) {
     const std::string shard = "shard " + std::to_string(published.shard);
     for (size_t tries = 0; tries < kMostTries + health_.dead.size(); ++tries) {
@@ -130,8 +132,9 @@ class Recovery {
         co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
             "; if such servers are dead for good, add --force";
       }
-      view.unproven = !assurances_.survivors_are_current &&
-                      (view.unproven || (witnesses.leave_it_to_etcd() && !co_await etcd_proves(view)));
+      const bool lacks_proof = witnesses.may_have_missed_a_view();
+      view.unproven = !assurances_.survivors_are_current && (view.unproven || lacks_proof);
+      if (assurances_.survivors_are_current && lacks_proof) leave_the_votes_to_survivors(witnesses, view);
       if (view.revision == 0) mark_as_vanished(view);
       view.term =
           jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_.wall_ms());
@@ -144,9 +147,6 @@ class Recovery {
       view.revision = std::max({view.revision, stored.revision, witnesses.highest_revision()});
       view.origin = {view.term, view.revision};
       view.drafts = 0;
-      view.etcd_writes = writes_of(*entries) + 1;
-      if (!runs_.empty()) view.etcd_runs = runs_;
-      if (!view.former_voters.empty()) view.former_etcd_runs = view.etcd_runs;
       Coordinator::Transaction commit{.expects = {{view_key(view.shard), value_of(*entries)}},
                                       .puts = {{view_key(view.shard), archive::encode(view)}}};
       record_pause(view, false, std::nullopt, commit);
@@ -175,7 +175,6 @@ class Recovery {
   Cluster cluster_;
   Assurances assurances_;
   std::string mark_;
-  std::vector<EtcdRun> runs_;
   ClusterHealth health_;
 };
 

@@ -3,6 +3,7 @@
 #include "admin/room_check.h"
 #include "base/check.h"
 #include "format/directory.h"
+#include "format/vote_only.h"
 #include "remote/peers.h"
 
 namespace tessera {
@@ -38,13 +39,39 @@ Task<Verdict> carry_out(Operator& admin, SpecEdit change, Addresses addresses, S
   co_return verdict.status != TESSERA_OK ? verdict : last.verdict;
 }
 
+// Servers that join a group are never refused, even if its data then survives more than its votes do.
+Failure find_loss_of_votes(const Spec& before, const Spec& after) {
+  for (const ServerSpec& server : after.servers) {
+    const auto stays_in = [&](const Spec& spec) {
+      return std::ranges::count_if(spec.servers, [&](const ServerSpec& other) {
+        return other.group == server.group && !is_leaving(other);
+      });
+    };
+    const bool is_new = std::ranges::count(before.servers, server.group, &ServerSpec::group) == 0;
+    if ((is_new || stays_in(after) < stays_in(before)) &&
+        count_lacking_voters(after, server.group) > count_lacking_voters(before, server.group))
+      return "after that, " + *find_lack_of_votes(after, server.group) +
+             (is_new ? ", in the same command" : " first");
+  }
+  return std::nullopt;
+}
+
+SpecEdit keeping_votes(SpecEdit change) {
+  return [change = std::move(change)](Spec& spec) -> Failure {
+    const Spec before = spec;
+    if (Failure failure = change(spec)) return failure;
+    return find_fault(spec) ? std::nullopt : find_loss_of_votes(before, spec);
+  };
+}
+
 // Refuses an edit in which `check` finds a lack. A fault of the spec itself is left to edit_spec().
 using Check = Failure (*)(const ClusterStatus&, Spec);
 SpecEdit checked(Check check, ClusterStatus status, SpecEdit change) {
-  return [check, status = std::move(status), change = std::move(change)](Spec& spec) -> Failure {
-    if (Failure failure = change(spec)) return failure;
-    return find_fault(spec) ? std::nullopt : check(status, spec);
-  };
+  return
+      [check, status = std::move(status), change = keeping_votes(std::move(change))](Spec& spec) -> Failure {
+        if (Failure failure = change(spec)) return failure;
+        return find_fault(spec) ? std::nullopt : check(status, spec);
+      };
 }
 
 Task<ClusterStatus> look_at_room(Operator& admin) {
@@ -68,14 +95,23 @@ Failure append(const std::vector<ServerSpec>& servers, std::optional<uint32_t> c
       spec.servers.push_back({.address = server.address,
                               .rack = server.rack,
                               .group = group,
+                              .draining = server.draining,
                               .memory_bytes = server.memory_bytes,
                               .host = server.host});
     } else if ((has_rack(server) && known->rack != server.rack) || known->group != group) {
       return known->address + " is in the cluster already, with another group or rack";
-    } else if (known->draining) {
+    } else if (only_votes(*known) != only_votes(server)) {
+      return known->address + " is in the cluster already, " +
+             (only_votes(*known) ? "as a voter" : "and holds data");
+    } else if (is_leaving(*known)) {
       return known->address + " is in the cluster, and draining; `tessera drain --undo` takes it back";
     }
   }
+  const auto can_hold_data = [&](const ServerSpec& server) {
+    return server.group == group && !only_votes(server);
+  };
+  if (std::ranges::none_of(spec.servers, can_hold_data))
+    return "group " + std::to_string(group) + " has no servers for a voter to join";
   return std::nullopt;
 }
 
@@ -84,13 +120,14 @@ void note_memory(const ClusterStatus& status, const Addresses& addresses, Spec& 
   for (ServerSpec& server : spec.servers) {
     const ServerStatus* seen = status.find(server.address);
     const bool is_due = server.memory_bytes == 0 || std::ranges::count(addresses, server.address) != 0;
-    if (seen != nullptr && seen->reachable && is_due) server.memory_bytes = seen->region_bytes;
+    if (seen != nullptr && seen->reachable && is_due && !only_votes(server))
+      server.memory_bytes = seen->region_bytes;
   }
 }
 
 // Servers that join beside dead ones replace them. Counted together, they would draw shards to a weak group.
 void discount_the_dead(const ClusterStatus& status, size_t known, Spec& spec) {
-  size_t joining = spec.servers.size() - known;
+  auto joining = std::ranges::count_if(std::span(spec.servers).subspan(known), std::not_fn(only_votes));
   for (ServerSpec& server : std::span(spec.servers).first(known)) {
     const ServerStatus* seen = status.find(server.address);
     if (seen == nullptr || server.group != spec.servers.back().group || server.draining) continue;
@@ -126,7 +163,7 @@ Failure set_draining(const Addresses& addresses, bool draining, Spec& spec) {
   for (const std::string& address : addresses) {
     const auto server = std::ranges::find(spec.servers, address, &ServerSpec::address);
     if (server == spec.servers.end()) return address + " is not in the cluster";
-    server->draining = draining;
+    set_leaving(*server, draining);
     server->slow = false;  // So keepers do not undo an operator's drain.
   }
   return std::nullopt;
@@ -153,7 +190,7 @@ Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std:
     if (!server->joined) return Step{address + " is joining"};
     return status.moving ? Step{"spreading the data"} : Step{};
   };
-  SpecEdit change = [&](Spec& edited) { return append(servers, group, edited); };
+  SpecEdit change = keeping_votes([&](Spec& edited) { return append(servers, group, edited); });
   // Servers may be added to a cluster that shows nothing, in place of dead ones.
   if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK) {
     // Such a shard takes up no edit until its servers return or are given up, which may need these.
@@ -229,7 +266,7 @@ Task<Verdict> remove_servers(Operator& admin, Addresses addresses, Patience pati
       if (server == nullptr) return address + " is not in the cluster";
       const ServerSpec* wanted = edited.find(address);
       if (wanted == nullptr) continue;  // An earlier try has stored its removal.
-      if (server->holds_data || (server->reachable && !(server->draining && wanted->draining)))
+      if (server->holds_data || (server->reachable && !(server->draining && is_leaving(*wanted))))
         return address + " is still in use; run `tessera drain` on it first";
       std::erase_if(edited.servers, [&](const ServerSpec& other) { return other.address == address; });
     }

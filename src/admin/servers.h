@@ -9,7 +9,7 @@ namespace tessera {
 using Addresses = std::vector<std::string>;
 
 // Adds running servers, and waits until data has spread onto them. Without a `group`, the cluster must have
-// only one, and they join that. The `group` of each server is ignored.
+// only one, and they join that. The `group` of each server is ignored. Any may be a voter.
 Task<Verdict> add_servers(Operator& admin, std::vector<ServerSpec> servers, std::optional<uint32_t> group,
                           Patience patience);
 

@@ -11,6 +11,7 @@
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "command/options.h"
+#include "format/vote_only.h"
 #include "keeperd/commands.h"
 
 namespace tessera::cli {
@@ -32,10 +33,14 @@ void create(const Options& options) {
   if (admin.config().client.cluster_id != 0)
     fail(kBadInput,
          "a new cluster gets a new id, so take `cluster_id` out of every configuration file first");
-  const Spec spec = options.shape.plan(admin.config().servers, admin.measure(admin.config().client.servers));
+  std::vector<std::string> with_data;
+  for (const ServerSpec& server : admin.config().servers) {
+    if (!only_votes(server)) with_data.push_back(server.address);
+  }
+  const Spec spec = options.shape.plan(admin.config().servers, admin.measure(with_data));
   admin.create(spec);
   std::cout << fmt::format("Created a cluster of {} at {}+{}, with {}.\n",
-                           count_text(spec.servers.size(), "server"), spec.geometry.k, spec.geometry.m,
+                           count_text(with_data.size(), "server"), spec.geometry.k, spec.geometry.m,
                            count_text(spec.geometry.shards, "shard"))
             << std::flush;
   if (const auto keepers = admin.live_keepers(); keepers && keepers->empty()) {
@@ -106,9 +111,10 @@ void scrub(const Options& options) {
 std::optional<std::string> awaited_voter(const ClusterStatus& status) {
   for (const View& view : status.views) {
     const ShardStatus& shard = status.shards[view.shard];
-    const auto is_present = [&](uint32_t member) { return !shard.unreadable.lists_member(member); };
-    // As for keepers, etcd's vote does not count towards giving up an index or a log.
-    if (Tally(view.voters, is_present, !shard.index_lost && !shard.log_lost).is_quorum()) continue;
+    const auto is_present = [&](uint32_t member) {
+      return member != kRetiredVoter && !shard.unreadable.lists_member(member);
+    };
+    if (Tally(view.voters, is_present).is_quorum()) continue;
     for (const Voter& voter : view.voters) {
       const Member* member = view.member(voter.member);
       const ServerStatus* server = member != nullptr ? status.find(member->address) : nullptr;

@@ -7,6 +7,7 @@
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "command/options.h"
+#include "format/vote_only.h"
 #include "local/cluster_dir.h"
 #include "net/stop_signals.h"
 
@@ -54,10 +55,9 @@ std::vector<ServerSpec> arrange_servers(const Options& options) {
 
 ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& config, const Spec& spec) {
   dir.launch("etcd");
-  for (uint32_t i = 0; i < options.servers; ++i) dir.launch(fmt::format("memd-{}", i));
-  for (uint32_t i = 0; i < options.servers; ++i) {
-    await("the servers to listen", [&] { return dir.ready(fmt::format("memd-{}", i)); });
-  }
+  const std::vector<std::string> nodes = local::nodes_of(spec.servers);
+  for (const std::string& node : nodes) dir.launch(node);
+  for (const std::string& node : nodes) await("the servers to listen", [&] { return dir.ready(node); });
   Admin admin(config);
   await("etcd", [&] { return dir.ready("etcd") && admin.live_keepers(); });
 
@@ -88,6 +88,8 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
 
 void up(const Options& options) {
   Spec spec = options.shape.plan(arrange_servers(options), options.server.memory_bytes);
+  add_lacking_voters(spec);
+  const size_t voters = spec.servers.size() - options.servers;
   std::error_code problem;
   std::filesystem::create_directories(options.dir, problem);
   if (problem) fail(kBadInput, "cannot make the folder " + options.dir + ": " + problem.message());
@@ -99,9 +101,10 @@ void up(const Options& options) {
   try {
     const ClusterStatus status = bring_up(dir, options, config, spec);
     std::cout << fmt::format(
-        "Serving: {} of {} at {}+{}, and {}. It can lose {}.\nexport TESSERA_CONFIG={}\n",
+        "Serving: {} of {} at {}+{}, {}and {}. It can lose {}.\nexport TESSERA_CONFIG={}\n",
         count_text(options.servers, "server"), size_text(options.server.memory_bytes), spec.geometry.k,
-        spec.geometry.m, count_text(options.keepers, "keeper"),
+        spec.geometry.m, voters == 0 ? "" : count_text(voters, "voter") + ", ",
+        count_text(options.keepers, "keeper"),
         count_text(std::max(status.can_lose, 0), options.racks == 0 ? "server" : "rack"),
         dir.config_path().string());
   } catch (...) {
@@ -173,7 +176,7 @@ void add_local_commands(CLI::App& app) {
   add("down", "End its processes, and with them its data", down);
 
   add("start", "Start a dead node again, or a further one, and print its address", start)
-      .add_option("NODE", options->node, "etcd, memd-N or keeper-N")
+      .add_option("NODE", options->node, "etcd, memd-N, voter-N or keeper-N")
       ->required();
 }
 

@@ -7,6 +7,7 @@
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "command/options.h"
+#include "format/vote_only.h"
 #include "keeperd/commands.h"
 
 namespace tessera::cli {
@@ -14,6 +15,7 @@ namespace {
 
 struct Options {
   std::vector<std::string> addresses;
+  std::vector<std::string> voters;
   std::vector<std::string> racks;
   std::optional<uint32_t> group;
   bool undo = false;
@@ -21,22 +23,29 @@ struct Options {
 };
 
 void add(const Options& options) {
-  if (options.racks.size() > 1 && options.racks.size() != options.addresses.size()) {
+  std::vector<std::string> addresses = options.addresses;
+  addresses.insert(addresses.end(), options.voters.begin(), options.voters.end());
+  if (addresses.empty()) fail(kBadInput, "name a server, or a voter with --voter");
+  if (options.racks.size() > 1 && options.racks.size() != addresses.size()) {
     fail(kBadInput, "--rack takes one name for all the servers, or one for each");
   }
   Admin admin(keeper::require_config_with_etcd());
   const std::vector<ServerSpec>& in_file = admin.config().servers;
   std::vector<ServerSpec> servers;
-  for (const std::string& address : options.addresses) {
+  for (const std::string& address : addresses) {
     const auto listed = std::ranges::find(in_file, address, &ServerSpec::address);
     const std::string rack = !options.racks.empty()    ? options.racks[servers.size() % options.racks.size()]
                              : listed != in_file.end() ? listed->rack
                                                        : "";
-    servers.push_back({address, rack_named(rack)});
+    const bool votes_only =
+        servers.size() >= options.addresses.size() || (listed != in_file.end() && only_votes(*listed));
+    const ServerSpec server{address, rack_named(rack)};
+    servers.push_back(votes_only ? as_voter(server) : server);
   }
   admin.run(
       [&](Operator& as) { return add_servers(as, servers, options.group, options.waiting.patience()); });
   std::cout << "Added " << count_text(servers.size(), "server") << ".\n";
+  if (const auto lack = find_lack_of_votes(admin.spec())) std::cerr << "But " << *lack << ".\n";
 }
 
 void drain(const Options& options) {
@@ -62,14 +71,17 @@ void remove(const Options& options) {
             << ". Stop the processes, and take them out of the configuration files.\n";
 }
 
+std::string check_address(const std::string& text) {
+  return is_address(text) ? "" : "'" + text + "' is not host:port";
+}
+
 CLI::App& add_server_command(CLI::App& app, const std::string& name, const std::string& help,
                              const std::shared_ptr<Options>& options, void (*run)(const Options&)) {
   CLI::App& command = add_cluster_command(app, "Administration", name, help);
   command.add_option("SERVER", options->addresses, "One or more addresses")
       ->required()
       ->type_name("HOST:PORT")
-      ->check(
-          [](const std::string& text) { return is_address(text) ? "" : "'" + text + "' is not host:port"; });
+      ->check(check_address);
   command.callback([options, run] { run(*options); });
   return command;
 }
@@ -81,6 +93,12 @@ void add_server_commands(CLI::App& app) {
 
   CLI::App& grow =
       add_server_command(app, "add-server", "Add running, empty servers or a new group", options, add);
+  grow.get_option("SERVER")->required(false);
+  grow.add_option("--voter", options->voters,
+                  "A server that only votes. For --rack it counts after the others")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false)
+      ->check(check_address);
   grow.add_option_function<uint32_t>(
           "--group", [options](uint32_t group) { options->group = group; },
           "An unused number makes a new group")

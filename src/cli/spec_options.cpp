@@ -8,6 +8,7 @@
 
 #include "command/options.h"
 #include "config/config.h"
+#include "format/vote_only.h"
 
 namespace tessera::cli {
 namespace {
@@ -124,9 +125,19 @@ Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) c
     fail(kBadInput, "--log-size must be a power of two, such as 64MiB");
   }
   std::set<uint32_t> groups;
-  for (const ServerSpec& server : servers) groups.insert(server.group);
+  uint32_t with_data = 0;
+  for (const ServerSpec& server : servers) {
+    if (only_votes(server)) continue;
+    groups.insert(server.group);
+    ++with_data;
+  }
+  if (with_data == 0) fail(kBadInput, "the cluster needs servers that are not voters");
+  for (const ServerSpec& server : servers) {
+    if (!groups.contains(server.group))
+      fail(kBadInput, fmt::format("group {} has no servers for a voter to join", server.group));
+  }
   Spec spec;
-  spec.geometry = plan_geometry(k_, m_, servers.size(), groups.size(), region_bytes, shards_, log_bytes_);
+  spec.geometry = plan_geometry(k_, m_, with_data, groups.size(), region_bytes, shards_, log_bytes_);
   if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
   tuning_.apply(spec.tuning);
   for (ServerSpec& server : servers) server.rack = rack_named(server.rack);

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/spec_options.h"
+#include "format/vote_only.h"
 #include "keeperd/report_fields.h"
 
 namespace tessera::cli {
@@ -25,6 +26,7 @@ Json server_json(const ServerStatus& server) {
           {"reachable", server.reachable},
           {"silent", server.silent},
           {"joined", server.joined},
+          {"voter", server.voter},
           {"draining", server.draining},
           {"slow", server.slow},
           {"holds_data", server.holds_data},
@@ -76,7 +78,8 @@ std::string status_json(const ClusterStatus& status) {
   Json object = with_report({{"serving", status.serving},
                              {"whole", status.whole},
                              {"moving", status.moving},
-                             {"can_lose", status.can_lose}},
+                             {"can_lose", status.can_lose},
+                             {"lacks_votes", find_lack_of_votes(status.spec).has_value()}},
                             status.total);
   object["servers"] = Json::array();
   for (const ServerStatus& server : status.servers) object["servers"].push_back(server_json(server));

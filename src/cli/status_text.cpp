@@ -7,6 +7,8 @@
 #include <cmath>
 #include <set>
 
+#include "format/vote_only.h"
+
 namespace tessera::cli {
 namespace {
 
@@ -21,8 +23,7 @@ std::string health_text(const ClusterStatus& status) {
   const size_t unheard = std::ranges::count(status.servers, true, &ServerStatus::unheard);
   if (std::ranges::any_of(status.shards,
                           [](const auto& shard) { return shard.unproven && shard.index_lost; }))
-    return "DATA UNREADABLE: etcd has restarted while servers were lost; `tessera accept-loss` lists the "
-           "choices";
+    return "DATA UNREADABLE: most of a group has restarted or died; `tessera accept-loss` lists the choices";
   if (status.can_lose < 0 && unheard > 0 && std::ranges::none_of(status.shards, &ShardStatus::has_new_losses))
     return "DATA OUT OF REACH: the keepers do not hear " + count_text(unheard, "server") +
            " that this machine does";
@@ -67,7 +68,7 @@ std::string data_text(const Report& total) {
 
 std::string memory_text(const ClusterStatus& status) {
   uint64_t region_bytes = 0;
-  for (const ServerStatus& server : status.servers) region_bytes += server.region_bytes;
+  for (const ServerStatus& server : status.servers) region_bytes += server.voter ? 0 : server.region_bytes;
   const Report& total = status.total;
   std::string text = fmt::format("{} used of {}, {} of it garbage", size_text(total.used_bytes),
                                  size_text(region_bytes), size_text(total.garbage_bytes));
@@ -126,7 +127,8 @@ std::string state_text(const ServerStatus& server) {
   if (server.slow)
     return !server.draining ? "SLOW LINK" : server.holds_data ? "SLOW LINK, draining" : "SLOW LINK, drained";
   if (server.draining) return server.holds_data ? "draining" : "drained";
-  return server.joined ? "up" : "joining";
+  if (!server.joined) return "joining";
+  return server.voter ? "up, voter" : "up";
 }
 
 std::string state_text(const ShardStatus& shard) {
@@ -189,8 +191,8 @@ std::string losses_text(const ClusterStatus& status) {
     const uint64_t segments = shard.lost_segments + shard.unreadable.damaged_segments.size();
     if (shard.index_lost && shard.unproven) {
       text += fmt::format(
-          "shard {}: all its keys, because etcd has restarted, and may have forgotten what the servers that "
-          "are gone did. {}\n",
+          "shard {}: all its keys, because most of its servers are gone, and nothing shows what they "
+          "last did. {}\n",
           shard.shard,
           shard.has_a_copy
               ? "A copy is left, which `tessera recover-etcd --keep-survivors` keeps. It is out of date if "
@@ -213,7 +215,8 @@ std::string losses_text(const ClusterStatus& status) {
                           size_text(segments * status.geometry.segment_bytes()));
     } else if (shard.lacks_quorum) {
       text += fmt::format(
-          "shard {}: it waits for most of its group. Giving those servers up loses none of its keys\n",
+          "shard {}: it waits for most of its group. Giving those servers up loses none of its keys, but if "
+          "one has a copy, the rest serve only after `tessera recover-etcd --keep-survivors`\n",
           shard.shard);
     }
     if (shard.report.lost_keys != 0) {
@@ -241,6 +244,7 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
   std::vector<Row> rows = {{"Health", health_text(status)},   {"Can lose", protection_text(status)},
                            {"Data", data_text(status.total)}, {"Memory", memory_text(status)},
                            {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};
+  if (const auto lack = find_lack_of_votes(status.spec)) rows.push_back({"Votes", "TOO FEW: " + *lack});
   if (!extras.moves.empty() || status.moving) {
     rows.push_back(
         {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});

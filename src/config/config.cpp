@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "config/toml.h"
+#include "format/vote_only.h"
 #include "net/address.h"
 #include "net/guest.h"
 #include "net/service.h"
@@ -120,8 +121,11 @@ ServerSpec read_server(const toml::table& table) {
       server.rack = field.text();
     } else if (key == "group") {
       server.group = field.number<uint32_t>(0, kMaxShards - 1);
+    } else if (key == "voter") {
+      if (!node.is_boolean()) field.must_be("true or false");
+      if (node.value_or(false)) server = as_voter(server);
     } else {
-      field.unknown("address, rack and group (top-level keys go above the first [[server]])");
+      field.unknown("address, rack, group and voter (top-level keys go above the first [[server]])");
     }
   }
   if (server.address.empty()) reject(table.source(), "this [[server]] has no address");
@@ -332,6 +336,7 @@ std::string format_config(const Config& config) {
     toml::table table{{"address", server.address}};
     if (!server.rack.empty()) table.insert("rack", server.rack);
     if (server.group != 0) table.insert("group", server.group);
+    if (only_votes(server)) table.insert("voter", true);
     servers.push_back(std::move(table));
   }
   const toml::table file{{"secret_file", config.secret_file},

@@ -45,8 +45,7 @@ std::vector<EtcdCoordinator::Stored> EtcdCoordinator::parse_range(const json& ra
     const std::string lease = pair.value("lease", "0");
     found.push_back({{etcd::from_base64(pair.at("key")).substr(prefix_.size()), lease == "0" ? "" : lease},
                      etcd::from_base64(pair.value("value", "")),
-                     integer(pair, "mod_revision"),
-                     static_cast<uint64_t>(integer(pair, "version"))});
+                     integer(pair, "mod_revision")});
   }
   return found;
 }
@@ -67,9 +66,9 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
     announced_.sealed.clear();
 
   std::vector<Entry> entries;
-  for (const auto& [place, sealed, revision, writes] : *found) {
+  for (const auto& [place, sealed, revision] : *found) {
     if (auto value = etcd::unseal(secret_, place, sealed)) {
-      entries.push_back({place.key, std::move(*value), revision, writes});
+      entries.push_back({place.key, std::move(*value), revision});
     } else if (place.key == prefix || place.key == kSpecKey) {
       // Leaving this one out would say that the cluster or the view does not exist.
       was_denied_ = true;
@@ -80,26 +79,6 @@ Task<std::optional<std::vector<Coordinator::Entry>>> EtcdCoordinator::list(std::
     }
   }
   co_return entries;
-}
-
-Task<std::vector<Coordinator::Reading>> EtcdCoordinator::read_on_each_member(std::string key,
-                                                                             std::vector<EtcdRun> enough,
-                                                                             bool patient) {
-  const json request = {{"key", name_of(key)}};
-  const auto answers =
-      co_await session_->call_each(loop_, "/v3/kv/range", request, std::move(enough), patient);
-  std::vector<Reading> readings;
-  try {
-    for (const auto& [member, range] : answers) {
-      Entry entry{key};
-      for (const auto& [place, sealed, revision, writes] : parse_range(range))
-        entry = {key, etcd::unseal(secret_, place, sealed).value_or(""), revision, writes};
-      readings.push_back({member, std::move(entry)});
-    }
-  } catch (const std::exception& problem) {
-    last_error_ = std::string("etcd's answer makes no sense: ") + problem.what();
-  }
-  co_return readings;
 }
 
 Task<bool> EtcdCoordinator::transact(Transaction transaction) {

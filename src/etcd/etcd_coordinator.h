@@ -15,9 +15,6 @@ class EtcdCoordinator final : public Coordinator {
       : EtcdCoordinator(loop, std::make_shared<etcd::Session>(config)) {}
 
   Task<std::optional<std::vector<Entry>>> list(std::string prefix) override;
-  Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough,
-                                                 bool patient) override;
-  Task<size_t> count_members() override { return session_->list_members(loop_); }
   Task<bool> transact(Transaction transaction) override;
   Task<bool> could_commit() override;
   Task<bool> announce(std::string key, std::string value, Duration ttl) override;
@@ -35,7 +32,6 @@ class EtcdCoordinator final : public Coordinator {
     etcd::Place place;
     std::string sealed;
     int64_t revision = 0;
-    uint64_t writes = 0;
   };
   struct Announcement {
     etcd::Place place;

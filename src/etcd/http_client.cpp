@@ -24,8 +24,6 @@ class HttpClient::Exchange {
   Exchange(std::string json, Done when_done) : done(std::move(when_done)), request_(std::move(json)) {
     set(CURLOPT_POSTFIELDS, request_.data());
     set(CURLOPT_POSTFIELDSIZE, static_cast<long>(request_.size()));
-    if (request_.empty()) set(CURLOPT_HTTPGET, 1L);
-    set(CURLOPT_ACCEPT_ENCODING, "gzip");  // etcd's metrics shrink to a tenth.
     set(CURLOPT_WRITEFUNCTION, &Exchange::receive);
     set(CURLOPT_WRITEDATA, this);
     set(CURLOPT_ERRORBUFFER, error_.data());
@@ -56,8 +54,6 @@ class HttpClient::Exchange {
     if (code != CURLE_OK) return {.body = error_[0] != 0 ? error_.data() : curl_easy_strerror(code)};
     HttpReply reply{.body = std::move(reply_)};
     curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &reply.status);
-    if (curl_header* date = nullptr; curl_easy_header(easy, "Date", 0, CURLH_HEADER, -1, &date) == CURLHE_OK)
-      reply.date_s = curl_getdate(date->value, nullptr);
     return reply;
   }
 

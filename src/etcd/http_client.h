@@ -17,7 +17,6 @@ namespace tessera::etcd {
 struct HttpReply {
   long status = 0;  // 0 if no reply came, and then `body` says why.
   std::string body;
-  int64_t date_s = -1;  // The Unix time in its Date header, if it has one.
 };
 
 class HttpClient {
@@ -30,7 +29,7 @@ class HttpClient {
   explicit HttpClient(const Config& config);
   ~HttpClient();
 
-  // Posts JSON to the member at that address, or sends a GET if there is none. Any thread may
+  // Posts JSON to the member at that address. Any thread may
   // call it. `done` is called on the client's thread.
   Request send(const std::string& address, const std::string& path, std::string json, Done done);
 

@@ -2,12 +2,7 @@
 
 #include <sodium.h>
 
-#include <charconv>
-#include <cmath>
 #include <deque>
-#include <ranges>
-
-#include "format/hash.h"
 
 namespace tessera::etcd {
 namespace {
@@ -35,28 +30,6 @@ Answer parse(const HttpReply& reply) {
   const std::string text =
       json(reply.body.substr(0, 120)).dump(-1, ' ', true, json::error_handler_t::replace);
   return {.error = "the answer (HTTP " + std::to_string(reply.status) + ") is not etcd's: " + text};
-}
-
-// Returns what a member's metrics show of it. Nothing in its API would do for the start time: a restore can
-// leave the ids of the cluster and the member, the raft term and the leases as they were.
-Answer parse_metrics(const HttpReply& reply) {
-  double started_s = 0;
-  size_t peers = 0;
-  for (const auto part : std::views::split(reply.body, '\n')) {
-    constexpr std::string_view kStart = "process_start_time_seconds ";
-    const std::string_view line(part.begin(), part.end());
-    if (line.starts_with(kStart))
-      std::from_chars(line.data() + kStart.size(), line.data() + line.size(), started_s);
-    peers += line.starts_with("etcd_network_active_peers{") && line.ends_with("} 1") ? 1 : 0;
-  }
-  if (reply.status != 200 || started_s <= 0 || reply.date_s < 0)
-    return {.error = "it shows no start time or date"};
-  return {
-      .body = {{"started_ms", std::llround(started_s * 1000)}, {"date_s", reply.date_s}, {"peers", peers}}};
-}
-
-std::string member_id_in(const json& object, const char* field) {
-  return object.contains(field) ? object.at(field).dump() : "";
 }
 
 std::string cluster_id_of(const json& body) {
@@ -92,29 +65,22 @@ class Session::Race {
     size_t member = 0;
     Answer answer;
   };
-  using Parser = Answer (*)(const HttpReply&);
 
-  Race(Session& session, net::Loop& loop, std::string path, std::string request, Parser parser = parse)
-      : session_(session),
-        loop_(loop),
-        path_(std::move(path)),
-        request_(std::move(request)),
-        parser_(parser) {}
+  Race(Session& session, net::Loop& loop, std::string path, std::string request)
+      : session_(session), loop_(loop), path_(std::move(path)), request_(std::move(request)) {}
 
-  void send_to(size_t member) { send_to(session_.config_.etcd[member], member); }
-  void send_to(const std::string& address, size_t member = 0) {
+  void send_to(size_t member) {
     problems_.try_emplace(member, "no answer");
     ++unanswered_;
-    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member,
-                          parser = parser_](HttpReply reply) {
-      loop.post([inbox, member, parser, reply = std::move(reply)] {
+    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member](HttpReply reply) {
+      loop.post([inbox, member, reply = std::move(reply)] {
         if (const auto open = inbox.lock()) {
-          open->arrivals.push_back({member, parser(reply)});
+          open->arrivals.push_back({member, parse(reply)});
           open->arrived.notify();
         }
       });
     };
-    requests_.push_back(session_.http_.send(address, path_, request_, deliver));
+    requests_.push_back(session_.http_.send(session_.config_.etcd[member], path_, request_, deliver));
   }
 
   // Returns nothing if no reply comes by then.
@@ -148,7 +114,6 @@ class Session::Race {
   net::Loop& loop_;
   const std::string path_;
   const std::string request_;
-  const Parser parser_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(Signal(loop_));
   std::map<size_t, std::string> problems_;
   size_t unanswered_ = 0;
@@ -191,82 +156,6 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
     next_send = Time();
   }
   co_return Answer{.error = members.empty() ? "etcd has just been replaced" : race.problems()};
-}
-
-Task<Session::Answers> Session::call_each(net::Loop& loop, std::string path, json request,
-                                          std::vector<EtcdRun> enough, bool patient) {
-  Poll poll{.ended = Signal(loop), .began = loop.now()};
-  if (!advertised()) co_await list_members(loop);
-  if (members_to_try().empty()) std::ignore = co_await take_census(loop);
-  std::vector<Contact> members = advertised().value_or(std::vector<Contact>());
-  for (const size_t member : members_to_try()) {
-    if (std::ranges::count(members, config_.etcd[member], &Contact::address) == 0)
-      members.push_back({config_.etcd[member]});
-  }
-  poll.asking = members.size();
-  Scope asks;
-  for (const Contact& member : members) asks.spawn(call_member(loop, member, path, request.dump(), poll));
-  const auto are_enough = [&] {
-    std::vector<EtcdRun> runs;
-    runs.reserve(poll.answers.size());
-    for (const auto& [id, answer] : poll.answers) runs.push_back(answer.first.run);
-    return are_most_of(runs, enough);
-  };
-  for (Time deadline = loop.now() + kCallLimit; poll.asking > 0 && loop.now() < deadline && !are_enough();) {
-    co_await poll.ended.wait_at_most(deadline - loop.now());
-    if (!patient && !poll.answers.empty()) deadline = std::min(deadline, loop.now() + kCensusGrace);
-  }
-  const auto answers = std::views::values(poll.answers);
-  co_return Answers(answers.begin(), answers.end());
-}
-
-Task<> Session::call_member(net::Loop& loop, Contact member, std::string path, std::string request,
-                            Poll& poll) {
-  const Time deadline = loop.now() + kCallLimit;
-  Race asking(*this, loop, std::move(path), std::move(request));
-  asking.send_to(member.address);
-  auto answered = co_await asking.next(deadline);
-  if (answered && answered->answer.error.empty()) {
-    const std::string id = member_id_in(answered->answer.body.at("header"), "member_id");
-    const int64_t asked_after_ms = (loop.now() - poll.began) / 1ms;
-    Race identifying(*this, loop, "/metrics", "", parse_metrics);
-    identifying.send_to(member.address);
-    const auto shown = co_await identifying.next(deadline);
-    // An address in the file may lead to another member each time, so an advertised one counts first.
-    const bool counts = member.id.empty() ? !poll.answers.contains(id) : member.id == id;
-    if (shown && shown->answer.error.empty() && counts) {
-      const json& metrics = shown->answer.body;
-      poll.answers[id] = {{.run = checksum(id) + metrics.at("started_ms").get<EtcdRun>(),
-                           .latest_ms = ((metrics.at("date_s").get<int64_t>() + 1) * 1000) - asked_after_ms,
-                           .members_up = metrics.at("peers").get<size_t>() + 1},
-                          answered->answer.body};
-    }
-  }
-  --poll.asking;
-  poll.ended.notify();
-}
-
-Task<size_t> Session::list_members(net::Loop& loop) {
-  constexpr std::string_view kScheme = "http://";
-  const Answer answer = co_await call(loop, "/v3/cluster/member/list", json::object());
-  if (!answer.error.empty()) co_return 0;
-  const json members = answer.body.value("members", json::array());
-  std::vector<Contact> contacts;
-  // A file that names each member may do so through tunnels, which must not be bypassed.
-  for (const json& member : members.size() > config_.etcd.size() ? members : json::array()) {
-    for (const json& url : member.contains("clientURLs") ? member.at("clientURLs") : json::array()) {
-      if (const std::string text = url.is_string() ? url.get<std::string>() : ""; text.starts_with(kScheme))
-        contacts.push_back({text.substr(kScheme.size()), member_id_in(member, "ID")});
-    }
-  }
-  const std::scoped_lock lock(mutex_);
-  advertised_ = std::move(contacts);
-  co_return members.size();
-}
-
-std::optional<std::vector<Session::Contact>> Session::advertised() {
-  const std::scoped_lock lock(mutex_);
-  return advertised_;
 }
 
 // Returns nothing while a census is due.

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "etcd/http_client.h"
-#include "format/voters.h"
 #include "net/loop.h"
 
 namespace tessera::etcd {
@@ -32,38 +31,15 @@ class Session {
   // misbehaving. The request must therefore be safe to apply twice.
   Task<Answer> call(net::Loop& loop, std::string path, nlohmann::json request);
 
-  // Sends the request to every member, and asks each that answers about itself. See
-  // Coordinator::read_on_each_member().
-  using Answers = std::vector<std::pair<EtcdSighting, nlohmann::json>>;
-  Task<Answers> call_each(net::Loop& loop, std::string path, nlohmann::json request,
-                          std::vector<EtcdRun> enough, bool patient);
-
-  // Returns how many members etcd has, or 0 if it does not say. If the file has fewer addresses, call_each()
-  // then also uses those that the members advertise.
-  Task<size_t> list_members(net::Loop& loop);
-
   const Config& config() const { return config_; }
 
  private:
   class Race;
-  struct Poll {
-    Signal ended;
-    Time began;
-    size_t asking = 0;
-    std::map<std::string, Answers::value_type> answers;  // By member id.
-  };
-  struct Contact {
-    std::string address;
-    std::string id;  // Of the member that advertises it. Empty if it is from the file.
-  };
-
-  Task<> call_member(net::Loop& loop, Contact member, std::string path, std::string request, Poll& poll);
 
   // Yields the first answer of these members that comes from the etcd in use.
   Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members);
   Task<std::string> take_census(net::Loop& loop);
   std::vector<size_t> members_to_try();
-  std::optional<std::vector<Contact>> advertised();
   bool accept(size_t member, const nlohmann::json& body);
 
   const Config config_;
@@ -71,9 +47,8 @@ class Session {
 
   std::mutex mutex_;  // Guards what follows.
   size_t preferred_ = 0;
-  std::string cluster_id_;                          // Of the etcd in use. Empty while a census is due.
-  std::vector<std::string> cluster_ids_;            // As each member last gave it.
-  std::optional<std::vector<Contact>> advertised_;  // Once the members have been listed.
+  std::string cluster_id_;                // Of the etcd in use. Empty while a census is due.
+  std::vector<std::string> cluster_ids_;  // As each member last gave it.
 };
 
 }  // namespace tessera::etcd

@@ -22,7 +22,7 @@ struct Report {
   uint64_t lost_keys = 0;         // Whose records or slots were damaged on every copy.
   uint64_t counted = 0;           // 0 while a new keeper is still counting keys and live bytes.
   uint64_t full = 0;
-  uint64_t etcd_vote_at_risk = 0;  // The shard has etcd as a voter, and some keeper lacks a member of it.
+  uint64_t retired = 0;
 
   // Totals since this keeper took the shard.
   uint64_t logged_writes = 0;  // Records that it has taken from the log.

@@ -107,11 +107,10 @@ struct View {
   std::vector<Voter> voters;
   // While the voters change, a view must reach a quorum of these too. A keeper with an older view asks them.
   std::vector<Voter> former_voters;
-  // Most of these show that etcd has not gone back, and cast its vote, for the voters and the former ones.
-  std::vector<EtcdRun> etcd_runs;
-  std::vector<EtcdRun> former_etcd_runs;
-  uint64_t etcd_writes =
-      0;  // Of its key, with this one. etcd counts otherwise if the view was put back there.
+  // Keepers of 0.3 note the processes of etcd in these. Nothing else reads them.
+  std::vector<uint64_t> retired_runs;
+  std::vector<uint64_t> retired_former_runs;
+  uint64_t retired_writes = 0;
   // Hashes of the last few addresses that have left the spec. Old configuration files still list them.
   std::vector<uint32_t> former_addresses;
   std::vector<Copy> copies;  // The home, then the standbys.
@@ -163,7 +162,8 @@ struct View {
        losses_settled, scrubs_done, blind_loss, last_member, members, copies, retired, endings, spec);
     io(generation, voters, former_voters, former_addresses, scrubbed_at_ms, losses_without_backup, loss);
     io(unmarked_loss);
-    io(etcd_runs, former_etcd_runs, etcd_writes, unproven, origin, drafts);
+    io.retired(retired_runs, retired_former_runs, retired_writes);
+    io(unproven, origin, drafts);
   }
 };
 

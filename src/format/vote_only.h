@@ -8,6 +8,9 @@
 
 namespace tessera {
 
+// It holds only the directory, for which this is enough in any cluster.
+constexpr uint64_t kVoterBytes = 256 * kMiB;
+
 // Values of ServerSpec::memory_bytes that no server has.
 constexpr uint64_t kMarkOfVoter = 1;
 constexpr uint64_t kMarkOfLeavingVoter = 2;
@@ -35,5 +38,17 @@ inline void set_leaving(ServerSpec& server, bool leaves) {
     server.draining = leaves;
   }
 }
+
+// How many voters the group must add, each in a rack of its own, so that the loss of any m servers leaves a
+// majority, and so does that of as many racks as its data survives.
+uint32_t count_lacking_voters(const Spec& spec, uint32_t group);
+
+// Says so, with the step that mends it, if the group lacks any.
+std::optional<std::string> find_lack_of_votes(const Spec& spec, uint32_t group);
+// The same for the first group that does.
+std::optional<std::string> find_lack_of_votes(const Spec& spec);
+
+// Adds those that each group lacks. They have no addresses, and have racks if the group's servers do.
+void add_lacking_voters(Spec& spec);
 
 }  // namespace tessera

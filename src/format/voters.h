@@ -4,10 +4,8 @@
 // view that was ever acted on, whatever etcd says, and a client that hears from a majority learns that its
 // view has been replaced.
 //
-// A group of at most 2m servers has no majority left after m losses. There etcd holds the missing votes, so
-// two quorums may share nothing but etcd, and an old copy of etcd must not cast them again. A member that is
-// restored is a new process, so the votes belong to a majority of the processes that the view names. Naming
-// others is a change of voters.
+// Whatever loss a group's data survives must leave such a majority. A group that is too small for that adds
+// servers that only vote. See format/vote_only.h.
 #pragma once
 
 #include <algorithm>
@@ -19,51 +17,13 @@
 
 namespace tessera {
 
-// What may fail as one, a server or a rack, has this weight. The servers of a rack share it, and every
-// number up to 16 divides it.
+// No server weighs more than this. The servers of a rack may share it, and every number up to 16 divides it.
 constexpr uint32_t kWholeVote = 720720;
 // One voter has this much more, which breaks ties.
 constexpr uint32_t kCastingVote = 1;
-// Stands for etcd. No member has this id.
-constexpr uint32_t kEtcdVoter = 0;
-
-// One run of a member of etcd, known by the member's id and the time at which its process started.
-using EtcdRun = uint64_t;
-
-// What a member of etcd has shown of itself.
-struct EtcdSighting {
-  // Allows for clocks that are a little off.
-  static constexpr int64_t kMostLagMs = 3000;
-
-  EtcdRun run = 0;
-  int64_t latest_ms = 0;  // The most that its clock can have shown when the look began.
-  size_t members_up = 1;  // Itself, and those that it is connected to.
-
-  // A snapshot of a machine's memory brings back a run, but with the clock that it had then. Setting that
-  // clock makes it another run, since the kernel gives a start time as an offset from the present.
-  bool is_behind(int64_t cluster_ms_at_look) const {
-    return latest_ms + kMostLagMs < cluster_ms_at_look && !TESSERA_MUTANT(etcd_from_the_past_votes);
-  }
-};
-
-// The runs of those that are not behind, in order.
-inline std::vector<EtcdRun> runs_of(std::span<const EtcdSighting> members, int64_t cluster_ms_at_look) {
-  std::vector<EtcdRun> runs;
-  for (const EtcdSighting& member : members) {
-    if (!member.is_behind(cluster_ms_at_look)) runs.push_back(member.run);
-  }
-  std::ranges::sort(runs);
-  return runs;
-}
-
-inline size_t count_named(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
-  return std::ranges::count_if(named, [&](EtcdRun run) { return std::ranges::count(runs, run) != 0; });
-}
-
-// One named run would not do. It may have been cut off, and follow members that were restored since.
-inline bool are_most_of(std::span<const EtcdRun> runs, std::span<const EtcdRun> named) {
-  return 2 * count_named(runs, named) > named.size();
-}
+// Keepers of 0.3 list etcd under this id among the voters of a small group. No member has it, so it is absent
+// from every tally, and the next change of voters drops it.
+constexpr uint32_t kRetiredVoter = 0;
 
 struct Voter {
   uint32_t member = 0;
@@ -73,17 +33,32 @@ struct Voter {
   void fields(auto& io) { io(member, weight); }
 };
 
+// What racks with so many servers weigh, if none weighs more than `limit`.
+inline uint64_t weight_of_racks(std::span<const uint32_t> sizes, uint64_t limit) {
+  uint64_t total = 0;
+  for (const uint64_t size : sizes) total += std::min(size * kWholeVote, limit);
+  return total;
+}
+
+// The most that one of these racks may weigh. If the group weighs over 2m votes and no rack over m / r, then
+// any m servers and any r racks are a minority. This is the limit for the highest such r, if there is one.
+inline uint64_t limit_of_a_rack(std::span<const uint32_t> sizes, uint32_t m) {
+  const uint64_t losable = uint64_t{m} * kWholeVote;
+  for (uint32_t racks = m; racks > 0; --racks) {
+    if (weight_of_racks(sizes, losable / racks) > 2 * losable) return losable / racks;
+  }
+  return UINT64_MAX;
+}
+
 // The weight of the voters for whose member id `counts` holds, and of the others.
 class Tally {
  public:
-  Tally(std::span<const Voter> voters, auto counts, bool counts_etcd = true) {
-    for (const Voter& voter : voters)
-      ((voter.member == kEtcdVoter ? counts_etcd : counts(voter.member)) ? present_ : absent_) +=
-          voter.weight;
+  Tally(std::span<const Voter> voters, auto counts) {
+    for (const Voter& voter : voters) (counts(voter.member) ? present_ : absent_) += voter.weight;
   }
 
   bool is_unanimous() const { return absent_ == 0; }
-  bool is_quorum() const { return present_ > absent_; }
+  bool is_quorum() const { return present_ + (TESSERA_MUTANT(etcd_votes) ? kWholeVote : 0) > absent_; }
 
  private:
   uint64_t present_ = 0;

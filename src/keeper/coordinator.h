@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "format/voters.h"
+#include "format/spec.h"
 #include "verbs/env.h"
 
 namespace tessera {
@@ -20,17 +20,6 @@ class Coordinator {
     std::string key;
     std::string value;
     int64_t revision = 0;  // Of its last change.
-    uint64_t writes = 0;   // Since it was created.
-  };
-  struct Reading {
-    EtcdSighting member;
-    Entry entry;  // Its value is empty if the key is absent.
-  };
-  struct Holders {
-    std::vector<EtcdRun> runs;
-    std::vector<EtcdRun> behind;  // They hold it too, but their clocks are behind.
-    size_t answers = 0;           // Also of the runs that hold something else.
-    bool has_changed = false;     // In some run.
   };
 
   struct Pair {
@@ -51,34 +40,6 @@ class Coordinator {
   // A linearizable read, in key order. Empty on failure.
   virtual Task<std::optional<std::vector<Entry>>> list(std::string prefix) = 0;
 
-  // A linearizable read of one key through each member of etcd. A reading names the run that its member was
-  // in just afterwards, so a run that is known from before has served it. It ends once most of `enough` have
-  // answered. Unless it is `patient`, it also leaves out members that are much later than the first.
-  virtual Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> enough,
-                                                         bool patient) = 0;
-  // The members that work now.
-  Task<std::vector<EtcdSighting>> sight_members(bool patient = true, std::vector<EtcdRun> enough = {}) {
-    std::vector<EtcdSighting> members;
-    for (const Reading& reading : co_await read_on_each_member("trial", std::move(enough), patient))
-      members.push_back(reading.member);
-    co_return members;
-  }
-  // The runs in which the key has that value, and has been written just so often. `cluster_ms` is the time
-  // now.
-  Task<Holders> find_holders(Entry wanted, std::vector<EtcdRun> enough, int64_t cluster_ms) {
-    Holders holders;
-    for (const auto& [member, entry] : co_await read_on_each_member(wanted.key, std::move(enough), true)) {
-      ++holders.answers;
-      const bool holds = entry.value == wanted.value && entry.writes == wanted.writes;
-      holders.has_changed = holders.has_changed || !holds;
-      if (holds) (member.is_behind(cluster_ms) ? holders.behind : holders.runs).push_back(member.run);
-    }
-    co_return holders;
-  }
-
-  // 0 if etcd does not say.
-  virtual Task<size_t> count_members() = 0;
-
   // Makes all the changes at once, if every key holds what is expected. False if one did not, or if the
   // outcome is unknown. Revisions would not do: an etcd that has gone back gives them out a second time.
   virtual Task<bool> transact(Transaction transaction) = 0;
@@ -98,21 +59,9 @@ class Coordinator {
   virtual bool was_denied() const { return false; }
 };
 
-// A read through each member can time out behind the commits on a slow disk. It is made again, up to this
-// many times in all, if the runs that it found are too few and every answer came from one that was expected.
-constexpr int kMostReadsOfMembers = 3;
-inline bool lack_only_answers(std::span<const EtcdRun> runs, size_t answers,
-                              std::span<const EtcdRun> expected) {
-  return !expected.empty() && !are_most_of(runs, expected) && count_named(runs, expected) == answers;
-}
-
 // What a list() of one key found, as commit() expects it.
 inline std::string value_of(const std::vector<Coordinator::Entry>& entries) {
   return entries.empty() ? std::string() : entries.front().value;
-}
-
-inline uint64_t writes_of(const std::vector<Coordinator::Entry>& entries) {
-  return entries.empty() ? 0 : entries.front().writes;
 }
 
 // The keys. One list() of kControlPrefix returns the spec and the live keepers.

@@ -136,8 +136,7 @@ class Keeper::Impl {
     if (board_.take_shortage() || prober_.lacks_descriptors()) short_until_ = env_.now() + kAfterShortage;
     const bool can_tell = env_.now() >= short_until_ && pulses_->age() > pulses_->age_to_judge();
     etcd_.announce({can_tell ? blind_to : Heartbeat::kCannotTell, most_blind_spots_of_others(),
-                    pulses_->clock_error() / 1s, settings_.release,
-                    etcd_.lacks_a_member(pulses_->cluster_ms())});
+                    pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
     pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
@@ -267,8 +266,6 @@ class Keeper::Impl {
                                  .in_touch = !etcd_.problem(),
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
-                                 .etcd_runs = etcd_.runs(pulses_->cluster_ms()),
-                                 .etcd_members = etcd_.count_members(),
                                  .leads = workers_.contains(ShardId{0})};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.
@@ -289,9 +286,6 @@ class Keeper::Impl {
     const bool no_more_dead = before && std::ranges::includes(before->dead, cluster_health.dead);
     cluster_health.last_death = no_more_dead ? before->last_death : env_.now();
     pulses_->hurry(cluster_health.dead.size() < suspects_.size());
-    cluster_health.etcd_vote_at_risk =
-        etcd_.lacks_a_member(pulses_->cluster_ms()) ||
-        std::ranges::any_of(etcd_.other_keepers(), &Heartbeat::lacks_an_etcd_member);
     cluster_health.spec = spec;
     // An etcd that has gone back has views from before the loss, which would take it up a second time.
     if (etcd_.doubted() ||

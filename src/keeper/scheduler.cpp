@@ -293,8 +293,6 @@ void Scheduler::write_report() {
   report.index_slots = owner_.layout().slots();
   report.scrubs_done = view.scrubs_done;
   report.full = owner_.full() ? 1 : 0;
-  report.etcd_vote_at_risk =
-      votes(view, kEtcdVoter) && owner_.context().board.read()->etcd_vote_at_risk ? 1 : 0;
   report.written_at_ms = polled_at_ms_;
   owner_.link(owner_.home()).write(owner_.directory().report(owner_.shard()), bytes_of(report));
 }

@@ -1,6 +1,7 @@
 #include "keeper/shard_term.h"
 
 #include "base/check.h"
+#include "format/vote_only.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
 #include "keeper/failover/view_rules.h"
@@ -12,15 +13,16 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenComparisons = 5s;
-constexpr Duration kHoldersLast = 1s;
-// For members of etcd that could still prove a view. They do not answer during an election.
-constexpr Duration kLongestWaitForProof = 10s;
-constexpr Duration kBetweenTriesOfProof = 250ms;
 
 bool is_given_up(const View& view) { return view.copies.empty() && view.replayed_epoch != 0; }
 
 bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
+}
+
+std::string lack_of_votes_text(const View& view) {
+  const auto lack = find_lack_of_votes(view.spec, view.spec.shard_groups[view.shard]);
+  return lack ? "; " + *lack : "";
 }
 
 }  // namespace
@@ -49,10 +51,6 @@ Task<bool> ShardTerm::claim() {
     complain("its view in etcd has another format version, or belongs to another cluster");
     co_return false;
   }
-  // A view that was put back into a running etcd is as suspect as one from a restored etcd.
-  if (view->etcd_writes != writes_of(*entries) && !TESSERA_MUTANT(put_back_view_votes))
-    view->etcd_runs = view->former_etcd_runs = {};
-  view->etcd_writes = writes_of(*entries);
   const std::vector<uint32_t> paused_in =
       view->active || view->copies.empty() ? std::vector<uint32_t>() : groups_of(*view);
   if (!co_await servers_allow(*view)) co_return false;
@@ -93,7 +91,7 @@ Task<> ShardTerm::keep_comparing_with_etcd() {
     if (!entries || view_.drafts != 0) continue;
     const View stored = archive::decode<View>(value_of(*entries)).value_or(View{});
     // The next claim finds out what the servers say.
-    if (stored.revision < committed || stored.etcd_writes != writes_of(*entries)) certain_ = false;
+    if (stored.revision < committed) certain_ = false;
   }
 }
 
@@ -118,8 +116,7 @@ Task<bool> ShardTerm::servers_allow(View& view) {
   if (!witnesses.contradict(view)) {
     // A keeper that could not announce its view would only take the shard from one that can.
     if (!(view.voters.empty() ? witnesses.rule_out_a_lost_view() : witnesses.are_a_quorum())) {
-      complain("too few of its servers answer to be sure of its latest view");
-      tell_of_etcds_vote(view, health->etcd_runs);
+      complain("too few of its servers answer to be sure of its latest view" + lack_of_votes_text(view));
       co_return false;
     }
     co_return view.voters.empty() || witnesses.most_voters_remember() || co_await etcd_has_the_latest_spec();
@@ -159,7 +156,6 @@ Task<> ShardTerm::raise_doubt(std::string newer, std::string mark) {
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
   ++next.revision;
-  ++next.etcd_writes;
   if (publishable(next).size() > geometry_.view_bytes) {
     complain("its view no longer fits the servers' directories");
     co_return CommitResult::kInterrupted;
@@ -185,8 +181,6 @@ Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondi
   certain_ = true;
   pause_ = std::move(pause);
   stored_ = std::move(encoded);
-  holders_ = {};
-  proof_awaited_since_.reset();
   superseded_.push_back(replace_view(std::move(next)));
   published_ = false;
   co_return CommitResult::kDone;
@@ -201,9 +195,9 @@ Task<bool> ShardTerm::lost_permit(MovePermit::Precondition precondition) {
   co_return (entries && value_of(*entries) == stored_);
 }
 
-bool ShardTerm::has_quorum(const View& view, const ClusterHealth& health,
-                           const std::function<bool(const Member&)>& counts) const {
-  return is_quorum(view, health, [&](const Member& member) { return presence_of(member, counts(member)); });
+bool ShardTerm::has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const {
+  return is_quorum(view, *context_.board.read(),
+                   [&](const Member& member) { return presence_of(member, counts(member)); });
 }
 
 Presence ShardTerm::presence_of(const Member& member, bool counts) const {
@@ -212,35 +206,17 @@ Presence ShardTerm::presence_of(const Member& member, bool counts) const {
                                         : Presence::kMissing;
 }
 
-bool ShardTerm::holds_quorum(const View& view, const ClusterHealth& health) {
-  if (has_quorum(view, health, std::bind_front(&ShardTerm::is_held, this))) {
-    vote_missed_since_.reset();
-    return true;
-  }
+bool ShardTerm::holds_quorum(const View& view) {
+  if (has_quorum(view, std::bind_front(&ShardTerm::is_held, this))) return true;
   TESSERA_PROBE("no quorum of voters");
-  complain("too few of its servers answer, so its view cannot change; it waits for most of its group");
-  tell_of_etcds_vote(view, health.etcd_runs);
+  complain("too few of its servers answer, so its view cannot change; it waits for most of its group" +
+           lack_of_votes_text(view));
   return false;
 }
 
-// A run that the view does not name shows a restart. One that is missing may only have been slow to answer.
-void ShardTerm::tell_of_etcds_vote(const View& view, std::span<const EtcdRun> runs) {
-  if (!context_.board.read()->in_touch || !etcd_has_lost_its_vote(view, runs))
-    return vote_missed_since_.reset();
-  if (!vote_missed_since_) vote_missed_since_ = env().now();
-  if (count_named(runs, oldest_runs(view)) < runs.size() ||
-      env().now() >= *vote_missed_since_ + kLongestWaitForProof)
-    complain(kEtcdHasLostItsVote);
+bool ShardTerm::voters_are_due() const {
+  return spread_ && !has_due_voters(view_, context_.board.read()->contested);
 }
-
-// A draft names no other runs of etcd, since none of them has seen it.
-ClusterHealth ShardTerm::health_for_election() const {
-  ClusterHealth health = *context_.board.read();
-  if (lacks_etcd()) std::tie(health.etcd_runs, health.etcd_members) = std::pair(view_.etcd_runs, 0);
-  return health;
-}
-
-bool ShardTerm::voters_are_due() const { return spread_ && !has_due_voters(view_, health_for_election()); }
 
 Task<bool> ShardTerm::commit(View next) {
   co_return co_await commit(std::move(next), {}) == CommitResult::kDone;
@@ -266,12 +242,11 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
 Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Precondition precondition) {
   next.generation = view_.generation.next(env().random());
   next.origin = {view_.term, next.revision + 1};
-  next.etcd_writes = view_.etcd_writes;
-  pass_on_votes(view_, spread_, health_for_election(), next);
+  pass_on_votes(view_, spread_, context_.board.read()->contested, next);
   if (lacks_etcd() && !holds_enough_for_draft(next, view_)) co_return CommitResult::kInterrupted;
   // A view that cannot be announced would only hold up the next.
   if (next.voters.empty()) co_return CommitResult::kInterrupted;
-  if (!holds_quorum(next, co_await with_etcds_vote(next))) co_return CommitResult::kInterrupted;
+  if (!holds_quorum(next)) co_return CommitResult::kInterrupted;
   if (!view_.unproven && !next.unproven && !co_await prove()) co_return CommitResult::kInterrupted;
   if (view_.active && !next.active && !next.stranded && !next.copies.empty() && has_every_copy(next)) {
     planned_pause_ = context_.board.begin_pause();
@@ -307,71 +282,23 @@ Task<bool> ShardTerm::draft(View next) {
 bool ShardTerm::holds_enough_for_draft(const View& draft, const View& before) {
   const auto is_held = [this](uint32_t member) { return if_up(member) != nullptr; };
   const auto are_most = [&](const std::vector<Voter>& voters) {
-    return Tally(voters, is_held, false).is_quorum() || TESSERA_MUTANT(draft_without_quorum);
+    return Tally(voters, is_held).is_quorum() || TESSERA_MUTANT(draft_without_quorum);
   };
   return are_most(draft.voters) && (draft.former_voters.empty() || are_most(draft.former_voters)) &&
          std::ranges::all_of(draft.copies, is_held, &Copy::member) &&
          std::ranges::all_of(before.copies, is_held, &Copy::member);
 }
 
-// Returns the board's health, but with only those runs of etcd that have the present view now, if this quorum
-// needs any. etcd may have been restored since the board was posted.
-Task<ClusterHealth> ShardTerm::with_etcds_vote(const View& view) {
-  ClusterHealth health = *context_.board.read();
-  const auto is_held = std::bind_front(&ShardTerm::is_held, this);
-  if (!has_quorum(view, health, is_held)) co_return health;
-  health.etcd_runs.clear();
-  if (has_quorum(view, health, is_held)) co_return health;
-  // While the runs change, it takes most of both sets.
-  const auto enough = oldest_runs(view) == view.etcd_runs ? view.etcd_runs : std::vector<EtcdRun>();
-  health.etcd_runs = (co_await find_holders(enough)).runs;
-  co_return health;
-}
-
-Task<Coordinator::Holders> ShardTerm::find_holders(std::vector<EtcdRun> enough) {
-  if (TESSERA_MUTANT(runs_as_last_seen)) co_return Coordinator::Holders{context_.board.read()->etcd_runs};
-  const uint64_t asked_about = view_.revision;
-  // A commit that follows an announcement asks the same again. Its own announcement asks afresh.
-  if (announced_ && env().now() < holders_until_ && are_most_of(holders_.runs, enough)) co_return holders_;
-  Coordinator::Holders holders;
-  for (int reads = 0; reads < kMostReadsOfMembers; ++reads) {
-    holders = co_await context_.coordinator.find_holders(
-        {.key = view_key(shard_), .value = stored_, .writes = view_.etcd_writes}, enough, cluster_ms());
-    if (view_.revision != asked_about) co_return Coordinator::Holders();
-    const auto health = context_.board.read();
-    if (!lack_only_answers(holders.runs, holders.answers, enough) || !health->in_touch || health->doubted ||
-        disturbed())
-      break;
-  }
-  // Another keeper may have begun a term and left. No commit would fail to show that, since none is tried.
-  if (holders.has_changed) certain_ = false;
-  holders_until_ = env().now() + kHoldersLast;
-  co_return holders_ = holders;
-}
-
-// Whether the servers or etcd show that the shard has never gone on from this view. If they cannot, it marks
-// the view as unproven.
+// Whether the servers show that the shard has never gone on from this view. If they cannot, it marks the view
+// as unproven.
 Task<bool> ShardTerm::prove() {
   View view = view_;
   if (outvoted_rivals_of_ == view.generation.promise()) view.former_voters.clear();
-  if (!rests_on_etcd(view, [this](const Member& member) { return presence_of(member, is_held(member)); }))
+  if (!may_have_gone_on(view, [this](const Member& member) { return presence_of(member, is_held(member)); }))
     co_return true;
-  const std::vector<EtcdRun> named = oldest_runs(view);
-  if (!named.empty()) {
-    if (env().now() < next_proof_at_) co_return false;
-    const Coordinator::Holders holders = co_await find_holders(named);
-    if (are_most_of(holders.runs, named)) co_return true;
-    next_proof_at_ = env().now() + kBetweenTriesOfProof;
-    if (holders.answers == 0 || !certain_) co_return false;
-    if (!proof_awaited_since_) proof_awaited_since_ = env().now();
-    const size_t disowning =
-        holders.answers - count_named(holders.runs, named) - count_named(holders.behind, named);
-    if (2 * disowning < named.size() && env().now() < *proof_awaited_since_ + kLongestWaitForProof)
-      co_return false;
-  }
   complain(
-      "etcd and half of its servers or more have restarted or died, so its view may be out of date; see "
-      "`tessera accept-loss`");
+      "most of its servers have restarted or died, so its view may be out of date; see `tessera "
+      "accept-loss`");
   View marked = view_;
   marked.unproven = marked.stranded = true;
   co_await commit_as_it_is(std::move(marked), {});
@@ -382,8 +309,7 @@ Task<bool> ShardTerm::prove() {
 Task<bool> ShardTerm::announce() {
   if (announced_) co_return true;
   if (view_.drafts != 0) co_return announced_ = co_await announce_draft();
-  const ClusterHealth health = co_await with_etcds_vote(view_);
-  if (deposed() || !holds_quorum(view_, health)) co_return false;
+  if (deposed() || !holds_quorum(view_)) co_return false;
   const Word promise = view_.generation.promise();
   Round round;
   for (const Member& member : view_.members) {
@@ -395,10 +321,8 @@ Task<bool> ShardTerm::announce() {
   const auto has_heard = [this](uint32_t id) {
     return view_.member(id) != nullptr && is_held(*view_.member(id));
   };
-  if (Tally(view_.former_voters, has_heard, are_most_of(health.etcd_runs, view_.former_etcd_runs))
-          .is_quorum())
-    outvoted_rivals_of_ = promise;
-  co_return announced_ = holds_quorum(view_, health);
+  if (Tally(view_.former_voters, has_heard).is_quorum()) outvoted_rivals_of_ = promise;
+  co_return announced_ = holds_quorum(view_);
 }
 
 // The promise words stay as they are, because a draft that falls short must not look like a loss in etcd.
@@ -458,8 +382,8 @@ Task<bool> ShardTerm::publish() {
     }
   }
   co_await round;
-  spread_ = spread_ || has_quorum(view_, *context_.board.read(),
-                                  [this](const Member& member) { return if_up(member.id) != nullptr; });
+  spread_ =
+      spread_ || has_quorum(view_, [this](const Member& member) { return if_up(member.id) != nullptr; });
   // Any other member is told when it is next taken over.
   published_ = std::ranges::all_of(
       view_.copies, [&](const Copy& copy) { return !view_.is_up(copy.member) || reaches(copy); });

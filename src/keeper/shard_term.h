@@ -81,15 +81,10 @@ class ShardTerm final : public ShardOwner {
   Task<bool> etcd_has_the_latest_spec();
   Task<> raise_doubt(std::string newer, std::string mark);
   // Of the voters, counting those for which `counts` holds.
-  bool has_quorum(const View& view, const ClusterHealth& health,
-                  const std::function<bool(const Member&)>& counts) const;
+  bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
-  ClusterHealth health_for_election() const;
-  bool holds_quorum(const View& view, const ClusterHealth& health);
-  void tell_of_etcds_vote(const View& view, std::span<const EtcdRun> runs);
+  bool holds_quorum(const View& view);
   Presence presence_of(const Member& member, bool counts) const;
-  Task<Coordinator::Holders> find_holders(std::vector<EtcdRun> enough);
-  Task<ClusterHealth> with_etcds_vote(const View& view);
   Task<bool> prove();
   Task<bool> announce();
   Task<bool> announce_draft();
@@ -112,11 +107,6 @@ class ShardTerm final : public ShardOwner {
   std::string stored_spec_;              // Likewise, while it has no view of the shard.
   std::optional<Pause> pause_;           // Likewise, once this term has written it.
   std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
-  Coordinator::Holders holders_;         // Of the view, as etcd last showed.
-  Time holders_until_;
-  std::optional<Time> proof_awaited_since_;
-  Time next_proof_at_;
-  std::optional<Time> vote_missed_since_;
   Word outvoted_rivals_of_;  // A generation that a quorum of its former voters has heard of, so it has no
                              // rival.
   View before_draft_;        // The view that the present one follows, if that is a draft.

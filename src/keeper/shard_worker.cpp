@@ -1,6 +1,7 @@
 #include "keeper/shard_worker.h"
 
 #include "base/check.h"
+#include "format/vote_only.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
 #include "keeper/failover/failover.h"
@@ -179,7 +180,7 @@ class Worker final : public KeeperHost::Running {
     std::erase_if(next.members, [&](const Member& member) {
       if (votes(next, member.id)) return false;
       const ServerSpec& server = *next.spec.find(member.address);
-      const bool draining = server.draining && !TESSERA_MUTANT(use_drained);
+      const bool draining = is_leaving(server) && !TESSERA_MUTANT(use_drained);
       if (server.group == next.spec.shard_groups[next.shard] && !draining) return false;
       // If this commit's outcome is unknown, folding goes on under the present view, which must not use it.
       if (is_eligible(owner_.view(), member.id)) return false;

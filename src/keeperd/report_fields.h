@@ -32,8 +32,6 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"lost_keys", &Report::lost_keys, "Keys whose records or slots were damaged on every copy."},
     {"counted", &Report::counted, "0 while a new keeper is still counting keys and live bytes."},
     {"full", &Report::full, "Above 0 while puts are refused for lack of memory."},
-    {"etcd_vote_at_risk", &Report::etcd_vote_at_risk,
-     "Above 0 while a small group needs etcd's vote, and a keeper cannot use one of its members."},
     {"logged_writes", &Report::logged_writes, "Writes, counted as they are folded.", true},
     {"folded_bytes", &Report::folded_bytes, "Bytes moved from the log into stripes.", true},
     {"cleaned_bytes", &Report::cleaned_bytes, "Bytes moved from stripes into stripes.", true},
@@ -43,6 +41,7 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"clients_cut", &Report::clients_cut, "Clients cut for holding a chunk of the log open.", true},
     {"failovers", &Report::failovers, "Failovers.", true},
 });
-static_assert((kReportFields.size() + 1) * sizeof(uint64_t) == sizeof(Report), "list every field above");
+// The time and the retired field are not listed.
+static_assert((kReportFields.size() + 2) * sizeof(uint64_t) == sizeof(Report), "list every field above");
 
 }  // namespace tessera::keeper

@@ -8,6 +8,8 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "format/vote_only.h"
+
 namespace tessera::local {
 namespace {
 
@@ -27,7 +29,7 @@ constexpr int kExitLimitMs = 60'000;
 constexpr int kDyingLimitMs = 2000;
 
 bool is_node_name(const std::string& name) {
-  return name.size() <= 16 && std::regex_match(name, std::regex(R"(etcd|(memd|keeper)-(0|[1-9]\d*))"));
+  return name.size() <= 16 && std::regex_match(name, std::regex(R"(etcd|(memd|voter|keeper)-(0|[1-9]\d*))"));
 }
 
 // Readers see the whole file or none of it.
@@ -64,6 +66,16 @@ std::string last_line(const fs::path& path) {
 }
 
 }  // namespace
+
+std::vector<std::string> nodes_of(const std::vector<ServerSpec>& servers) {
+  std::map<std::string, size_t> counts;
+  std::vector<std::string> nodes;
+  for (const ServerSpec& server : servers) {
+    const std::string kind = only_votes(server) ? "voter-" : "memd-";
+    nodes.push_back(kind + std::to_string(counts[kind]++));
+  }
+  return nodes;
+}
 
 ClusterDir::ClusterDir(const fs::path& path)
     : path_(fs::canonical(path)),
@@ -135,8 +147,9 @@ Config ClusterDir::lay_out(std::vector<ServerSpec> servers, const MemoryServerFl
   };
   Config config{.etcd = {way_to("etcd")}, .secret_file = "secret"};
   config.client.secret = new_secret();
+  const std::vector<std::string> names = nodes_of(servers);
   for (size_t i = 0; i < servers.size(); ++i) {
-    servers[i].address = way_to("memd-" + std::to_string(i));
+    servers[i].address = way_to(names[i]);
     config.client.servers.push_back(servers[i].address);
   }
   config.servers = std::move(servers);
@@ -156,9 +169,11 @@ std::string ClusterDir::address_of(const std::string& node) {
 }
 
 std::vector<std::string> ClusterDir::command_of(const std::string& node, const std::string& address) const {
-  const json settings = read_json(path_ / kSettings);
+  json settings = read_json(path_ / kSettings);
+  if (node.starts_with("voter"))
+    settings.update({{"memory_bytes", kVoterBytes}, {"prefault", false}, {"spin_us", 0}});
   const fs::path self = fs::read_symlink("/proc/self/exe");
-  if (node.starts_with("memd")) {
+  if (node.starts_with("memd") || node.starts_with("voter")) {
     return {self.parent_path() / "tessera-memd",
             "--listen=" + address,
             "--memory=" + settings.at("memory_bytes").dump(),
@@ -187,7 +202,7 @@ std::vector<std::string> ClusterDir::command_of(const std::string& node, const s
 
 std::string ClusterDir::launch(const std::string& node) {
   if (!is_node_name(node)) {
-    throw std::invalid_argument("a node is called etcd, memd-N or keeper-N");
+    throw std::invalid_argument("a node is called etcd, memd-N, voter-N or keeper-N");
   }
   if (const std::optional<Daemon> old = find(node); old && !old->wait(kDyingLimitMs)) {
     throw std::invalid_argument(node + " is running");

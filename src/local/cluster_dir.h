@@ -6,7 +6,7 @@
 //   pids/NAME.pid, logs/NAME.log, etcd/
 //   sockets/               where etcd listens; only the owner may enter
 //
-// A node's name is "etcd", "memd-N" or "keeper-N".
+// A node's name is "etcd", "memd-N", "voter-N" or "keeper-N".
 #pragma once
 
 #include <map>
@@ -24,6 +24,9 @@ struct MemoryServerFlags {
   bool prefault = false;
   uint32_t spin_us = 0;
 };
+
+// The name of each server's node.
+std::vector<std::string> nodes_of(const std::vector<ServerSpec>& servers);
 
 class ClusterDir {
  public:

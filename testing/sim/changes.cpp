@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "format/vote_only.h"
+
 namespace tessera::sim {
 namespace {
 
@@ -37,7 +39,7 @@ Task<> Changes::make_all(std::vector<Change> changes) {
 Task<> Changes::make(Change change) {
   switch (change) {
     case kAddServer:
-      return add_servers(dice_.among(spec_.servers).group, 1);
+      return add_servers(dice_.among(spec_.servers).group, 1, dice_.one_in(6));
     case kAddGroup:
       if (count_groups(spec_) >= spec_.geometry.shards) return retune();
       return add_servers(count_groups(spec_), spec_.geometry.least_servers());
@@ -50,6 +52,8 @@ Task<> Changes::make(Change change) {
       return retune();
     case kScrub:
       return scrub();
+    case kSplitAndLoseEtcd:
+      return split_and_lose_etcd();
     default:
       return lose_etcd();
   }
@@ -69,11 +73,16 @@ Task<> Changes::edit(std::function<void(Spec&)> change) {
   }
 }
 
-Task<> Changes::add_servers(uint32_t group, uint32_t count) {
+Task<> Changes::add_servers(uint32_t group, uint32_t count, bool as_voters) {
   std::vector<ServerSpec> added;
   added.reserve(count);
-  while (added.size() < count) added.push_back(cluster_.add_server({.group = group}).role);
-  world_.trace(Detail::kEvents, "operator: add {} servers to group {}", count, group);
+  const ServerSpec role{.group = group};
+  while (added.size() < count) added.push_back(cluster_.add_server(as_voters ? as_voter(role) : role).role);
+  Spec grown = spec_;
+  grown.servers.insert(grown.servers.end(), added.begin(), added.end());
+  for (uint32_t left = count_lacking_voters(grown, group); left > 0; --left)
+    added.push_back(cluster_.add_server(as_voter(role)).role);
+  world_.trace(Detail::kEvents, "operator: add {} servers to group {}", added.size(), group);
   co_await edit([&](Spec& spec) {
     if (spec.find(added.front().address) == nullptr)
       spec.servers.insert(spec.servers.end(), added.begin(), added.end());
@@ -180,6 +189,44 @@ Task<> Changes::lose_etcd() {
   world_.trace(Detail::kEvents, "etcd {}", has_backup ? "is restored from an old copy" : "loses its disk");
   cluster_.etcd.restore(has_backup ? backup_ : Etcd::Disk());
   co_await sleep_for(cluster_.operator_thread, dice_.any_scale(5ms, 3s));
+  co_await mend_etcd();
+}
+
+// The keepers go on with one side. Then etcd forgets that, and new keepers reach only the other.
+Task<> Changes::split_and_lose_etcd() {
+  const Etcd::Disk before = cluster_.etcd.disk();
+  std::array<std::vector<Machine*>, 2> sides;
+  const uint64_t first = dice_.below(2);
+  for (ServerProcess& server : cluster_.servers)
+    sides.at((first + sides[0].size() + sides[1].size() + (dice_.one_in(6) ? 1 : 0)) % 2)
+        .push_back(&server.machine);
+  const auto cut_off = [&](const Process& caller, size_t side, bool cut) {
+    for (const Machine* server : sides.at(side))
+      cut ? cluster_.network.block(caller.machine, *server)
+          : cluster_.network.unblock(caller.machine, *server);
+  };
+  const size_t clients = cluster_.clients.size();
+  const auto part_clients = [&](bool cut) {
+    for (size_t index = 0; index < clients; ++index) cut_off(cluster_.clients[index], index % 2, cut);
+  };
+  part_clients(true);
+  for (const size_t side : {0, 1}) {
+    world_.trace(Detail::kEvents, "the keepers are cut off from {} servers", sides.at(side).size());
+    for (const KeeperProcess& keeper : cluster_.keepers) cut_off(keeper, side, true);
+    co_await sleep_for(cluster_.operator_thread, dice_.between(1s, 6s));
+    for (KeeperProcess& keeper : cluster_.keepers) {
+      cut_off(keeper, side, false);
+      if (side != 0 || !keeper.running()) continue;
+      keeper.kill();
+      keeper.start();
+    }
+    if (side == 0) cluster_.etcd.restore(before);
+  }
+  part_clients(false);
+  co_await mend_etcd();
+}
+
+Task<> Changes::mend_etcd() {
   co_await recover_etcd();
   cluster_.spawn(heed_keepers());
   // The servers may not have heard of the last change, so the operator makes it again.

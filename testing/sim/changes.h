@@ -18,7 +18,7 @@ class Changes {
   Task<> make(Change change);
   // Tries until it has worked. It may be applied more than once.
   Task<> edit(std::function<void(Spec&)> change);
-  Task<> add_servers(uint32_t group, uint32_t count);
+  Task<> add_servers(uint32_t group, uint32_t count, bool as_voters = false);
   Task<> drain();
   // Undoes the drain of these servers, and then asks for it again.
   Task<> meddle(Addresses addresses);
@@ -29,6 +29,8 @@ class Changes {
   Task<> retune();
   Task<> scrub();
   Task<> lose_etcd();
+  Task<> split_and_lose_etcd();
+  Task<> mend_etcd();
   Task<> recover_etcd(Assurances assurances = {});
   Task<> heed_keepers();
 

@@ -4,12 +4,21 @@
 #include "checker/checker.h"
 #include "format/archive.h"
 #include "format/hash.h"
+#include "format/vote_only.h"
 #include "sim/audit.h"
 
 namespace tessera::sim {
+namespace {
+
+Layout with_its_voters(Layout layout) {
+  add_lacking_voters(layout.spec);
+  return layout;
+}
+
+}  // namespace
 
 Cluster::Cluster(uint64_t seed, Layout its_layout, Detail detail)
-    : layout(std::move(its_layout)),
+    : layout(with_its_voters(std::move(its_layout))),
       world(seed, detail),
       network(world, layout.weather),
       operator_thread(network.add_machine("operator").new_thread()),
@@ -65,7 +74,7 @@ ServerProcess& Cluster::add_server(ServerSpec role) {
   Machine& machine = network.add_machine(fmt::format("s{}:1", servers.size()));
   servers.emplace_back(machine, layout.region_bytes, layout.turn_bytes, layout.interleave_odds).start();
   role.address = machine.name;
-  role.memory_bytes = layout.region_bytes;
+  if (!only_votes(role)) role.memory_bytes = layout.region_bytes;
   role.host = servers.back().host();
   servers.back().role = std::move(role);
   return servers.back();
@@ -154,8 +163,10 @@ std::string describe(const ClusterStatus& status) {
   for (const ServerStatus& server : status.servers) {
     text += fmt::format("  {} group {} rack '{}'{}{}{}{} allocated {}\n", server.address, server.group,
                         server.rack, server.reachable ? "" : " unreachable", server.joined ? "" : " unjoined",
-                        server.draining ? " draining" : "", server.holds_data ? "" : " empty",
-                        server.allocated_bytes);
+                        server.draining ? " draining"
+                        : server.voter  ? " voter"
+                                        : "",
+                        server.holds_data ? "" : " empty", server.allocated_bytes);
   }
   for (const ShardStatus& shard : status.shards) {
     const Report& report = shard.report;

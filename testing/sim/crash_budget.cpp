@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/ok_to_stop.h"
+#include "format/vote_only.h"
 
 namespace tessera::sim {
 
@@ -69,14 +70,17 @@ Task<bool> CrashBudget::spend_if_cleared(ServerProcess& server) {
 void CrashBudget::note(const View& view) {
   uint32_t servers = 0;
   std::set<std::string> domains;
+  std::set<std::string> voting_domains;
   for (const Member& member : view.members) {
     const ServerSpec* server = view.spec.find(member.address);
-    if (!member.up || server->draining || server->group != view.spec.shard_groups[view.shard]) continue;
+    if (!member.up || is_leaving(*server) || server->group != view.spec.shard_groups[view.shard]) continue;
+    voting_domains.insert(member.failure_domain());
+    if (only_votes(*server)) continue;
     ++servers;
     domains.insert(member.failure_domain());
   }
   const Geometry& geometry = view.geometry();
-  if (domains.size() >= geometry.columns()) return;
+  if (domains.size() >= geometry.columns() && voting_domains.size() >= geometry.least_votes()) return;
   ++changes_;
   Debt& debt = debts_[view.shard];
   debt.crowded = true;

@@ -23,34 +23,11 @@ class Etcd::Client final : public Coordinator {
         [&etcd = etcd_, prefix = std::move(prefix)] { return etcd.list(prefix); });
   }
 
-  Task<std::vector<Reading>> read_on_each_member(std::string key, std::vector<EtcdRun> /*enough*/,
-                                                 bool /*patient*/) override {
-    const std::function<std::optional<Reading>()> read = [&etcd = etcd_, key] {
-      const std::vector<Entry> found = etcd.list(key);
-      return Reading{{.run = etcd.run_, .latest_ms = etcd.machine_.wall_ms()},
-                     found.empty() ? Entry{key} : found.front()};
-    };
-    const auto reading = co_await call(read);
-    std::vector<Reading> readings;
-    for (size_t member = 0; reading && member < etcd_.members; ++member)
-      readings.emplace_back(*reading).member.run += member << 32;
-    uint32_t& short_ones =
-        key.starts_with(kViewPrefix) ? etcd_.trouble.short_reads : etcd_.trouble.short_looks;
-    if (short_ones > 0) {
-      --short_ones;
-      readings.resize(readings.size() - std::min<size_t>(readings.size(), 2));
-      co_await sleep_for(thread_, kCallLimit);
-    }
-    co_return readings;
-  }
-
   Task<bool> transact(Transaction transaction) override {
     return answered(call<bool>([&etcd = etcd_, transaction = std::move(transaction)] {
       return !etcd.trouble.full && etcd.transact(transaction) ? std::optional(true) : std::nullopt;
     }));
   }
-
-  Task<size_t> count_members() override { co_return etcd_.members; }
 
   Task<bool> could_commit() override {
     return answered(
@@ -129,7 +106,7 @@ std::vector<Coordinator::Entry> Etcd::list(const std::string& prefix) {
       machine_.world.trace(Detail::kEvents, "etcd: the lease of {} lapses", at->first);
       at = disk_.items.erase(at);
     } else {
-      entries.push_back({at->first, item.value, item.revision, item.writes});
+      entries.push_back({at->first, item.value, item.revision});
       ++at;
     }
   }
@@ -150,7 +127,7 @@ bool Etcd::transact(const Coordinator::Transaction& transaction) {
   ++disk_.revision;
   for (const auto& [key, value] : transaction.puts) {
     Item& item = disk_.items[key];
-    item = {value, disk_.revision, machine_.world.now(), {}, {}, item.writes + 1};
+    item = {value, disk_.revision, machine_.world.now()};
   }
   for (const std::string& key : transaction.erases) disk_.items.erase(key);
   if (on_commit) {

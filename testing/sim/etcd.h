@@ -16,7 +16,6 @@ class Etcd {
     Duration committed_at{};
     Duration ttl{};  // Zero: it has no lease.
     Duration lapses_at{};
-    uint64_t writes = 0;
   };
   struct Disk {
     std::map<std::string, Item> items;
@@ -29,9 +28,6 @@ class Etcd {
     uint32_t late_odds = 0;  // A request is applied up to seconds late, maybe after its caller gave up.
     Duration slowness{};     // Added to every request.
     bool full = false;       // It refuses transactions, and still answers reads and renews leases.
-    // For so many of the next reads of a view through each member, the last two members are too slow.
-    uint32_t short_reads = 0;
-    uint32_t short_looks = 0;  // The same for the reads that only look for the members.
   };
 
   explicit Etcd(Network& network) : machine_(network.add_machine("etcd")) {}
@@ -41,22 +37,17 @@ class Etcd {
   std::unique_ptr<Coordinator> connect(Thread& thread);
 
   const Disk& disk() const { return disk_; }
-  // As a new process, which requests on their way to the old one never reach.
+  // Requests that are on their way are lost. Nothing else shows it, so this stands for a snapshot of its
+  // machine's memory, with a clock that stays right, as well as for an old copy of its disk.
   void restore(Disk copy) {
-    revert(std::move(copy));
-    ++run_;
-  }
-  void restart() { restore(disk_); }
-  // As the same process, from a snapshot of its machine's memory. Its clock stays right.
-  void revert(Disk copy) {
     disk_ = std::move(copy);
     ++restores_;
   }
+  void restart() { restore(disk_); }
   // As a new leader does.
   void restart_leases();
 
   Trouble trouble;
-  size_t members = 1;  // They share one machine, and restart together.
   // For each key that a transaction has put, once all of it is applied.
   std::function<void(const std::string& key, const std::string& value)> on_commit;
 
@@ -70,7 +61,6 @@ class Etcd {
   Machine& machine_;
   Disk disk_;
   uint32_t restores_ = 0;
-  EtcdRun run_ = 1;
 };
 
 }  // namespace tessera::sim

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "format/record.h"
+#include "format/vote_only.h"
 
 namespace tessera::sim {
 namespace {
@@ -20,6 +21,8 @@ std::vector<ServerSpec> draw_servers(Dice& dice, const Geometry& geometry, uint3
       const ServerSpec server{.rack = has_racks ? fmt::format("r{}.{}", group, domain) : "", .group = group};
       servers.insert(servers.end(), has_racks && dice.one_in(3) ? 2 : 1, server);
     }
+    // The Cluster adds those that a group needs.
+    if (dice.one_in(8)) servers.push_back(as_voter({.group = group}));
   }
   return servers;
 }

@@ -56,7 +56,17 @@ enum Fault : uint8_t {
   kFaultKinds
 };
 
-enum Change : uint8_t { kAddServer, kAddGroup, kDrain, kRetune, kScrub, kLoseEtcd, kChangeKinds, kUpgrade };
+enum Change : uint8_t {
+  kAddServer,
+  kAddGroup,
+  kDrain,
+  kRetune,
+  kScrub,
+  kLoseEtcd,
+  kSplitAndLoseEtcd,
+  kChangeKinds,
+  kUpgrade
+};
 
 struct FaultPlan {
   std::array<uint32_t, kFaultKinds> weights{};

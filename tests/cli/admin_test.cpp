@@ -241,11 +241,15 @@ TEST(Admin, TheRunbookBringsBackWhatTwoDeadServersHeld) {
   data.verify();
 }
 
-TEST(Admin, ASilentMajorityIsGivenUpOnlyOnceItIsSaidToBeSwitchedOff) {
-  const LocalCluster cluster({"--servers", "3", "--code", "2+1"});
-  for (const char* node : {"memd-0", "memd-1"}) cluster.stop(node);
+// Stops two of three servers and adds two others. Returns how accept-loss ends once it has all its flags.
+Ran give_up_a_silent_majority(const LocalCluster& cluster, bool spares_the_standby) {
+  const json shard = cluster.status().at("shards").at(0);
+  for (const char* node : {"memd-0", "memd-1", "memd-2"}) {
+    const bool is_standby = node == cluster.node_at(shard.at("standbys").at(0));
+    if (node == cluster.node_at(shard.at("home")) || is_standby != spares_the_standby) cluster.stop(node);
+  }
   for (const char* node : {"memd-3", "memd-4"}) cluster.start(node);
-  ASSERT_THAT(
+  EXPECT_THAT(
       cluster.tessera({"add-server", cluster.address("memd-3"), cluster.address("memd-4"), "--no-wait"}),
       succeeds());
   cluster.wait_for([](const json& now) { return now.at("shards").at(0).at("lacks_quorum") == true; });
@@ -253,8 +257,23 @@ TEST(Admin, ASilentMajorityIsGivenUpOnlyOnceItIsSaidToBeSwitchedOff) {
   Arguments accept = {"accept-loss", "--yes", "--no-backup", "--timeout-s", "60"};
   EXPECT_THAT(cluster.tessera(accept), ends_with(1, "add --switched-off"));
   accept.emplace_back("--switched-off");
-  EXPECT_THAT(cluster.tessera(accept), succeeds());
+  return cluster.tessera(accept);
+}
+
+TEST(Admin, ASilentMajorityIsGivenUpOnlyOnceItIsSaidToBeSwitchedOff) {
+  const LocalCluster cluster({"--servers", "3", "--code", "2+1", "--shards", "1"});
+  EXPECT_THAT(give_up_a_silent_majority(cluster, false), succeeds());
   EXPECT_THAT(cluster.tessera({"put", "k", "v"}), succeeds());
+}
+
+TEST(Admin, ACopyThatOutlivesTheMajorityServesOnlyOnTheOperatorsWord) {
+  const LocalCluster cluster({"--servers", "3", "--code", "2+1", "--shards", "1", "--fold-paused", "1"});
+  ASSERT_THAT(cluster.tessera({"put", "k", "v"}), succeeds());
+  const Ran accepted = give_up_a_silent_majority(cluster, true);
+  EXPECT_THAT(accepted, ends_with(1, "have been kept"));
+  EXPECT_THAT(accepted.out, HasSubstr("A copy is left"));
+  EXPECT_THAT(cluster.tessera({"recover-etcd", "--force", "--keep-survivors"}), succeeds());
+  EXPECT_EQ(cluster.tessera({"get", "k"}).out, "v");
 }
 
 TEST(Admin, AKeeperWhoseLogIsNotReadStillFailsOver) {

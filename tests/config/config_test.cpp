@@ -10,6 +10,7 @@
 #include <future>
 #include <thread>
 
+#include "format/vote_only.h"
 #include "support/process.h"
 
 namespace tessera {
@@ -135,6 +136,7 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
   const std::string least = kLeast;
   EXPECT_THAT(error_of(least + "rak = 'x'"), HasSubstr("f.toml:4: unknown key 'rak'"));
   EXPECT_THAT(error_of("\nsecret = 1\n" + least), HasSubstr("f.toml:2: unknown key 'secret'"));
+  EXPECT_THAT(error_of(least + "voter = 'yes'"), HasSubstr("f.toml:4: 'voter' must be true or false"));
   EXPECT_THAT(error_of(least + "group = -1"), HasSubstr("f.toml:4: 'group' must be an integer from 0"));
   EXPECT_THAT(error_of(least + "rack = \"a\\nb\""), HasSubstr("no control characters"));
   EXPECT_THAT(error_of(least + "[[server]]\naddress = 'a:1'"),
@@ -207,7 +209,8 @@ TEST(Config, ReadsBackWhatItWrites) {
   Config config;
   config.secret_file = "a \"b\\";
   config.etcd = {"e:1"};
-  config.servers = {{.address = "a:1"}, {.address = "b:2", .rack = "Zürich 1", .group = 3}};
+  config.servers = {
+      {.address = "a:1"}, {.address = "b:2", .rack = "Zürich 1", .group = 3}, as_voter({.address = "c:3"})};
   std::string error;
   const Config again = parse_config(format_config(config), "f", error).value_or(Config{});
   ASSERT_EQ(error, "");
@@ -215,6 +218,8 @@ TEST(Config, ReadsBackWhatItWrites) {
   EXPECT_EQ(again.etcd, config.etcd);
   EXPECT_EQ(again.servers[1].rack, "Zürich 1");
   EXPECT_EQ(again.servers[1].group, 3);
+  EXPECT_FALSE(only_votes(again.servers[1]));
+  EXPECT_TRUE(only_votes(again.servers[2]));
 }
 
 TEST(Config, KnowsAnAddress) {

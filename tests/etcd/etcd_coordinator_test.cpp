@@ -63,64 +63,6 @@ TEST_F(Etcd, MakesAllOfATransactionsChangesOrNone) {
   EXPECT_EQ(contents(), "k/10=b k/2=d k/3=e ");
 }
 
-TEST_F(Etcd, TellsEachMembersRunAndHowOftenAKeyWasWritten) {
-  start(3);
-  ASSERT_TRUE(loop.run(etcd->commit("k", "first", "")));
-  ASSERT_TRUE(loop.run(etcd->commit("k", "second", "first")));
-  EXPECT_EQ(writes_of(list("k")), 2);
-  std::vector<Coordinator::Reading> readings;
-  ASSERT_TRUE(eventually(
-      [&] { return (readings = loop.run(etcd->read_on_each_member("k", {}, true))).size() == 3; }));
-  for (const auto& [member, entry] : readings) {
-    EXPECT_EQ(entry.value, "second");
-    EXPECT_EQ(entry.writes, 2);
-  }
-  EXPECT_TRUE(eventually([&] { return runs().size() == 3; })) << "even if they started together";
-  // A member without a quorum may be out of date.
-  members[0].signal(SIGKILL);
-  members[1].signal(SIGKILL);
-  EXPECT_TRUE(eventually([&] { return runs().empty(); }));
-}
-
-TEST_F(Etcd, FindsTheMembersThatTheFileLacks) {
-  start(3);
-  std::vector<EtcdRun> all;
-  ASSERT_TRUE(eventually([&] { return (all = runs()).size() == 3; }));
-  config.etcd.resize(1);
-  connect();
-  EXPECT_TRUE(eventually([&] { return runs() == all; }));
-}
-
-TEST_F(Etcd, TellsEachMembersClockAndHowManyAreUp) {
-  start(3);
-  const auto all_count = [&](size_t up) {
-    const std::vector<EtcdSighting> seen = loop.run(etcd->sight_members());
-    return std::cmp_equal(std::ranges::count(seen, up, &EtcdSighting::members_up), up);
-  };
-  EXPECT_TRUE(eventually([&] { return all_count(3); }));
-  members[2].signal(SIGKILL);
-  EXPECT_TRUE(eventually([&] { return all_count(2); }));
-
-  const int64_t before_ms = loop.wall_ms();
-  std::vector<EtcdSighting> seen;
-  ASSERT_TRUE(eventually([&] { return !(seen = loop.run(etcd->sight_members())).empty(); }));
-  EXPECT_FALSE(seen[0].is_behind(before_ms + EtcdSighting::kMostLagMs - 10));
-  EXPECT_TRUE(seen[0].is_behind(loop.wall_ms() + EtcdSighting::kMostLagMs + 1010));
-}
-
-TEST_F(Etcd, IsInAnotherRunOnceItHasRestarted) {
-  start(1);
-  const std::vector<EtcdRun> first = runs();
-  ASSERT_EQ(first.size(), 1);
-  EXPECT_EQ(runs(), first);
-  members[0].signal(SIGKILL);
-  members[0].wait();
-  members.emplace_back(commands[0]);
-  std::vector<EtcdRun> second;
-  ASSERT_TRUE(eventually([&] { return !(second = runs()).empty(); }));
-  EXPECT_NE(second, first);
-}
-
 // The simulator's etcd checks the same limits.
 TEST_F(Etcd, RefusesMoreThan128ChangesAndTwoOfOneKey) {
   start(1);

@@ -54,8 +54,6 @@ class Etcd : public ::testing::Test {
     return loop.run(etcd->list(prefix)).value();
   }
 
-  std::vector<EtcdRun> runs() { return runs_of(loop.run(etcd->sight_members()), 0); }
-
   support::TempDir dir;
   local::PortPicker ports;
   std::deque<support::Process> members;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "admin/admin.h"
+#include "format/vote_only.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
 
@@ -32,7 +33,17 @@ Layout layout_of(const Stage::Cast& cast) {
     if (cast.racks != nullptr) layout.spec.servers[index].rack = cast.racks[index];
     layout.spec.servers[index].group = index * cast.groups / cast.servers;
   }
+  layout.spec.servers.insert(layout.spec.servers.end(), cast.spare_voters, as_voter({}));
   return layout;
+}
+
+Failure switch_every_server_off(Spec& spec) {
+  // With no number, these give nothing up.
+  spec.losses.clear();
+  for (ShardId shard{}; shard < spec.geometry.shards; ++shard)
+    spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
+  spec.losses_lapse_at_ms = INT64_MAX;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -47,10 +58,13 @@ Stage::Stage(uint64_t seed, Cast cast)
 std::vector<ServerProcess*> Stage::bystanders() {
   std::vector<ServerProcess*> found;
   for (ServerProcess& each : servers) {
-    if (std::ranges::count(copy_servers(ShardId{0}), each.role.address) == 0) found.push_back(&each);
+    if (std::ranges::count(copy_servers(ShardId{0}), each.role.address) == 0 && !only_votes(each.role))
+      found.push_back(&each);
   }
   return found;
 }
+
+ServerProcess& Stage::voter() { return *std::ranges::find_if(servers, only_votes, &ServerProcess::role); }
 
 size_t Stage::count_homes() const {
   std::set<std::string> homes;
@@ -146,7 +160,7 @@ KeeperProcess& Stage::grant_one_term_twice() {
   KeeperProcess& first = keeper();
   await("a keeper has the next term", [&] { return view().term > term; });
   first.machine.pause();
-  etcd.revert(backup);
+  etcd.restore(backup);
   add_keeper();
   return first;
 }
@@ -160,13 +174,19 @@ void Stage::edit(const std::function<void(Spec&)>& change) {
 }
 
 void Stage::waive_quorum() {
-  edit([](Spec& spec) {
-    // With no number, these give nothing up.
-    for (ShardId shard{}; shard < spec.geometry.shards; ++shard)
-      spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
-    spec.losses_lapse_at_ms = INT64_MAX;
-  });
+  edit(switch_every_server_off);
   await("the keeper has read the edit", [&] { return view().spec.losses_lapse_at_ms != 0; });
+  spawn(vouch_for_survivors());
+}
+
+Task<> Stage::vouch_for_survivors() {
+  for (;;) {
+    co_await sleep_for(operator_thread, 10ms);
+    if (!view().unproven) continue;
+    co_await recover_coordinator(operator_thread, *coordinator, with_addresses({.silence = 50ms}),
+                                 {.silent_are_dead = true, .survivors_are_current = true});
+    co_await edit_spec(operator_thread, *coordinator, switch_every_server_off);
+  }
 }
 
 uint64_t Stage::accept_loss(Acceptance acceptance) {
@@ -185,7 +205,7 @@ void Stage::give_up_what_is_lost() {
 
 void Stage::begin_to_drain_the_home() {
   edit([leaving = copy_servers(ShardId{0}).at(0)](Spec& spec) {
-    for (ServerSpec& server : spec.servers) server.draining = server.address == leaving;
+    for (ServerSpec& server : spec.servers) set_leaving(server, server.address == leaving);
   });
   await("a standby is added",
         [&] { return view().active && view().copies.size() > 2 && view().copies.back().complete; });

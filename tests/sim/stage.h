@@ -27,6 +27,7 @@ class Stage : public Cluster {
     uint32_t extent_bytes = 4 * kKiB;
     uint32_t max_segments = 64;
     uint32_t level = kLatestLevel;
+    uint32_t spare_voters = 0;  // A group gets those that it needs in any case.
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 
@@ -36,8 +37,10 @@ class Stage : public Cluster {
   ShardImage image() { return {*this, view()}; }
   ServerProcess& home() { return server(copy_servers(ShardId{0}).at(0)); }
   ServerProcess& standby(size_t which = 0) { return server(copy_servers(ShardId{0}).at(1 + which)); }
-  // The servers that have no copy.
+  // The servers that have no copy, and could have one.
   std::vector<ServerProcess*> bystanders();
+  // The first of those that a small group is given.
+  ServerProcess& voter();
   size_t count_homes() const;
   KeeperProcess& keeper() { return keepers.back(); }
   ClientProcess& open_client(ClientSettings settings, std::optional<Duration> tick = {});
@@ -69,6 +72,7 @@ class Stage : public Cluster {
   KeeperProcess& grant_one_term_twice();
   void edit(const std::function<void(Spec&)>& change);
   // Lets keepers go on with a minority of the voters, as an operator can for servers that are switched off.
+  // That operator also vouches for the copies that are left, whenever a keeper doubts them.
   void waive_quorum();
   // Accepts what status lists, as soon as it lists anything, and returns the number of the loss.
   uint64_t accept_loss(Acceptance acceptance = {.no_backup = true});
@@ -84,6 +88,7 @@ class Stage : public Cluster {
   void check();
 
  private:
+  Task<> vouch_for_survivors();
   Answer definite(ClientProcess& client, Request request);
 
   std::set<std::string_view> unreached_;

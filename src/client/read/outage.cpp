@@ -25,7 +25,7 @@ bool index_is_gone(Shard& shard) {
 // Why a stranded shard waits although its data may all be there. Null if there is no such reason.
 const char* reason_to_hope(Shard& shard) {
   if (shard.view().unproven)
-    return "this key's shard waits for the operator, since etcd and its servers have restarted";
+    return "this key's shard waits for the operator, since most of its servers have restarted or died";
   // A keeper that is cut off marks healthy servers down, unless another keeper vouches for them.
   return shard.hears_a_dropped_copy() ? "this key's shard waits for a keeper that reaches its servers"
                                       : nullptr;

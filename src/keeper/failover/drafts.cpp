@@ -10,7 +10,7 @@ bool may_be_drafted(const View& before, const View& next) {
     return std::tie(view.generation, view.origin, view.epoch, view.active, view.must_replay,
                     view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
                     view.index_slots, view.rehashes, view.index_epoch, view.index_churns, view.voters,
-                    view.former_voters, view.former_etcd_runs);
+                    view.former_voters);
   };
   View same = before;
   changeable(same) = changeable(next);
@@ -44,9 +44,6 @@ View with_draft(View stored, const std::optional<View>& draft) {
   view.drafts = 0;
   view.revision = std::max(view.revision, stored.revision);
   view.term = std::max(view.term, stored.term);
-  view.etcd_writes = stored.etcd_writes;
-  // Those that etcd's view no longer names have lost their vote.
-  if (stored.etcd_runs.empty()) view.etcd_runs = view.former_etcd_runs = {};
   return view;
 }
 

@@ -1,9 +1,9 @@
 // A draft is a view that the servers have taken in etcd's place. With drafts a keeper that cannot commit
 // still ends a pause, and resizes an index.
 //
-// The keeper writes the whole draft, and then its origin, to a quorum of the voters in which etcd has no vote
-// and to every copy. Only then does it publish the draft. Whoever takes the shard next meets one of those
-// servers, and stores the draft in etcd before anything else. So it is as if etcd had had it all along.
+// The keeper writes the whole draft, and then its origin, to a quorum of the voters and to every copy. Only
+// then does it publish the draft. Whoever takes the shard next meets one of those servers, and stores the
+// draft in etcd before anything else. So it is as if etcd had had it all along.
 //
 // A draft that fell short of its quorum may still be stored, until another view is committed.
 #pragma once

@@ -16,23 +16,15 @@ namespace tessera {
 std::vector<Voter> elect_voters(const View& view, const std::set<std::string>& contested = {});
 
 // Whether the view has the voters that suit it and no others.
-bool has_due_voters(const View& view, const ClusterHealth& health);
+bool has_due_voters(const View& view, const std::set<std::string>& contested = {});
 
 // Gives `next` the voters with which it may follow `before`. A change of voters begins only when the last has
 // ended, which takes a quorum's showing `before`: it must have `spread`.
-void pass_on_votes(const View& before, bool spread, const ClusterHealth& health, View& next);
-
-// Whether etcd has a vote in this view that these runs cannot cast.
-bool etcd_has_lost_its_vote(const View& view, std::span<const EtcdRun> runs);
-constexpr const char* kEtcdHasLostItsVote =
-    "etcd has restarted, hides its /metrics or has a clock that is behind, so half of a small group is no "
-    "quorum; if its other half is "
-    "dead for good and never went on alone, run `tessera recover-etcd --force --keep-survivors`";
+void pass_on_votes(const View& before, bool spread, const std::set<std::string>& contested, View& next);
 
 // How many more servers or racks, whichever they are, can be lost with a quorum left. It is -1 if the voters
 // that are alive are no quorum now.
-int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive,
-                    bool counts_etcd = true);
+int quorum_can_lose(const View& view, const std::function<bool(uint32_t member)>& alive);
 
 // Whether that member has a vote, or is still needed to confirm that it has given its vote up.
 bool votes(const View& view, uint32_t member);
@@ -45,14 +37,12 @@ enum class Presence : uint8_t {
 
 // Whether the members that are present let a keeper act on this view. They must be a quorum of its voters and
 // of its former voters, unless all the others are known to be gone for good, or none is present and most are
-// gone. etcd is present in the runs that `health` has.
+// gone.
 bool is_quorum(const View& view, const ClusterHealth& health,
                const std::function<Presence(const Member&)>& presence);
 
-// Whether only etcd can tell that the shard has not gone on from this view, without the copies that are left
-// or to other servers: the voters that cannot testify were enough for that, together with etcd as it was.
-bool rests_on_etcd(const View& view, const std::function<Presence(const Member&)>& presence);
-// The runs that must have the view for that.
-const std::vector<EtcdRun>& oldest_runs(const View& view);
+// Whether the shard may have gone on from this view, without the copies that are left or to other servers:
+// the voters that cannot testify were enough for that. etcd cannot tell, since it may have gone back.
+bool may_have_gone_on(const View& view, const std::function<Presence(const Member&)>& presence);
 
 }  // namespace tessera

@@ -1,6 +1,7 @@
 #include "keeper/failover/held_servers.h"
 
 #include "base/check.h"
+#include "format/vote_only.h"
 #include "keeper/failover/witnesses.h"
 #include "keeper/membership/claim.h"
 #include "keeper/membership/racks.h"
@@ -98,7 +99,7 @@ bool HeldServers::can_fail_over_from(const std::string& address, const Spec& spe
   }
   const auto sites = rank_sites(next, next.shard, homes_for(next));
   return std::ranges::find(sites, member->id) - sites.begin() > geometry_.m &&
-         index_can_lose(view_, is_left) >= 0 && Tally(view_.voters, is_left, false).is_quorum();
+         index_can_lose(view_, is_left) >= 0 && Tally(view_.voters, is_left).is_quorum();
 }
 
 // A planned move would read the log and the index through a slow server's link, which clients keep full. So
@@ -132,7 +133,7 @@ Task<> HeldServers::survey(View& next) {
     const ServerSpec* server = next.spec.find(address);
     if (server == nullptr) return false;
     const bool is_ours = server->group == next.spec.shard_groups[next.shard] || server->group == stays_in;
-    return next.member_at(address) != nullptr || ((is_ours || needs_sweep(address)) && !server->draining);
+    return next.member_at(address) != nullptr || ((is_ours || needs_sweep(address)) && !is_leaving(*server));
   };
   std::erase_if(next.members, [&](const Member& member) { return !matters(member.address); });
   std::erase_if(contacts_, [&](const auto& entry) { return !matters(entry.first); });

@@ -170,8 +170,8 @@ bool Witnesses::are_a_quorum() const {
   return is_quorum(view_, health_, std::bind_front(&Witnesses::presence_of, this));
 }
 
-bool Witnesses::leave_it_to_etcd() const {
-  return rests_on_etcd(view_, std::bind_front(&Witnesses::presence_of, this));
+bool Witnesses::may_have_missed_a_view() const {
+  return may_have_gone_on(view_, std::bind_front(&Witnesses::presence_of, this));
 }
 
 bool Witnesses::most_voters_remember() const {

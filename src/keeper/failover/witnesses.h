@@ -50,8 +50,9 @@ class Witnesses {
   // Whether those that answer let a keeper act on the view. See is_quorum().
   bool are_a_quorum() const;
   bool most_voters_remember() const;
-  // See rests_on_etcd().
-  bool leave_it_to_etcd() const;
+  // See may_have_gone_on().
+  bool may_have_missed_a_view() const;
+  bool is_present(uint32_t member) const;
 
   uint64_t highest_term() const;
   uint64_t highest_revision() const;
@@ -79,7 +80,6 @@ class Witnesses {
   Task<std::optional<View>> read_view(Link& link) const;
   bool is_new_shard() const;
   Presence presence_of(const Member& member) const;
-  bool is_present(uint32_t member) const;
 
   const View& view_;
   const ClusterHealth& health_;

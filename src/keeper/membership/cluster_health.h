@@ -11,7 +11,6 @@
 
 #include "base/check.h"
 #include "format/spec.h"
-#include "format/voters.h"
 #include "verbs/env.h"
 
 namespace tessera {
@@ -31,10 +30,7 @@ struct ClusterHealth {
   Duration patience{0};   // The spec's silence_ms, stretched while the network or the servers are slow.
   bool in_touch = false;  // With etcd.
   bool etcd_has_spec = false;
-  bool doubted = false;            // etcd is known to have gone back, and has yet to be recovered.
-  std::vector<EtcdRun> etcd_runs;  // As they last answered.
-  size_t etcd_members = 0;         // 0 if that is unknown.
-  bool etcd_vote_at_risk = false;  // Some keeper lacks a member, so the loss of another may take etcd's vote.
+  bool doubted = false;  // etcd is known to have gone back, and has yet to be recovered.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
 };

@@ -1,7 +1,5 @@
 #include "keeper/membership/etcd_watch.h"
 
-#include <ranges>
-
 #include "format/archive.h"
 #include "keeper/membership/later_spec.h"
 
@@ -14,8 +12,6 @@ constexpr Duration kHeartbeatTtl = 4s;
 constexpr Duration kBetweenHeartbeats = 1500ms;
 // Each costs etcd a write to its disk.
 constexpr Duration kBetweenTrialCommits = 5s;
-// Each has every member list and compress its metrics.
-constexpr Duration kBetweenLooksForRuns = 5s;
 // A failover makes only a few calls, so it does no harm if each takes this long.
 constexpr Duration kHarmlessCall = 150ms;
 // So that one election, or one pause of this process, soon ceases to count.
@@ -23,12 +19,6 @@ constexpr Duration kLongestCallThatCounts = 1s;
 
 Duration average_with(Duration average, Duration call) {
   return ((3 * average) + std::min(call, kLongestCallThatCounts)) / 4;
-}
-
-// Whatever their clocks show.
-std::vector<EtcdRun> all_runs_of(const std::vector<EtcdSighting>& members) {
-  const auto runs = std::views::transform(members, &EtcdSighting::run);
-  return {runs.begin(), runs.end()};
 }
 
 }  // namespace
@@ -43,12 +33,10 @@ EtcdWatch::EtcdWatch(Env& env, Coordinator& coordinator, KeeperHost& host, const
       is_of_another_cluster_(settings.is_of_another_cluster),
       heartbeat_{.release = settings.release},
       changed_(std::move(changed)),
-      hurry_(env),
-      returned_(env) {
+      hurry_(env) {
   tasks_.spawn(keep_reading());
   tasks_.spawn(keep_announcing());
   tasks_.spawn(keep_trying_commits());
-  tasks_.spawn(keep_finding_runs());
 }
 
 void EtcdWatch::announce(const Heartbeat& heartbeat) {
@@ -66,7 +54,6 @@ Task<> EtcdWatch::keep_reading() {
       co_await look_for_a_former_cluster(*entries);
       learn(*entries);
       read_at_ = began;
-      if (read_problem_) returned_.notify();
     }
     note(read_problem_, entries.has_value());
     // For the keepers that never knew better.
@@ -97,40 +84,9 @@ Task<> EtcdWatch::keep_trying_commits() {
   }
 }
 
-// A failover may be waiting for the first look, so that one leaves late members to the next.
-Task<> EtcdWatch::keep_finding_runs() {
-  int short_looks = 0;
-  for (bool patient = false;;) {
-    const Time began = env_.now();
-    const std::vector<EtcdSighting> members = co_await coordinator_.sight_members(patient);
-    const bool found = !members.empty();
-    if (found && lack_only_answers(all_runs_of(members), members.size(), all_runs_of(sighted_)) &&
-        ++short_looks < kMostReadsOfMembers)
-      continue;
-    short_looks = 0;
-    if (found) std::tie(sighted_, sighted_at_) = std::pair(members, began);
-    // With none found, the runs that were seen before are no more than a hope.
-    members_up_ = found ? 0 : sighted_.size() + 1;
-    for (const EtcdSighting& member : members)
-      members_up_ = std::max(members_up_, patient ? member.members_up : 0);
-    changed_();
-    if (found) members_ = co_await coordinator_.count_members();
-    if (!std::exchange(patient, found) && found && members.size() < members_) continue;
-    co_await returned_.wait_at_most(found ? kBetweenLooksForRuns : kBetweenReads);
-  }
-}
-
 Duration EtcdWatch::lag() const {
   const Duration so_far = reading_since_ ? env_.now() - *reading_since_ : Duration::zero();
   return std::max({usual_read_, average_with(usual_read_, so_far), kHarmlessCall}) - kHarmlessCall;
-}
-
-std::vector<EtcdRun> EtcdWatch::runs(int64_t cluster_ms) const {
-  return runs_of(sighted_, cluster_ms - ((env_.now() - sighted_at_) / 1ms));
-}
-
-bool EtcdWatch::lacks_a_member(int64_t cluster_ms) const {
-  return !problem() && runs(cluster_ms).size() < std::max(members_up_, sighted_.size());
 }
 
 void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
@@ -158,7 +114,7 @@ void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
   others_.clear();
   const uint64_t serial_before = std::exchange(stored_serial_, 0);
   const std::string mark_before = std::exchange(mark_, "");
-  for (const auto& [key, value, revision, writes] : entries) {
+  for (const auto& [key, value, revision] : entries) {
     if (key == kSpecKey) {
       learn_spec(value);
     } else if (key == kDoubtKey) {
@@ -168,7 +124,6 @@ void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
       others_.push_back(std::move(*heartbeat));
     }
   }
-  if (mark_ != mark_before) returned_.notify();
   if ((spec_lost() && stored_serial_ != serial_before) || (mark_ == kDoubted && mark_before != kDoubted))
     host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
 }

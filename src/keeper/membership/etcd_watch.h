@@ -32,18 +32,12 @@ class EtcdWatch {
   bool has_spec() const { return stored_serial_ != 0; }
   // Whether etcd is known to have gone back, and has yet to be recovered.
   bool doubted() const { return mark_ == kDoubted || spec_lost(); }
-  // Of the members, as they last answered. `cluster_ms` is the time now.
-  std::vector<EtcdRun> runs(int64_t cluster_ms) const;
-  // Whether etcd works, and has a member that is up and is not among those runs.
-  bool lacks_a_member(int64_t cluster_ms) const;
-  size_t count_members() const { return members_; }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }
 
  private:
   Task<> keep_reading();
   Task<> keep_announcing();
   Task<> keep_trying_commits();
-  Task<> keep_finding_runs();
   void note(std::optional<std::string>& problem, bool worked);
   Task<> look_for_a_former_cluster(const std::vector<Coordinator::Entry>& entries);
   void learn(const std::vector<Coordinator::Entry>& entries);
@@ -60,7 +54,6 @@ class EtcdWatch {
   Heartbeat heartbeat_;
   std::function<void()> changed_;
   Signal hurry_;
-  Signal returned_;  // etcd answers again, or has been recovered, so it may be in other runs.
   Time read_at_;
   std::optional<Time> reading_since_;
   Duration usual_read_{0};
@@ -72,10 +65,6 @@ class EtcdWatch {
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.
   std::string mark_;            // What kDoubtKey holds.
   std::vector<Heartbeat> others_;
-  std::vector<EtcdSighting> sighted_;
-  Time sighted_at_;
-  size_t members_up_ = 0;  // As of the last look that waited for all.
-  size_t members_ = 0;
   Scope tasks_;
 };
 

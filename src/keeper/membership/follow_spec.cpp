@@ -1,6 +1,8 @@
 #include "keeper/membership/follow_spec.h"
 
 #include "base/check.h"
+#include "format/vote_only.h"
+#include "keeper/failover/election.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -13,10 +15,13 @@ Spec spec_to_follow(const View& view, const Spec& wanted, const std::function<bo
     if (next.find(member.address) != nullptr || TESSERA_MUTANT(follow_any_spec)) continue;
     // If the next commit's outcome is unknown, folding goes on under the present view. So a server that the
     // present view may give data to has to stay for one more commit, even while it is empty.
-    if (!holds(member.id) && !is_eligible(view, member.id)) continue;
+    // A voter that is up stays until it has given up its vote.
+    const bool still_votes =
+        member.up && only_votes(*view.spec.find(member.address)) && votes(view, member.id);
+    if (!holds(member.id) && !is_eligible(view, member.id) && !still_votes) continue;
     TESSERA_PROBE("a removed server is kept until it is empty");
     next.servers.push_back(*view.spec.find(member.address));
-    next.servers.back().draining = true;
+    set_leaving(next.servers.back(), true);
   }
   return next;
 }

@@ -18,10 +18,12 @@ struct Heartbeat {
   uint32_t answers = 0;
   int64_t clock_error_s = 0;  // How far its machine's clock is ahead of the cluster's time.
   std::string release;
-  bool lacks_an_etcd_member = false;  // See EtcdWatch::lacks_a_member().
 
   friend bool operator==(const Heartbeat&, const Heartbeat&) = default;
-  void fields(auto& io) { io(blind_to, answers, clock_error_s, release, lacks_an_etcd_member); }
+  void fields(auto& io) {
+    bool retired = false;
+    io(blind_to, answers, clock_error_s, release, retired);
+  }
 };
 
 }  // namespace tessera

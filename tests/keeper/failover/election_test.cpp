@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "keeper/failover/election_fixture.h"
+#include "keeper/space/placement.h"
 
 namespace tessera {
 namespace {
@@ -21,65 +22,88 @@ TEST(Election, NoTwoSidesOfAPartitionBothHaveAQuorum) {
   for (const View& view :
        {view_of(2, 1, "..."), view_of(4, 1, "......"), view_of(4, 2, "......."), view_of(2, 1, "aaaabc"),
         view_of(4, 1, "aaabbb"), view_of(3, 2, "aaabbcdef"), view_of(2, 2, "....."), view_of(1, 1, "aabbc"),
-        view_of(2, 2, "aaabb"), view_of(2, 3, "aabcdefg")}) {
+        view_of(2, 2, "aaabb"), view_of(2, 3, "aabcdefg"), view_of(2, 2, "...."), view_of(1, 1, "aabb"),
+        view_of(2, 2, "....+"), view_of(1, 1, "aabbC"), view_of(4, 2, "aaaaabbcc"),
+        with_etcds_vote(view_of(2, 2, "...."))}) {
     for (uint32_t side = 0; side <= everyone(view); ++side)
       ASSERT_FALSE(suffices(view, side) && suffices(view, everyone(view) & ~side)) << side;
   }
 }
 
-TEST(Election, ASmallGroupOutlastsItsLossesUnlessEtcdIsDoubtedOrTheShardIsStranded) {
-  for (const View& view : {view_of(2, 2, "...."), view_of(1, 2, "...."), view_of(1, 1, "aabb"),
-                           view_of(3, 3, "......"), view_of(2, 3, "....."), view_of(2, 3, "aabcdef")}) {
-    View stranded = view;
-    stranded.stranded = true;
-    for (uint32_t lost = 0; lost <= everyone(view); ++lost) {
-      const uint32_t left = everyone(view) & ~lost;
-      if (std::cmp_less_equal(racks_among(view, lost), view.geometry().m))
-        ASSERT_TRUE(suffices(view, left)) << lost;
-      ASSERT_FALSE(suffices(view, left, {.doubted = true, .etcd_runs = kFirstRun}) && suffices(view, lost))
-          << lost;
-      ASSERT_FALSE(suffices(view, left, {.etcd_runs = {2}}) && suffices(view, lost)) << lost;
-      ASSERT_FALSE(suffices(stranded, left) && suffices(view, lost)) << lost;
+// Each way to put so many servers into racks, as view_of() takes it.
+std::vector<std::string> layouts(size_t servers, size_t largest, char rack = 'a') {
+  if (servers == 0) return {""};
+  std::vector<std::string> all;
+  for (size_t size = 1; size <= std::min(servers, largest); ++size) {
+    for (const std::string& rest : layouts(servers - size, size, static_cast<char>(rack + 1)))
+      all.push_back(std::string(size, rack) + rest);
+  }
+  return all;
+}
+
+TEST(Election, WithTheVotersThatItLacksAnyGroupOutvotesWhatItsDataSurvives) {
+  for (const auto [k, m] : std::vector<std::pair<uint32_t, uint32_t>>{
+           {1, 1}, {2, 1}, {4, 1}, {1, 2}, {2, 2}, {3, 2}, {4, 2}, {2, 3}, {3, 3}, {4, 3}}) {
+    const size_t least = Geometry{.k = k, .m = m}.least_servers();
+    for (size_t servers = least; servers <= least + 3; ++servers) {
+      for (std::string racks : layouts(servers, servers)) {
+        const uint32_t lacking = count_lacking_voters(view_of(k, m, racks).spec, 0);
+        EXPECT_TRUE(k <= m || lacking == 0) << k << "+" << m << " in " << racks;
+        racks += std::string_view("TUVWXYZ").substr(0, lacking);
+        View view = view_of(k, m, racks);
+        ASSERT_FALSE(find_lack_of_votes(view.spec));
+        const int survived = next_segment_can_lose(view, [](uint32_t /*member*/) { return true; });
+        // The casting vote is the home's, and must not be needed.
+        for (Voter& voter : view.voters) voter.weight -= voter.member == 1 ? kCastingVote : 0;
+        for (uint32_t lost = 0; lost <= everyone(view); ++lost) {
+          if (std::cmp_greater(std::popcount(lost), m) && racks_among(view, lost) > survived) continue;
+          ASSERT_TRUE(suffices(view, everyone(view) & ~lost))
+              << k << "+" << m << " in " << racks << ": " << lost;
+        }
+      }
     }
   }
 }
 
-TEST(Election, ANewRunOfEtcdGetsItsVoteFromAnOldOneOrFromMostServers) {
-  const View before = view_of(2, 2, "....");
-  const ClusterHealth restarted{.etcd_runs = {2}};
-  ASSERT_FALSE(has_due_voters(before, restarted));
+TEST(Election, CountsTheVotersThatAGroupLacks) {
+  const auto lacking = [](uint32_t k, uint32_t m, std::string_view racks) {
+    return count_lacking_voters(view_of(k, m, racks).spec, 0);
+  };
+  EXPECT_EQ(lacking(4, 2, "aabbcc"), 0);
+  EXPECT_EQ(lacking(4, 1, "aaabbb"), 0) << "its data survives no rack";
+  EXPECT_EQ(lacking(1, 1, "..."), 0);
+  EXPECT_EQ(lacking(1, 1, "aabb"), 1);
+  EXPECT_EQ(lacking(1, 1, "aabbB"), 1) << "the voter needs a third place";
+  EXPECT_EQ(lacking(1, 1, "aabbC"), 0);
+  EXPECT_EQ(lacking(2, 2, "...."), 1);
+  EXPECT_EQ(lacking(2, 2, "aaabb"), 1);
+  EXPECT_EQ(lacking(2, 3, "....."), 2);
+}
+
+TEST(Election, TheVoteThatEtcdHadCountsAsAbsentUntilItIsDropped) {
+  const View before = with_etcds_vote(view_of(2, 2, "...."));
+  EXPECT_FALSE(suffices(before, 0b0011));
+  EXPECT_FALSE(suffices(before, 0b1100));
   View joint = before;
-  pass_on_votes(before, true, restarted, joint);
-  EXPECT_FALSE(suffices(joint, 0b0011, restarted));
-  EXPECT_TRUE(suffices(joint, 0b0111, restarted));
-  EXPECT_TRUE(suffices(joint, 0b0011, {.etcd_runs = {1, 2}}));
+  pass_on_votes(before, true, {}, joint);
+  EXPECT_FALSE(suffices(joint, 0b0011));
+  EXPECT_TRUE(suffices(joint, 0b1110));
   View after = joint;
-  pass_on_votes(joint, true, restarted, after);
-  EXPECT_TRUE(has_due_voters(after, restarted));
-  EXPECT_TRUE(suffices(after, 0b1100, restarted));
+  pass_on_votes(joint, true, {}, after);
+  EXPECT_FALSE(votes(after, kRetiredVoter));
+  EXPECT_TRUE(has_due_voters(after));
 }
 
-TEST(Election, EtcdsVoteTakesMostOfTheRunsThatAreNamed) {
-  View view = view_of(2, 2, "....");
-  view.etcd_runs = {1, 2, 3};
-  EXPECT_TRUE(suffices(view, 0b1100, {.etcd_runs = {1, 3}}));
-  EXPECT_FALSE(suffices(view, 0b1100, {.etcd_runs = {3, 4}}))
-      << "the run that was cut off follows a restored one";
-  EXPECT_TRUE(has_due_voters(view, {.etcd_runs = {1, 3}}));
-  EXPECT_FALSE(has_due_voters(view, {.etcd_runs = {1, 3}, .etcd_members = 2})) << "a member was removed";
-  View next = view;
-  const ClusterHealth one_restarted{.etcd_runs = {1, 3, 4}};
-  pass_on_votes(view, true, one_restarted, next);
-  EXPECT_EQ(next.etcd_runs, one_restarted.etcd_runs);
-  EXPECT_TRUE(suffices(next, 0b1100, one_restarted));
-}
-
-TEST(Election, TheHalfOfASmallGroupThatHasGoneOnNeedsEtcdsVoteNoMore) {
-  for (View view : {view_of(2, 2, "...."), view_of(1, 1, "aabb"), view_of(2, 2, "abcd")}) {
-    view.members[2].up = view.members[3].up = false;
-    view.voters = elect_voters(view);
-    EXPECT_TRUE(suffices(view, 0b0011, {.etcd_runs = {2}}));
-  }
+TEST(Election, AVoterKeepsItsVoteUntilItIsDrained) {
+  View view = view_of(2, 2, ".....+");
+  EXPECT_TRUE(votes(view, 6));
+  set_leaving(view.spec.servers.back(), true);
+  view.voters = elect_voters(view);
+  EXPECT_FALSE(votes(view, 6));
+  set_leaving(view.spec.servers.back(), false);
+  view.voters = elect_voters(view);
+  EXPECT_TRUE(votes(view, 6));
+  EXPECT_FALSE(is_eligible(view, 6));
 }
 
 TEST(Election, EveryLossThatIsPromisedLeavesAQuorum) {
@@ -102,13 +126,15 @@ TEST(Election, CountsTheLossesThatLeaveAQuorum) {
   EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....."), all), 2);
   EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....."), [](uint32_t member) { return member != 5; }), 1);
   EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....."), [](uint32_t member) { return member <= 2; }), -1);
-  EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aabb"), all), 1);
-  EXPECT_EQ(quorum_can_lose(view_of(2, 2, "...."), all), 2);
+  EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aabb"), all), 0);
+  EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aabbC"), all), 1);
+  EXPECT_EQ(quorum_can_lose(view_of(2, 2, "...."), all), 1);
+  EXPECT_EQ(quorum_can_lose(view_of(2, 2, "....+"), all), 2);
   EXPECT_EQ(quorum_can_lose(view_of(1, 1, "aaaabc"), all), 1);
 }
 
 TEST(Election, NoRackBecomesAMajorityWhenAnotherIsLost) {
-  for (View view : {view_of(3, 2, "bcdeaaaa"), view_of(2, 2, "bcdaaaa")}) {
+  for (View view : {view_of(3, 2, "bcdeaaaa"), view_of(2, 2, "bcdaaaaE")}) {
     view.members[2].up = false;
     view.voters = elect_voters(view);
     EXPECT_EQ(quorum_can_lose(view, [&](uint32_t member) { return view.is_up(member); }), 1);
@@ -147,8 +173,8 @@ TEST(Election, ARackThatReturnsMakesAQuorumAfterTwoOthersAreLost) {
 }
 
 TEST(Election, AServerThatAnotherKeeperReachesCountsAmongTheRacksThatAreLeft) {
-  for (const View& whole : {view_of(1, 1, "abbcc"), view_of(2, 1, "aaabc"), view_of(1, 1, "abb"),
-                            view_of(2, 2, "abbcd"), view_of(2, 2, "...."), view_of(3, 2, "aabbcdde")}) {
+  for (const View& whole : {view_of(1, 1, "abbcc"), view_of(2, 1, "aaabc"), view_of(1, 1, "abbC"),
+                            view_of(2, 2, "abbcdE"), view_of(2, 2, "....+"), view_of(3, 2, "aabbcdde")}) {
     for (uint32_t lost = 0; lost <= everyone(whole); ++lost) {
       if (std::cmp_greater(racks_among(whole, lost), whole.geometry().m)) continue;
       // The keeper has noticed only some of the losses so far, and a firewall refuses it at one more server.

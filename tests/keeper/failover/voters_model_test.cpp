@@ -1,5 +1,5 @@
 // Searches every way in which keepers can commit and announce a few views while etcd is restored from old
-// copies, with the election's own code.
+// copies, with the election's own code. Nothing tells such a copy from the etcd that it was taken of.
 //
 // A keeper may pause at any step, so any view that was ever committed may be announced at any later time, to
 // any set of servers. An announcement is one step here. One that falls short of a quorum is left out, and so
@@ -19,11 +19,16 @@ struct Rules {
   size_t restores = 1;
   // Each of these takes one rule out, or adds a fault that no rule covers.
   bool without_former_voters = false;
-  bool names_runs_at_once = false;
-  bool restore_keeps_the_run = false;
+  bool etcd_votes = false;
   bool servers_are_lost = false;
   bool proof_only_if_most_restart = false;
 };
+
+bool suffices_with_etcd(const View& view, uint32_t present) {
+  const auto counts = [&](uint32_t id) { return id == kRetiredVoter || (present >> (id - 1) & 1) != 0; };
+  return Tally(view.voters, counts).is_quorum() &&
+         (view.former_voters.empty() || Tally(view.former_voters, counts).is_quorum());
+}
 
 class Model {
  public:
@@ -31,7 +36,7 @@ class Model {
 
   // Whether two views that are neither ancestor nor descendant of each other can both be acted on.
   bool can_split() {
-    std::deque<State> queue{{.heard = std::vector<int>(views_[0].view.members.size()), .etcds = {{0, 1}}}};
+    std::deque<State> queue{{.heard = std::vector<int>(views_[0].view.members.size()), .etcds = {0}}};
     std::set<State> seen;
     const auto reach = [&](State state) {
       if (seen.insert(state).second) queue.push_back(std::move(state));
@@ -52,15 +57,9 @@ class Model {
     View view;
     int parent = -1;
   };
-  struct Etcd {
-    int view = 0;
-    EtcdRun run = 0;
-
-    friend auto operator<=>(const Etcd&, const Etcd&) = default;
-  };
   struct State {
-    std::vector<int> heard;   // By each server: the view that was last announced to it.
-    std::vector<Etcd> etcds;  // One that was restored from another may run beside it.
+    std::vector<int> heard;  // By each server: the view that was last announced to it.
+    std::vector<int> etcds;  // The view that each has. One that was restored from another may run beside it.
     std::set<int> unannounced;
     int latest = 0;  // That was announced.
     size_t commits = 0;
@@ -74,15 +73,12 @@ class Model {
 
   // The sets of servers to which the view can be announced now, and that are a quorum but only just.
   std::vector<uint32_t> quorums(const State& state, int id) {
-    ClusterHealth health;
-    for (const Etcd& etcd : state.etcds) {
-      if (etcd.view == id) health.etcd_runs.push_back(etcd.run);
-    }
-    const auto [known, is_new] = quorums_.try_emplace({id, health.etcd_runs});
+    const auto [known, is_new] = quorums_.try_emplace(id);
     const View& view = views_[id].view;
     for (uint32_t set = 0; is_new && set <= everyone(view); ++set) {
       const auto is_within = [&](uint32_t other) { return (other & ~set) == 0; };
-      if (std::ranges::none_of(known->second, is_within) && suffices(view, set, health))
+      if (std::ranges::none_of(known->second, is_within) &&
+          (suffices(view, set) || (rules_.etcd_votes && suffices_with_etcd(view, set))))
         known->second.push_back(set);
     }
     std::vector<uint32_t> sets = known->second;
@@ -107,7 +103,7 @@ class Model {
     }
   }
 
-  // etcd goes back to an earlier view, as a new run, and the servers that know better are lost. One of those
+  // etcd goes back to an earlier view, and the servers that know better are lost. One of those
   // had a copy, or else the copies would still be current.
   void lose_servers(const State& state) {
     for (int old = views_[state.latest].parent; old >= 0; old = views_[old].parent) {
@@ -138,29 +134,28 @@ class Model {
         if (fate(member.id) != kGivenUp) loss.present.push_back(member.id);
         if (fate(member.id) == kThere) there |= 1U << (member.id - 1);
       }
-      ClusterHealth health{.spec = view.spec, .etcd_runs = {~EtcdRun{0}}};
+      ClusterHealth health{.spec = view.spec};
       health.spec.losses = {loss};
       const auto has_restarted = [&](uint32_t member) { return fate(member) == kRestarted; };
-      const bool asks_etcd = rules_.proof_only_if_most_restart
-                                 ? Tally(view.voters, has_restarted, false).is_quorum()
-                                 : rests_on_etcd(view, presence);
-      if ((there & knowing) == 0 && is_quorum(view, health, presence) && !asks_etcd) return true;
+      const bool is_unproven = rules_.proof_only_if_most_restart
+                                   ? Tally(view.voters, has_restarted).is_quorum()
+                                   : may_have_gone_on(view, presence);
+      if ((there & knowing) == 0 && is_quorum(view, health, presence) && !is_unproven) return true;
     }
     return false;
   }
 
   // Keepers may take any servers for down. Views that different etcds have taken differ in their stamps.
-  const std::set<int>& successors(int parent, size_t etcd, EtcdRun run) {
-    const auto [known, is_new] = successors_.try_emplace({parent, etcd, run});
+  const std::set<int>& successors(int parent, size_t etcd) {
+    const auto [known, is_new] = successors_.try_emplace({parent, etcd});
     const View before = is_new ? views_[parent].view : View();
     std::map<std::string, View> distinct;
     for (uint32_t up = 1; is_new && up <= everyone(before); ++up) {
       for (const bool spread : {false, true}) {
         View next = before;
         for (Member& member : next.members) member.up = (up >> (member.id - 1) & 1) != 0;
-        pass_on_votes(before, spread, {.etcd_runs = {run}}, next);
+        pass_on_votes(before, spread, {}, next);
         if (rules_.without_former_voters) next.former_voters.clear();
-        if (rules_.names_runs_at_once) next.former_etcd_runs = next.etcd_runs;
         next.members = before.members;
         distinct.emplace(archive::encode(next), next);
       }
@@ -175,11 +170,11 @@ class Model {
 
   // It follows a view that some keeper has announced, however long ago.
   void commit(const State& state, size_t etcd, const auto& reach) {
-    const auto [before, run] = state.etcds[etcd];
+    const int before = state.etcds[etcd];
     if (state.commits == rules_.commits || state.unannounced.contains(before)) return;
-    for (const int view : successors(before, etcd, run)) {
+    for (const int view : successors(before, etcd)) {
       State next = state;
-      next.etcds[etcd].view = view;
+      next.etcds[etcd] = view;
       next.unannounced.insert(view);
       ++next.commits;
       reach(std::move(next));
@@ -188,18 +183,17 @@ class Model {
 
   void restore(const State& state, size_t etcd, const auto& reach) {
     if (state.etcds.size() > rules_.restores) return;
-    const EtcdRun run = rules_.restore_keeps_the_run ? state.etcds[etcd].run : state.etcds.size() + 1;
-    for (int view = state.etcds[etcd].view; view >= 0; view = views_[view].parent) {
+    for (int view = state.etcds[etcd]; view >= 0; view = views_[view].parent) {
       State next = state;
-      next.etcds.push_back({view, run});
+      next.etcds.push_back(view);
       reach(std::move(next));
     }
   }
 
   const Rules rules_;
   std::deque<Node> views_;
-  std::map<std::pair<int, std::vector<EtcdRun>>, std::vector<uint32_t>> quorums_;
-  std::map<std::tuple<int, size_t, EtcdRun>, std::set<int>> successors_;
+  std::map<int, std::vector<uint32_t>> quorums_;
+  std::map<std::pair<int, size_t>, std::set<int>> successors_;
   std::set<std::pair<int, uint32_t>> tried_losses_;
   bool split_ = false;
 };
@@ -219,13 +213,14 @@ TEST(VotersModel, NoOldCopyOfEtcdGivesAShardTwoHistories) {
 
 TEST(VotersModel, FindsTheSplitWhenARuleIsTakenOut) {
   EXPECT_TRUE(Model(view_of(2, 1, "....."), {.without_former_voters = true}).can_split());
-  EXPECT_TRUE(Model(view_of(2, 2, "...."), {.names_runs_at_once = true}).can_split());
+  EXPECT_TRUE(Model(with_etcds_vote(view_of(2, 2, "....")), {.etcd_votes = true}).can_split());
 }
 
 TEST(VotersModel, NoOldViewServesOnceThoseThatKnewBetterAreLost) {
   for (const View& view :
        {view_of(1, 1, ".."), view_of(2, 1, "..."), view_of(2, 1, "aabc"), view_of(2, 2, "...."),
-        view_of(1, 1, "aabb"), view_of(2, 1, "....."), view_of(2, 2, "aabcd")}) {
+        view_of(1, 1, "aabb"), view_of(2, 1, "....."), view_of(2, 2, "aabcd"), view_of(2, 2, "....+"),
+        view_of(1, 1, "abbC"), with_etcds_vote(view_of(2, 2, "...."))}) {
     Rules rules{.commits = view.members.size() < 5 ? 3U : 2U, .restores = 0, .servers_are_lost = true};
     EXPECT_FALSE(Model(view, rules).can_split()) << view.members.size() << " at m = " << view.geometry().m;
     rules.proof_only_if_most_restart = true;
@@ -233,9 +228,20 @@ TEST(VotersModel, NoOldViewServesOnceThoseThatKnewBetterAreLost) {
   }
 }
 
-TEST(VotersModel, OnlyASmallGroupReliesOnARestoreStartingANewRun) {
-  EXPECT_TRUE(Model(view_of(2, 2, "...."), {.restore_keeps_the_run = true}).can_split());
-  EXPECT_FALSE(Model(view_of(2, 2, "....."), {.restore_keeps_the_run = true}).can_split());
+TEST(VotersModel, ASmallGroupHasOneHistoryWithItsVoterAndOnTheWayToIt) {
+  // The last server has just been added as a voter to a group in which etcd has a vote.
+  const auto upgraded = [](uint32_t k, uint32_t m, std::string_view racks) {
+    View view = view_of(k, m, racks);
+    view.voters = with_etcds_vote(view_of(k, m, racks.substr(0, racks.size() - 1))).voters;
+    return view;
+  };
+  for (const View& view :
+       {view_of(2, 2, "....+"), view_of(1, 1, "abbC"), view_of(2, 2, "aabbC"), view_of(4, 2, "aabbcc"),
+        with_etcds_vote(view_of(2, 2, "....")), with_etcds_vote(view_of(1, 1, "aabb")),
+        upgraded(2, 2, "....+"), upgraded(1, 1, "abbC")}) {
+    EXPECT_FALSE(Model(view, {.commits = view.members.size() < 5 ? 3U : 2U}).can_split())
+        << view.members.size() << " at m = " << view.geometry().m;
+  }
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ class Proxied(Racked):
 
 
 isolate()
-with Proxied(racks="aabb", code="1+1", shards=4, etcds=3, memory="1GiB") as cluster:
+with Proxied(racks="aabb", voters=1, code="1+1", shards=4, etcds=3, memory="1GiB") as cluster:
     until(lambda: cluster.status()["whole"], 20, "whole")
     until_puts_work = cluster.prober()
     assert until_puts_work(10) is not None

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A snapshot of etcd's memory lets no key be created twice, also if its machine counts the time since as
 sleep.
 

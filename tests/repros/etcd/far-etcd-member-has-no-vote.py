@@ -20,7 +20,7 @@ isolate()
 subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
 if not CONTROL:
     subprocess.run(["tc", "-batch", "-"], input=RULES, text=True, check=True)
-with Racked(racks="aabb", code="1+1", shards=1, etcds=3, memory="1GiB") as cluster:
+with Racked(racks="aabb", voters=1, code="1+1", shards=1, etcds=3, memory="1GiB") as cluster:
     assert cluster.ips["etcd-2"] == "127.0.1.7"
     until(lambda: cluster.status()["whole"], 20, "whole")
     until_puts_work = cluster.prober()

@@ -17,7 +17,7 @@ from lib.racked import Racked
 
 
 def answer_after(groups, code, *words):
-    with Racked(groups=groups, code=code, shards=1, memory="1GiB") as cluster:
+    with Racked(groups=groups, voters=int(code == "2+2"), code=code, shards=1, memory="1GiB") as cluster:
         cluster.run("tune", fold_paused=1).check_returncode()
         cluster.run("put", "gold", "100").check_returncode()
         shard = cluster.status()["shards"][0]
@@ -32,7 +32,9 @@ def answer_after(groups, code, *words):
         until(lambda: cluster.run("put", "gold", "40").returncode == 0, 20, "the shard goes on")
 
         control = cluster.etcds + cluster.keepers
-        cluster.kill(*control, *(server for server in cluster.servers if server not in survivors))
+        cluster.kill(
+            *control, *cluster.voters, *(server for server in cluster.servers if server not in survivors)
+        )
         shutil.rmtree(cluster.dir / "etcd-0")
         (cluster.dir / "old").rename(cluster.dir / "etcd-0")
         for server in survivors:

@@ -26,7 +26,7 @@ class Stale(Racked):
 
 
 isolate()
-with Stale(racks="aabb", code="1+1", shards=2, etcds=3, memory="1GiB") as cluster:
+with Stale(racks="aabb", voters=1, code="1+1", shards=2, etcds=3, memory="1GiB") as cluster:
     until(lambda: cluster.status()["whole"], 20, "whole")
     until_puts_work = cluster.prober()
     assert until_puts_work(10) is not None

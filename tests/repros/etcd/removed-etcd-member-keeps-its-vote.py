@@ -22,7 +22,9 @@ def call(path, **body):
 
 
 isolate()
-with Racked(racks="aabb", code="1+1", shards=2, etcds=3 if CONTROL else 4, memory="1GiB") as cluster:
+with Racked(
+    racks="aabb", voters=1, code="1+1", shards=2, etcds=3 if CONTROL else 4, memory="1GiB"
+) as cluster:
     until(lambda: cluster.status()["whole"], 20, "whole")
     time.sleep(6)
     if not CONTROL:

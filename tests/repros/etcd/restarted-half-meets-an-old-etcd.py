@@ -14,7 +14,7 @@ from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
-with ByHand(servers=4, code="2+2", shards=1, memory="1GiB") as cluster:
+with ByHand(servers=4, voters=1, code="2+2", shards=1, memory="1GiB") as cluster:
     cluster.run("put", "gold", "100").check_returncode()
     survivors = [cluster.node_at(address) for address in cluster.status()["shards"][0]["standbys"]]
     os.kill(cluster.pids["etcd-0"], signal.SIGSTOP)
@@ -26,7 +26,9 @@ with ByHand(servers=4, code="2+2", shards=1, memory="1GiB") as cluster:
     until(lambda: cluster.run("put", "gold", "40").returncode == 0, 20, "the shard goes on")
 
     others = (
-        [server for server in cluster.servers if server not in survivors] + cluster.etcds + cluster.keepers
+        [server for server in cluster.servers + cluster.voters if server not in survivors]
+        + cluster.etcds
+        + cluster.keepers
     )
     cluster.kill(*others)
     if not CONTROL:

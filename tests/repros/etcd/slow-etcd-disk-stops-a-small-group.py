@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-# Marks: open
 """A 2+2 group of four servers fails over within 10 s of losing half, while each of etcd's syncs takes 500 ms.
 
-As etcd-on-a-slow-disk, but the failover needs etcd's vote, so its first commit comes between two reads
-through every member. The time varies much, so the lost half restarts, and that is done up to five times. In
+As etcd-on-a-slow-disk. The time varies much, so the lost half restarts, and that is done up to five times. In
 the control the syncs take 1 ms.
 """
 
@@ -13,7 +11,7 @@ from lib.slow_disk import slow_etcds_syncs
 
 isolate()
 waits = []
-with Racked(groups="0000", code="2+2", shards=2, etcds=3, memory="1GiB", apart=True) as cluster:
+with Racked(groups="0000", voters=1, code="2+2", shards=2, etcds=3, memory="1GiB", apart=True) as cluster:
     until_puts_work = cluster.prober()
     slow_etcds_syncs(cluster, 1 if CONTROL else 500)
     while len(waits) < 5 and max(waits, default=0) < 10:

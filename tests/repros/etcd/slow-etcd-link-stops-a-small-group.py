@@ -14,7 +14,9 @@ from lib.racked import Racked
 
 SHARDS, RATE = int(os.environ.get("SHARDS", 16)), os.environ.get("RATE", "10mbit")
 isolate()
-with Racked(racks="aabb", code="1+1", shards=SHARDS, etcds=3, memory="4GiB", log_size="32MiB") as cluster:
+with Racked(
+    racks="aabb", voters=1, code="1+1", shards=SHARDS, etcds=3, memory="4GiB", log_size="32MiB"
+) as cluster:
     until(lambda: cluster.status()["whole"], 30, "whole")
     # Only what etcd sends to its clients is limited.
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)

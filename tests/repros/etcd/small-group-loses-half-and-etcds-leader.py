@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A 2+2 group of four servers fails over when half of it loses power together with etcd's leader.
 
-Each member of etcd has been restarted before, so etcd's vote has had to pass to new processes. The control
-leaves etcd alone.
+Each member of etcd has been restarted before. The control leaves etcd alone.
 """
 
 import json
@@ -13,7 +12,7 @@ from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
-with ByHand(servers=4, code="2+2", shards=2, etcds=3, memory="1GiB", apart=True) as cluster:
+with ByHand(servers=4, voters=1, code="2+2", shards=2, etcds=3, memory="1GiB", apart=True) as cluster:
 
     def leads(etcd):
         with urllib.request.urlopen(f"http://{cluster.ips[etcd]}:2379/v3/maintenance/status", b"{}") as reply:

@@ -20,7 +20,7 @@ def is_leader(node):
 
 
 isolate()
-with Racked(racks="aabb", code="1+1", shards=4, etcds=3, memory="1GiB") as cluster:
+with Racked(racks="aabb", voters=1, code="1+1", shards=4, etcds=3, memory="1GiB") as cluster:
     cluster.run("put", "gold", "40").check_returncode()
     stayed_whole = True
     for member in cluster.etcds:

@@ -2,9 +2,9 @@
 """An etcd that is restored from its files during a partition lets no key be created twice, also if one of its
 three members has kept running.
 
-2+2 on four servers. The east has the home, one more server, a keeper and two members of etcd, and goes on.
-The west has the rest. There one of the two missing members is started from a copy of its folder, which gives
-the west's etcd a majority. In the control the west's own member is restarted first.
+2+2 on four servers. The east has the home, one more server, the voter, a keeper and two members of etcd, and
+goes on. The west has the rest. There one of the two missing members is started from a copy of its folder,
+which gives the west's etcd a majority. In the control the west's own member is restarted first.
 """
 
 import os
@@ -16,13 +16,15 @@ from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, until, verdict
 
 isolate()
-with ByHand(servers=4, code="2+2", shards=1, etcds=3, clients=3, memory="1GiB", apart=True) as cluster:
+with ByHand(
+    servers=4, voters=1, code="2+2", shards=1, etcds=3, clients=3, memory="1GiB", apart=True
+) as cluster:
     east, west = (
         cluster.connect(client, threads=1, unordered=True, timeout_ms=4000) for client in cluster.clients[:2]
     )
     until(lambda: cluster.status()["whole"], 20, "whole")
     far = [cluster.node_at(address) for address in cluster.status()["shards"][0]["standbys"]]
-    near = [server for server in cluster.servers if server not in far]
+    near = [server for server in cluster.servers + cluster.voters if server not in far]
     os.kill(cluster.pids["etcd-1"], signal.SIGSTOP)
     shutil.copytree(cluster.dir / "etcd-1", cluster.dir / "old")
     os.kill(cluster.pids["etcd-1"], signal.SIGCONT)

@@ -58,7 +58,7 @@ class Proxied(ByHand):
 
 
 def split_and_restore(clock_goes_back, least_age_s=5):
-    with Proxied(servers=4, code="2+2", shards=1, clients=4, memory="1GiB", apart=True) as cluster:
+    with Proxied(servers=4, voters=1, code="2+2", shards=1, clients=4, memory="1GiB", apart=True) as cluster:
         east, west = (
             cluster.connect(client, threads=1, unordered=True, timeout_ms=4000)
             for client in cluster.clients[:2]
@@ -66,7 +66,7 @@ def split_and_restore(clock_goes_back, least_age_s=5):
         until(lambda: cluster.status()["whole"], 20, "whole")
         keepers = cluster.keepers
         far = [cluster.node_at(address) for address in cluster.status()["shards"][0]["standbys"]]
-        near = [server for server in cluster.servers if server not in far]
+        near = [server for server in cluster.servers + cluster.voters if server not in far]
         os.kill(cluster.pids["etcd-0"], signal.SIGSTOP)
         shutil.copytree(cluster.dir / "etcd-0", cluster.dir / "old")
         taken_at = time.monotonic()

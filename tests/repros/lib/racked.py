@@ -23,6 +23,7 @@ class Racked(ByHand):
                 + (f'rack = "{self.rack[s]}"\n' if s in self.rack else "")
                 for s in servers
             )
+            + self.voter_tables(with_racks=bool(self.rack))
         )
 
     def run(self, *words, **flags):

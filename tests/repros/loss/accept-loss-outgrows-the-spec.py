@@ -39,7 +39,7 @@ with Racked(
     cluster.kill(*cluster.keepers, *cluster.servers)
     for node in cluster.servers + cluster.keepers:
         cluster.boot(node)
-    until(lambda: b"lost" in cluster.run("get", "k0").stderr, 30, "keys answer lost")
+    until(lambda: b"for the operator" in cluster.run("get", "k0").stderr, 30, "keys wait for the operator")
     until(lambda: all(server["joined"] for server in cluster.status()["servers"]), 30, "the servers join")
     accepted = cluster.run("accept-loss", yes=True, timeout_s=30)
     cluster.run("restore", cluster.dir / "monday", keep_existing=True, threads=1)

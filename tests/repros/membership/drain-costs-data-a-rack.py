@@ -14,7 +14,7 @@ from lib.racked import Racked
 
 isolate()
 KEYS, SIZE = 2000, 10_000
-with Racked(racks="aaabb", code="2+2", shards=2) as cluster:
+with Racked(racks="aaabb", voters=1, code="2+2", shards=2) as cluster:
     assert set(census(cluster, "put", "k", KEYS, SIZE)) == {"="}
     time.sleep(6)
     code = (

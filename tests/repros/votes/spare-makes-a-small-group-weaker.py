@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-# Marks: open
 """A 2+2 group of five servers becomes whole again after a loss with nobody's help, and then
 survives two more.
 
-Promises C6, C2 and B5. In the control the operator removes the dead server first. The dead server
-keeps its vote until then, and the four that are left get none of etcd's. A group that never had the spare
-survives the same two losses.
+Promises C6, C2 and B5. In the control the operator removes the dead server first. Four servers and
+their voter survive the same two losses, so the spare must not take that away.
 """
 
 import time
@@ -15,7 +13,7 @@ from lib.membership import must, summary
 from lib.racked import Racked
 
 isolate()
-with Racked(groups="00000", code="2+2", shards=1) as cluster:
+with Racked(groups="00000", voters=1, code="2+2", shards=1) as cluster:
     cluster.load("put", "k", 1000, 500)
     until_puts_work = cluster.prober()
     cluster.kill(dead := cluster.servers[-1])

@@ -1,6 +1,9 @@
 #include "admin/admin.h"
 #include "admin/control_status.h"
+#include "admin/ok_to_stop.h"
 #include "admin/operator.h"
+#include "admin/servers.h"
+#include "format/vote_only.h"
 #include "keeper/space/placement.h"
 #include "sim/stories.h"
 
@@ -101,6 +104,10 @@ void half_of_a_small_group_dies_and_no_key_is_lost(Stage& stage) {
   const ClusterStatus status = stage.run(stage.inspect());
   expect(status.shards[0].lacks_quorum && status.can_lose == 0, "status says that it waits, with its data");
   stage.accept_loss({});
+  stage.await("nothing shows that the three never went on alone", [&] { return stage.view().unproven; });
+  expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
+                                        {.silent_are_dead = true, .survivors_are_current = true})),
+         "the operator vouches for the rest");
   stage.until_failover();
 }
 
@@ -641,7 +648,7 @@ void half_of_a_group_of_2m_dies_with_its_keeper(Stage& stage) {
 void half_of_a_group_of_2m_dies_after_a_term_that_no_server_saw(Stage& stage) {
   stage.put_some();
   View claimed = stage.view();
-  ++claimed.term, ++claimed.revision, ++claimed.etcd_writes;
+  ++claimed.term, ++claimed.revision;
   const std::string key = view_key(ShardId{0});
   expect(stage.run(
              stage.coordinator->commit(key, archive::encode(claimed), stage.etcd.disk().items.at(key).value)),
@@ -656,8 +663,8 @@ void a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten(Stage& stage) {
   stage.client("sword").leave();
   const Etcd::Disk backup = stage.etcd.disk();
   const Servers left_behind{&stage.standby(0), &stage.standby(1)};
-  go_on_with(stage, {&stage.home(), stage.bystanders().front()});
-  stage.etcd.revert(backup);
+  go_on_with(stage, {&stage.home(), stage.bystanders().front(), &stage.voter()});
+  stage.etcd.restore(backup);
   confine(stage, stage.keeper(), left_behind);
   expect_no_second_history(stage);
 }
@@ -666,7 +673,7 @@ void a_keeper_of_a_group_of_2m_remembers_what_etcd_has_forgotten(Stage& stage) {
 std::pair<Etcd::Disk, Servers> let_half_go_on(Stage& stage) {
   stage.client("sword").leave();
   const std::pair before(stage.etcd.disk(), Servers{&stage.standby(0), &stage.standby(1)});
-  go_on_with(stage, {&stage.home(), stage.bystanders().front()});
+  go_on_with(stage, {&stage.home(), stage.bystanders().front(), &stage.voter()});
   return before;
 }
 
@@ -678,31 +685,107 @@ void an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m(Stage& stage) {
   expect_no_second_history(stage);
 }
 
-// The run is the same, and only its clock shows that it has missed some time.
-void etcd_returns_from_a_snapshot_of_its_memory(Stage& stage) {
-  const Duration taken_at = stage.world.now();
-  const auto [backup, left_behind] = let_half_go_on(stage);
-  stage.world.run_for(4s);
+// A group of 0.3 has no voter. `etcd_votes` puts its view as a keeper of that release leaves it.
+void do_without_the_voter(Stage& stage, bool etcd_votes) {
+  stage.voter().kill();
+  stage.edit([](Spec& spec) { std::erase_if(spec.servers, only_votes); });
+  stage.await("the voter is forgotten",
+              [&] { return stage.view().voters.size() == 4 && stage.view().former_voters.empty(); });
+  stage.world.run_for(100ms);
+  if (!etcd_votes) return;
+  stage.keeper().kill();
+  View view = stage.view();
+  view.voters.push_back({kRetiredVoter});
+  const std::string key = view_key(ShardId{0});
+  expect(
+      stage.run(stage.coordinator->commit(key, archive::encode(view), stage.etcd.disk().items.at(key).value)),
+      "the view is stored");
+  stage.add_keeper();
+}
+
+// Only the half with the home can go on. The snapshot is of etcd's memory, and its clock stays right.
+void etcd_goes_back_while_a_group_without_its_voter_is_split(Stage& stage) {
+  do_without_the_voter(stage, false);
+  stage.client("sword").leave();
+  const Etcd::Disk backup = stage.etcd.disk();
+  const Servers east{&stage.home(), stage.bystanders().front()};
+  const Servers west{&stage.standby(0), &stage.standby(1)};
+  go_on_with(stage, east);
   stage.replace_keeper();
-  confine(stage, stage.keeper(), left_behind);
-  stage.etcd.revert(backup);
-  stage.etcd.machine().set_wall_error((taken_at - stage.world.now()) / 1ms);
-  expect_no_second_history(stage);
+  confine(stage, stage.keeper(), west);
+  stage.etcd.restore(backup);
+  for (ServerProcess* server : east) server->machine.pause();
+  stage.world.run_for(8s);
+  stage.finish(stage.start(stage.client(), {.key = "sword", .timeout = 4s}));
+  stage.check_history();
+  for (ServerProcess* server : east) server->machine.resume();
+  stage.replace_keeper();
+  stage.recover_etcd();
 }
 
-void status_counts_on_no_vote_that_keepers_would_refuse(Stage& stage) {
-  stage.etcd.machine().set_wall_error(-60'000);
-  const ClusterStatus status =
-      stage.await_status("it can lose only one", [](const ClusterStatus& now) { return now.can_lose == 1; });
-  const ControlStatus control = stage.run(inspect_control(*stage.coordinator, status));
-  expect(!status.whole && control.obstacle(), "it is not whole, and status says why");
-  stage.home().kill();
+// A keeper of 0.3 may have gone on with the other half and etcd's vote.
+void half_of_a_group_meets_a_view_in_which_etcd_votes(Stage& stage) {
+  do_without_the_voter(stage, true);
+  const Servers east{&stage.home(), stage.bystanders().front()};
+  confine(stage, stage.keeper(), east);
+  const uint64_t generation = stage.view().generation.number;
+  stage.world.run_for(8s);
+  expect(stage.view().generation.number == generation, "even the half with the home waits");
+  stage.replace_keeper();
+}
+
+void a_group_in_which_etcd_voted_gets_its_voter(Stage& stage) {
+  stage.put_some();
+  do_without_the_voter(stage, true);
+  stage.await("etcd has no vote",
+              [&] { return stage.view().voters.size() == 4 && stage.view().former_voters.empty(); });
+  const ClusterStatus status = stage.await_status("it serves", &ClusterStatus::serving);
+  expect(!status.whole && status.can_lose == 1 && find_lack_of_votes(status.spec),
+         "status says what it lacks");
+  ServerProcess& voter = stage.add_server(as_voter({}));
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  expect(stage.run(add_servers(admin, {voter.role}, std::nullopt, {})).status == TESSERA_OK, "it is added");
+  expect(stage.await_whole().can_lose == 2, "it can lose m");
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
   stage.until_failover();
-  stage.etcd.machine().set_wall_error(0);
-  stage.etcd.restart();
+  stage.put_some();
+  stage.until_folded();
+  expect(stage.run(stage.inspect()).find(voter.role.address)->allocated_bytes == 0,
+         "the voter holds nothing, although the group is short of servers");
 }
 
-// The keeper has seen etcd's former run a moment before it meets the restored one.
+void a_voter_is_replaced(Stage& stage) {
+  stage.put_some();
+  const Addresses old{stage.voter().role.address};
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  const auto asks_for_a_voter = [&](Task<Verdict> command) {
+    return stage.run(std::move(command)).message.find("--voter") != std::string::npos;
+  };
+  const auto objection_to = [&](const std::string& address) {
+    const ClusterStatus status = stage.run(stage.inspect());
+    return find_objection(status, stage.run(inspect_control(*stage.coordinator, status)),
+                          *status.find(address));
+  };
+  expect(asks_for_a_voter(drain_servers(admin, old, {})), "it cannot be drained yet");
+  expect(stage.run(remove_servers(admin, old, {})).status == TESSERA_INVALID, "or removed");
+  expect(!objection_to(old[0]), "it may restart");
+  stage.voter().kill();
+  stage.world.run_for(1s);
+  expect(objection_to(stage.home().role.address).has_value(), "no server may stop meanwhile");
+  expect(asks_for_a_voter(remove_servers(admin, old, {})), "its successor comes first");
+  stage.voter().start();
+  stage.await_whole();
+  const ServerSpec successor = stage.add_server(as_voter({})).role;
+  expect(stage.run(add_servers(admin, {successor}, std::nullopt, {})).status == TESSERA_OK,
+         "another is added");
+  expect(stage.run(drain_servers(admin, old, {})).status == TESSERA_OK, "it is drained");
+  expect(stage.view().member_at(old[0]) == nullptr, "it has no vote");
+  expect(stage.run(remove_servers(admin, old, {})).status == TESSERA_OK, "it is removed");
+  stage.voter().kill();
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
+  stage.until_failover();
+}
+
 void etcd_is_restored_between_two_looks_of_a_keeper(Stage& stage) {
   const auto [backup, left_behind] = let_half_go_on(stage);
   stage.replace_keeper();
@@ -726,20 +809,16 @@ void an_old_view_is_put_back_into_a_running_etcd(Stage& stage) {
   const std::string key = view_key(ShardId{0});
   Etcd::Disk disk = stage.etcd.disk();
   disk.items.at(key).value = backup.items.at(key).value;
-  ++disk.items.at(key).writes;
-  stage.etcd.revert(disk);
+  stage.etcd.restore(disk);
   expect_no_second_history(stage);
 }
 
 void etcd_restarts_before_and_after_half_of_a_group_of_2m_dies(Stage& stage) {
   stage.put_some();
-  const std::vector<EtcdRun> before = stage.view().etcd_runs;
   stage.etcd.restart();
-  stage.await("the new run has the vote",
-              [&] { return stage.view().etcd_runs != before && stage.view().former_voters.empty(); });
   for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
   stage.until_failover();
-  stage.await("the dead have no votes", [&] { return stage.view().former_voters.empty(); });
+  stage.await("the voters are settled", [&] { return stage.view().former_voters.empty(); });
   stage.etcd.restart();
   stage.replace_keeper();
   const uint64_t term = stage.view().term;
@@ -751,14 +830,6 @@ void etcd_restarts_as_half_of_a_group_of_2m_dies(Stage& stage) {
   stage.put_some();
   for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->lose_power();
   stage.etcd.restart();
-  stage.world.run_for(6s);
-  const ClusterStatus status = stage.run(stage.inspect());
-  const ControlStatus control = stage.run(inspect_control(*stage.coordinator, status));
-  expect(!status.serving && control.lost_its_vote, "the shard waits, and status says why");
-  const Failure failure =
-      stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
-                                    {.silent_are_dead = true, .survivors_are_current = true}));
-  expect(!failure, "the operator vouches for etcd");
   stage.until_failover();
   stage.put(stage.client(), "sword", "sharp");
 }
@@ -928,23 +999,28 @@ std::vector<Story> etcd_stories() {
       {"AnOldCopyOfEtcdMeetsTheOtherHalfOfAGroupOf2m",
        an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m,
        {.m = 2, .servers = 4},
-       {"any_etcd_votes"}},
-      {"EtcdReturnsFromASnapshotOfItsMemory",
-       etcd_returns_from_a_snapshot_of_its_memory,
+       {}},
+      {"EtcdGoesBackWhileAGroupWithoutItsVoterIsSplit",
+       etcd_goes_back_while_a_group_without_its_voter_is_split,
        {.m = 2, .servers = 4},
-       {"etcd_from_the_past_votes"}},
-      {"StatusCountsOnNoVoteThatKeepersWouldRefuse",
-       status_counts_on_no_vote_that_keepers_would_refuse,
+       {"etcd_votes"}},
+      {"HalfOfAGroupMeetsAViewInWhichEtcdVotes",
+       half_of_a_group_meets_a_view_in_which_etcd_votes,
        {.m = 2, .servers = 4},
        {}},
+      {"AGroupInWhichEtcdVotedGetsItsVoter",
+       a_group_in_which_etcd_voted_gets_its_voter,
+       {.m = 2, .servers = 4, .fold_age_ms = 10},
+       {}},
+      {"AVoterIsReplaced", a_voter_is_replaced, {.m = 2, .servers = 4}, {}},
       {"EtcdIsRestoredBetweenTwoLooksOfAKeeper",
        etcd_is_restored_between_two_looks_of_a_keeper,
        {.m = 2, .servers = 4},
-       {"runs_as_last_seen"}},
+       {}},
       {"AnOldViewIsPutBackIntoARunningEtcd",
        an_old_view_is_put_back_into_a_running_etcd,
        {.m = 2, .servers = 4},
-       {"put_back_view_votes"}},
+       {}},
       {"EtcdRestartsBeforeAndAfterHalfOfAGroupOf2mDies",
        etcd_restarts_before_and_after_half_of_a_group_of_2m_dies,
        {.m = 2, .servers = 4},

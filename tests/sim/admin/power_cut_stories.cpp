@@ -21,9 +21,9 @@ void accept_the_loss(Stage& stage, bool switched_off = false) {
   stage.ledger.history.clear();
 }
 
-void expect_lost(Stage& stage, const std::string& key) {
-  expect(stage.finish(stage.start(stage.client(), {.key = key})).status == TESSERA_LOST,
-         key + " answers lost");
+void expect_to_wait(Stage& stage, const std::string& key) {
+  const Answer answer = stage.finish(stage.start(stage.client(), {.key = key, .timeout = 5s}));
+  expect(answer.status == TESSERA_UNAVAILABLE, key + " is neither served nor called lost");
 }
 
 void one_server_stays_dark(Stage& stage) {
@@ -35,7 +35,7 @@ void one_server_stays_dark(Stage& stage) {
   }
   stage.add_keeper();
   stage.await("the shard is stranded", [&] { return stage.view().stranded; }, 10s);
-  expect_lost(stage, "item0");
+  expect_to_wait(stage, "item0");
   accept_the_loss(stage);
 }
 
@@ -83,7 +83,8 @@ void etcd_is_lost_with_one_group(Stage& stage) {
   std::map<tessera_status, int> answers;
   for (int key = 0; key < 12; ++key)
     ++answers[stage.finish(stage.start(reader, {.key = fmt::format("item{}", key)})).status];
-  expect(answers[TESSERA_OK] + answers[TESSERA_LOST] == 12, "every key is there or lost, and none is absent");
+  expect(answers[TESSERA_OK] + answers[TESSERA_UNAVAILABLE] == 12,
+         "every key is there or waits, and none is absent");
   accept_the_loss(stage);
 }
 
@@ -194,18 +195,15 @@ void a_dropped_standby_outlives_a_power_cut(Stage& stage) {
   accept_the_loss(stage, false);
 }
 
-template <bool kEtcdRestarts>
+// Nothing tells this from the story above.
 void a_current_standby_outlives_a_power_cut(Stage& stage) {
   stage.put(stage.client(), "gold", "100");
   restart_all_but(stage, {&stage.standby()});
-  if (kEtcdRestarts) stage.etcd.restart();
   stage.add_keeper();
-  if (kEtcdRestarts) {
-    stage.await("the keeper doubts it", [&] { return stage.view().unproven; });
-    expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
-                                          {.silent_are_dead = true, .survivors_are_current = true})),
-           "the operator vouches for it");
-  }
+  stage.await("the keeper doubts it", [&] { return stage.view().unproven; });
+  expect(!stage.run(recover_coordinator(stage.operator_thread, *stage.coordinator, stage.with_addresses(),
+                                        {.survivors_are_current = true})),
+         "the operator vouches for it");
   stage.await_whole();
   stage.expect_value("gold", "100");
 }
@@ -222,11 +220,6 @@ void both_copies_sleep_through_a_power_cut(Stage& stage) {
   stage.await_whole();
   expect(!stage.view().unproven, "together they show that the shard never went on");
   stage.expect_value("gold", "100");
-}
-
-void expect_to_wait(Stage& stage, const std::string& key) {
-  const Answer answer = stage.finish(stage.start(stage.client(), {.key = key, .timeout = 5s}));
-  expect(answer.status == TESSERA_UNAVAILABLE, key + " is neither served nor called lost");
 }
 
 void recover(Stage& stage, Assurances assurances) {
@@ -316,15 +309,10 @@ void an_old_etcd_and_the_files_know_only_servers_that_were_drained(Stage& stage)
 template <bool kEtcdRestarts>
 void half_of_a_small_group_restarts(Stage& stage) {
   stage.put(stage.client(), "gold", "100");
-  restart_all_but(stage, {&stage.standby(0), &stage.standby(1)});
+  restart_all_but(stage, {&stage.standby(0), &stage.standby(1), &stage.voter()});
   if (kEtcdRestarts) stage.etcd.restart();
   if (!kEtcdRestarts) stage.recover_etcd();  // It must do no harm.
   stage.add_keeper();
-  if (kEtcdRestarts) {
-    stage.await("the keeper doubts them", [&] { return stage.view().unproven; });
-    expect_to_wait(stage, "gold");
-    recover(stage, {.survivors_are_current = true});
-  }
   stage.await_whole();
   stage.expect_value("gold", "100");
 }
@@ -399,16 +387,12 @@ std::vector<Story> power_cut_stories() {
        a_dropped_standby_outlives_a_power_cut<false>,
        {.fold_age_ms = 60'000},
        {}},
-      {"ACurrentStandbyOutlivesAPowerCut", a_current_standby_outlives_a_power_cut<false>, {}, {}},
-      {"ACurrentStandbyOutlivesAPowerCutThatEtcdDoesNot",
-       a_current_standby_outlives_a_power_cut<true>,
-       {},
-       {}},
+      {"ACurrentStandbyOutlivesAPowerCut", a_current_standby_outlives_a_power_cut, {}, {}},
       {"BothCopiesSleepThroughAPowerCut", both_copies_sleep_through_a_power_cut, {}, {}},
       {"TheHalfThatWentOnRestartsAndEtcdGoesBack",
        the_half_that_went_on_restarts_and_etcd_goes_back,
        {.m = 2, .servers = 4, .fold_age_ms = 60'000},
-       {"half_needs_no_proof"}},
+       {}},
       {"ThoseThatWentOnAreGivenUpAndEtcdGoesBack",
        those_that_went_on_are_given_up_and_etcd_goes_back<false>,
        {.fold_age_ms = 60'000},

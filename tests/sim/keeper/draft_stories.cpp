@@ -136,7 +136,7 @@ void a_recovery_misses_a_draft(Stage& stage) {
   recovered.revision = draft.revision;
   Etcd::Disk disk = stage.etcd.disk();
   disk.items.at(view_key(ShardId{0})).value = archive::encode(recovered);
-  stage.etcd.revert(std::move(disk));
+  stage.etcd.restore(std::move(disk));
   stage.replace_keeper();
   stage.etcd.machine().resume();
   stage.await("keepers ask for a recovery", [&] { return is_doubted(stage); }, 10s);
@@ -215,7 +215,10 @@ std::vector<Story> draft_stories() {
        etcd_stops_before_a_moves_end_and_the_keeper_after_it,
        {},
        {}},
-      {"EtcdStopsAfterAMovesFenceInASmallGroup", etcd_stops_after_a_moves_fence, {.m = 2}, {}},
+      {"EtcdStopsAfterAMovesFenceInASmallGroup",
+       etcd_stops_after_a_moves_fence,
+       {.m = 2, .spare_voters = 1},
+       {}},
       {"TheIndexGrowsWithoutEtcd", the_index_grows_without_etcd, {}, {}},
       {"AHolderOfBlocksDiesWithEtcd", a_holder_of_blocks_dies_with_etcd, {}, {}},
       {"TheHomeAndTheKeeperDieAfterTheIndexGrewWithoutEtcd",

@@ -355,55 +355,6 @@ void half_a_small_group_dies_beside_a_keeper_without_etcd(Stage& stage) {
   expect(!cut_off.advises_recovery, "a keeper that cannot reach etcd does not say that etcd has restarted");
 }
 
-// Returns how many epochs the failover has taken. The reads that follow its fence are the ones that time out.
-uint32_t lose_half_while_reads_time_out(Stage& stage, uint32_t reads) {
-  stage.put_some();
-  stage.bystanders().back()->kill();
-  stage.world.run_for(6s);
-  const uint64_t failovers = stage.failovers();
-  const Epoch epoch = stage.view().epoch;
-  stage.home().kill();
-  stage.await("the fence is in etcd", [&] { return stage.view().epoch != epoch; }, 3s);
-  stage.etcd.trouble.short_reads = reads;
-  stage.await("it fails over", [&] { return stage.failovers() > failovers && stage.view().active; }, 30s);
-  return stage.view().epoch - epoch;
-}
-
-void a_read_of_etcds_vote_times_out(Stage& stage) {
-  expect(lose_half_while_reads_time_out(stage, 2) == 1, "the failover is not begun again");
-  expect(!stage.keeper().advises_recovery, "the keeper does not say that etcd has restarted");
-}
-
-void a_look_for_etcds_members_times_out(Stage& stage) {
-  stage.etcd.members = 3;
-  stage.put_some();
-  stage.world.run_for(6s);
-  stage.bystanders().back()->kill();
-  stage.world.run_for(1s);
-  stage.etcd.trouble.short_looks = 1;
-  stage.await("the keeper looks", [&] { return stage.etcd.trouble.short_looks == 0; }, 6s);
-  stage.world.run_for(1100ms);
-  const uint64_t failovers = stage.failovers();
-  stage.home().kill();
-  stage.await(
-      "it fails over at once", [&] { return stage.failovers() > failovers && stage.view().active; }, 1s);
-  stage.etcd.trouble.short_looks = 100;
-  stage.await(
-      "members that stay silent are missed",
-      [&] { return stage.keeper().board().read()->etcd_runs.size() == 1; }, 9s);
-  stage.etcd.trouble = {};
-}
-
-void several_reads_of_etcds_vote_time_out(Stage& stage) {
-  lose_half_while_reads_time_out(stage, 7);
-  expect(!stage.keeper().advises_recovery, "the keeper does not say that etcd has restarted");
-}
-
-void reads_of_etcds_vote_go_on_timing_out(Stage& stage) {
-  lose_half_while_reads_time_out(stage, 20);
-  expect(stage.keeper().advises_recovery, "the keeper says that etcd casts no vote");
-}
-
 // Its link carries a few kilobytes a second, from the moment at which the failover begins.
 void a_keepers_link_slows_in_a_failover(Stage& stage) {
   KeeperProcess& slow = stage.keeper();
@@ -541,19 +492,6 @@ std::vector<Story> membership_stories() {
       {"AKeeperThatLackedEtcdRelievesASlowOne", a_keeper_that_lacked_etcd_relieves_a_slow_one, {}, {}},
       {"HalfASmallGroupDiesBesideAKeeperWithoutEtcd",
        half_a_small_group_dies_beside_a_keeper_without_etcd,
-       {.k = 2, .m = 2, .servers = 4},
-       {}},
-      {"AReadOfEtcdsVoteTimesOut", a_read_of_etcds_vote_times_out, {.k = 2, .m = 2, .servers = 4}, {}},
-      {"ALookForEtcdsMembersTimesOut",
-       a_look_for_etcds_members_times_out,
-       {.k = 2, .m = 2, .servers = 4},
-       {}},
-      {"SeveralReadsOfEtcdsVoteTimeOut",
-       several_reads_of_etcds_vote_time_out,
-       {.k = 2, .m = 2, .servers = 4},
-       {}},
-      {"ReadsOfEtcdsVoteGoOnTimingOut",
-       reads_of_etcds_vote_go_on_timing_out,
        {.k = 2, .m = 2, .servers = 4},
        {}},
       {"AKeepersLinkSlowsInAFailover",
