@@ -1,6 +1,6 @@
 # etcd-snapshot-that-keeps-time
 
-It is open. It is what is left of [`etcd-memory-snapshot-splits-a-small-group`](bug-etcd-memory-snapshot-splits-a-small-group.md).
+[Every group now has its own votes](votes-of-a-small-group.md), which ends it. What follows is from before that. It was what was left of [`etcd-memory-snapshot-splits-a-small-group`](bug-etcd-memory-snapshot-splits-a-small-group.md).
 
 **Found by.** A review of that fix. A review of the promises added the young snapshot.
 

@@ -1,6 +1,6 @@
 # `slow-etcd-disk-stops-a-small-group`
 
-It is open, but a read that times out is no longer taken for a restart of etcd.
+[Every group now has its own votes](votes-of-a-small-group.md), which ends the reads that made a small group slower than a large one. What follows is from before that.
 
 **Found by** a measurement for [`etcd-snapshot-that-keeps-time`](bug-etcd-snapshot-that-keeps-time.md). 0.3.0 has it too.
 

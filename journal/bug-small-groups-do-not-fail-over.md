@@ -1,5 +1,7 @@
 # A group of at most `2m` servers did not fail over
 
+[Every group now has its own votes](votes-of-a-small-group.md), in place of the fix below.
+
 **Found by** a review of [the quorum of voters](quorum-of-voters.md), before its release.
 
 **How it showed.** `create` refused 2+2 on four servers, which 0.1.0 accepts, and 1+1 in two racks stopped when it lost the rack with the home.

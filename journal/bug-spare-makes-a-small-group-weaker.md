@@ -1,6 +1,6 @@
 # `spare-makes-a-small-group-weaker`
 
-**Found by** an independent test of the operator's tools. It is still open.
+**Found by** an independent test of the operator's tools. [Every group now has its own votes](votes-of-a-small-group.md), which ends it. What follows is from before that.
 
 **How it shows.** 2+2 on five servers is not whole after one has died, and can lose only one more without a wait, until the operator removes or restarts the dead server. Its data does survive two more. The same goes for 1+1 in three racks.
 
