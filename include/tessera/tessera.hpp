@@ -511,6 +511,7 @@ class Client {
  private:
   static constexpr std::size_t kBatchResults = 256;
   static constexpr std::chrono::milliseconds kBusyPause{5};
+  static constexpr std::chrono::minutes kLongestBusyWithId{1};
 
   struct Close {
     void operator()(tessera_client* client) const { tessera_close(client); }
@@ -570,7 +571,9 @@ class Client {
       const std::chrono::milliseconds timeout(request.timeout_ms != 0 ? request.timeout_ms : timeout_ms_);
       for (;;) {
         const Milliseconds left = progress_at + timeout - Clock::now();
-        if (left.count() <= 0) return TESSERA_UNAVAILABLE;
+        // The library counts the age of a request with an id only from when it takes it.
+        const bool too_old = request.request_id.size != 0 && Clock::now() - progress_at > kLongestBusyWithId;
+        if (left.count() <= 0 || too_old) return TESSERA_UNAVAILABLE;
         request.timeout_ms = static_cast<std::uint32_t>(left.count());
         if (const tessera_status status = submit_any_tag(request); status != TESSERA_BUSY) return status;
         collect(std::min<std::chrono::milliseconds>(left, kBusyPause));

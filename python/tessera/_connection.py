@@ -19,6 +19,7 @@ _BATCH_RESULTS = 256
 _SUBMITS_BETWEEN_POLLS = 1024
 # Python handles signals only between calls, so a wait is cut into slices that Ctrl-C can end.
 _SLICE_US = 100_000
+_LONGEST_BUSY_WITH_ID_S = 60
 _RETRY_US = 5_000
 _NEVER_STARTED = b"the deadline passed before the client could start the request"
 
@@ -84,6 +85,9 @@ class Connection:
             while submitted < pause_at:
                 requests[submitted].tag = first_tag + submitted
                 left = progress_at + timeout - time.monotonic() if held_back else timeout
+                # The library counts the age of a request with an id only from when it takes it.
+                if requests[submitted].request_id_size and time.monotonic() - progress_at > _LONGEST_BUSY_WITH_ID_S:
+                    left = 0
                 refusal = self._submit(requests[submitted], left)
                 if refusal and refusal.status == Status.BUSY:
                     held_back, wait_us = True, _RETRY_US

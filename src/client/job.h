@@ -88,6 +88,10 @@ struct Submission : ListHook, Pooled {
       false;  // Then `expires_at_ms` counts from the time at which the write is planned.
   int64_t delta = 0;
   RequestId id;
+  // For a request with an id: when its caller made it, also by the cluster's time if that had been agreed.
+  Time asked_at;
+  int64_t asked_ms = 0;
+  bool outlasted_id = false;  // That is over kLongestAttempt ago.
   // Set for a write of a restore, after which the key remembers no request ids.
   bool forgets_ids = false;
   tessera_update_fn update = nullptr;

@@ -13,7 +13,7 @@ class Store::Impl {
         cluster_(env, std::move(settings)),
         engine_(cluster_, results_, shared != nullptr ? *shared : own_abandoned_) {}
 
-  tessera_status submit(const tessera_request& given, uint64_t tag) {
+  tessera_status submit(const tessera_request& given, uint64_t tag, Duration waited) {
     if (reaches_limit(given, results_.in_flight(), settings_.max_in_flight) ||
         reaches_limit(given, results_.in_flight_bytes(), settings_.max_in_flight_bytes)) {
       error_ = kTooMuchInFlight.message;
@@ -26,7 +26,7 @@ class Store::Impl {
     if (!check_request(given, cluster_.geometry().max_value_bytes, error_)) return TESSERA_INVALID;
     const Duration timeout = given.timeout_ms != 0 ? given.timeout_ms * 1ms : settings_.timeout;
     const KeyHash hash(bytes(given.key), cluster_.geometry().hash_seed);
-    if (given.op != TESSERA_GET) return submit_other(given, tag, hash, timeout);
+    if (given.op != TESSERA_GET) return submit_other(given, tag, hash, timeout, waited);
     engine_.start_get(given, tag, hash, timeout);
     results_.count_request(given.key.size);
     return TESSERA_OK;
@@ -62,7 +62,7 @@ class Store::Impl {
  private:
   friend class Store;
 
-  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout) {
+  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout, Duration waited) {
     const Time now = env_.now();
     Shard* written = is_write(given.op) ? cluster_.shard(hash.shard(cluster_.geometry().shards)) : nullptr;
     // Before the value is copied, because the caller will keep trying. With nothing of its own in flight, it
@@ -71,12 +71,14 @@ class Store::Impl {
       error_ = "earlier writes wait for the shard's log; poll for their results first";
       return TESSERA_BUSY;
     }
-    std::unique_ptr<Submission> request =
-        make_request(given, hash, cluster_.peers().sender().clock().unix_ms(now), error_);
+    const ClusterClock& clock = cluster_.peers().sender().clock();
+    std::unique_ptr<Submission> request = make_request(given, hash, clock.unix_ms(now), error_);
     if (!request) return TESSERA_INVALID;
     request->result.tag = tag;
     request->forgets_ids = settings_.restores;
     request->submitted = now;
+    request->asked_at = now - waited;
+    if (request->has_id && clock.has_ever_agreed()) request->asked_ms = clock.unix_ms(request->asked_at);
     request->deadline = request->submitted + timeout;
     if (written != nullptr) written->log().admission().add(*request);
     const uint64_t bytes_in_flight = request->key_and_value_size();
@@ -105,8 +107,8 @@ Store::Store(Env& env, ClientSettings settings, AbandonedRecords& abandoned)
 Store::~Store() = default;
 
 Task<Verdict> Store::open() { return impl_->cluster_.open(); }
-tessera_status Store::submit(const tessera_request& request, uint64_t tag) {
-  return impl_->submit(request, tag);
+tessera_status Store::submit(const tessera_request& request, uint64_t tag, Duration waited) {
+  return impl_->submit(request, tag, waited);
 }
 const char* Store::last_error() const { return impl_->error_.c_str(); }
 Sharding Store::sharding() const {

@@ -39,7 +39,8 @@ class Store {
   // The request starts in the Env's next run_timers().
   tessera_status submit(const tessera_request& request) { return submit(request, request.tag); }
   // The same, with another tag for its result.
-  tessera_status submit(const tessera_request& request, uint64_t tag);
+  // `waited` is for how long the library has already held the request.
+  tessera_status submit(const tessera_request& request, uint64_t tag, Duration waited = {});
   const char* last_error() const;
   Sharding sharding() const;
 

@@ -9,6 +9,7 @@
 
 #include "base/random.h"
 #include "format/generation.h"
+#include "format/id_life.h"
 #include "format/segment.h"
 #include "format/spec.h"
 #include "format/voters.h"
@@ -102,6 +103,7 @@ struct View {
   // The count of the last whose given-up slots were dropped, to make room for their restore.
   uint64_t unmarked_loss = 0;
   uint32_t last_member = 0;
+  ReplayedIds replayed_ids;
 
   std::vector<Member> members;
   std::vector<Voter> voters;
@@ -164,6 +166,8 @@ struct View {
     io(unmarked_loss);
     io.retired(retired_runs, retired_former_runs, retired_writes);
     io(unproven, origin, drafts);
+    io.tagged(40, replayed_ids.from_s);
+    io.tagged(41, replayed_ids.until_s);
   }
 };
 

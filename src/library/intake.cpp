@@ -12,7 +12,7 @@ tessera_status Intake::accept(const tessera_request& request, Time now, Tickets&
     if (std::string misuse; !check_request(request, TESSERA_MAX_VALUE_BYTES, misuse))
       return error.set({TESSERA_INVALID, misuse.c_str()});
     auto ticket = std::make_unique<Ticket>(request);
-    ticket->keep_request(request, now + (request.timeout_ms != 0 ? request.timeout_ms * 1ms : timeout_));
+    ticket->keep_request(request, now, request.timeout_ms != 0 ? request.timeout_ms * 1ms : timeout_);
     add(*ticket);
     accepted.push_back(*ticket.release());
     return TESSERA_OK;

@@ -18,8 +18,8 @@ Buffer gather(ForEachRun for_each_run) {
 
 }  // namespace
 
-void Ticket::keep_request(const tessera_request& request, Time deadline) {
-  parcel_ = std::make_unique<Parcel>(request, deadline);
+void Ticket::keep_request(const tessera_request& request, Time now, Duration timeout) {
+  parcel_ = std::make_unique<Parcel>(request, now, now + timeout);
   Parcel& parcel = *parcel_;
   if (!carries_value(request.op)) parcel.request.value = {};
   parcel.bytes = gather([&](auto visit) {

@@ -14,6 +14,7 @@ constexpr Cause kNoMemory{TESSERA_BUSY, "this process could not allocate memory 
 // A request or a result, with copies of all that it points at.
 struct Parcel {
   tessera_request request{};
+  Time kept_at;
   Time deadline;
   tessera_result result{};
   std::vector<tessera_entry> entries;
@@ -37,7 +38,8 @@ class Ticket : public ListHook, public Pooled {
   uint64_t request_bytes() const { return request_bytes_; }
 
   // For a request that the store cannot take yet. It must have been checked.
-  void keep_request(const tessera_request& request, Time deadline);
+  void keep_request(const tessera_request& request, Time now, Duration timeout);
+  Time kept_at() const { return parcel_->kept_at; }
   Time deadline() const { return parcel_->deadline; }
   tessera_bytes key() const { return parcel_->request.key; }
   // The kept request, with the time that it has left.

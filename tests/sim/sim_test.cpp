@@ -25,6 +25,7 @@ std::vector<Story> stories() {
   std::ranges::move(wait_stories(), std::back_inserter(all));
   std::ranges::move(doubt_stories(), std::back_inserter(all));
   std::ranges::move(time_stories(), std::back_inserter(all));
+  std::ranges::move(request_id_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(identity_stories(), std::back_inserter(all));

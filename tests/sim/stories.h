@@ -36,6 +36,7 @@ std::vector<Story> damage_stories();
 std::vector<Story> wait_stories();
 // Wrong clocks, keys that expire, and requests that are repeated.
 std::vector<Story> time_stories();
+std::vector<Story> request_id_stories();
 // An index that is resized while it is in use.
 std::vector<Story> index_stories();
 // Writers that outrun folding.

@@ -7,6 +7,9 @@ namespace {
 
 using End = Publication::End;
 
+// The life of a record's request ids runs from its log step. One that has waited longer is logged again.
+constexpr Duration kLongestUntilPublish = 30s;
+
 // The keeper moves records without telling anyone.
 bool same_but_for_address(Slot a, Slot b) {
   return a.full() && a.with_address(RecordAddress{0}) == b.with_address(RecordAddress{0}) && a.intact();
@@ -115,7 +118,8 @@ void Commit::publish() {
                     base_.slot.version());
   // On the connection that owns the chunk, so that the CAS cannot land once the chunk has been folded.
   Link& link = chunk_->link(0);
-  if (link.failed()) return conclude({End::kNotSent});
+  const bool is_old = cluster_.env().now() - logged_at_.time > kLongestUntilPublish && published_.annotated();
+  if (link.failed() || (is_old && !TESSERA_MUTANT(old_records_are_published))) return conclude({End::kNotSent});
   receipts_[0] = {.first_verb = link.verbs_queued()};
   Round& round = new_round();
   round.cas(link, route_->slot_address(base_.index), route_->stored(base_.slot), route_->stored(published_),

@@ -234,7 +234,6 @@ void Write::start_over() {
 void Write::forget_record() {
   logged_.reset();
   attempts_.clear();
-  if (!maybe_applied_) ids_logged_ms_.reset();
 }
 
 }  // namespace tessera

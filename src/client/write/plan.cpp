@@ -8,14 +8,9 @@
 namespace tessera {
 namespace {
 
-// Ten minutes are promised. The rest allows for clocks that disagree.
-constexpr uint32_t kRememberIdsSeconds = 15 * 60;
-
 constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
-
-uint32_t forget_at_s(int64_t from_ms) {
-  return static_cast<uint32_t>((from_ms / 1000) + kRememberIdsSeconds);
-}
+constexpr Cause kOutlastedId{TESSERA_UNKNOWN,
+                             "it waited for so long that the key may have forgotten an earlier attempt"};
 
 bool same(tessera_version a, tessera_version b) {
   return a.slot != 0 && a.slot == b.slot && a.number == b.number;
@@ -47,7 +42,6 @@ class Planner {
   explicit Planner(const PlanInput& input);
 
   void apply(Submission& request);
-  void renew_id(const Submission& request, int64_t from_ms);
   // Whether the key now has a value or a mark that expires.
   bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
   Plan finish() &&;
@@ -91,7 +85,9 @@ Planner::Planner(const PlanInput& input)
   if (given_.current == nullptr) return;
   const Record& record = given_.current->record;
   for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
-    const auto id = load<RequestId>(record.request_ids.data() + at);
+    auto id = load<RequestId>(record.request_ids.data() + at);
+    if (id.forget_at_s == newest_id_end_s(record))
+      id.forget_at_s = given_.replayed_ids.end_of_newest(id.forget_at_s);
     if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.push_back(id);
   }
   if (record.ghost) {
@@ -125,7 +121,7 @@ void Planner::apply(Submission& request) {
   const bool replaced = earlier != nullptr && !earlier->wrote_value && !TESSERA_MUTANT(repeat_any_version);
   const Cause cause = marks ? mark(request) : earlier != nullptr ? repeat(request) : attempt(request);
   // A plain put does not read the record, which may be a mark, so its refusal names no version.
-  if ((state_.present || marks) && cause.status != TESSERA_FULL && !replaced)
+  if ((state_.present || marks) && cause.status != TESSERA_FULL && cause.status != TESSERA_UNKNOWN && !replaced)
     request.result.version = version_;
   request.result.expires_at_ms = state_.expires_at_ms;
   request.end(cause);
@@ -133,6 +129,7 @@ void Planner::apply(Submission& request) {
 }
 
 Cause Planner::attempt(Submission& request) {
+  if (request.outlasted_id) return kOutlastedId;
   State next;
   if (const Cause refusal = evaluate(request, next); refusal.status != TESSERA_OK) return refusal;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
@@ -194,20 +191,9 @@ void Planner::remember_id(const Submission& request) {
     plan_.new_ids = 0;
   } else if (request.has_id) {
     if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
-    plan_.ids.push_back({request.id.low, request.id.high, true, forget_at_s(time_.latest_ms)});
+    plan_.ids.push_back({request.id.low, request.id.high, true, id_end_s(time_.latest_ms)});
     ++plan_.new_ids;
   }
-}
-
-void Planner::renew_id(const Submission& request, int64_t from_ms) {
-  // A later write may have dropped it. It then goes in front, because the last id may have written the value.
-  if (remembered(request) == nullptr && plan_.ids.size() < given_.max_request_ids)
-    plan_.ids.insert(plan_.ids.begin(), {request.id.low, request.id.high});
-  for (RequestId& id : plan_.ids) {
-    if (same_id(id, request.id)) id.forget_at_s = std::max(id.forget_at_s, forget_at_s(from_ms));
-  }
-  plan_.kept_version = version_;
-  changed_ = true;
 }
 
 Cause Planner::repeat(Submission& request) const {
@@ -306,7 +292,7 @@ Cause Planner::change(Submission& request, State& next) const {
 
 void Plan::renew_ids(int64_t from_ms) {
   for (RequestId& id : std::span(ids).last(new_ids)) {
-    id.forget_at_s = std::max<uint32_t>(id.forget_at_s, forget_at_s(from_ms));
+    id.forget_at_s = std::max<uint32_t>(id.forget_at_s, id_end_s(from_ms));
     if (ghost) expires_at_ms = std::max(expires_at_ms, int64_t{id.forget_at_s} * 1000);
   }
 }
@@ -334,16 +320,6 @@ Plan make_plan(List<Submission>& requests, const PlanInput& input) {
   plan.blind = ignores_past;
   return plan;
 }
-
-Plan plan_renewal(const List<Submission>& applied, int64_t from_ms, const PlanInput& input) {
-  Planner planner(input);
-  for (const Submission& request : applied) {
-    if (has_spent_id(request)) planner.renew_id(request, from_ms);
-  }
-  return std::move(planner).finish();
-}
-
-bool has_spent_id(const Submission& request) { return request.has_id && request.result.status == TESSERA_OK; }
 
 bool needs_time(const Submission& request) {
   return request.has_id || request.expiry_is_relative || request.expires_at_ms != 0;

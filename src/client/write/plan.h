@@ -4,6 +4,7 @@
 
 #include "client/job.h"
 #include "client/routing/hints.h"
+#include "format/id_life.h"
 #include "verbs/cluster_clock.h"
 
 namespace tessera {
@@ -20,7 +21,6 @@ struct Plan {
   Buffer value_owner;
   std::vector<RequestId> ids;
   size_t new_ids = 0;              // So many at the end are of this plan's requests.
-  tessera_version kept_version{};  // Users go on seeing this one, if it is not zero.
 
   // A write may wait for long before it is logged, and the key must remember its id from then on.
   void renew_ids(int64_t from_ms);
@@ -34,6 +34,7 @@ struct PlanInput {
   std::optional<ClusterTime> time;
   int64_t estimate_ms = 0;         // An update function is shown this otherwise.
   int64_t expired_through_ms = 0;  // For the current record. See HorizonRead.
+  ReplayedIds replayed_ids;
   bool memory_full = false;
   uint64_t max_value_bytes = 0;
   uint64_t max_request_ids = 0;
@@ -41,9 +42,6 @@ struct PlanInput {
 
 // Also sets each request's result, which stands only if the plan is then carried out.
 Plan make_plan(List<Submission>& requests, const PlanInput& input);
-// Has the key remember the ids of requests that it has applied, from that time on. Nothing else changes.
-Plan plan_renewal(const List<Submission>& applied, int64_t from_ms, const PlanInput& input);
-bool has_spent_id(const Submission& request);
 
 // The Unix time at which the request asks its value or mark to expire, or 0 for never.
 int64_t expiry_of(const Submission& request, int64_t now_ms);

@@ -26,7 +26,7 @@ Write::~Write() {
     note_->at = static_cast<const LoggedAt&>(*logged_);
     engine_.abandoned().leave(std::move(note_));
   }
-  for (List<Submission>* requests : {&requests_, &queued_, &applied_})
+  for (List<Submission>* requests : {&requests_, &queued_})
     requests->clear_and_dispose(std::default_delete<Submission>());
 }
 
@@ -146,7 +146,7 @@ void Write::after_look() {
 
 // A write that arrived meanwhile would otherwise wait for this one's turn, and then for its own.
 void Write::admit_queued() {
-  if (queued_.empty() || logged_ || maybe_applied_ || !applied_.empty()) return;
+  if (queued_.empty() || logged_ || maybe_applied_) return;
   // Among plain puts, one ends sooner by being overwritten, which it must see happen after it began.
   if (is_among_plain_puts()) return;
   TESSERA_PROBE("queued writes joined a waiting one");
@@ -300,7 +300,8 @@ void Write::start_commit() {
     release_claim();
     return end(kNoVersions);
   }
-  if (plan_.new_ids > 0 && !TESSERA_MUTANT(ids_from_begin)) plan_.renew_ids(latest_ms());
+  if (plan_.new_ids > 0 && !TESSERA_MUTANT(ids_from_begin))
+    plan_.renew_ids(cluster_.peers().sender().clock().latest_unix_ms(cluster_.env().now()));
   const Record record{.slot = base.index,
                       .version = base.slot.granted_number(),
                       .replaced = base.slot.version(),
@@ -313,12 +314,12 @@ void Write::start_commit() {
                       .expires_at_ms = plan_.expires_at_ms,
                       .key = tombstone && shard_->view().level() < 4 ? Bytes() : key_,
                       .value = plan_.value,
-                      .request_ids = bytes_in(plan_.ids),
-                      .kept_version = {plan_.kept_version.slot, plan_.kept_version.number}};
+                      .request_ids = bytes_in(plan_.ids)};
   if (awaits_room(frame_bytes(record.size()), &Write::start_commit)) return;
   const bool number_lapsed = claim_ ? claim_->lapsed() : held_on_->failed();
   // A request that has been told "not applied" must not be in the record.
-  const bool plan_is_stale = job_.abandoned || (lost_a_request_ && !logged_);
+  // An insert's claim does not show that the key has stayed absent, so its attempt must still be young.
+  const bool plan_is_stale = job_.abandoned || (!logged_ && (lost_a_request_ || (plan_.new_ids > 0 && !TESSERA_MUTANT(old_plans_stand) && mark_old_attempts())));
   // The keeper has kept room for one full log, and not for all who were waiting in line behind it.
   const bool became_full = !logged_ && shard_->full() && !planned_as_full_;
   if (number_lapsed || plan_is_stale || became_full) {
@@ -329,7 +330,6 @@ void Write::start_commit() {
   if (!note_) note_ = std::make_unique<AbandonedRecords::Note>();
   contention_->pass_on(*route_);
   attempts_.emplace_back(record.version, record.epoch);
-  if (plan_.new_ids > 0 && !ids_logged_ms_) ids_logged_ms_ = latest_ms();
   logged_before_ = logged_.has_value();
   logged_ = {{route_->index_epoch, base.index, base.slot.version(), route_->epoch},
              logged_ ? std::min(logged_->number, record.version) : record.version,
@@ -391,8 +391,24 @@ void Write::remember_published(SlotAt published, SlotAt base, bool claimed) {
 
 // ---- Planning and ending ----
 
+// Returns whether a request with an id has just become too old to trust what the key remembers. The cluster's
+// time counts too, because a virtual machine's monotonic clock can miss a pause.
+bool Write::mark_old_attempts() {
+  bool found = false;
+  for (Submission& request : requests_) {
+    if (!request.has_id || request.outlasted_id || TESSERA_MUTANT(trust_old_ids)) continue;
+    const Time now = cluster_.env().now();
+    const int64_t now_ms = cluster_.peers().sender().clock().unix_ms(now);
+    const Duration by_the_cluster = request.asked_ms == 0 ? 0ms : (now_ms - request.asked_ms) * 1ms;
+    request.outlasted_id = std::max(now - request.asked_at, by_the_cluster) > kLongestAttempt;
+    found = found || request.outlasted_id;
+  }
+  if (found) TESSERA_PROBE("attempt outlasted its id");
+  return found;
+}
+
 void Write::plan(const Fetched* current, SlotAt seen) {
-  give_up_if_ids_may_be_forgotten();
+  mark_old_attempts();
   lost_a_request_ = false;
   planned_as_full_ = shard_->full();
   if (planned_as_full_ && cluster_.settings().restores) shard_->call_keeper(*route_, Call::kRoomToRestore);
@@ -405,10 +421,11 @@ void Write::plan(const Fetched* current, SlotAt seen) {
       .time = cluster_.time().at(job_.begin.time, job_.begin.time),
       .estimate_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
       .expired_through_ms = horizon_.expired_through_ms(cluster_, job_, seen_at).value_or(0),
-      .memory_full = shard_->full(),
+      .replayed_ids = shard_->view().replayed_ids,
+.memory_full = shard_->full(),
       .max_value_bytes = shard_->geometry().max_value_bytes,
       .max_request_ids = shard_->geometry().max_request_ids};
-  plan_ = applied_.empty() ? make_plan(requests_, input) : plan_renewal(applied_, latest_ms(), input);
+  plan_ = make_plan(requests_, input);
 }
 
 void Write::retry() {
@@ -430,7 +447,7 @@ void Write::applied(tessera_version version) {
   for (Submission& request : requests_) {
     if (request.wrote_last) request.result.version = version;
   }
-  if (!awaits_renewal()) end({});
+  end({});
 }
 
 void Write::end(Cause cause) {
@@ -440,14 +457,13 @@ void Write::end(Cause cause) {
     engine_.abandoned().add(key_, *logged_);
   note_.reset();
   while (!requests_.empty()) engine_.finish(requests_.front(), cause, logged_ || maybe_applied_);
-  while (!applied_.empty()) engine_.finish(applied_.front(), {}, false);
   if (cause.status == TESSERA_OK) engine_.settle_surplus();
   engine_.retire(*this, queued_);
 }
 
 Time Write::expire(Time now) {
   Time next = Time::max();
-  for (List<Submission>* requests : {&requests_, &applied_, &queued_}) {
+  for (List<Submission>* requests : {&requests_, &queued_}) {
     const bool under_way = requests == &requests_;
     for (auto place = requests->begin(); place != requests->end();) {
       Submission& request = *place++;
@@ -455,7 +471,7 @@ Time Write::expire(Time now) {
         next = std::min(next, request.deadline);
         continue;
       }
-      engine_.finish(request, requests == &applied_ ? Cause{} : job_.delay,
+      engine_.finish(request, job_.delay,
                      under_way && (logged_ || maybe_applied_));
       lost_a_request_ = lost_a_request_ || under_way;
       // Those that are left may need none.

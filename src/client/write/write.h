@@ -1,12 +1,11 @@
 // A write carries the requests on one key through to an outcome, across lost races, broken connections and
-// failovers. Its steps are in six files:
+// failovers. Its steps are in five files:
 //
 //   find_slot.cpp  which slot holds the key, or should
 //   write.cpp      when to claim that slot, and what to write there
 //   commit.cpp     the claim, the log step and the publish themselves
 //   in_doubt.cpp   whether a logged record was applied, or a put counts as overwritten
 //   outbid.cpp     how to keep an earlier record from ever being applied
-//   late_ids.cpp   what to do about request ids that ran down while a record was held up
 #pragma once
 
 #include "client/policy/contention.h"
@@ -119,6 +118,7 @@ class Write final : public Commit {
   void lose_claim();
   void release_claim();
   void retry() override;
+  bool mark_old_attempts();
   void plan(const Fetched* current, SlotAt seen);
   void applied(tessera_version version);
   void damaged(std::optional<SlotIndex> slot);
@@ -154,18 +154,11 @@ class Write final : public Commit {
   void outbid();
   void after_outbid_claim();
 
-  // late_ids.cpp
-  int64_t latest_ms() const;
-  bool logged_ids_before(Duration age) const;
-  void give_up_if_ids_may_be_forgotten();
-  bool awaits_renewal();
-
   Buffer data_;  // It holds the key.
   Bytes key_;
   KeyHash hash_;
   List<Submission> requests_;  // Each leaves at its deadline, whatever the write is doing.
   List<Submission> queued_;
-  List<Submission> applied_;  // They keep their results, whatever becomes of the renewal of their ids.
   // These two exist once the shard is known.
   std::optional<Contention> contention_;
   std::optional<LogWriter::Ticket> ticket_;
@@ -196,7 +189,6 @@ class Write final : public Commit {
   std::unique_ptr<AbandonedRecords::Note> note_;  // Set from before the first record until the write ends.
   // The number and epoch of each record that `logged_` stands for. No other write of the slot has the same.
   boost::container::small_vector<std::pair<SlotVersion, RecordEpoch>, 1> attempts_;
-  std::optional<int64_t> ids_logged_ms_;  // The first time, in any record that may have been applied.
   std::optional<FirstSight> first_;
   std::optional<Time> hidden_since_;
   std::optional<Cause> lost_candidate_;

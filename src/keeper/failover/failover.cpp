@@ -55,6 +55,8 @@ class Failover {
         co_await wait_out(owner_.geometry().lease_ms * 1ms);
       next.must_replay = false;
       next.replayed_epoch = next.epoch;
+      if (next.level() >= 4 && !TESSERA_MUTANT(replay_leaves_ids))
+        next.replayed_ids.note(found_.first_id_end_s, owner_.cluster_ms());
     }
     co_return co_await activate(std::move(next));
   }

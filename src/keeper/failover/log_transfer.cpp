@@ -188,9 +188,17 @@ class LogTransfer {
         // An older frame names a slot of an earlier index. If it was published, every checkpoint has it.
         if (!owner_.view().logged_in_index(header.epoch) && !TESSERA_MUTANT(replay_across_rehash)) continue;
         found_->slots.push_back({header.slot, slot_of(frame, chunk.address_of(frame))});
+        if (frame.good() && found_->slots.back().slot.annotated()) note_ids(frame);
       }
     }
     return true;
+  }
+
+  void note_ids(const Frame& frame) {
+    const auto record = owner_.codec().decode(frame.record(), RecordCodec::Place::kLog);
+    // A copy, which keeps its version, brings no new id.
+    if (!record || record->request_ids.empty() || record->kept_version != Word{}) return;
+    found_->first_id_end_s = std::min(found_->first_id_end_s, newest_id_end_s(*record));
   }
 
   // A complete checkpoint has all that the notes say, unless it was retired and its replay was interrupted.

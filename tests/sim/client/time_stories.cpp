@@ -117,86 +117,6 @@ Request marking(std::string key, Duration life) {
   return {.op = TESSERA_MARK, .key = std::move(key), .expiry = TESSERA_EXPIRY_AFTER, .expiry_ms = life / 1ms};
 }
 
-// The delete leaves a record that holds only its id, and that has an expiry of its own.
-void patient_writes_keep_their_ids(Stage& stage) {
-  ClientProcess& ann = stage.client();
-  stage.put(stage.client(), "gift", "box");
-  const Request purchase{.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order", .timeout = 1h};
-  const Request removal{.op = TESSERA_DELETE, .key = "gift", .id = "opened", .timeout = 1h};
-  const uint64_t messages = ann.stats().messages;
-  const std::array writes{stage.start(ann, purchase), stage.start(ann, removal)};
-  while (ann.stats().messages == messages) stage.world.run_for(5us);
-  for (Machine* machine : {&ann.machine, &stage.keeper().machine}) machine->pause();
-  stage.world.run_for(16min);
-  for (Machine* machine : {&ann.machine, &stage.keeper().machine}) machine->resume();
-  for (const auto& write : writes) expect(stage.finish(write).status == TESSERA_OK, "the write is applied");
-  stage.until_folded();
-  for (const Request& request : {purchase, removal})
-    expect(call(stage, stage.client(), request).repeated, "an id counts from when its write was applied");
-}
-
-// Ann's record is logged, and the failover that applies it comes 16 minutes later. She is still paused then.
-Stage::Pending replay_late(Stage& stage, ClientProcess& ann, Request write) {
-  write.timeout = 17min;
-  const auto pending = stage.start(ann, std::move(write));
-  stage.until_probe("logged");
-  stage.home().kill();
-  for (Machine* machine : {&ann.machine, &stage.keeper().machine}) machine->pause();
-  stage.world.run_for(16min);
-  stage.keeper().machine.resume();
-  stage.until_failover();
-  return pending;
-}
-
-void a_late_replay_applies_a_purchase(Stage& stage) {
-  stage.must_reach("late ids renewed");
-  ClientProcess& ann = stage.client("ann");
-  const Request purchase{.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order"};
-  const auto pending = replay_late(stage, ann, purchase);
-  ann.machine.resume();
-  const Answer first = stage.finish(pending);
-  expect(first.status == TESSERA_OK, "the purchase is applied");
-  stage.world.run_for(10min);
-  const Answer repeat = call(stage, stage.client(), purchase);
-  expect(repeat.repeated && repeat.version.number == first.version.number,
-         "the key has kept the id for ten minutes, and its version");
-}
-
-void a_late_replay_applies_a_delete(Stage& stage) {
-  ClientProcess& ann = stage.client("gift");
-  const Request removal{.op = TESSERA_DELETE, .key = "gift", .id = "opened"};
-  const auto pending = replay_late(stage, ann, removal);
-  ann.machine.resume();
-  const Answer first = stage.finish(pending);
-  stage.put(ann, "gift", "another");
-  expect(first.status == TESSERA_OK && call(stage, ann, removal).repeated, "the delete is applied once");
-}
-
-// Bo's first write drops her id, which has run out, and his second hides her record.
-void a_late_replay_is_hidden(Stage& stage) {
-  stage.must_reach("hidden write outlasted its ids");
-  ClientProcess& ann = stage.client("ann");
-  const auto pending =
-      replay_late(stage, ann, {.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order"});
-  ClientProcess& bo = stage.client();
-  for (int bets = 0; bets < 2; ++bets) call(stage, bo, {.op = TESSERA_INCREMENT, .key = "gold", .delta = 1});
-  ann.machine.resume();
-  stage.finish(pending);
-  stage.expect_value("gold", "52");
-}
-
-void a_renewal_of_ids_is_cut_off(Stage& stage) {
-  ClientProcess& ann = stage.client("ann");
-  const auto pending =
-      replay_late(stage, ann, {.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order"});
-  ann.machine.resume();
-  stage.until_probe("late ids renewed");
-  stage.hold(ann, stage.home());
-  stage.world.run_for(1min);
-  expect(stage.finish(pending).status == TESSERA_OK, "an applied write says so at its deadline");
-  stage.release(ann, stage.home());
-}
-
 void marks_end_at_their_own_expiry(Stage& stage) {
   ClientProcess& ann = stage.client();
   const auto first = stage.start(ann, marking("twice", 100ms));
@@ -598,11 +518,6 @@ std::vector<Story> time_stories() {
       {"ARenewalRacesTheExpiry", a_renewal_races_the_expiry, {}, {"expire_under_claim"}},
       {"KeysExpireWithNoRoomInTheLog", keys_expire_with_no_room_in_the_log, {}},
       {"AReplacedWriterRepeatsItsRequest", a_replaced_writer_repeats_its_request, {}, {"repeat_any_version"}},
-      {"PatientWritesKeepTheirIds", patient_writes_keep_their_ids, {}, {"ids_from_begin"}},
-      {"ALateReplayAppliesAPurchase", a_late_replay_applies_a_purchase, {}, {"no_id_renewal"}},
-      {"ALateReplayAppliesADelete", a_late_replay_applies_a_delete, {}, {}},
-      {"ALateReplayIsHidden", a_late_replay_is_hidden, {}, {"trust_old_ids"}},
-      {"ARenewalOfIdsIsCutOff", a_renewal_of_ids_is_cut_off, {}, {}},
       {"MarksEndAtTheirOwnExpiry", marks_end_at_their_own_expiry, {}},
       {"AValueLandsAfterItsExpiry", a_value_lands_after_its_expiry, {}, {"expiry_at_begin"}},
       {"AScanMeetsExpiredKeysWithClaims",

@@ -1,0 +1,235 @@
+// Request ids through outages that are longer than an id lasts.
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+Request purchase() { return {.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order", .timeout = 1h}; }
+// It leaves a record that holds only its id, and that has an expiry of its own.
+Request removal() { return {.op = TESSERA_DELETE, .key = "gift", .id = "opened", .timeout = 1h}; }
+
+Answer call(Stage& stage, ClientProcess& client, Request request) {
+  return stage.finish(stage.start(client, std::move(request)));
+}
+
+// The first drops any id that has run out, and the second hides the record before it.
+void bet_twice(Stage& stage) {
+  ClientProcess& bo = stage.client();
+  for (int bets = 0; bets < 2; ++bets) call(stage, bo, {.op = TESSERA_INCREMENT, .key = "gold", .delta = 1});
+}
+
+// The keeper pauses too, so that it does nothing about the client and the time passes quickly.
+void pause_for(Stage& stage, Process& client, Duration time) {
+  for (Machine* machine : {&client.machine, &stage.keeper().machine}) machine->pause();
+  stage.world.run_for(time);
+  for (Machine* machine : {&client.machine, &stage.keeper().machine}) machine->resume();
+}
+
+std::array<Stage::Pending, 2> hold_up_two_writes(Stage& stage, Duration time) {
+  ClientProcess& ann = stage.client();
+  stage.put(stage.client(), "gift", "box");
+  const uint64_t messages = ann.stats().messages;
+  const std::array writes{stage.start(ann, purchase()), stage.start(ann, removal())};
+  while (ann.stats().messages == messages) stage.world.run_for(5us);
+  pause_for(stage, ann, time);
+  return writes;
+}
+
+void patient_writes_keep_their_ids(Stage& stage) {
+  for (const auto& write : hold_up_two_writes(stage, 170s))
+    expect(stage.finish(write).status == TESSERA_OK, "the write is applied");
+  stage.until_folded();
+  ClientProcess& bo = stage.client();
+  pause_for(stage, bo, 14min);
+  for (const Request& request : {purchase(), removal()})
+    expect(call(stage, bo, request).repeated, "an id counts from when its write was applied");
+}
+
+void writes_outwait_their_ids(Stage& stage) {
+  for (const auto& write : hold_up_two_writes(stage, 16min))
+    expect(stage.finish(write).status == TESSERA_UNKNOWN, "the write cannot tell whether it is a repeat");
+  stage.expect_value("gold", "");
+  stage.expect_value("gift", "box");
+}
+
+void an_insert_is_held_up_after_its_plan(Stage& stage) {
+  ClientProcess& ann = stage.client("ann", 1h);
+  const auto pending = stage.start(ann, purchase());
+  for (int step = 0; step < 2; ++step) stage.until_sends(ann, stage.home());
+  pause_for(stage, ann, 16min);
+  expect(stage.finish(pending).status == TESSERA_UNKNOWN, "the key may have come and gone meanwhile");
+  stage.expect_value("gold", "");
+}
+
+// Either Bo's machine is cut off, or it is a virtual one whose monotonic clock misses a pause.
+void a_repeat_is_held_up(Stage& stage) {
+  stage.must_reach("attempt outlasted its id");
+  ClientProcess& bo = stage.client();
+  call(stage, stage.client(), purchase());
+  pause_for(stage, bo, 9min);
+  stage.get(bo, "gold");
+  for (const ServerProcess& server : stage.servers) stage.hold(bo, server);
+  const auto repeat = stage.start(bo, purchase());
+  stage.world.run_for(1s);
+  stage.ledger.clocks_drift = true;
+  if (stage.world.dice.below(2) == 0) bo.machine.set_clock_rate(0.01);
+  pause_for(stage, bo, 7min);
+  bo.machine.set_clock_rate(1);
+  bet_twice(stage);
+  for (const ServerProcess& server : stage.servers) stage.release(bo, server);
+  expect(stage.finish(repeat).status == TESSERA_UNKNOWN, "the repeat cannot tell that it is one");
+  stage.expect_value("gold", "52");
+}
+
+void a_held_up_repeat_finds_its_id(Stage& stage) {
+  ClientProcess& bo = stage.client();
+  call(stage, stage.client(), purchase());
+  const auto repeat = stage.start(bo, purchase());
+  stage.until_sends(bo, stage.home());
+  pause_for(stage, bo, 8min);
+  expect(stage.finish(repeat).repeated, "an old attempt that finds its id says so");
+}
+
+void a_writer_pauses_before_its_publish(Stage& stage) {
+  ClientProcess& ann = stage.client("ann", 1h);
+  const auto pending = stage.start(ann, purchase());
+  stage.until_sends(ann, stage.home());
+  stage.until_sends(ann, stage.home());
+  stage.until_sends(ann, stage.standby());
+  stage.keeper().machine.pause();
+  pause_for(stage, ann, 16min);
+  stage.world.run_for(100ms);
+  stage.keeper().machine.resume();
+  stage.finish(pending);
+  bet_twice(stage);
+  call(stage, stage.client(), purchase());
+  stage.expect_value("gold", "52");
+}
+
+// Ann's record is logged, and the failover that applies it comes 16 minutes later. She is still paused then.
+Stage::Pending replay_late(Stage& stage, ClientProcess& ann, Request write) {
+  const auto pending = stage.start(ann, std::move(write));
+  stage.until_probe("logged");
+  stage.home().kill();
+  ann.machine.pause();
+  pause_for(stage, ann, 16min);
+  stage.until_failover();
+  return pending;
+}
+
+void a_late_replay_applies_a_purchase(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  const auto pending = replay_late(stage, ann, purchase());
+  ann.machine.resume();
+  const Answer first = stage.finish(pending);
+  expect(first.status == TESSERA_OK, "the purchase is applied");
+  stage.world.run_for(10min);
+  const Answer repeat = call(stage, stage.client(), purchase());
+  expect(repeat.repeated && repeat.version.number == first.version.number,
+         "the key has kept the id for ten minutes, and its version");
+}
+
+void a_late_replay_applies_a_dead_clients_purchase(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  replay_late(stage, ann, purchase());
+  ann.kill();
+  ann.machine.resume();
+  bet_twice(stage);
+  ClientProcess& bo = stage.client();
+  pause_for(stage, bo, 10min);
+  expect(call(stage, bo, purchase()).repeated, "the id counts from the replay");
+  stage.expect_value("gold", "52");
+}
+
+void a_late_replay_applies_a_delete(Stage& stage) {
+  ClientProcess& ann = stage.client("gift");
+  const auto pending = replay_late(stage, ann, removal());
+  ann.machine.resume();
+  const Answer first = stage.finish(pending);
+  // The keeper meets the record, whose own expiry has passed.
+  stage.until_folded();
+  stage.world.run_for(10s);
+  stage.put(ann, "gift", "another");
+  expect(first.status == TESSERA_OK && call(stage, ann, removal()).repeated, "the delete is applied once");
+}
+
+void a_late_replay_is_hidden(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  const auto pending = replay_late(stage, ann, purchase());
+  bet_twice(stage);
+  ann.machine.resume();
+  expect(stage.finish(pending).repeated, "her own retry finds her id");
+  stage.expect_value("gold", "52");
+}
+
+// The key has forgotten her id by the time that she learns of the failover.
+void a_hidden_write_outlasts_its_id(Stage& stage) {
+  ClientProcess& ann = stage.client("ann");
+  const auto pending = replay_late(stage, ann, purchase());
+  pause_for(stage, ann, 16min);
+  bet_twice(stage);
+  ann.machine.resume();
+  expect(stage.finish(pending).status == TESSERA_UNKNOWN, "she does not run it again");
+  stage.expect_value("gold", "52");
+}
+
+// Each order is sent by two clients within ten minutes. At some step of theirs everything stops for longer than
+// an id lasts, the home may die, and the machines return in any order.
+void everything_stops_at_any_step(Stage& stage) {
+  Dice& dice = stage.world.dice;
+  const auto order = [&](uint64_t number) {
+    Request request = purchase();
+    request.key = fmt::format("gold{}", number % 2);
+    request.id = fmt::format("order{}", number);
+    request.delta = int64_t{1} << (4 * number);
+    return request;
+  };
+  std::vector<ClientProcess*> games;
+  for (int game = 0; game < 4; ++game)
+    games.push_back(&stage.client(fmt::format("game{}", game), dice.pick<Duration>({1s, 1h})));
+  std::vector<Stage::Pending> pending;
+  for (uint64_t number = 0; number < 6; ++number) {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      pending.push_back(stage.start(*dice.among(games), order(number)));
+      stage.world.run_for(dice.any_scale(1us, 500us));
+    }
+  }
+  if (dice.one_in(2)) stage.home().kill();
+  std::vector<Machine*> paused{&stage.keeper().machine};
+  for (ClientProcess* game : games) paused.push_back(&game->machine);
+  for (Machine* machine : paused) machine->pause();
+  stage.world.run_for(dice.pick<Duration>({2min, 4min, 14min, 16min, 40min}));
+  while (!paused.empty()) {
+    std::swap(dice.among(paused), paused.back());
+    paused.back()->resume();
+    paused.pop_back();
+    stage.world.run_for(dice.any_scale(10us, 2s));
+    // These drop the ids that have run out.
+    if (stage.keeper().machine.paused()) continue;
+    ClientProcess& other = stage.client();
+    for (const char* key : {"gold0", "gold1", "gold0", "gold1"})
+      call(stage, other, {.op = TESSERA_INCREMENT, .key = key, .delta = int64_t{1} << 32, .timeout = 1min});
+  }
+  for (const Stage::Pending& each : pending) stage.finish(each);
+}
+
+}  // namespace
+
+std::vector<Story> request_id_stories() {
+  return {
+      {"PatientWritesKeepTheirIds", patient_writes_keep_their_ids, {}, {"ids_from_begin"}},
+      {"WritesOutwaitTheirIds", writes_outwait_their_ids, {}},
+      {"AnInsertIsHeldUpAfterItsPlan", an_insert_is_held_up_after_its_plan, {}, {"old_plans_stand"}},
+      {"ARepeatIsHeldUp", a_repeat_is_held_up, {}, {"trust_old_ids"}},
+      {"AHeldUpRepeatFindsItsId", a_held_up_repeat_finds_its_id, {}},
+      {"AWriterPausesBeforeItsPublish", a_writer_pauses_before_its_publish, {}, {"old_records_are_published"}},
+      {"ALateReplayAppliesAPurchase", a_late_replay_applies_a_purchase, {}, {"replay_leaves_ids"}},
+      {"ALateReplayAppliesADeadClientsPurchase", a_late_replay_applies_a_dead_clients_purchase, {}, {"replay_leaves_ids"}},
+      {"ALateReplayAppliesADelete", a_late_replay_applies_a_delete, {}, {"replay_leaves_ids"}},
+      {"ALateReplayIsHidden", a_late_replay_is_hidden, {}},
+      {"AHiddenWriteOutlastsItsId", a_hidden_write_outlasts_its_id, {}, {"trust_old_ids"}},
+      {"EverythingStopsAtAnyStep", everything_stops_at_any_step, {}, {"trust_old_ids"}},
+  };
+}
+
+}  // namespace tessera::sim
