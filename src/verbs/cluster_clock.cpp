@@ -43,9 +43,10 @@ void ClusterClock::set_servers(std::set<std::string> addresses) {
   update_estimate();
 }
 
-void ClusterClock::connect(const std::string& address, uint64_t machine) {
+void ClusterClock::connect(const std::string& address, uint64_t incarnation, uint64_t machine) {
   const Reading unread{{Duration::min(), Duration::max()}, Time::min()};
   Reading& reading = readings_.try_emplace(address, unread).first->second;
+  reading.incarnation = incarnation;
   reading.machine = machine;
   ++reading.connections;
 }
@@ -98,16 +99,17 @@ ClusterClock::Count ClusterClock::count(Time since, Among among) const {
   const Duration own = own_offset();
   Count result;
   std::map<uint64_t, std::vector<Range>> machines;
-  size_t heard = 0;
+  std::set<uint64_t> incarnations;
   for (const auto& [address, reading] : readings_) {
     if (reading.asked_at <= since || (among == Among::kAllServers && !servers_.contains(address))) continue;
-    ++heard;
+    if (!incarnations.insert(reading.incarnation).second) continue;
     result.oldest = std::min(result.oldest, reading.asked_at);
     // A server whose reading fits this machine's clock votes for that clock. So where the clocks are right, a
     // slow network makes the time no less exact.
-    machines[reading.machine != 0 ? reading.machine : ~heard].push_back(
+    machines[reading.machine != 0 ? reading.machine : reading.incarnation].push_back(
         reading.offset.nearest_to(own) == own ? Range{own, own} : reading.offset);
   }
+  const size_t heard = incarnations.size();
   if (heard == 0) return result;
   std::vector<Vote> votes;
   for (const auto& [machine, offsets] : machines) {

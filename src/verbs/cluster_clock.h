@@ -42,6 +42,7 @@ class ClusterClock {
   struct Reading {
     Range offset;
     Time asked_at;
+    uint64_t incarnation = 0;  // A dead server's address may lead to one that has its own.
     uint64_t machine = 0;  // Servers on one machine have one clock. It is 0 if unknown.
     uint32_t connections = 0;
   };
@@ -71,7 +72,7 @@ class ClusterClock {
   const std::set<std::string>& servers() const { return servers_; }
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
-  void connect(const std::string& address, uint64_t machine);
+  void connect(const std::string& address, uint64_t incarnation, uint64_t machine);
   void disconnect(const std::string& address);
   // A connected server has just answered a message that left at `asked`, and its clock then showed `wall_ms`.
   void note(const std::string& address, Time asked, int64_t wall_ms);

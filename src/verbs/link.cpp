@@ -351,7 +351,7 @@ void Link::shake_hands() {
   welcomed_ = true;
   ++sender_.connections_opened_;
   sender_.local_fault_ = Fault::kNone;
-  sender_.clock_.connect(address_, welcome().machine);
+  sender_.clock_.connect(address_, welcome().incarnation, welcome().machine);
   sender_.open_links_.push_back(this);
   clock_asked_at_ = handshake_.asked_at();
   sender_.clock_.note(address_, clock_asked_at_, welcome().wall_ms);

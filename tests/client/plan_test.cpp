@@ -65,5 +65,37 @@ TEST(Plan, AnUpdateIsShownBothOfTwoTiedClocks) {
   EXPECT_EQ(shown.latest_ms, 3000);
 }
 
+TEST(Plan, AnUpdateNeedsTheTimeOnlyForAnExpiry) {
+  int64_t wanted_ms = 0;
+  Submission request(TESSERA_UPDATE, 0, {.key = "key"}, KeyHash("key", 0));
+  request.keeps_expiry = true;
+  request.update_context = &wanted_ms;
+  request.update = [](void* expiry_ms, tessera_item* item) {
+    item->expires_at_ms = *static_cast<int64_t*>(expiry_ms);
+    return TESSERA_WRITE;
+  };
+  List<Submission> requests;
+  requests.push_back(request);
+  EXPECT_EQ(make_plan(requests, {.estimate_ms = 1000}).kind, Plan::Kind::kRecord);
+  const Fetched session{.record = {.expires_at_ms = 5000}};
+  EXPECT_TRUE(make_plan(requests, {.current = &session, .estimate_ms = 1000}).lacks_time);
+  wanted_ms = 5000;
+  EXPECT_TRUE(make_plan(requests, {.estimate_ms = 1000}).lacks_time);
+}
+
+TEST(Plan, ALateReplayKeepsOnlyTheNewestIdsOfRecordsThatItMayHaveApplied) {
+  const auto ids_left = [](std::vector<RequestId> ids, int64_t now_s) {
+    ReplayedIds replayed;
+    replayed.note(1000, 2'000'000);
+    const Fetched current{.record = {.request_ids = bytes_in(ids)}};
+    List<Submission> none;
+    const ClusterTime time{now_s * 1000, now_s * 1000};
+    return make_plan(none, {.current = &current, .time = time, .replayed_ids = replayed}).ids.size();
+  };
+  EXPECT_EQ(ids_left({{.forget_at_s = 1000}, {.forget_at_s = 1001}, {.forget_at_s = 1001}}, 2899), 2);
+  EXPECT_EQ(ids_left({{.forget_at_s = 1001}}, 2900), 0);
+  EXPECT_EQ(ids_left({{.forget_at_s = 999}}, 2000), 0) << "an id of long ago may be used again";
+}
+
 }  // namespace
 }  // namespace tessera

@@ -29,7 +29,7 @@ class WrongMachine : public Env, public testing::TestWithParam<int64_t> {
     return clock;
   }
   void hear(ClusterClock& clock, int server, uint64_t machine, int64_t shown_ms) {
-    if (!clock.readings().contains(std::to_string(server))) clock.connect(std::to_string(server), machine);
+    if (!clock.readings().contains(std::to_string(server))) clock.connect(std::to_string(server), server + 1, machine);
     clock.note(std::to_string(server), now(), shown_ms);
   }
   // Of a server on a machine of its own.
@@ -102,6 +102,14 @@ TEST_P(WrongMachine, LearnsNoTimeFromAMinorityThatSharesItsOwn) {
   EXPECT_TRUE(knows_true_time(clock));
 }
 
+TEST_P(WrongMachine, CountsAServerOnceThoughADeadOnesAddressLeadsToIt) {
+  ClusterClock clock = clock_of(5);
+  for (const int server : {0, 1}) hear_wrong(clock, server);
+  clock.connect("2", clock.readings().at("0").incarnation, clock.readings().at("0").machine);
+  clock.note("2", now(), wall_ms());
+  EXPECT_FALSE(knows_time(clock));
+}
+
 TEST_P(WrongMachine, FollowsAMajorityWhenAllClocksHaveBeenSet) {
   ClusterClock clock = clock_of(6);
   for (int server = 0; server < 6; ++server) hear_right(clock, server);
@@ -139,7 +147,7 @@ class BusyMachine : public WrongMachine {
 TEST_P(BusyMachine, TakesNoPauseForAnErrorOfItsClock) {
   ClusterClock clock(*this);
   for (const uint64_t machine : {1, 2, 3}) {
-    clock.connect(std::to_string(machine), machine);
+    clock.connect(std::to_string(machine), machine, machine);
     const int64_t shown = wall_ms();
     const Time asked = now() - 100ms;
     elapsed_ += 100ms;
