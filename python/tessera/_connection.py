@@ -86,7 +86,10 @@ class Connection:
                 requests[submitted].tag = first_tag + submitted
                 left = progress_at + timeout - time.monotonic() if held_back else timeout
                 # The library counts the age of a request with an id only from when it takes it.
-                if requests[submitted].request_id_size and time.monotonic() - progress_at > _LONGEST_BUSY_WITH_ID_S:
+                if (
+                    requests[submitted].request_id_size
+                    and time.monotonic() - progress_at > _LONGEST_BUSY_WITH_ID_S
+                ):
                     left = 0
                 refusal = self._submit(requests[submitted], left)
                 if refusal and refusal.status == Status.BUSY:

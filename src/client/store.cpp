@@ -62,7 +62,8 @@ class Store::Impl {
  private:
   friend class Store;
 
-  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout, Duration waited) {
+  tessera_status submit_other(const tessera_request& given, uint64_t tag, KeyHash hash, Duration timeout,
+                              Duration waited) {
     const Time now = env_.now();
     Shard* written = is_write(given.op) ? cluster_.shard(hash.shard(cluster_.geometry().shards)) : nullptr;
     // Before the value is copied, because the caller will keep trying. With nothing of its own in flight, it

@@ -29,7 +29,7 @@ inline uint32_t newest_id_end_s(const Record& record) {
 // A replay may apply a record long after it was logged, and the record cannot change. So the view says which
 // ids that may have happened to, and their life starts again from the replay.
 struct ReplayedIds {
-  uint32_t from_s = 0;  // A record's newest ids, if they would end at this time or later,
+  uint32_t from_s = 0;   // A record's newest ids, if they would end at this time or later,
   uint32_t until_s = 0;  // last at least until this one.
 
   uint32_t end_of_newest(uint32_t end_s) const { return end_s >= from_s ? std::max(end_s, until_s) : end_s; }

@@ -90,7 +90,8 @@ BusyShards Driver::feed(Tickets& waiting) {
     if (ticket.deadline() <= now) {
       refusal = kNeverStarted;
     } else if (is_open && !busy.has(ticket.key())) {
-      const tessera_status status = store_->submit(ticket.request(now), ticket.store_tag(), now - ticket.kept_at());
+      const tessera_status status =
+          store_->submit(ticket.request(now), ticket.store_tag(), now - ticket.kept_at());
       refusal = {status, store_->last_error()};
       if (status == TESSERA_BUSY) busy.add(ticket.key());
     } else if (refusal.status != TESSERA_DENIED && refusal.status != TESSERA_INVALID) {

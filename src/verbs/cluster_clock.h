@@ -43,7 +43,7 @@ class ClusterClock {
     Range offset;
     Time asked_at;
     uint64_t incarnation = 0;  // A dead server's address may lead to one that has its own.
-    uint64_t machine = 0;  // Servers on one machine have one clock. It is 0 if unknown.
+    uint64_t machine = 0;      // Servers on one machine have one clock. It is 0 if unknown.
     uint32_t connections = 0;
   };
 

@@ -29,7 +29,8 @@ class WrongMachine : public Env, public testing::TestWithParam<int64_t> {
     return clock;
   }
   void hear(ClusterClock& clock, int server, uint64_t machine, int64_t shown_ms) {
-    if (!clock.readings().contains(std::to_string(server))) clock.connect(std::to_string(server), server + 1, machine);
+    if (!clock.readings().contains(std::to_string(server)))
+      clock.connect(std::to_string(server), server + 1, machine);
     clock.note(std::to_string(server), now(), shown_ms);
   }
   // Of a server on a machine of its own.

@@ -119,7 +119,8 @@ void Commit::publish() {
   // On the connection that owns the chunk, so that the CAS cannot land once the chunk has been folded.
   Link& link = chunk_->link(0);
   const bool is_old = cluster_.env().now() - logged_at_.time > kLongestUntilPublish && published_.annotated();
-  if (link.failed() || (is_old && !TESSERA_MUTANT(old_records_are_published))) return conclude({End::kNotSent});
+  if (link.failed() || (is_old && !TESSERA_MUTANT(old_records_are_published)))
+    return conclude({End::kNotSent});
   receipts_[0] = {.first_verb = link.verbs_queued()};
   Round& round = new_round();
   round.cas(link, route_->slot_address(base_.index), route_->stored(base_.slot), route_->stored(published_),

@@ -121,7 +121,8 @@ void Planner::apply(Submission& request) {
   const bool replaced = earlier != nullptr && !earlier->wrote_value && !TESSERA_MUTANT(repeat_any_version);
   const Cause cause = marks ? mark(request) : earlier != nullptr ? repeat(request) : attempt(request);
   // A plain put does not read the record, which may be a mark, so its refusal names no version.
-  if ((state_.present || marks) && cause.status != TESSERA_FULL && cause.status != TESSERA_UNKNOWN && !replaced)
+  if ((state_.present || marks) && cause.status != TESSERA_FULL && cause.status != TESSERA_UNKNOWN &&
+      !replaced)
     request.result.version = version_;
   request.result.expires_at_ms = state_.expires_at_ms;
   request.end(cause);

@@ -319,7 +319,10 @@ void Write::start_commit() {
   const bool number_lapsed = claim_ ? claim_->lapsed() : held_on_->failed();
   // A request that has been told "not applied" must not be in the record.
   // An insert's claim does not show that the key has stayed absent, so its attempt must still be young.
-  const bool plan_is_stale = job_.abandoned || (!logged_ && (lost_a_request_ || (plan_.new_ids > 0 && !TESSERA_MUTANT(old_plans_stand) && mark_old_attempts())));
+  const bool plan_is_stale =
+      job_.abandoned ||
+      (!logged_ &&
+       (lost_a_request_ || (plan_.new_ids > 0 && !TESSERA_MUTANT(old_plans_stand) && mark_old_attempts())));
   // The keeper has kept room for one full log, and not for all who were waiting in line behind it.
   const bool became_full = !logged_ && shard_->full() && !planned_as_full_;
   if (number_lapsed || plan_is_stale || became_full) {
@@ -422,7 +425,7 @@ void Write::plan(const Fetched* current, SlotAt seen) {
       .estimate_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time),
       .expired_through_ms = horizon_.expired_through_ms(cluster_, job_, seen_at).value_or(0),
       .replayed_ids = shard_->view().replayed_ids,
-.memory_full = shard_->full(),
+      .memory_full = shard_->full(),
       .max_value_bytes = shard_->geometry().max_value_bytes,
       .max_request_ids = shard_->geometry().max_request_ids};
   plan_ = make_plan(requests_, input);
@@ -471,8 +474,7 @@ Time Write::expire(Time now) {
         next = std::min(next, request.deadline);
         continue;
       }
-      engine_.finish(request, job_.delay,
-                     under_way && (logged_ || maybe_applied_));
+      engine_.finish(request, job_.delay, under_way && (logged_ || maybe_applied_));
       lost_a_request_ = lost_a_request_ || under_way;
       // Those that are left may need none.
       if (under_way) job_.needs_time = false;

@@ -4,7 +4,9 @@
 namespace tessera::sim {
 namespace {
 
-Request purchase() { return {.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order", .timeout = 1h}; }
+Request purchase() {
+  return {.op = TESSERA_INCREMENT, .key = "gold", .delta = 50, .id = "order", .timeout = 1h};
+}
 // It leaves a record that holds only its id, and that has an expiry of its own.
 Request removal() { return {.op = TESSERA_DELETE, .key = "gift", .id = "opened", .timeout = 1h}; }
 
@@ -173,8 +175,8 @@ void a_hidden_write_outlasts_its_id(Stage& stage) {
   stage.expect_value("gold", "52");
 }
 
-// Each order is sent by two clients within ten minutes. At some step of theirs everything stops for longer than
-// an id lasts, the home may die, and the machines return in any order.
+// Each order is sent by two clients within ten minutes. At some step of theirs everything stops for longer
+// than an id lasts, the home may die, and the machines return in any order.
 void everything_stops_at_any_step(Stage& stage) {
   Dice& dice = stage.world.dice;
   const auto order = [&](uint64_t number) {
@@ -222,9 +224,15 @@ std::vector<Story> request_id_stories() {
       {"AnInsertIsHeldUpAfterItsPlan", an_insert_is_held_up_after_its_plan, {}, {"old_plans_stand"}},
       {"ARepeatIsHeldUp", a_repeat_is_held_up, {}, {"trust_old_ids"}},
       {"AHeldUpRepeatFindsItsId", a_held_up_repeat_finds_its_id, {}},
-      {"AWriterPausesBeforeItsPublish", a_writer_pauses_before_its_publish, {}, {"old_records_are_published"}},
+      {"AWriterPausesBeforeItsPublish",
+       a_writer_pauses_before_its_publish,
+       {},
+       {"old_records_are_published"}},
       {"ALateReplayAppliesAPurchase", a_late_replay_applies_a_purchase, {}, {"replay_leaves_ids"}},
-      {"ALateReplayAppliesADeadClientsPurchase", a_late_replay_applies_a_dead_clients_purchase, {}, {"replay_leaves_ids"}},
+      {"ALateReplayAppliesADeadClientsPurchase",
+       a_late_replay_applies_a_dead_clients_purchase,
+       {},
+       {"replay_leaves_ids"}},
       {"ALateReplayAppliesADelete", a_late_replay_applies_a_delete, {}, {"replay_leaves_ids"}},
       {"ALateReplayIsHidden", a_late_replay_is_hidden, {}},
       {"AHiddenWriteOutlastsItsId", a_hidden_write_outlasts_its_id, {}, {"trust_old_ids"}},
