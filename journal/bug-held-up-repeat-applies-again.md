@@ -1,4 +1,6 @@
-# `held-up-repeat-applies-again` (open)
+# `held-up-repeat-applies-again`
+
+**It has since been fixed**, as [life-of-a-request-id](life-of-a-request-id.md) tells. What follows is from when it was open.
 
 **Found by** an independent check of the clients' record. 0.3.0 has it too.
 

@@ -1,5 +1,7 @@
 # wrong-clock-waits-while-most-servers-are-dark
 
+**It has since been fixed**, as [majority-time](majority-time.md) tells. What follows is from when it was open.
+
 **It is open.** 0.3.0 does not have it.
 
 **Found by.** A review of the fix for [wrong-clock-waits-at-every-request](bug-wrong-clock-waits-at-every-request.md).

@@ -186,9 +186,9 @@ void everything_stops_at_any_step(Stage& stage) {
     request.delta = int64_t{1} << (4 * number);
     return request;
   };
-  std::vector<ClientProcess*> games;
-  for (int game = 0; game < 4; ++game)
-    games.push_back(&stage.client(fmt::format("game{}", game), dice.pick<Duration>({1s, 1h})));
+  std::vector<ClientProcess*> games(4);
+  for (size_t game = 0; game < games.size(); ++game)
+    games[game] = &stage.client(fmt::format("game{}", game), dice.pick<Duration>({1s, 1h}));
   std::vector<Stage::Pending> pending;
   for (uint64_t number = 0; number < 6; ++number) {
     for (int attempt = 0; attempt < 2; ++attempt) {
