@@ -32,4 +32,4 @@ The first alone keeps the promise, counted from the first attempt, which is the 
 
 ## Tests
 
-Five scripts took 16 minutes each. They are now the stories of `tests/sim/client/request_id_stories.cpp`, which take about 10 ms a seed. `EverythingStopsAtAnyStep` stops all clients and the keeper at a random step for up to 40 minutes, and lets the checker judge.
+Five scripts take 16 minutes each. Their faults are also stories of `tests/sim/client/request_id_stories.cpp`, which take about 10 ms a seed. `EverythingStopsAtAnyStep` stops all clients and the keeper at a random step for up to 40 minutes, and lets the checker judge.

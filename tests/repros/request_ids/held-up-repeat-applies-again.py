@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A repeat that begins within ten minutes of the first attempt is not applied, however long it then waits.
 
-docs/promises.md, 3: "any number of attempts within ten minutes apply once". src/client/write/late_ids.cpp
-distrusts old ids only if this write has logged a record itself, so a repeat that has merely waited plans on a
-record from which a later write has dropped the id.
+Another write may have dropped the id by the time that the repeat reads the key.
 
 An order is applied. A second game, with a timeout of an hour, sends it again a second later, but is cut off
 for 15 minutes, after which another client writes the key. In the control the cut lasts 20 s. This takes 16

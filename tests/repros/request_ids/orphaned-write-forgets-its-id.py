@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Marks: open long
+# Marks: long
 """A request id is remembered for ten minutes after a late failover has applied a dead client's write.
 
 A failover applies a purchase 15 minutes after it was logged. Its client has been killed, and another sends it
