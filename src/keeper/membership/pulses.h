@@ -25,7 +25,7 @@ class Pulses {
   Pulses(Env& env, Coordinator& coordinator, Secret secret, const Geometry& geometry,
          std::function<void()> changed);
 
-  // `patience` is how long a server may be silent, and the pace of pulses follows from it.
+  // `patience` is how long a server may be silent. A keeper may be silent for twice that.
   void use_servers(const std::vector<ServerSpec>& servers, Duration patience);
   // Sets what this keeper's pulse says. A change is sent at once.
   void tell(Fitness fitness, uint32_t most_shards, Duration lag, const std::set<std::string>& suspects);
@@ -80,7 +80,8 @@ class Pulses {
   std::vector<const Other*> live() const;
   bool can_judge(const Other& other) const;
   Duration interval() const;
-  Duration usual_interval() const { return patience_ * 3 / 5; }
+  // A death is seen up to two intervals late, so they do not grow with a long patience.
+  Duration usual_interval() const { return std::min<Duration>(patience_ * 3 / 5, 300ms); }
   Duration lifetime() const { return (2 * patience_) + 200ms; }
 
   Env& env_;

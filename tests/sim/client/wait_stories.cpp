@@ -11,6 +11,25 @@ void tolerate_silence(Stage& stage, uint32_t silence_ms) {
   stage.await("the keeper knows", [&] { return stage.view().spec.tuning.silence_ms == silence_ms; });
 }
 
+// A keeper counts as dead after two silences. The pace of the pulses must add little to that.
+void a_keeper_dies_with_the_home_where_silence_may_be_long(Stage& stage) {
+  tolerate_silence(stage, 3000);
+  ClientProcess& client = stage.client("key");
+  stage.add_keeper();
+  stage.world.run_for(20s);
+  const auto owner = std::ranges::find_if(stage.keepers, [&](const KeeperProcess& keeper) {
+    return stage.view().keeper.starts_with(keeper.machine.name + "#");
+  });
+  expect(owner != stage.keepers.end(), "the view names its keeper");
+  stage.world.run_for(stage.world.dice.below(2000) * 1ms);
+  owner->kill();
+  stage.home().kill();
+  const Duration killed_at = stage.world.now();
+  stage.until_failover();
+  expect(stage.world.now() - killed_at < 7s, "the other keeper takes over soon after two silences");
+  stage.put(client, "key", "later");
+}
+
 // With `crash`, the home dies half-way.
 void race_on_a_slow_link(Stage& stage, bool crash, Duration longest_wait) {
   constexpr int kWriters = 6;
@@ -566,6 +585,10 @@ void an_open_outlasts_servers_that_are_slow(Stage& stage) {
 
 std::vector<Story> wait_stories() {
   return {
+      {"AKeeperDiesWithTheHomeWhereSilenceMayBeLong",
+       a_keeper_dies_with_the_home_where_silence_may_be_long,
+       {},
+       {}},
       {"ASilentServerHoldsUpOnlyItsOwnGets",
        a_silent_server_holds_up_only_its_own_gets,
        {.k = 4, .servers = 6, .fold_age_ms = 100, .slots = 256},
