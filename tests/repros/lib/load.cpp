@@ -1,8 +1,9 @@
 // Loads keys PREFIX0, PREFIX1, ... faster than Python can. Prints one JSON object.
 //
-//   load put PREFIX COUNT SIZE [EXPIRE_AT_MS]   Stops early once puts have failed for 2 s. All keys below
-//   `stored` are there. load get PREFIX COUNT SIZE                  Reads 2,000 of them, evenly spread, with
-//   a deadline of 10 s.
+//   load put PREFIX COUNT SIZE [EXPIRE_AT_MS]   Stops early once puts have failed for 2 s.
+//                                               All keys below `stored` are there.
+//   load fill PREFIX COUNT SIZE                 The same, for a set-up: it waits for 10 s, as promised.
+//   load get PREFIX COUNT SIZE                  Reads 2,000, evenly spread, with a deadline of 10 s.
 #include <atomic>
 #include <cstdio>
 #include <cstring>
@@ -22,7 +23,7 @@ std::string value_of(uint64_t number, size_t size) {
   return bytes;
 }
 
-void put(const std::string& prefix, size_t count, size_t size, int64_t expire_at_ms) {
+void put(const std::string& prefix, size_t count, size_t size, int64_t expire_at_ms, seconds patience) {
   const size_t batch = std::clamp<size_t>((8 << 20) / size, 1, 512);
   std::atomic<size_t> next = 0;
   std::atomic<bool> stopped = false;
@@ -39,7 +40,7 @@ void put(const std::string& prefix, size_t count, size_t size, int64_t expire_at
         for (size_t n : left) keys.push_back(prefix + std::to_string(n)), values.push_back(value_of(n, size));
         std::vector<tessera::Request> puts;
         for (size_t i = 0; i < left.size(); ++i) {
-          puts.push_back(tessera::Request::put(keys[i], values[i]).timeout(2s));
+          puts.push_back(tessera::Request::put(keys[i], values[i]).timeout(patience));
           if (expire_at_ms) puts.back().expire_at(expire_at_ms);
         }
         const auto answers = client.call_all(puts);
@@ -50,7 +51,7 @@ void put(const std::string& prefix, size_t count, size_t size, int64_t expire_at
         }
         left = again;
         if (left.empty()) break;
-        if (steady_clock::now() > began + 2s) {
+        if (steady_clock::now() > began + patience) {
           std::scoped_lock held(lock);
           stopped = true, stored = std::min(stored, left[0]), failure = tessera_status_name(status);
           return;
@@ -82,6 +83,10 @@ void get(const std::string& prefix, size_t count, size_t size) {
 
 int main(int argc, char** argv) {
   const size_t count = std::stoull(argv[3]), size = std::stoull(argv[4]);
-  argv[1] == std::string("put") ? put(argv[2], count, size, argc > 5 ? std::stoll(argv[5]) : 0)
-                                : get(argv[2], count, size);
+  const std::string verb = argv[1];
+  if (verb == "get") {
+    get(argv[2], count, size);
+  } else {
+    put(argv[2], count, size, argc > 5 ? std::stoll(argv[5]) : 0, verb == "fill" ? 10s : 2s);
+  }
 }

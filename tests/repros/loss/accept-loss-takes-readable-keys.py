@@ -34,8 +34,7 @@ def pause(addresses, seconds):
 
 
 with Cluster(memory="512MiB") as cluster:
-    if cluster.load("put", "item:", KEYS, SIZE)["stored"] != KEYS:
-        sys.exit("the keys did not load")
+    cluster.fill("item:", KEYS, SIZE)
     until(lambda: cluster.status()["log_bytes"] == 0, 20, "the logs are folded")
     status = cluster.status()
     copies = [status["shards"][0]["home"], *status["shards"][0]["standbys"]]
