@@ -58,7 +58,8 @@ RestingData::RestingData(const LocalCluster& cluster) : config_(cluster.config()
 }
 
 std::map<int, int> RestingData::read() const {
-  Client client({.config_path = config_});
+  // With all of them in flight at once, the gets' deadline would judge how fast this machine is.
+  Client client({.config_path = config_, .max_in_flight = 2048});
   const std::vector<Answer> answers = client.multi_get(resting_keys());
   std::map<int, int> counts;
   int wrong = 0;
