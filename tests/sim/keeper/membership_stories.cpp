@@ -465,7 +465,7 @@ std::vector<Story> membership_stories() {
        {.shards = 2},
        {}},
       {"KeepersHaveUnequalLimits", keepers_have_unequal_limits, {.shards = 4}, {}},
-      {"ConnectionsStallOneAtATime", connections_stall_one_at_a_time, {}, {"one_probe"}},
+      {"ConnectionsStallOneAtATime", connections_stall_one_at_a_time, {}, {}},
       {"AWorkersThreadIsStuck", a_workers_thread_is_stuck, {}, {}},
       {"AFailoverCannotReachAServerThatIsUp", a_failover_cannot_reach_a_server_that_is_up, {}, {}},
       {"StatusWaitsForServersThatKeepersCountOn", status_waits_for_servers_that_keepers_count_on, {}, {}},
