@@ -24,7 +24,6 @@ struct ServerReading {
   std::shared_ptr<Link> link;  // Null unless it answered.
   std::vector<ExtentEntry> extents;
   std::vector<EpochWord> epochs;
-  Word joined;
   Duration round_trip{0};
   std::optional<uint64_t> life;  // Empty if its memory has gone back in time.
 
@@ -173,7 +172,6 @@ class Inspection {
     Round round;
     if (header == RegionHeader::of(geometry)) {
       reading.extents.resize(reading.link->welcome().region_bytes / geometry.extent_bytes);
-      round.read(*reading.link, kJoinedAt, mutable_bytes_of(reading.joined));
       round.read(*reading.link, directory.extent_entry(0), mutable_bytes_in(reading.extents));
       for (ShardId shard{}; shard < geometry.shards; ++shard) {
         round.read(*reading.link, directory.signs(shard), mutable_bytes_of(reading.epochs[shard]));
@@ -378,7 +376,6 @@ class Inspection {
       shard.moving = shard.moving || std::ranges::any_of(segment.columns, must_be_left, &Column::member);
     }
     shard.lost_segments = lost.size();
-    shard.index_slots = view.index_slots;
     if (shard.report.counted != 0) shard.stored_bytes = shard.report.stored_bytes;
     shard.can_lose = shard.log_lost ? -1 : can_lose(view, alive);
     if (!shard.log_lost && std::ranges::any_of(view.members, only_cut_off, &Member::id) &&
@@ -470,7 +467,6 @@ class Inspection {
       server.objection = "the others would have no room to take the place of " + spec.address;
     if (const auto found = servers_.find(spec.address); found != servers_.end()) {
       server.reachable = server.joined = true;
-      if (found->second.joined != Word{}) server.joined_at_ms = found->second.joined.low;
       const auto is_missed = [&](const Member& member) { return !member.up && found->second.is(member); };
       server.unheard = std::ranges::any_of(
           views_, [&](const View& view) { return std::ranges::any_of(view.members, is_missed); });

@@ -35,7 +35,6 @@ struct ServerStatus {
   uint32_t homes = 0;
   uint32_t standbys = 0;
   uint64_t incarnation = 0;
-  std::optional<uint64_t> joined_at_ms;  // Empty if it does not answer, or no keeper has claimed it.
   uint64_t region_bytes = 0;
   uint64_t allocated_bytes = 0;
   Duration clock_error{0};  // How far its machine's clock is ahead of the cluster's time.
@@ -67,7 +66,6 @@ struct ShardStatus {
   uint64_t losses_accepted = 0;
   uint64_t losses_settled = 0;
   uint32_t lost_segments = 0;  // With more than m blocks missing.
-  uint64_t index_slots = 0;    // As in its view.
   uint64_t stored_bytes = 0;   // From the report, or else all that its segments hold.
   Loss unreadable;             // What accepting its loss now would give up.
   Report report;

@@ -12,20 +12,16 @@
 namespace tessera {
 namespace {
 
-// Servers that have yet to join, or to return, are taken to do so after all others and in the spec's order.
-constexpr uint64_t kJoinsLater = uint64_t{1} << 63;
-
 // The view that a shard would come to have under this spec. Without a status, every server counts as up.
 View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
   View view{.shard = shard, .spec = spec};
-  if (status != nullptr) view.index_slots = status->shards[shard].index_slots;
   for (const ServerSpec& server : spec.servers) {
     const ServerStatus* seen = status != nullptr ? status->find(server.address) : nullptr;
-    const uint32_t id = ++view.last_member;
+    const bool is_replaced = server.memory_bytes == 0 && seen != nullptr && !seen->reachable;
+    if (is_replaced) continue;
     view.members.push_back(
-        {.id = id,
+        {.id = ++view.last_member,
          .address = server.address,
-         .joined_at_ms = (seen != nullptr ? seen->joined_at_ms : std::nullopt).value_or(kJoinsLater + id),
          .up = seen == nullptr || seen->reachable,
          .region_bytes = seen != nullptr && seen->reachable ? seen->region_bytes : server.memory_bytes,
          .rack = seen != nullptr ? seen->rack : server.rack});
@@ -39,13 +35,10 @@ View with_all_up(View view) {
   return view;
 }
 
-uint64_t storable_in(const View& view, uint64_t keys, bool for_moves = false,
-                     const std::set<ShardId>& present = {}) {
-  Tenants tenants = tenants_of(view, present);
-  tenants.copy_extents = copy_extents_for(view, keys);
-  const Room room(view.geometry(), group_of(view), tenants);
-  return storable_bytes(view.geometry(), for_moves ? room.quota_for_moves() : room.quota());
-}
+// What waits in the log may all be new.
+uint64_t bytes_of(const ShardStatus& shard) { return shard.stored_bytes + shard.report.log_bytes; }
+
+bool has_no_room(const View& view) { return Room(view).capacity(copy_size_for(view, 0)).columns == 0; }
 
 // How many racks the data of such a view would outlast.
 int racks_that_data_survives(View view) {
@@ -114,10 +107,10 @@ std::optional<std::string> find_lack_of_room(const Spec& spec) {
     View view = foresee(spec, shard, nullptr);
     // Only memory is in question here.
     view.spec.geometry.max_segments = std::max(spec.geometry.max_segments, 64U);
-    if (storable_in(view, 0) > 0) continue;
+    if (!has_no_room(view)) continue;
     // The least memory is searched for, by a sixteenth at a time.
     uint64_t least = kMiB;
-    for (; storable_in(view, 0) == 0 && least < kAddressSpace; least = round_up(least + (least / 16), kMiB)) {
+    for (; has_no_room(view) && least < kAddressSpace; least = round_up(least + (least / 16), kMiB)) {
       for (Member& member : view.members) member.region_bytes = std::max(member.region_bytes, least);
     }
     return "the servers of group " + std::to_string(spec.shard_groups[shard]) +
@@ -133,7 +126,7 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
   std::map<std::pair<uint32_t, uint32_t>, const ShardStatus*> largest;
   for (const ShardStatus& shard : status.shards) {
     const ShardStatus*& chosen = largest[{shard.group, changed.shard_groups[shard.shard]}];
-    if (chosen == nullptr || shard.stored_bytes > chosen->stored_bytes) chosen = &shard;
+    if (chosen == nullptr || bytes_of(shard) > bytes_of(*chosen)) chosen = &shard;
   }
   for (const auto& [groups, shard] : largest) {
     View view = foresee(changed, shard->shard, &status);
@@ -143,26 +136,39 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
       view = with_all_up(std::move(view));
     }
     const View before = foresee(status.spec, shard->shard, &status);
-    const bool moves_blocks =
-        groups.first == groups.second && group_of(view).servers.size() < group_of(before).servers.size();
     // Shards that leave take room until they have gone, and the others must go on taking puts meanwhile.
     std::set<ShardId> present;
     for (const ShardStatus& each : status.shards) {
       if (each.group == groups.second) present.insert(each.shard);
     }
-    // Once the servers that are down have returned, room is kept for a loss again.
-    for (const auto [for_moves, all_up] :
-         {std::pair{moves_blocks, false}, {false, false}, {false, moves_blocks}}) {
-      const uint64_t storable = storable_in(all_up ? with_all_up(view) : view, shard->report.keys, for_moves,
-                                            for_moves ? std::set<ShardId>() : present);
-      if (shard->stored_bytes < storable ||
-          storable >= storable_in(all_up ? with_all_up(before) : before, shard->report.keys, for_moves))
-        continue;
+    const bool moves_blocks =
+        groups.first == groups.second && group_of(view).servers.size() < group_of(before).servers.size();
+    const CopySize size = copy_size_for(view, shard->report.keys);
+    const Room now(before);
+    const Room then(view);
+    for (const auto& [had, left] :
+         {std::pair(now.capacity(size), then.capacity(size)),
+          {now.for_now(size), Room(view, present).for_now(size)},
+          {now.for_moves(size), moves_blocks ? then.for_moves(size) : now.for_moves(size)}}) {
+      const uint64_t storable = storable_bytes(changed.geometry, left.columns);
+      if (bytes_of(*shard) < storable || left.columns >= had.columns) continue;
       return "group " + std::to_string(groups.second) + " would have room for " +
              std::to_string(storable / kMiB) + " MiB of each shard, and a shard would take " +
-             std::to_string(divide_up(shard->stored_bytes, kMiB)) +
-             " MiB; add servers, evenly over its racks, or delete data first";
+             std::to_string(divide_up(bytes_of(*shard), kMiB)) + " MiB" +
+             (shard->stored_bytes < storable ? " if all in its log is new; let that be folded, or" : ";") +
+             " add servers, evenly over its racks, or delete data first";
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_too_few_homes(const ClusterStatus& status, Spec changed) {
+  for (const ShardStatus& shard : status.shards) {
+    const View view = foresee(changed, shard.shard, &status);
+    const CopySize size = copy_size_for(view, with_margin(shard.report.keys));
+    if (shard.stored_bytes >= Room(view).outgrows_homes_at(size, changed.tuning.homes))
+      return "group " + std::to_string(shard.group) +
+             " is too full for so few homes, and its keepers would raise the number again";
   }
   return std::nullopt;
 }

@@ -14,8 +14,11 @@ std::optional<std::string> find_lack_of_room(const Spec& spec);
 // so. Even a further server can do that, as the only one in a rack that every segment then needs.
 std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec changed);
 
-// That, or why a group that is to lose servers or to gain shards would have too few servers up, or racks that
-// protect its data less well than now.
+// Why keepers would not leave `homes` as it is to be, if so.
+std::optional<std::string> find_too_few_homes(const ClusterStatus& status, Spec changed);
+
+// A lack of room, or why a group that is to lose servers or to gain shards would have too few servers up, or
+// racks that protect its data less well than now.
 std::optional<std::string> find_weakness(const ClusterStatus& status, Spec changed);
 
 // For an edit that brings servers back or removes them, and so must be possible while others are down. It

@@ -293,7 +293,7 @@ Task<Verdict> retune(Operator& admin, std::function<void(Tuning&)> change) {
   if (tuning.homes != spec.tuning.homes) {
     // A cluster that shows nothing may be tuned too.
     if (ClusterStatus now = co_await admin.look(); now.verdict.status == TESSERA_OK)
-      edit = checked(find_lack_of_room, std::move(now), std::move(edit));
+      edit = checked(find_too_few_homes, std::move(now), std::move(edit));
   }
   co_return co_await admin.edit(std::move(edit));
 }

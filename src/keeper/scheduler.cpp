@@ -187,8 +187,7 @@ Task<bool> Scheduler::poll_or_fold() {
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();
   const StripeWriter::Result result = co_await folder_.fold();
-  if (result == StripeWriter::Result::kNoRoom && !TESSERA_MUTANT(fold_waits_for_room))
-    budget_.note_lack_of_room();
+  if (result == StripeWriter::Result::kNoRoom) budget_.note_lack_of_room();
   if (!heed(result)) co_return false;
   budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
   co_return true;

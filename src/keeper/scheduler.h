@@ -76,7 +76,7 @@ class Scheduler {
   Checkpointer checkpointer_;
   Resizer resizer_;
   LogFolder folder_;
-  Spreader spreader_{owner_};
+  Spreader spreader_{owner_, budget_};
   Cleaner cleaner_;
   Rebuilder rebuilder_;
   ExpirySweeper expiry_sweeper_;

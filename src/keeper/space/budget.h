@@ -19,58 +19,74 @@ class Budget {
 
   // Whether the segments, garbage included, take more than the shard may have. Folding then waits for
   // cleaning.
-  bool overdrawn() const { return segments_.weight() > allowed_; }
+  bool overdrawn() const { return segments_.columns() >= allowed_ + k_; }
   // That begins a segment earlier, so that folding seldom has to wait.
-  bool nearly_overdrawn() const { return segments_.weight() > std::max(allowed_, soft_quota_ + 1) - 1; }
+  bool nearly_overdrawn() const { return segments_.columns() >= std::max(allowed_, quota_ + k_); }
   // The stored bytes that the shard can still accept.
   uint64_t spare_bytes() const { return storable_ - std::min(storable_, contents_.stored_bytes); }
   // Whether it could accept so many more beside an index of that size.
   bool has_room_for(uint64_t bytes, uint64_t index_slots);
-  // The segments that an index of that size would add to its quota. A smaller index can cost some, since the
-  // group's shards may then crowd onto fewer homes.
+  // The data columns that an index of that size would add to its quota.
   int64_t gain_by(uint64_t index_slots);
+  // Whether a copy may be that large. Up to copy_size_for() its keys it always may. Beyond that it must leave
+  // room for the records, and some to spare.
+  bool allows_copy(uint64_t extents);
+  // Whether that setting of `homes` leaves the shard room to grow.
+  bool has_room_with_homes(uint32_t homes);
   // A fold has taken so much of the log, and added so much to the live records.
   void note_fold(uint64_t log_bytes, int64_t grown_bytes);
   // How much may wait in the log before it would overfill the shard, if it is like what was last folded.
-  uint64_t log_room() const;
+  uint64_t log_room();
   // Takes a little more for a few seconds. The cluster that was backed up may have overshot its room, and its
   // keys fell to other shards.
   void lend_to_restore() { lends_until_ = owner_.env().now() + 3s; }
-  // A fold has found no room. For a while cleaning goes first, and folds may take the room for a further
-  // failover if the quota allows that.
+  // A fold has found no room. For a while cleaning goes first.
   void note_lack_of_room() { lacks_room_until_ = owner_.env().now() + 2s; }
   bool lacks_room() const { return owner_.env().now() < lacks_room_until_; }
-  bool knows_room() const { return planned_ && segments_.estimated(); }
+  bool knows_room() const { return room_ && segments_.estimated(); }
   // Whether to refuse puts, with so much still in the log. Garbage is no reason to, unless
   // `cleaning_is_stuck`.
-  bool full(uint64_t log_bytes, bool cleaning_is_stuck) const;
+  bool full(uint64_t log_bytes, bool cleaning_is_stuck);
 
   void describe(Report& report);
 
  private:
-  const Room& room_with(uint64_t copy_extents, uint32_t homes);
-  uint64_t quota_with(uint64_t copy_extents) { return quota_of(room_with(copy_extents, tenants_.homes)); }
-  uint64_t quota_of(const Room& room) const;
+  // For so many keys, or the size that the copies have if that is larger.
+  CopySize size_with(uint64_t keys, uint64_t extents) const;
+  Quota quota_with(CopySize size);
+  uint64_t storable_with(CopySize size) {
+    return storable_bytes(owner_.geometry(), quota_with(size).columns);
+  }
+  void keep_room_for_copies(CopySize size);
 
   ShardOwner& owner_;
   SegmentTable& segments_;
   Extents& extents_;
 
-  uint64_t revision_ = 0;  // Of the view that the next three follow from.
-  Group group_;
-  Tenants tenants_;
-  std::map<std::pair<uint64_t, uint32_t>, Room> rooms_;  // By the extents of a copy, and the homes.
+  // The room follows from these two, and the rest of this block from the room.
+  uint64_t revision_ = 0;
+  std::set<ShardId> present_;
+  std::optional<Room> room_;
+  std::map<CopySize, std::pair<Quota, Quota>> quotas_;             // The capacity, and that for now.
+  std::map<std::pair<CopySize, uint32_t>, uint64_t> outgrown_at_;  // By the setting of `homes` too.
+  CopySize planned_size_;
+  Room::Plan bare_;
+  Room::Plan for_a_move_;
+  uint32_t k_ = owner_.geometry().k;  // Of a new segment.
 
-  bool planned_ = false;
-  uint64_t quota_ = owner_.geometry().max_segments;
-  uint64_t soft_quota_ = quota_;  // Lower where that leaves room for new copies after a further loss.
-  uint64_t allowed_ = quota_;     // That, and what garbage may borrow.
+  // In data columns.
+  uint64_t wider_by_ = 0;  // Segments from before an outage are wider than new ones, and so hold more.
+  uint64_t quota_ = uint64_t{owner_.geometry().max_segments} * k_;
+  uint64_t allowed_ = quota_;  // That, and what garbage may borrow.
+
   uint64_t storable_ = storable_bytes(owner_.geometry(), quota_);
   DataSize contents_;
   Time lends_until_;
   Time lacks_room_until_;
-  double growth_ =
-      0;  // The stored bytes that a byte of log has lately added: 1 for new keys, 0 for overwrites.
+  // The stored bytes that a byte of log has lately added: 1 for new keys, 0 for overwrites.
+  double growth_ = 0;
+  double keys_of_a_byte_ = 0;  // Of those that were added.
+  uint64_t folded_keys_ = 0;
 };
 
 }  // namespace tessera

@@ -1,14 +1,13 @@
 #include "keeper/space/group.h"
 
 #include <map>
+#include <set>
 
 #include "format/directory.h"
 #include "format/vote_only.h"
 
 namespace tessera {
 namespace {
-
-using Servers = std::vector<const Group::Server*>;
 
 bool is_wholly_draining(const Spec& spec, uint32_t group) {
   return std::ranges::all_of(
@@ -25,43 +24,16 @@ bool is_usable_in(const View& view, const Member& member, uint32_t group) {
   return server != nullptr && takes_data(view.spec, *server, group);
 }
 
-// A server with fewer extents than this is the last choice for a copy. Enough servers always have that many
-// to hold a shard's copies through one loss.
-uint64_t least_extents_for_copies(const Group& group, uint32_t m) {
-  std::vector<uint64_t> sizes;
-  sizes.reserve(group.servers.size());
-  for (const Group::Server& server : group.servers) sizes.push_back(server.extents);
-  std::ranges::sort(sizes, std::greater());
-  return sizes.empty() ? 0 : sizes[std::min<size_t>(m + 1, sizes.size() - 1)] / 2;
-}
-
-// Puts first the servers that share the homes, starting with this shard's. A server's seat follows from its
-// place in the spec, so the loss or return of one moves no shard between the others.
-Servers seat(const Group& group, uint32_t m, uint32_t homes, ptrdiff_t ordinal, const Servers& by_seniority) {
-  Servers seats(std::min(std::max(homes, m + 1), group.places), nullptr);
-  Servers spares;
-  for (const Group::Server* server : by_seniority) {
-    const Group::Server*& taken_by = seats[server->place % seats.size()];
-    if (taken_by == nullptr) {
-      taken_by = server;
-    } else {
-      spares.push_back(server);
-    }
+// A server with fewer extents than this has no berths. Enough servers always have that many to hold a shard's
+// copies through one loss, and in different racks.
+uint64_t least_extents_for_berths(std::vector<Group::Server> servers, uint32_t m) {
+  std::ranges::sort(servers, std::greater(), &Group::Server::extents);
+  uint64_t least = servers.empty() ? 0 : servers[std::min<size_t>(m + 1, servers.size() - 1)].extents / 2;
+  std::set<uint32_t> domains;
+  for (const Group::Server& server : servers) {
+    if (domains.size() <= m && domains.insert(server.domain).second) least = std::min(least, server.extents);
   }
-  for (const Group::Server*& taken_by : seats) {
-    if (taken_by != nullptr || spares.empty()) continue;
-    taken_by = spares.front();
-    spares.erase(spares.begin());
-  }
-
-  const auto sharing = std::min<ptrdiff_t>(homes, std::ssize(seats));
-  std::ranges::rotate(seats, seats.begin() + (ordinal % sharing));
-  // One home's shards have different standbys, so that no single server inherits them all.
-  const auto standbys = std::span(seats).subspan(1);
-  std::ranges::rotate(standbys, standbys.begin() + (ordinal / sharing % std::ssize(standbys)));
-  std::erase(seats, nullptr);
-  seats.insert(seats.end(), spares.begin(), spares.end());
-  return seats;
+  return least;
 }
 
 }  // namespace
@@ -129,57 +101,30 @@ Group group_of(const View& view) {
   for (const ServerSpec& server : view.spec.servers) {
     if (server.group != number || only_votes(server)) continue;
     const uint32_t place = group.places++;
-    if (!takes_data(view.spec, server, number)) {
-      ++group.draining;
-      continue;
-    }
     const Member* member = view.member_at(server.address);
-    if (member == nullptr || !member->up) {
-      ++group.missing;
-      continue;
-    }
-    group.servers.push_back({.member = member->id,
-                             .domain = domains.emplace(member->failure_domain(), place).first->second,
-                             .place = place,
-                             .extents = extents_in(view.geometry(), member->region_bytes),
-                             .slow = server.slow});
+    const bool up = member != nullptr && member->up;
+    const bool is_replaced = !up && server.memory_bytes == 0;
+    if (!takes_data(view.spec, server, number) || is_replaced) continue;
+    const std::string& rack = server.rack.empty() ? server.address : server.rack;
+    group.listed.push_back(
+        {.member = up ? member->id : 0,
+         .domain = domains.emplace(member != nullptr ? member->failure_domain() : rack, place).first->second,
+         .place = place,
+         .extents =
+             extents_in(view.geometry(), member != nullptr ? member->region_bytes : server.memory_bytes),
+         .slow = server.slow});
   }
+  const uint64_t least = least_extents_for_berths(group.listed, view.geometry().m);
+  for (Group::Server& server : group.listed) {
+    server.has_berths = server.extents >= least;
+    if (server.member != 0) group.servers.push_back(server);
+  }
+  group.missing = group.listed.size() - group.servers.size();
   std::ranges::sort(group.servers, {}, [&](const Group::Server& server) {
     const Member& member = *view.member(server.member);
     return std::tie(member.joined_at_ms, member.address);
   });
   return group;
-}
-
-std::vector<uint32_t> rank_servers(const Group& group, uint32_t m, uint32_t homes, uint32_t ordinal) {
-  const uint64_t least = least_extents_for_copies(group, m);
-  Servers large;
-  Servers small;
-  for (const Group::Server& server : group.servers)
-    (server.extents >= least && !server.slow ? large : small).push_back(&server);
-  if (homes > 1 && group.places > 1) large = seat(group, m, homes, ordinal, large);
-  large.insert(large.end(), small.begin(), small.end());
-
-  // A second server of one rack comes after every server that has a rack to itself.
-  std::vector<uint32_t> ranked;
-  std::vector<uint32_t> crowded;
-  std::vector<bool> in_use(group.places);
-  for (const Group::Server* server : large) {
-    (in_use[server->domain] ? crowded : ranked).push_back(server->member);
-    in_use[server->domain] = true;
-  }
-  ranked.insert(ranked.end(), crowded.begin(), crowded.end());
-  return ranked;
-}
-
-uint32_t count_homes(const Group& group, uint32_t m, uint32_t wanted, uint64_t extents_of_one_copy_each) {
-  const uint64_t least = least_extents_for_copies(group, m);
-  uint64_t smallest = ~uint64_t{0};
-  for (const Group::Server& server : group.servers) {
-    if (server.extents >= least) smallest = std::min(smallest, server.extents);
-  }
-  const uint64_t servers = divide_up((m + 1) * extents_of_one_copy_each, std::max<uint64_t>(smallest / 3, 1));
-  return static_cast<uint32_t>(std::max<uint64_t>(wanted, servers > m + 1 ? servers : 1));
 }
 
 }  // namespace tessera

@@ -9,17 +9,19 @@ namespace tessera {
 
 struct Group {
   struct Server {
-    uint32_t member = 0;
+    uint32_t member = 0;  // 0 unless it is up.
     uint32_t domain = 0;  // Servers with the same number fail together.
     uint32_t place = 0;   // Its position among the group's servers in the spec.
     uint64_t extents = 0;
-    bool slow = false;  // Its link is.
+    bool slow = false;        // Its link is.
+    bool has_berths = false;  // It is not much smaller than the others. See berths.h.
   };
 
-  std::vector<Server> servers;  // The longest-serving first.
+  // Those that should take data, in the spec's order. A dead one that has been replaced is not among them.
+  std::vector<Server> listed;
+  std::vector<Server> servers;  // Those of them that are up, the longest-serving first.
+  uint32_t missing = 0;         // How many of them are not.
   uint32_t places = 0;          // How many servers the spec lists for the group, whatever their state.
-  uint32_t missing = 0;         // How many of those should take data, and are not up.
-  uint32_t draining = 0;        // How many should not.
 };
 
 // The group in which the shard keeps its data. That is the one that the spec names, unless the shard has yet
@@ -34,7 +36,7 @@ uint32_t group_of_member(const View& view, uint32_t member);
 // The members that are up, and outside the shard's working group.
 std::vector<uint32_t> members_of_other_groups(const View& view);
 
-// The eligible members.
+// The shard's working group.
 Group group_of(const View& view);
 
 // The `k` of a segment that has a server for each column.
@@ -48,14 +50,5 @@ uint32_t columns_apart(const Geometry& geometry, std::span<const Group::Server> 
 
 // How many extents a server with that much memory can hand out.
 uint64_t extents_in(const Geometry& geometry, uint64_t region_bytes);
-
-// The members in the order in which they should hold a shard's copies: its home, its m standbys, and then the
-// servers that would replace them. `ordinal` tells the shards of a group apart. Each shard's keeper works
-// this out alone, and they agree because it follows from seniority and from the spec.
-std::vector<uint32_t> rank_servers(const Group& group, uint32_t m, uint32_t homes, uint32_t ordinal);
-
-// How many servers share the homes: `wanted`, or more if the copies would otherwise take over a third of the
-// memory of the servers that hold them.
-uint32_t count_homes(const Group& group, uint32_t m, uint32_t wanted, uint64_t extents_of_one_copy_each);
 
 }  // namespace tessera

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/check.h"
-#include "format/layout.h"
 #include "format/vote_only.h"
+#include "keeper/space/berths.h"
 
 namespace tessera {
 namespace {
@@ -40,13 +40,18 @@ std::chrono::nanoseconds time_to_move(const View& view, uint64_t bytes) {
 }
 
 uint32_t homes_for(const View& view) {
-  return count_homes(group_of(view), view.geometry().m, view.spec.tuning.homes,
-                     shards_in_group(view) * CopyLayout(view).extents());
+  return count_homes(view.geometry(), group_of(view), shards_in_group(view), view.spec.tuning.homes);
 }
 
 std::vector<uint32_t> rank_sites(const View& view, ShardId shard, uint32_t homes) {
+  const Group group = group_of(view);
+  // A shard that cannot leave for its own group yet may come after all those of this one.
+  const uint32_t ordinal = place_in_group(view, shard);
   std::vector<uint32_t> ranked =
-      rank_servers(group_of(view), view.geometry().m, homes, place_in_group(view, shard));
+      place_copies(view.geometry(), group, std::max(shards_in_group(view), ordinal + 1), homes)[ordinal];
+  for (const uint32_t member : rank_servers(group, view.geometry().m, homes, ordinal)) {
+    if (std::ranges::count(ranked, member) == 0) ranked.push_back(member);
+  }
   for (const Member& member : view.members) {
     if (member.up && !is_eligible(view, member.id) && !only_votes(*view.spec.find(member.address)))
       ranked.push_back(member.id);
@@ -132,8 +137,8 @@ std::optional<Segment> place_segment(const View& view, uint32_t k,
     segment.columns.push_back({*member});
     used.insert(*member);
   }
-  const size_t servers = std::ranges::count_if(
-      view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
+  const size_t servers =
+      std::ranges::count_if(view.members, [&](uint32_t id) { return is_eligible(view, id); }, &Member::id);
   if (used.size() < std::clamp<size_t>(servers, 2, segment.columns.size())) return std::nullopt;
   std::ranges::sort(segment.columns, {}, [&](const Column& column) {
     return std::pair(roles.claim_to_parity(column.member), column.member);

@@ -18,7 +18,8 @@ std::chrono::nanoseconds time_to_move(const View& view, uint64_t bytes);
 
 // How many servers share the homes of the view's group. See count_homes().
 uint32_t homes_for(const View& view);
-// The ranking of rank_servers(), and then the members that are up but not eligible, unless they only vote.
+// The members that should hold the shard's copies, with its home first. Then come those that could replace
+// them, and last those that are up but not eligible, unless they only vote.
 std::vector<uint32_t> rank_sites(const View& view, ShardId shard, uint32_t homes);
 
 // Which servers should hold a shard's data columns, and which its parity. A batch of gets sends a message to

@@ -1,76 +1,74 @@
-// How much a group of servers can hold, worked out from a placement that would succeed. It does no I/O.
-// Keepers take from it where blocks may go and when to refuse puts. Status, `ok-to-stop`, `drain` and the
-// other commands ask it too, so that none of them promises what a keeper could not do.
+// How much a group of servers can hold. It does no I/O. Keepers take from it where blocks may go and when to
+// refuse puts. The commands ask it too, so that none of them promises what a keeper could not do.
 //
-// The rule is that a group accepts only what it could still hold after losing any one server. Two things need
-// room then. A shard that has lost a copy cannot serve until it has a new one, and a copy must lie on one
-// server, so that room is kept free at all times on the server that would get it. Lost blocks are rebuilt
-// wherever there is room.
+// Every server keeps its berths for copies (see berths.h), and the rest of it takes blocks. A group accepts
+// the blocks that would still fit without any one of its servers. So its capacity follows from the servers'
+// sizes and racks, the number of shards and the number of keys, and not from which servers hold the copies.
 #pragma once
 
+#include <bit>
 #include <functional>
 #include <map>
 #include <set>
 
+#include "keeper/index/copy_size.h"
 #include "keeper/space/group.h"
 
 namespace tessera {
 
-// The shards that share a group. Keys are spread evenly, so they are taken to be of one size.
-struct Tenants {
-  std::vector<uint32_t> ordinals;  // One for each shard, as rank_servers() takes it.
-  uint32_t leaving = 0;            // So many at the end are on their way to other groups.
-  uint32_t homes = 1;
-  uint64_t copy_extents = 0;  // Of one copy of one shard.
+// One shard's share, in data columns. A segment has `k` of those. Keys are spread evenly, so a group's shards
+// are taken to be of one size.
+struct Quota {
+  uint64_t columns = 0;  // That it may fill before it refuses puts.
+  // Beyond those it has room to clean and to rebuild, and so many to fold a full log. Until puts are refused,
+  // garbage may borrow them.
+  uint64_t lendable = 0;
+
+  friend auto operator<=>(const Quota&, const Quota&) = default;
 };
 
-// The shards that the spec puts in the view's working group, the view's own, and `also_present`. The size of
-// a copy is left to the caller.
-Tenants tenants_of(const View& view, const std::set<ShardId>& also_present);
-
-// Amounts are each shard's share, in segments of full width.
 class Room {
  public:
-  using Kept = std::map<uint32_t, uint64_t>;  // By member, the extents that blocks must leave to copies.
+  // Of the view's working group. Shards that the spec has sent elsewhere may still be present.
+  explicit Room(const View& view, std::set<ShardId> also_present = {});
 
-  Room(const Geometry& geometry, const Group& group, const Tenants& tenants);
+  // It does not change when a server is lost, returns or restarts, or with `homes`.
+  Quota capacity(CopySize size) const;
+  // What the servers that are up can hold, with no room kept for a loss. It is below the capacity only while
+  // several are out, or shards have yet to leave.
+  Quota for_now(CopySize size) const;
+  // What they can hold in segments of full width. A move makes no segment narrower.
+  Quota for_moves(CopySize size) const;
 
-  // How many segments a shard may fill before it refuses puts. Beyond them it has room to fold a full log, to
-  // clean and to rebuild. With two or more servers out, its segments from before are wider than new ones and
-  // so hold more, by `further_columns` in all.
-  uint64_t quota(uint64_t further_columns = 0) const;
-  // The part of that which blocks can be moved into. The quota also counts on new segments that leave out a
-  // server or a rack once it is full, and a move makes no segment narrower.
-  uint64_t quota_for_moves() const;
-  // The quota that leaves room for the copies of one more failover. It is lower only once a server is
-  // missing.
-  uint64_t quota_if_ready() const;
-  // The room for a full log is needed only once puts are refused. Until then garbage may take this much.
-  uint64_t lendable() const;
-  // What a shard with that many segments must leave free. It gives up the room for new copies only if its
-  // segments do not fit otherwise, which can happen once a server has been lost.
-  const Kept& kept(uint64_t segments) const { return segments < ready_.fits ? ready_.kept : bare_.kept; }
-  const Kept& kept_for_present_copies() const { return bare_.kept; }
+  // Few homes hold more copies than they have berths, which takes room from blocks. This is the part of the
+  // capacity that is left with that setting. Keepers raise it before a shard has filled that part.
+  Quota with_homes(CopySize size, uint32_t homes) const;
+  // The stored bytes of a shard at which they do. `size` is for with_margin() of its keys.
+  uint64_t outgrows_homes_at(CopySize size, uint32_t homes) const;
+
+  struct Plan {
+    std::map<uint32_t, uint64_t> kept;  // By member, the extents that blocks must leave to copies.
+    Quota quota;                        // What fits beside those.
+  };
+  // For the copies where they belong, and `more` on each of their servers.
+  Plan plan(CopySize size, uint32_t homes, uint32_t more) const;
 
  private:
-  struct Division {
-    Kept kept;
-    uint64_t fits = 0;
-  };
+  using Kept = std::map<uint32_t, uint64_t>;  // Extents, by the server's place.
+  // New segments leave out a server or a rack once it is full. This says how far a sum counts on that.
+  enum class Narrowing { kNone, kPastSmallServers, kAny };
 
-  uint64_t share() const;
-  uint64_t reserve(uint64_t fits) const;
-  uint64_t quota_of(uint64_t fits, uint64_t further_columns) const;
+  Kept berths(CopySize size, uint32_t count) const;
+  Kept berths_now(CopySize size) const;
+  Kept with_copies(Kept kept, CopySize size, uint32_t homes, uint32_t more) const;
+  Quota share_of(std::vector<Group::Server> servers, const Kept& kept, uint32_t shards,
+                 Narrowing narrowing) const;
+  Quota after_any_loss(const Kept& kept) const;
 
-  Division bare_;   // The copies where they belong.
-  Division ready_;  // Those, the ones that would replace them after any one loss, and one for a planned move.
-  uint64_t fits_after_loss_ = 0;
-  uint64_t fits_at_full_width_ = 0;
-  uint64_t least_quota_ = 0;
-  uint64_t fits_meanwhile_ = 0;  // While a slow link or a drain spends the room that was kept for a loss.
-  uint64_t log_segments_;
-  uint32_t k_;
-  uint32_t missing_;
+  Geometry geometry_;
+  Group group_;
+  uint32_t shards_;   // That belong in the group,
+  uint32_t present_;  // and with those that have yet to leave.
 };
 
 // What a shard holds.
@@ -81,15 +79,23 @@ struct DataSize {
 };
 
 // The stored bytes at which a shard with that quota refuses puts.
-uint64_t storable_bytes(const Geometry& geometry, uint64_t quota);
-
-// The extents to allow for each copy of a shard that has that many keys. It is a step ahead of the index, so
-// that blocks have made way by the time that the index grows.
-uint64_t copy_extents_for(const View& view, uint64_t keys);
+uint64_t storable_bytes(const Geometry& geometry, uint64_t columns);
 
 // The live bytes at which a shard would refuse puts, if it went on getting data like what it has. More keys
 // need a larger index, which leaves less for segments: `storable` gives the stored bytes for a number of
 // keys.
 uint64_t usable_bytes(const DataSize& contents, const std::function<uint64_t(uint64_t keys)>& storable);
+
+// Moves and resizes take time, so they go by a sixth more data than there is.
+constexpr uint64_t with_margin(uint64_t amount) { return amount + (amount / 6); }
+
+// The largest amount up to `limit` that `fits`, or 0. Any less must fit too.
+uint64_t most_that(auto fits, uint64_t limit) {
+  if (fits(limit)) return limit;
+  uint64_t amount = 0;
+  for (uint64_t step = std::bit_floor(limit); step > 0; step /= 2)
+    amount += amount + step <= limit && fits(amount + step) ? step : 0;
+  return amount;
+}
 
 }  // namespace tessera

@@ -147,10 +147,10 @@ SegmentState* SegmentTable::find_as_of(Time time, uint32_t id) {
   return state != nullptr && state->born <= time ? state : nullptr;
 }
 
-uint64_t SegmentTable::weight() const {
+uint64_t SegmentTable::columns() const {
   uint64_t data_columns = 0;
   for (const auto& [id, state] : segments_) data_columns += state.segment.k;
-  return divide_up(data_columns, owner_.geometry().k);
+  return data_columns;
 }
 
 }  // namespace tessera

@@ -63,8 +63,8 @@ class SegmentTable {
   // For an id that was noted at that time. It may have gone to another segment since.
   SegmentState* find_as_of(Time time, uint32_t id);
   std::map<uint32_t, SegmentState>& all() { return segments_; }
-  // How many full-width segments would have as much room as they all.
-  uint64_t weight() const;
+  // The data columns of them all.
+  uint64_t columns() const;
 
   // A job holds this from when it reads slots until it has written what follows from them.
   AsyncMutex& slot_lock() { return slot_lock_; }

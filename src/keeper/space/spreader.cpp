@@ -3,10 +3,19 @@
 #include <bit>
 
 #include "format/archive.h"
-#include "format/vote_only.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
+
+uint32_t homes_for_writers(const View& view, uint64_t writers, uint32_t writers_per_home) {
+  if (writers_per_home == 0 || writers <= writers_per_home) return 1;
+  return static_cast<uint32_t>(std::min<uint64_t>({std::bit_ceil(divide_up(writers, writers_per_home)),
+                                                   shards_in_group(view), group_of(view).listed.size()}));
+}
+
+uint32_t next_homes(const View& view, uint32_t homes) {
+  return std::min<uint32_t>(2 * homes, group_of(view).listed.size());
+}
 
 // Every move and failover cuts clients, and each must not count again under its next connection. So a count
 // takes only chunks that were opened during it, by connections that were made before it.
@@ -32,20 +41,17 @@ void Spreader::count_writers(const ChunkTable& table) {
   }
 }
 
-// It doubles, because each change of the setting moves most shards.
 uint32_t Spreader::homes_wanted() const {
-  const uint32_t writers_per_home = owner_.context().settings.writers_per_home;
-  if (writers_per_home == 0 || writers_ <= writers_per_home) return 1;
   const View& view = owner_.view();
-  const uint64_t servers = std::ranges::count_if(view.spec.servers, [&](const ServerSpec& server) {
-    return server.group == view.spec.shard_groups[view.shard] && !only_votes(server);
-  });
-  return static_cast<uint32_t>(std::min<uint64_t>(
-      {std::bit_ceil(divide_up(writers_, writers_per_home)), shards_in_group(view), servers}));
+  uint32_t homes = std::max(owner_.tuning().homes,
+                            homes_for_writers(view, writers_, owner_.context().settings.writers_per_home));
+  while (!budget_.has_room_with_homes(homes) && next_homes(view, homes) > homes)
+    homes = next_homes(view, homes);
+  return homes;
 }
 
 bool Spreader::due() const {
-  if (homes_wanted() <= owner_.tuning().homes) return false;
+  if (owner_.env().now() < next_try_ || homes_wanted() <= owner_.tuning().homes) return false;
   const auto health = owner_.context().board.read();
   return owner_.certain() && health->in_touch && !health->doubted &&
          health->spec.serial == owner_.view().spec.serial;
@@ -53,7 +59,11 @@ bool Spreader::due() const {
 
 Task<bool> Spreader::spread() {
   const uint32_t homes = homes_wanted();
-  const size_t writers = std::exchange(writers_, 0);
+  const std::string reason = budget_.has_room_with_homes(owner_.tuning().homes)
+                                 ? "has " + std::to_string(writers_) + " writers"
+                                 : "is filling up";
+  writers_ = 0;
+  next_try_ = owner_.env().now() + 1s;
   Coordinator& coordinator = owner_.context().coordinator;
   const auto entries = co_await coordinator.list(kSpecKey);
   auto spec = entries ? archive::decode<Spec>(value_of(*entries)) : std::nullopt;
@@ -62,8 +72,7 @@ Task<bool> Spreader::spread() {
   ++spec->serial;
   spec->tuning.homes = homes;
   if (co_await coordinator.commit(kSpecKey, archive::encode(*spec), value_of(*entries)))
-    owner_.log(Severity::kInfo,
-               "has " + std::to_string(writers) + " writers, so `homes` is now " + std::to_string(homes));
+    owner_.log(Severity::kInfo, reason + ", so `homes` is now " + std::to_string(homes));
   co_return true;
 }
 

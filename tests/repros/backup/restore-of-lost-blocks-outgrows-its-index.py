@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """After a loss of blocks, the backup of a cluster that is not full fits back into that cluster.
 
 The index of 812,000 small keys doubles for the given-up slots, is made again without them, and then grows to

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A drain that follows a bulk load, and `tessera wait`, is refused for lack of room or leaves puts working.
 
 operations.md: a drain is refused "if the remaining servers lack the room". The check leaves out what is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A nearly empty cluster takes puts while `m` of its servers are out, however many shards it has.
 
 promises.md §4: with more than one server out, only "a cluster that is nearly full or is largely rewritten

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A cluster at 72% still takes puts once a server has been restarted by the manual, and it is whole again.
 
 The room depends on the order in which servers have joined, which a restart changes. The control restarts

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """After a flood of tiny records, `usable_bytes` is still near the live bytes.
 
 docs/sizing.md: `usable_bytes` is the amount "at which puts will be refused". On servers of 128 MiB the log

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """With no fault and no command, no write ends as unknown before its deadline.
 
 api.md, "How a write ends": that takes a server that fails or is taken out. But the number of homes follows

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A drain for which there is room is accepted, also while a dead server that has been replaced is listed.
 
 add-server sets such a server's memory_bytes to 0. In the control it is removed before the drain.

@@ -52,6 +52,62 @@ void a_nearly_full_cluster_loses_a_server(Stage& stage) {
   });
 }
 
+// One home holds all the logs at first, and would bound the blocks once a server is lost.
+void a_filling_group_spreads_its_copies(Stage& stage) {
+  expect(stage.count_homes() == 1, "the shards start on one home");
+  ClientProcess& client = stage.client();
+  const uint64_t keys = fill_until_refused(stage, client);
+  stage.world.run_for(10s);
+  const ClusterStatus status = stage.await_whole();
+  expect(stage.count_homes() > 1, "the keepers have raised the number of homes");
+  const auto is_full = [](const ShardStatus& shard) {
+    return shard.report.live_bytes * 100 >= shard.report.usable_bytes * 97;
+  };
+  expect(std::ranges::any_of(status.shards, is_full), "puts are refused only at the capacity");
+  ServerProcess& lost = stage.servers[stage.world.dice.below(stage.servers.size())];
+  lost.kill();
+  stage.await_status("every block is rebuilt", [&](const ClusterStatus& now) {
+    return now.serving && !now.find(lost.role.address)->holds_data;
+  });
+  expect(stage.get(client, item(keys - 1)).value == kValue, "it serves again");
+}
+
+void restarts_and_homes_leave_the_room_as_it_is(Stage& stage) {
+  const uint64_t usable = usable_bytes(stage);
+  const auto expect_the_same = [&](const char* when) {
+    stage.world.run_for(3s);
+    expect(usable_bytes(stage) == usable,
+           fmt::format("{} of {} bytes are usable {}", usable_bytes(stage), usable, when));
+  };
+  for (int round = 0; round < 4; ++round) {
+    ServerProcess& server = stage.servers[stage.world.dice.below(stage.servers.size())];
+    server.kill();
+    expect_the_same("while a server is down");
+    server.start();
+    stage.await_whole();
+    expect_the_same("after a restart");
+  }
+  stage.edit([&](Spec& spec) { spec.tuning.homes = stage.world.dice.between(2, 7); });
+  expect_the_same("with more homes");
+}
+
+void a_full_cluster_loses_two_servers(Stage& stage) {
+  ClientProcess& client = stage.client();
+  const uint64_t keys = fill_until_refused(stage, client);
+  stage.world.run_for(10s);
+  stage.await_whole();
+  const size_t first = stage.world.dice.below(stage.servers.size());
+  stage.servers[first].kill();
+  stage.servers[(first + stage.world.dice.between(1, stage.servers.size() - 1)) % stage.servers.size()]
+      .kill();
+  stage.world.run_for(10s);
+  for (uint64_t key = 0; key < keys; key += 10)
+    expect(stage.get(client, item(key)).value == kValue, "every shard serves again");
+  for (ServerProcess& server : stage.servers) {
+    if (!server.running()) server.start();
+  }
+}
+
 void groups_have_unequal_shares_of_the_shards(Stage& stage) {
   fill_until_refused(stage, stage.client());
   stage.world.run_for(10s);
@@ -239,6 +295,18 @@ std::vector<Story> room_stories() {
        {}},
       {"AFullClusterLosesItsHome", a_full_cluster_loses_a_copy<0>, large_copies, {}},
       {"AFullClusterLosesItsStandby", a_full_cluster_loses_a_copy<1>, large_copies, {}},
+      {"AFillingGroupSpreadsItsCopies",
+       a_filling_group_spreads_its_copies,
+       {.k = 4, .servers = 6, .fold_age_ms = 200, .slots = 256, .shards = 4, .max_segments = 64},
+       {}},
+      {"RestartsAndHomesLeaveTheRoomAsItIs",
+       restarts_and_homes_leave_the_room_as_it_is,
+       {.k = 3, .servers = 7, .log_bytes = 64 * kKiB, .racks = "abcdeab", .shards = 4},
+       {}},
+      {"AFullClusterLosesTwoServers",
+       a_full_cluster_loses_two_servers,
+       {.k = 3, .m = 2, .servers = 7, .fold_age_ms = 200, .log_bytes = 64 * kKiB, .shards = 4},
+       {}},
       {"ANearlyFullClusterLosesAServer",
        a_nearly_full_cluster_loses_a_server,
        {.k = 4, .servers = 7, .fold_age_ms = 200, .slots = 2800, .max_segments = 256},
@@ -250,7 +318,7 @@ std::vector<Story> room_stories() {
       {"NarrowSegmentsFillTheServers",
        narrow_segments_fill_the_servers,
        {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 3272, .max_segments = 1024},
-       {"fold_waits_for_room"}},
+       {}},
       {"GroupsHaveUnequalSharesOfTheShards",
        groups_have_unequal_shares_of_the_shards,
        {.servers = 8, .fold_age_ms = 200, .groups = 2, .shards = 3, .max_segments = 512},

@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""A cluster that release 0.3.1 has filled beyond the present capacity loses nothing to the upgrade.
+
+It must also get over the crash of a home, and take puts again after deletes. In the control it is half full.
+The first run builds commit 2aa71e1, which takes minutes. TESSERA_THIRD_RELEASE_BIN names programs that are
+built already.
+"""
+
+import time
+
+from lib import harness
+from lib.byhand import ByHand
+from lib.earlier import programs_of
+from lib.harness import CONTROL, Resp, isolate, until, verdict
+from lib.membership import must
+from lib.upgrade import install, restart
+
+isolate()
+SIZE = 4000
+old, new = programs_of("2aa71e1", "TESSERA_THIRD_RELEASE_BIN"), harness.BIN
+harness.BIN = old
+with ByHand(servers=4, memory="256MiB", code="2+1", shards=4) as cluster:
+    stored = cluster.load("put", "k", 10_000 if CONTROL else 10**6, SIZE)["stored"]
+    time.sleep(4)
+    install(cluster, new)
+    for keeper in cluster.keepers:
+        restart(cluster, keeper), time.sleep(3)
+    must(cluster, "wait", timeout_s=60)
+    status = cluster.status()
+    assert CONTROL or status["live_bytes"] > 1.2 * status["usable_bytes"], "it is not overfull"
+
+    home = cluster.node_at(cluster.home())
+    cluster.kill(home)
+    unread = cluster.load("get", "k", stored, SIZE)["not_right"]
+    cluster.boot(home), time.sleep(1)
+    must(cluster, "wait", timeout_s=60)
+    store = Resp(cluster.gateway(unordered=True, threads=1))
+    deleted = store.all(("DEL", f"k{n}") for n in range(stored // 2, stored)).count(1)
+    until(lambda: set(store.all(("SET", f"new{n}", n) for n in range(50))) == {"OK"}, 30, "puts are taken")
+    unread += cluster.load("get", "k", stored // 2, SIZE)["not_right"]
+verdict(
+    not unread and deleted == stored - stored // 2,
+    f"with {status['live_bytes'] >> 20} of {status['usable_bytes'] >> 20} MiB, {unread} gets were wrong,"
+    f" and {deleted} of {stored - stored // 2} deletes found their keys",
+)
