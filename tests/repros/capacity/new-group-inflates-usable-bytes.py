@@ -13,7 +13,7 @@ from lib.harness import CONTROL, Cluster, isolate, verdict
 from lib.membership import must, summary
 
 isolate()
-with Cluster(servers=6, memory="256MiB") as cluster:
+with Cluster(servers=6, memory="256MiB", shards=4) as cluster:
     cluster.load("put", "a", 20_000, 4000)
     for group in [1] if CONTROL else [1, 2]:
         must(cluster, "add-server", *(cluster.extra_server()[1] for _ in range(6)), group=group, timeout_s=90)
