@@ -4,6 +4,7 @@
 #include "admin/servers.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
+#include "cli/size_command.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
 #include "command/options.h"
@@ -116,6 +117,7 @@ void add_server_commands(CLI::App& app) {
 
   options->waiting.add_timeout_option(add_server_command(
       app, "remove-server", "Forget servers that are drained, or dead and rebuilt", options, remove));
+  add_size_command(app);
 }
 
 }  // namespace tessera::cli

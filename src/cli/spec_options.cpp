@@ -92,13 +92,13 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
       ->type_name("SIZE");
 }
 
-void SpecOptions::add_to(CLI::App& command) {
-  const auto read_code = [this](const std::string& code) {
+void add_code_option(CLI::App& command, uint32_t& k, uint32_t& m) {
+  const auto read_code = [&k, &m](const std::string& code) {
     std::smatch parts;
     if (code.size() <= 5 && std::regex_match(code, parts, std::regex(R"(([1-9]\d?)\+([1-9]\d?))"))) {
-      k_ = std::stoul(parts[1]);
-      m_ = std::stoul(parts[2]);
-      if (k_ + m_ <= kMaxColumns) return;
+      k = std::stoul(parts[1]);
+      m = std::stoul(parts[2]);
+      if (k + m <= kMaxColumns) return;
     }
     throw CLI::ValidationError("--code",
                                fmt::format("write it like 4+1, with at most {} in all", kMaxColumns));
@@ -107,6 +107,10 @@ void SpecOptions::add_to(CLI::App& command) {
       .add_option_function<std::string>("--code", read_code,
                                         "Data and parity blocks of a stripe (default: 4+1)")
       ->type_name("K+M");
+}
+
+void SpecOptions::add_to(CLI::App& command) {
+  add_code_option(command, k_, m_);
   command
       .add_option("--shards", shards_, "Shards in all, which never changes (default: by the cluster's size)")
       ->check(CLI::Range(1U, kMaxShards).description(""));

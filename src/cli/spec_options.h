@@ -43,6 +43,9 @@ class SpecOptions {
 // rack can have that name.
 std::string rack_named(const std::string& text);
 
+// Adds --code.
+void add_code_option(CLI::App& command, uint32_t& k, uint32_t& m);
+
 // Adds a flag that takes a size such as 256MiB.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& bytes,
                              const std::string& help);

@@ -1,0 +1,162 @@
+#include "admin/fleet_plan.h"
+
+#include <cmath>
+
+#include "format/record.h"
+#include "keeper/index/index_sizing.h"
+#include "keeper/keeper.h"
+#include "keeper/space/placement.h"
+#include "keeper/space/room.h"
+#include "keeper/space/spreader.h"
+
+namespace tessera {
+namespace {
+
+constexpr double kMostFull =
+    0.75;  // Where TesseraMemoryHigh fires. It also leaves room for the usual garbage.
+constexpr double kMostBusy = 0.5;  // The rest is for rebuilds, resizes and the end of a pause.
+
+constexpr double kServerSecondsOfAMessage = 5.5e-6;
+constexpr double kServerSecondsOfAnOperation = 0.65e-6;
+constexpr double kMessagesOfABatch = 3;  // To each server.
+constexpr double kKeeperSecondsOfAByte = 0.9e-9;
+constexpr double kLeastKeeperSecondsOfAWrite = 2e-6;
+constexpr double kIndexBytesOfAnOperation = 300;
+constexpr double kShareReadFromTheLog = 1.0 / 3;
+constexpr double kLogSeconds = 3;  // Twice as long as folding stops for when a keeper dies.
+constexpr double kLogBytesOfAClient = 32 * kKiB;
+constexpr uint64_t kKeeperBytesOfAShard = 256 * kMiB;
+constexpr uint64_t kKeeperBytesOfAKey = 77;  // While its index is resized.
+
+// The records that a keeper reads and stores for each write, in folding and cleaning.
+struct Upkeep {
+  double reads;
+  double stores;
+};
+constexpr Upkeep kSkewed{.reads = 2.18, .stores = 1.18};
+constexpr Upkeep kEven{.reads = 4.1, .stores = 3.1};
+
+double real(uint64_t number) { return static_cast<double>(number); }
+uint64_t whole(double number) { return static_cast<uint64_t>(std::ceil(std::min(number, 1e18))); }
+double gbit(double bytes) { return bytes * 8 / 1e9; }
+uint64_t record_bytes(uint64_t pair_bytes) { return round_up(kRecordHeaderBytes + pair_bytes, 8); }
+
+// In the whole cluster, for each second.
+struct Flows {
+  Flows(const FleetLoad& load, const FleetHardware& hardware) {
+    const double operations = real(load.operations_per_s);
+    const double writes = operations * load.write_percent / 100;
+    const double record = real(record_bytes(load.pair_bytes));
+    const Upkeep upkeep = load.even_writes ? kEven : kSkewed;
+    logged = writes * record;
+    to_keepers = (logged * upkeep.reads) + (writes * kIndexBytesOfAnOperation);
+    from_keepers = logged * upkeep.stores * (hardware.k + hardware.m) / hardware.k;
+    keeper_seconds =
+        std::max((to_keepers + from_keepers) * kKeeperSecondsOfAByte, writes * kLeastKeeperSecondsOfAWrite);
+    const double got = (operations - writes) * record;
+    from_homes = ((operations + writes) * kIndexBytesOfAnOperation) + (got * kShareReadFromTheLog) + logged;
+    from_blocks = (got * (1 - kShareReadFromTheLog)) + (logged * (upkeep.reads - 1));
+  }
+
+  double logged;
+  double to_keepers;
+  double from_keepers;
+  double keeper_seconds;
+  double from_homes;
+  double from_blocks;
+};
+
+View first_view(const Spec& spec) { return {.spec = spec}; }
+
+// Groups have a spare server for each that they may lose.
+Spec plan_spec(const FleetLoad& load, const FleetHardware& hardware, const Flows& flows, uint32_t groups) {
+  const uint32_t servers = groups * (hardware.k + (2 * hardware.m));
+  const auto geometry = [&](uint64_t shards, uint64_t log_bytes) {
+    return plan_geometry(hardware.k, hardware.m, servers, groups, hardware.server_bytes,
+                         std::min<uint64_t>(shards, kMaxShards + 1), log_bytes);
+  };
+  const uint64_t for_threads = std::bit_ceil(whole(flows.keeper_seconds / kMostBusy / groups)) * groups;
+  const uint64_t shards = std::max<uint64_t>(geometry(0, 0).shards, for_threads);
+  // Writers leave the last quarter of a log free.
+  const double slack = (flows.logged * kLogSeconds / real(shards)) + (load.clients * kLogBytesOfAClient);
+  Spec spec{.geometry = geometry(
+                shards, std::max(geometry(shards, 0).log_bytes, std::bit_ceil(whole(slack / 3 * 4))))};
+  for (uint32_t server = 0; server < servers; ++server) {
+    // As long as a usual address, since a view must hold them all.
+    spec.servers.push_back({.address = "10.100.100.100:" + std::to_string(10000 + server),
+                            .group = server % groups,
+                            .memory_bytes = hardware.server_bytes});
+  }
+  for (uint32_t shard = 0; shard < spec.geometry.shards; ++shard) spec.shard_groups.push_back(shard % groups);
+  return spec;
+}
+
+// Sets the homes that keepers would come to, or more if their links need them.
+void plan_homes(const FleetLoad& load, const FleetHardware& hardware, const Flows& flows, FleetPlan& plan) {
+  const View view = first_view(plan.spec);
+  const uint32_t servers = plan.spec.servers.size() / plan.groups;
+  const uint32_t shards = shards_in_group(view);
+  const uint64_t keys = load.keys / view.geometry().shards;
+  const auto sends = [&](uint32_t homes) {
+    // Parity is not read, and one of those servers may be down.
+    const double blocks = flows.from_blocks / hardware.k;
+    return gbit(blocks + (flows.from_homes * real(divide_up(shards, homes)) / shards)) / plan.groups;
+  };
+  uint32_t homes = homes_for_writers(view, load.clients, KeeperSettings().writers_per_home);
+  while (homes < servers && (sends(homes) > hardware.server_gbit * kMostBusy ||
+                             keys * record_bytes(load.pair_bytes) >=
+                                 Room(view).outgrows_homes_at(copy_size_for(view, with_margin(keys)), homes)))
+    homes = next_homes(view, homes);
+  plan.spec.tuning.homes = homes;
+  plan.server_gbit = sends(homes);
+}
+
+void plan_keepers(const FleetLoad& load, const FleetHardware& hardware, const Flows& flows, FleetPlan& plan) {
+  const uint64_t shards = plan.spec.geometry.shards;
+  const double of_a_shard = gbit(std::max(flows.to_keepers, flows.from_keepers)) / real(shards);
+  constexpr double kMostShards = 16;
+  const auto most = static_cast<uint64_t>(
+      std::clamp(hardware.keeper_gbit * kMostBusy / std::max(of_a_shard, 1e-9), 1.0, kMostShards));
+  plan.keepers = divide_up(shards, most) + 1;
+  plan.keeper_cores = divide_up(shards, plan.keepers - 1);
+  plan.keeper_gbit = of_a_shard * plan.keeper_cores;
+  plan.keeper_bytes = plan.keeper_cores * (kKeeperBytesOfAShard + (load.keys / shards * kKeeperBytesOfAKey));
+}
+
+}  // namespace
+
+uint64_t count_usable_keys(const Spec& spec, uint64_t pair_bytes) {
+  const View view = first_view(spec);
+  const Room room(view);
+  const Geometry& geometry = view.geometry();
+  // The end of a segment that no record fits is lost.
+  const uint64_t of_a_segment = geometry.segment_bytes() / record_bytes(pair_bytes);
+  const auto fits = [&](uint64_t keys) {
+    const uint64_t storable = storable_bytes(geometry, room.capacity(copy_size_for(view, keys)).columns);
+    return real(keys) <= real(storable) / real(geometry.segment_bytes()) * real(of_a_segment);
+  };
+  return geometry.shards * most_that(fits, keys_for(view, kMaxIndexSlots));
+}
+
+std::optional<FleetPlan> plan_fleet(const FleetLoad& load, const FleetHardware& hardware) {
+  const Flows flows(load, hardware);
+  const char* limit = "";
+  for (uint32_t groups = 1; groups * (hardware.k + (2 * hardware.m)) <= kMaxShards; ++groups) {
+    FleetPlan plan{.spec = plan_spec(load, hardware, flows, groups), .groups = groups, .limit = limit};
+    if (find_fault(plan.spec)) continue;
+    plan.usable_keys = count_usable_keys(plan.spec, load.pair_bytes);
+    limit = "memory";
+    if (real(load.keys) >= real(plan.usable_keys) * kMostFull) continue;
+    plan_homes(load, hardware, flows, plan);
+    limit = "links";
+    if (plan.server_gbit > hardware.server_gbit * kMostBusy) continue;
+    plan.server_cores =
+        (real(load.clients) * load.batches_per_s * kMessagesOfABatch * kServerSecondsOfAMessage) +
+        (real(load.operations_per_s) * kServerSecondsOfAnOperation / real(plan.spec.servers.size()));
+    plan_keepers(load, hardware, flows, plan);
+    return plan;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera

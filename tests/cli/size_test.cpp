@@ -1,0 +1,62 @@
+// `tessera size`, and the page that quotes it.
+#include <regex>
+
+#include "admin/fleet_plan.h"
+#include "admin/room_check.h"
+#include "cli/helpers.h"
+
+namespace tessera::cli {
+namespace {
+
+Arguments words_of(const std::string& line) {
+  std::istringstream stream(line);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
+
+TEST(Size, PrintsWhatTheSizingPageSays) {
+  const std::string page = support::read_file(TESSERA_SOURCE_DIR "/docs/sizing.md");
+  const std::regex example(R"(```console\n\$ tessera (size .*)\n([^`]*)```)");
+  int examples = 0;
+  for (std::sregex_iterator match(page.begin(), page.end(), example); match != std::sregex_iterator();
+       ++match) {
+    EXPECT_THAT(tessera(words_of((*match)[1])), prints((*match)[2].str()));
+    ++examples;
+  }
+  EXPECT_GE(examples, 2);
+}
+
+TEST(Size, RefusesWhatNoClusterCouldCarry) {
+  EXPECT_THAT(tessera(words_of("size --keys 1000 --bytes 10 --memory 16MiB")), ends_with(2, "no cluster"));
+  EXPECT_THAT(tessera(words_of("size --keys 4000000000000 --bytes 4000000 --memory 1GiB")),
+              ends_with(2, "no cluster"));
+  EXPECT_THAT(tessera(words_of("size --keys 1 --bytes 4000000 --rate 1000000000000 --memory 1GiB")),
+              ends_with(2, "no cluster"));
+  EXPECT_THAT(tessera(words_of("size --keys 0 --bytes 10 --memory 1GiB")), ends_with(2, "--keys"));
+  EXPECT_THAT(tessera(words_of("size --keys 10 --bytes 10")), ends_with(2, "--memory"));
+}
+
+TEST(Size, PlansOnlyWhatCreateAcceptsAndTheAlertLeavesAlone) {
+  for (const uint64_t server_bytes : {4 * kGiB, 240 * kGiB}) {
+    for (const uint64_t pair_bytes : {20, 1200, 3'000'000}) {
+      const FleetLoad load{.keys = 20 * server_bytes / (pair_bytes + 100),
+                           .pair_bytes = pair_bytes,
+                           .operations_per_s = 1'000'000'000 / (pair_bytes + 100),
+                           .clients = 600};
+      const auto plan = plan_fleet(load, {.k = 8, .m = 2, .server_bytes = server_bytes});
+      ASSERT_TRUE(plan) << server_bytes << " " << pair_bytes;
+      EXPECT_EQ(find_lack_of_room(plan->spec), std::nullopt);
+      EXPECT_LT(load.keys * 4, count_usable_keys(plan->spec, pair_bytes) * 3);
+      EXPECT_GE(plan->spec.tuning.homes, 4U);
+    }
+  }
+}
+
+// benchmarks/capacity.py fills such a cluster.
+TEST(Size, TheSmallestServersAreFilledToNearlyHalf) {
+  const auto plan = plan_fleet({.keys = 1, .pair_bytes = 8000}, {.server_bytes = 256 * kMiB});
+  ASSERT_TRUE(plan);
+  EXPECT_GE(plan->usable_keys * 8000, plan->spec.servers.size() * 256 * kMiB * 45 / 100);
+}
+
+}  // namespace
+}  // namespace tessera::cli
