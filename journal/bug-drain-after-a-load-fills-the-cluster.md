@@ -1,6 +1,6 @@
 # drain-after-a-load-fills-the-cluster
 
-**It is open.** No fix has been tried, for lack of time. Release 0.3.0 has it too.
+**It is fixed,** with the other bugs that [capacity.md](capacity.md) describes. Release 0.3.0 has it too.
 
 **Found by.** An independent test of the commands.
 
@@ -9,4 +9,4 @@
 **Cause.** `find_lack_of_room` counts a shard's stripes, and not what is still in its log. That matters where the logs are large beside the data. Counting the whole log would also refuse
 sound drains under a load of overwrites, which take no further room.
 
-**Test.** `tests/repros/drain-after-a-load-fills-the-cluster.py`, which is expected to fail.
+**Test.** `tests/repros/drain-after-a-load-fills-the-cluster.py`.

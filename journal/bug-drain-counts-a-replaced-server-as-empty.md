@@ -1,6 +1,6 @@
 # drain-counts-a-replaced-server-as-empty
 
-**It is open.** 0.3.0 does not have it.
+**It is fixed,** with the other bugs that [capacity.md](capacity.md) describes. 0.3.0 does not have it.
 
 **Found by.** A review of the fix for [drain-beside-a-dead-server-fills-the-cluster](bug-drain-beside-a-dead-server-fills-the-cluster.md).
 
@@ -10,4 +10,4 @@
 
 **What was tried.** Leaving such servers out gave the same verdict as after their removal in 18 of 18 clusters. But the script still saw a refusal in 2 of 4 runs, which is unexplained, so that change was not taken.
 
-**Test.** The script, which is expected to fail, and does not in every run.
+**Test.** The script, and `RoomCheck.ADeadServerThatHasBeenReplacedCountsForNothing`.

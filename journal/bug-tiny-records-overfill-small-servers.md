@@ -1,6 +1,6 @@
 # `tiny-records-overfill-small-servers` and `full-shard-reports-no-usable-bytes`
 
-**Found by** the runs that tried [the fix for an index that outgrew a full cluster](bug-index-outgrows-a-full-cluster.md). The first name is for the part that is still open.
+**Found by** the runs that tried [the fix for an index that outgrew a full cluster](bug-index-outgrows-a-full-cluster.md). The first name is for the part that stayed open. [capacity.md](capacity.md) has since ended it.
 
 **How it showed.** After a flood of tiny records on servers of 128 to 256 MiB, `usable_bytes` ended far below the live bytes, or at 0. There were two causes.
 
@@ -13,7 +13,7 @@
 
 **Tests.** `Room.UsableBytesOfAnOverfullShardCountOnTheRoomThatFewerKeysLeave` and the second script.
 
-## Still open: the overshoot
+## The overshoot
 
 **Cause.** A log of 16 MiB holds about 200,000 tiny records. Writers are held back by the bytes that folds have added, and before the first fold there is no such figure. Nor does it count the index that the keys will need, each extent of which costs a small shard a segment.
 Writes in the log are confirmed, so the index grows for them, and the quota can fall to 0.
@@ -30,4 +30,4 @@ Five flooded clusters, of three codes, lost the `m` servers with the most copies
 
 A fix would have to hold writers back before anything has been folded, by a guess at their keys. That would slow the start of every bulk load, so it was not tried.
 
-**Test.** The first script, which is expected to fail.
+**Test.** The first script.

@@ -1,5 +1,5 @@
 # waves-of-keys-move-a-home
 
-**It is open**, and its script is expected to fail. It shares a mechanism with [deletes-fill-the-cluster](bug-deletes-fill-the-cluster.md), whose entry covers it too.
+**It is fixed,** with the other bugs that [capacity.md](capacity.md) describes. It shares a mechanism with [deletes-fill-the-cluster](bug-deletes-fill-the-cluster.md), whose entry covers it too.
 
 **Test.** `tests/repros/waves-of-keys-move-a-home.py`.

@@ -1,5 +1,7 @@
 # Room
 
+[capacity.md](capacity.md) has replaced the rule of the first table. The rest still holds.
+
 **Problem.** Status said "can lose 1", and then one crash of a full cluster stopped shards for good. Keepers had kept a server's worth of extents free, but spread
 evenly, and a new copy of an index and a log must lie on one server. Each failover fenced, found no room and began again, at 300 epochs a second.
 Status, `drain` and `create` each had sums of their own, or none. A server that came back with 1 GiB among others of 32 made the whole cluster full.

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """After a loss of blocks, the backup of a cluster that is not full fits back into that cluster.
 
-The index of 812,000 small keys doubles for the given-up slots, is made again without them, and then grows to
-whatever size the restore's pace suggests. That can be larger than it was, and take the room of the records.
-The restore then stops as full, or ends and leaves the cluster full. In the control there are 600,000 keys.
+Small keys take 97% of the room, and then lose blocks. The index that their restore leaves must be no larger
+than the room allows, or the restore stops as full, or leaves the cluster full. The control fills 70%.
 """
 
 import time
@@ -11,14 +10,14 @@ import time
 from lib.byhand import ByHand
 from lib.harness import CONTROL, isolate, verdict
 
-KEYS = 600_000 if CONTROL else 812_000
+SHARE, SAMPLE = 0.7 if CONTROL else 0.97, 500_000
 LOAD = r"""
 #include <tessera/tessera.hpp>
 #include <thread>
 int main(int, char** words) {
   tessera::Client client({.timeout = std::chrono::seconds(20)});
   const std::string value(50, 'x');
-  for (int first = 0, refusals = 0; first < atoi(words[1]) && refusals < 500;) {
+  for (int first = atoi(words[1]), refusals = 0; first < atoi(words[2]) && refusals < 500;) {
     const auto next = std::chrono::steady_clock::now() + std::chrono::milliseconds(20);
     std::vector<std::string> keys;
     std::vector<tessera::Request> puts;
@@ -44,7 +43,10 @@ def look():
 isolate()
 with ByHand(servers=6, code="4+1", shards=1, memory="128MiB", silence_ms=3000) as cluster:
     cluster.has_backup, backup = True, cluster.dir / "monday.backup"
-    cluster.spawn(cluster.build(LOAD), KEYS).wait()
+    cluster.spawn(load := cluster.build(LOAD), 0, SAMPLE).wait()
+    time.sleep(4)
+    sampled = cluster.status()
+    cluster.spawn(load, SAMPLE, int(SAMPLE * SHARE * sampled["usable_bytes"] / sampled["live_bytes"])).wait()
     time.sleep(8)
     before = look()
     cluster.run("backup", backup).check_returncode()
