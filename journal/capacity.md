@@ -31,6 +31,7 @@ times in a cluster's life, and only when it is over about 70% full. On small ser
 - **The reserve takes at most half of a share.** It used to take all but three segments.
 - **Writers are paced by the index that the log's keys will need,** as well as by their bytes. The flood of `tiny-records-overfill-small-servers` now stores 826,000 keys and ends 11% over its room. It stored 374,000, and ended with no room.
 - **Commands count the log** as new data, and leave out a dead server that has been replaced.
+- **A restore may go half a log past the quota,** and not a quarter. Two shards are larger than four and differ by more, and with a quarter 2 of 10 full backups did not fit back.
 - **Servers under 384 MiB get two shards a group.** The rule alone left six of 256 MiB at 29.5%, because four logs of 32 MiB and four reserves are most of them. With logs of 16 MiB, which the largest record forbids, the sums give 42%.
 
 ## Before and after

@@ -80,9 +80,10 @@ void Budget::weigh() {
   const Quota quota = quota_with(size);
   quota_ = quota.columns;
   storable_ = storable_bytes(geometry, quota_);
-  // Room is kept for a whole log, and writers leave the log's last quarter free.
+  // Room is kept for a whole log. log_room() lets writers go a quarter of one past the quota, as those of the
+  // cluster that was backed up may have.
   if (owner_.env().now() < lends_until_)
-    storable_ += std::min(geometry.log_bytes, quota.lendable * geometry.extent_bytes) / 4;
+    storable_ += std::min(geometry.log_bytes, quota.lendable * geometry.extent_bytes) / 2;
   allowed_ = quota_ + std::min(quota.lendable, reclaimable / 4 * 3 / (k_ * geometry.extent_bytes) * k_);
   keep_room_for_copies(size);
 }

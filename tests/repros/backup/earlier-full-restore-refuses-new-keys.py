@@ -13,7 +13,7 @@ from lib.membership import census, lose_two_holders_of_blocks, must, tally
 isolate()
 KEYS, SIZE, BIG, BIG_SIZE = 60_000, 300, 1500, 200_000
 Cluster.has_backup = True
-with Cluster(memory="256MiB", fold_age_ms=200) as cluster:
+with Cluster(memory="256MiB", shards=4, fold_age_ms=200) as cluster:
     store = Connections(cluster.gateway(), 4)
 
     def erase(prefix):

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lib.harness import CONTROL, Cluster, Resp, verdict
 
-SHAPE, ROUNDS = dict(servers=6, memory="192MiB"), 10  # Where a cluster fills up varies from run to run.
+SHAPE = dict(servers=6, memory="192MiB", shards=4)
+ROUNDS = 10  # Where a cluster fills up varies from run to run.
 
 
 def one_round(_):

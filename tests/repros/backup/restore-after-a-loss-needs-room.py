@@ -13,9 +13,13 @@ from lib.harness import CONTROL, Cluster, isolate, verdict
 from lib.membership import census, lose_two_holders_of_blocks, must, tally
 
 isolate()
-KEYS, SIZE = 1_960_000, 30
+SAMPLE, SIZE = 400_000, 30
 Cluster.has_backup = not CONTROL
-with Cluster(memory="256MiB", fold_age_ms=200) as cluster:
+with Cluster(memory="192MiB", fold_age_ms=200) as cluster:
+    census(cluster, "put", "k", SAMPLE, SIZE), time.sleep(3)
+    sampled = cluster.status()
+    # So early, status overestimates the room for small values by about a twentieth.
+    KEYS = int(0.87 * SAMPLE * sampled["usable_bytes"] / sampled["live_bytes"])
     if set(puts := census(cluster, "put", "k", KEYS, SIZE)) != {"="}:
         sys.exit(f"the keys were not stored: {Counter(puts)}")
     must(cluster, "backup", cluster.dir / "backup", threads=2)

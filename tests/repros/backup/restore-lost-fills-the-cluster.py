@@ -17,7 +17,7 @@ from lib.membership import census, lose_two_holders_of_blocks, must, summary, ta
 isolate()
 KEYS, SIZE = 1_600_000, 30
 Cluster.has_backup = not CONTROL
-with Cluster(memory="256MiB", fold_age_ms=200) as cluster:
+with Cluster(memory="256MiB", shards=4, fold_age_ms=200) as cluster:
     backup = cluster.dir / "backup"
     if set(census(cluster, "put", "k", KEYS, SIZE)) != {"="}:
         sys.exit("the keys were not stored")
