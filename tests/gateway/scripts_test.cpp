@@ -170,6 +170,11 @@ TEST_F(Scripts, OneThatPassesALimitIsStoppedAndAppliesNothing) {
       "local t = {}; for i = 1, 1e9 do t[i] = string.rep('x', 1e6) .. i end",
       "local t = {}; t[1] = t; t[2] = t; return t",
       "while true do redis.pcall('setrange', 'a', 4000000, 'x') end"};
+  // A table that has been emptied takes long to walk, and adds next to nothing to a reply.
+  const std::string hollow =
+      "local h, t = {}, {}; for i = 1, 2e5 do h[-i] = 1 end; for i = 1, 2e5 do h[-i] = nil end; ";
+  sources.push_back(hollow + "for i = 1, 1e6 do t[i] = h end; cjson.encode(t)");
+  sources.push_back(hollow + "local m = {map = h}; for i = 1, 1e6 do t[i] = m end; return t");
 #if !__has_feature(thread_sanitizer)  // It holds a signal back until the thread calls into the C library.
   sources.insert(sources.end(),
                  {"string.find(string.rep('a', 200), string.rep('a-', 30) .. 'b')", "string.rep('', 1e18)"});

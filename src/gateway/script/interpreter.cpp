@@ -152,10 +152,11 @@ void Interpreter::run(const Invocation& invocation, Reply& reply) {
   }));
   const int status = sandbox_->call(budget_);
   check_limits(status);
-  check_limits(sandbox_->protect([&](lua_State* state) {
+  const auto answer = [&](lua_State* state) {
     if (status == LUA_OK) return reply_with_value(state, protocol_, reply);
     reply.error(error_text(state) + " script: " + std::string(invocation.sha1));
-  }));
+  };
+  check_limits(sandbox_->protect(answer, budget_));
   trim();
 }
 

@@ -21,7 +21,7 @@ class Encoder {
 
   // Takes the value on top of the stack.
   void value(int depth) {
-    check_size();
+    check_limits();
     luaL_checkstack(state_, 4, nullptr);
     const int type = lua_type(state_, -1);
     if (type == LUA_TNIL || type == LUA_TLIGHTUSERDATA) {
@@ -48,7 +48,8 @@ class Encoder {
   void fail(const char* what) { luaL_error(state_, "Cannot serialise %s", what); }
 
   // The charge allows for the text's next growth.
-  void check_size() {
+  void check_limits() {
+    if (Sandbox::of(state_).stopped()) fail("this value in time");
     if (text_.size() > kMaxTextBytes) fail("a value that is so large");
     if (!charge_.ask(3 * text_.capacity())) fail("this value while the gateway is short of memory");
   }
@@ -63,7 +64,7 @@ class Encoder {
     constexpr Bytes kSpecial = "\"\\/\b\f\n\r\t";
     text_ += '"';
     for (const char c : string) {
-      check_size();
+      check_limits();
       if (const size_t special = kSpecial.find(c); special != Bytes::npos) {
         text_ += {'\\', R"("\/bfnrt)"[special]};
       } else if (static_cast<unsigned char>(c) < ' ' || c == '\x7f') {

@@ -122,21 +122,36 @@ int Sandbox::protect(const std::function<void(lua_State*)>& function) {
   return lua_pcall(state_, arguments + 1, 1, 0);
 }
 
+int Sandbox::protect(const std::function<void(lua_State*)>& function, std::chrono::nanoseconds& budget) {
+  start_timer(budget);
+  const int status = protect(function);
+  budget = stop_timer();
+  return status;
+}
+
 int Sandbox::call(std::chrono::nanoseconds& budget) {
-  const itimerspec running{timespec_of(kBetweenSignals),
-                           timespec_of(std::max<std::chrono::nanoseconds>(budget, 1ns))};
-  ::timer_settime(timer_, 0, &running, nullptr);
+  start_timer(budget);
   volatile int status = LUA_ERRRUN;
   if (sigsetjmp(way_out_, 0) == 0) {
     in_lua_ = true;
     status = lua_pcall(state_, 0, 1, 0);
   }
   in_lua_ = false;
+  budget = stop_timer();
+  return status;
+}
+
+void Sandbox::start_timer(std::chrono::nanoseconds budget) {
+  const itimerspec running{timespec_of(kBetweenSignals),
+                           timespec_of(std::max<std::chrono::nanoseconds>(budget, 1ns))};
+  ::timer_settime(timer_, 0, &running, nullptr);
+}
+
+std::chrono::nanoseconds Sandbox::stop_timer() {
   const itimerspec off{};
   itimerspec left{};
   ::timer_settime(timer_, 0, &off, &left);
-  budget = left.it_value.tv_sec * 1s + left.it_value.tv_nsec * 1ns;
-  return status;
+  return left.it_value.tv_sec * 1s + left.it_value.tv_nsec * 1ns;
 }
 
 }  // namespace tessera::gateway

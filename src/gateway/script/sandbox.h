@@ -26,7 +26,8 @@ class Sandbox {
  public:
   static constexpr size_t kMaxBytes = 64 * kMiB;
 
-  // Marks a function of the gateway that a script has called. It must run no Lua code, and end by itself.
+  // Marks a function of the gateway that a script has called. It must run no Lua code, and end by itself
+  // soon after stopped() is true.
   class HostCode {
    public:
     explicit HostCode(lua_State* state)
@@ -55,6 +56,8 @@ class Sandbox {
   // Runs a function that uses Lua's interface. It is given the whole stack, and leaves one value or an error.
   // Returns as lua_pcall does.
   int protect(const std::function<void(lua_State*)>& function);
+  // The same, against a budget as in call(). The function must end by itself soon after stopped() is true.
+  int protect(const std::function<void(lua_State*)>& function, std::chrono::nanoseconds& budget);
   // Calls the function on top of the stack, as lua_pcall does, for one result. Lowers `budget` by the CPU
   // time that it took.
   int call(std::chrono::nanoseconds& budget);
@@ -70,6 +73,9 @@ class Sandbox {
   static void* allocate(void* self, void* old, size_t old_bytes, size_t new_bytes);
   static void on_signal(int signal, siginfo_t* info, void* context);
   static void release(Block* block);
+  void start_timer(std::chrono::nanoseconds budget);
+  // Returns what is left of the budget.
+  std::chrono::nanoseconds stop_timer();
   static void raise_error(lua_State* state, lua_Debug* where);
   // An error is about to be thrown, which calls malloc. A long call may have used up nearly all the time
   // until the next signal, so that one must not jump.

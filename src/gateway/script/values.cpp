@@ -75,13 +75,15 @@ class Replier {
     lua_pop(state_, 1);
   }
 
-  // A table may hold itself, so these stop when the reply is too large.
+  // A table may hold itself, or take long to walk and yield nothing.
+  bool must_stop() const { return reply_.overflowed() || Sandbox::of(state_).stopped(); }
+
   void array(int depth) {
     lua_Integer length = 0;
     for (; lua_rawgeti(state_, -1, length + 1) != LUA_TNIL; ++length) lua_pop(state_, 1);
     lua_pop(state_, 1);
     reply_.array(length);
-    for (lua_Integer i = 1; i <= length && !reply_.overflowed(); ++i) {
+    for (lua_Integer i = 1; i <= length && !must_stop(); ++i) {
       lua_rawgeti(state_, -1, i);
       value(depth + 1);
     }
@@ -92,7 +94,7 @@ class Replier {
     for (lua_pushnil(state_); lua_next(state_, -2) != 0; ++count) lua_pop(state_, 1);
     with_values ? reply_.map(count) : reply_.set(count);
     for (lua_pushnil(state_); lua_next(state_, -2) != 0;) {
-      if (reply_.overflowed()) return lua_pop(state_, 2);
+      if (must_stop()) return lua_pop(state_, 2);
       lua_pushvalue(state_, -2);
       value(depth + 1);
       with_values ? value(depth + 1) : lua_pop(state_, 1);
