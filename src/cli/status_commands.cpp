@@ -71,7 +71,7 @@ void ready(const Options& options) {
     std::cout << "No: " << *reason << ".\n";
     throw CLI::RuntimeError(kNotApplied);
   }
-  std::cout << "Yes: " << options.address << " has joined, and its group is whole.\n";
+  std::cout << "Yes: " << options.address << " has joined, and the cluster is whole.\n";
 }
 
 }  // namespace
@@ -98,7 +98,7 @@ void add_status_commands(CLI::App& app) {
   ask.callback([options] { ok_to_stop(*options); });
 
   CLI::App& probe = add_cluster_command(app, kGroup, "ready",
-                                        "Exit with 0 if a server has joined and its group is whole, or 1");
+                                        "Exit with 0 if a server has joined and the cluster is whole, or 1");
   probe.add_option("SERVER", options->address, "Its address")->required();
   probe.callback([options] { ready(*options); });
 }

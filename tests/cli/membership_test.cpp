@@ -143,7 +143,7 @@ TEST(Membership, ARollingUpdateThatWaitsForReadinessLosesNothing) {
   data.verify();
 }
 
-TEST(Membership, NoServerIsReadyUntilItsGroupIsWhole) {
+TEST(Membership, NoServerIsReadyUntilEveryGroupIsWhole) {
   // Without a spare, a loss cannot be repaired until its server is back.
   const LocalCluster cluster({"--servers", "10", "--groups", "2", "--memory", "256MiB"});
   const auto ready = [&](const std::string& node) {
@@ -156,7 +156,7 @@ TEST(Membership, NoServerIsReadyUntilItsGroupIsWhole) {
   cluster.kill("memd-0");
   EXPECT_THAT(ready("memd-0"), ends_with(1, "does not answer"));
   EXPECT_THAT(ready("memd-2"), ends_with(1, "not whole"));
-  EXPECT_THAT(ready("memd-1"), succeeds()) << "it is in the other group";
+  EXPECT_THAT(ready("memd-1"), ends_with(1, "not whole")) << "the next to stop may be of the other group";
 
   for (const char* keeper : {"keeper-0", "keeper-1"}) cluster.kill(keeper);
   cluster.start("memd-0");
