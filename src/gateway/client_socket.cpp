@@ -78,6 +78,8 @@ ClientSocket::State ClientSocket::state() const {
           .since_closed = reset ? 0ms : info.tcpi_last_ack_recv * 1ms};
 }
 
+Duration ClientSocket::since_received() const { return info_of(fd_).tcpi_last_data_recv * 1ms; }
+
 uint64_t ClientSocket::acknowledged_bytes() const { return sent_and_not_in(SIOCOUTQ); }
 
 // The kernel counts the end of the stream as one byte.

@@ -41,6 +41,8 @@ class ClientSocket {
   // A client that has closed its socket wholly answers any reply with a reset.
   bool is_reset() const;
   State state() const;
+  // Since the client's latest bytes reached this machine.
+  Duration since_received() const;
   uint64_t sent_bytes() const { return sent_bytes_ + (withholds() ? 1 : 0); }
   // Those that the client's machine has received.
   uint64_t acknowledged_bytes() const;

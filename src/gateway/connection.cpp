@@ -35,6 +35,11 @@ constexpr unsigned kAnonymousSeconds = 10;
 constexpr unsigned kStuckSeconds = 60;
 constexpr unsigned kStuckAtEndSeconds = 10;
 
+// The library counts the age of a request with an id only from when it takes it. See format/id_life.h.
+constexpr Duration kLongestWaitWithId = 1min;
+constexpr Bytes kOutwaitedId =
+    "UNAVAILABLE not applied: it has waited in the gateway for over a minute, and could outlast its id";
+
 constexpr Bytes kShed =
     "-UNAVAILABLE not applied: an earlier command failed, too many were waiting, or the gateway is "
     "stopping\r\n";
@@ -217,7 +222,7 @@ void Connection::start_commands() {
       break;
     }
     guard_.note_command();
-    const bool refusing = sheds || (guarded && !envelope_of(step).id);
+    const bool refusing = sheds || (guarded && is_up_to_the_guard(envelope_of(step)));
     if (!(refusing ? shed(step) : !blocked && take(step))) break;
     guard_.note_next();
     started += step.kind == Parser::Kind::kCommand ? 1 : 0;
@@ -229,6 +234,15 @@ void Connection::start_commands() {
   if (started == 0) return;
   session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
   stuck_since_.reset();
+}
+
+// A command that only prepares later ones is not, because those may turn out to have a request id.
+bool Connection::is_up_to_the_guard(const Envelope& envelope) const {
+  const Command* command = command_in(envelope);
+  if (command == nullptr) return !envelope.id;
+  const bool prepares =
+      is_queued(*command) || std::holds_alternative<Local>(command->run) || command->name == "watch";
+  return !envelope.id && !prepares;
 }
 
 bool Connection::take(const Parser::Step& step) {
@@ -294,6 +308,8 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one",
                   envelope);
   }
+  // Only the kernel knows how long a command has lain here, because this process may have been frozen.
+  if (envelope.id && socket_->since_received() > kLongestWaitWithId) return refuse(kOutwaitedId, envelope);
   session_.starting = guard_.sending_of(&command, envelope);
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.

@@ -32,6 +32,7 @@ class Connection final : StreamEvents, Guarded {
   void end_sending();
   void pump();
   void start_commands();
+  bool is_up_to_the_guard(const Envelope& envelope) const;
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
   bool dispatch(const Envelope& envelope, bool pipelined);

@@ -139,5 +139,20 @@ TEST_F(Exempt, OnceRunsAfterALateCloseAndFailsNoOther) {
   EXPECT_EQ(other("INCR held:n"), integer(2));
 }
 
+TEST_F(Exempt, ATransactionWithAnIdRunsAfterALateClose) {
+  RawClient slow = wait_and_close("PING",
+                                  "INCR held:n\r\nWATCH m\r\nMULTI\r\nINCR m\r\nONCE a EXEC\r\n"
+                                  "MULTI\r\nINCR m\r\nEXEC\r\n");
+  for (const std::string reply : {":1", "+OK", "+OK", "+QUEUED", "*1\r\n:1", "+OK", "+QUEUED"})
+    EXPECT_EQ(slow.reply(), reply + "\r\n");
+  EXPECT_THAT(slow.reply(), is_error("UNAVAILABLE"));
+  EXPECT_EQ(other("GET m"), bulk("1"));
+}
+
+TEST_F(Exempt, TheDeclarationItselfRunsAfterALateClose) {
+  RawClient slow = wait_and_close("PING", "INCR held:n\r\nCLIENT NO-RESEND ON\r\nINCR m\r\n");
+  for (const std::string reply : {":1", "+OK", ":1"}) EXPECT_EQ(slow.reply(), reply + "\r\n");
+}
+
 }  // namespace
 }  // namespace tessera::gateway

@@ -95,7 +95,7 @@ class Guard {
   void note_next() { held_at_.reset(); }
 
   bool client_timed_out() const { return presence_.timed_out(); }
-  // Whether the commands that have not begun must be shed, unless they have a request id.
+  // Whether the commands that have not begun must be shed, unless they have a request id or use no key.
   bool refuses_the_rest() const;
   // The connection has answered all that its client has sent.
   void note_caught_up() { refusing_ = false; }
