@@ -1,5 +1,7 @@
 #include "verbs/cluster_clock.h"
 
+#include <ranges>
+#include <set>
 #include <vector>
 
 #include "base/check.h"
@@ -37,9 +39,11 @@ std::optional<Range> bound(std::vector<Vote> votes, double half, auto order) {
 
 }  // namespace
 
-void ClusterClock::set_servers(std::set<std::string> addresses) {
-  if (addresses == servers_) return;
-  servers_ = std::move(addresses);
+void ClusterClock::set_servers(Servers servers) {
+  if (servers == servers_) return;
+  servers_ = std::move(servers);
+  const auto racks = std::views::values(servers_);
+  racks_ = std::set<std::string_view>(racks.begin(), racks.end()).size();
   update_estimate();
 }
 
@@ -100,9 +104,11 @@ ClusterClock::Count ClusterClock::count(Time since, Among among) const {
   Count result;
   std::map<uint64_t, std::vector<Range>> machines;
   std::set<uint64_t> incarnations;
+  std::set<std::string_view> racks;
   for (const auto& [address, reading] : readings_) {
     if (reading.asked_at <= since || (among == Among::kAllServers && !servers_.contains(address))) continue;
     if (!incarnations.insert(reading.incarnation).second) continue;
+    if (among == Among::kAllServers) racks.insert(servers_.at(address));
     result.oldest = std::min(result.oldest, reading.asked_at);
     // A server whose reading fits this machine's clock votes for that clock. So where the clocks are right, a
     // slow network makes the time no less exact.
@@ -119,8 +125,14 @@ ClusterClock::Count ClusterClock::count(Time since, Among among) const {
 
   // Nothing says which machines the silent servers are on. So the machines that were heard stand for the same
   // share of all machines as their servers are of all servers, and no minority of the servers is ever enough.
-  const size_t all = among == Among::kAllServers ? servers_.size() : heard;
-  const double half = static_cast<double>(machines.size() * all) / static_cast<double>(2 * heard);
+  // A silent rack also stands for a whole machine, unless the racks that were heard share theirs.
+  auto all_machines = static_cast<double>(machines.size());
+  if (among == Among::kAllServers) {
+    const auto ratio = [](size_t a, size_t b) { return static_cast<double>(a) / static_cast<double>(b); };
+    const double in_silent_racks = ratio(racks_ - racks.size(), std::max(racks.size(), machines.size()));
+    all_machines *= std::max(ratio(servers_.size(), heard), 1 + in_silent_racks);
+  }
+  const double half = all_machines / 2;
   // Most clocks are right, so the true time lies between one that most have reached and one that most have
   // not passed.
   const std::optional<Range> reached = bound(votes, half, std::greater());

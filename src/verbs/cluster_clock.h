@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "verbs/env.h"
@@ -47,6 +46,9 @@ class ClusterClock {
     uint32_t connections = 0;
   };
 
+  // The rack of each address. A server that has been given none is a rack of its own.
+  using Servers = std::map<std::string, std::string>;
+
   explicit ClusterClock(Env& env) : env_(env) { estimate_.least = estimate_.most = own_offset(); }
 
   // The time at the instant `at`, for a request that began at `begin`. It is empty unless most machines agree
@@ -67,9 +69,9 @@ class ClusterClock {
   // The readings of the connected servers, by address.
   const std::map<std::string, Reading>& readings() const { return readings_; }
 
-  // Names the addresses of all the servers that have a say. An owner that names none has only the estimate.
-  void set_servers(std::set<std::string> addresses);
-  const std::set<std::string>& servers() const { return servers_; }
+  // Names all the servers that have a say. An owner that names none has only the estimate.
+  void set_servers(Servers servers);
+  const Servers& servers() const { return servers_; }
   // A reading counts only while a connection to its server lasts. A process that resumes from a snapshot has
   // lost all its connections, and its monotonic clock has missed the time in between.
   void connect(const std::string& address, uint64_t incarnation, uint64_t machine);
@@ -96,7 +98,8 @@ class ClusterClock {
 
   Env& env_;
   std::map<std::string, Reading> readings_;
-  std::set<std::string> servers_;
+  Servers servers_;
+  size_t racks_ = 0;
   // These two spare a count until something changes.
   Count last_count_;
   Time fails_since_ = Time::max();

@@ -20,12 +20,12 @@ class WrongMachine : public Env, public testing::TestWithParam<int64_t> {
   }
 
  protected:
-  // The servers are named 0, 1 and so on.
-  ClusterClock clock_of(int servers) {
-    std::set<std::string> addresses;
-    for (int server = 0; server < servers; ++server) addresses.insert(std::to_string(server));
+  // The servers are named 0, 1 and so on. Each letter of `racks` is the rack of one.
+  ClusterClock clock_of(int servers, const std::string& racks = "abcdefghi") {
+    ClusterClock::Servers listed;
+    for (int server = 0; server < servers; ++server) listed[std::to_string(server)] = racks.substr(server, 1);
     ClusterClock clock(*this);
-    clock.set_servers(std::move(addresses));
+    clock.set_servers(std::move(listed));
     return clock;
   }
   void hear(ClusterClock& clock, int server, uint64_t machine, int64_t shown_ms) {
@@ -75,6 +75,26 @@ TEST_P(WrongMachine, HasOneVoteForAllItsServers) {
   for (const int server : {2, 3, 4}) hear_local(clock, server);
   EXPECT_FALSE(knows_time(clock));
   hear_right(clock, 1);
+  EXPECT_TRUE(knows_true_time(clock));
+}
+
+TEST_P(WrongMachine, DecidesNothingAloneByHavingMostServers) {
+  ClusterClock clock = clock_of(6, "aaaabc");
+  for (const int server : {0, 1, 2, 3}) hear_local(clock, server);
+  EXPECT_FALSE(knows_time(clock));
+  for (const int server : {4, 5}) hear_right(clock, server);
+  EXPECT_TRUE(knows_true_time(clock));
+}
+
+TEST_P(WrongMachine, NeedsNoSmallRackBesideMostMachines) {
+  ClusterClock clock = clock_of(6, "aaaabc");
+  for (const int server : {0, 1, 2, 3}) hear_right(clock, server);
+  EXPECT_TRUE(knows_true_time(clock));
+}
+
+TEST_P(WrongMachine, NeedsOnlyMostRacksOfAClusterOnOneMachine) {
+  ClusterClock clock = clock_of(6, "aabbcc");
+  for (const int server : {0, 1, 2, 3}) hear(clock, server, 1, true_ms());
   EXPECT_TRUE(knows_true_time(clock));
 }
 

@@ -24,7 +24,7 @@ std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
 // A silent server keeps its say for as long as it is a voter. So those that keepers have replaced one after
 // another cannot add up to a silent half.
 void Timekeeping::follow(const std::vector<const View*>& views) {
-  std::set<std::string> addresses;
+  ClusterClock::Servers servers;
   std::set<uint32_t> groups;
   const Spec* newest = &views.front()->spec;
   for (const View* view : views) {
@@ -32,14 +32,14 @@ void Timekeeping::follow(const std::vector<const View*>& views) {
     groups.insert(view->spec.shard_groups[view->shard]);
     for (const Member& member : view->members) {
       if (member.up || std::ranges::count(view->voters, member.id, &Voter::member) != 0)
-        addresses.insert(member.address);
+        servers.emplace(member.address, member.failure_domain());
     }
   }
   for (const ServerSpec& server : newest->servers) {
     if (!groups.contains(server.group) && !is_leaving(server) && !TESSERA_MUTANT(missed_groups_have_no_say))
-      addresses.insert(server.address);
+      servers.emplace(server.address, server.rack.empty() ? server.address : server.rack);
   }
-  peers_.sender().clock().set_servers(std::move(addresses));
+  peers_.sender().clock().set_servers(std::move(servers));
 }
 
 Task<> Timekeeping::ask() {
@@ -62,7 +62,7 @@ Task<> Timekeeping::ask_once(Time deadline) {
 
 void Timekeeping::start_asking() {
   ask_again_at_ = cluster_.env().now() + kBetweenAskings;
-  for (const std::string& address : peers_.sender().clock().servers()) {
+  for (const auto& [address, rack] : peers_.sender().clock().servers()) {
     if (asking_.insert(address).second) cluster_.spawn(read_clock(address));
   }
 }
