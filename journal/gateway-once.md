@@ -17,13 +17,26 @@ first run and not in the second. Refusing in both means refusing every bare `INC
 
 The guard was spread over the connection, the session, the transaction and the socket. It is now `src/gateway/guard`, behind `guard.h`, with the same rules, and `connection.cpp` is a third shorter. The exemption is
 one line: a `ONCE`, or a command of a connection that never resends, has no fingerprint, so it is not remembered, held or matched. One more place was needed, which I had
-first overlooked. The guard also sheds all that is waiting when a client closes its side late, so that now passes over them too.
+first overlooked. The guard also sheds all that is waiting when a client closes its side late, so that now passes over them too. It also passes over `WATCH`, `MULTI`, queued commands and those without a key,
+since the first version shed the body of a transaction before it had seen `ONCE id EXEC`.
 
 ## What ONCE does at the edges
 
-**A first run that changes nothing** spends no id, as in the library. Spending it would make `REPEATED` ambiguous: a purchase that failed for lack of gold, and whose reply was lost,
-would be answered as done. It would also break two loops that every client has, `WATCH` until `EXEC` succeeds and `EVAL` after `NOSCRIPT`, because both would send the same order again and
-lose it. The price is that a copy which is held up on its way can apply after its resend was told nil. It still applies once at most.
+**A write that changes nothing declines its id.** At first it left no trace, as in the library. A review showed that to be a wrong answer: the resend of a purchase was told "too poor", gold came in, and
+the first sending, which had been held up, then took it. A lock went the same way to a client that had been told nil. The library's callers rarely meet this, because their first attempt has ended before they repeat it.
+
+| option | verdict |
+|---|---|
+| Spend the id | `REPEATED` would then say "done" of a purchase that had failed. |
+| Store the first reply | It can be 64 MiB. |
+| Have the caller spend the id with an empty write | Libraries resend without telling their callers. |
+| Remember the id in a second form, which bars changes (chosen) | It needs no new format: the entry is the id with half its hash inverted, in a record that keeps its version, so no `WATCH` ends. |
+
+A later sending runs, and gets its own reply if that changes nothing too, or else `DECLINED`. The price is a write where there was a read, and a new id for each new try. Two loops that every client has must
+keep their id: `WATCH` until `EXEC` succeeds, and `EVAL` after `NOSCRIPT`. So neither declines. An aborted `EXEC` need not, because the watch of a held-up copy is at least as old.
+
+**A frozen gateway** would start a `ONCE` however long it had lain in its socket, and so after the key had forgotten the resend's id. It now asks the kernel for the age of the connection's latest bytes, and refuses past a minute.
+That misses a command behind which its client has gone on sending, and one that the network or a proxy holds for ten minutes. No id has a date, so those are repeats that begin too late.
 
 **The first reply is not kept.** It can be 64 MiB, and an id takes 16 bytes. When the library's own retry finds its id spent, the gateway has the reply of a run that may or may not be the one that was stored,
 since another gateway may have raced it. So it answers `REPEATED` there too.

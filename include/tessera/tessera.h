@@ -73,7 +73,13 @@ typedef struct tessera_version {
   uint64_t number;
 } tessera_version;
 
-typedef enum tessera_action { TESSERA_KEEP = 0, TESSERA_WRITE = 1, TESSERA_REMOVE = 2 } tessera_action;
+typedef enum tessera_action {
+  TESSERA_KEEP = 0,
+  TESSERA_WRITE = 1,
+  TESSERA_REMOVE = 2,
+  /* As TESSERA_KEEP, and no other attempt with this request's id may change the key either. */
+  TESSERA_DECLINE = 3
+} tessera_action;
 
 /* What an update function is shown, and where it leaves the new value and expiry. */
 typedef struct tessera_item {

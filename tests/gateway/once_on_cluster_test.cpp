@@ -59,6 +59,43 @@ TEST_F(OnceOnCluster, EachOrderAppliesOnceThoughTwoGatewaysRaceAndAHomeAndAGatew
   EXPECT_EQ(redis("EXISTS gold:0"), ":0\r\n");
 }
 
+// The second gateway stands for one in which the first sendings were held up.
+TEST_F(OnceOnCluster, ALateCopyDoesNotOverturnAnAnswerThatNothingChanged) {
+  const std::string buy =
+      "ONCE a EVAL \"if redis.call('get', KEYS[1]) + 0 < 60 then return redis.error_reply('POOR') end "
+      "return redis.call('decrby', KEYS[1], 60)\" 1 gold";
+  RawClient redis = connect();
+  redis("MSET gold 10 lock bo");
+  EXPECT_THAT(redis(buy), testing::HasSubstr("POOR"));
+  EXPECT_EQ(redis("ONCE a SET lock ann NX"), "$-1\r\n");
+  EXPECT_EQ(redis("ONCE a DEL gift"), ":0\r\n");
+  cluster.kill(home());
+  cluster.wait_until_whole();
+  RawClient late = connect_to_second();
+  EXPECT_THAT(late(buy), testing::HasSubstr("POOR")) << "REPEATED would say that it had been bought";
+
+  EXPECT_EQ(redis("MSET gold 100 gift box"), "+OK\r\n");
+  EXPECT_EQ(redis("DEL lock"), ":1\r\n");
+  for (const std::string& copy : {buy, std::string("ONCE a SET lock ann NX"), std::string("ONCE a DEL gift")})
+    EXPECT_THAT(late(copy), testing::StartsWith("-DECLINED")) << copy;
+  EXPECT_EQ(redis("MGET gold gift"), encode({"100", "box"}));
+  EXPECT_EQ(redis("ONCE b SET lock ann NX"), "+OK\r\n");
+}
+
+TEST_F(OnceOnCluster, ARunThatChangesNothingEndsNoWatchAndNoLifetime) {
+  RawClient redis = connect();
+  RawClient watcher = connect_to_second();
+  redis("SET present 1 EXAT 4000000000");
+  for (const std::string key : {"present", "absent"}) {
+    watcher("WATCH " + key);
+    EXPECT_EQ(redis("ONCE a DELIFEQ " + key + " 7"), ":0\r\n");
+    watcher("MULTI");
+    watcher("INCR " + key);
+    EXPECT_THAT(watcher("EXEC"), testing::StartsWith("*1")) << key;
+  }
+  EXPECT_EQ(redis("EXPIRETIME present"), ":4000000000\r\n");
+}
+
 TEST_F(OnceOnCluster, AKeyWithNoRoomForAnIdRefusesNewOnesAndKnowsTheOld) {
   constexpr int kRoom = 4096;
   RawClient redis = connect();

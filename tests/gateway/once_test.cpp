@@ -42,13 +42,24 @@ TEST_F(Once, GoesAroundExecAndOutranksItsWatch) {
   EXPECT_EQ(transact({"MULTI", "INCR k", "EXEC"}), "*1\r\n:4\r\n") << "the id or the watch has stayed";
 }
 
-// Otherwise REPEATED would not mean that the write has been applied.
-TEST_F(Once, ARunThatChangesNothingSpendsNoId) {
-  const std::string script = "return redis.call('incr', KEYS[1])";
+// REPEATED would say that the write has been applied.
+TEST_F(Once, AWriteThatChangedNothingNeverWill) {
   redis("SET k 1");
   EXPECT_EQ(redis("ONCE a SET k 5 IFEQ 0"), kNull);
+  EXPECT_EQ(redis("ONCE a SET k 5 IFEQ 0"), kNull);
+  EXPECT_EQ(transact({"MULTI", "SETNX k 5", "ONCE b EXEC"}), "*1\r\n:0\r\n");
+  redis("SET k 0");
+  EXPECT_THAT(redis("ONCE a SET k 5 IFEQ 0"), is_error("DECLINED"));
+  redis("DEL k");
+  EXPECT_THAT(transact({"MULTI", "SETNX k 5", "ONCE b EXEC"}), is_error("DECLINED"));
+  EXPECT_EQ(redis("GET k"), kNull);
+}
+
+// Clients send these again as a matter of course.
+TEST_F(Once, AReadAMissingScriptAndAnAbortedTransactionSpendNoId) {
+  const std::string script = "return redis.call('incr', KEYS[1])";
+  redis("SET k 1");
   EXPECT_EQ(redis("ONCE a GET k"), bulk("1"));
-  EXPECT_THAT(redis("ONCE a INCRBY k x"), is_error("ERR"));
   EXPECT_THAT(redis("ONCE a EVALSHA " + sha1_of(script) + " 1 k"), is_error("NOSCRIPT"));
   EXPECT_EQ(transact({"WATCH k", "INCR k", "MULTI", "INCR k", "ONCE a EXEC"}), "*-1\r\n");
   EXPECT_EQ(redis.call({"ONCE", "a", "EVAL", script, "1", "k"}), integer(3));

@@ -62,6 +62,7 @@ struct Data {
   std::map<std::string, Stored> keys;
   std::map<std::string, uint64_t> marks;  // The versions of absent keys. They never expire here.
   std::set<std::pair<std::string, std::string>> spent_ids;  // With their keys.
+  std::set<std::pair<std::string, std::string>> declined_ids;
   uint64_t versions = 0;
 
   void write(const std::string& key, std::string value, int64_t expires_at_ms) {
@@ -101,7 +102,9 @@ struct Data {
     if (const auto found = keys.find(key); found != keys.end())
       item = {1, c_bytes(found->second.value), found->second.expires_at_ms, {1, found->second.version}};
     const tessera_action action = call();
-    if (action == TESSERA_KEEP) return TESSERA_CONFLICT;
+    if (action == TESSERA_DECLINE && !pending.id.empty()) declined_ids.emplace(key, pending.id);
+    if (action == TESSERA_KEEP || action == TESSERA_DECLINE || declined_ids.contains({key, pending.id}))
+      return TESSERA_CONFLICT;
     if (pending.touches("full:")) return TESSERA_FULL;
     if (action == TESSERA_REMOVE) keys.erase(key);
     if (action == TESSERA_WRITE) write(key, std::string(view_of(item.value)), item.expires_at_ms);

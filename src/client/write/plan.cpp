@@ -12,6 +12,15 @@ constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys o
 constexpr Cause kOutlastedId{TESSERA_UNKNOWN,
                              "it waited for so long that the key may have forgotten an earlier attempt"};
 
+constexpr Cause kKept{TESSERA_CONFLICT, "the update function changed nothing"};
+constexpr Cause kDeclined{TESSERA_CONFLICT, "an earlier attempt with this request id was declined"};
+
+// What a key remembers in place of the id of a request that was declined.
+RequestId declined(RequestId id) {
+  id.low = ~id.low;
+  return id;
+}
+
 bool same(tessera_version a, tessera_version b) {
   return a.slot != 0 && a.slot == b.slot && a.number == b.number;
 }
@@ -51,18 +60,21 @@ class Planner {
     bool present = false;
     int64_t expires_at_ms = 0;
     Bytes value;
-    Buffer owner;  // Of the value.
+    Buffer owner;           // Of the value.
+    bool declined = false;  // By the update function that was to work it out.
   };
 
-  const RequestId* remembered(const Submission& request) const;
+  const RequestId* remembered(RequestId id) const;
   Cause repeat(Submission& request) const;
   Cause attempt(Submission& request);
+  Cause decline(const Submission& request);
   Cause mark(Submission& request);
   Cause check_condition(const Submission& request) const;
   Cause evaluate(Submission& request, State& next) const;
   Cause change(Submission& request, State& next) const;
   Cause find_room_for_id(const Submission& request) const;
   void remember_id(const Submission& request);
+  void add_id(RequestId id, bool wrote_value);
   void replace(State next);
 
   const PlanInput& given_;
@@ -73,6 +85,7 @@ class Planner {
   tessera_version version_{};
   int64_t marked_until_ms_ = 0;  // An absent key keeps that version until then.
   bool changed_ = false;
+  bool has_declined_ = false;
   Submission* last_writer_ = nullptr;
   std::vector<Submission*> marks_;  // Since that write. They get the version of the planned record.
   PooledVector<Submission*> idle_;  // The marks and the refused requests since that write.
@@ -116,7 +129,7 @@ void Planner::apply(Submission& request) {
   request.repeatable = true;
   request.result = {.tag = request.result.tag};
   const bool marks = request.op == TESSERA_MARK;
-  const RequestId* earlier = remembered(request);
+  const RequestId* earlier = request.has_id ? remembered(request.id) : nullptr;
   // The version of a later value would let a writer that has been replaced write again.
   const bool replaced = earlier != nullptr && !earlier->wrote_value && !TESSERA_MUTANT(repeat_any_version);
   const Cause cause = marks ? mark(request) : earlier != nullptr ? repeat(request) : attempt(request);
@@ -132,7 +145,11 @@ void Planner::apply(Submission& request) {
 Cause Planner::attempt(Submission& request) {
   if (request.outlasted_id) return kOutlastedId;
   State next;
-  if (const Cause refusal = evaluate(request, next); refusal.status != TESSERA_OK) return refusal;
+  const Cause verdict = evaluate(request, next);
+  const bool was_declined = request.has_id && remembered(declined(request.id)) != nullptr;
+  if (next.declined && request.has_id && !was_declined) return decline(request);
+  if (verdict.status != TESSERA_OK) return verdict;
+  if (was_declined) return kDeclined;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
   replace(std::move(next));
   last_writer_ = &request;
@@ -146,9 +163,19 @@ Cause Planner::attempt(Submission& request) {
   return {};
 }
 
+// The answer stands only once the key remembers it, or a late attempt could still overturn it.
+Cause Planner::decline(const Submission& request) {
+  if (given_.memory_full) return kFull;
+  if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
+  add_id(declined(request.id), false);
+  changed_ = has_declined_ = true;
+  return kKept;
+}
+
 Plan Planner::finish() && {
   if (!changed_) return std::move(plan_);
   plan_.kind = Plan::Kind::kRecord;
+  if (has_declined_) plan_.kept_version = version_;
   for (Submission* mark : marks_) mark->wrote_last = true;
   if (state_.present) {
     if (last_writer_ != nullptr) last_writer_->wrote_last = true;
@@ -173,11 +200,10 @@ Plan Planner::finish() && {
   return std::move(plan_);
 }
 
-// Returns the key's memory of this request's id, or null if the request is not a repeat.
-const RequestId* Planner::remembered(const Submission& request) const {
-  if (!request.has_id) return nullptr;
+// Returns the key's memory of that id, or null.
+const RequestId* Planner::remembered(RequestId id) const {
   const auto found =
-      std::ranges::find_if(plan_.ids, [&](const RequestId& id) { return same_id(id, request.id); });
+      std::ranges::find_if(plan_.ids, [&](const RequestId& each) { return same_id(each, id); });
   return found != plan_.ids.end() ? &*found : nullptr;
 }
 
@@ -191,10 +217,14 @@ void Planner::remember_id(const Submission& request) {
     plan_.ids.clear();
     plan_.new_ids = 0;
   } else if (request.has_id) {
-    if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
-    plan_.ids.push_back({request.id.low, request.id.high, true, id_end_s(time_.latest_ms)});
-    ++plan_.new_ids;
+    add_id(request.id, true);
   }
+}
+
+void Planner::add_id(RequestId id, bool wrote_value) {
+  if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
+  plan_.ids.push_back({id.low, id.high, wrote_value, id_end_s(time_.latest_ms)});
+  ++plan_.new_ids;
 }
 
 Cause Planner::repeat(Submission& request) const {
@@ -278,7 +308,8 @@ Cause Planner::change(Submission& request, State& next) const {
         next.present = false;
         return state_.present ? Cause{} : kAbsent;
       }
-      if (action != TESSERA_WRITE) return {TESSERA_CONFLICT, "the update function changed nothing"};
+      next.declined = action == TESSERA_DECLINE;
+      if (action != TESSERA_WRITE) return kKept;
       if (item.value.size > given_.max_value_bytes)
         return {TESSERA_INVALID, "the new value is over the limit of 4194304 bytes"};
       if (item.value.size != 0 && item.value.data == nullptr)

@@ -20,7 +20,8 @@ struct Plan {
   Bytes value;
   Buffer value_owner;
   std::vector<RequestId> ids;
-  size_t new_ids = 0;  // So many at the end are of this plan's requests.
+  size_t new_ids = 0;              // So many at the end are of this plan's requests.
+  tessera_version kept_version{};  // Users go on seeing this one, if it is not zero.
 
   // A write may wait for long before it is logged, and the key must remember its id from then on.
   void renew_ids(int64_t from_ms);

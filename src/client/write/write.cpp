@@ -314,7 +314,8 @@ void Write::start_commit() {
                       .expires_at_ms = plan_.expires_at_ms,
                       .key = tombstone && shard_->view().level() < 4 ? Bytes() : key_,
                       .value = plan_.value,
-                      .request_ids = bytes_in(plan_.ids)};
+                      .request_ids = bytes_in(plan_.ids),
+                      .kept_version = {plan_.kept_version.slot, plan_.kept_version.number}};
   if (awaits_room(frame_bytes(record.size()), &Write::start_commit)) return;
   const bool number_lapsed = claim_ ? claim_->lapsed() : held_on_->failed();
   // A request that has been told "not applied" must not be in the record.

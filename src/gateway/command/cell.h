@@ -36,12 +36,17 @@ class Cell {
   void persist();
   void remove();
 
+  // A script could not start. Its client will load it, and send it again with the same request id.
+  void leave_undecided() { undecided_ = true; }
+  bool is_undecided() const { return undecided_; }
+
  private:
   bool present_ = false;
   bool was_present_ = false;
   bool was_set_ = false;
   bool changed_ = false;
   bool borrowed_ = false;
+  bool undecided_ = false;
   Bytes value_;
   int64_t expires_at_ms_ = 0;
   int64_t earliest_ms_ = 0;

@@ -107,6 +107,7 @@ void apply_whole(const Command& command, Args args, Cell& cell, Session& session
     if (command.is_script()) return std::get<Script>(command.run)(args, cell, session, reply);
     std::get<Local>(command.run)(args, session, reply);
   } catch (const Refusal& refusal) {
+    if (command.is_script()) cell.leave_undecided();
     reply.error(refusal.what());
   }
 }

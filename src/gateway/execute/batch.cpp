@@ -3,6 +3,12 @@
 #include "gateway/session.h"
 
 namespace tessera::gateway {
+namespace {
+
+constexpr Bytes kDeclined =
+    "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
+
+}  // namespace
 
 void Batch::run_without_key(Call call, Session& session) {
   Batch batch;
@@ -62,7 +68,8 @@ tessera_request Batch::request() {
 }
 
 bool Batch::make_blind(tessera_request& request) const {
-  if (form_ != Form::kLone || calls_[0].command->blind == nullptr) return false;
+  // Only an update can decline a request id.
+  if (form_ != Form::kLone || calls_[0].command->blind == nullptr || !request_id_.empty()) return false;
   try {
     return calls_[0].command->blind(calls_[0].args, session_->channel.time_ms(), request);
   } catch (const Refusal&) {
@@ -81,6 +88,7 @@ tessera_action Batch::run(tessera_item& item) {
     return TESSERA_KEEP;
   };
   gave_up_ = TESSERA_OK;
+  changes_key_ = false;
   replies_.clear();
   if (watched_ && (item.version != *watched_ || item.version == tessera_version{})) {
     Reply(replies_, session_->protocol).null_array();
@@ -93,7 +101,10 @@ tessera_action Batch::run(tessera_item& item) {
   } catch (const Overrun& overrun) {
     return give_up(TESSERA_INVALID, overrun);
   }
-  return cell_.store(item);
+  const tessera_action action = cell_.store(item);
+  changes_key_ = action != TESSERA_KEEP;
+  // The caller is told that nothing has changed, so a sending that was held up must not do better.
+  return !changes_key_ && writes_ && !cell_.is_undecided() ? TESSERA_DECLINE : action;
 }
 
 void Batch::run_commands(const tessera_item& item) {
@@ -122,7 +133,8 @@ void Batch::release_cell() {
 
 void Batch::finish(const tessera_result& result) {
   status_ = result.status;
-  repeated_ = result.status == TESSERA_OK && op_ != TESSERA_GET && result.repeated != 0;
+  const bool declined = result.status == TESSERA_CONFLICT && changes_key_;
+  repeated_ = declined || (result.status == TESSERA_OK && op_ != TESSERA_GET && result.repeated != 0);
   Reply reply(replies_, session_->protocol);
   if (failed(result.status)) {
     gave_up_ = TESSERA_OK;
@@ -138,7 +150,7 @@ void Batch::finish(const tessera_result& result) {
     // The commands may have run on some value, but nobody knows whether that run is the one that was stored.
     gave_up_ = TESSERA_OK;
     replies_.clear();
-    reply.status("REPEATED");
+    declined ? reply.error(kDeclined) : reply.status("REPEATED");
   } else if (op_ == TESSERA_PUT) {
     reply.ok();
   } else if (op_ == TESSERA_DELETE) {

@@ -34,7 +34,7 @@ class Batch {
 
   // Of the last finish(). A command that has replied with an error of its own has not failed.
   uint32_t status() const { return status_; }
-  // Whether its request id had been spent. The reply then says only that.
+  // Whether its request id had been spent or declined. The reply then says only that.
   bool repeated() const { return repeated_; }
   bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
   Bytes replies() const { return replies_; }
@@ -68,6 +68,7 @@ class Batch {
   uint32_t op_ = TESSERA_GET;
   uint32_t gave_up_ = TESSERA_OK;  // Why the last run ended without replies. `replies_` then has the error.
   uint32_t status_ = TESSERA_OK;
+  bool changes_key_ = false;  // The last run asked for that.
   bool repeated_ = false;
   std::string replies_;
   Charge replies_charge_;
