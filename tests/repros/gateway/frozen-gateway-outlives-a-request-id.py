@@ -7,6 +7,7 @@ The game gives up after a second, and buys through another gateway. In the contr
 takes 16 minutes.
 """
 
+import os
 import signal
 import time
 
@@ -22,10 +23,11 @@ with Cluster(memory="256MiB", shards=1, silence_ms=3000) as cluster:
     second = Resp(cluster.gateway(threads=1))
     assert first("SET", "gold", 0) == "OK"
     frozen.send_signal(signal.SIGSTOP)
+    os.waitpid(frozen.pid, os.WUNTRACED)
     first.socket.sendall(encode(*CREDIT))
     time.sleep(1)
     assert second(*CREDIT) == 100
-    time.sleep(20 if CONTROL else 905)
+    time.sleep(20 if CONTROL else 910)
     frozen.send_signal(signal.SIGCONT)
     late = first.read()
     gold = int(second("GET", "gold"))
