@@ -28,6 +28,7 @@ None of these was measured, since they differ in answers and not in speed.
 | The machines of silent servers | one each | A cluster on one machine would have no time after one crash. |
 | | by the host in the address | Containers and tunnels make it wrong both ways. |
 | | **the same share as of the servers** | Chosen. So the promise assumes that most servers, and not only most machines, are right. |
+| | **and at least one for each silent rack** | Added in review. A machine with four of six servers had told the time alone to a client that heard no other. The manual gives the servers of a machine one rack, so racks show that, and a cluster on one machine still has its time while most racks answer. |
 | An update function without the time | waits | Every `INCR` of the gateway would wait for clocks. |
 | | **runs, and again later if it sets an expiry** | Chosen. One that stores `latest_ms` inside its value gets an estimate, as from `time_ms()`. |
 
