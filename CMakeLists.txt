@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tessera VERSION 0.3.1 LANGUAGES C CXX)
+project(Tessera VERSION 0.4.0 LANGUAGES C CXX)
 
 # These two find bugs that other tests miss. They are off because they compile in faults and counters that must not
 # ship. The presets sim and fuzz turn them on. See journal/bugs-simulator.md and journal/switches.md.

@@ -4,6 +4,7 @@
 #include "admin/room_check.h"
 #include "client/routing/cluster.h"
 #include "format/vote_only.h"
+#include "keeper/membership/doubt.h"
 
 namespace tessera {
 namespace {
@@ -124,9 +125,9 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   if (!entries->empty())
     co_return "etcd already holds a cluster under this prefix; for another, set a new etcd_prefix";
   // A keeper that remembers an earlier cluster has marked etcd as doubted.
-  Coordinator::Transaction commit{
-      .expects = {{kSpecKey, ""}},
-      .puts = {{kSpecKey, archive::encode(spec)}, {kDoubtKey, std::to_string(geometry.cluster_id)}}};
+  Coordinator::Transaction commit{.expects = {{kSpecKey, ""}},
+                                  .puts = {{kSpecKey, archive::encode(spec)},
+                                           {doubt_key(spec.level), std::to_string(geometry.cluster_id)}}};
   if (!co_await coordinator.transact(std::move(commit))) co_return etcd_failure(coordinator);
   co_return std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 #include "admin/same_cluster.h"
 #include "format/archive.h"
+#include "keeper/membership/doubt.h"
 
 namespace tessera {
 namespace {
@@ -34,11 +35,11 @@ Task<ControlStatus> inspect_control(Coordinator& coordinator, const ClusterStatu
     if (spec && spec->geometry.cluster_id != shown.geometry.cluster_id)
       co_return ControlStatus{.etcd_error = describe(Kinship::kOtherCluster)};
     if (spec) status.spec_serial = spec->serial;
-    if (entry.key == kDoubtKey) status.doubted = entry.value == kDoubted;
     if (!entry.key.starts_with(kKeeperPrefix)) continue;
     if (const auto heartbeat = archive::decode<Heartbeat>(entry.value))
       status.keepers.push_back({entry.key.substr(std::string_view(kKeeperPrefix).size()), *heartbeat});
   }
+  status.doubted = entries && mark_in(*entries).value == kDoubted;
   if (status.etcd_error) co_return status;
   // Keepers notice that etcd has gone back only when they next commit, which is too late for a failover.
   const auto views = co_await coordinator.list(kViewPrefix);

@@ -45,6 +45,7 @@ class Operator {
   Task<ClusterStatus> until(Pending pending, Patience patience);
 
   Env& env() const { return env_; }
+  Coordinator& coordinator() const { return coordinator_; }
   const ClientSettings& settings() const { return settings_; }
 
  private:

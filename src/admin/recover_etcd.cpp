@@ -4,6 +4,7 @@
 #include "client/routing/cluster.h"
 #include "keeper/failover/pause.h"
 #include "keeper/failover/witnesses.h"
+#include "keeper/membership/doubt.h"
 #include "keeper/membership/later_spec.h"
 
 namespace tessera {
@@ -69,7 +70,7 @@ class Recovery {
     // A keeper may be setting the mark just now.
     for (size_t tries = 0; tries < kMostTries; ++tries) {
       if (co_await read_mark() &&
-          co_await coordinator_.commit(kDoubtKey, std::to_string(env_.random()), mark_))
+          co_await coordinator_.commit(mark_.key, std::to_string(env_.random()), mark_.value))
         co_return std::nullopt;
     }
     co_return coordinator_.last_error();
@@ -77,9 +78,9 @@ class Recovery {
 
  private:
   Task<bool> read_mark() {
-    const auto entries = co_await coordinator_.list(kDoubtKey);
-    if (entries) mark_ = value_of(*entries);
-    co_return entries.has_value();
+    const auto mark = co_await tessera::read_mark(coordinator_);
+    if (mark) mark_ = *mark;
+    co_return mark.has_value();
   }
 
   // The spec goes last, so that this can be run again.
@@ -127,7 +128,7 @@ class Recovery {
 
       if (!witnesses.leave_no_doubt() && !assurances_.silent_are_dead && !TESSERA_MUTANT(recover_in_doubt)) {
         // Nor may a keeper go on without them.
-        co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
+        co_await coordinator_.commit(mark_.key, kDoubted, mark_.value);
         const auto& unheard = witnesses.silent().empty() ? witnesses.refusing() : witnesses.silent();
         co_return *unheard.begin() + " does not answer, and may have a later view of " + shard +
             "; if such servers are dead for good, add --force";
@@ -174,7 +175,7 @@ class Recovery {
   Coordinator& coordinator_;
   Cluster cluster_;
   Assurances assurances_;
-  std::string mark_;
+  Coordinator::Pair mark_;
   ClusterHealth health_;
 };
 

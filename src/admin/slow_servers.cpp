@@ -2,7 +2,7 @@
 
 #include "admin/room_check.h"
 #include "base/check.h"
-#include "remote/peers.h"
+#include "remote/headcount.h"
 
 namespace tessera {
 namespace {
@@ -64,6 +64,8 @@ class SlowServerWatch final : public KeeperHost::Running {
         settings_(std::move(settings)),
         peers_(env, settings_.secret, 2s) {
     tasks_.spawn(run());
+    tasks_.spawn(answer_headcounts(
+        peers_, [this] { return !board_.read() || board_.read()->spec.level < kLatestLevel; }));
   }
 
  private:

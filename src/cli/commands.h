@@ -10,6 +10,7 @@ void add_key_commands(CLI::App& app);     // get, put, del, incr, expire, ttl, s
 void add_status_commands(CLI::App& app);  // status, wait, ok-to-stop
 void add_server_commands(CLI::App& app);  // add-server, drain, remove-server
 void add_admin_commands(CLI::App& app);   // create, tune, scrub, accept-loss, recover-etcd
+void add_upgrade_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);  // backup, restore
 
 }  // namespace tessera::cli

@@ -46,6 +46,7 @@ int main(int argc, char** argv) {
     tessera::keeper::add_commands(app);
     tessera::cli::add_admin_commands(app);
     tessera::cli::add_server_commands(app);
+    tessera::cli::add_upgrade_command(app);
     tessera::cli::add_lab_commands(app, argv);
   });
 }

@@ -36,11 +36,17 @@ struct RegionHeader {
   friend bool operator==(const RegionHeader&, const RegionHeader&) = default;
 };
 constexpr RegionOffset kRegionHeaderAt{0};
-// When that was, in Unix milliseconds. The longest-serving servers hold the indexes.
 constexpr RegionOffset kJoinedAt{16};
 // See remote/expiry_horizon.h.
 constexpr RegionOffset kExpiryHorizonAt{32};
 constexpr RegionOffset kProgressAt{48};
+
+struct JoinedWord {
+  // When the server was claimed, in Unix milliseconds. The longest-serving servers hold the indexes.
+  uint64_t at_ms = 0;
+  uint64_t counted : 24 = 0;  // These two belong to remote/headcount.h. With no caller, the count is 1.
+  uint64_t caller : 40 = 0;
+};
 
 // How far a server's memory has come. See remote/progress.h.
 struct ProgressWord {

@@ -9,6 +9,8 @@
 #include <cstdint>
 #include <string>
 
+#include "format/archive.h"
+
 namespace tessera {
 
 // How well a keeper could do its work. The shards go to the keepers at the highest level that any has.
@@ -21,7 +23,7 @@ enum class Fitness : uint32_t {
 };
 
 struct Pulse {
-  uint64_t keeper = 0;     // Random, for each run of a keeper. An unused seat is all zeros.
+  uint64_t keeper = 0;     // Drawn for each run of a keeper. An unused seat is all zeros.
   int64_t sent_at_ms = 0;  // In the cluster's time. It rises with every pulse.
   Fitness fitness = Fitness::kUnfit;
   uint32_t age_ms = 0;       // For how long it has known its cluster. It stops at the largest value.
@@ -33,6 +35,9 @@ struct Pulse {
   std::array<uint8_t, 24> suspects{};
   uint64_t check = 0;  // A hash of the other fields, because a READ may tear.
 
+  // The last byte of a keeper's name is twice the highest level that it reads. Release 0.3 draws odd names.
+  static uint64_t name_from(uint64_t random) { return (random << 8) | (uint64_t{2} * kLatestLevel); }
+  uint32_t level() const { return keeper % 2 == 1 ? 3 : keeper % 256 / 2; }
   uint64_t true_check() const { return XXH3_64bits(this, offsetof(Pulse, check)); }
   bool intact() const { return keeper != 0 && check == true_check(); }
   void add_suspect(const std::string& address) {

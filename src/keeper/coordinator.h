@@ -69,7 +69,7 @@ constexpr const char* kControlPrefix = "control/";
 constexpr const char* kSpecKey = "control/spec";
 // Holds kDoubted from when anyone sees that etcd has gone back until a recovery has ended, which writes
 // a new value. A mark is committed over what was read before its reason was, so it never lands after that.
-constexpr const char* kDoubtKey = "control/doubt";
+constexpr const char* kDoubtKey = "control/behind";  // Find it with mark_in().
 constexpr const char* kDoubted = "yes";
 constexpr const char* kKeeperPrefix = "control/keeper/";
 constexpr const char* kViewPrefix = "view/";

@@ -163,7 +163,7 @@ class Keeper::Impl {
       std::erase_if(addresses,
                     [&](const std::string& address) { return prober_.suspects().contains(address); });
       large_prober_.watch(addresses, std::max(kForLargePackets, prober_.patience()));
-      pulses_->use_servers(spec.servers, prober_.patience());
+      pulses_->follow(spec, prober_.patience());
       attendant_->use_servers(spec.servers);
     }
     suspects_ = prober_.suspects();

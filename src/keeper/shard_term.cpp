@@ -6,8 +6,10 @@
 #include "keeper/failover/election.h"
 #include "keeper/failover/view_rules.h"
 #include "keeper/failover/witnesses.h"
+#include "keeper/membership/doubt.h"
 #include "keeper/membership/follow_spec.h"
 #include "keeper/membership/later_spec.h"
+#include "remote/headcount.h"
 
 namespace tessera {
 namespace {
@@ -33,6 +35,8 @@ ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geome
       servers_(context.env, context.coordinator, context.settings.secret, context.board, view_, geometry_,
                [this](const std::string& line) { complain(line); }) {
   tasks_.spawn(keep_comparing_with_etcd());
+  tasks_.spawn(answer_headcounts(servers_.peers(),
+                                 [this] { return context_.board.read()->spec.level < kLatestLevel; }));
 }
 
 void ShardTerm::log(Severity severity, const std::string& line) const {
@@ -122,13 +126,13 @@ Task<bool> ShardTerm::servers_allow(View& view) {
     co_return view.voters.empty() || witnesses.most_voters_remember() || co_await etcd_has_the_latest_spec();
   }
   TESSERA_PROBE("servers are ahead of etcd");
-  const auto mark = co_await context_.coordinator.list(kDoubtKey);
+  const auto mark = co_await read_mark(context_.coordinator);
   // Unless the last keeper has committed meanwhile.
   const auto entries = co_await context_.coordinator.list(view_key(shard_));
   const auto latest = entries && !entries->empty() ? archive::decode<View>(entries->front().value) : View{};
   // With the term, so that it is said again after a recovery that fell short.
   if (mark && entries && latest && witnesses.contradict(with_draft(*latest, draft)))
-    co_await raise_doubt("view (after term " + std::to_string(latest->term) + ")", value_of(*mark));
+    co_await raise_doubt("view (after term " + std::to_string(latest->term) + ")", *mark);
   co_return false;
 }
 
@@ -140,18 +144,18 @@ Task<bool> ShardTerm::etcd_has_the_latest_spec() {
   std::set<std::string> addresses(listed.begin(), listed.end());
   for (const ServerSpec& server : health->spec.servers) addresses.insert(server.address);
   for (const std::string& address : health->dead) addresses.erase(address);
-  const auto mark = co_await context_.coordinator.list(kDoubtKey);
+  const auto mark = co_await read_mark(context_.coordinator);
   const auto is_behind =
       co_await know_a_later_spec(servers_.peers(), std::move(addresses), geometry_, context_.coordinator);
-  if (is_behind == true && mark) co_await raise_doubt("spec", value_of(*mark));
+  if (is_behind == true && mark) co_await raise_doubt("spec", *mark);
   co_return is_behind == false;
 }
 
 // `mark` must have been read before the reason was. See kDoubtKey.
-Task<> ShardTerm::raise_doubt(std::string newer, std::string mark) {
+Task<> ShardTerm::raise_doubt(std::string newer, Coordinator::Pair mark) {
   complain("the servers hold a newer " + newer +
            " than etcd, which must have lost data; run `tessera recover-etcd`");
-  if (mark != kDoubted) co_await context_.coordinator.commit(kDoubtKey, kDoubted, std::move(mark));
+  if (mark.value != kDoubted) co_await context_.coordinator.commit(mark.key, kDoubted, mark.value);
 }
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {

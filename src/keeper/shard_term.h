@@ -79,7 +79,7 @@ class ShardTerm final : public ShardOwner {
   Task<> keep_comparing_with_etcd();
   Task<bool> servers_allow(View& view);
   Task<bool> etcd_has_the_latest_spec();
-  Task<> raise_doubt(std::string newer, std::string mark);
+  Task<> raise_doubt(std::string newer, Coordinator::Pair mark);
   // Of the voters, counting those for which `counts` holds.
   bool has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const;
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }

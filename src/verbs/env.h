@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/task.h"
@@ -141,6 +142,14 @@ class Env {
     }
     return offset;
   }
+
+  // This thread's open connections to memory servers. See remote/headcount.h.
+  struct Connection {
+    uint64_t incarnation = 0;
+    uint64_t number = 0;
+    uint64_t counted_for = 0;
+  };
+  std::vector<Connection> connections;
 
   // An implementation's turn delivers stream events, then calls run_timers(), and then may sleep until
   // next_timer(). Time{} means that one is due already.

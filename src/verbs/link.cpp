@@ -41,6 +41,9 @@ Link::~Link() {
 void Link::leave_sender() {
   std::erase(sender_.open_links_, this);
   sender_.clock_.disconnect(address_);
+  std::erase_if(sender_.env.connections, [&](const Env::Connection& each) {
+    return each.incarnation == welcome().incarnation && each.number == welcome().connection;
+  });
 }
 
 void SendScheduler::check_clocks() {
@@ -353,6 +356,7 @@ void Link::shake_hands() {
   sender_.local_fault_ = Fault::kNone;
   sender_.clock_.connect(address_, welcome().incarnation, welcome().machine);
   sender_.open_links_.push_back(this);
+  sender_.env.connections.push_back({welcome().incarnation, welcome().connection});
   clock_asked_at_ = handshake_.asked_at();
   sender_.clock_.note(address_, clock_asked_at_, welcome().wall_ms);
   silence_timer_.cancel();

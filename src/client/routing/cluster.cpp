@@ -1,6 +1,7 @@
 #include "client/routing/cluster.h"
 
 #include "base/check.h"
+#include "remote/headcount.h"
 #include "remote/view_reader.h"
 
 namespace tessera {
@@ -314,6 +315,8 @@ void Cluster::adopt(std::vector<View> views) {
     geometry_ = views.front().geometry();
     header_ = RegionHeader::of(geometry_);
     shards_.resize(geometry_.shards);
+    const auto is_raised = [](const auto& shard) { return shard && shard->view().level() == kLatestLevel; };
+    spawn(answer_headcounts(peers_, [=, this] { return std::ranges::none_of(shards_, is_raised); }));
   }
   for (View& view : views) {
     if (RegionHeader::of(view.geometry()) != header_) continue;

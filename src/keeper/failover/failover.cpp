@@ -313,7 +313,9 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
 
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,
                                Change change) {
-  const bool forced = change.forced;
+  // A new level ends the epoch as a loss does, but nothing has failed.
+  const bool only_raises = next.level() > owner.view().level() && owner.view().active && change.wanted == 0;
+  const bool forced = change.forced && !only_raises;
   const bool starts_empty = !change.home;
   Failover failover(owner, segments, extents, std::move(change));
   if (!co_await failover.run(std::move(next)))

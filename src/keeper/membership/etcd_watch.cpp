@@ -1,6 +1,7 @@
 #include "keeper/membership/etcd_watch.h"
 
 #include "format/archive.h"
+#include "keeper/membership/doubt.h"
 #include "keeper/membership/later_spec.h"
 
 namespace tessera {
@@ -57,7 +58,8 @@ Task<> EtcdWatch::keep_reading() {
     }
     note(read_problem_, entries.has_value());
     // For the keepers that never knew better.
-    if (entries && spec_lost() && mark_ != kDoubted) co_await coordinator_.commit(kDoubtKey, kDoubted, mark_);
+    if (entries && spec_lost() && mark_.value != kDoubted)
+      co_await coordinator_.commit(mark_.key, kDoubted, mark_.value);
     // A keeper that is blind waits to hear whether the others are too.
     const bool waits =
         !entries || !spec_ || (heartbeat_.blind_to != 0 && heartbeat_.blind_to != Heartbeat::kCannotTell);
@@ -113,18 +115,17 @@ Task<> EtcdWatch::look_for_a_former_cluster(const std::vector<Coordinator::Entry
 void EtcdWatch::learn(const std::vector<Coordinator::Entry>& entries) {
   others_.clear();
   const uint64_t serial_before = std::exchange(stored_serial_, 0);
-  const std::string mark_before = std::exchange(mark_, "");
+  const std::string mark_before = std::exchange(mark_, mark_in(entries)).value;
   for (const auto& [key, value, revision] : entries) {
     if (key == kSpecKey) {
       learn_spec(value);
-    } else if (key == kDoubtKey) {
-      mark_ = value;
     } else if (auto heartbeat = archive::decode<Heartbeat>(value);
-               heartbeat && key != kKeeperPrefix + name_) {
+               heartbeat && key.starts_with(kKeeperPrefix) && key != kKeeperPrefix + name_) {
       others_.push_back(std::move(*heartbeat));
     }
   }
-  if ((spec_lost() && stored_serial_ != serial_before) || (mark_ == kDoubted && mark_before != kDoubted))
+  if ((spec_lost() && stored_serial_ != serial_before) ||
+      (mark_.value == kDoubted && mark_before != kDoubted))
     host_.log(Severity::kError, "etcd has lost data; run `tessera recover-etcd`");
 }
 

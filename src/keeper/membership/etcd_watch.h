@@ -31,7 +31,7 @@ class EtcdWatch {
   const std::optional<Spec>& spec() const { return spec_; }
   bool has_spec() const { return stored_serial_ != 0; }
   // Whether etcd is known to have gone back, and has yet to be recovered.
-  bool doubted() const { return mark_ == kDoubted || spec_lost(); }
+  bool doubted() const { return mark_.value == kDoubted || spec_lost(); }
   const std::vector<Heartbeat>& other_keepers() const { return others_; }
 
  private:
@@ -63,7 +63,7 @@ class EtcdWatch {
   std::optional<bool> told_in_touch_;
   std::optional<Spec> spec_;
   uint64_t stored_serial_ = 0;  // Of the spec in etcd.
-  std::string mark_;            // What kDoubtKey holds.
+  Coordinator::Pair mark_;
   std::vector<Heartbeat> others_;
   Scope tasks_;
 };

@@ -1,7 +1,9 @@
 #include "keeper/membership/pulses.h"
 
+#include "base/check.h"
 #include "format/directory.h"
 #include "keeper/membership/claim.h"
+#include "remote/headcount.h"
 
 namespace tessera {
 namespace {
@@ -26,9 +28,11 @@ Pulses::Pulses(Env& env, Coordinator& coordinator, Secret secret, const Geometry
       changed_(std::move(changed)),
       clock_(env),
       news_(env),
-      mine_{.keeper = env.random() | 1} {}
+      mine_{.keeper = Pulse::name_from(env.random())} {}
 
-void Pulses::use_servers(const std::vector<ServerSpec>& servers, Duration patience) {
+void Pulses::follow(const Spec& spec, Duration patience) {
+  const std::vector<ServerSpec>& servers = spec.servers;
+  level_ = std::max(level_, spec.level);
   patience_ = patience;
   peers_.sender().silence = lifetime();
   std::erase_if(boards_, [&](const auto& entry) {
@@ -37,7 +41,9 @@ void Pulses::use_servers(const std::vector<ServerSpec>& servers, Duration patien
     return left;
   });
   for (const ServerSpec& server : servers) boards_[server.address].may_claim = !server.draining;
-  if (tasks_.empty()) tasks_.spawn(run());
+  if (!tasks_.empty()) return;
+  tasks_.spawn(run());
+  tasks_.spawn(answer_headcounts(peers_, [this] { return level_ < kLatestLevel; }));
 }
 
 void Pulses::tell(Fitness fitness, uint32_t most_shards, Duration lag,
@@ -58,7 +64,7 @@ void Pulses::hurry(bool hurries) {
 
 Duration Pulses::interval() const {
   const bool settling =
-      has_read_ ? !seat() && live().size() < pulse_seats(geometry_.shards) : clock_.now() < lifetime();
+      has_read_ ? !seat() && seated().size() < pulse_seats(geometry_.shards) : clock_.now() < lifetime();
   return hurries_ || settling ? std::min(kInAHurry, usual_interval()) : usual_interval();
 }
 
@@ -73,7 +79,7 @@ Task<> Pulses::run() {
     mine_.check = mine_.true_check();
     // A newcomer takes the lowest free seat, so a seated keeper need not read far beyond those in use.
     uint32_t seats = seat_ ? *seat_ + 3 : ~0U;
-    for (const Other* other : live()) seats = std::max(seats, other->seat + 3);
+    for (const Other* other : seated()) seats = std::max(seats, other->seat + 3);
     if (env_.random() % 8 == 0) seats = ~0U;
     for (auto& [address, board] : boards_) {
       if (!std::exchange(board.busy, true))
@@ -134,7 +140,7 @@ void Pulses::hear(uint32_t seat, const Pulse& pulse) {
 // Of two keepers in one seat, the one with the higher id moves.
 void Pulses::choose_seat() {
   std::set<uint32_t> taken;
-  for (const Other* other : live()) {
+  for (const Other* other : seated()) {
     if (!seat_ && !other->seen_beating)
       return;  // It may be this keeper's last run, whose seat will come free.
     if (other->seat != seat_ || other->pulse.keeper < mine_.keeper) taken.insert(other->seat);
@@ -147,11 +153,19 @@ void Pulses::choose_seat() {
   seated_at_ = clock_.now();
 }
 
-std::vector<const Pulses::Other*> Pulses::live() const {
+std::vector<const Pulses::Other*> Pulses::seated() const {
   std::vector<const Other*> found;
   for (const auto& [id, other] : others_) {
     if (clock_.now() - other.heard_at < lifetime()) found.push_back(&other);
   }
+  return found;
+}
+
+std::vector<const Pulses::Other*> Pulses::live() const {
+  std::vector<const Other*> found = seated();
+  std::erase_if(found, [&](const Other* other) {
+    return other->pulse.level() < level_ && !TESSERA_MUTANT(old_keeper_gets_shards);
+  });
   return found;
 }
 

@@ -26,7 +26,7 @@ class Pulses {
          std::function<void()> changed);
 
   // `patience` is how long a server may be silent. A keeper may be silent for twice that.
-  void use_servers(const std::vector<ServerSpec>& servers, Duration patience);
+  void follow(const Spec& spec, Duration patience);
   // Sets what this keeper's pulse says. A change is sent at once.
   void tell(Fitness fitness, uint32_t most_shards, Duration lag, const std::set<std::string>& suspects);
   // Reads the other pulses often, for as long as a second opinion is awaited.
@@ -77,6 +77,8 @@ class Pulses {
   Task<bool> check_header(std::string address, std::shared_ptr<Link> link);
   void hear(uint32_t seat, const Pulse& pulse);
   void choose_seat();
+  std::vector<const Other*> seated() const;
+  // Those of them that can read the cluster's level. No other may get a shard or count as a witness.
   std::vector<const Other*> live() const;
   bool can_judge(const Other& other) const;
   Duration interval() const;
@@ -92,6 +94,7 @@ class Pulses {
   AwakeClock clock_;
   Signal news_;
   Duration patience_ = 1s;
+  uint32_t level_ = kOldestLevel;
   bool hurries_ = false;
   bool has_read_ = false;
   Pulse mine_;

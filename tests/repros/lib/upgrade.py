@@ -5,9 +5,11 @@ tries a rolling upgrade, which must stop with every key intact. `--control` leav
 import re
 import subprocess
 import time
+from pathlib import Path
 
 from lib import harness
 from lib.byhand import ByHand
+from lib.game import compile_game, finish_game, start_game
 from lib.harness import CONTROL, Resp, until, value_of, verdict
 from lib.membership import must
 
@@ -101,11 +103,28 @@ def try_the_rolling_upgrade(cluster, old, new, expected):
         verdict(False, f"the rolling upgrade has changed {differences} keys")
 
 
-def check_upgrade_from(old):
+def runs_with_this_library(cluster: ByHand, old: Path, new: Path) -> bool:
+    """Whether a program that was compiled against the old headers works with the new library."""
+    game = compile_game(old, cluster.dir / "game")
+    runs = [finish_game(start_game(cluster, new, game, verb, 1000)) for verb in ("load", "verify")]
+    return not any(run["failed"] or run["wrong"] for run in runs)
+
+
+def reads_its_file(old: Path, new: Path) -> bool:
+    """Whether this build takes the file that the old `up` writes. It then gets as far as the servers."""
+    harness.BIN = old
+    with harness.Cluster(memory="256MiB") as cluster:
+        install(cluster, new)
+        done = cluster.run("status")
+        install(cluster, old)
+    return bool(done.returncode == 0 or b"changelog" in done.stderr.lower())
+
+
+def check_upgrade_from(old, has_format_3=False):
     new, harness.BIN = harness.BIN, old
     with ByHand(servers=7, memory="512MiB", code="4+2", shards=4) as cluster:
         expected = with_gateway(cluster, load)
-        if not CONTROL:
+        if not CONTROL and not has_format_3:
             try_the_rolling_upgrade(cluster, old, new, expected)
 
         backup, config = cluster.dir / "upgrade.backup", cluster.dir / "cluster.toml"
@@ -122,10 +141,13 @@ def check_upgrade_from(old):
         said = must(cluster, "restore", backup)
         restored = sum(int(re.search(pattern, said)[1]) for pattern in (r"restored (\d+)", r"(\d+) expired"))
         differences = with_gateway(cluster, count_differences, expected)
+        compatible = runs_with_this_library(cluster, old, new)
         install(cluster, old)
         old_client = cluster.run("get", "item:1").returncode
+    if not compatible or not reads_its_file(old, new):
+        verdict(False, f"the old release's {'configuration' if compatible else 'program'} does not work")
     verdict(
-        not differences and restored == saved and old_client == 2,
+        not differences and restored == saved and old_client == (3 if has_format_3 else 2),
         (
             f"{differences} of {KEYS} keys differ in value or expiry; {restored} of {saved} were restored"
             f" or had expired; an old client exits with {old_client}"

@@ -1,3 +1,5 @@
+#include "admin/upgrade.h"
+#include "remote/peers.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -118,6 +120,67 @@ void a_later_spec_has_a_lower_level(Stage& stage) {
   expect(stage.view().level() == 4, "a level never falls");
 }
 
+// As a keeper of release 0.3 goes on doing at level 4.
+Task<> pulse_as_an_old_keeper(Stage& stage) {
+  Peers peers(stage.operator_thread, kSecret, 1s);
+  const Directory directory(stage.view().geometry());
+  for (Pulse pulse{.keeper = 1, .fitness = Fitness::kFit, .most_shards = 100};; pulse.age_ms += 50) {
+    pulse.sent_at_ms = stage.operator_thread.wall_ms();
+    pulse.check = pulse.true_check();
+    Round round;
+    for (const ServerProcess& server : stage.servers)
+      round.write(peers.at(server.role.address).link(), directory.pulse(1), bytes_of(pulse));
+    co_await round;
+    co_await sleep_for(stage.operator_thread, 50ms);
+  }
+}
+
+void an_old_keeper_remains(Stage& stage) {
+  stage.world.run_for(2s);  // For a first report on each shard.
+  stage.spawn(pulse_as_an_old_keeper(stage));
+  const auto unattended = [&] {
+    stage.world.run_for(7s);
+    return stage.run(stage.inspect()).unattended_shards();
+  };
+  expect(unattended() == 2, "at level 3 it gets its share");
+  raise_level(stage);
+  stage.run(stage.coordinator->transact({.puts = {{"control/doubt", kDoubted}}}));
+  expect(unattended() == 0, "at level 4 it gets no shard");
+  expect(!stage.run(inspect_control(*stage.coordinator, stage.run(stage.inspect()))).obstacle(),
+         "nobody heeds its doubt");
+  stage.home().kill();
+  stage.until_failover();
+  stage.put_some();
+}
+
+Task<bool> open_link(Link& link) {
+  Round round;
+  round.ping(link);
+  co_return co_await round;
+}
+
+void the_command_finds_an_old_client(Stage& stage) {
+  for (int count = 0; count < 5; ++count) stage.client("key");
+  stage.add_keeper();
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  const auto find = [&] {
+    OldPrograms old;
+    expect(stage.run(find_old_programs(admin, old)).status == TESSERA_OK, "the command can tell");
+    return old;
+  };
+  expect(find().none(), "keepers and idle clients of this release are no strangers");
+  SendScheduler sender(stage.network.add_machine("old").new_thread(), kSecret, 1s);
+  const std::string& address = stage.standby().role.address;
+  Link link(sender, address, 0);
+  stage.run(open_link(link));
+  expect(find().connections == std::map<std::string, uint64_t>{{address, 1}}, "it finds that connection");
+  link.close();
+  expect(find().none(), "it has gone");
+  expect(stage.run(raise_level(admin, {})).status == TESSERA_OK && stage.view().level() == 4 &&
+             stage.view().active,
+         "the command ends when the shard serves");
+}
+
 }  // namespace
 
 std::vector<Story> upgrade_stories() {
@@ -130,6 +193,11 @@ std::vector<Story> upgrade_stories() {
       {"EtcdStopsAsTheLevelRises", etcd_stops_as_the_level_rises, old, {}},
       {"EtcdStopsBeforeTheLevelIsCommitted", etcd_stops_before_the_level_is_committed, old, {}},
       {"ALaterSpecHasALowerLevel", a_later_spec_has_a_lower_level, old, {}},
+      {"AnOldKeeperRemains",
+       an_old_keeper_remains,
+       {.shards = 4, .level = 3},
+       {"old_keeper_gets_shards", "old_keeper_raises_doubt"}},
+      {"TheUpgradeFindsAnOldClient", the_command_finds_an_old_client, old, {}},
   };
 }
 
