@@ -60,3 +60,9 @@ a home three times.
 |---|---|---|---|---|
 | 4+1 on six servers, with an old keeper and gateway left running | 200,000 | 1,210,987 | 0 | 0.29 s |
 | 2+2 on four, which gets a voter | 200,000 | 836,442 | 0 | 0.41 s |
+| The first again, with `TESSERA_UPGRADE_KEYS=20000000` | 20,000,000 | 1,649,135 | 0 | 0.20 s |
+
+## Left for later
+
+Three words of each shard's part are reserved for an archive. A wait list for transactions needs 1 KiB, and can take the end of a view's place once views of level 4 are kept that much smaller.
+A record's extensions share the size of the largest record with its other parts, because the logs of running clusters were sized for that.
