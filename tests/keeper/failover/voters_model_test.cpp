@@ -136,7 +136,9 @@ class Model {
       }
       ClusterHealth health{.spec = view.spec};
       health.spec.losses = {loss};
-      const auto has_restarted = [&](uint32_t member) { return fate(member) == kRestarted; };
+      const auto has_restarted = [&](uint32_t member) {
+        return member != kRetiredVoter && fate(member) == kRestarted;
+      };
       const bool is_unproven = rules_.proof_only_if_most_restart
                                    ? Tally(view.voters, has_restarted).is_quorum()
                                    : may_have_gone_on(view, presence);
