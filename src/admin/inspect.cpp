@@ -24,6 +24,7 @@ struct ServerReading {
   std::shared_ptr<Link> link;  // Null unless it answered.
   std::vector<ExtentEntry> extents;
   std::vector<EpochWord> epochs;
+  Attendance::Reading stamp;
   Duration round_trip{0};
   std::optional<uint64_t> life;  // Empty if its memory has gone back in time.
 
@@ -172,6 +173,7 @@ class Inspection {
     Round round;
     if (header == RegionHeader::of(geometry)) {
       reading.extents.resize(reading.link->welcome().region_bytes / geometry.extent_bytes);
+      reading.stamp.send(env_, round, *reading.link, directory);
       round.read(*reading.link, directory.extent_entry(0), mutable_bytes_in(reading.extents));
       for (ShardId shard{}; shard < geometry.shards; ++shard) {
         round.read(*reading.link, directory.signs(shard), mutable_bytes_of(reading.epochs[shard]));
@@ -318,6 +320,28 @@ class Inspection {
       short_of_votes_.insert(view.shard);
   }
 
+  // See keeper/failover/lapse.h.
+  void judge_stamps(const View& view, ShardStatus& shard) const {
+    bool all_have_lapsed = true;
+    std::string silent;
+    for (const Copy& copy : view.copies) {
+      const ServerReading* server = reading_of(view, copy.member);
+      const Member* member = view.member(copy.member);
+      if (server == nullptr) {
+        if (member != nullptr && !servers_.contains(member->address) && !has_refused(member->address))
+          silent = member->address;
+        continue;
+      }
+      const StampWord stamp = server->stamp.decoded();
+      const bool has_lapsed = stamp.lapses != server->epochs[view.shard].lapses;
+      const bool is_old = stamp.time_ms != 0 && stamp.time_ms < status_.now_ms - (kViewLease / 1ms);
+      shard.unvouched = shard.unvouched || has_lapsed || is_old;
+      all_have_lapsed = all_have_lapsed && has_lapsed;
+    }
+    if (shard.unvouched && all_have_lapsed) shard.awaited_copy = silent;
+    shard.serving = shard.serving && !shard.unvouched;
+  }
+
   void judge_shard(const View& view, const FailoverRoom& room) {
     ShardStatus& shard = status_.shards[view.shard];
     const IsAlive alive = [&](uint32_t member) {
@@ -385,6 +409,7 @@ class Inspection {
       shard.can_lose = std::min({shard.can_lose, next_segment_can_lose(view, alive),
                                  std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
                                  std::max(quorum_can_lose(view, alive), 0)});
+    judge_stamps(view, shard);
     shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
                   !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&

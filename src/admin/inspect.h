@@ -52,6 +52,9 @@ struct ShardStatus {
   std::string home;
   std::vector<std::string> standbys;
   bool serving = false;
+  // Requests wait, because no keeper has ruled out that a server with a copy went back to a snapshot.
+  bool unvouched = false;
+  std::string awaited_copy;  // A silent server whose log the keeper needs for that, if there is one.
   bool whole = false;
   bool moving = false;          // A planned move is under way.
   int can_lose = 0;             // -1 if something is unreadable now.

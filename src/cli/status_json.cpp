@@ -48,6 +48,7 @@ Json shard_json(const ShardStatus& shard) {
                       {"home", shard.home},
                       {"standbys", shard.standbys},
                       {"serving", shard.serving},
+                      {"unvouched", shard.unvouched},
                       {"whole", shard.whole},
                       {"moving", shard.moving},
                       {"can_lose", shard.can_lose},

@@ -18,6 +18,17 @@ double ratio(uint64_t part, uint64_t all) {
 
 std::string or_dash(const std::string& text) { return text.empty() ? "-" : text; }
 
+std::string reason_for_waiting(const ClusterStatus& status) {
+  for (const ShardStatus& shard : status.shards) {
+    if (!shard.awaited_copy.empty())
+      return ": the keepers were away, and need the log on " + shard.awaited_copy +
+             "; if that server is dead, drain it or start it again";
+  }
+  return std::ranges::any_of(status.shards, &ShardStatus::unvouched)
+             ? ": requests wait until a keeper has ruled out that the servers went back to a snapshot"
+             : "";
+}
+
 std::string health_text(const ClusterStatus& status) {
   const size_t silent = std::ranges::count(status.servers, true, &ServerStatus::silent);
   const size_t unheard = std::ranges::count(status.servers, true, &ServerStatus::unheard);
@@ -34,9 +45,9 @@ std::string health_text(const ClusterStatus& status) {
   if (std::ranges::any_of(status.shards, &ShardStatus::awaits_restore))
     return "NOT SERVING: a loss was accepted, and shards await a restore";
   if (!status.serving) {
-    return fmt::format("NOT SERVING on {} of {}",
+    return fmt::format("NOT SERVING on {} of {}{}",
                        std::ranges::count(status.shards, false, &ShardStatus::serving),
-                       count_text(status.shards.size(), "shard"));
+                       count_text(status.shards.size(), "shard"), reason_for_waiting(status));
   }
   std::string text = status.whole ? "serving, whole" : "serving, DEGRADED";
   if (status.total.full != 0) text += ", FULL: puts are refused";

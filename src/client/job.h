@@ -13,7 +13,7 @@ namespace tessera {
 // A status with its reason, which is a literal.
 struct Cause {
   // Only those reasons have a kind on which the client acts.
-  enum class Kind : uint8_t { kOther, kNoAnswer, kRecordGone };
+  enum class Kind : uint8_t { kOther, kNoAnswer, kNoKeeper, kRecordGone };
 
   constexpr Cause() = default;
   // NOLINTNEXTLINE(google-explicit-constructor): a status alone is a cause.
@@ -30,6 +30,10 @@ constexpr Cause kNoAnswer{TESSERA_UNAVAILABLE, "the key's servers did not answer
 
 constexpr Cause kNoTime{TESSERA_UNAVAILABLE,
                         "it needs the cluster's time, and too few servers answered with clocks that agree"};
+
+constexpr Cause kNoKeeper{TESSERA_UNAVAILABLE,
+                          "no keeper has vouched for the key's servers lately; is one running?",
+                          Cause::Kind::kNoKeeper};
 
 constexpr Cause kFateHidden{TESSERA_UNKNOWN,
                             "a fault interrupted the write, and later writes hide whether it was applied"};

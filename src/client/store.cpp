@@ -122,7 +122,6 @@ std::shared_ptr<void> Store::detach_results() { return impl_->results_.detach_ta
 bool Store::is_racing() const { return impl_->engine_.is_racing(); }
 bool Store::has_results() const { return !impl_->results_.empty(); }
 size_t Store::in_flight() const { return impl_->results_.in_flight(); }
-bool Store::wind_down() { return impl_->cluster_.hurry_progress(); }
 void Store::leave() { impl_->cluster_.leave(); }
 std::optional<int64_t> Store::time_ms() {
   SendScheduler& sender = impl_->cluster_.peers().sender();

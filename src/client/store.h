@@ -58,9 +58,6 @@ class Store {
   bool is_racing() const;
   size_t in_flight() const;
 
-  // Hastens what a client owes before it exits: marking its last writes in the servers'
-  // progress. Call it before each turn, for as long as it returns true.
-  bool wind_down();
   // Closes the client's chunks, so that no keeper has to cut it. Call run_timers() afterwards.
   void leave();
 

@@ -142,6 +142,10 @@ Task<bool> EtcdCoordinator::could_commit() {
                          {"failure", json::array({a_view})}});
 }
 
+Task<bool> EtcdCoordinator::compact(int64_t revision) {
+  return call("kv/compaction", {{"revision", std::to_string(revision)}});
+}
+
 Task<bool> EtcdCoordinator::announce(std::string key, std::string value, Duration ttl) {
   // The lease of another key is left to lapse. One that has lapsed is renewed without a TTL.
   bool alive = false;

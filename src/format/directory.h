@@ -63,10 +63,21 @@ struct WitnessWord {
 };
 constexpr uint32_t kWitnessWords = kMaxGroupServers;
 
+// A keeper's word that a server has not gone back. See remote/attendance.h.
+struct StampWord {
+  int64_t time_ms = 0;
+  uint64_t lapses : 48 = 0;  // How often it has been without a new stamp. See next_lapse().
+  uint64_t check : kWordCheckBits = 0;
+};
+constexpr int kLapseBits = 15;
+constexpr uint16_t next_lapse(uint16_t lapses) { return (lapses % ((1 << kLapseBits) - 1)) + 1; }
+
 struct EpochWord {
   Epoch epoch{};
-  uint16_t full = 0;  // Clients refuse writes that store a value.
-  uint16_t side = 0;  // Where the view is. The next goes to the other side, so a torn one harms nothing.
+  uint16_t full = 0;      // Clients refuse writes that store a value.
+  uint16_t side : 1 = 0;  // Where the view is. The next goes to the other side, so a torn one harms nothing.
+  // The shard's copy on this server counts only while the stamp has the same. See failover/lapse.h.
+  uint16_t lapses : kLapseBits = 0;
   uint64_t revision : 48 = 0;  // Of the view on this server.
   uint64_t check : kWordCheckBits = 0;
 };

@@ -10,7 +10,7 @@
 namespace tessera::gateway {
 namespace {
 
-// While no keeper runs, a new client waits 2 s for one. No command should spend its timeout on that.
+// A new client may have to wait for a keeper's next stamp. No command should spend its timeout on that.
 constexpr Duration kLongestStart = 2500ms;
 
 using Latencies = std::span<const uint64_t, TESSERA_LATENCY_BUCKETS>;

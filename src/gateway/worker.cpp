@@ -7,8 +7,7 @@ namespace {
 
 // Only read, so it does not matter whether anyone uses it.
 constexpr Bytes kProbeKey = "tessera:gateway:health";
-// A client that was idle for a second or so may have to wait for a keeper, for as long as the default
-// timeout.
+// Only a client that keeps the servers in view goes on with its gets while no keeper runs.
 constexpr Duration kBetweenProbes = 250ms;
 constexpr Duration kTrimInterval = 10ms;
 // A thread that slept for longer could not tell that from being held up.

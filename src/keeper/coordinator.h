@@ -50,6 +50,9 @@ class Coordinator {
   // Whether etcd takes a transaction now. The one that is tried changes nothing.
   virtual Task<bool> could_commit() = 0;
 
+  // Lets etcd forget the values that were replaced before that revision, of all keys.
+  virtual Task<bool> compact(int64_t /*revision*/) { co_return true; }
+
   // Keeps one key alive for `ttl` more, under a lease. Writes it only if it has changed or lapsed.
   virtual Task<bool> announce(std::string key, std::string value, Duration ttl) = 0;
 

@@ -143,7 +143,7 @@ class Keeper::Impl {
                   std::max(large_prober_.lag(), etcd_.lag()), suspects);
     post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
-    if (!etcd_.problem()) share_shards(spec);
+    if (!etcd_.problem() && attendant_->has_read_the_record()) share_shards(spec);
   }
 
   void follow(const Spec& spec) {
@@ -151,7 +151,7 @@ class Keeper::Impl {
       workers_.clear();
       pulses_ = std::make_unique<Pulses>(env_, coordinator_, settings_.secret, spec.geometry,
                                          [this] { review_.soon(); });
-      attendant_.emplace(env_, settings_.secret, spec.geometry);
+      attendant_.emplace(env_, coordinator_, settings_.secret, spec.geometry, board_);
       watched_ = {};
     }
     if (auto now = std::tuple(spec.serial, prober_.patience(), prober_.suspects()); now != watched_) {
@@ -281,6 +281,7 @@ class Keeper::Impl {
         cluster_health.dead.insert(address);
       if (pulses_->another_hears(address)) cluster_health.contested.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
+      if (suspicion.refused || suspicion.hangs_up) cluster_health.ended.insert(address);
     }
     const auto before = board_.read();
     const bool no_more_dead = before && std::ranges::includes(before->dead, cluster_health.dead);

@@ -362,7 +362,7 @@ void ShardTerm::renew_words() {
     Link* link = if_up(member.id);
     if (link == nullptr) continue;
     link->write(kRegionHeaderAt, bytes_of(RegionHeader::of(geometry_)));
-    link->write(Directory::signs(shard_), bytes_of(epoch_word(servers_.side(member))));
+    link->write(Directory::signs(shard_), bytes_of(epoch_word(member)));
     link->write(at, bytes_of(word));
     if (view_.drafts == 0) link->write(directory_.draft(shard_), bytes_of(Word{}));
     link->write(directory_.owner(shard_), bytes_of(with_word_check(as_word(servers_.owner_word(*link)))));
@@ -374,7 +374,6 @@ Task<bool> ShardTerm::publish() {
   if (!co_await announce()) co_return false;
   const auto [at, word] = announcement();
   const std::string blob = publishable(view_);
-  const std::array words{epoch_word(0), epoch_word(1)};
   Round round;
   for (const Member& member : view_.members) {
     if (Link* link = if_up(member.id)) {
@@ -382,7 +381,7 @@ Task<bool> ShardTerm::publish() {
       side = side == 0 && !TESSERA_MUTANT(one_view) ? 1 : 0;
       round.write(*link, directory_.view(shard_, side), blob);
       round.write(*link, at, bytes_of(word));
-      round.write(*link, Directory::signs(shard_), bytes_of(words[side]));
+      round.write(*link, Directory::signs(shard_), bytes_of(epoch_word(member)));
     }
   }
   co_await round;

@@ -45,6 +45,7 @@ class ShardTerm final : public ShardOwner {
   // Waits until that is worth asking again.
   Signal::Wait await_disturbance() { return servers_.await_disturbance(); }
   uint64_t takeovers() const { return servers_.takeovers(); }
+  HeldServers& servers() { return servers_; }
   // Whether a server was taken over since the last call.
   bool take_newcomers() {
     return std::exchange(told_takeovers_, servers_.takeovers()) != servers_.takeovers();
@@ -95,9 +96,9 @@ class ShardTerm final : public ShardOwner {
   Task<CommitResult> commit_as_it_is(View next, MovePermit::Precondition precondition);
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
   Task<bool> lost_permit(MovePermit::Precondition precondition);
-  Word epoch_word(uint16_t side) const {
-    return with_word_check(
-        as_word(EpochWord{view_.epoch, static_cast<uint16_t>(full_), side, view_.revision}));
+  Word epoch_word(const Member& member) {
+    return with_word_check(as_word(EpochWord{view_.epoch, static_cast<uint16_t>(full_), servers_.side(member),
+                                             servers_.settled(member), view_.revision}));
   }
 
   KeeperContext context_;

@@ -66,7 +66,7 @@ class Worker final : public KeeperHost::Running {
     }
     const View& view = owner_.view();
     const bool serving = view.active && std::ranges::all_of(view.copies, [&](const Copy& copy) {
-                           return owner_.reaches(copy);
+                           return owner_.reaches(copy) && is_vouched_for(owner_, copy);
                          });
     if (!co_await owner_.publish() || !serving) co_return env_.now() + kRetry;
     co_return co_await scheduler_->step();
@@ -115,7 +115,9 @@ class Worker final : public KeeperHost::Running {
     const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
                          next.spec.servers.size() != view.spec.servers.size() ||
                          next.stranded != view.stranded;
-    auto change = plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home());
+    std::vector<Lapse> lapses = find_lapses(owner_, next);
+    auto change = plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home(),
+                              !lapses.empty());
     if (lacks_etcd && change && !change->forced) change.reset();
     if (lacks_etcd && change) change->wanted = 0;
     // Inserts may be waiting for it, so it goes before a move that can wait.
@@ -124,7 +126,8 @@ class Worker final : public KeeperHost::Running {
                       .standbys = {next.copies.begin() + 1, next.copies.end()},
                       .resizer = &resizer};
     }
-    const bool feasible = change && co_await is_feasible(*change);
+    const bool feasible =
+        change && may_trust_copies(owner_, next, lapses, change->can_wait) && co_await is_feasible(*change);
     const bool waits = awaits_permit(next, feasible && change->can_wait);
     scheduler_->report_waiting_move(waits);
     if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
@@ -134,6 +137,7 @@ class Worker final : public KeeperHost::Running {
         co_await owner_.commit(std::move(next));
       co_return;
     }
+    change->lapses = std::move(lapses);
     if (permit_) change->precondition = permit_->precondition();
     const CommitResult result =
         co_await reconfigure(owner_, scheduler_->segments(), scheduler_->extents(), std::move(next), *change);

@@ -7,7 +7,6 @@ namespace tessera::library {
 namespace {
 
 constexpr Duration kReopenPause = 100ms;
-constexpr Duration kLongestClose = 50ms;
 constexpr Duration kFeedInterval = 5ms;
 
 constexpr Cause kNeverStarted{TESSERA_UNAVAILABLE,
@@ -24,9 +23,6 @@ Driver::~Driver() {
   // Any further work might call an update's function, whose context may have gone.
   if (std::ranges::any_of(running_, &Ticket::calls_back)) return;
   guarded([&] {
-    const Time deadline = loop_.now() + kLongestClose;
-    while (running_.empty() && store_->wind_down() && loop_.now() < deadline)
-      loop_.turn(deadline - loop_.now());
     store_->leave();
     loop_.run_timers();
   });

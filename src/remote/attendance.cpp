@@ -8,8 +8,7 @@
 namespace tessera {
 namespace {
 
-// One visit of a keeper may be missed. With the error in `usual_`, this is still less than kViewLease.
-constexpr Duration kStampLasts = 1250ms;
+// That allows for the error in `usual_`.
 static_assert(kStampLasts + kBetweenStamps < kViewLease);
 
 // The bounds keep an absurd time from overflowing the arithmetic.
@@ -29,6 +28,10 @@ void Attendance::Reading::send(Env& env, Round& round, Link& link, const Directo
   round.read(link, directory.stamp(), mutable_bytes_of(stamp));
 }
 
+StampWord Attendance::Reading::decoded() const {
+  return std::bit_cast<StampWord>(nearest_intact(stamp, passes_word_check).value_or(Word{1, 0}));
+}
+
 // A later stamp that is new by one clock, and just as old as the last by the other, shows that one's error.
 // So a reader that never waits for long learns it from its second reading.
 void Attendance::learn_of_a_wrong_clock(Ages before, Ages now) {
@@ -39,10 +42,8 @@ void Attendance::learn_of_a_wrong_clock(Ages before, Ages now) {
   if (new_by_own && !new_by_server) usual_.server = now.server - (now.own - usual_.own);
 }
 
-Attendance::Belief Attendance::judge(const Reading& reading, Time now, Time searched_at) {
-  // A stamp that is damaged beyond repair counts as the oldest possible.
-  const Word word = nearest_intact(reading.stamp, passes_word_check).value_or(Word{1, 0});
-  const auto stamp_ms = static_cast<int64_t>(word.low);
+Attendance::Belief Attendance::judge(const Reading& reading, Time now) {
+  const int64_t stamp_ms = reading.decoded().time_ms;
   const int64_t before_ms = std::exchange(stamp_ms_, stamp_ms);
   const std::optional<Time> last_sent = std::exchange(last_sent_, reading.sent);
   const Ages ages{between(stamp_ms, reading.own_ms), between(stamp_ms, reading.server_ms)};
@@ -51,20 +52,16 @@ Attendance::Belief Attendance::judge(const Reading& reading, Time now, Time sear
   if (const Ages before = std::exchange(ages_, ages); risen) learn_of_a_wrong_clock(before, ages);
   // A server is stamped before it is given a view, so one with no stamp has nothing to be old.
   const bool is_new =
-      word == Word{} || (is_close(ages.own, usual_.own) && is_close(ages.server, usual_.server));
-  if (is_new || stamp_ms != before_ms) old_since_.reset();
-  if (!is_new && !old_since_) old_since_ = now;
+      stamp_ms == 0 || (is_close(ages.own, usual_.own) && is_close(ages.server, usual_.server));
 
   if (risen) believed_as_of_ = last_sent;
   if (risen && !is_new && now - *last_sent < kBetweenStamps) usual_ = ages;
   if (stamp_ms < before_ms) believed_as_of_.reset();
 
   const bool watched = believed_as_of_ && now - *believed_as_of_ < kViewLease;
-  const bool has_waited = old_since_ && reading.sent - *old_since_ >= kWaitForAKeeper &&
-                          (searched_at >= *old_since_ || TESSERA_MUTANT(wait_without_search));
-  if (is_new || watched || has_waited || TESSERA_MUTANT(no_wait_for_a_keeper)) {
+  if (is_new || watched || TESSERA_MUTANT(no_wait_for_a_keeper)) {
     believed_as_of_ = reading.sent;
-    return Belief::kAsOfThis;
+    return is_new || risen || !watched ? Belief::kAsOfThis : Belief::kWatched;
   }
   TESSERA_PROBE("server has an old stamp");
   return risen ? Belief::kAsOfTheLast : Belief::kNone;

@@ -1,9 +1,8 @@
-// Tells whether a server's memory can be believed before a keeper has looked at it.
+// Tells whether a server's memory can be believed.
 //
-// If most of a group goes back to a snapshot, only the keepers know better. So they keep writing the time to
-// each server that has not gone back, which is called its stamp. A server that wakes with an old stamp was
-// paused, was restored, or has no keeper. Nothing in it tells which, so a reader waits for the next stamp,
-// and goes on without one only after any keeper would have come. See keeper/membership/attendant.h.
+// Keepers keep writing the time to each server that has not gone back to a snapshot, which is called its
+// stamp. A server with an old stamp was paused, was restored, or has no keeper. Nothing in it tells which, so
+// a reader waits for the next stamp, however long that takes. See keeper/membership/attendant.h.
 #pragma once
 
 #include "format/directory.h"
@@ -12,12 +11,12 @@
 namespace tessera {
 
 constexpr Duration kBetweenStamps = 500ms;
-// A keeper that cannot connect in this time dials again.
-constexpr Duration kStampingPatience = 1s;
-constexpr Duration kWaitForAKeeper = 2s;
-static_assert(kBetweenStamps + kStampingPatience < kWaitForAKeeper);
+// One visit of a keeper may be missed.
+constexpr Duration kStampLasts = 1250ms;
 
-inline Word stamp_at(int64_t cluster_ms) { return with_word_check({static_cast<uint64_t>(cluster_ms), 0}); }
+inline Word stamp_at(int64_t cluster_ms, uint16_t lapses = 0) {
+  return with_word_check(as_word(StampWord{cluster_ms, lapses}));
+}
 
 // One reader's judgement of one server. Give it the readings in the order in which they were sent.
 class Attendance {
@@ -30,19 +29,20 @@ class Attendance {
 
     // Read the server's life behind this, because a new life is stamped too.
     void send(Env& env, Round& round, Link& link, const Directory& directory);
+    // A stamp that is damaged beyond repair counts as the oldest possible.
+    StampWord decoded() const;
   };
 
   enum class Belief : uint8_t {
     kNone,
-    kAsOfTheLast,  // The memory is at least as new as it was when the reading before this one was sent.
+    kAsOfTheLast,  // A keeper has vouched for the memory since the reading before this one was sent.
+    kWatched,      // No keeper has lately, but this reader has had the server in view ever since one did.
     kAsOfThis,
   };
 
-  // A server that no keeper visits may also have been given up. So the wait for a keeper ends only once the
-  // reader has asked the other servers for later views. It last began to do that at `searched_at`.
-  Belief judge(const Reading& reading, Time now, Time searched_at = Time::max());
-  // For how long the present stamp has been known to be old.
-  Duration waited(Time now) const { return now - old_since_.value_or(now); }
+  Belief judge(const Reading& reading, Time now);
+  // Call this before a reading that was made on another connection. A restore ends a busy one.
+  void lose_sight() { believed_as_of_.reset(); }
 
  private:
   // How far a stamp is behind the two clocks. Both count, since a restore can put the server's clock back.
@@ -57,8 +57,7 @@ class Attendance {
   Ages ages_;  // In the last reading.
   std::optional<Time> last_sent_;
   std::optional<Time> believed_as_of_;
-  std::optional<Time> old_since_;  // When the present stamp was first found to be old.
-  Ages usual_;                     // Of a new stamp. They are zero unless a clock is wrong.
+  Ages usual_;  // Of a new stamp. They are zero unless a clock is wrong.
 };
 
 }  // namespace tessera

@@ -64,8 +64,8 @@ uint64_t ProgressCheck::highest_witnessed(size_t server) const {
   return highest;
 }
 
-Task<> ProgressCheck::compare(Duration patience) {
-  Round witnesses(patience);
+Task<> ProgressCheck::compare() {
+  Round witnesses;
   for (size_t i = 0; i < servers_.size(); ++i) {
     witnesses.read(*servers_[i].link, directory_.witness(0), mutable_bytes_of(readings_[i].witnesses));
     witnesses.read(*servers_[i].link, kProgressAt, mutable_bytes_of(readings_[i].progress));
@@ -97,9 +97,9 @@ Task<> ProgressCheck::compare(Duration patience) {
   }
 }
 
-Task<> ProgressCheck::advance(WitnessedServers members, Duration patience) {
+Task<> ProgressCheck::advance(WitnessedServers members) {
   std::vector<Word> found(servers_.size());
-  Round raising(patience);
+  Round raising;
   for (size_t i = 0; i < servers_.size(); ++i) {
     if (!is_current(i) || !servers_[i].may_raise) continue;
     const ProgressWord raised{.life = servers_[i].progress.life, .count = servers_[i].progress.count + 1U};
@@ -115,16 +115,16 @@ Task<> ProgressCheck::advance(WitnessedServers members, Duration patience) {
     if (shown && shown->life == server.progress.life)
       server.progress.count = shown->count + (found[i] == readings_[i].progress ? 1U : 0U);
   }
-  co_await tell_witnesses(members, patience);
+  co_await tell_witnesses(members);
 }
 
 // By CAS, so that a verb which arrives late cannot lower what a witness knows.
-Task<> ProgressCheck::tell_witnesses(const WitnessedServers& members, Duration patience) {
+Task<> ProgressCheck::tell_witnesses(const WitnessedServers& members) {
   constexpr int kMostTries = 3;
   for (int tries = 0; tries < kMostTries; ++tries) {
     std::vector<Reading> found = readings_;
     std::vector<Reading> wanted = readings_;
-    Round round(patience);
+    Round round;
     for (size_t subject = 0; subject < servers_.size(); ++subject) {
       if (!is_current(subject)) continue;
       const WitnessWord word = witness_of(subject);

@@ -1,7 +1,7 @@
 // Finds servers whose memory has gone back in time, as it does when a machine is restored from a snapshot.
 //
 // Such a server keeps its incarnation, and nothing in its own memory shows what happened. So each server has
-// a progress word, which those who write to the server raise a few times a second. Once a server has shown a
+// a progress word, which keepers raise a few times a second. Once a server has shown a
 // count, that count is copied into a witness word on the other servers. A server that later shows a lower
 // count has gone back.
 #pragma once
@@ -15,7 +15,7 @@
 
 namespace tessera {
 
-// How often those who write to a server raise its count.
+// How often the shards' workers raise a server's count.
 constexpr Duration kProgressInterval = 250ms;
 
 // Values of WitnessWord::server.
@@ -49,16 +49,12 @@ class ProgressCheck {
 
   ProgressCheck(const Directory& directory, std::vector<Server> servers);
   std::span<const Server> servers() const { return servers_; }
-  // What a witness should store of one of them.
-  WitnessWord witness_of(size_t server) const;
 
-  // Each of these waits `patience` for other traffic before it sends messages of its own.
-  //
   // Judges each server that answers by what the caller and the other servers know of it.
-  Task<> compare(Duration patience = {});
+  Task<> compare();
   // Raises the count of each current server, and then tells the others. A server that went back is never
   // raised, or it would catch up with what is known of it.
-  Task<> advance(WitnessedServers members, Duration patience = {});
+  Task<> advance(WitnessedServers members);
   // Gives each server that went back a new life, in which it counts as current and empty.
   Task<> start_new_lives(Env& env);
 
@@ -69,8 +65,10 @@ class ProgressCheck {
   };
 
   bool is_current(size_t server) const { return servers_[server].finding == Finding::kCurrent; }
+  // What a witness should store of one of them.
+  WitnessWord witness_of(size_t server) const;
   uint64_t highest_witnessed(size_t server) const;
-  Task<> tell_witnesses(const WitnessedServers& members, Duration patience);
+  Task<> tell_witnesses(const WitnessedServers& members);
 
   Directory directory_;
   std::vector<Server> servers_;

@@ -74,11 +74,6 @@ class ClientProcess final : public Process {
   int64_t time_ms() { return store_.value().latest_time_ms(); }
   bool is_racing() const { return store_.value().is_racing(); }
   size_t told_to_wait() const { return told_to_wait_.size(); }
-  // See Store::wind_down().
-  bool wind_down() {
-    thread().wake();
-    return store_.value().wind_down();
-  }
   // Closes its chunks and exits.
   void leave();
   // Restarts it with a new list of servers.

@@ -6,6 +6,7 @@
 #include "format/hash.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/failover/witnesses.h"
+#include "keeper/membership/progress_record.h"
 
 namespace tessera::sim {
 
@@ -20,6 +21,10 @@ Losses::Losses(Cluster& cluster, uint32_t disasters) : cluster_(cluster), dice_(
 Task<> Losses::strike(uint32_t disasters) {
   for (; disasters > 0; --disasters) {
     co_await sleep_for(cluster_.operator_thread, dice_.any_scale(100ms, 5s));
+    if (dice_.one_in(4)) {
+      co_await put_all_back();
+      continue;
+    }
     const Duration gap = dice_.pick<Duration>({1us, 5ms, 300ms});
     std::vector<ServerProcess*> dead;
     for (uint32_t left = cluster_.layout.spec.geometry.m + dice_.pick({1U, 1U, 2U, 4U}); left > 0; --left) {
@@ -34,6 +39,37 @@ Task<> Losses::strike(uint32_t disasters) {
     }
   }
   striking_ = false;
+}
+
+// Every server goes back to a snapshot, and every keeper restarts. That is left out unless etcd has recorded
+// later counts, since nothing else could show it.
+Task<> Losses::put_all_back() {
+  std::vector<std::pair<uint64_t, std::string>> snapshots;
+  for (ServerProcess& server : cluster_.servers) {
+    if (!server.running()) co_return;
+    snapshots.emplace_back(server.incarnation(), server.snapshot());
+  }
+  co_await sleep_for(cluster_.operator_thread, dice_.between(kViewLease + 250ms, 4s));
+  const Etcd::Disk disk = cluster_.etcd.disk();
+  if (!disk.items.contains(kProgressKey)) co_return;
+  const auto record =
+      archive::decode<ProgressRecord>(disk.items.at(kProgressKey).value).value_or(ProgressRecord{});
+  for (size_t i = 0; i < cluster_.servers.size(); ++i) {
+    if (i >= snapshots.size() || !cluster_.servers[i].running()) co_return;
+    const auto& [incarnation, snapshot] = snapshots[i];
+    const auto then = load<ProgressWord>(&snapshot[kProgressAt]);
+    // A record that is still on its way to etcd may be older.
+    if (cluster_.servers[i].incarnation() != incarnation ||
+        record.count_of(incarnation + then.life) <= then.count + 4U)
+      co_return;
+  }
+  std::vector<KeeperProcess*> restarted;
+  for (KeeperProcess& keeper : cluster_.keepers) {
+    if (keeper.running()) restarted.emplace_back(&keeper)->crash();
+  }
+  for (size_t i = 0; i < snapshots.size(); ++i) cluster_.servers[i].go_back(snapshots[i].second);
+  co_await sleep_for(cluster_.operator_thread, dice_.any_scale(1ms, 3s));
+  for (KeeperProcess* keeper : restarted) keeper->start();
 }
 
 // The operator is hasty, and gives up servers that are only paused too.

@@ -18,6 +18,7 @@ class Losses {
 
  private:
   Task<> strike(uint32_t disasters);
+  Task<> put_all_back();
   Task<> watch();
   void saw_probe(std::string_view name);
   Task<> heed_keepers();

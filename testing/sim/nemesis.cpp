@@ -47,6 +47,7 @@ void Nemesis::stop() {
   world_.trace(Detail::kEvents, "the faults stop");
   stopped_ = true;
   while (!active_.empty()) undo(active_.begin()->first);
+  bring_keepers_back();
   cluster_.etcd.trouble = {};
   cluster_.network.weather.lag_odds = 0;
   for (Machine& machine : cluster_.network.machines()) {
@@ -108,14 +109,18 @@ void Nemesis::maybe_strike(uint32_t odds, Machine* actor) {
 
 void Nemesis::strike(Machine* actor) {
   if (stopped_ || active_.size() >= plan_.most_at_once) return;
+  strike_with(static_cast<Fault>(dice_.weighted(plan_.weights)), actor);
+  // Faults that come together find what no single one can.
+  maybe_strike(3, actor);
+}
+
+void Nemesis::strike_with(Fault fault, Machine* actor) {
   const uint64_t number = ++strikes_;
-  if (Undo action = inflict(static_cast<Fault>(dice_.weighted(plan_.weights)), actor)) {
+  if (Undo action = inflict(fault, actor)) {
     active_.emplace(number, std::move(action));
     const Duration span = dice_.any_scale(dice_.one_in(2) ? 200us : plan_.longest / 16, plan_.longest);
     world_.after(span, [this, number] { undo(number); });
   }
-  // Faults that come together find what no single one can.
-  maybe_strike(3, actor);
 }
 
 void Nemesis::undo(uint64_t strike) {
@@ -181,7 +186,10 @@ Nemesis::Undo Nemesis::inflict(Fault fault, Machine* actor) {
       cluster_.network.break_connection(choose_caller(actor), dice_.any_scale(10us, 2 * plan_.longest));
       return nullptr;
     case kRestoreServer:
-      return take_snapshot(choose_server());
+      // A server that refuses the keepers counts as dead, and would be one loss too many.
+      if (!dice_.one_in(3) || plan_.weights[kReject] > 0) return take_snapshot(choose_server());
+      restore_without_keepers(choose_server());
+      return nullptr;
     case kReject:
       return reject(dice_.one_in(2) ? keepers_and_some_clients() : std::vector{&choose_caller(actor)},
                     choose_server().machine);
@@ -261,6 +269,43 @@ Nemesis::Undo Nemesis::take_snapshot(ServerProcess& server) {
         std::ranges::all_of(cluster_.servers, knows_better) && !budget_.spend(server).empty())
       server.go_back(snapshot);
   };
+}
+
+// Every keeper crashes, and the snapshot is taken while clients still write. No count shows those writes.
+void Nemesis::restore_without_keepers(ServerProcess& server) {
+  if (!server.running() || std::exchange(keepers_are_away_, true)) return;
+  for (KeeperProcess& keeper : cluster_.keepers) {
+    if (keeper.running()) keeper.crash();
+  }
+  cluster_.spawn(snapshot_and_restore(server));
+}
+
+Task<> Nemesis::snapshot_and_restore(ServerProcess& server) {
+  const auto terms = [&] {
+    uint64_t sum = 0;
+    for (const auto& [shard, view] : cluster_.views()) sum += view.term;
+    return sum;
+  };
+  const auto is_running = [](const KeeperProcess& keeper) { return keeper.running(); };
+  const uint64_t incarnation = server.incarnation();
+  const uint64_t terms_before = terms();
+  co_await sleep_for(cluster_.operator_thread, dice_.any_scale(10us, 1s));
+  const std::string snapshot = server.snapshot();
+  co_await sleep_for(cluster_.operator_thread, dice_.any_scale(100us, 1s));
+  if (!stopped_) strike_with(kCrashClient);
+  co_await sleep_for(cluster_.operator_thread, kViewLease + 250ms);
+  // Another fault's end may have started a keeper, which take_snapshot() covers.
+  if (!stopped_ && load<Word>(&snapshot[kRegionHeaderAt]) != Word{} && server.running() &&
+      server.incarnation() == incarnation && terms() == terms_before &&
+      std::ranges::none_of(cluster_.keepers, is_running) && !budget_.spend(server).empty())
+    server.go_back(snapshot);
+  co_await sleep_for(cluster_.operator_thread, dice_.any_scale(1ms, 1s));
+  bring_keepers_back();
+}
+
+void Nemesis::bring_keepers_back() {
+  if (!std::exchange(keepers_are_away_, false)) return;
+  for (KeeperProcess& keeper : cluster_.keepers) keeper.start();
 }
 
 Task<> Nemesis::watch_for_whole() {

@@ -29,12 +29,16 @@ class Nemesis {
   void strike_now_and_then();
   void maybe_strike(uint32_t odds, Machine* actor);
   void strike(Machine* actor);
+  void strike_with(Fault fault, Machine* actor = nullptr);
   Undo inflict(Fault fault, Machine* actor);
   void undo(uint64_t strike);
 
   Undo crash_servers();
   Task<> restart_if_cleared(ServerProcess& server);
   Undo take_snapshot(ServerProcess& server);
+  void restore_without_keepers(ServerProcess& server);
+  Task<> snapshot_and_restore(ServerProcess& server);
+  void bring_keepers_back();
   Undo crash(Process& process);
   Undo pause(Machine& machine);
   Undo pause_keeper(KeeperProcess& keeper);
@@ -64,6 +68,7 @@ class Nemesis {
   FaultPlan plan_;
   uint64_t probe_salt_;
   bool stopped_ = false;
+  bool keepers_are_away_ = false;
   bool asks_to_stop_ = false;
   uint64_t strikes_ = 0;
   std::map<uint64_t, Undo> active_;

@@ -54,10 +54,21 @@ void ServerProcess::start_host() {
 
 void ServerProcess::go_back(const std::string& snapshot) {
   machine.world.trace(Detail::kEvents, "{} goes back to a snapshot", machine.name);
-  undone_lives_.insert(load<ProgressWord>(&region()[kProgressAt]).life);
+  const auto header = load<RegionHeader>(&region()[kRegionHeaderAt]);
+  undone_lives_[load<ProgressWord>(&region()[kProgressAt]).life] =
+      load<StampWord>(&snapshot[Directory(header.shards, header.view_bytes).stamp()]).lapses;
   machine.network.reset_connections(machine);
   start_host();  // What is on its way over those connections must not be applied either.
   snapshot.copy(region().data(), snapshot.size());
+}
+
+bool ServerProcess::is(const Member& member, const View& view) const {
+  if (incarnation() != member.incarnation) return false;
+  const auto undone = undone_lives_.find(member.life);
+  if (undone == undone_lives_.end()) return true;
+  const uint64_t lapses = load<StampWord>(&region_.get()[Directory(view.geometry()).stamp()]).lapses;
+  return load<ProgressWord>(&region_.get()[kProgressAt]).life == member.life && lapses != undone->second &&
+         load<EpochWord>(&region_.get()[Directory::signs(view.shard)]).lapses == lapses;
 }
 
 void ServerProcess::destroy() {

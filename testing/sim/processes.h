@@ -58,10 +58,8 @@ class ServerProcess final : public Process {
   std::string snapshot() { return std::string(bytes_in(region())); }
   // The machine keeps its incarnation. Connections that have been used since the snapshot cannot go on.
   void go_back(const std::string& snapshot);
-  // Whether it is running, and has what that member had.
-  bool is(const Member& member) const {
-    return incarnation() == member.incarnation && !undone_lives_.contains(member.life);
-  }
+  // Whether it is running, and has what that member of the shard had, or has been given that again.
+  bool is(const Member& member, const View& view) const;
 
   ServerSpec role;
 
@@ -76,7 +74,7 @@ class ServerProcess final : public Process {
 
   uint64_t region_bytes_;
   Zeros region_ = new_region();
-  std::set<uint64_t> undone_lives_;
+  std::map<uint64_t, uint64_t> undone_lives_;  // With the lapses that each went back to.
   size_t turn_bytes_;
   uint32_t interleave_odds_;
   std::optional<memserver::Server> server_;

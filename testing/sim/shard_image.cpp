@@ -9,7 +9,7 @@ ServerProcess* ShardImage::server(uint32_t member) const {
   const Member* found = view.member(member);
   if (found == nullptr) return nullptr;
   const auto process =
-      std::ranges::find_if(cluster_.servers, [&](const auto& each) { return each.is(*found); });
+      std::ranges::find_if(cluster_.servers, [&](const auto& each) { return each.is(*found, view); });
   return process != cluster_.servers.end() ? &*process : nullptr;
 }
 

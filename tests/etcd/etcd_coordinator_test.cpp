@@ -45,6 +45,17 @@ TEST_F(Etcd, CommitsOnlyOverTheExpectedValueAndKeepsBytes) {
   EXPECT_TRUE(loop.run(EtcdCoordinator(loop, config).list("")).value().empty());
 }
 
+TEST_F(Etcd, CompactsItsHistoryAndKeepsTheLatestValues) {
+  start(1);
+  ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k/old", "a"}}})));
+  ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k/new", "b"}}})));
+  const int64_t revision = list("k/new").at(0).revision;
+  EXPECT_TRUE(loop.run(etcd->compact(revision)));
+  EXPECT_FALSE(loop.run(etcd->compact(revision - 1)));
+  EXPECT_THAT(etcd->last_error(), HasSubstr("compacted"));
+  EXPECT_EQ(list("k/").size(), 2);
+}
+
 TEST_F(Etcd, MakesAllOfATransactionsChangesOrNone) {
   start(1);
   ASSERT_TRUE(loop.run(etcd->transact({.puts = {{"k/1", "a"}, {"k/10", "b"}, {"k/2", "c"}}})));

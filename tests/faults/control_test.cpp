@@ -22,7 +22,7 @@ TEST(Control, EveryKeeperIsDownForAWhile) {
 
   const std::string home = story.testbed.roles().home;
   story.kill_together(story.testbed.keepers());
-  story.load.advance(kOperationsInAWhile);
+  ASSERT_TRUE(rig::eventually([&] { return story.cluster.status()["shards"][0]["unvouched"] == true; }));
   story.cluster.kill(home);  // Nobody is there to see it.
   story.cluster.start("keeper-0");
   story.work();

@@ -42,12 +42,20 @@ TEST(Attendance, IsNotFooledByItsOwnSlowClock) {
   EXPECT_EQ(Reader{.own_error = -5000}.read(5000, 0), Belief::kNone);
 }
 
-TEST(Attendance, WaitsOnceForAKeeperThatHasGone) {
+TEST(Attendance, NeverStopsWaitingForAKeeper) {
   Reader reader;
-  EXPECT_EQ(reader.read(5000, 0), Belief::kNone);
-  EXPECT_EQ(reader.read(6900, 0), Belief::kNone);
-  EXPECT_EQ(reader.read(7100, 0), Belief::kAsOfThis);
-  EXPECT_EQ(reader.read(60'000, 0), Belief::kAsOfThis);
+  for (int64_t now = 5000; now < 60'000; now += 500) EXPECT_EQ(reader.read(now, 0), Belief::kNone);
+}
+
+TEST(Attendance, GoesOnWatchingUntilItLooksAwayOrItsConnectionChanges) {
+  for (const bool looks_away : {false, true}) {
+    Reader reader;
+    EXPECT_EQ(reader.read(1000, 0), Belief::kAsOfThis);
+    for (int64_t now = 2000; now <= 60'000; now += 1000) EXPECT_EQ(reader.read(now, 0), Belief::kWatched);
+    if (!looks_away) reader.attendance.lose_sight();
+    EXPECT_EQ(reader.read(looks_away ? 62'000 : 60'100, 0), Belief::kNone);
+    EXPECT_EQ(reader.read(62'100, 0), Belief::kNone);
+  }
 }
 
 TEST(Attendance, DoesNotCountTheTimeForWhichItWasIdleAsAWait) {

@@ -203,10 +203,14 @@ void Stage::give_up_what_is_lost() {
   await("the loss is settled", [&] { return view().losses_settled == number; });
 }
 
-void Stage::begin_to_drain_the_home() {
-  edit([leaving = copy_servers(ShardId{0}).at(0)](Spec& spec) {
-    for (ServerSpec& server : spec.servers) set_leaving(server, server.address == leaving);
+void Stage::drain(const ServerProcess& server) {
+  edit([&](Spec& spec) {
+    for (ServerSpec& each : spec.servers) set_leaving(each, each.address == server.role.address);
   });
+}
+
+void Stage::begin_to_drain_the_home() {
+  drain(home());
   await("a standby is added",
         [&] { return view().active && view().copies.size() > 2 && view().copies.back().complete; });
 }

@@ -78,6 +78,7 @@ class Stage : public Cluster {
   uint64_t accept_loss(Acceptance acceptance = {.no_backup = true});
   // The same, and waits until those keys are absent.
   void give_up_what_is_lost();
+  void drain(const ServerProcess& server);
   // Returns once the home's move waits its turn. Closed chunks are folded during that wait, so only a writer
   // that comes now and stays has records in the log when the move begins.
   void begin_to_drain_the_home();

@@ -65,6 +65,10 @@ std::vector<Story> command_stories();
 std::vector<Story> verdict_stories();
 // Servers, views and addresses that come back from the past.
 std::vector<Story> identity_stories();
+// Servers that go back, or only pause, while no keeper has them in view.
+std::vector<Story> lapse_stories();
+// It fails, for a known issue.
+Story open_lapse_story();
 // Keepers that watch the servers and each other, and share the shards.
 std::vector<Story> membership_stories();
 

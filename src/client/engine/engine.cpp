@@ -163,7 +163,7 @@ void Engine::park(Operation& operation, const std::shared_ptr<Route>& tried) {
   Shard* shard = cluster_.shard(operation.shard_number());
   if (operation.job().abandoned || (shard != nullptr && is_hopeless(*shard, operation.job())))
     return operation.end(operation.job().delay);
-  Lot& lot = lots_[operation.shard_number()];
+  Lot& lot = lots_[{operation.shard_number(), operation.use()}];
   // If any of them has yet to try the latest route, they all go on as soon as that is usable.
   if (lot.parked.empty() || shard == nullptr || tried != shard->latest_route()) lot.tried = tried;
   operation.unlink();
@@ -183,7 +183,8 @@ Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
       setbacks = std::max(setbacks, lot.parked.front().job().setbacks);
       co_await shard->await_retry(lot.tried.get(), setbacks);
       if (lot.parked.empty()) break;
-      if (!shard->view().stranded && !shard->route(lot.parked.front().job().begin)) continue;
+      Operation& first = lot.parked.front();
+      if (!shard->view().stranded && !shard->route(first.job().begin, first.use())) continue;
     }
     releasing_.swap(lot.parked);
     release([&](Operation& operation) {
@@ -252,6 +253,7 @@ void Engine::watch() {
     const auto expire_all = [&](List<Operation>& operations, bool idle) {
       for (auto next = operations.begin(); next != operations.end();) {
         Operation& operation = *next++;
+        if (idle) operation.note_wait();
         const Time deadline = operation.expire(now);
         next_deadline_ = std::min(next_deadline_, deadline);
         // One that waits for replies ends when they have come.

@@ -86,8 +86,8 @@ class Engine {
   List<Operation> fresh_;
   List<Operation> running_;
   List<Operation> awaiting_memory_;
-  List<Operation> releasing_;    // On their way from one of the other lists to `running_`.
-  std::map<ShardId, Lot> lots_;  // By shard.
+  List<Operation> releasing_;                    // On their way from one of the other lists to `running_`.
+  std::map<std::pair<ShardId, Use>, Lot> lots_;  // Gets may go on while writes wait for a keeper.
   size_t operations_ = 0;
   uint64_t added_ = 0;
   bool line_is_mixed_ = false;  // `awaiting_memory_` is not in the order in which the gets were added.

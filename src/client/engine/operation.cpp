@@ -9,13 +9,19 @@ void Operation::resume() {
   if (job_.abandoned) return end(job_.delay);
   if (shard_ == nullptr) shard_ = cluster_.shard(shard_number_);
   if (shard_ == nullptr) return engine_.park(*this, nullptr);
-  const std::shared_ptr<Route>& route = shard_->route(job_.begin);
+  const std::shared_ptr<Route>& route = shard_->route(job_.begin, use_);
   if (!route) return retry();
+  if (job_.delay.kind == kNoKeeper.kind) job_.delay = kNoAnswer;
   if (route != route_) route_ = route;
   if (job_.needs_time && !cluster_.time().is_known(job_.begin.time))
     return detour_then(await_time(), &Operation::resume);
   job_.needs_time = false;
   look_up();
+}
+
+void Operation::note_wait() {
+  if (job_.delay.kind == kNoAnswer.kind && shard_ != nullptr && shard_->lacks_a_keeper())
+    job_.delay = kNoKeeper;
 }
 
 void Operation::retry() { engine_.park(*this, route_); }

@@ -20,8 +20,8 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
   Round round_{*this};
 
  public:
-  Operation(Engine& engine, Cluster& cluster, ShardId shard)
-      : engine_(engine), cluster_(cluster), shard_number_(shard) {}
+  Operation(Engine& engine, Cluster& cluster, ShardId shard, Use use = Use::kRead)
+      : engine_(engine), cluster_(cluster), shard_number_(shard), use_(use) {}
   Operation(const Operation&) = delete;
   virtual ~Operation() = default;
 
@@ -29,6 +29,8 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
   virtual void set_begin(Moment begin) { job_.begin = begin; }
   // Starts afresh from the shard's latest route, or waits for one.
   void resume();
+  // For one that waits for a route: keeps the reason that its deadline would give up to date.
+  void note_wait();
   // Ends the requests whose deadline has passed, and returns the next deadline.
   virtual Time expire(Time now) = 0;
   // Gives every remaining request its result, and destroys the operation. Any cause but TESSERA_OK replaces
@@ -45,6 +47,7 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
   Turn& turn() { return turn_; }
   const Turn& turn() const { return turn_; }
   ShardId shard_number() const { return shard_number_; }
+  Use use() const { return use_; }
 
  protected:
   using Trust = Shard::Trust;
@@ -138,6 +141,7 @@ class Operation : protected RoundListener, public ListHook, public Pooled {
   Signs signs_;
   Turn turn_;
   ShardId shard_number_;
+  Use use_;
   bool needs_epoch_ = false;
 };
 

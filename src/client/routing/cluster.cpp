@@ -129,11 +129,9 @@ Task<std::set<std::string>> Cluster::ask_everyone() {
 }
 
 void Cluster::look_everywhere() {
-  if (env_.now() < search_.began + kWaitForAKeeper) return;
+  if (env_.now() < next_search_) return;
   TESSERA_PROBE("every server asked for views");
-  // The servers that the last search still waits for have had their time.
-  searched_at_ = search_.began;
-  search_ = {env_.now(), {roster_.addresses().begin(), roster_.addresses().end()}};
+  next_search_ = env_.now() + kViewLease;
   for (const std::string& address : roster_.addresses()) start_asking(address);
 }
 
@@ -305,7 +303,6 @@ Task<> Cluster::ask(std::string address) {
   }
   if (peer == stranger) peer->hang_up();
   asking_.erase(address);
-  if (search_.awaited.erase(address) != 0 && search_.awaited.empty()) searched_at_ = search_.began;
   answered_.notify();
 }
 
@@ -349,15 +346,6 @@ void Cluster::leave() {
     if (shard) shard->log().leave();
   }
   flush_links();
-}
-
-bool Cluster::hurry_progress() {
-  bool busy = false;
-  for (const auto& shard : shards_) {
-    if (shard && shard->latest_route() && shard->latest_route()->servers->hurry()) busy = true;
-  }
-  if (busy) flush_links();
-  return busy && !TESSERA_MUTANT(no_last_raise);
 }
 
 void Cluster::flush_links() {

@@ -25,8 +25,6 @@ class Cluster {
   // The same in the background, unless it was done lately. Servers that no keeper visits may have been given
   // up, and only their successors know.
   void look_everywhere();
-  // When the latest such search began that has ended.
-  Time searched_at() const { return searched_at_; }
   // Asks one of the shard's servers, in the background and not too often. Returns when it may ask next.
   Time look_for_views(const Shard& troubled, const std::string* informant = nullptr);
   // Call this every 25 ms or so while requests are in flight. If a server has owed a reply for a while, it
@@ -59,8 +57,6 @@ class Cluster {
   Task<> await_missing_shard();
   // Valid once open() has succeeded.
   const Geometry& geometry() const { return geometry_; }
-  // See ReplicaSet::hurry().
-  bool hurry_progress();
   void leave();
 
   Env& env() { return env_; }
@@ -138,11 +134,7 @@ class Cluster {
   Roster roster_{env_, settings_.servers, settings_.reread_servers};
   std::map<uint32_t, Lookout> lookouts_;  // By group.
   Lookout for_missing_shards_;
-  struct Search {
-    Time began = Time::min();
-    std::set<std::string> awaited;
-  } search_;
-  Time searched_at_ = Time::min();
+  Time next_search_ = Time::min();
   Duration last_answer_took_{0};
   std::set<std::string> asking_;
   std::set<std::string> answering_;

@@ -1,8 +1,15 @@
 #include "client/routing/epoch_poll.h"
 
+#include "base/check.h"
 #include "client/routing/cluster.h"
 
 namespace tessera {
+namespace {
+
+// A whole fleet may be waiting for the next stamp.
+constexpr Duration kWhileUnstamped = 20ms;
+
+}  // namespace
 
 EpochPoll::EpochPoll(Cluster& cluster, std::shared_ptr<Peer> peer, uint64_t life, bool of_voter)
     : cluster_(cluster),
@@ -12,6 +19,7 @@ EpochPoll::EpochPoll(Cluster& cluster, std::shared_ptr<Peer> peer, uint64_t life
       of_voter_(of_voter) {}
 
 void EpochPoll::ask(Moment begin, Duration lease, Duration patience) {
+  if (lacks_a_keeper_ && lease > 0ns && cluster_.env().now() < answered_.time + kWhileUnstamped) return;
   if (!is_asking(begin, lease)) return cluster_.spawn(read(shared_from_this(), patience));
   if (patience == Duration::zero()) peer_->current()->flush();
 }
@@ -31,20 +39,13 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   if (self->of_voter_) reading.send(env, round, link, directory);
   round.read(link, kProgressAt, mutable_bytes_of(progress));
   round.read(link, Directory::signs(ShardId{0}), mutable_bytes_in(signs));
-  std::vector<WitnessTable> witnesses(self->of_voter_ ? 1 : 0);
-  if (self->of_voter_) round.read(link, directory.witness(0), mutable_bytes_in(witnesses));
   const bool answered = co_await round;
   if (answered && corrected(progress).life == self->life_ && sent.order > self->answered_.order) {
-    using Belief = Attendance::Belief;
-    const Moment last = std::exchange(self->answered_, sent);
-    const Belief belief = self->of_voter_
-                              ? self->attendance_.judge(reading, env.now(), self->cluster_.searched_at())
-                              : Belief::kAsOfThis;
-    if (self->attendance_.waited(env.now()) > kWaitForAKeeper / 2) self->cluster_.look_everywhere();
-    if (belief != Belief::kNone) {
-      self->sent_ = belief == Belief::kAsOfThis ? sent : last;
+    const Moment counts_as_of = self->of_voter_ ? self->judge(reading, held, sent) : sent;
+    self->answered_ = sent;
+    if (counts_as_of.order != 0) {
+      self->sent_ = counts_as_of;
       self->signs_ = std::move(signs);
-      if (self->of_voter_) self->witnesses_ = witnesses.front();
       self->cluster_.heard().notify();
     }
   }
@@ -52,34 +53,19 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   self->cluster_.polled().notify();
 }
 
-// A CAS that fails usually shows that another client has stored a later word. If not, the table is read
-// again.
-Task<> EpochPoll::tell(std::vector<WitnessWord> words, WitnessedServers members) {
-  constexpr int kMostTries = 3;
-  const std::shared_ptr<Link> link = peer_->shared_link();
-  const Directory directory(cluster_.geometry());
-  const auto is_known = [this](WitnessWord word) { return witnesses_.count_of(word.server) >= word.count; };
-  for (int tries = 0; tries < kMostTries && !std::ranges::all_of(words, is_known); ++tries) {
-    const WitnessTable expected = witnesses_;
-    WitnessTable wanted = expected;
-    WitnessTable found = expected;
-    WitnessTable afterwards;
-    Round round(kRenewalPatience);
-    for (const WitnessWord word : words) {
-      const std::optional<uint32_t> place = wanted.place_for(word, members);
-      if (!place) continue;
-      wanted.words[*place] = with_word_check(as_word(word));
-      round.cas(*link, directory.witness(*place), expected.words[*place], wanted.words[*place],
-                found.words[*place]);
-    }
-    if (tries > 0) round.read(*link, directory.witness(0), mutable_bytes_of(afterwards));
-    if (!co_await round) co_return;
-    for (uint32_t place = 0; place < kWitnessWords; ++place) {
-      if (wanted.words[place] == expected.words[place]) continue;
-      witnesses_.words[place] = (found.words[place] == expected.words[place] ? wanted : found).words[place];
-    }
-    if (tries > 0) witnesses_ = afterwards;
-  }
+Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent) {
+  using Belief = Attendance::Belief;
+  if (std::exchange(answered_on_, link).lock() != link && !TESSERA_MUTANT(watch_outlives_connection))
+    attendance_.lose_sight();
+  const Belief belief = attendance_.judge(reading, cluster_.env().now());
+  lacks_a_keeper_ = belief == Belief::kNone || belief == Belief::kWatched;
+  if (lacks_a_keeper_ && !covers(stamped_, sent, kViewLease)) cluster_.look_everywhere();
+  if (belief == Belief::kNone) return {};
+  believed_on_ = link;
+  lapses_ = reading.decoded().lapses;
+  const Moment as_of = belief == Belief::kAsOfTheLast ? answered_ : sent;
+  if (!lacks_a_keeper_ || TESSERA_MUTANT(writes_without_keeper)) stamped_ = as_of;
+  return as_of;
 }
 
 }  // namespace tessera

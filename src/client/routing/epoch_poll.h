@@ -3,9 +3,9 @@
 
 #include "client/routing/moment.h"
 #include "format/directory.h"
+#include "format/view.h"
 #include "remote/attendance.h"
 #include "remote/peers.h"
-#include "remote/progress.h"
 
 namespace tessera {
 
@@ -15,9 +15,12 @@ constexpr Duration kRenewAfter = Duration(kViewLease) / 2;
 // How long a READ that is not yet urgent waits for a message to ride on: two of a game's ticks.
 constexpr Duration kRenewalPatience = 110ms;
 
+// What a request wants of a shard. While no keeper stamps the servers, only reading can go on.
+enum class Use : uint8_t { kRead, kWrite };
+
 class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
  public:
-  // The poll of a voter also reads the server's witness words, and counts only if its stamp allows.
+  // The poll of a voter also reads the server's stamp, and counts only if that allows.
   EpochPoll(Cluster& cluster, std::shared_ptr<Peer> peer, uint64_t life, bool of_voter);
 
   // Sends the READ, unless one is under way that will serve a request that began at `begin` for `lease`.
@@ -25,27 +28,34 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   bool is_asking(Moment begin, Duration lease) const { return covers(asking_, begin, lease); }
 
   // When the latest READ that counts was sent.
-  Moment sent() const { return sent_; }
+  Moment sent(Use use = Use::kRead) const { return use == Use::kRead ? sent_ : stamped_; }
+  // Whether that READ was made on this connection.
+  bool was_on(const Link& link) const { return believed_on_.lock().get() == &link; }
+  uint16_t lapses() const { return lapses_; }
+  // Whether the last answer showed an old stamp.
+  bool lacks_a_keeper() const { return lacks_a_keeper_; }
   const Signs& signs(ShardId shard) const { return signs_[shard]; }
   bool is_connected() const { return peer_->current() != nullptr && peer_->current()->open(); }
   const std::string& address() const { return peer_->address(); }
 
-  const WitnessTable& witnesses() const { return witnesses_; }
-  // Stores the words on the server, unless it has higher ones.
-  Task<> tell(std::vector<WitnessWord> words, WitnessedServers members);
-
  private:
   static Task<> read(std::shared_ptr<EpochPoll> self, Duration patience);
+  // Returns as of when the answer to the READ that was sent at `sent` counts, if at all.
+  Moment judge(const Attendance::Reading& reading, const std::shared_ptr<Link>& link, Moment sent);
 
   Cluster& cluster_;
   std::shared_ptr<Peer> peer_;
   uint64_t life_;
   Moment sent_;
+  Moment stamped_;
   Moment asking_;
   Moment answered_;  // When the latest READ that was answered was sent.
   std::vector<Signs> signs_;
   bool of_voter_;
-  WitnessTable witnesses_;
+  std::weak_ptr<Link> answered_on_;
+  std::weak_ptr<Link> believed_on_;
+  uint16_t lapses_ = 0;
+  bool lacks_a_keeper_ = false;
   Attendance attendance_;
 };
 

@@ -6,10 +6,6 @@
 namespace tessera {
 namespace {
 
-// A client that has not written for this long may be about to exit, so its next raise waits for no ride.
-constexpr Duration kLongUnwritten = 2s;
-constexpr Duration kBetweenTellingVoters = 1s;
-
 bool is_same(const ReplicaSet::Server& server, const Member& member) {
   return server.incarnation == member.incarnation && server.progress.life == member.life &&
          server.dialer->address() == member.address;
@@ -19,7 +15,6 @@ bool is_same(const ReplicaSet::Server& server, const Member& member) {
 
 ReplicaSet::ReplicaSet(Cluster& cluster, const View& view)
     : cluster_(cluster),
-      hurried_(cluster.env()),
       leftovers_timer_(cluster.env(), [this] { cluster_.spawn(swap_leftovers(shared_from_this())); }) {
   for (const Copy& copy : view.copies) {
     const Member& member = *view.member(copy.member);
@@ -29,6 +24,7 @@ ReplicaSet::ReplicaSet(Cluster& cluster, const View& view)
     servers_.push_back({.incarnation = member.incarnation,
                         .progress = {.life = member.life},
                         .dialer = cluster.peers().hold(member.address, member.incarnation),
+                        .stamps = cluster.poll_of(member),
                         .vetted = vetted,
                         .epochs = std::make_shared<EpochPoll>(cluster, vetted, member.life, false)});
   }
@@ -52,50 +48,34 @@ const ReplicaSet::Server& ReplicaSet::server(const Member& member) const {
   return *found;
 }
 
-void ReplicaSet::follow(const View& view) {
-  members_ = members_to_witness(view);
-  std::vector<std::shared_ptr<EpochPoll>> voters;
-  for (const Voter& voter : view.voters) {
-    if (view.is_up(voter.member) && std::ranges::count(view.copies, voter.member, &Copy::member) == 0 &&
-        !TESSERA_MUTANT(only_copies_witness))
-      voters.push_back(cluster_.poll_of(*view.member(voter.member)));
-  }
-  voters_ = std::move(voters);
-}
-
 bool ReplicaSet::is_refused() const {
   return std::ranges::any_of(servers_, [](const Server& server) {
     return server.dialer->current() != nullptr && server.dialer->current()->fault() == Link::Fault::kRefused;
   });
 }
 
-Moment ReplicaSet::compared() const {
-  const auto is_broken = [](const Server& server) { return server.vetted->current()->failed(); };
-  return std::ranges::any_of(servers_, is_broken) ? Moment{} : compared_;
+bool ReplicaSet::is_vetted() const {
+  return std::ranges::none_of(servers_,
+                              [](const Server& server) { return server.vetted->current()->failed(); });
 }
 
-uint64_t ReplicaSet::witnessed(const Server& server) const {
-  uint64_t count = server.progress.count;
-  for (const auto& voter : voters_)
-    count = std::max(count, voter->witnesses().count_of(server.incarnation + server.progress.life));
-  return count;
+Moment ReplicaSet::stamped(Use use) const {
+  Moment stamped{.order = ~uint64_t{0}};
+  for (const Server& server : servers_) stamped = earlier(stamped, server.stamps->sent(use));
+  return stamped;
 }
 
-bool ReplicaSet::is_contested() const {
-  return std::ranges::any_of(servers_,
-                             [&](const Server& server) { return witnessed(server) > server.progress.count; });
+void ReplicaSet::read_stamps(Use use, Moment begin, Duration age, Duration patience) {
+  for (const Server& server : servers_) {
+    if (!covers(server.stamps->sent(use), begin, age)) server.stamps->ask(begin, age, patience);
+  }
 }
 
-ProgressCheck ReplicaSet::new_check() {
-  std::vector<ProgressCheck::Server> servers;
-  servers.reserve(servers_.size());
-  for (const Server& server : servers_)
-    servers.push_back(
-        {server.dialer->shared_link(), {.life = server.progress.life, .count = witnessed(server)}});
-  return {Directory(cluster_.geometry()), std::move(servers)};
+bool ReplicaSet::lacks_a_keeper() const {
+  return std::ranges::any_of(servers_, [](const Server& server) { return server.stamps->lacks_a_keeper(); });
 }
 
-bool ReplicaSet::accept(const ProgressCheck& check, Moment began) {
+void ReplicaSet::accept(const ProgressCheck& check) {
   bool passed = true;
   for (size_t i = 0; i < servers_.size(); ++i) {
     const ProgressCheck::Server& seen = check.servers()[i];
@@ -103,33 +83,36 @@ bool ReplicaSet::accept(const ProgressCheck& check, Moment began) {
         seen.finding == ProgressCheck::Finding::kCurrent && seen.progress.life == servers_[i].progress.life;
     // A connection that has lain idle since the snapshot can outlive the restore.
     if (!good && seen.link.get() == servers_[i].vetted->current()) seen.link->close();
-    passed = passed && good && !seen.link->failed();
+    passed = passed && good && !seen.link->failed() &&
+             (servers_[i].stamps->was_on(*seen.link) || TESSERA_MUTANT(stamp_of_another_connection));
   }
-  if (!passed) return false;
+  if (!passed) return;
   for (size_t i = 0; i < servers_.size(); ++i) {
     servers_[i].vetted->use(check.servers()[i].link);
     servers_[i].progress = check.servers()[i].progress;
   }
-  compared_ = began;
   cluster_.heard().notify();
-  return true;
 }
 
-void ReplicaSet::compare(Duration patience) {
-  if (!comparing_) return cluster_.spawn(run_comparison(shared_from_this(), patience));
-  if (patience != Duration::zero()) return;
-  for (const Server& server : servers_) server.dialer->current()->flush();
+void ReplicaSet::compare() {
+  if (!comparing_ && !is_vetted()) cluster_.spawn(run_comparison(shared_from_this()));
 }
 
-Task<> ReplicaSet::run_comparison(std::shared_ptr<ReplicaSet> self, Duration patience) {
-  ProgressCheck check = self->new_check();
-  if (std::ranges::any_of(check.servers(), [](const auto& server) { return server.link->failed(); }))
-    co_return;
+Task<> ReplicaSet::run_comparison(std::shared_ptr<ReplicaSet> self) {
   const Moment began = self->cluster_.moment();
+  std::vector<ProgressCheck::Server> servers;
+  for (const Server& server : self->servers_) {
+    const std::shared_ptr<Link> link = server.dialer->shared_link();
+    if (link->failed()) co_return;
+    // The answer comes ahead of the comparison's.
+    if (!server.stamps->was_on(*link)) server.stamps->ask(began, {}, {});
+    servers.push_back({link, server.progress});
+  }
+  ProgressCheck check(Directory(self->cluster_.geometry()), std::move(servers));
   self->comparing_ = true;
-  co_await check.compare(patience);
+  co_await check.compare();
   self->comparing_ = false;
-  self->accept(check, began);
+  self->accept(check);
 }
 
 void ReplicaSet::swap_after_cut(const Link& failed, RegionOffset address, Word expected, Word desired) {
@@ -156,56 +139,6 @@ Task<> ReplicaSet::swap_leftovers(std::shared_ptr<ReplicaSet> self) {
     }
   }
   co_await round;
-}
-
-void ReplicaSet::note_write() {
-  written_ = true;
-  if (!raising_) cluster_.spawn(keep_raising(shared_from_this()));
-}
-
-// Every write is followed by a raise, so a snapshot from before the write has a lower count than its
-// witnesses.
-Task<> ReplicaSet::keep_raising(std::shared_ptr<ReplicaSet> self) {
-  Env& env = self->cluster_.env();
-  self->raising_ = true;
-  while (std::exchange(self->written_, false) && self->compared().order != 0) {
-    const Moment began = self->cluster_.moment();
-    const bool urgent = !self->raised_at_ || began.time - *self->raised_at_ > kLongUnwritten;
-    const Duration patience = urgent ? Duration::zero() : kRenewalPatience;
-    self->raised_at_ = began.time;
-    ProgressCheck check = self->new_check();
-    co_await check.compare(patience);
-    if (self->accept(check, began)) {
-      co_await check.advance(self->members_, patience);
-      self->untold_.clear();
-      for (size_t i = 0; i < self->servers_.size(); ++i) self->untold_.push_back(check.witness_of(i));
-      if (!self->telling_) self->cluster_.spawn(keep_telling(self));
-    }
-    co_await self->hurried_.wait_at_most(std::max<Duration>(began.time + kProgressInterval - env.now(), 0ns));
-  }
-  self->raising_ = false;
-}
-
-// Nothing here waits for a voter, which may be silent.
-Task<> ReplicaSet::keep_telling(std::shared_ptr<ReplicaSet> self) {
-  self->telling_ = true;
-  while (!self->untold_.empty()) {
-    for (const auto& voter : self->voters_) self->cluster_.spawn(tell(self, voter));
-    self->untold_.clear();
-    co_await self->hurried_.wait_at_most(kBetweenTellingVoters);
-  }
-  self->telling_ = false;
-}
-
-Task<> ReplicaSet::tell(std::shared_ptr<ReplicaSet> self, std::shared_ptr<EpochPoll> voter) {
-  ++self->tells_in_flight_;
-  co_await voter->tell(self->untold_, self->members_);
-  --self->tells_in_flight_;
-}
-
-bool ReplicaSet::hurry() {
-  hurried_.notify();
-  return raising_ || telling_ || tells_in_flight_ > 0;
 }
 
 }  // namespace tessera

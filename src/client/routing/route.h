@@ -10,6 +10,7 @@ namespace tessera {
 struct Replica {
   Peer* peer;  // It never dials: see ReplicaSet.
   EpochPoll* epochs;
+  EpochPoll* stamps;
   Copy copy;
   Word mask;
 };
@@ -24,7 +25,7 @@ struct Route {
         servers(std::move(its_servers)) {
     for (const Copy& copy : view.copies) {
       const ReplicaSet::Server& server = servers->server(*view.member(copy.member));
-      replicas.push_back({server.vetted.get(), server.epochs.get(), copy, copy.mask()});
+      replicas.push_back({server.vetted.get(), server.epochs.get(), server.stamps.get(), copy, copy.mask()});
     }
   }
 

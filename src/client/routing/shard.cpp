@@ -52,24 +52,19 @@ void Shard::adopt(View view) {
   if (!usable || !route_ || route_->epoch != view_.epoch || !route_->servers->suits(view_)) {
     log_.leave_chunks();
     route_ = usable ? std::make_shared<Route>(view_, cluster_.replica_set_of(view_)) : nullptr;
-    check_at_ = Time::min();
+    check_at_.fill(Time::min());
   }
-  if (route_) route_->servers->follow(view_);
   view_changed_.notify();
   cluster_.heard().notify();
 }
 
-const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
+const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   // A destructor would need a guard, which a forked child could inherit as held.
   [[clang::no_destroy]] static constinit const std::shared_ptr<Route> kNone;
   if (!route_) return route_;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
-  const Moment compared = route_->servers->compared();
-  // A roll call counts once the servers have shown that they are as far on as its voters know them to be.
-  const bool contested = agreed.order > uncontested_.order && route_->servers->is_contested();
-  if (!contested) uncontested_ = agreed;
-  const Moment checked = earlier(uncontested_, compared);
-  in_check_ = !covers(checked, begin, kViewLease);
+  const Moment checked = earlier(agreed, route_->servers->stamped(use));
+  in_check_ = !covers(checked, begin, kViewLease) || !route_->servers->is_vetted();
 
   // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
   const Duration patience = in_check_ ? Duration::zero() : kRenewalPatience;
@@ -77,9 +72,13 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin) {
     roll_call_.ask(begin, kRenewAfter, patience);
     follow_voters();
   }
-  if (contested || !covers(compared, begin, kRenewAfter)) route_->servers->compare(patience);
+  route_->servers->read_stamps(use, begin, kRenewAfter, patience);
+  // Without stamps no comparison can pass.
+  if (!lacks_a_keeper() || covers(route_->servers->stamped(Use::kRead), begin, kViewLease))
+    route_->servers->compare();
   if (in_check_) return kNone;
-  check_at_ = std::clamp(begin.time + kBetweenChecks, checked.time + kRenewAfter, checked.time + kViewLease);
+  check_at_[static_cast<size_t>(use)] =
+      std::clamp(begin.time + kBetweenChecks, checked.time + kRenewAfter, checked.time + kViewLease);
   return route_;
 }
 
@@ -90,7 +89,7 @@ void Shard::follow_voters() {
 Task<> Shard::call_the_roll(Time deadline) {
   const Moment begin = cluster_.moment();
   roll_call_.ask(begin, kViewLease, {});
-  if (route_) route_->servers->compare({});
+  if (route_) route_->servers->compare();
   const auto awaits_voters = [&] {
     return !covers(roll_call_.agreed(), begin, kViewLease) && roll_call_.is_asking(begin, kViewLease);
   };
@@ -127,7 +126,7 @@ Signal::Wait Shard::await_view(Duration limit) {
 }
 
 Task<> Shard::await_retry(const Route* tried, uint32_t& setbacks) {
-  if (route_ && route_->servers->compared().order == 0) check_at_ = Time::min();
+  if (route_ && !route_->servers->is_vetted()) check_at_.fill(Time::min());
   if (route_ && in_check_ && !needs_new_view()) {
     // A check usually takes one round trip. One that takes longer may be asking servers that have gone.
     if (setbacks++ > 2) cluster_.look_for_views(*this);
@@ -148,10 +147,18 @@ bool Shard::shows_epoch(const Route& route, const Signs& signs) {
   return signs.epoch.epoch == route.epoch;
 }
 
+// After a lapse, a keeper stamps the server first, and has the shard replay its logs later.
+bool Shard::is_settled(const Replica& replica, const Signs& signs) {
+  if (signs.epoch.lapses == replica.stamps->lapses() || TESSERA_MUTANT(unsettled_copy_serves)) return true;
+  TESSERA_PROBE("copy awaits a replay");
+  replica.stamps->ask(cluster_.moment(), {}, {});
+  return false;
+}
+
 bool Shard::home_shows_epoch(const Route& route, const Signs& signs) {
   if (!shows_epoch(route, signs)) return TESSERA_MUTANT(no_get_home_epoch) && signs.epoch.epoch != 0;
   full_ = signs.epoch.full != 0;
-  return true;
+  return is_settled(route.home(), signs);
 }
 
 void Shard::call_keeper(const Route& route, Call call, uint32_t argument) {
@@ -161,11 +168,15 @@ void Shard::call_keeper(const Route& route, Call call, uint32_t argument) {
   home.flush();
 }
 
+bool Shard::vouches(const Route& route, const Replica& standby) {
+  const Signs& signs = standby.epochs->signs(view_.shard);
+  return shows_epoch(route, signs) && is_settled(standby, signs);
+}
+
 bool Shard::confirmed_by_polls(const Route& route, Moment begin, Trust trust) {
   Moment shown{.order = ~uint64_t{0}};
   for (const Replica& standby : route.standbys()) {
-    const bool shows = shows_epoch(route, standby.epochs->signs(view_.shard));
-    shown = earlier(shown, shows ? standby.epochs->sent() : Moment{});
+    shown = earlier(shown, vouches(route, standby) ? standby.epochs->sent() : Moment{});
   }
   if (shown.order > route.confirmed.order) route.confirmed = shown;
   return covers(route.confirmed, begin, lease(trust)) || TESSERA_MUTANT(no_get_standby_epoch);
@@ -175,7 +186,7 @@ void Shard::start_confirming(const std::shared_ptr<Route>& route, Moment begin, 
   if (confirmed(*route, begin, trust)) return;
   for (const Replica& standby : route->standbys()) {
     const EpochPoll& poll = *standby.epochs;
-    if (!covers(poll.sent(), begin, lease(trust)) || !shows_epoch(*route, poll.signs(view_.shard)))
+    if (!covers(poll.sent(), begin, lease(trust)) || !vouches(*route, standby))
       standby.epochs->ask(begin, lease(trust), {});
   }
 }
@@ -192,7 +203,6 @@ Task<bool> Shard::confirm(std::shared_ptr<Route> route, Moment begin, Trust trus
 
 void Shard::note_logged(const Route& route, Moment sent) {
   if (sent.order > route.confirmed.order) route.confirmed = sent;
-  note_write(route);
 }
 
 const Segment* Shard::segment(uint32_t id) const {

@@ -30,9 +30,11 @@ class Shard final : SegmentReader::Members {
   // The route for a request that began at `begin`. It is null while the shard is recovering, or while the
   // client checks that the view has not been given up and that no copy has gone back in time. Wait with
   // await_retry() then.
-  const std::shared_ptr<Route>& route(Moment begin) {
-    return begin.time < check_at_ ? route_ : check_route(begin);
+  const std::shared_ptr<Route>& route(Moment begin, Use use) {
+    return begin.time < check_at_[static_cast<size_t>(use)] ? route_ : check_route(begin, use);
   }
+  // Whether requests wait because no keeper stamps the servers with its copies.
+  bool lacks_a_keeper() const { return route_ && route_->servers->lacks_a_keeper(); }
   // Only for telling whether a route is still the latest. No request may start on it.
   const std::shared_ptr<Route>& latest_route() const { return route_; }
   // Waits until most of the shard's voters have answered, or until no more will.
@@ -63,8 +65,6 @@ class Shard final : SegmentReader::Members {
   // Renews the lease if need be, for all shards that have the same servers.
   void start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust);
   Task<bool> confirm(std::shared_ptr<Route> route, Moment begin, Trust trust);
-  // Call it when a write is about to start on the route.
-  static void note_write(const Route& route) { route.servers->note_write(); }
   // Call it when every standby has shown the epoch behind a record that was sent at `sent`.
   static void note_logged(const Route& route, Moment sent);
 
@@ -103,8 +103,10 @@ class Shard final : SegmentReader::Members {
   void keep_looking();
   // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
   Signal::Wait await_view(Duration limit);
-  const std::shared_ptr<Route>& check_route(Moment begin);
+  const std::shared_ptr<Route>& check_route(Moment begin, Use use);
+  bool is_settled(const Replica& replica, const Signs& signs);
   Duration lease(Trust trust) const { return trust == Trust::kLease ? geometry_.lease_ms * 1ms : 0ms; }
+  bool vouches(const Route& route, const Replica& standby);
   bool confirmed_by_polls(const Route& route, Moment begin, Trust trust);
   Task<> refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count);
 
@@ -121,10 +123,10 @@ class Shard final : SegmentReader::Members {
   std::map<uint32_t, Dropped> dropped_;  // By member.
   std::shared_ptr<Route> route_;
   RollCall roll_call_;
-  Moment uncontested_;
-  Time check_at_ = Time::min();  // A request that began before this may use the route without a check.
-  bool in_check_ = false;        // The last request that asked for the route must wait for a check.
-  Word last_checked_;            // The last epoch word that passed its check.
+  // For each use, a request that began before this may take the route without a check.
+  std::array<Time, 2> check_at_{Time::min(), Time::min()};
+  bool in_check_ = false;  // The last request that asked for the route must wait for a check.
+  Word last_checked_;      // The last epoch word that passed its check.
   uint64_t heard_revision_ = 0;
   bool full_ = false;
   Priorities priorities_;

@@ -59,7 +59,7 @@ struct Publication {
 // The part of a write's state machine that logs and publishes.
 class Commit : public Operation {
  protected:
-  using Operation::Operation;
+  Commit(Engine& engine, Cluster& cluster, ShardId shard) : Operation(engine, cluster, shard, Use::kWrite) {}
 
   // `base` is the word that granted the record's number, and the log must have room for the record. A number
   // that was held, and not claimed, may be long out of date: `look_first` then reads the slot beside the log

@@ -21,7 +21,6 @@ void Write::look_up() {
     ticket_.emplace(shard_->log(), job_);
   }
   race_if_late();
-  Shard::note_write(*route_);
   shard_->log().prepare();
   if (awaits_abandoned_record()) return;
   if (logged_ && logged_->index_epoch != route_->index_epoch) return follow_rehash();

@@ -50,7 +50,7 @@ void Write::prefetch_more() const {
 
 void Write::see(SlotAt seen) {
   seen_ = seen;
-  if (job_.abandoned || route_ != shard_->route(job_.begin)) return resume();
+  if (job_.abandoned || route_ != shard_->route(job_.begin, Use::kWrite)) return resume();
   if (!seen_.slot.intact()) return damaged(seen_.index);
   // A put that may have been applied looks for its own version first.
   saw_newer_put() && (!is_in_doubt() || TESSERA_MUTANT(ow_by_itself)) ? check_overwritten() : decide();

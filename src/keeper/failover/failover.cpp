@@ -58,12 +58,14 @@ class Failover {
       if (next.level() >= 4 && !TESSERA_MUTANT(replay_leaves_ids))
         next.replayed_ids.note(found_.first_id_end_s, owner_.cluster_ms());
     }
+    settle_lapses(owner_, change_.lapses);
     co_return co_await activate(std::move(next));
   }
 
   bool lost_permit() const { return fence_result_ == CommitResult::kLostPermit; }
   // How many milliseconds each step took, for the keeper's log.
   const std::string& timings() const { return timings_; }
+  bool follows_a_lapse() const { return !change_.lapses.empty(); }
   Time paused_at() const { return paused_at_; }
   size_t records_replayed() const { return found_.slots.size(); }
   // The view that the fence committed, which still has the old copies.
@@ -74,7 +76,10 @@ class Failover {
   // A retired copy that becomes the home brings only its index. Its log and its tables are out of date.
   bool revives() const { return !is_among(fenced_.copies, home()); }
   const Copy& log_holder() const { return revives() ? change_.standbys.front() : home(); }
-  bool replays() const { return fenced_.must_replay || home().salt != fenced_.copies.front().salt; }
+  bool replays() const {
+    return fenced_.must_replay || home().salt != fenced_.copies.front().salt ||
+           (!change_.lapses.empty() && !TESSERA_MUTANT(no_replay_after_lapse));
+  }
   // A home that has not seen the fence answers gets for as long as a client's lease lasts.
   bool old_home_may_serve() const {
     return fenced_.must_replay || !fenced_.is_up(fenced_.copies.front().member);
@@ -163,6 +168,9 @@ class Failover {
     for (size_t i = 0; i < fenced_.copies.size() && replays(); ++i) {
       if ((sealed_ >> i & 1) != 0 && fenced_.copies[i].salt != log_holder().salt)
         spare_logs.push_back(fenced_.copies[i]);
+    }
+    for (const Copy& other : change_.lapses.empty() ? std::span<Copy>() : std::span(spare_logs)) {
+      if (!co_await take_missing_chunks(owner_, log_holder(), table_, other)) co_return false;
     }
     ReplaySet* found = replays() ? &found_ : nullptr;
     Schedule schedule(began_at_, began_at_ + kTimeAllowed);
@@ -299,6 +307,7 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
   if (next.rehashes != before.rehashes)
     return story + "index resized from " + std::to_string(before.slots()) + " to " +
            std::to_string(next.slots()) + " slots";
+  if (failover.follows_a_lapse()) story += "no keeper had its servers in view for a while; ";
   for (const Copy& copy : before.copies) {
     if (before.is_up(copy.member)) continue;
     story += (&copy == before.copies.data() ? "lost the home, on " : "lost a standby, on ") +

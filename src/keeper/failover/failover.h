@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/check.h"
+#include "keeper/failover/lapse.h"
 #include "keeper/index/resizer.h"
 #include "keeper/shard_term.h"
 
@@ -15,6 +16,7 @@ struct Change {
   bool forced = false;                    // The shard cannot serve without it.
   bool can_wait = false;                  // It only puts the copies in better places,
   MovePermit::Precondition precondition;  // and begins only if this still holds.
+  std::vector<Lapse> lapses;              // Of the copies that are kept.
   Resizer* resizer = nullptr;             // It has a new index ready for the copies, which all stay.
 
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
@@ -30,8 +32,9 @@ struct Change {
 // No copy that is up could become the home.
 bool is_stranded(const View& view);
 
-// The next change that the view calls for, if any. With `new_home`, a standby is to replace the home.
-std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home);
+// The next change that the view calls for, if any. With `new_home`, a standby is to replace the home. With
+// `has_lapsed`, the shard must be fenced even if its copies stay.
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed = false);
 
 // `next` is the view with its members brought up to date.
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,

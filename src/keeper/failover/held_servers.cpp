@@ -58,6 +58,23 @@ Link* HeldServers::link_to(const Member& member) const {
   return found == nullptr ? nullptr : found->second.link.get();
 }
 
+std::optional<uint16_t> HeldServers::lapses(const Contacts::value_type& entry) const {
+  const auto& [address, contact] = entry;
+  if (!contact.held()) return std::nullopt;
+  const auto lapses = board_.standings().lapses(contact.incarnation + contact.progress.life, env_.now());
+  if (!lapses) board_.standings().expect(address, contact.incarnation);
+  return lapses;
+}
+
+std::optional<uint16_t> HeldServers::lapses(const Member& member) const {
+  const auto* found = find(member);
+  return found == nullptr ? std::nullopt : lapses(*found);
+}
+
+void HeldServers::settle(const Member& member, uint16_t lapses) {
+  if (const auto* found = find(member)) contacts_.at(found->first).settled = lapses;
+}
+
 bool HeldServers::is_replaced(const Member& member) const {
   const auto contact = contacts_.find(member.address);
   return contact != contacts_.end() && contact->second.held() && !contact->second.holds(member);
@@ -333,7 +350,8 @@ Task<bool> HeldServers::swap_owner(Link& link, Contact& contact) {
   read_words(swapping);
   if (!co_await swapping || found != as_word(stored_owner) || must_step_down()) co_return false;
   published = corrected(published);
-  contact.side = published.side % 2;
+  contact.side = published.side;
+  contact.settled = published.lapses;
   was_full_ = was_full_ || (published.epoch == view_.epoch && published.full != 0);
   co_return true;
 }
@@ -349,9 +367,13 @@ bool HeldServers::is_written(const std::string& address) const {
 
 ProgressCheck HeldServers::check_of_all(bool unvetted_too) const {
   std::vector<ProgressCheck::Server> servers;
-  for (const auto& [address, contact] : contacts_) {
-    if (unvetted_too ? contact.connected() : contact.held())
-      servers.push_back({contact.link, contact.progress, is_written(address)});
+  for (const auto& entry : contacts_) {
+    const auto& [address, contact] = entry;
+    if (!(unvetted_too ? contact.connected() : contact.held())) continue;
+    ProgressWord known = contact.progress;
+    known.count =
+        std::max<uint64_t>(known.count, board_.standings().count_of(contact.incarnation + known.life));
+    servers.push_back({contact.link, known, is_written(address) && lapses(entry)});
   }
   return {directory_, std::move(servers)};
 }

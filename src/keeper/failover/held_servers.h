@@ -47,6 +47,11 @@ class HeldServers {
   bool is_replaced(const Member& member) const;
   // For a member that is held, which of its two places for a view holds the last one that was sent there.
   uint16_t& side(const Member& member) { return contacts_.at(find(member)->first).side; }
+  // For a member that is held, what its epoch word says of its lapses.
+  uint16_t settled(const Member& member) const { return find(member)->second.settled; }
+  void settle(const Member& member, uint16_t lapses);
+  // What its stamp says. Empty unless it is held, and this keeper has lately found that it has not gone back.
+  std::optional<uint16_t> lapses(const Member& member) const;
   OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
   Peers& peers() { return peers_; }
 
@@ -59,6 +64,7 @@ class HeldServers {
     ProgressWord progress;
     uint64_t joined_at_ms = 0;
     uint16_t side = 0;
+    uint16_t settled = 0;
     bool down = false;
     std::optional<Time> failing_since;
     Time retry_at;
@@ -74,6 +80,7 @@ class HeldServers {
   using Contacts = std::map<std::string, Contact>;
 
   const Contacts::value_type* find(const Member& member) const;
+  std::optional<uint16_t> lapses(const Contacts::value_type& entry) const;
   bool needs_sweep(const std::string& address) const;
   bool can_fail_over_from(const std::string& address, const Spec& spec) const;
   bool shuns(const std::string& address, const Spec& spec);

@@ -27,13 +27,13 @@ std::set<uint32_t> servers_that_count(const View& view, const std::set<uint32_t>
   return by_group[working_group(view)];
 }
 
-std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t>& ranked) {
+std::optional<Change> plan_recovery(const View& view, const std::vector<uint32_t>& ranked, bool has_lapsed) {
   std::vector<Copy> up;
   std::ranges::copy_if(view.copies, std::back_inserter(up),
                        [&](const Copy& copy) { return view.is_up(copy.member); });
   const size_t wanted = view.geometry().m + 1;
 
-  Change change{.forced = !view.active || up.size() < view.copies.size()};
+  Change change{.forced = has_lapsed || !view.active || up.size() < view.copies.size()};
   // All that a retired copy's index lacks is in the others' log, as a record or in a fold note.
   if (!up.empty() && std::ranges::none_of(up, &Copy::complete))
     up.push_back(
@@ -109,17 +109,17 @@ bool is_stranded(const View& view) {
          index_can_lose(view, [&](uint32_t member) { return view.is_up(member); }) < 0;
 }
 
-std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home) {
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed) {
   if (is_stranded(view)) return std::nullopt;
   std::vector<uint32_t> ranked = rank_sites(view, view.shard, homes);
-  if (auto change = plan_recovery(view, ranked)) return change;
+  if (auto change = plan_recovery(view, ranked, has_lapsed)) return change;
 
   const bool settled = std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty();
   // As if the home had been lost, since only for that is room kept. Its copy is retired meanwhile.
   if (new_home && settled && view.copies.size() > 1) {
     View rest = view;
     rest.copies.erase(rest.copies.begin());
-    return plan_recovery(rest, ranked)
+    return plan_recovery(rest, ranked, false)
         .value_or(
             Change{.home = rest.copies.front(), .standbys = {rest.copies.begin() + 1, rest.copies.end()}});
   }

@@ -1,17 +1,32 @@
 #include "keeper/membership/attendant.h"
 
+#include "format/archive.h"
 #include "keeper/membership/awake_clock.h"
 #include "remote/progress.h"
 
 namespace tessera {
 namespace {
 
-constexpr uint64_t kHighestCount = (uint64_t{1} << 48) - 1;
+// A server that answers within this time has been in view throughout.
+constexpr Duration kPatience = kViewLease - kBetweenStamps;
+constexpr Duration kWhilePending = 50ms;
+// The record leaves most of a slow disk's time to the commits of failovers.
+constexpr int kTimesACommit = 4;
+// By default etcd keeps every record that it was ever given.
+constexpr Duration kHistoryKept = 10min;
 
 }  // namespace
 
-Attendant::Attendant(Env& env, Secret secret, const Geometry& geometry)
-    : env_(env), geometry_(geometry), peers_(env, std::move(secret), kStampingPatience) {}
+Attendant::Attendant(Env& env, Coordinator& coordinator, Secret secret, const Geometry& geometry,
+                     const HealthBoard& board)
+    : env_(env),
+      coordinator_(coordinator),
+      geometry_(geometry),
+      board_(board),
+      peers_(env, std::move(secret), kPatience) {
+  tasks_.spawn(keep_recording());
+  tasks_.spawn(keep_compacting());
+}
 
 void Attendant::use_servers(const std::vector<ServerSpec>& servers) {
   for (auto& [address, wanted] : wanted_) wanted = false;
@@ -23,14 +38,39 @@ void Attendant::use_servers(const std::vector<ServerSpec>& servers) {
 Task<> Attendant::attend(std::string address) {
   Known known;
   while (wanted_.at(address)) {
-    co_await visit(peers_.at(address).shared_link(), known);
-    co_await sleep_for(env_, until_next(env_, kBetweenStamps));
+    const std::optional<uint64_t> expected = board_.standings().take_expected(address);
+    Peer& peer = peers_.at(address);
+    if (expected && peer.current() != nullptr && expected != peer.current()->welcome().incarnation)
+      peer.hang_up();
+    const Time next = env_.now() + until_next(env_, kBetweenStamps);
+    co_await visit(address, peer.shared_link(), known);
+    co_await sleep_for(env_, std::exchange(known.is_pending, false)
+                                 ? until_next(env_, kWhilePending)
+                                 : std::max<Duration>(next - env_.now(), 1ms));
   }
   peers_.at(address).hang_up();
   wanted_.erase(address);
 }
 
-Task<> Attendant::visit(std::shared_ptr<Link> link, Known& known) {
+void Attendant::follow(const std::string& address, const std::shared_ptr<Link>& link, ProgressWord progress,
+                       Known& known) {
+  const uint64_t incarnation = link->welcome().incarnation;
+  if (known.incarnation != incarnation) known = {.incarnation = incarnation, .progress = progress};
+  const bool is_reborn = known.progress.life != progress.life;
+  if (std::exchange(known.link, link).lock() != link || is_reborn) {
+    known.attendance.lose_sight();
+    known.vouched_at.reset();
+    known.seen_rising = false;
+  } else if (progress.count > known.progress.count) {
+    known.seen_rising = true;
+  }
+  board_.standings().with_record([&](ProgressRecord& record) {
+    if (is_reborn) record.note(address, incarnation + known.progress.life, ProgressRecord::kEnded);
+    record.note(address, incarnation + progress.life, progress.count);
+  });
+}
+
+Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& known) {
   const Directory directory(geometry_);
   Round opening;
   if (!link->open()) opening.ping(*link);
@@ -46,34 +86,110 @@ Task<> Attendant::visit(std::shared_ptr<Link> link, Known& known) {
   if (!RegionHeader::of(geometry_).may_be(header)) {
     // The address may soon lead to another server, which only a new connection can show.
     if (header != Word{}) link->close();
+    known.is_pending = header == Word{};
     co_return;
   }
   const auto intact = nearest_intact(stored_progress, passes_word_check);
   if (!intact) co_return;
   const auto progress = std::bit_cast<ProgressWord>(*intact);
-
-  if (known.incarnation != link->welcome().incarnation)
-    known = {.incarnation = link->welcome().incarnation, .life = progress.life};
-  if (known.life != progress.life) known.counts[std::exchange(known.life, progress.life)] = kHighestCount;
-  uint64_t& count = known.counts[progress.life];
-  if (progress.count < count) {
+  follow(address, link, progress, known);
+  const bool stands_still = std::exchange(known.progress, progress).count == progress.count;
+  const uint64_t server = known.incarnation + progress.life;
+  if (const uint64_t count = board_.standings().count_of(server); progress.count < count) {
     ProgressCheck check(directory, {{link, {.life = progress.life, .count = count}}});
     co_await check.compare();
     co_await check.start_new_lives(env_);
     co_return;
   }
-  count = progress.count;
 
-  // If there has been a stamp since this keeper's last visit, another may know of a higher count.
-  if (known.attendance.judge(reading, env_.now()) != Attendance::Belief::kAsOfThis &&
-      known.believed_stamp != reading.stamp)
-    co_return;
-  // By CAS, so that a verb which arrives after a restore stamps nothing.
-  const Word stamp = stamp_at(peers_.sender().cluster_ms(reading.sent));
-  Word found;
+  const Attendance::Belief belief = known.attendance.judge(reading, env_.now());
+  // A stamp may fall with the cluster's time. If the server had gone back, its count would have shown it.
+  const bool was_in_view = known.vouched_at && env_.now() - *known.vouched_at < kViewLease;
+  const bool has_lapsed = belief < Attendance::Belief::kWatched && !was_in_view;
+  const auto vouch = [&](uint16_t lapses) {
+    known.vouched_at = reading.sent;
+    board_.standings().vouch(server, lapses, reading.sent);
+  };
+  auto lapses = static_cast<uint16_t>(reading.decoded().lapses);
+  if (has_lapsed) {
+    known.seen_rising = false;
+    known.is_pending = true;
+    if (!may_end_lapse(reading, known)) co_return;
+    TESSERA_PROBE("lapse ended");
+    lapses = TESSERA_MUTANT(lapse_not_counted) ? lapses : next_lapse(lapses);
+  } else {
+    vouch(lapses);
+  }
+
+  // A stamp from the future would look new after a restore, and one from the past like a lapse. So it is the
+  // middle one of three clocks.
+  const auto [early_ms, late_ms] = std::minmax(reading.own_ms, reading.server_ms);
+  const Word stamp =
+      stamp_at(std::clamp(peers_.sender().cluster_ms(reading.sent), early_ms, late_ms), lapses);
+  known.stamps = {reading.stamp, stamp};
+  std::array<Word, 2> found;
   Round stamping;
-  stamping.cas(*link, directory.stamp(), reading.stamp, stamp, found);
-  known.believed_stamp = co_await stamping && found == reading.stamp ? stamp : reading.stamp;
+  // By CAS, so that a verb which arrives after a restore stamps nothing.
+  stamping.cas(*link, directory.stamp(), reading.stamp, stamp, found[0]);
+  // Clients write for as long as there are stamps, so the count must rise even if no worker is left to do it.
+  // One that has risen shows that a worker has compared the server with its witnesses.
+  if (stands_still && known.seen_rising && !TESSERA_MUTANT(only_workers_raise)) {
+    known.progress.count = progress.count + 1U;
+    stamping.cas(*link, kProgressAt, stored_progress, with_word_check(as_word(known.progress)), found[1]);
+  }
+  if (co_await stamping && found[0] == reading.stamp) vouch(lapses);
+}
+
+// The server's count is as high as this keeper knows it to be. But others may have known more.
+bool Attendant::may_end_lapse(const Attendance::Reading& reading, Known& known) {
+  if (std::exchange(known.old_stamp, reading.stamp) != reading.stamp || !known.old_since) {
+    known.old_since = lapse_seen_at_ = env_.now();
+    record_wanted_.notify();
+    return false;
+  }
+  // A stamp also looks old if a clock is wrong, but then the next keeper's visit changes it.
+  const bool clocks_agree = reading.server_ms > reading.own_ms - (kBetweenStamps / 1ms) &&
+                            reading.server_ms < reading.own_ms + (kBetweenStamps / 1ms);
+  if (!clocks_agree && reading.sent - *known.old_since < kStampLasts / 2) return false;
+  if (read_at_ >= known.old_since || TESSERA_MUTANT(lapse_ends_without_record)) return true;
+  // If this keeper has seen that very stamp while it was new, it needs no record of the time before.
+  return read_has_failed_ && std::ranges::count(known.stamps, reading.stamp) != 0;
+}
+
+// Any keeper writes the record once it lacks what that keeper knew a turn before. So it is written about once
+// a second, however many there are. What one overwrites of another's, that one puts back.
+Task<> Attendant::keep_recording() {
+  for (ProgressRecord before;;) {
+    const Time began = env_.now();
+    const auto entries = co_await coordinator_.list(kProgressPrefix);
+    read_has_failed_ = !entries;
+    Duration pause = kBetweenStamps;
+    if (entries) {
+      const auto stored = archive::decode<ProgressRecord>(value_of(*entries)).value_or(ProgressRecord{});
+      const bool is_due = before.is_ahead_of(stored);
+      before = board_.standings().with_record([&](ProgressRecord& record) {
+        if (!TESSERA_MUTANT(no_progress_record)) record.merge(stored);
+        record.keep_only([this](const std::string& address) { return wanted_.contains(address); });
+        return record;
+      });
+      read_at_ = began;
+      if (!entries->empty()) record_revision_ = entries->front().revision;
+      if (is_due && board_.read()->etcd_has_spec) {
+        const Time asked = env_.now();
+        co_await coordinator_.transact({.puts = {{kProgressKey, archive::encode(before)}}});
+        pause = std::clamp<Duration>(kTimesACommit * (env_.now() - asked), pause, kViewLease);
+      }
+    }
+    if (began >= lapse_seen_at_) co_await record_wanted_.wait_at_most(pause);
+  }
+}
+
+Task<> Attendant::keep_compacting() {
+  for (;;) {
+    const int64_t revision = record_revision_;
+    co_await sleep_for(env_, revision == 0 ? kViewLease : kHistoryKept);
+    if (revision != 0) co_await coordinator_.compact(revision);
+  }
 }
 
 }  // namespace tessera

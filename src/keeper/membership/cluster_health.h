@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "format/spec.h"
+#include "keeper/membership/standings.h"
 #include "verbs/env.h"
 
 namespace tessera {
@@ -20,6 +21,7 @@ struct ClusterHealth {
   std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
   Time last_death;                 // When `dead` last gained one.
   std::set<std::string> refusing;  // Those of them that cannot be merely cut off.
+  std::set<std::string> ended;     // Those, and any behind a proxy that ends each new connection.
   // They do not answer this keeper, which may be cut off, since another keeper reaches them.
   std::set<std::string> disputed;
   // Those of the dead that another keeper still reaches. It may soon take the shard, and have them back.
@@ -47,6 +49,8 @@ class HealthBoard {
     const std::scoped_lock lock(mutex_);
     return health_;
   }
+
+  Standings& standings() const { return standings_; }
 
   // A worker could not open a connection for lack of a descriptor.
   void note_shortage() const { shortage_ = true; }
@@ -89,6 +93,7 @@ class HealthBoard {
   std::shared_ptr<void> staying_ = std::make_shared<char>();
   const std::weak_ptr<void> pauses_ = staying_;
   mutable std::vector<std::weak_ptr<Pace>> failovers_;
+  mutable Standings standings_;
   mutable std::atomic<bool> shortage_ = false;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterHealth> health_;

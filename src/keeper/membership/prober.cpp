@@ -107,6 +107,7 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
     co_return;
   }
   watch.fault = link->fault();
+  watch.hangs_up = !was_open && link->fault() == Link::Fault::kBroken;
   if (size_ == Size::kLarge) co_return;
   if (link->fault() == Link::Fault::kRefused && !std::exchange(watch.refused, true)) judge();
   // Only a new connection can tell whether the process has gone.
@@ -124,7 +125,7 @@ void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
     if (other != link) other->close();
   }
   watch.incarnation = link->welcome().incarnation;
-  watch.awaits_answer = watch.refused = false;
+  watch.awaits_answer = watch.refused = watch.hangs_up = false;
   watch.fault = LinkFault::kNone;
   watch.silent_for = 0s;
 }
@@ -163,7 +164,7 @@ void Prober::judge() {
   for (const auto& [address, watch] : watches_) {
     if (watch.refused || watch.silent_for >= patience ||
         (watch.silent_for > 0s && suspects_.contains(address)))
-      suspects[address] = {watch.refused, watch.silent_for >= 2 * patience};
+      suspects[address] = {watch.refused, watch.silent_for >= 2 * patience, watch.hangs_up};
   }
   if (suspects == suspects_ && patience == patience_) return;
   suspects_ = std::move(suspects);

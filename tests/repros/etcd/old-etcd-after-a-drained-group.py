@@ -55,6 +55,6 @@ with Racked(groups="0000", spares=4, code="2+1", shards=2) as cluster:
         cluster.list_servers(servers)
         creates += cluster.run("put", "sword", "mine", if_absent=True).returncode == 0
 verdict(
-    set(meanwhile + after) == {"="} and creates == 1,
+    set(meanwhile) <= {"=", "u"} and set(after) == {"="} and creates == 1,
     f"on the old etcd: {tally(meanwhile)}; once recovered: {tally(after)}; creates of one key: {creates}",
 )

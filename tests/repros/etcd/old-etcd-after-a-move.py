@@ -50,5 +50,6 @@ with Racked(groups="0000", spares=4, code="2+1", shards=2) as cluster:
     print(summary(cluster, 6))
     after = "".join(census(cluster, "get", "k", KEYS, SIZE, 4000) for _ in range(4))  # Four new clients.
 verdict(
-    set(meanwhile + after) == {"="}, f"on the old etcd: {tally(meanwhile)}; once recovered: {tally(after)}"
+    set(meanwhile) <= {"=", "u"} and set(after) == {"="},
+    f"on the old etcd: {tally(meanwhile)}; once recovered: {tally(after)}",
 )

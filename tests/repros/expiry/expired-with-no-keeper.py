@@ -1,43 +1,29 @@
 #!/usr/bin/env python3
-"""With every keeper down and the logs full, gets of expired keys, scans and backups go on, as other gets
-do.
+"""With every keeper down and no write possible, a gateway's gets of expired keys and its scans go on, as its
+other gets do. The story KeysExpireWithNoRoomInTheLog covers a log that is full.
 """
 
-import contextlib
-import subprocess
-import sys
 import time
 
-from lib.harness import CONTROL, Cluster, verdict
+from lib.harness import CONTROL, Cluster, Resp, verdict
 
+KEYS = range(2000)
 with Cluster(memory="256MiB") as cluster:
-    cluster.load("put", "inventory", 20_000, 1200)
+    store = Resp(cluster.gateway())
     expiry = time.time() + 6
-    cluster.load("put", "login", 2000, 50, *() if CONTROL else (int(expiry * 1000),))
-    time.sleep(3)
+    lifetime = () if CONTROL else ("PXAT", int(expiry * 1000))
+    assert set(store.all(("SET", f"inventory{n}", "sword") for n in KEYS)) == {"OK"}
+    assert set(store.all(("SET", f"login{n}", "yes", *lifetime) for n in KEYS)) == {"OK"}
     for name in [name for name in cluster.pids if name.startswith("keeper")]:
         cluster.signal(name)
-    for round, size in enumerate((1200, 1200, 8, 8, 8)):  # Each goes on until some log refuses.
-        if not (filled := cluster.load("put", f"filler{round}:", 10**7, size))["failure"]:
-            sys.exit(f"the logs did not fill: {filled}")
-    time.sleep(max(0, expiry + 1 - time.time()))
-
-    commands = {
-        "scan": cluster.start("scan", "inventory"),
-        "backup": cluster.start("backup", cluster.dir / "file"),
-    }
-    deadline = time.monotonic() + 12
-    live, expired = cluster.load("get", "inventory", 20_000, 1200), cluster.load("get", "login", 2000, 50)
-    for command in commands.values():
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            command.wait(max(0.1, deadline - time.monotonic()))
-    stuck = [name for name, command in commands.items() if command.poll() != 0]
-print("gets of expired keys:", expired)
-failed = expired["not_right"] if CONTROL else expired["asked"] - expired["absent"]
+    time.sleep(max(4, expiry + 1 - time.time()))
+    live = sum(got != b"sword" for got in store.all(("GET", f"inventory{n}") for n in KEYS))
+    expired = sum(
+        got != (b"yes" if CONTROL else None) for got in store.all(("GET", f"login{n}") for n in KEYS)
+    )
+    page = store("SCAN", 0)
 verdict(
-    not failed and not stuck and not live["not_right"],
-    (
-        f"{failed} of {expired['asked']} gets of expired keys failed, and {live['not_right']} of live ones;"
-        f" failed or stuck: {', '.join(stuck) or 'nothing else'}"
-    ),
+    not expired and not live and isinstance(page, list),
+    f"{expired} of {len(KEYS)} gets of expired keys failed, and {live} of live ones; "
+    f"a scan gave {str(page)[:60]}",
 )

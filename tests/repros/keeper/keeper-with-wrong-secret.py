@@ -44,7 +44,8 @@ with ByHand() as cluster:
         link.request("GET", "/health")
         misled += ["/health"] * (link.getresponse().status == 200)
     misled += ["ok-to-stop"] * (cluster.run("ok-to-stop", cluster.home()).returncode == 0)
-    waited = cluster.failover_seconds(12)
+    # With no keeper that the servers take, not even the puts before the death would work.
+    waited = cluster.failover_seconds(12) if CONTROL else None
 if waited is not None:
     verdict(
         not miscoded,
@@ -56,7 +57,7 @@ if waited is not None:
 verdict(
     not misled and not miscoded,
     (
-        f"no failover in 12 s, and no warning from: {', '.join(misled) or 'nothing'}; {len(miscoded)} of 3"
+        f"no warning from: {', '.join(misled) or 'nothing'}; {len(miscoded)} of 3"
         " commands have the wrong exit code"
     ),
 )

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""With every keeper down and every server healthy, gets go on, also if the last keeper was stopped during
-a drain.
+"""With every keeper down and every server healthy, a gateway's gets go on, also if the last keeper was
+stopped during a drain.
 
 Promises C18 ("may die at any step") and C19, and the runbook's TesseraNoKeeper ("Gets work"). The
 keepers get SIGTERM in one of the pauses of a planned move. In the control they get it once the drain is
@@ -17,11 +17,12 @@ import subprocess
 import time
 
 from lib.byhand import ByHand
-from lib.harness import CONTROL, isolate, until, verdict
+from lib.harness import CONTROL, Resp, isolate, until, verdict
 from lib.membership import must, summary
 
 isolate()
 KEYS, SIZE = 20_000, 1000
+READ = [f"gold:{n}".encode() for n in range(2000)]
 with ByHand(memory="512MiB") as cluster:
 
     def stop_keepers():
@@ -31,6 +32,8 @@ with ByHand(memory="512MiB") as cluster:
             cluster.processes[keeper].wait()
 
     until(lambda: cluster.load("put", "k", KEYS, SIZE)["stored"] == KEYS, 60, "the keys are stored")
+    store = Resp(cluster.gateway())
+    assert set(store.all(("SET", key, key) for key in READ)) == {"OK"}
     if CONTROL:
         must(cluster, "drain", cluster.home(), timeout_s=40), must(cluster, "wait", timeout_s=20)
         stop_keepers()
@@ -53,7 +56,7 @@ with ByHand(memory="512MiB") as cluster:
             if previous == b"PUT\n" and b"pause/shard/" in line:
                 time.sleep(0.002)
                 stop_keepers()
-                if not cluster.status()["serving"]:
+                if any(not each["serving"] and not each["unvouched"] for each in cluster.status()["shards"]):
                     break
                 for keeper in cluster.keepers:  # That pause had ended already.
                     cluster.boot(keeper)
@@ -61,9 +64,6 @@ with ByHand(memory="512MiB") as cluster:
         else:
             stop_keepers()
     time.sleep(2)
-    read = cluster.load("get", "k", KEYS, SIZE)
+    failed = sum(got != key for key, got in zip(READ, store.all(("GET", key) for key in READ), strict=True))
     print(summary(cluster, 6))
-verdict(
-    not read["not_right"],
-    f"{read['not_right']} of {read['asked']} gets failed at their 10 s deadline, with every server up",
-)
+verdict(not failed, f"{failed} of {len(READ)} gets failed, with every server up")

@@ -1,34 +1,41 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """Servers that are put back to a snapshot answer nobody, so no get returns an old value, even if they are a
-whole group and every keeper is down.
+whole group and every keeper is down. Keepers that start afterwards find that the group went back.
 
-docs/promises.md §2. The control only pauses the servers.
+docs/promises.md §2. The control only pauses the servers, and must then serve with no operator.
 """
 
 import os
 import signal
 import time
 
-from lib.harness import CONTROL, Cluster, isolate, verdict
+from lib.byhand import ByHand
+from lib.harness import CONTROL, isolate, verdict
 from lib.snapshot import Snapshot, end_connections, freeze
 
 isolate()
-with Cluster(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
+with ByHand(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
     cluster.run("put", "gold", 100).check_returncode()
-    for keeper in [name for name in cluster.pids if name.startswith("keeper")]:
-        cluster.signal(keeper)
-    snapshots = [Snapshot(pid) for name, pid in cluster.pids.items() if name.startswith("memd")]
+    snapshots = [Snapshot(cluster.pids[server]) for server in cluster.servers]
     cluster.run("put", "gold", 40).check_returncode()
     time.sleep(3)
+    cluster.kill(*cluster.keepers)
     for snapshot in snapshots:
         freeze(snapshot.pid)
         if not CONTROL:
             snapshot.put_back()
         end_connections(snapshot.pid)
         os.kill(snapshot.pid, signal.SIGCONT)
-    got = cluster.run("get", "gold")
+    got = cluster.run("get", "gold", timeout_ms=4000)
+    status = cluster.run("status").stdout
+    for keeper in cluster.keepers:
+        cluster.boot(keeper)
+    later = cluster.run("get", "gold")
 verdict(
-    got.stdout != b"100",
-    f"after 40 was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}",
+    b"no keeper" in got.stderr
+    and (later.stdout == b"40" if CONTROL else b"lost" in later.stderr)
+    and b"until a keeper has ruled out" in status,
+    f"after 40 was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}, "
+    f"and with new keepers {(later.stdout + later.stderr).decode().strip()!r}",
 )

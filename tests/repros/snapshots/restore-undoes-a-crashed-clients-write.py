@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A home that is put back to a snapshot answers nobody, so no get returns an old value, even if every keeper
 is down and the only client that has written since the snapshot crashed just after its answer.
 
-docs/promises.md §1 and §2. In the control the client closes.
+docs/promises.md §1 and §2. Keepers that start afterwards bring the write back. In the control
+the client closes.
 """
 
 import os
@@ -11,7 +12,8 @@ import signal
 import subprocess
 import time
 
-from lib.harness import CONTROL, Cluster, isolate, verdict
+from lib.byhand import ByHand
+from lib.harness import CONTROL, isolate, verdict
 from lib.snapshot import Snapshot, end_connections, freeze
 
 isolate()
@@ -32,18 +34,22 @@ int main(int, char** words) {
 }
 """
 
-with Cluster(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
+with ByHand(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
     home, program = cluster.pids[cluster.node_at(cluster.home())], cluster.build(GAME)
-    for keeper in [name for name in cluster.pids if name.startswith("keeper")]:
-        cluster.signal(keeper)
     game = cluster.spawn(program, int(CONTROL), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert game.stdout.readline() == b"written\n"
+    cluster.kill(*cluster.keepers)
     snapshot = Snapshot(home)
-    assert game.communicate(b"\n")[0] == b"written\n"
+    # On a slow machine the stamps are old by now, and the write is refused.
+    written = b"40" if game.communicate(b"\n")[0] == b"written\n" else b"100"
     time.sleep(3)
     freeze(home), snapshot.put_back(), end_connections(home), os.kill(home, signal.SIGCONT)
     got = cluster.run("get", "gold", timeout_ms=4000)
+    for keeper in cluster.keepers:
+        cluster.boot(keeper)
+    later = cluster.run("get", "gold")
 verdict(
-    got.stdout != b"100",
-    f"after 40 was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}",
+    b"no keeper" in got.stderr and later.stdout == written,
+    f"after {written.decode()} was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}, "
+    f"and with new keepers {(later.stdout + later.stderr).decode().strip()!r}",
 )

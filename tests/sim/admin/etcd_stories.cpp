@@ -5,6 +5,7 @@
 #include "admin/servers.h"
 #include "format/vote_only.h"
 #include "keeper/space/placement.h"
+#include "remote/attendance.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -145,8 +146,8 @@ void forget_a_successor(Stage& stage, const std::function<void(Machine& first, b
   const Servers others = stage.bystanders();
   const Servers mainland{&stage.home(), &stage.standby(0), others[0]};
   set_away(first.machine, true);
-  stage.world.run_for(3s);
   confine(stage, first, {&stage.standby(1), others[1]});
+  // At once, or the stamps would lapse, and it would wait for the copy that it cannot reach.
   stage.add_keeper();
   go_on_with(stage, mainland);
   stage.keeper().kill();
@@ -312,6 +313,7 @@ void a_keeper_dies_with_a_view_in_which_most_are_down(Stage& stage) {
   stage.replace_keeper();
   stage.etcd.restore(disk);
   standby.lose_power();
+  stage.drain(standby);  // No keeper has had the home in view, so the standby's log would be awaited.
   stage.until_failover();
 }
 
@@ -510,6 +512,9 @@ void the_home_goes_silent_while_status_reads_it(Stage& stage) {
   stage.keeper().kill();
   Machine& home = stage.home().machine;
   for (int messages = 1; messages < 20; ++messages) {
+    // With old stamps no status would say whole.
+    for (ServerProcess& server : stage.servers)
+      store(&server.region()[Directory(stage.view().geometry()).stamp()], stamp_at(home.wall_ms()));
     int sent = 0;
     stage.network.on_send = [&](const Machine&, const Machine& to, Bytes) {
       if (&to == &home && ++sent == messages) home.pause();
@@ -562,8 +567,10 @@ void a_keeper_dies_before_the_servers_hear_that_one_is_back(Stage& stage) {
   stage.await("it is back", [&] { return stage.view().is_up(member); });
   stage.keeper().kill();
   flapping.lose_power();
-  stage.await_whole();
+  stage.await_status("it can lose a server",
+                     [](const ClusterStatus& status) { return status.can_lose == 1; });
   stage.home().lose_power();
+  stage.drain(stage.home());  // No keeper has had the standby in view, so the home's log would be awaited.
   stage.add_keeper();
   stage.until_failover();
 }
@@ -715,6 +722,9 @@ void etcd_goes_back_while_a_group_without_its_voter_is_split(Stage& stage) {
   confine(stage, stage.keeper(), west);
   stage.etcd.restore(backup);
   for (ServerProcess* server : east) server->machine.pause();
+  // So that only the want of votes holds the keeper back, and not a silent copy after a lapse.
+  stage.release(stage.keeper(), *east.front());
+  stage.network.reject(stage.keeper().machine, east.front()->machine, true);
   stage.world.run_for(8s);
   stage.finish(stage.start(stage.client(), {.key = "sword", .timeout = 4s}));
   stage.check_history();

@@ -255,12 +255,13 @@ void dead_clients_leave_no_run_for_a_large_value(Stage& stage) {
 // Every look takes so long that a miss leads to a reservation, and no keeper clears the reserved run.
 void a_slow_writer_fills_half_of_an_unfolded_log(Stage& stage) {
   ClientProcess& client = stage.client("score");
-  stage.keeper().machine.pause();
+  stage.keeper().last_worker().stall(20s);
   stage.network.weather.latency = 7ms;
   // A frame takes at most seven units.
   for (uint32_t units = 0; units < stage.view().geometry().log_units() / 2; units += 7)
     stage.put(client, "match", fmt::format("{:.<340}", units));
-  stage.keeper().machine.resume();
+  expect(stage.world.now() < 20s, "nothing was folded meanwhile");
+  stage.world.run_for(20s);
 }
 
 // Runs a game's ticks of a few gets each. However late the home is, none of them may be refused.

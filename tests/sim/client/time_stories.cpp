@@ -89,7 +89,7 @@ void keys_expire_with_no_room_in_the_log(Stage& stage) {
   stage.must_reach("expiry made final");
   ClientProcess& ann = stage.client();
   call(stage, ann, expiring("login", 2s));
-  stage.keeper().kill();
+  stage.keeper().last_worker().stall(20s);
   Request filler = putting("filler", "");
   filler.timeout = 500ms;
   while (call(stage, ann, filler).status == TESSERA_OK)
@@ -98,7 +98,7 @@ void keys_expire_with_no_room_in_the_log(Stage& stage) {
   ClientProcess& bo = stage.client();
   expect(stage.get(bo, "login").status == TESSERA_ABSENT, "a get needs no log");
   expect(call(stage, bo, {.op = TESSERA_SCAN}).status == TESSERA_OK, "a scan needs no log");
-  stage.keeper().start();
+  stage.world.run_for(20s);
 }
 
 void a_replaced_writer_repeats_its_request(Stage& stage) {

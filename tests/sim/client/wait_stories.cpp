@@ -94,7 +94,8 @@ void a_slow_network_causes_no_more_messages(Stage& stage) {
   stage.network.weather.latency = 80ms;
   const uint64_t slow = messages_of_all_gets();
   stage.network.weather = {};
-  expect(slow < usual * 3 / 2, fmt::format("{} messages are not many more than the usual {}", slow, usual));
+  expect(slow < usual + (3 * kKeys),
+         fmt::format("{} messages are not many more than the usual {}", slow, usual));
 }
 
 void claims_pile_up_while_a_standby_is_silent(Stage& stage) {

@@ -464,6 +464,7 @@ void a_put_has_logged_and_sees_an_older_put(Stage& stage) {
 void a_writer_logs_behind_the_fence(Stage& stage) {
   ClientProcess& bo = stage.client("sword");
   ClientProcess& ann = stage.client("ann");
+  stage.get(ann, "ann");  // Her first get would check the route again.
   stage.hold(stage.keeper(), stage.home());
   stage.until_probe("fenced");
   stage.keeper().machine.pause();

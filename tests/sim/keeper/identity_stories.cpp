@@ -1,6 +1,5 @@
 // Servers, views and addresses that come back from the past.
 #include "format/chunk.h"
-#include "remote/attendance.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
@@ -10,9 +9,8 @@ namespace {
 
 using Servers = std::vector<ServerProcess*>;
 
-// It outlasts a client's wait for a keeper.
 Answer try_get(Stage& stage, ClientProcess& client, const std::string& key) {
-  return stage.finish(stage.start(client, {.key = key, .timeout = kWaitForAKeeper + 1s}));
+  return stage.finish(stage.start(client, {.key = key, .timeout = kViewLease + 1s}));
 }
 
 void put_all(Stage& stage, ClientProcess& client, const std::string& value) {
@@ -55,7 +53,6 @@ void a_server_goes_back_while_etcd_and_another_server_are_out(Stage& stage) {
 void a_home_goes_back_while_no_keeper_runs(Stage& stage) {
   stage.must_reach("server went back");
   stage.put_some();
-  stage.keeper().kill();
   ClientProcess& idle = stage.client();
   stage.get(idle, "item0");
   const std::string snapshot = stage.home().snapshot();
@@ -64,32 +61,11 @@ void a_home_goes_back_while_no_keeper_runs(Stage& stage) {
   stage.put(writer, "item0", "new");
   writer.leave();
   stage.world.run_for(1s);
+  stage.keeper().kill();
   stage.home().go_back(snapshot);
   for (ClientProcess* reader : {&idle, &stage.client()})
     expect(try_get(stage, *reader, "item0").status == TESSERA_UNAVAILABLE, "the home answers nobody");
   expect(!stage.run(stage.inspect()).serving, "status does not say that it serves");
-  stage.add_keeper();
-  stage.await_whole();
-}
-
-// With no keeper, a client writes before and after the snapshots, too soon for a regular raise, and exits.
-std::vector<std::string> snapshots_before_a_last_write(Stage& stage) {
-  stage.put_some();
-  stage.keeper().kill();
-  ClientProcess& writer = stage.client("item0");
-  stage.world.run_for(20ms);
-  std::vector snapshots{stage.home().snapshot(), stage.standby().snapshot()};
-  stage.put(writer, "item0", "new");
-  stage.await("the writer has wound down", [&] { return !writer.wind_down(); }, 10ms);
-  writer.leave();
-  stage.world.run_for(3s);
-  return snapshots;
-}
-
-void a_home_goes_back_after_its_last_writer_has_left(Stage& stage) {
-  const std::vector<std::string> snapshots = snapshots_before_a_last_write(stage);
-  stage.home().go_back(snapshots[0]);
-  expect(try_get(stage, stage.client(), "item0").status == TESSERA_UNAVAILABLE, "the home answers nobody");
   stage.add_keeper();
   stage.await_whole();
 }
@@ -99,16 +75,6 @@ void give_up_and_forget(Stage& stage) {
   stage.accept_loss();
   stage.await_whole();
   stage.ledger.history.clear();
-}
-
-void every_copy_goes_back_while_no_keeper_runs(Stage& stage) {
-  const std::vector<std::string> snapshots = snapshots_before_a_last_write(stage);
-  stage.home().go_back(snapshots[0]);
-  stage.standby().go_back(snapshots[1]);
-  expect(try_get(stage, stage.client(), "item0").status == TESSERA_UNAVAILABLE, "the copies answer nobody");
-  stage.add_keeper();
-  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
-  give_up_and_forget(stage);
 }
 
 std::vector<std::string> snapshots_of_all(Stage& stage) {
@@ -139,54 +105,6 @@ void all_go_back_under_a_live_keeper(Stage& stage) {
     expect(stage.finish(get).status != TESSERA_OK, "nobody gets a value");
   stage.await("the shard is stranded", [&] { return stage.view().stranded; });
   give_up_and_forget(stage);
-}
-
-// The servers look the same as in the story above.
-void all_pause_while_no_keeper_runs(Stage& stage) {
-  stage.must_reach("server has an old stamp");
-  ClientProcess& busy = stage.client("gold");
-  const auto gets_at_once = [&](ClientProcess& client) {
-    return stage.finish(stage.start(client, {.key = "gold", .timeout = 100ms})).status == TESSERA_OK;
-  };
-  stage.keeper().kill();
-  for (int i = 0; i < 10; ++i, stage.world.run_for(500ms))
-    expect(gets_at_once(busy), "a busy client does not wait for a keeper");
-  for (ServerProcess& server : stage.servers) server.machine.pause();
-  stage.world.run_for(3s);
-  for (ServerProcess& server : stage.servers) server.machine.resume();
-  ClientProcess& late = stage.client();
-  expect(try_get(stage, late, "gold").status == TESSERA_OK, "a new client goes on without a keeper");
-  stage.world.run_for(5s);
-  expect(gets_at_once(late) && gets_at_once(busy), "nobody waits twice");
-  stage.add_keeper();
-  stage.await_whole();
-}
-
-void a_home_goes_back_while_its_standby_is_out_of_reach(Stage& stage) {
-  const std::vector<std::string> snapshots = snapshots_before_a_last_write(stage);
-  ServerProcess& standby = stage.standby();
-  stage.home().go_back(snapshots[0]);
-  standby.machine.pause();
-  stage.add_keeper();
-  stage.world.run_for(3s);
-  expect(stage.view().stranded, "the shard waits for the standby");
-  standby.machine.resume();
-  stage.await_whole();
-}
-
-void an_idle_connection_outlives_a_restore(Stage& stage) {
-  stage.must_reach("server went back");
-  stage.put_some();
-  stage.keeper().kill();
-  ClientProcess& idle = stage.client();
-  stage.get(idle, "item0");
-  const std::string snapshot = stage.home().snapshot();
-  stage.put(stage.client(), "item0", "new");
-  stage.world.run_for(kViewLease);
-  snapshot.copy(stage.home().region().data(), snapshot.size());
-  expect(try_get(stage, idle, "item0").status == TESSERA_UNAVAILABLE, "the home answers nobody");
-  stage.add_keeper();
-  stage.await_whole();
 }
 
 void a_holder_of_blocks_goes_back_under_a_new_keeper(Stage& stage) {
@@ -258,6 +176,25 @@ void a_client_is_cut_off_with_servers_that_are_given_up(Stage& stage) {
   stage.accept_loss();
   stage.until_failover();
   stage.ledger.history.clear();
+  stage.put(stage.client(), "sword", "new");
+  expect(try_get(stage, confined, "sword").status != TESSERA_OK, "the old copies serve nobody");
+}
+
+void keep_getting(Stage& stage, ClientProcess& client) {
+  stage.start(client, {.key = "shield", .timeout = 200ms});
+  stage.world.after(250ms, [&] { keep_getting(stage, client); });
+}
+
+// It has had the old copies in view throughout, so it needs no keeper's stamp.
+void a_busy_client_is_cut_off_with_servers_that_are_given_up(Stage& stage) {
+  const Servers gone = copy_holders(stage);
+  ClientProcess& confined = stage.client("sword");
+  for (ServerProcess* server : stage.bystanders()) stage.hold(confined, *server);
+  hide_from_keeper_and_operator(stage, gone);
+  keep_getting(stage, confined);
+  stage.accept_loss();
+  stage.until_failover();
+  stage.ledger.history.erase("sword");
   stage.put(stage.client(), "sword", "new");
   expect(try_get(stage, confined, "sword").status != TESSERA_OK, "the old copies serve nobody");
 }
@@ -351,7 +288,6 @@ void given_up_group_returns(Stage& stage, Duration idle, Duration unheard) {
   stage.await_whole();
 }
 
-// By then its wait for a keeper is half over.
 void a_whole_group_that_was_given_up_returns(Stage& stage) { given_up_group_returns(stage, 0s, 1100ms); }
 
 void a_given_up_group_returns_to_an_idle_client(Stage& stage) { given_up_group_returns(stage, 3s, 100ms); }
@@ -379,6 +315,7 @@ void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
   stage.etcd.restore(backup);
   for (ServerProcess* server : few) server->machine.pause();
   stage.world.run_for(6s);
+  stage.drain(*few.front());  // The keeper was away for too long to do without its log unasked.
   stage.get(stage.client(), "sword");
 }
 
@@ -904,21 +841,7 @@ std::vector<Story> identity_stories() {
        {.fold_age_ms = 10},
        {}},
       {"AHomeGoesBackWhileNoKeeperRuns", a_home_goes_back_while_no_keeper_runs, {}, {}},
-      {"AHomeGoesBackAfterItsLastWriterHasLeft",
-       a_home_goes_back_after_its_last_writer_has_left,
-       {},
-       {"no_last_raise"}},
-      {"AHomeGoesBackWhileItsStandbyIsOutOfReach",
-       a_home_goes_back_while_its_standby_is_out_of_reach,
-       {},
-       {}},
-      {"EveryCopyGoesBackWhileNoKeeperRuns",
-       every_copy_goes_back_while_no_keeper_runs,
-       {},
-       {"only_copies_witness"}},
       {"AllGoBackUnderALiveKeeper", all_go_back_under_a_live_keeper, {}, {"no_wait_for_a_keeper"}},
-      {"AllPauseWhileNoKeeperRuns", all_pause_while_no_keeper_runs, {}, {}},
-      {"AnIdleConnectionOutlivesARestore", an_idle_connection_outlives_a_restore, {}, {}},
       {"AHolderOfBlocksGoesBackUnderANewKeeper",
        a_holder_of_blocks_goes_back_under_a_new_keeper,
        kNoSpare,
@@ -942,11 +865,12 @@ std::vector<Story> identity_stories() {
        a_whole_group_that_was_given_up_returns,
        {.servers = 3},
        {"no_wait_for_a_keeper"}},
-      {"AGivenUpGroupReturnsToAnIdleClient",
-       a_given_up_group_returns_to_an_idle_client,
-       {.servers = 3},
-       {"wait_without_search"}},
-      {"GivenUpServersReturn", given_up_servers_return, {}, {"no_roll_call"}},
+      {"AGivenUpGroupReturnsToAnIdleClient", a_given_up_group_returns_to_an_idle_client, {.servers = 3}, {}},
+      {"GivenUpServersReturn", given_up_servers_return, {}, {}},
+      {"ABusyClientIsCutOffWithServersThatAreGivenUp",
+       a_busy_client_is_cut_off_with_servers_that_are_given_up,
+       {},
+       {"no_roll_call"}},
       {"AClientIsCutOffWithServersThatAreGivenUp",
        a_client_is_cut_off_with_servers_that_are_given_up,
        {},

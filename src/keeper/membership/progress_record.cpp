@@ -1,0 +1,55 @@
+#include "keeper/membership/progress_record.h"
+
+#include <algorithm>
+
+namespace tessera {
+
+uint64_t ProgressRecord::count_of(uint64_t server) const {
+  uint64_t highest = 0;
+  for (const Place& place : places_) {
+    for (const Count& each : place.counts)
+      highest = std::max(highest, each.server == server ? each.count : 0);
+  }
+  return highest;
+}
+
+std::vector<ProgressRecord::Count>& ProgressRecord::counts_at(const std::string& address) {
+  const auto found = std::ranges::find(places_, address, &Place::address);
+  return (found != places_.end() ? *found : places_.emplace_back(Place{address})).counts;
+}
+
+void ProgressRecord::note(const std::string& address, uint64_t server, uint64_t count) {
+  const Count latest{server, std::max(count, count_of(server))};
+  std::vector<Count>& counts = counts_at(address);
+  std::erase_if(counts, [&](const Count& each) { return each.server == server; });
+  counts.insert(counts.begin(), latest);
+  counts.resize(std::min(counts.size(), kMostAtAnAddress));
+}
+
+void ProgressRecord::merge(const ProgressRecord& other) {
+  for (const Place& place : other.places_) {
+    std::vector<Count>& counts = counts_at(place.address);
+    for (const Count& theirs : place.counts) {
+      const auto mine = std::ranges::find(counts, theirs.server, &Count::server);
+      if (mine != counts.end()) {
+        mine->count = std::max(mine->count, theirs.count);
+        continue;
+      }
+      // This keeper may be cut off from the address, so their latest server displaces its oldest.
+      if (counts.size() >= kMostAtAnAddress && &theirs == place.counts.data()) counts.pop_back();
+      if (counts.size() < kMostAtAnAddress) counts.push_back(theirs);
+    }
+  }
+}
+
+bool ProgressRecord::is_ahead_of(const ProgressRecord& other) const {
+  return std::ranges::any_of(places_, [&](const Place& place) {
+    return !place.counts.empty() && place.counts.front().count > other.count_of(place.counts.front().server);
+  });
+}
+
+void ProgressRecord::keep_only(const std::function<bool(const std::string&)>& is_listed) {
+  std::erase_if(places_, [&](const Place& place) { return !is_listed(place.address); });
+}
+
+}  // namespace tessera

@@ -1,0 +1,394 @@
+// Servers that go back to a snapshot, or only pause, while no keeper has them in view.
+#include "keeper/membership/progress_record.h"
+#include "sim/probes.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+using Snapshots = std::map<ServerProcess*, std::string>;
+
+Answer try_get(Stage& stage, ClientProcess& client, Duration timeout = 3s) {
+  return stage.finish(stage.start(client, {.key = "gold", .timeout = timeout}));
+}
+
+Snapshots snapshots_of_all(Stage& stage) {
+  Snapshots snapshots;
+  for (ServerProcess& server : stage.servers) snapshots[&server] = server.snapshot();
+  return snapshots;
+}
+
+void put_back(Stage& stage, const Snapshots& snapshots) {
+  for (ServerProcess& server : stage.servers) server.go_back(snapshots.at(&server));
+}
+
+// ---- A write that no count shows ----
+
+// The keeper dies, the snapshots are taken, and a client writes and crashes. It may have a chunk from before.
+Snapshots snapshots_before_a_last_write(Stage& stage, bool has_a_chunk = true) {
+  ClientProcess& first = stage.client("gold");
+  stage.world.run_for(1s);
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  Snapshots snapshots = snapshots_of_all(stage);
+  ClientProcess& writer = has_a_chunk ? first : stage.client();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  stage.world.run_for(3s);
+  return snapshots;
+}
+
+// A get waits while the keeper starts, and so falls between the stamp and the replay.
+void expect_the_write_to_survive(Stage& stage) {
+  ClientProcess& reader = stage.client();
+  const Answer refusal = try_get(stage, reader);
+  expect(refusal.status == TESSERA_UNAVAILABLE && refusal.message.find("no keeper") != std::string::npos,
+         "nobody is answered, and the error says why");
+  const ClusterStatus status = stage.run(stage.inspect());
+  expect(!status.serving && status.shards.front().unvouched, "status says why");
+  const Stage::Pending get = stage.start(reader, {.key = "gold", .timeout = 10s});
+  stage.add_keeper();
+  expect(stage.finish(get).value == "new", "the write has survived");
+  stage.await_whole();
+}
+
+void a_home_goes_back_behind_a_crashed_writer(Stage& stage) {
+  stage.must_reach("copy awaits a replay");
+  const Snapshots snapshots = snapshots_before_a_last_write(stage);
+  stage.home().go_back(snapshots.at(&stage.home()));
+  expect_the_write_to_survive(stage);
+}
+
+void a_home_goes_back_to_before_its_writers_chunk(Stage& stage) {
+  stage.must_reach("chunk taken from another log");
+  const Snapshots snapshots = snapshots_before_a_last_write(stage, false);
+  stage.home().go_back(snapshots.at(&stage.home()));
+  expect_the_write_to_survive(stage);
+}
+
+// The keeper's last verbs free a chunk. They arrive after the snapshot, and a writer then takes that place.
+void a_home_goes_back_to_before_a_last_free(Stage& stage) {
+  stage.must_reach("chunk taken from another log");
+  stage.put_some();
+  ServerProcess& home = stage.home();
+  stage.until_probe("checkpoints written");
+  std::string snapshot;
+  stage.await("the log is empty", [&] {
+    if (stage.image().logged(stage.view().copies.front()).empty()) return true;
+    snapshot = home.snapshot();
+    return false;
+  });
+  stage.keeper().kill();
+  ClientProcess& writer = stage.client();
+  for (int key = 0; key < 24; ++key) stage.put(writer, fmt::format("item{}", key), std::string(400, 'n'));
+  writer.kill();
+  stage.world.run_for(3s);
+  home.go_back(snapshot);
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+void a_standby_goes_back_behind_a_crashed_writer(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_last_write(stage, false);
+  stage.standby().go_back(snapshots.at(&stage.standby()));
+  expect_the_write_to_survive(stage);
+  stage.home().kill();
+}
+
+void two_of_three_copies_go_back(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_last_write(stage, false);
+  for (ServerProcess* server : {&stage.home(), &stage.standby(stage.world.dice.below(2))})
+    server->go_back(snapshots.at(server));
+  expect_the_write_to_survive(stage);
+}
+
+void an_heir_goes_back_and_the_home_dies(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_last_write(stage, false);
+  stage.standby(0).go_back(snapshots.at(&stage.standby(0)));
+  stage.home().kill();
+  stage.add_keeper();
+  stage.until_failover();
+  stage.expect_value("gold", "new");
+}
+
+void an_idle_connection_outlives_a_restore(Stage& stage) {
+  ClientProcess& idle = stage.client("gold");
+  const std::string snapshot = snapshots_before_a_last_write(stage).at(&stage.home());
+  snapshot.copy(stage.home().region().data(), snapshot.size());
+  expect(try_get(stage, idle).status == TESSERA_UNAVAILABLE, "the home answers nobody");
+  expect_the_write_to_survive(stage);
+}
+
+// The worker has the shard well before the attendant can end the lapse.
+void a_keeper_returns_to_a_restored_home_and_could_fold(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_last_write(stage, false);
+  stage.home().go_back(snapshots.at(&stage.home()));
+  stage.add_keeper().machine.set_wall_error(60'000);
+  stage.expect_value("gold", "new");
+}
+
+void wait_for_a_silent_standby(Stage& stage) {
+  stage.must_reach("silent copy awaited after a lapse");
+  stage.standby().machine.pause();
+  stage.add_keeper();
+  expect(try_get(stage, stage.client(), 5s).status != TESSERA_OK, "the shard waits for the standby");
+  expect(stage.run(stage.inspect()).shards.front().awaited_copy == stage.standby().role.address,
+         "status names the standby");
+}
+
+void a_home_goes_back_while_its_standby_is_out_of_reach(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_last_write(stage);
+  stage.home().go_back(snapshots.at(&stage.home()));
+  wait_for_a_silent_standby(stage);
+  stage.standby().machine.resume();
+  stage.await_whole();
+  stage.expect_value("gold", "new");
+}
+
+void a_standby_loses_power_while_no_keeper_runs(Stage& stage) {
+  snapshots_before_a_last_write(stage);
+  wait_for_a_silent_standby(stage);
+  stage.drain(stage.standby());
+  stage.until_failover();
+  stage.expect_value("gold", "new");
+}
+
+void a_home_goes_back_into_the_last_fold(Stage& stage) {
+  const std::string snapshot = stage.home().snapshot();
+  stage.put_some();
+  stage.until_folded();
+  stage.world.run_for(1ms);
+  stage.keeper().kill();
+  stage.world.run_for(3s);
+  stage.home().go_back(snapshot);
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+// ---- Clients without a keeper ----
+
+void all_pause_while_no_keeper_runs(Stage& stage) {
+  stage.must_reach("server has an old stamp");
+  ClientProcess& busy = stage.client("gold");
+  stage.keeper().kill();
+  const auto expect_gets = [&] {
+    for (int i = 0; i < 20; ++i, stage.world.run_for(250ms))
+      expect(try_get(stage, busy, 100ms).status == TESSERA_OK, "a busy client goes on with its gets");
+  };
+  expect_gets();
+  const Stage::Pending put = stage.start(busy, {.op = TESSERA_PUT, .key = "sword", .timeout = 4s});
+  expect_gets();
+  expect(stage.finish(put).status == TESSERA_UNAVAILABLE, "its writes wait");
+  expect(try_get(stage, stage.client()).status == TESSERA_UNAVAILABLE, "a new client waits");
+  for (ServerProcess& server : stage.servers) server.machine.pause();
+  stage.world.run_for(3s);
+  for (ServerProcess& server : stage.servers) server.machine.resume();
+  expect(try_get(stage, busy).status == TESSERA_UNAVAILABLE, "one that has lost sight of the servers waits");
+  const std::vector<Member> members = stage.view().members;
+  stage.add_keeper();
+  expect(try_get(stage, busy).status == TESSERA_OK, "a keeper ends the wait");
+  stage.await_whole();
+  expect(stage.view().members == members, "no server counts as lost");
+}
+
+// The restore takes no time, and the snapshot has the very stamp that the client has been watching.
+void a_home_goes_back_under_a_watching_client(Stage& stage) {
+  ClientProcess& writer = stage.client("gold");
+  ClientProcess& busy = stage.client();
+  stage.world.run_for(1s);
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  const std::string snapshot = stage.home().snapshot();
+  stage.put(writer, "gold", "new");
+  for (uint64_t left = 16 + stage.world.dice.below(4); left > 0; --left, stage.world.run_for(250ms))
+    stage.get(busy, "gold");
+  stage.home().go_back(snapshot);
+  expect(try_get(stage, busy).status == TESSERA_UNAVAILABLE, "the home answers nobody");
+  expect_the_write_to_survive(stage);
+}
+
+void one_of_two_keepers_dies_under_load(Stage& stage) {
+  stage.add_keeper();
+  stage.world.run_for(10s);
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "lapse ended" || name == "server has an old stamp")
+      stage.world.fail("broken promise: a stamp has lapsed", Harm::kBrokenRule);
+  });
+  ClientProcess& writer = stage.client();
+  stage.keepers.front().crash();
+  for (int i = 0; i < 40; ++i, stage.world.run_for(150ms)) {
+    const Request put{.op = TESSERA_PUT, .key = fmt::format("item{}", i % 8), .timeout = 50ms};
+    expect(stage.finish(stage.start(i % 4 == 0 ? stage.client() : writer, put)).status == TESSERA_OK,
+           "nobody waits");
+  }
+}
+
+void all_pause_while_etcd_is_down(Stage& stage) {
+  stage.must_reach("lapse ended");
+  stage.client("gold").leave();
+  stage.etcd.machine().pause();
+  stage.world.run_for(5s);
+  stage.put(stage.client(), "gold", "without etcd");
+  for (ServerProcess& server : stage.servers) server.machine.pause();
+  stage.world.run_for(3s);
+  for (ServerProcess& server : stage.servers) server.machine.resume();
+  stage.put(stage.client(), "gold", "after the pause");
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  stage.await_whole();
+}
+
+// ---- Whole groups ----
+
+Snapshots snapshots_before_a_recorded_write(Stage& stage) {
+  stage.must_reach("server went back");
+  stage.client("gold").leave();
+  stage.world.run_for(1s);
+  Snapshots snapshots = snapshots_of_all(stage);
+  ClientProcess& writer = stage.client();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  stage.world.run_for(3s);
+  return snapshots;
+}
+
+// The rest of the story could read nothing, so the operator starts afresh.
+void expect_the_loss_to_be_found(Stage& stage) {
+  expect(try_get(stage, stage.client(), 8s).status != TESSERA_OK, "nobody gets a value");
+  stage.await("the shard is stranded", [&] { return stage.view().stranded; });
+  stage.accept_loss();
+  stage.await_whole();
+  stage.ledger.history.clear();
+}
+
+void all_go_back_while_the_keepers_restart(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_recorded_write(stage);
+  stage.keeper().kill();
+  put_back(stage, snapshots);
+  expect(try_get(stage, stage.client()).status == TESSERA_UNAVAILABLE, "the group answers nobody");
+  stage.add_keeper();
+  expect_the_loss_to_be_found(stage);
+}
+
+void all_go_back_and_the_keepers_restart_without_etcd(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_recorded_write(stage);
+  stage.etcd.machine().pause();
+  stage.replace_keeper();
+  put_back(stage, snapshots);
+  expect(try_get(stage, stage.client(), 8s).status == TESSERA_UNAVAILABLE, "the group answers nobody");
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  expect_the_loss_to_be_found(stage);
+}
+
+void a_keeper_refills_an_old_record_before_all_go_back(Stage& stage) {
+  stage.world.run_for(2s);
+  const Etcd::Disk backup = stage.etcd.disk();
+  expect(backup.items.contains(kProgressKey), "etcd has a record");
+  const Snapshots snapshots = snapshots_before_a_recorded_write(stage);
+  stage.etcd.restore(backup);
+  stage.world.run_for(4s);
+  stage.replace_keeper();
+  put_back(stage, snapshots);
+  expect_the_loss_to_be_found(stage);
+}
+
+// It knows only counts from before the snapshot, and reaches the servers before it reaches etcd.
+void a_keeper_sleeps_through_all_that_is_undone(Stage& stage) {
+  KeeperProcess& sleeper = stage.keeper();
+  stage.add_keeper();
+  stage.world.run_for(2s);
+  sleeper.machine.pause();
+  stage.world.run_for(3s);
+  const Snapshots snapshots = snapshots_before_a_recorded_write(stage);
+  stage.keeper().kill();
+  put_back(stage, snapshots);
+  stage.network.block(sleeper.machine, stage.etcd.machine());
+  sleeper.machine.resume();
+  int stamped = 0;
+  const ProbeWatch watch([&](std::string_view name) { stamped += name == "lapse ended" ? 1 : 0; });
+  stage.world.run_for(5s);
+  expect(stamped == 0, "no restored server is stamped");
+  stage.network.unblock(sleeper.machine, stage.etcd.machine());
+  expect_the_loss_to_be_found(stage);
+}
+
+// The keeper that is left has no shard, and can take none.
+void all_go_back_while_no_worker_runs(Stage& stage) {
+  stage.add_keeper();
+  stage.world.run_for(2s);
+  stage.etcd.machine().pause();
+  stage.world.run_for(2s);
+  expect(stage.view().keeper.starts_with(stage.keepers.front().machine.name),
+         "the first keeper has the shard");
+  stage.keepers.front().kill();
+  put_back(stage, snapshots_before_a_recorded_write(stage));
+  stage.world.run_for(1s);
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  expect_the_loss_to_be_found(stage);
+}
+
+void every_copy_goes_back_while_no_keeper_runs(Stage& stage) {
+  const Snapshots snapshots = snapshots_before_a_recorded_write(stage);
+  stage.keeper().kill();
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) server->go_back(snapshots.at(server));
+  expect(try_get(stage, stage.client()).status == TESSERA_UNAVAILABLE, "the copies answer nobody");
+  stage.add_keeper();
+  expect_the_loss_to_be_found(stage);
+}
+
+}  // namespace
+
+Story open_lapse_story() {
+  return {"AHomeGoesBackIntoTheLastFold", a_home_goes_back_into_the_last_fold, {.fold_age_ms = 10}, {}};
+}
+
+std::vector<Story> lapse_stories() {
+  constexpr Stage::Cast kThreeCopies{.m = 2};
+  return {
+      {"AHomeGoesBackBehindACrashedWriter",
+       a_home_goes_back_behind_a_crashed_writer,
+       {},
+       {"no_replay_after_lapse", "lapse_not_counted", "unsettled_copy_serves"}},
+      {"AHomeGoesBackToBeforeItsWritersChunk",
+       a_home_goes_back_to_before_its_writers_chunk,
+       {},
+       {"lapse_takes_no_chunks"}},
+      {"AHomeGoesBackToBeforeALastFree",
+       a_home_goes_back_to_before_a_last_free,
+       {},
+       {"lapse_keeps_a_freed_chunk"}},
+      {"AStandbyGoesBackBehindACrashedWriter", a_standby_goes_back_behind_a_crashed_writer, {}, {}},
+      {"TwoOfThreeCopiesGoBack", two_of_three_copies_go_back, kThreeCopies, {}},
+      {"AnHeirGoesBackAndTheHomeDies", an_heir_goes_back_and_the_home_dies, kThreeCopies, {}},
+      {"AnIdleConnectionOutlivesARestore", an_idle_connection_outlives_a_restore, {}, {}},
+      {"AKeeperReturnsToARestoredHomeAndCouldFold",
+       a_keeper_returns_to_a_restored_home_and_could_fold,
+       {.fold_age_ms = 10, .open_chunk_ms = 60},
+       {"fold_before_replay"}},
+      {"AHomeGoesBackWhileItsStandbyIsOutOfReach",
+       a_home_goes_back_while_its_standby_is_out_of_reach,
+       {},
+       {"lapsed_copy_alone"}},
+      {"AStandbyLosesPowerWhileNoKeeperRuns", a_standby_loses_power_while_no_keeper_runs, {}, {}},
+      {"AllPauseWhileNoKeeperRuns", all_pause_while_no_keeper_runs, {}, {"writes_without_keeper"}},
+      {"AHomeGoesBackUnderAWatchingClient",
+       a_home_goes_back_under_a_watching_client,
+       {},
+       {"watch_outlives_connection", "stamp_of_another_connection"}},
+      {"OneOfTwoKeepersDiesUnderLoad", one_of_two_keepers_dies_under_load, {.shards = 3}, {}},
+      {"AllPauseWhileEtcdIsDown", all_pause_while_etcd_is_down, {}, {}},
+      {"AllGoBackWhileTheKeepersRestart", all_go_back_while_the_keepers_restart, {}, {"no_progress_record"}},
+      {"AllGoBackAndTheKeepersRestartWithoutEtcd", all_go_back_and_the_keepers_restart_without_etcd, {}, {}},
+      {"AKeeperRefillsAnOldRecordBeforeAllGoBack", a_keeper_refills_an_old_record_before_all_go_back, {}, {}},
+      {"AKeeperSleepsThroughAllThatIsUndone",
+       a_keeper_sleeps_through_all_that_is_undone,
+       {},
+       {"lapse_ends_without_record"}},
+      {"AllGoBackWhileNoWorkerRuns", all_go_back_while_no_worker_runs, {}, {"only_workers_raise"}},
+      {"EveryCopyGoesBackWhileNoKeeperRuns", every_copy_goes_back_while_no_keeper_runs, {}, {}},
+  };
+}
+
+}  // namespace tessera::sim
