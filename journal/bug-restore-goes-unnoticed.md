@@ -1,6 +1,6 @@
 # `group-goes-back-with-no-keeper`, `restore-undoes-a-crashed-clients-write`
 
-Both are **open**.
+Both are fixed: see [A stamp is a lease](stamps-are-leases.md). The argument below assumed that all gets go on without keepers, which is no longer asked.
 
 **Found by** a review of the limits that [the protocol](../docs/protocol.md#a-machine-that-is-restored-from-a-snapshot) states.
 
@@ -18,4 +18,4 @@ Nothing outside the home tells the two apart unless somebody has been told after
 | Every write waits for a raise that follows its publish | A raise takes three rounds, on top of a write's two to four. It saves acknowledged writes, but not one that a get has returned before its writer crashed. For that, every get would have to raise the count too. |
 | The same, only while the stamp is old | It misses keepers that die together with the writer, as the stamp is new for another second. |
 
-**Tests.** The two scripts, which are expected to fail.
+**Tests.** The two scripts.
