@@ -23,6 +23,16 @@ void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec
     spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
 }
 
+void vouch_for_awaited_copies(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
+  vouch_for_silent_servers(acceptance, listed.now_ms, spec);
+  std::erase_if(spec.losses,
+                [&](const Loss& loss) { return listed.shards[loss.shard].awaited_copy.empty(); });
+  for (Loss& loss : spec.losses) {
+    loss.last_member = listed.shards[loss.shard].unreadable.last_member;
+    loss.present = listed.shards[loss.shard].unreadable.present;
+  }
+}
+
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec) {
   const uint64_t number = ++spec.losses_accepted;
   spec.losses_lapse_at_ms = listed.now_ms + (acceptance.lasts / 1ms);

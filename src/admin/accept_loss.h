@@ -22,4 +22,7 @@ void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec
 // Returns the number of the loss.
 uint64_t accept_listed_loss(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec);
 
+// Lets the shards that wait for a silent copy's log go on without it. It gives up no key.
+void vouch_for_awaited_copies(const ClusterStatus& listed, const Acceptance& acceptance, Spec& spec);
+
 }  // namespace tessera

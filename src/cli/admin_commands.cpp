@@ -183,6 +183,28 @@ void vouch_after_a_power_cut(Admin& admin, const Acceptance& acceptance) {
   });
 }
 
+std::optional<std::string> awaited_copy(const ClusterStatus& status) {
+  for (const ShardStatus& shard : status.shards) {
+    if (!shard.awaited_copy.empty()) return "the keepers wait for the log on " + shard.awaited_copy;
+  }
+  return std::nullopt;
+}
+
+void do_without_copies(const Options& options, Admin& admin, const ClusterStatus& found,
+                       const Acceptance& acceptance) {
+  if (!options.yes || !options.switched_off) {
+    fail(kNotApplied, "nothing was changed. No key is unreadable, but " + awaited_copy(found).value_or("") +
+                          ". If the silent servers are switched off, and no other has been restored from a "
+                          "snapshot, run this again with --yes --switched-off");
+  }
+  admin.edit([&](Spec& spec) {
+    vouch_for_awaited_copies(found, acceptance, spec);
+    return Failure();
+  });
+  if (options.waiting.waits()) admin.until(awaited_copy, options.waiting.patience());
+  std::cout << "The shards go on without the silent servers. No key was given up.\n";
+}
+
 void accept_loss(const Options& options) {
   Admin admin(keeper::require_config_with_etcd());
   Acceptance acceptance{.no_backup = options.no_backup, .switched_off = options.switched_off};
@@ -200,6 +222,7 @@ void accept_loss(const Options& options) {
   admin.spec();  // Refuses a file whose servers and etcd belong to different clusters.
   const std::string losses = losses_text(found);
   std::cerr << unheard_text(found);
+  if (losses.empty() && awaited_copy(found)) return do_without_copies(options, admin, found, acceptance);
   if (losses.empty()) fail(kNotApplied, "nothing is lost");
   std::cout << "Unreadable:\n" << losses << std::flush;
   if (!options.yes) {

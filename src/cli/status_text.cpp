@@ -22,7 +22,7 @@ std::string reason_for_waiting(const ClusterStatus& status) {
   for (const ShardStatus& shard : status.shards) {
     if (!shard.awaited_copy.empty())
       return ": the keepers were away, and need the log on " + shard.awaited_copy +
-             "; if that server is dead, drain it or start it again";
+             "; if that server is dead, see `tessera accept-loss`";
   }
   return std::ranges::any_of(status.shards, &ShardStatus::unvouched)
              ? ": requests wait until a keeper has ruled out that the servers went back to a snapshot"

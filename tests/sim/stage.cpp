@@ -4,6 +4,7 @@
 
 #include "admin/admin.h"
 #include "format/vote_only.h"
+#include "remote/attendance.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
 
@@ -201,6 +202,14 @@ uint64_t Stage::accept_loss(Acceptance acceptance) {
 void Stage::give_up_what_is_lost() {
   const uint64_t number = accept_loss();
   await("the loss is settled", [&] { return view().losses_settled == number; });
+}
+
+void Stage::renew_stamps() {
+  for (ServerProcess& server : servers) {
+    if (!server.running()) continue;
+    char* stamp = &server.region()[Directory(view().geometry()).stamp()];
+    store(stamp, stamp_at(server.machine.wall_ms(), load<StampWord>(stamp).lapses));
+  }
 }
 
 void Stage::drain(const ServerProcess& server) {

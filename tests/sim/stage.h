@@ -78,6 +78,8 @@ class Stage : public Cluster {
   uint64_t accept_loss(Acceptance acceptance = {.no_backup = true});
   // The same, and waits until those keys are absent.
   void give_up_what_is_lost();
+  // Makes the stamps new, as if another keeper had been at work, so that no lapse is found.
+  void renew_stamps();
   void drain(const ServerProcess& server);
   // Returns once the home's move waits its turn. Closed chunks are folded during that wait, so only a writer
   // that comes now and stays has records in the log when the move begins.

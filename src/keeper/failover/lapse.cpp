@@ -14,9 +14,11 @@ bool has_a_copy(const View& view, uint32_t member) {
 bool is_awaited(ShardTerm& owner, const View& view, uint32_t id) {
   const Member* member = view.member(id);
   if (member == nullptr || member->up || view.is_displaced(*member)) return false;
+  const auto health = owner.context().board.read();
+  const auto loss = std::ranges::find(health->spec.losses, view.shard, &Loss::shard);
+  if (loss != health->spec.losses.end() && loss->switched_off && loss->lists_member(id)) return false;
   const ServerSpec* server = view.spec.find(member->address);
-  return server != nullptr && (!server->draining || server->slow) &&
-         !owner.context().board.read()->ended.contains(member->address);
+  return server != nullptr && (!server->draining || server->slow) && !health->ended.contains(member->address);
 }
 
 // The slots that its records would publish.
@@ -102,7 +104,7 @@ bool may_trust_copies(ShardTerm& owner, const View& view, std::span<const Lapse>
   TESSERA_PROBE("silent copy awaited after a lapse");
   owner.complain("no keeper had its servers in view for a while, so it needs the log on " +
                  view.member(awaited->member)->address +
-                 "; if that server is dead, drain it or start it again");
+                 "; if that server is dead, see `tessera accept-loss`");
   return false;
 }
 

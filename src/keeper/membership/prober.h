@@ -17,8 +17,8 @@ namespace tessera {
 class Prober {
  public:
   struct Suspicion {
-    bool refused = false;  // Its host says that nothing listens. Otherwise it is only silent.
-    bool lasting = false;  // It has been silent for twice as long as makes a suspect.
+    bool refused = false;   // Its host says that nothing listens. Otherwise it is only silent.
+    bool lasting = false;   // It has been silent for twice as long as makes a suspect.
     bool hangs_up = false;  // New connections end at once, as they do at a proxy whose server has gone.
 
     friend bool operator==(const Suspicion&, const Suspicion&) = default;

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: test
 """A home that is put back to a snapshot answers nobody, so no get returns an old value, even if every keeper
 is down and the only client that has written since the snapshot crashed just after its answer.
 
@@ -40,8 +39,7 @@ with ByHand(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
     assert game.stdout.readline() == b"written\n"
     cluster.kill(*cluster.keepers)
     snapshot = Snapshot(home)
-    # On a slow machine the stamps are old by now, and the write is refused.
-    written = b"40" if game.communicate(b"\n")[0] == b"written\n" else b"100"
+    assert game.communicate(b"\n")[0] == b"written\n", "the snapshot outlasted the stamps"
     time.sleep(3)
     freeze(home), snapshot.put_back(), end_connections(home), os.kill(home, signal.SIGCONT)
     got = cluster.run("get", "gold", timeout_ms=4000)
@@ -49,7 +47,7 @@ with ByHand(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
         cluster.boot(keeper)
     later = cluster.run("get", "gold")
 verdict(
-    b"no keeper" in got.stderr and later.stdout == written,
-    f"after {written.decode()} was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}, "
+    b"no keeper" in got.stderr and later.stdout == b"40",
+    f"after 40 was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}, "
     f"and with new keepers {(later.stdout + later.stderr).decode().strip()!r}",
 )

@@ -5,7 +5,6 @@
 #include "admin/servers.h"
 #include "format/vote_only.h"
 #include "keeper/space/placement.h"
-#include "remote/attendance.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -512,9 +511,7 @@ void the_home_goes_silent_while_status_reads_it(Stage& stage) {
   stage.keeper().kill();
   Machine& home = stage.home().machine;
   for (int messages = 1; messages < 20; ++messages) {
-    // With old stamps no status would say whole.
-    for (ServerProcess& server : stage.servers)
-      store(&server.region()[Directory(stage.view().geometry()).stamp()], stamp_at(home.wall_ms()));
+    stage.renew_stamps();  // With old ones no status would say whole.
     int sent = 0;
     stage.network.on_send = [&](const Machine&, const Machine& to, Bytes) {
       if (&to == &home && ++sent == messages) home.pause();

@@ -24,6 +24,7 @@ void bet_twice(Stage& stage) {
 void pause_for(Stage& stage, Process& client, Duration time) {
   for (Machine* machine : {&client.machine, &stage.keeper().machine}) machine->pause();
   stage.world.run_for(time);
+  stage.renew_stamps();
   for (Machine* machine : {&client.machine, &stage.keeper().machine}) machine->resume();
 }
 

@@ -148,7 +148,8 @@ void a_home_goes_back_while_its_standby_is_out_of_reach(Stage& stage) {
 void a_standby_loses_power_while_no_keeper_runs(Stage& stage) {
   snapshots_before_a_last_write(stage);
   wait_for_a_silent_standby(stage);
-  stage.drain(stage.standby());
+  const ClusterStatus listed = stage.run(stage.inspect());
+  stage.edit([&](Spec& spec) { vouch_for_awaited_copies(listed, {}, spec); });
   stage.until_failover();
   stage.expect_value("gold", "new");
 }
@@ -371,7 +372,7 @@ std::vector<Story> lapse_stories() {
        a_home_goes_back_while_its_standby_is_out_of_reach,
        {},
        {"lapsed_copy_alone"}},
-      {"AStandbyLosesPowerWhileNoKeeperRuns", a_standby_loses_power_while_no_keeper_runs, {}, {}},
+      {"AStandbyLosesPowerWhileNoKeeperRuns", a_standby_loses_power_while_no_keeper_runs, {.servers = 3}, {}},
       {"AllPauseWhileNoKeeperRuns", all_pause_while_no_keeper_runs, {}, {"writes_without_keeper"}},
       {"AHomeGoesBackUnderAWatchingClient",
        a_home_goes_back_under_a_watching_client,
