@@ -266,7 +266,11 @@ Task<> HeldServers::recheck_address(std::string address) {
   const std::shared_ptr<Link> fresh = peer->shared_link();
   Round round;
   round.ping(*fresh);
-  if (!co_await round && fresh->fault() == Link::Fault::kRestarted) held->close();
+  if (!co_await round && fresh->fault() == Link::Fault::kRestarted) {
+    held->close();
+    // The next survey must find that server at its other address, or it would count as restarted.
+    for (auto& [other, contact] : contacts_) contact.retry_at = {};
+  }
   peer->hang_up();
 }
 
