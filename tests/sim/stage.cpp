@@ -212,14 +212,21 @@ void Stage::renew_stamps() {
   }
 }
 
-void Stage::drain(const ServerProcess& server) {
+void Stage::vouch_for_death_of(const ServerProcess& server) {
+  Loss loss{.shard = view().shard, .switched_off = true, .last_member = view().last_member};
+  for (const Member& member : view().members) {
+    if (member.address != server.role.address) loss.present.push_back(member.id);
+  }
   edit([&](Spec& spec) {
-    for (ServerSpec& each : spec.servers) set_leaving(each, each.address == server.role.address);
+    spec.losses = {loss};
+    spec.losses_lapse_at_ms = INT64_MAX;
   });
 }
 
 void Stage::begin_to_drain_the_home() {
-  drain(home());
+  edit([leaving = copy_servers(ShardId{0}).at(0)](Spec& spec) {
+    for (ServerSpec& server : spec.servers) set_leaving(server, server.address == leaving);
+  });
   await("a standby is added",
         [&] { return view().active && view().copies.size() > 2 && view().copies.back().complete; });
 }

@@ -80,7 +80,8 @@ class Stage : public Cluster {
   void give_up_what_is_lost();
   // Makes the stamps new, as if another keeper had been at work, so that no lapse is found.
   void renew_stamps();
-  void drain(const ServerProcess& server);
+  // Says that this silent server is switched off, so that a shard does without its log after a lapse.
+  void vouch_for_death_of(const ServerProcess& server);
   // Returns once the home's move waits its turn. Closed chunks are folded during that wait, so only a writer
   // that comes now and stays has records in the log when the move begins.
   void begin_to_drain_the_home();

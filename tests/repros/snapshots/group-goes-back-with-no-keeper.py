@@ -34,7 +34,7 @@ with ByHand(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
     later = cluster.run("get", "gold")
 verdict(
     b"no keeper" in got.stderr
-    and (later.stdout == b"40" if CONTROL else b"lost" in later.stderr)
+    and (later.stdout == b"40" if CONTROL else b"waits for the operator" in later.stderr)
     and b"until a keeper has ruled out" in status,
     f"after 40 was acknowledged, a get gave {(got.stdout + got.stderr).decode().strip()!r}, "
     f"and with new keepers {(later.stdout + later.stderr).decode().strip()!r}",

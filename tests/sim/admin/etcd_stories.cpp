@@ -312,7 +312,8 @@ void a_keeper_dies_with_a_view_in_which_most_are_down(Stage& stage) {
   stage.replace_keeper();
   stage.etcd.restore(disk);
   standby.lose_power();
-  stage.drain(standby);  // No keeper has had the home in view, so the standby's log would be awaited.
+  stage.vouch_for_death_of(
+      standby);  // No keeper has had the home in view, so the standby's log would be awaited.
   stage.until_failover();
 }
 
@@ -567,7 +568,8 @@ void a_keeper_dies_before_the_servers_hear_that_one_is_back(Stage& stage) {
   stage.await_status("it can lose a server",
                      [](const ClusterStatus& status) { return status.can_lose == 1; });
   stage.home().lose_power();
-  stage.drain(stage.home());  // No keeper has had the standby in view, so the home's log would be awaited.
+  stage.vouch_for_death_of(
+      stage.home());  // No keeper has had the standby in view, so the home's log would be awaited.
   stage.add_keeper();
   stage.until_failover();
 }

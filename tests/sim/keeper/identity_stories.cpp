@@ -315,7 +315,7 @@ void an_old_copy_of_etcd_meets_the_other_side_of_a_partition(Stage& stage) {
   stage.etcd.restore(backup);
   for (ServerProcess* server : few) server->machine.pause();
   stage.world.run_for(6s);
-  stage.drain(*few.front());  // The keeper was away for too long to do without its log unasked.
+  stage.vouch_for_death_of(*few.front());  // The keeper was away for too long to do without its log unasked.
   stage.get(stage.client(), "sword");
 }
 
