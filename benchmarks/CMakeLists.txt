@@ -3,3 +3,6 @@ target_link_libraries(api_speed PRIVATE Tessera::tessera)
 
 add_executable(server_load server_load.cpp)
 target_link_libraries(server_load PRIVATE tessera_net)
+
+add_executable(index_load index_load.cpp)
+target_link_libraries(index_load PRIVATE Tessera::tessera)

@@ -110,14 +110,15 @@ struct Reservation {
 // What a client reads as it looks for room in the log.
 struct LogSigns {
   static constexpr uint64_t kLongestPaceUs = 60'000'000;
+  static constexpr uint64_t kLongestInsertPaceNs = 20'000'000;
 
   Reservation reservation;
-  uint64_t pace_us = 0;  // From the keeper: how long each client should leave between two chunks.
-  uint64_t unused = 0;
+  uint64_t pace_us = 0;         // From the keeper: how long each client should leave between two chunks.
+  uint64_t insert_pace_ns = 0;  // The same between two inserts. It is 0 at level 3.
 };
 
 // What clients ask of the keeper, in the call word. The bits above a call hold its argument. A reader names
-// the segment or the slot that it found damaged.
+// the segment or the slot that it found damaged, and an insert into an index in parts names its position.
 enum class Call : uint8_t {
   kNone,
   kGrowIndex,

@@ -1,6 +1,6 @@
-// Where a key may lie in an index of a given size.
+// Where a key may lie in one table of an index. See IndexMap.
 //
-// An index is a table of buckets. A key's tag picks two of them, and an insert takes the emptier. If both are
+// A table is a run of buckets. A key's tag picks two of them, and an insert takes the emptier. If both are
 // full it takes a third, in the overflow area, which is the last 32nd of the table. That area holds under
 // half a percent of the keys, so a get reads the third bucket only if the other two lack its key.
 #pragma once
@@ -17,6 +17,15 @@ constexpr uint32_t kKeyBuckets = kUsualBuckets + 1;
 // A key's place is which of its buckets holds it, times kBucketSlots, plus which slot of that bucket.
 constexpr uint32_t kPlaces = kKeyBuckets * kBucketSlots;
 constexpr uint64_t kMaxIndexSlots = (uint64_t{1} << 32) - kBucketSlots;
+
+// kPlaces or more if that slot is in none of the buckets that have these first slots.
+inline uint32_t place_among(const std::array<SlotIndex, kKeyBuckets>& starts, SlotIndex index) {
+  const auto bucket = std::ranges::find(starts, index - (index % kBucketSlots)) - starts.begin();
+  return (static_cast<uint32_t>(bucket) * kBucketSlots) + (index % kBucketSlots);
+}
+inline SlotIndex slot_among(const std::array<SlotIndex, kKeyBuckets>& starts, uint32_t place) {
+  return starts[place / kBucketSlots % kKeyBuckets] + (place % kBucketSlots);
+}
 
 class IndexShape {
  public:
@@ -52,24 +61,14 @@ class IndexShape {
     return {start(main_, bits >> 32), start(main_, bits), start(overflow_, key_tag)};
   }
 
-  // kPlaces or more if the key cannot be in that slot.
-  uint32_t place_of(uint32_t key_tag, SlotIndex index) const {
-    const auto starts = buckets(key_tag);
-    const auto bucket = std::ranges::find(starts, index - (index % kBucketSlots)) - starts.begin();
-    return (static_cast<uint32_t>(bucket) * kBucketSlots) + (index % kBucketSlots);
-  }
-  SlotIndex slot_at(uint32_t key_tag, uint32_t place) const {
-    return buckets(key_tag)[place / kBucketSlots % kKeyBuckets] + (place % kBucketSlots);
-  }
-
  private:
   uint64_t buckets_;
   Area main_;
   Area overflow_;
 };
 
-// Each slot of a new index starts at a random version of 46 bits, and a key takes its version along when it
-// moves to another index. So a version also says which slot's history it belongs to: a record, a token or a
+// Each slot of a new table starts at a random version of 46 bits, and a key takes its version along when it
+// moves to another table. So a version also says which slot's history it belongs to: a record, a token or a
 // hint needs no slot number, and one from elsewhere matches by chance once in 2^46 tries.
 inline Slot fresh_slot(uint64_t seed, SlotIndex index) {
   return Slot::unused(SlotVersion{mix(mix(seed) + index) >> 18});

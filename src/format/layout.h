@@ -1,38 +1,26 @@
 // Where things lie in a copy of a shard. Its extents make one run of bytes:
 //
-//   chunk table | fill table | segment table | census | log | index | anchors
+//   chunk table | fill table | segment table | census | log | the parts of the index
 //
-// The index starts with an extent, so that one of another size can take its place.
+// Each part starts with an extent, so that another can take its place.
 #pragma once
 
 #include <algorithm>
 #include <array>
 
-#include "format/anchor.h"
 #include "format/census.h"
-#include "format/hash.h"
-#include "format/index_shape.h"
+#include "format/index_map.h"
 #include "format/segment.h"
 #include "format/view.h"
 
 namespace tessera {
 
-// A slot and its anchor.
-constexpr uint64_t kIndexBytesPerSlot = kWordBytes + sizeof(Anchor);
-
 class CopyLayout {
  public:
-  explicit CopyLayout(const View& view) : CopyLayout(view.geometry(), view.slots()) {}
+  explicit CopyLayout(const View& view) : CopyLayout(view.geometry(), view.parts(), view.epoch) {}
+  // With an index of one table.
   CopyLayout(const Geometry& geometry, uint64_t slots)
-      : extent_shift_(std::countr_zero(geometry.extent_bytes)),
-        max_segments_(geometry.max_segments),
-        entry_bytes_(segment_entry_bytes(geometry)),
-        fills_at_{geometry.log_units() * kWordBytes},
-        segments_at_{2 * geometry.log_units() * kWordBytes},
-        log_at_{round_up(census() + census_bytes(), kBucketBytes)},
-        log_end_(log_at_ + geometry.log_bytes),
-        index_at_{round_up(log_end_, geometry.extent_bytes)},
-        index_(slots) {}
+      : CopyLayout(geometry, {{.table_slots = static_cast<uint32_t>(slots)}}, Epoch{}) {}
 
   static CopyOffset chunk_entry(uint64_t unit) { return CopyOffset{unit * kWordBytes}; }
   // Of the chunk that starts at that unit.
@@ -42,22 +30,30 @@ class CopyLayout {
   CopyOffset census() const { return segments_at_ + segment_table_bytes(); }
   uint64_t census_bytes() const { return Census::bytes_for(max_segments_); }
   CopyOffset log(RecordAddress address) const { return log_at_ + uint64_t{address}; }
-  CopyOffset slot(SlotIndex index) const { return index_at_ + (index * kWordBytes); }
-  CopyOffset anchor(SlotIndex index) const {
-    return index_at_ + (slots() * kWordBytes) + (index * sizeof(Anchor));
-  }
+  CopyOffset slot(SlotIndex index) const { return index_at_ + index_.slot_offset(index); }
+  CopyOffset anchor(SlotIndex index) const { return index_at_ + index_.anchor_offset(index); }
 
-  const IndexShape& index() const { return index_; }
+  const IndexMap& index() const { return index_; }
   uint64_t slots() const { return index_.slots(); }
-  // Without the gap before the index, which is never touched.
+  // Without the gaps before the parts, which are never touched.
   uint64_t bytes() const { return log_end_ + (slots() * kIndexBytesPerSlot); }
-  uint64_t extents() const {
-    return divide_up(index_at_ + (slots() * kIndexBytesPerSlot), uint64_t{1} << extent_shift_);
-  }
+  uint64_t extents() const { return extents_before_index() + index_.extents(); }
   uint64_t extents_before_index() const { return index_at_ >> extent_shift_; }
 
-  std::array<SlotIndex, kKeyBuckets> buckets(KeyHash hash) const { return index_.buckets(hash.tag()); }
-  uint32_t place_of(KeyHash hash, SlotIndex index) const { return index_.place_of(hash.tag(), index); }
+  std::array<SlotIndex, kKeyBuckets> buckets(KeyHash hash) const { return index_.buckets(hash); }
+  uint32_t place_of(KeyHash hash, SlotIndex index) const { return index_.place_of(hash, index); }
+
+  // Whether the slot that a frame of that epoch names still has that number. The epoch is modulo
+  // kRecordEpochs, and no frame stays in the log for so many.
+  bool names_a_slot(SlotIndex index, RecordEpoch logged_in) const {
+    const std::optional<Epoch> since = index_.epoch_of(index);
+    return since && (in_record(epoch_) - logged_in) % kRecordEpochs <= epoch_ - *since;
+  }
+  // Whether the key has stayed in its table since a record of any age was logged. False is always safe.
+  bool has_stayed(KeyHash hash, RecordEpoch logged_in) const {
+    const Epoch since = index_.part_for(hash).epoch;
+    return since == 0 || (epoch_ < kRecordEpochs && logged_in >= in_record(since));
+  }
 
   // The address on the server. No word or bucket crosses an extent, nor do the anchors of a bucket.
   RegionOffset locate(const Copy& copy, CopyOffset offset) const {
@@ -78,6 +74,18 @@ class CopyLayout {
  private:
   static constexpr uint64_t kBucketBytes = kBucketSlots * kWordBytes;
 
+  CopyLayout(const Geometry& geometry, const std::vector<IndexPart>& parts, Epoch epoch)
+      : extent_shift_(std::countr_zero(geometry.extent_bytes)),
+        max_segments_(geometry.max_segments),
+        entry_bytes_(segment_entry_bytes(geometry)),
+        fills_at_{geometry.log_units() * kWordBytes},
+        segments_at_{2 * geometry.log_units() * kWordBytes},
+        log_at_{round_up(census() + census_bytes(), kBucketBytes)},
+        log_end_(log_at_ + geometry.log_bytes),
+        index_at_{round_up(log_end_, geometry.extent_bytes)},
+        epoch_(epoch),
+        index_(geometry, parts) {}
+
   int extent_shift_;
   uint32_t max_segments_;
   uint64_t entry_bytes_;
@@ -86,7 +94,8 @@ class CopyLayout {
   CopyOffset log_at_;
   uint64_t log_end_;
   CopyOffset index_at_;
-  IndexShape index_;
+  Epoch epoch_;
+  IndexMap index_;
 };
 
 }  // namespace tessera

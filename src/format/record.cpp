@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "format/extensions.h"
+#include "format/index_map.h"
 
 namespace tessera {
 namespace {
@@ -253,12 +254,12 @@ bool RecordCodec::starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash 
 }
 
 // Damage to the key would have to spare its fingerprint, its bucket and the byte in the header's check.
-std::optional<KeyHash> RecordCodec::key_hash_of(Bytes start, SlotAt sighting, const IndexShape& index,
+std::optional<KeyHash> RecordCodec::key_hash_of(Bytes start, SlotAt sighting, const IndexMap& index,
                                                 uint64_t hash_seed) {
   const KeyHash hash(peek_key(start), hash_seed);
   const bool fits = starts_well(start, sighting.slot, hash.tag()) &&
                     hash.fingerprint() == sighting.slot.fingerprint() &&
-                    index.place_of(hash.tag(), sighting.index) < kPlaces;
+                    index.place_of(hash, sighting.index) < kPlaces;
   return fits ? std::optional(hash) : std::nullopt;
 }
 

@@ -24,6 +24,8 @@
 
 namespace tessera {
 
+class IndexMap;
+
 constexpr uint64_t kRecordHeaderBytes = 24;
 constexpr uint64_t kFrameMarkBytes = 8;
 // All of a frame that comes before its record.
@@ -146,7 +148,7 @@ class RecordCodec {
   static bool starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash hash);
   // The hash of the key in these first bytes of a record, if they are the sighted version's and show no
   // damage.
-  static std::optional<KeyHash> key_hash_of(Bytes start, SlotAt sighting, const IndexShape& index,
+  static std::optional<KeyHash> key_hash_of(Bytes start, SlotAt sighting, const IndexMap& index,
                                             uint64_t hash_seed);
   static void move_to_stripe(char* record);
 

@@ -59,7 +59,7 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
       g.log_units() * kWordBytes > g.extent_bytes) {
     return "the log's chunk table must have at least 16 entries, and fit one extent";
   }
-  if (g.first_index_slots == 0 || g.first_index_slots % kBucketSlots != 0)
+  if (g.first_index_slots == 0 || g.first_index_slots % kBucketSlots != 0 || g.part_slots % kBucketSlots != 0)
     return "the index must be whole buckets";
   if (g.first_index_slots > kMaxIndexSlots) return "so many keys need more shards";
   if (g.max_segments < 8 || g.max_segments > segment_ids(g)) return "max_segments is out of range";

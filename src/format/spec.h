@@ -34,6 +34,9 @@ struct Geometry {
   uint64_t log_bytes = 0;          // Of one shard.
   uint64_t log_unit_bytes = 0;     // A chunk is a run of these. Their table, a word each, fits one extent.
   uint64_t first_index_slots = 0;  // Of one shard's index, which never gets smaller. A multiple of 8.
+  // The slots of a usual part of an index. 0 is as many as fit an extent, and only tests want fewer.
+  // Their rehashes then make no more than two parts each.
+  uint32_t part_slots = 0;
 
   uint32_t columns() const { return k + m; }
   // So many votes leave a majority after m losses. See format/voters.h.
@@ -46,6 +49,7 @@ struct Geometry {
   void fields(auto& io) {
     io(cluster_id, hash_seed, k, m, shards, lease_ms, max_value_bytes, max_request_ids, view_bytes,
        max_segments, extent_bytes, cell_bytes, log_bytes, log_unit_bytes, first_index_slots);
+    io.tagged(1, part_slots);
   }
 };
 

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "format/generation.h"
 #include "format/id_life.h"
+#include "format/index_part.h"
 #include "format/segment.h"
 #include "format/spec.h"
 #include "format/voters.h"
@@ -86,9 +87,12 @@ struct View {
   bool unproven = false;
   CopySet unreadable_logs = 0;  // Copies whose logs, taken together, lack records that nobody can name.
 
-  uint64_t index_slots = 0;   // 0 until the first rehash. See slots().
-  uint32_t rehashes = 0;      // Each moves the keys to other slots.
-  Epoch index_epoch{};        // The first epoch of the present index.
+  uint64_t index_slots = 0;  // 0 until the first rehash. See slots().
+  uint32_t rehashes = 0;     // Each moves some of the keys to other slots.
+  Epoch index_epoch{};       // The first epoch after the last of them.
+  // It is empty while the index is one table, as in format 3. See parts().
+  std::vector<IndexPart> index_parts;
+  uint32_t rehashes_of_parts = 0;  // Those of the rehashes that found the index in parts.
   bool index_churns = false;  // Deletes and inserts have crowded its buckets before, so it is kept emptier.
   // Where a slot starts again if its version is unknown. It rises each time, so that no version repeats.
   SlotVersion restart_version{uint64_t{1} << 47};
@@ -126,14 +130,9 @@ struct View {
   const Geometry& geometry() const { return spec.geometry; }
   uint64_t stored_generation() const { return generation.number - drafts; }
   uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }
-  // Whether a frame with this epoch in its record names a slot of the present index. That epoch is modulo
-  // kRecordEpochs, and no frame stays in the log for so many.
-  bool logged_in_index(RecordEpoch record_epoch) const {
-    return (in_record(epoch) - record_epoch) % kRecordEpochs <= epoch - index_epoch;
-  }
-  // The same for a record in a segment, which may be of any age. False is always a safe answer.
-  bool stored_in_index(RecordEpoch record_epoch) const {
-    return index_epoch == 0 || (epoch < kRecordEpochs && record_epoch >= in_record(index_epoch));
+  std::vector<IndexPart> parts() const {
+    if (!index_parts.empty()) return index_parts;
+    return {{.table_slots = static_cast<uint32_t>(slots()), .epoch = index_epoch}};
   }
   const Member* member(uint32_t id) const;
   // Of the members with that address, the one that is up, or else the last to join.
@@ -166,6 +165,8 @@ struct View {
     io(unmarked_loss);
     io.retired(retired_runs, retired_former_runs, retired_writes);
     io(unproven, origin, drafts);
+    io.tagged(1, index_parts);
+    io.tagged(2, rehashes_of_parts);
     io.tagged(40, replayed_ids.from_s);
     io.tagged(41, replayed_ids.until_s);
   }

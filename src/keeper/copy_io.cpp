@@ -69,9 +69,28 @@ Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired) {
   co_return (co_await round) && before == (seen.slot.word() ^ home.mask());
 }
 
+void IndexWalk::go_to(IndexPoint point) {
+  count_ = 0;
+  if (point.position >= end_) return;
+  const IndexMap& index = owner_.layout().index();
+  first_ = index.slot_at(point);
+  const uint64_t beyond =
+      end_ < index.part_of(first_).end ? index.slots_from(index.slot_at(IndexPoint{end_, 0})) : 0;
+  count_ = std::min(step_, index.slots_from(first_) - beyond);
+}
+
+IndexPoint IndexWalk::advance(uint64_t count) {
+  const IndexMap& index = owner_.layout().index();
+  const IndexPoint next = count < index.slots_from(first_)
+                              ? index.point_of(first_ + static_cast<uint32_t>(count))
+                              : IndexPoint{index.part_of(first_).end, 0};
+  go_to(next);
+  return next;
+}
+
 Task<bool> IndexWalk::read(const Copy& copy) {
-  std::vector<Word> words(std::min(owner_.layout().slots() - first_, step_));
-  const auto first = static_cast<SlotIndex>(first_);
+  std::vector<Word> words(count_);
+  const SlotIndex first = first_;
   anchors_.resize(words.size());
   Round round;
   read_range(round, owner_, copy, owner_.layout().slot(first), mutable_bytes_in(words));
@@ -84,12 +103,10 @@ Task<bool> IndexWalk::read(const Copy& copy) {
 }
 
 Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed) {
-  const uint64_t end = owner.layout().slots();
-  for (uint64_t first = 0; first < end; first += kSlotsPerStep) {
-    std::vector<Slot> slots(std::min(end - first, kSlotsPerStep));
-    for (size_t i = 0; i < slots.size(); ++i) slots[i] = fresh_slot(seed, static_cast<SlotIndex>(first + i));
-    if (!co_await write_anchored(owner, owner.layout(), copy, static_cast<SlotIndex>(first), slots))
-      co_return false;
+  for (IndexWalk walk(owner); walk.more(); walk.advance()) {
+    std::vector<Slot> slots(walk.count());
+    for (uint32_t i = 0; i < slots.size(); ++i) slots[i] = fresh_slot(seed, walk.first() + i);
+    if (!co_await write_anchored(owner, owner.layout(), copy, walk.first(), slots)) co_return false;
   }
   co_return true;
 }
@@ -110,9 +127,7 @@ Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen, Anchor
   co_return false;
 }
 
-Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, uint64_t first,
-                      uint64_t count) {
-  IndexWalk walk(owner, first, count);
+Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, IndexWalk walk) {
   if (!co_await walk.read(from)) co_return false;
   std::vector<Word> words;
   words.reserve(walk.slots().size());
@@ -126,10 +141,8 @@ Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to,
   }
   for (const Copy& copy : to) {
     Round round;
-    write_range(round, owner, copy, owner.layout().anchor(static_cast<SlotIndex>(first)),
-                bytes_in(walk.anchors()));
-    const bool written =
-        co_await write_words(owner, copy, owner.layout().slot(static_cast<SlotIndex>(first)), words);
+    write_range(round, owner, copy, owner.layout().anchor(walk.first()), bytes_in(walk.anchors()));
+    const bool written = co_await write_words(owner, copy, owner.layout().slot(walk.first()), words);
     if (!co_await round || !written) co_return false;
   }
   co_return true;

@@ -24,26 +24,39 @@ Task<bool> write_anchored(ShardOwner& owner, const CopyLayout& layout, const Cop
 // False too if the slot has changed since it was seen.
 Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired);
 
-// A pass over an index, `step` slots at a time.
+// A pass over an index, in the order of its tables, up to `step` slots at a time.
 class IndexWalk {
  public:
-  explicit IndexWalk(ShardOwner& owner, uint64_t first = 0, uint64_t step = kSlotsPerStep)
-      : owner_(owner), first_(first), step_(step) {}
+  explicit IndexWalk(ShardOwner& owner, IndexPoint from = {}, uint64_t step = kSlotsPerStep,
+                     uint32_t end = kPositions)
+      : owner_(owner), step_(step), end_(end) {
+    go_to(from);
+  }
+  IndexWalk(ShardOwner& owner, SlotIndex first, uint64_t step)
+      : IndexWalk(owner, owner.layout().index().point_of(first), step) {}
 
-  bool more() const { return first_ < owner_.layout().slots(); }
+  bool more() const { return count_ != 0; }
+  // Of this step. Its slots' numbers follow each other.
+  SlotIndex first() const { return first_; }
+  uint64_t count() const { return count_; }
   // Reads this step's slots and anchors on one copy.
   Task<bool> read(const Copy& copy);
   std::span<SlotAt> slots() { return slots_; }
   Anchor& anchor(SlotIndex index) { return anchors_[index - first_]; }
   std::span<const Anchor> anchors() const { return anchors_; }
   bool vouches_for(SlotAt seen) const { return anchors_[seen.index - first_].vouches_for(seen.slot); }
-  // Returns where the next step starts.
-  uint64_t advance() { return first_ += slots_.size(); }
+  // Both return where the next step starts.
+  IndexPoint advance() { return advance(count_); }
+  IndexPoint advance(uint64_t count);
 
  private:
+  void go_to(IndexPoint point);
+
   ShardOwner& owner_;
-  uint64_t first_;
   uint64_t step_;
+  uint32_t end_;  // A position at which a table ends.
+  SlotIndex first_{};
+  uint64_t count_ = 0;
   std::vector<SlotAt> slots_;
   std::vector<Anchor> anchors_;
 };
@@ -55,8 +68,7 @@ Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed);
 // one.
 Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen, Anchor& anchor);
 
-// Copies up to `count` slots, from `first`, with their anchors and without their claims.
-Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, uint64_t first,
-                      uint64_t count = kSlotsPerStep);
+// Copies the slots of the walk's step, with their anchors and without their claims.
+Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, IndexWalk walk);
 
 }  // namespace tessera

@@ -93,6 +93,7 @@ Task<bool> Scheduler::prepare() {
   const auto& copies = owner_.view().copies;
   if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
     co_return false;
+  resizer_.follow_view();
   if (!co_await segments_.resume_count()) co_return false;
   // A server that was taken over can be swept only once a view has it as up.
   const bool new_view = std::exchange(swept_revision_, owner_.view().revision) != owner_.view().revision;
@@ -178,6 +179,7 @@ Task<bool> Scheduler::poll_or_fold() {
   if (owner_.env().now() >= folder_.next_poll()) {
     // A report that is newer than a write must count it in the log, unless it has been folded.
     const int64_t began_at_ms = owner_.cluster_ms();
+    folder_.set_insert_pace(resizer_.insert_pace(folder_.log_bytes()));
     if (!co_await folder_.poll()) co_return false;
     polled_at_ms_ = began_at_ms;
     queue_report();
@@ -186,10 +188,12 @@ Task<bool> Scheduler::poll_or_fold() {
   }
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();
+  const uint64_t had = segments_.totals().keys;
   const StripeWriter::Result result = co_await folder_.fold();
   if (result == StripeWriter::Result::kNoRoom) budget_.note_lack_of_room();
   if (!heed(result)) co_return false;
   budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
+  resizer_.note_fold(log_before - folder_.log_bytes(), std::max(segments_.totals().keys, had) - had);
   co_return true;
 }
 
@@ -248,7 +252,7 @@ void Scheduler::answer_call(Word call) {
   if (call == Word{}) return;
   owner_.link(owner_.home()).write(owner_.directory().call(owner_.shard()), bytes_of(Word{}));
   if (call.high != owner_.view().epoch) return;
-  if (call.low == static_cast<uint64_t>(Call::kGrowIndex)) resizer_.ask_for_growth();
+  if (static_cast<Call>(call.low) == Call::kGrowIndex) resizer_.ask_for_growth((call.low >> 8) % kPositions);
   if (call.low == static_cast<uint64_t>(Call::kClearClaims)) ask_for_new_home();
   if (call.low == static_cast<uint64_t>(Call::kRoomToRestore)) {
     budget_.lend_to_restore();

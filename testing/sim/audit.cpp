@@ -53,8 +53,8 @@ std::map<SlotIndex, SlotVersion> audit_log(const ShardImage& image, const Copy& 
     const bool has_key = !RecordCodec::peek_key(record_of_frame(bytes)).empty();
     require(image.view.level() >= 4 || !record.tombstone || !has_key, image,
             "a tombstone on {} has a key at level 3", name_of(image, copy));
-    if (!image.view.logged_in_index(record.epoch)) continue;
-    if (record.slot >= live.size() || record.version < live[record.slot].version()) continue;
+    if (!image.layout.names_a_slot(record.slot, record.epoch)) continue;
+    if (record.version < live[record.slot].version()) continue;
     highest[record.slot] = std::max(highest[record.slot], record.version);
     const std::string header = bytes.substr(kFrameHeadBytes, kRecordHeaderBytes);
     require(headers.emplace(std::pair(record.slot, record.version), header).first->second == header, image,

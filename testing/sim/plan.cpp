@@ -42,6 +42,7 @@ Spec draw_spec(Dice& dice) {
   geometry.log_bytes = dice.pick({8U, 16U, 32U}) * kKiB;
   geometry.log_unit_bytes = dice.pick({128U, 256U});
   geometry.first_index_slots = dice.pick({8U, 16U, 32U});
+  geometry.part_slots = dice.pick({16U, 32U, 32U, 64U, 128U, 0U});
   geometry.max_value_bytes = 600;
   spec.servers = draw_servers(dice, geometry);
 
@@ -285,6 +286,7 @@ void bend_losses(Plan& plan, Dice& dice) {
 void draw_level(Plan& plan, Dice& dice) {
   if (!dice.one_in(3)) return;
   plan.layout.spec.level = kOldestLevel;
+  plan.layout.spec.geometry.part_slots = 0;
   std::vector<Change>& changes = plan.faults.changes;
   if (!dice.one_in(3))
     changes.insert(changes.begin() + static_cast<ptrdiff_t>(dice.below(changes.size() + 1)), kUpgrade);

@@ -39,10 +39,11 @@ std::string ShardImage::read(const Copy& copy, CopyOffset offset, uint64_t lengt
 }
 
 std::vector<Slot> ShardImage::slots(const Copy& copy) const {
-  const std::string bytes = read(copy, layout.slot(SlotIndex{0}), layout.slots() * kWordBytes);
-  std::vector<Slot> slots(layout.slots());
-  for (size_t index = 0; index < slots.size(); ++index) {
-    slots[index] = Slot(load<Word>(&bytes[index * kWordBytes]) ^ copy.mask());
+  std::vector<Slot> slots(layout.index().end_of_numbers(), Slot::unused(SlotVersion{}));
+  for (const IndexPart& part : layout.index().parts()) {
+    const std::string bytes = read(copy, layout.slot(part.first_live_slot()), part.live_slots() * kWordBytes);
+    for (uint32_t i = 0; i < part.live_slots(); ++i)
+      slots[part.first_live_slot() + i] = Slot(load<Word>(&bytes[i * kWordBytes]) ^ copy.mask());
   }
   return slots;
 }

@@ -23,6 +23,7 @@ class ShardImage {
   // The view in the directory of its server, or an empty one.
   View published(const Copy& copy) const;
   std::string read(const Copy& copy, CopyOffset offset, uint64_t length) const;
+  // By their numbers. A number that the index does not hold has an empty slot.
   std::vector<Slot> slots(const Copy& copy) const;
   std::vector<Segment> segments(const Copy& copy) const;
   // The frame of each whole record in the log.

@@ -80,12 +80,12 @@ TEST(CopyLayout, BucketsStayInTheirAreaAndInOneExtentUpToTheLargestIndex) {
       for (uint32_t bucket = 0; bucket < kKeyBuckets; ++bucket) {
         const SlotIndex start = layout.buckets(hash)[bucket];
         const IndexShape::Area area =
-            bucket < kUsualBuckets ? layout.index().main() : layout.index().overflow();
+            bucket < kUsualBuckets ? IndexShape(slots).main() : IndexShape(slots).overflow();
         ASSERT_TRUE(area.holds(start / kBucketSlots) && start + kBucketSlots <= layout.slots()) << start;
         const uint64_t first = layout.locate(copy, layout.slot(SlotIndex{start}));
         ASSERT_EQ(first / geometry.extent_bytes, 3199 - (layout.slot(start) / geometry.extent_bytes));
         ASSERT_EQ(layout.locate(copy, layout.slot(start + kBucketSlots - 1)), first + (7 * kWordBytes));
-        ASSERT_EQ(layout.index().slot_at(hash.tag(), layout.place_of(hash, start + 3)), start + 3);
+        ASSERT_EQ(layout.index().slot_at(hash, layout.place_of(hash, start + 3)), start + 3);
       }
     }
   }

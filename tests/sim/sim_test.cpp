@@ -27,6 +27,7 @@ std::vector<Story> stories() {
   std::ranges::move(time_stories(), std::back_inserter(all));
   std::ranges::move(request_id_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
+  std::ranges::move(part_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(identity_stories(), std::back_inserter(all));
   std::ranges::move(lapse_stories(), std::back_inserter(all));

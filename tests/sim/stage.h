@@ -28,6 +28,7 @@ class Stage : public Cluster {
     uint32_t max_segments = 64;
     uint32_t level = kLatestLevel;
     uint32_t spare_voters = 0;  // A group gets those that it needs in any case.
+    uint32_t part_slots = 0;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 

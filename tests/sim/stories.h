@@ -39,6 +39,8 @@ std::vector<Story> time_stories();
 std::vector<Story> request_id_stories();
 // An index that is resized while it is in use.
 std::vector<Story> index_stories();
+// An index of several parts, of which only some move.
+std::vector<Story> part_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();
 // Planned moves, which pause one shard of a group at a time.

@@ -88,6 +88,7 @@ Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
   for (Word& word : window_) word = word ^ route->home().mask;
   if (as_word(shown.reservation) != as_word(reservation_)) reservation_since_ = shard_.cluster().env().now();
   reservation_ = shown.reservation;
+  shard_.log().inserts().note(shown);
   pace_ = std::min(shown.pace_us, LogSigns::kLongestPaceUs) * 1us;
   const auto free = static_cast<size_t>(std::ranges::count(window_, Word{}));
   const bool reaches_all = reach_ == shard_.geometry().log_units() / 4 * 3;

@@ -25,6 +25,7 @@ LogWriter::LogWriter(Env& env, Shard& shard)
       shard_(shard),
       taker_(shard),
       admission_(shard.cluster().settings().burst_bytes),
+      inserts_(env, shard),
       route_ended_(env),
       expiry_(env, [this] { on_expiry(); }) {}
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/log/chunk_taker.h"
+#include "client/log/insert_line.h"
 #include "client/policy/admission.h"
 
 namespace tessera {
@@ -17,12 +18,15 @@ class LogWriter {
     ~Ticket() { give_back(); }
     // Also just before the frame is appended.
     void give_back() { writer_.promised_bytes_ -= std::exchange(bytes_, 0); }
+    // An insert waits in the InsertLine only once.
+    bool take_insert_turn() { return std::exchange(had_insert_turn_, true) || writer_.inserts_.lets_pass(); }
 
    private:
     friend class LogWriter;
     LogWriter& writer_;
     Job& job_;
     uint64_t bytes_ = 0;
+    bool had_insert_turn_ = false;
     bool served_ = false;  // If it needs room again, it goes to the head of the line.
   };
 
@@ -39,6 +43,7 @@ class LogWriter {
   // Whether so many writes wait for the log, or have waited so long, that more should not be accepted.
   bool backed_up(Time now) const;
   Admission& admission() { return admission_; }
+  InsertLine& inserts() { return inserts_; }
 
   // The route has ended.
   void leave_chunks();
@@ -80,6 +85,7 @@ class LogWriter {
   Shard& shard_;
   ChunkTaker taker_;
   Admission admission_;
+  InsertLine inserts_;
   boost::container::small_vector<Held, 2> held_;  // The oldest first.
   List<Waiter> line_;
   uint64_t promised_bytes_ = 0;

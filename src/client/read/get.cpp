@@ -51,7 +51,7 @@ void Get::look_up() {
   Link& link = home();
   const CopyLayout& layout = route_->layout;
   const Hint* hint = cluster_.hints().find(hash_);
-  remembered_ = hint != nullptr && hint->index < layout.slots();
+  remembered_ = hint != nullptr && layout.index().holds(hint->index);
   if (remembered_) {
     round.read_in_place(link, route_->slot_address(hint->index), kWordBytes, hint->index);
     // A lone get reads the record in the same round. In a batch that would send its server a second message.
@@ -276,9 +276,10 @@ void Get::conclude_absent() {
   if (!strays.empty())
     return detour(check_strays(*shard_, route_, job_, std::move(strays)), &Get::after_strays);
   if (awaits_standbys(Trust::kLease, &Get::conclude_absent)) return;
-  // Another cluster, or another index, starts its versions afresh, as far as the sum can tell.
-  const uint64_t origin =
-      mix(shard_->geometry().cluster_id + shard_->view().losses_accepted + mix(route_->index_epoch)) << 33;
+  // Another cluster, or another table, starts its versions afresh, as far as the sum can tell.
+  const Epoch since = route_->layout.index().part_for(hash_).epoch;
+  const uint64_t origin = mix(shard_->geometry().cluster_id + shard_->view().losses_accepted + mix(since))
+                          << 33;
   const bool polls = extras_ && extras_->known_version;
   answer({.status = kAbsent.status,
           .version = {.number = polls ? origin + version_sum_ + 1 : 0},

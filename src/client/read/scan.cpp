@@ -87,11 +87,58 @@ Task<> settle(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& j
   item.result = item.seen.slot.full() ? Fetch::kTrouble : Fetch::kFound;
 }
 
-// Reads the page that starts at slot `next`, and moves `next` past it.
+// A scan's place in one shard.
+struct Bookmark {
+  IndexTable table;
+  uint32_t position;  // The table may begin before it, with keys that the scan has passed.
+  uint64_t offset = 0;
+  uint64_t step = 1;  // A cursor can hold only the multiples of this as an offset.
+  bool restarts = false;
+};
+
+Bookmark open_at(const Route& route, uint64_t restarts, uint64_t given) {
+  const IndexMap& index = route.layout.index();
+  if (!route.index_in_parts) {
+    const auto cursor = std::bit_cast<WholeIndexCursor>(given);
+    const bool holds = cursor.restarts == WholeIndexCursor{.restarts = restarts}.restarts ||
+                       TESSERA_MUTANT(scan_ignores_rehash);
+    return {index.table_at(0), 0, holds ? cursor.slot : 0U, 1, !holds && cursor.slot != 0};
+  }
+  auto cursor = std::bit_cast<Cursor>(given);
+  const bool again = cursor.restarts != Cursor{.restarts = restarts}.restarts;
+  const bool had_begun = cursor.position != 0 || cursor.offset != 0;
+  if (again && had_begun) TESSERA_PROBE("scan starts its shard again");
+  if (again) cursor = {};
+  if (cursor.generation != Cursor{.generation = index.part_at(cursor.position).generation}.generation &&
+      cursor.offset != 0 && !TESSERA_MUTANT(scan_ignores_moves)) {
+    TESSERA_PROBE("scan's table moved");
+    cursor.offset = 0;
+  }
+  const IndexTable table = index.table_at(cursor.position);
+  const uint64_t step = divide_up(table.shape.slots(), 1 << 15);
+  return {table, static_cast<uint32_t>(cursor.position), cursor.offset * step, step, again && had_begun};
+}
+
+uint64_t cursor_of(const Shard& shard, const Route& route, uint64_t restarts, Bookmark mark) {
+  const ShardId number = shard.view().shard;
+  if (mark.offset >= mark.table.shape.slots()) {
+    if (mark.table.end == kPositions)
+      return std::bit_cast<uint64_t>(Cursor{.shard = (number + 1) % shard.geometry().shards});
+    mark.position = mark.table.end;
+    mark.offset = 0;
+  }
+  if (!route.index_in_parts) return std::bit_cast<uint64_t>(WholeIndexCursor{mark.offset, number, restarts});
+  return std::bit_cast<uint64_t>(Cursor{mark.offset / mark.step, mark.position, number, restarts,
+                                        route.layout.index().part_at(mark.position).generation});
+}
+
+// Reads the page that starts at the bookmark, and moves that past it.
 Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route, Job& job, Wish wish,
-                     uint64_t& next, std::vector<Item>& items) {
-  const auto first = static_cast<SlotIndex>(std::min(next, route->layout.slots()));
-  std::vector<Word> words(std::min({route->layout.slots() - first, uint64_t{wish.count} * 8, kMostSlots}));
+                     Bookmark& mark, std::vector<Item>& items) {
+  const uint64_t left = mark.table.shape.slots() - std::min(mark.offset, mark.table.shape.slots());
+  const SlotIndex first = mark.table.first + static_cast<uint32_t>(left != 0 ? mark.offset : 0);
+  std::vector<Word> words(
+      std::min(left, round_up(std::min(uint64_t{wish.count} * 8, kMostSlots), mark.step)));
   HomeRound listing(shard, *route);
   listing.read_range(route->layout.slot(first), mutable_bytes_in(words));
   HorizonRead horizon;
@@ -106,8 +153,8 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   shard.start_confirming(route, job.begin, Shard::Trust::kLease);
 
   uint64_t end = first;
-  for (uint64_t bytes = 0; end < first + words.size() && items.size() < wish.count && bytes < kPageBytes;
-       ++end) {
+  for (uint64_t bytes = 0; end < first + words.size(); ++end) {
+    if ((items.size() >= wish.count || bytes >= kPageBytes) && (end - first) % mark.step == 0) break;
     const Slot slot = route->loaded(words[end - first]);
     if (!slot.intact()) {
       job.delay = report_slot(shard, *route, static_cast<SlotIndex>(end));
@@ -148,7 +195,7 @@ Task<bool> read_page(Engine& engine, Shard& shard, std::shared_ptr<Route> route,
   co_await stragglers.join();
   if (std::ranges::any_of(items, [](const Item& item) { return item.result != Fetch::kFound; }))
     co_return false;
-  next = end;
+  mark.offset += end - first;
   co_return true;
 }
 
@@ -178,38 +225,39 @@ Time Scan::expire(Time now) {
 
 Task<bool> Scan::fill_page() {
   std::vector<Item> items;
-  const auto given = std::bit_cast<Cursor>(request_->page->cursor);
   // A restored key may lie behind the cursor. Its lost slot stops the scan, but only until the loss is
   // settled.
-  const auto count_moves = [&] {
-    return route_->rehashes + (TESSERA_MUTANT(scan_ignores_restore) ? 0 : shard_->view().losses_to_settle());
+  const auto count_restarts = [&] {
+    return route_->whole_rehashes +
+           (TESSERA_MUTANT(scan_ignores_restore) ? 0 : shard_->view().losses_to_settle());
   };
-  const uint64_t moves = count_moves();
-  Cursor cursor{.shard = shard_number(), .moves = moves};
-  uint64_t next = given.moves == cursor.moves || TESSERA_MUTANT(scan_ignores_rehash) ? given.slot : 0;
-  const bool restarts = next != given.slot;
+  const uint64_t restarts = count_restarts();
+  Bookmark mark = open_at(*route_, restarts, request_->page->cursor);
+  const uint64_t began_at = cursor_of(*shard_, *route_, restarts, mark);
   // The request may end while the page is read, and its bytes with it.
   const std::string prefix(request_->key());
   const Wish wish{prefix, request_->page->count, request_->page->with_values};
-  const bool read = co_await read_page(engine_, *shard_, route_, job_, wish, next, items);
-  if (!read || job_.abandoned || count_moves() != moves) co_return false;
+  const bool read = co_await read_page(engine_, *shard_, route_, job_, wish, mark, items);
+  if (!read || job_.abandoned || count_restarts() != restarts) co_return false;
 
   Submission& request = *request_;
   ScanPage& page = *request.page;
   for (const Item& item : items) {
     const Record& record = item.fetched.record;
     if (!item.seen.slot.full() || !record.key.starts_with(request.key())) continue;
+    if (mark.position > mark.table.begin &&
+        route_->layout.index().position_of(KeyHash(record.key, shard_->geometry().hash_seed)) < mark.position)
+      continue;
     if (!record.ghost) {
       page.add(item.fetched);
     } else if (cluster_.settings().restores && !record.request_ids.empty()) {
       page.add({item.fetched.bytes, {.expires_at_ms = kAbsentEntry, .key = record.key}});
     }
   }
-  cursor.slot = next;
-  if (next >= route_->layout.slots()) cursor = {.shard = (shard_number() + 1) % shard_->geometry().shards};
-  request.result.cursor = std::bit_cast<uint64_t>(cursor);
+  request.result.cursor = cursor_of(*shard_, *route_, restarts, mark);
+  request.result.version.number = began_at;
   request.result.counter = shard_number();
-  request.result.repeated = restarts ? 1 : 0;
+  request.result.repeated = mark.restarts ? 1 : 0;
   request.result.entries = page.entries.data();
   request.result.entry_count = page.entries.size();
   co_return true;

@@ -19,8 +19,8 @@ struct Route {
   Route(const View& view, std::shared_ptr<ReplicaSet> its_servers)
       : epoch(view.epoch),
         replayed_epoch(view.replayed_epoch),
-        index_epoch(view.index_epoch),
-        rehashes(view.rehashes),
+        index_in_parts(!view.index_parts.empty()),
+        whole_rehashes(view.rehashes - view.rehashes_of_parts),
         layout(view),
         servers(std::move(its_servers)) {
     for (const Copy& copy : view.copies) {
@@ -32,6 +32,8 @@ struct Route {
   const Replica& home() const { return replicas.front(); }
   std::span<const Replica> standbys() const { return std::span(replicas).subspan(1); }
   RegionOffset slot_address(SlotIndex index) const { return layout.locate(home().copy, layout.slot(index)); }
+  // See IndexMap::epoch_of. A number from an earlier route means the same slot only if this agrees.
+  std::optional<Epoch> epoch_of(SlotIndex index) const { return layout.index().epoch_of(index); }
   // Adds the READs of a range of one copy to a round.
   void read(Round& round, const Replica& replica, CopyOffset offset, MutableBytes into) const {
     Link& link = replica.peer->link();
@@ -45,8 +47,8 @@ struct Route {
 
   Epoch epoch;
   Epoch replayed_epoch;
-  Epoch index_epoch;  // Slot numbers from before this epoch mean nothing.
-  uint32_t rehashes;
+  bool index_in_parts;
+  uint32_t whole_rehashes;  // Those that found it as one table.
   CopyLayout layout;
   std::shared_ptr<ReplicaSet> servers;
   std::vector<Replica> replicas;

@@ -15,7 +15,7 @@ namespace tessera {
 
 // Where a record was logged.
 struct LoggedAt {
-  Epoch index_epoch;  // Of the index in which `index` is its slot.
+  Epoch index_epoch;  // Of the part in which `index` is its slot.
   SlotIndex index;
   SlotVersion built_on;
   Epoch epoch;

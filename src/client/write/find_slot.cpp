@@ -7,10 +7,18 @@ namespace tessera {
 namespace {
 
 constexpr Cause kIndexFull{TESSERA_UNAVAILABLE, "the index must grow, and no keeper has grown it"};
+constexpr Cause kIndexGrows{TESSERA_UNAVAILABLE, "new keys come faster than the index can grow"};
 
 // Another key could enter the slot only by an insert, which makes the version jump.
 bool holds_same_key(SlotAt earlier, SlotAt later) {
   return earlier.index == later.index && later.slot.version() - earlier.slot.version() < kEmptySlotJump;
+}
+
+// Requests that wait for the index are no load on the log, and must not get others refused.
+void stop_counting(Shard& shard, List<Submission>& requests) {
+  for (Submission& request : requests) {
+    if (std::exchange(request.admitted, false)) shard.log().admission().remove(request);
+  }
 }
 
 }  // namespace
@@ -23,14 +31,14 @@ void Write::look_up() {
   race_if_late();
   shard_->log().prepare();
   if (awaits_abandoned_record()) return;
-  if (logged_ && logged_->index_epoch != route_->index_epoch) return follow_rehash();
+  if (logged_ && logged_->index_epoch != route_->epoch_of(logged_->index)) return follow_rehash();
   // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
   if (logged_ && !TESSERA_MUTANT(doubt_by_key)) return read_slot(logged_->index);
 
   inserting_ = false;
   shard_->priorities().refresh(*route_, job_.begin.time);
   Hint* hint = logged_ ? nullptr : cluster_.hints().find(hash_);
-  if (hint != nullptr && hint->index < route_->layout.slots()) return use_hint(*hint);
+  if (hint != nullptr && route_->layout.index().holds(hint->index)) return use_hint(*hint);
   buckets_.read(new_round(), home(), *route_, hash_);
   next_in_buckets_ = 0;
   lost_candidate_.reset();
@@ -110,6 +118,11 @@ void Write::place_absent_key() {
     anchors_.read(new_round(), home(), *route_, hash_);
     return await_home(&Write::check_neighbours);
   }
+  if (!ticket_->take_insert_turn()) {
+    stop_counting(*shard_, requests_);
+    job_.delay = kIndexGrows;
+    return detour_then(shard_->log().inserts().await_turn(job_), &Operation::resume);
+  }
   std::optional<SlotAt> target;
   std::optional<SlotAt> foreign_claim;
   for (size_t i = 0; i < buckets_.size() && !target; ++i) {
@@ -125,8 +138,10 @@ void Write::place_absent_key() {
   }
 
   TESSERA_PROBE("no free slot");
-  shard_->call_keeper(*route_, Call::kGrowIndex);
+  shard_->call_keeper(*route_, Call::kGrowIndex,
+                      route_->index_in_parts ? route_->layout.index().position_of(hash_) : 0);
   job_.delay = kIndexFull;
+  stop_counting(*shard_, requests_);
   if (!foreign_claim || !contention_->is_stale(*foreign_claim)) return retry();
   seen_ = *foreign_claim;
   bury_stale_claim();

@@ -16,7 +16,7 @@ constexpr Duration kHopeForOverwrite = 500ms;
 
 bool Write::has_first_sight(SlotIndex index) const {
   // A reading from an older epoch counts only if its home was certainly still the home.
-  return first_ && first_->seen.index == index && first_->route->index_epoch == route_->index_epoch &&
+  return first_ && first_->seen.index == index && first_->route->epoch_of(index) == route_->epoch_of(index) &&
          (first_->route == route_ || shard_->confirmed(*first_->route, job_.begin, Trust::kExact) ||
           TESSERA_MUTANT(ow_across_epochs));
 }
@@ -117,7 +117,7 @@ void Write::find_moved_slot() {
     if (!moved.slot.intact() || !may_hold(moved.slot, hash_) ||
         !same_history(logged_->built_on, moved.slot.version()))
       continue;
-    logged_->index_epoch = route_->index_epoch;
+    logged_->index_epoch = route_->layout.index().part_of(moved.index).epoch;
     logged_->index = moved.index;
     if (moved.slot.version() == logged_->built_on) forget_record();
     inserting_ = false;
@@ -146,9 +146,9 @@ void Write::after_newest_fetched(Fetch fetch) {
 
 // Whether the last record's number can never have gone to another write. Yields nothing after trouble.
 //
-// Only a replay that does not find the record, or a rehash, frees a number.
+// Only a replay that does not find the record, or a rehash of its slot, frees a number.
 Task<std::optional<bool>> Write::keeps_number() {
-  if (route_->index_epoch > logged_->epoch) co_return false;
+  if (logged_->index_epoch > logged_->epoch) co_return false;
   if (route_->replayed_epoch <= logged_->epoch) co_return true;
   // The chunk was open on the heir at the fence, and nothing is folded between a fence and its replay.
   const auto& endings = shard_->view().endings;

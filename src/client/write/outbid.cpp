@@ -10,8 +10,9 @@ bool Write::awaits_abandoned_record() {
   const LoggedAt* abandoned = engine_.abandoned().find(key_);
   if (abandoned == nullptr) return false;
   // An earlier store's record may even be of a cluster that has been created anew since.
-  if (abandoned->index_epoch != route_->index_epoch || route_->replayed_epoch > abandoned->epoch ||
-      abandoned->index >= route_->layout.slots()) {
+  if (abandoned->index_epoch != route_->epoch_of(abandoned->index) ||
+      route_->replayed_epoch > abandoned->epoch ||
+      (TESSERA_MUTANT(any_move_ends_doubt) && shard_->view().index_epoch > abandoned->epoch)) {
     engine_.abandoned().remove(key_);
     return false;
   }

@@ -335,9 +335,10 @@ void Write::start_commit() {
   contention_->pass_on(*route_);
   attempts_.emplace_back(record.version, record.epoch);
   logged_before_ = logged_.has_value();
-  logged_ = {{route_->index_epoch, base.index, base.slot.version(), route_->epoch},
-             logged_ ? std::min(logged_->number, record.version) : record.version,
-             logged_ && logged_->unanswered};
+  logged_ = {
+      {route_->layout.index().part_of(base.index).epoch, base.index, base.slot.version(), route_->epoch},
+      logged_ ? std::min(logged_->number, record.version) : record.version,
+      logged_ && logged_->unanswered};
   ticket_->give_back();
   log(base, record, hash_.fingerprint(), !claim_, take_draft(record));
 }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "client/read/scan.h"
 #include "gateway/resp/text.h"
 #include "gateway/session.h"
 
@@ -177,10 +178,15 @@ Task<> dbsize(Args /*args*/, Session& session, Reply& reply) {
   Walk walk(session, {});
   size_t count = 0;
   size_t before_shard = 0;
-  for (int64_t shard = 0; co_await walk.next();) {
+  size_t before_table = 0;
+  uint64_t asked = 0;
+  for (int64_t shard = 0; co_await walk.next(); asked = walk.page().cursor) {
     const tessera_result& page = walk.page();
     if (std::exchange(shard, page.counter) != page.counter) before_shard = count;
-    count = (page.repeated != 0 ? before_shard : count) + page.entry_count;
+    if (page.repeated != 0) count = before_table = before_shard;
+    if (begins_a_table(page.version.number))
+      count = before_table = begins_a_table(asked) ? count : before_table;
+    count += page.entry_count;
   }
   if (walk.error().empty()) {
     reply.integer(static_cast<int64_t>(count));

@@ -139,10 +139,12 @@ void LogFolder::pace_writers() {
   pacer_.observe(owner_.env().now(), backlog, std::exchange(folded_, false));
   const uint64_t pace_us =
       log_bytes_ > room_ && closed_bytes_ > 0 ? LogSigns::kLongestPaceUs : pacer_.pace_us();
-  if (std::exchange(signs_.pace_us, pace_us) == pace_us) return;
+  const std::array<uint64_t, 2> paces{pace_us, static_cast<uint64_t>(insert_pace_ / 1ns)};
+  if (paces == std::array{signs_.pace_us, signs_.insert_pace_ns}) return;
+  signs_.pace_us = paces[0];
+  signs_.insert_pace_ns = paces[1];
   Link& link = owner_.link(owner_.home());
-  link.write(owner_.directory().log_signs(owner_.shard()) + offsetof(LogSigns, pace_us),
-             bytes_of(signs_.pace_us));
+  link.write(owner_.directory().log_signs(owner_.shard()) + offsetof(LogSigns, pace_us), bytes_of(paces));
   link.flush();
 }
 
@@ -332,9 +334,13 @@ Task<StripeWriter::Result> LogFolder::move_records(bool repair) {
   std::vector<Candidate> candidates;
   bool whole = true;
   for (const ChunkBytes& chunk : chunks_) {
-    whole &= chunk.for_each_record(owner_.codec(), repair, [&](Bytes bytes, RecordAddress address) {
-      is_fold_note(bytes) ? notes_met_.push_back(address) : candidates.push_back({bytes, address});
+    const bool unchecked = !repair && chunk.entry.used();
+    const bool sound = chunk.for_each_record(owner_.codec(), repair, [&](Bytes bytes, RecordAddress address) {
+      if (is_fold_note(bytes)) return notes_met_.push_back(address);
+      candidates.push_back({bytes, address});
+      if (unchecked && !leads_to_its_slot(owner_, bytes)) whole = false;
     });
+    whole = whole && sound;
   }
   const StripeWriter::Result result = co_await stripe_writer_.move_live(candidates);
   if (result == StripeWriter::Result::kMoved && whole)

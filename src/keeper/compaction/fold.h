@@ -31,6 +31,8 @@ class LogFolder {
   void set_urgent(bool urgent) { urgent_ = urgent; }
   // While the log holds more than this, writers wait for folding.
   void set_room(uint64_t bytes) { room_ = bytes; }
+  // The next poll tells the writers. See LogSigns.
+  void set_insert_pace(Duration pace) { insert_pace_ = pace; }
   // Whether folds must log notes, and leave earlier ones in the log. No fold may be under way.
   void set_keeps_notes(bool keeps);
   // In chunks, open or closed, on one copy.
@@ -71,6 +73,7 @@ class LogFolder {
   uint64_t log_bytes_ = 0;
   uint64_t closed_bytes_ = 0;
   uint64_t room_ = ~uint64_t{0};
+  Duration insert_pace_{};
   bool urgent_ = false;
   bool keeps_notes_ = false;
   std::vector<SlotAt> to_note_;           // What the fold under way has saved in the checkpoints.

@@ -9,26 +9,64 @@ bool Checkpointer::copy_due() const {
 }
 
 bool Checkpointer::has_slots_to_copy() const {
-  return copy_due() && (copying_in_epoch_ != owner_.view().epoch || copied_slots_ < owner_.layout().slots());
+  return copy_due() && (copying_in_epoch_ != owner_.view().epoch || copied_ < kEndOfIndex);
+}
+
+// It holds for one index on one home. No rehash begins while a standby is incomplete.
+Word Checkpointer::mark_for(const Copy& standby, IndexPoint copied) const {
+  const auto point = std::bit_cast<uint64_t>(copied);
+  return {point, mix(mix(mix(standby.salt) + owner_.view().replayed_epoch) + point)};
+}
+
+Task<bool> Checkpointer::read_marks(std::span<const Copy> targets) {
+  std::vector<Word> marks(targets.size());
+  Round round;
+  for (size_t i = 0; i < targets.size(); ++i)
+    read_range(round, owner_, targets[i], owner_.layout().census() + kWordBytes, mutable_bytes_of(marks[i]));
+  if (!co_await round) co_return false;
+  copied_ = kEndOfIndex;
+  for (size_t i = 0; i < targets.size(); ++i) {
+    const auto point = std::bit_cast<IndexPoint>(marks[i].low);
+    copied_ = std::min(copied_, marks[i] == mark_for(targets[i], point) ? point : IndexPoint{});
+  }
+  if (!targets.empty() && copied_ != IndexPoint{}) TESSERA_PROBE("index copy resumed");
+  co_return true;
+}
+
+// Nothing waits for them.
+void Checkpointer::write_marks(std::span<const Copy> targets) {
+  if (owner_.view().level() == kOldestLevel) return;
+  for (const Copy& standby : targets) {
+    owner_.link(standby).write(owner_.layout().locate(standby, owner_.layout().census() + kWordBytes),
+                               bytes_of(mark_for(standby, copied_)));
+  }
 }
 
 Task<bool> Checkpointer::copy_more() {
-  if (std::exchange(copying_in_epoch_, owner_.view().epoch) != owner_.view().epoch) copied_slots_ = 0;
-  if (copied_slots_ < owner_.layout().slots()) {
-    std::vector<Copy> targets;
-    std::ranges::remove_copy_if(owner_.standbys(), std::back_inserter(targets), &Copy::complete);
+  std::vector<Copy> targets;
+  std::ranges::remove_copy_if(owner_.standbys(), std::back_inserter(targets), &Copy::complete);
+  if (copying_in_epoch_ != owner_.view().epoch) {
+    if (!co_await read_marks(targets)) co_return false;
+    copying_in_epoch_ = owner_.view().epoch;
+    co_return true;
+  }
+  if (copied_ < kEndOfIndex) {
     // The shard is not whole until this is done, so it must not wait for one round trip at a time.
     constexpr int kPartsAtOnce = 8;
     // A small index takes several steps too, as a large one does, with folds between them.
     const uint64_t count = std::min(kSlotsPerStep, divide_up(owner_.layout().slots(), 16 * kPartsAtOnce));
     bool good = true;
-    uint64_t first = copied_slots_;
+    IndexWalk walk(owner_, copied_, count);
+    IndexPoint end;
     TaskGroup parts(owner_.env());
-    for (int part = 0; part < kPartsAtOnce && first < owner_.layout().slots(); ++part, first += count)
-      parts.spawn(copy_slots(owner_, owner_.home(), targets, first, count), good);
+    for (int part = 0; part < kPartsAtOnce && walk.more(); ++part, end = walk.advance())
+      parts.spawn(copy_slots(owner_, owner_.home(), targets, walk), good);
     co_await parts.join();
-    if (good) copied_slots_ = first;
-    co_return good;
+    if (!good) co_return false;
+    TESSERA_PROBE("some of the index copied");
+    copied_ = end;
+    write_marks(targets);
+    co_return true;
   }
   TESSERA_PROBE("index copied");
   View next = owner_.view();

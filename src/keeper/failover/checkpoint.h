@@ -1,4 +1,5 @@
-// Completes new standbys, by copying the live index to them.
+// Completes new standbys, by copying the live index to them. From level 4 on, each says how far that has
+// come, in the place of the census that it does not have yet. So a new keeper or epoch goes on from there.
 #pragma once
 
 #include "keeper/space/extents.h"
@@ -16,10 +17,14 @@ class Checkpointer {
   Task<bool> copy_more();
 
  private:
+  Word mark_for(const Copy& standby, IndexPoint copied) const;
+  Task<bool> read_marks(std::span<const Copy> targets);
+  void write_marks(std::span<const Copy> targets);
+
   ShardOwner& owner_;
   Extents& extents_;
   Epoch copying_in_epoch_{};
-  uint64_t copied_slots_ = 0;
+  IndexPoint copied_;
 };
 
 }  // namespace tessera

@@ -118,6 +118,7 @@ class Failover {
     if (next.active) next.fenced_epoch = next.epoch;
     ++next.epoch;
     next.active = next.stranded = false;
+    if (!change_.home) lay_out_empty_index(next);
     fence_result_ = co_await owner_.commit(std::move(next), change_.precondition);
     if (fence_result_ != CommitResult::kDone) co_return false;
     fenced_ = owner_.view();

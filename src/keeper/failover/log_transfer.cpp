@@ -184,9 +184,7 @@ class LogTransfer {
       } else if (is_fold_note(frame.record())) {
         if (!collect_note(frame)) return false;
       } else if (const Record header = RecordCodec::peek_logged(frame.record().data());
-                 header.slot < owner_.layout().slots()) {
-        // An older frame names a slot of an earlier index. If it was published, every checkpoint has it.
-        if (!owner_.view().logged_in_index(header.epoch) && !TESSERA_MUTANT(replay_across_rehash)) continue;
+                 names_a_slot(header.slot, header.epoch)) {
         found_->slots.push_back({header.slot, slot_of(frame, chunk.address_of(frame))});
         if (frame.good() && found_->slots.back().slot.annotated()) note_ids(frame);
       }
@@ -201,14 +199,24 @@ class LogTransfer {
     found_->first_id_end_s = std::min(found_->first_id_end_s, newest_id_end_s(*record));
   }
 
+  // An older frame names a slot of a table that has been moved. If it was published, every checkpoint has it.
+  bool names_a_slot(SlotIndex index, RecordEpoch epoch) const {
+    if (TESSERA_MUTANT(replay_across_rehash)) return owner_.layout().index().holds(index);
+    if (TESSERA_MUTANT(replay_since_any_move) && epoch < in_record(owner_.view().index_epoch)) return false;
+    return owner_.layout().names_a_slot(index, epoch);
+  }
+
   // A complete checkpoint has all that the notes say, unless it was retired and its replay was interrupted.
   bool collect_note(const Frame& frame) {
     const bool needed = !source_.complete || (owner_.view().must_replay && !TESSERA_MUTANT(notes_only_once));
-    if (!needed || !owner_.view().logged_in_index(RecordCodec::peek(frame.record().data()).epoch))
-      return true;
+    if (!needed) return true;
     if (!frame.good()) return may_do_without_names();
     TESSERA_PROBE("fold note in a replay");
-    read_fold_note(frame.record(), found_->slots);
+    std::vector<SlotAt> noted;
+    read_fold_note(frame.record(), noted);
+    const RecordEpoch epoch = RecordCodec::peek(frame.record().data()).epoch;
+    std::ranges::copy_if(noted, std::back_inserter(found_->slots),
+                         [&](SlotAt seen) { return names_a_slot(seen.index, epoch); });
     return true;
   }
 

@@ -24,6 +24,7 @@ Task<bool> has_sunk(ShardOwner& owner, SegmentTable& segments, const Copy& copy,
 }  // namespace
 
 Task<bool> replay(ShardOwner& owner, SegmentTable& segments, const Copy& copy, std::vector<SlotAt> found) {
+  std::erase_if(owner.damaged_slots(), [&](SlotIndex index) { return !owner.layout().index().holds(index); });
   for (const SlotIndex index : owner.damaged_slots()) found.push_back({index, Slot()});
   const Geometry& geometry = owner.geometry();
   std::ranges::sort(found, [&](const SlotAt& a, const SlotAt& b) {

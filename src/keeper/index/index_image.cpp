@@ -9,32 +9,57 @@ namespace {
 constexpr uint32_t kMostLostInABucket = kBucketSlots / 2;
 constexpr uint64_t kSlotsLaidOutAtOnce = 2 << 20;
 
+std::vector<IndexTable> end_to_end(std::vector<IndexTable> tables) {
+  SlotIndex next{};
+  for (IndexTable& table : tables)
+    table.first = std::exchange(next, next + static_cast<uint32_t>(table.shape.slots()));
+  return tables;
+}
+
+std::array<SlotIndex, kKeyBuckets> buckets_in(const IndexTable& table, uint32_t key_tag) {
+  auto starts = table.shape.buckets(key_tag);
+  for (SlotIndex& start : starts) start += uint32_t{table.first};
+  return starts;
+}
+
 }  // namespace
 
-IndexImage::IndexImage(IndexShape from, IndexShape to, uint64_t seed) : from_(from), to_(to), seed_(seed) {
-  slots_.reserve(to.slots());
-  origins_.reserve(to.slots());
-  moved_to_.reserve(from.slots());
+IndexImage::IndexImage(std::vector<IndexTable> from, std::vector<IndexTable> to, uint64_t seed)
+    : old_slots_(from),
+      new_slots_(to),
+      from_(end_to_end(std::move(from))),
+      to_(end_to_end(std::move(to))),
+      seed_(seed) {
+  slots_.reserve(new_slots_.size());
+  origins_.reserve(new_slots_.size());
+  moved_to_.reserve(old_slots_.size());
   lay_out_more();
 }
 
 void IndexImage::lay_out_more() {
-  origins_.resize(std::min(to_.slots(), origins_.size() + kSlotsLaidOutAtOnce));
+  origins_.resize(std::min(new_slots_.size(), origins_.size() + kSlotsLaidOutAtOnce));
   while (slots_.size() < origins_.size())
     slots_.push_back(fresh_slot(seed_, static_cast<SlotIndex>(slots_.size())));
-  moved_to_.resize(std::min(from_.slots(), moved_to_.size() + kSlotsLaidOutAtOnce), kNowhere);
+  moved_to_.resize(std::min(old_slots_.size(), moved_to_.size() + kSlotsLaidOutAtOnce), kNowhere);
 }
 
 void IndexImage::add_lost(SlotAt seen) {
   const Slot slot = lost_[seen.index] = seen.slot.with_claims(0);
-  const uint64_t bucket = seen.index / kBucketSlots;
+  const SlotIndex old{*old_slots_.rank_of(seen.index)};
+  const IndexTable& source = *(std::ranges::upper_bound(from_, old, {}, &IndexTable::first) - 1);
+  const uint64_t bucket = (old - source.first) / kBucketSlots;
   uint64_t uncounted = slot.lost_keys();
-  for (const auto& [from, to] : {std::pair(from_.main(), to_.main()), {from_.overflow(), to_.overflow()}}) {
-    if (!from.holds(bucket)) continue;
-    const uint64_t first = (bucket - from.first) * to.count / from.count;
-    const uint64_t end = divide_up((bucket - from.first + 1) * to.count, from.count);
-    for (uint64_t each = first; each < end; ++each)
-      add_lost_to(to.first + each, slot, std::exchange(uncounted, 0));
+  for (auto table = std::ranges::upper_bound(to_, source.begin, {}, &IndexTable::end);
+       table != to_.end() && table->begin < source.end; ++table) {
+    for (const auto& [from, to] : {std::pair(source.shape.main(), table->shape.main()),
+                                   {source.shape.overflow(), table->shape.overflow()}}) {
+      if (!from.holds(bucket)) continue;
+      const uint64_t first = (bucket - from.first) * to.count / from.count;
+      const uint64_t end = divide_up((bucket - from.first + 1) * to.count, from.count);
+      for (uint64_t each = first; each < end; ++each)
+        add_lost_to((table->first / kBucketSlots) + to.first + each, slot, std::exchange(uncounted, 0));
+    }
+    if (TESSERA_MUTANT(lost_in_one_table)) break;
   }
 }
 
@@ -75,7 +100,7 @@ IndexImage::Update IndexImage::update(SlotAt seen) {
   if (const auto lost = lost_.find(seen.index); lost != lost_.end() || slot.lost())
     return lost != lost_.end() && lost->second == slot.with_claims(0) ? Update::kDone : Update::kImpossible;
 
-  if (const SlotIndex index = moved_to_[seen.index]; index != kNowhere) {
+  if (SlotIndex& index = moved_to_[*old_slots_.rank_of(seen.index)]; index != kNowhere) {
     const bool same_key = slot.version() - slots_[index].version() < kEmptySlotJump;
     if (slot.full() && same_key) {
       set(index, slot.with_claims(0));
@@ -83,7 +108,7 @@ IndexImage::Update IndexImage::update(SlotAt seen) {
     }
     set(index, fresh_slot(seed_, index));
     origins_[index] = {};
-    moved_to_[seen.index] = kNowhere;
+    index = kNowhere;
   }
   return slot.full() ? Update::kNewKey : Update::kDone;
 }
@@ -93,26 +118,20 @@ uint32_t IndexImage::free_slots(SlotIndex first) const {
   return static_cast<uint32_t>(std::ranges::count(bucket, false, &Slot::full));
 }
 
-void IndexImage::prefetch(uint32_t key_tag) const {
-  const auto starts = to_.buckets(key_tag);
-  for (const uint32_t start : std::span(starts).first(kUsualBuckets)) {
-    for (const uint32_t slot : {0U, kBucketSlots / 2, kBucketSlots - 1})
-      __builtin_prefetch(&slots_[start + slot]);
-  }
-}
-
-bool IndexImage::add_key(SlotAt seen, uint32_t key_tag) {
-  TESSERA_CHECK(moved_to_[seen.index] == kNowhere, "one slot would move to two");
-  const auto starts = to_.buckets(key_tag);
+bool IndexImage::add_key(SlotAt seen, KeyTag key) {
+  const SlotIndex old{*old_slots_.rank_of(seen.index)};
+  TESSERA_CHECK(moved_to_[old] == kNowhere, "one slot would move to two");
+  const IndexTable& table = *std::ranges::upper_bound(to_, key.position, {}, &IndexTable::end);
+  const auto starts = buckets_in(table, key.tag);
   const auto [first, second, overflow] = starts;
   SlotIndex bucket = free_slots(second) > free_slots(first) ? second : first;
   // Keys come in the order of their old buckets, which spreads them worse than a random order would. Left at
   // that, clients would soon fill the overflow area.
   if (free_slots(bucket) <= 1)
-    bucket = make_room(std::span(starts).first(kUsualBuckets), free_slots(bucket)).value_or(bucket);
+    bucket = make_room(table, std::span(starts).first(kUsualBuckets), free_slots(bucket)).value_or(bucket);
   if (free_slots(bucket) == 0) bucket = overflow;
   if (free_slots(bucket) == 0) return false;
-  put(bucket, seen.slot.with_claims(0), {seen.index, key_tag});
+  put(bucket, seen.slot.with_claims(0), {old, key.tag});
   return true;
 }
 
@@ -126,12 +145,13 @@ void IndexImage::put(SlotIndex bucket, Slot slot, Origin origin) {
 
 // Moves one key of these buckets to its other bucket, if that has more than `most_free` free slots. Returns
 // the bucket that it has left.
-std::optional<SlotIndex> IndexImage::make_room(std::span<const SlotIndex> buckets, uint32_t most_free) {
+std::optional<SlotIndex> IndexImage::make_room(const IndexTable& table, std::span<const SlotIndex> buckets,
+                                               uint32_t most_free) {
   std::optional<std::pair<SlotIndex, SlotIndex>> best;  // A slot, and where its key would go.
   for (const SlotIndex bucket : buckets) {
     for (SlotIndex index = bucket; index < bucket + kBucketSlots; ++index) {
       if (origins_[index].index == kNowhere) continue;
-      const auto theirs = to_.buckets(origins_[index].key_tag);
+      const auto theirs = buckets_in(table, origins_[index].key_tag);
       const SlotIndex other = theirs[0] == bucket ? theirs[1] : theirs[0];
       if (free_slots(other) <= most_free) continue;
       most_free = free_slots(other);

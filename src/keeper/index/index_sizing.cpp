@@ -2,7 +2,8 @@
 
 #include <cmath>
 
-#include "format/index_shape.h"
+#include "format/directory.h"
+#include "keeper/index/rehash_plan.h"
 
 namespace tessera {
 namespace {
@@ -11,10 +12,18 @@ namespace {
 constexpr uint64_t kSpareKeys = 2;
 constexpr uint64_t kSmallIndexSlots = 1 << 20;
 constexpr Duration kSampleTime = 250ms;
-// Keys that were announced are no longer expected once none have come for this long.
 // A low estimate, for a keeper that is also folding.
 constexpr double kRehashedKeysPerSecond = 1e6;
-// Each rehash makes scans start again, so keys that come in waves must cause ever fewer.
+// A large index in parts begins to grow for at most so many more keys than it has, and takes room for at most
+// so many. Its parts then stay over 57% full.
+constexpr double kMostAwaited = 0.2;
+constexpr double kMostAhead = 0.3;
+// See pace_of_inserts().
+constexpr double kLoadAtItsTurn = 0.005;
+constexpr double kLeastLoadOfASweep = 0.02;
+constexpr double kLoadThatDoublesPace = 0.002;
+constexpr double kLeastPaceNs = 1000;
+// Each rehash pauses the shard, so keys that come in waves must cause ever fewer.
 constexpr Duration kLeastHold = 30s;
 constexpr Duration kLongestHold = 24h;
 constexpr Duration kLongestWave = 1h;
@@ -27,12 +36,42 @@ uint64_t whole_buckets(double slots) {
   return round_up(static_cast<uint64_t>(std::min(slots, real(kMaxIndexSlots))), kBucketSlots);
 }
 
+double most_load(const View& view) {
+  // Shards fill evenly, so without this they would all rehash at once.
+  return loads_of(view).most - (0.03 * real(view.shard) / view.geometry().shards);
+}
+
+// The count is a second or two old, and rehashing that share of the keys takes a while.
+double lead_time_s(uint64_t keys, double share) {
+  return 2 + (2 * real(keys) * share / kRehashedKeysPerSecond);
+}
+
+bool takes_small_steps(const View& view) {
+  return !view.index_parts.empty() && least_scale(view) >= kSmallIndexSlots;
+}
+
 }  // namespace
 
 uint64_t most_keys(const View& view) {
-  // Shards fill evenly, so without this they would all rehash at once.
-  const double earlier = 0.03 * real(view.shard) / view.geometry().shards;
-  return static_cast<uint64_t>(real(view.slots()) * (loads_of(view).most - earlier));
+  return static_cast<uint64_t>(real(least_scale(view)) * most_load(view));
+}
+
+// A part may be a little over its load when its turn comes, and the less full the longer it has to wait. So
+// each rehash lets some more keys in. The pace doubles quickly beyond that, and so suits any number of
+// clients.
+Duration pace_of_inserts(const View& view, uint64_t keys, double first_load) {
+  if (view.index_parts.empty()) return {};
+  const double at_its_turn = loads_of(view).most + kLoadAtItsTurn;
+  const double during_a_sweep = std::max(at_its_turn - first_load, kLeastLoadOfASweep);
+  double excess = 0;
+  double share = 0;
+  for (const Stretch& part : sweep_order(view)) {
+    const double allowed = at_its_turn - (during_a_sweep * share);
+    excess = std::max(excess, (real(keys) / real(part.scale)) - allowed);
+    share += part.share;
+  }
+  const double pace_ns = kLeastPaceNs * (std::exp2(excess / kLoadThatDoublesPace) - 1);
+  return static_cast<int64_t>(std::min(pace_ns, real(LogSigns::kLongestInsertPaceNs))) * 1ns;
 }
 
 uint64_t slots_for(const View& view, uint64_t keys) {
@@ -65,50 +104,77 @@ void IndexSizing::observe(Time now, uint64_t keys, uint64_t live_bytes) {
   sample_ = {now, keys};
 }
 
-void IndexSizing::note_rehash(Time now, const Wish& wish, uint64_t slots) {
+void IndexSizing::note_rehash(Time now, const Wish& wish, uint64_t slots, const View& view) {
   if (const auto shrunk_at = std::exchange(shrunk_at_, std::nullopt); wish.shrinks) {
     shrunk_at_ = now;
+    crowded_ = 0;
   } else if (shrunk_at) {
     hold_ = now - *shrunk_at < kLongestWave ? std::clamp(4 * hold_, kLeastHold, kLongestHold) : 0s;
     held_until_ = now + hold_;
   }
-  sample_.reset();
-  grew_ahead_ = wish.slots > wish.least_slots;  // Even if there was room only for the least.
+  // The count takes in the moved keys that were still in the log, which is a jump only if all have moved.
+  const auto is_new = [&](const IndexPart& part) { return part.epoch == view.index_epoch; };
+  if (std::ranges::all_of(view.index_parts, is_new)) sample_.reset();
+  // Even if there was room only for the least. It lasts until the sweep that undoes it has ended.
+  grew_ahead_ = wish.slots > wish.least_slots || (grew_ahead_ && largest_scale(view) > wish.slots * 26 / 25);
   if (slots <= too_small_) too_small_ = 0;
 }
 
-std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, Pressure pressure) const {
-  const double keys = real(keys_);
-  // It must end before the index is full. The count is a second or two old, and a rehash takes a while.
-  const double lead_time_s = 2 + (2 * keys / kRehashedKeysPerSecond);
-  const double arrivals = std::floor(std::max(keys_per_s_, 0.0) * lead_time_s);
-  const bool blocks_inserts = too_small_ >= view.slots();
-  const uint64_t fitting = slots_for(view, keys_);
+uint64_t IndexSizing::least_that_fits() const { return whole_buckets((real(too_small_) * 1.06) + 1); }
 
-  if (blocks_inserts || pressure == Pressure::kToGrow ||
-      keys + std::min(arrivals, keys / 2) > real(most_keys(view))) {
-    const uint64_t least =
-        std::max(fitting, whole_buckets(real(std::max(too_small_, view.slots())) * 1.06 + 1));
-    if (least <= view.slots()) return std::nullopt;
-    const uint64_t ahead = slots_for(view, keys_ + static_cast<uint64_t>(std::min(4 * arrivals, 2 * keys)));
-    // While inserts wait, the count says nothing of how many there are. A small index costs little, and its
-    // rehash is mostly round trips, so it takes a larger step.
-    const uint64_t step = std::max(2 * too_small_, std::min(16 * too_small_, kSmallIndexSlots));
-    return Wish{least, std::max({least, ahead, blocks_inserts ? whole_buckets(real(step)) : 0}),
-                !blocks_inserts && keys_ <= most_keys(view)};
+double IndexSizing::arrivals_within(double share) const {
+  return std::floor(std::max(keys_per_s_, 0.0) * lead_time_s(keys_, share));
+}
+
+bool IndexSizing::would_fill_before_its_turn(const View& view) const {
+  const double most_awaited = real(keys_) * (takes_small_steps(view) ? kMostAwaited : 0.5);
+  double share = 0;
+  return std::ranges::any_of(sweep_order(view), [&](const Stretch& part) {
+    share += part.share;
+    return real(keys_) + std::min(arrivals_within(share), most_awaited) >
+           std::floor(real(part.scale) * most_load(view));
+  });
+}
+
+std::optional<IndexSizing::Wish> IndexSizing::wish_to_grow(const View& view) const {
+  const double keys = real(keys_);
+  const uint64_t scale = least_scale(view);
+  const uint64_t least =
+      std::max(slots_for(view, keys_), whole_buckets((real(std::max(too_small_, scale)) * 1.06) + 1));
+  if (least <= scale) return std::nullopt;
+  const auto with_room_for = [&](double more) {
+    return slots_for(view, keys_ + static_cast<uint64_t>(more));
+  };
+  uint64_t ahead = with_room_for(std::min(4 * arrivals_within(1), 2 * keys));
+  // While inserts wait, the count says nothing of how many there are. A small index costs little, and its
+  // rehash is mostly round trips, so it takes a larger step.
+  uint64_t step = std::max(2 * crowded_, std::min(16 * crowded_, kSmallIndexSlots));
+  if (!view.index_parts.empty()) {
+    const uint64_t modest = with_room_for(std::min(1.5 * arrivals_within(1), kMostAhead * keys));
+    ahead = std::min(ahead, std::max(2 * kSmallIndexSlots, modest));
+    step = std::min(step, std::max(2 * kSmallIndexSlots, whole_buckets(real(crowded_) * (1 + kMostAhead))));
   }
+  const bool blocks_inserts = crowded_ >= scale;
+  return Wish{least, std::max({least, ahead, blocks_inserts ? whole_buckets(real(step)) : 0}),
+              !blocks_inserts && keys_ <= most_keys(view)};
+}
+
+std::optional<IndexSizing::Wish> IndexSizing::wish(const View& view, Time now, Pressure pressure) const {
+  if (crowded_ >= least_scale(view) || pressure == Pressure::kToGrow || would_fill_before_its_turn(view))
+    return wish_to_grow(view);
 
   if (now < held_until_ && pressure == Pressure::kNone) return std::nullopt;
   const bool pressed = pressure == Pressure::kToShrink;
   // Room that was taken for keys which never came goes back in full, as does room that records need.
   // Otherwise a rehash must gain much.
   const double least_load = grew_ahead_ || pressed ? loads_of(view).usual - 0.03 : loads_of(view).least;
-  const bool settled = seconds(now - steady_.first) > lead_time_s / 2 + 1;
+  const bool settled = seconds(now - steady_.first) > (lead_time_s(keys_, 1) / 2) + 1;
   // A size that was too small for more keys may do for far fewer. A full shard tries it sooner.
   const bool has_fewer = keys_ < too_small_ / 3 || (pressed && keys_soon(keys_) < too_many_keys_);
-  const uint64_t smaller =
-      fitting > too_small_ || has_fewer ? fitting : whole_buckets(real(too_small_) * 1.06 + 1);
-  if (!settled || keys >= real(view.slots()) * least_load || smaller >= view.slots()) return std::nullopt;
+  const uint64_t fitting = slots_for(view, keys_);
+  const uint64_t smaller = fitting > too_small_ || has_fewer ? fitting : least_that_fits();
+  const uint64_t scale = largest_scale(view);
+  if (!settled || real(keys_) >= real(scale) * least_load || smaller >= scale) return std::nullopt;
   return Wish{.least_slots = smaller, .slots = smaller, .shrinks = true};
 }
 

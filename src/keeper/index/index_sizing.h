@@ -1,4 +1,6 @@
 // Decides when a shard's index is rehashed, and to what size. Nothing here affects safety.
+//
+// The parts of an index differ while a sweep is under way, so sizes here are scales. See IndexPart::scale.
 #pragma once
 
 #include <optional>
@@ -20,11 +22,14 @@ struct IndexLoads {
 constexpr IndexLoads kSteadyLoads{.least = 0.45, .usual = 0.75, .most = 0.83};
 constexpr IndexLoads kChurnLoads{.least = 0.35, .usual = 0.60, .most = 0.72};
 
-// The most keys that the shard's index holds before it grows, however slowly they arrive.
+// The most keys that the shard's index holds before a part of it grows, however slowly they arrive.
 uint64_t most_keys(const View& view);
 // The size of an index that holds so many keys at its usual load, and the reverse.
 uint64_t slots_for(const View& view, uint64_t keys);
 uint64_t keys_for(const View& view, uint64_t slots);
+// What slows inserts to the speed of a sweep that makes the index larger, and that began at that load of the
+// fullest part. It is 0 while the sweep is ahead of them.
+Duration pace_of_inserts(const View& view, uint64_t keys, double first_load);
 // Room for a larger index is kept once this many keys would need one. The second is the reverse.
 constexpr uint64_t keys_soon(uint64_t keys) { return keys + (keys / 16); }
 constexpr uint64_t keys_before(uint64_t soon) { return soon - (soon / 17); }
@@ -44,22 +49,31 @@ class IndexSizing {
   void observe(Time now, uint64_t keys, uint64_t live_bytes);
   // What the shard would store more if it had so many keys, and the new ones were like the latest.
   uint64_t bytes_until(uint64_t keys) const { return (keys - std::min(keys, keys_)) * bytes_of_a_key_; }
-  // Inserts find their buckets full in the present index, or soon will.
+  // Inserts find their buckets full in a part of that size, or soon will.
   void note_crowded(uint64_t slots) {
+    crowded_ = std::max(crowded_, slots);
     too_small_ = std::max(too_small_, slots);
     too_many_keys_ = keys_;
   }
   // A rehash to this size has found no room for a key.
-  void note_too_small(uint64_t slots) {
+  void note_too_small(const Wish& wish, uint64_t slots) {
+    if (!wish.shrinks) crowded_ = std::max(crowded_, slots);
     too_small_ = slots;
     too_many_keys_ = keys_;
     sample_.reset();
   }
-  void note_rehash(Time now, const Wish& wish, uint64_t slots);
+  // `view` has the new parts, which are of that size.
+  void note_rehash(Time now, const Wish& wish, uint64_t slots, const View& view);
 
+  // Clear of the size that was last found too small.
+  uint64_t least_that_fits() const;
   std::optional<Wish> wish(const View& view, Time now, Pressure pressure = Pressure::kNone) const;
 
  private:
+  double arrivals_within(double share) const;
+  bool would_fill_before_its_turn(const View& view) const;
+  std::optional<Wish> wish_to_grow(const View& view) const;
+
   uint64_t keys_ = 0;
   double keys_per_s_ = 0;
   uint64_t bytes_of_a_key_ = kRecordHeaderBytes;
@@ -69,6 +83,7 @@ class IndexSizing {
   std::optional<std::pair<Time, uint64_t>> sample_;
   // Since when the count has stayed within a percent of this.
   std::pair<Time, uint64_t> steady_;
+  uint64_t crowded_ = 0;  // Parts up to this size must grow, whatever the count says.
   uint64_t too_small_ = 0;
   uint64_t too_many_keys_ = 0;     // The most since that was found, because the count lags behind.
   bool grew_ahead_ = false;        // The index has room for keys that were expected.

@@ -14,24 +14,24 @@ struct Range {
   uint32_t count;
 };
 
-// A record that was written under the present index says which slot it is in. An older one may be in any slot
-// of its key's buckets, unless it is a tombstone, which a rehash leaves behind.
+KeyHash hash_of_key(const ShardOwner& owner, Bytes record) {
+  return {RecordCodec::peek_key(record), owner.geometry().hash_seed};
+}
+
+// A record that was written to its key's present table says which slot it is in. An older one may be in any
+// slot of its key's buckets, unless it is a tombstone, which a rehash leaves behind.
 void add_ranges(const ShardOwner& owner, size_t number, Candidate candidate, std::vector<Range>& ranges) {
-  const View& view = owner.view();
-  const IndexShape& index = owner.layout().index();
-  const bool logged = in_log(view.geometry(), candidate.address);
+  const CopyLayout& layout = owner.layout();
+  const bool logged = in_log(owner.geometry(), candidate.address);
   const Record header =
       logged ? RecordCodec::peek_logged(candidate.bytes.data()) : RecordCodec::peek(candidate.bytes.data());
-  const uint32_t tag = logged
-                           ? header.key_tag
-                           : KeyHash(RecordCodec::peek_key(candidate.bytes), view.geometry().hash_seed).tag();
-  const bool in_place = logged ? view.logged_in_index(header.epoch) : view.stored_in_index(header.epoch);
-  if (in_place || TESSERA_MUTANT(slots_never_move)) {
-    const SlotIndex slot = logged ? header.slot : index.slot_at(tag, header.place);
-    if (slot < index.slots()) ranges.push_back({number, slot, 1});
-  } else if (!header.tombstone) {
-    for (const SlotIndex first : index.buckets(tag)) ranges.push_back({number, first, kBucketSlots});
-  }
+  if (logged && layout.names_a_slot(header.slot, header.epoch))
+    return ranges.push_back({number, header.slot, 1});
+  if (header.tombstone) return;
+  const KeyHash hash = hash_of_key(owner, candidate.bytes);
+  if ((!logged && layout.has_stayed(hash, header.epoch)) || TESSERA_MUTANT(slots_never_move))
+    return ranges.push_back({number, layout.index().slot_at(hash, header.place), 1});
+  for (const SlotIndex first : layout.buckets(hash)) ranges.push_back({number, first, kBucketSlots});
 }
 
 // A run of slots that do not show a candidate's version. It is dead unless damage to one of them hides that.
@@ -78,6 +78,12 @@ Task<bool> check_strangers(ShardOwner& owner, SegmentTable& segments, std::span<
 }
 
 }  // namespace
+
+bool leads_to_its_slot(const ShardOwner& owner, Bytes logged) {
+  const Record header = RecordCodec::peek_logged(logged.data());
+  return header.tombstone || owner.layout().names_a_slot(header.slot, header.epoch) ||
+         hash_of_key(owner, logged).tag() == header.key_tag || TESSERA_MUTANT(fold_trusts_keys);
+}
 
 Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<const Candidate> candidates,
                            std::vector<SlotAt>& slots) {

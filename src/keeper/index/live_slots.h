@@ -11,6 +11,10 @@ struct Candidate {
   RecordAddress address{};
 };
 
+// Of a record in a frame whose header is good. If its slot has moved, only its key says where to, and that
+// may be damaged.
+bool leads_to_its_slot(const ShardOwner& owner, Bytes logged);
+
 // Reads a slot of the live index for each record, in order. The record is live if that slot has its version.
 // If a slot that may be the record's is damaged, it gives one that is not intact.
 Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<const Candidate> candidates,

@@ -14,17 +14,26 @@ constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
 constexpr size_t kShortLap = 4096;
 constexpr int kMostLaps = 6;
 
+CopyLayout layout_after(View view, const RehashPlan& plan) {
+  ++view.epoch;
+  plan.apply_to(view);
+  return CopyLayout(view);
+}
+
 }  // namespace
 
-Rehash::Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, uint64_t slots, Losses losses)
+Rehash::Rehash(ShardOwner& owner, SegmentTable& segments, Extents& extents, RehashPlan plan, Losses losses)
     : owner_(owner),
       segments_(segments),
       extents_(extents),
       losses_(losses),
       epoch_(owner.view().epoch),
-      layout_(owner.geometry(), slots),
-      copies_(owner.view().copies) {
-  owner.slot_watch().start(owner.layout().slots());
+      plan_(std::move(plan)),
+      layout_(layout_after(owner.view(), plan_)),
+      copies_(owner.view().copies),
+      counted_(*segments.counted_copy()),
+      next_slot_{plan_.begin, 0} {
+  owner.slot_watch().start(owner.layout().index().tables(plan_.begin, plan_.end));
 }
 
 Rehash::~Rehash() {
@@ -39,10 +48,30 @@ Task<Progress> Rehash::step() {
 }
 
 Task<Progress> Rehash::take_memory() {
-  for (Copy& copy : copies_) copy.extents.resize(layout_.extents_before_index());
-  if (!co_await extents_.take_second_index(copies_, layout_.extents()))
+  const auto is_new = [&](const IndexPart& part) { return part.epoch > epoch_; };
+  uint64_t wanted = 0;
+  for (const IndexPart& part : layout_.index().parts())
+    wanted += is_new(part) ? extents_of(part, owner_.geometry()) : 0;
+  std::vector<Copy> taken = copies_;
+  for (Copy& copy : taken) copy.extents.clear();
+  if (!co_await extents_.take_second_index(taken, wanted))
     co_return owner_.disturbed() ? Progress::kInterrupted : Progress::kNoMemory;
-  image_.emplace(owner_.layout().index(), layout_.index(), owner_.env().random());
+
+  const IndexMap& before = owner_.layout().index();
+  for (size_t i = 0; i < copies_.size(); ++i) {
+    const std::span old = std::span(owner_.view().copies[i].extents).subspan(layout_.extents_before_index());
+    std::span<const uint32_t> fresh = taken[i].extents;
+    std::vector<uint32_t>& extents = copies_[i].extents;
+    extents.resize(layout_.extents_before_index());
+    for (const IndexPart& part : layout_.index().parts()) {
+      const uint64_t count = extents_of(part, owner_.geometry());
+      const auto source = is_new(part) ? std::exchange(fresh, fresh.subspan(count))
+                                       : old.subspan(before.part_at(part.begin).first_extent);
+      std::ranges::copy(source.first(count), std::back_inserter(extents));
+    }
+  }
+  image_.emplace(before.tables(plan_.begin, plan_.end), layout_.index().tables(plan_.begin, plan_.end),
+                 owner_.env().random());
   stage_ = losses_ != Losses::kNone ? Stage::kFindLost : Stage::kCopyKeys;
   co_return Progress::kGoesOn;
 }
@@ -53,12 +82,19 @@ Task<Progress> Rehash::walk_index() {
     co_await sleep_for(owner_.env(), 1ns);
     co_return Progress::kGoesOn;
   }
-  IndexWalk walk(owner_, next_slot_, std::min(kSlotsPerStep, owner_.geometry().extent_bytes / kWordBytes));
-  if (!co_await walk.read(owner_.home())) co_return Progress::kInterrupted;
+  IndexWalk walk(owner_, next_slot_, std::min(kSlotsPerStep, owner_.geometry().extent_bytes / kWordBytes),
+                 plan_.end);
+  IndexWalk saved = walk;
+  bool read = true;
+  TaskGroup reads(owner_.env());
+  reads.spawn(walk.read(owner_.home()), read);
+  if (stage_ == Stage::kCopyKeys) reads.spawn(saved.read(counted_), read);
+  co_await reads.join();
+  if (!read) co_return Progress::kInterrupted;
   Progress progress = Progress::kGoesOn;
   if (stage_ == Stage::kCopyKeys) {
     TESSERA_PROBE("rehash copies keys");
-    progress = co_await mirror(walk.slots());
+    progress = co_await mirror(walk.slots(), saved.slots());
   } else {
     for (const SlotAt seen : walk.slots()) {
       if (!seen.slot.lost() || !walk.vouches_for(seen)) continue;
@@ -68,15 +104,24 @@ Task<Progress> Rehash::walk_index() {
   }
   next_slot_ = walk.advance();
   if (!walk.more()) {
-    next_slot_ = 0;
+    next_slot_ = {plan_.begin, 0};
+    if (stage_ == Stage::kFindLost)
+      std::ranges::copy_if(image_->slots(), std::back_inserter(new_lost_slots_), &Slot::lost);
     stage_ = stage_ == Stage::kFindLost ? Stage::kCopyKeys : Stage::kWriteImage;
   }
   co_return progress;
 }
 
-Task<Progress> Rehash::mirror(std::span<const SlotAt> slots) {
+Task<Progress> Rehash::mirror(std::span<const SlotAt> slots, std::span<const SlotAt> saved) {
   std::vector<SlotAt> new_keys;
-  for (const SlotAt seen : slots) {
+  for (size_t i = 0; i < slots.size(); ++i) {
+    const SlotAt seen = slots[i];
+    const Slot next = seen.slot.lost() ? Slot() : seen.slot;
+    if (next != saved[i].slot && (next.full() || saved[i].slot.full())) {
+      unsaved_[seen.index] = {saved[i].slot, next};
+    } else if (stage_ != Stage::kCopyKeys) {
+      unsaved_.erase(seen.index);
+    }
     const IndexImage::Update update = image_->update(seen);
     if (update == IndexImage::Update::kImpossible) co_return Progress::kUnreadable;
     if (update == IndexImage::Update::kNewKey) new_keys.push_back(seen);
@@ -84,11 +129,9 @@ Task<Progress> Rehash::mirror(std::span<const SlotAt> slots) {
   const KeyTags tags = co_await read_key_tags(owner_, segments_, new_keys);
   if (owner_.disturbed()) co_return Progress::kInterrupted;
 
-  constexpr size_t kAhead = 8;
   for (size_t i = 0; i < tags.size(); ++i) {
-    if (i + kAhead < tags.size()) image_->prefetch(tags[i + kAhead].value_or(0));
     const SlotAt seen = new_keys[i];
-    if (const std::optional<uint32_t> tag = tags[i]) {
+    if (const std::optional<KeyTag> tag = tags[i]) {
       if (!image_->add_key(seen, *tag)) co_return Progress::kTooSmall;
       continue;
     }
@@ -101,14 +144,18 @@ Task<Progress> Rehash::mirror(std::span<const SlotAt> slots) {
 }
 
 Task<Progress> Rehash::write_image() {
-  const uint64_t first = image_->copied();
-  const auto part = image_->slots().subspan(first, std::min(2 * kSlotsPerStep, slots() - first));
-  image_->copied_up_to(first + part.size());
-  if (image_->copied() == slots()) stage_ = Stage::kCatchUp;
+  const SlotRuns::Run run = image_->numbers().from_rank(static_cast<uint32_t>(image_->copied()));
+  const auto part = image_->slots().subspan(
+      run.rank, std::min<uint64_t>(2 * kSlotsPerStep, layout_.index().slots_from(run.first)));
+  image_->copied_up_to(run.rank + part.size());
+  if (image_->copied() == image_->slots().size()) {
+    TESSERA_PROBE("rehash writes its last slots");
+    stage_ = Stage::kCatchUp;
+  }
   bool written = true;
   TaskGroup writes(owner_.env());
   for (const Copy& copy : copies_)
-    writes.spawn(write_anchored(owner_, layout_, copy, static_cast<SlotIndex>(first), part), written);
+    writes.spawn(write_anchored(owner_, layout_, copy, run.first, part), written);
   co_await writes.join();
   co_return written ? Progress::kGoesOn : Progress::kInterrupted;
 }
@@ -159,7 +206,7 @@ Task<bool> Rehash::read_some_chunks() {
   if (!co_await read_chunks(owner_, copies_.front(), table_, heads, false, scratch_, chunks)) co_return false;
   const auto note = [&](Bytes record, uint64_t) {
     const Record header = RecordCodec::peek_logged(record.data());
-    if (owner_.view().logged_in_index(header.epoch)) owner_.slot_watch().note(header.slot);
+    if (owner_.layout().names_a_slot(header.slot, header.epoch)) owner_.slot_watch().note(header.slot);
   };
   bool whole = true;
   for (size_t i = 0; i < chunks.size(); ++i) {
@@ -173,29 +220,42 @@ Task<bool> Rehash::read_some_chunks() {
 
 Task<Progress> Rehash::refresh_some_slots() {
   const std::vector<SlotIndex> changed = owner_.slot_watch().take(kSlotsPerStep);
-  const Copy home = owner_.home();
-  std::vector<Word> stored(changed.size());
+  const std::array sources{owner_.home(), counted_};
+  std::vector<Word> stored(sources.size() * changed.size());
   Round reading;
-  for (size_t i = 0; i < changed.size(); ++i)
-    read_slot(reading, owner_, owner_.link(home), home, changed[i], stored[i]);
+  for (size_t i = 0; i < stored.size(); ++i) {
+    const Copy& copy = sources[i / changed.size()];
+    read_slot(reading, owner_, owner_.link(copy), copy, changed[i % changed.size()], stored[i]);
+  }
   if (!co_await reading) co_return Progress::kInterrupted;
-  std::vector<SlotAt> slots;
-  slots.reserve(changed.size());
-  for (size_t i = 0; i < changed.size(); ++i) slots.push_back({changed[i], Slot(stored[i] ^ home.mask())});
-  if (const Progress progress = co_await mirror(slots); progress != Progress::kGoesOn) co_return progress;
+  std::vector<SlotAt> slots(stored.size());
+  for (size_t i = 0; i < stored.size(); ++i)
+    slots[i] = {changed[i % changed.size()], Slot(stored[i] ^ sources[i / changed.size()].mask())};
+  const Progress progress =
+      co_await mirror(std::span(slots).first(changed.size()), std::span(slots).last(changed.size()));
+  if (progress != Progress::kGoesOn) co_return progress;
 
   const std::vector<SlotIndex> changes = image_->take_changes();
   Round writing;
   for (const Copy& copy : copies_) {
     Link& link = owner_.link(copy);
     const Word mask = copy.mask();
-    for (const SlotIndex index : changes) {
-      const Slot slot = image_->slots()[index];
+    for (const SlotIndex rank : changes) {
+      const Slot slot = image_->slots()[rank];
+      const SlotIndex index = image_->numbers().from_rank(rank).first;
       writing.write(link, layout_.locate(copy, layout_.slot(index)), bytes_of(slot.word() ^ mask));
       writing.write(link, layout_.locate(copy, layout_.anchor(index)), bytes_of(Anchor(slot)));
     }
   }
   co_return co_await writing ? Progress::kGoesOn : Progress::kInterrupted;
+}
+
+void Rehash::correct_count() {
+  segments_.note_rehash(plan_.begin, plan_.end);
+  if (TESSERA_MUTANT(rehash_skips_count)) return;
+  for (const auto& [index, change] : unsaved_) segments_.replace(index, change.first, change.second);
+  const SlotIndex any = owner_.layout().index().table_at(plan_.begin).first;
+  for (const Slot slot : new_lost_slots_) segments_.replace(any, Slot(), slot);
 }
 
 Task<Progress> Rehash::finish(const ChunkTable& sealed, View& next) {
@@ -216,9 +276,8 @@ Task<Progress> Rehash::finish(const ChunkTable& sealed, View& next) {
     next.unmarked_loss = std::max(next.losses_accepted, next.loss.number);
   }
   next.copies = copies_;
-  next.index_slots = slots();
-  ++next.rehashes;
-  next.index_epoch = next.epoch;
+  plan_.apply_to(next);
+  correct_count();
   co_return Progress::kGoesOn;
 }
 

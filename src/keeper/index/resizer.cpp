@@ -12,6 +12,7 @@ namespace {
 using Progress = Rehash::Progress;
 
 constexpr Duration kBetweenOverflowChecks = 1s;
+constexpr Duration kSweepGoesOn = 500ms;
 constexpr Duration kLeastPatience = 100ms;
 constexpr uint64_t kFewLostIn = 64;  // Slots.
 // An index that stays large for the next wave of keys may take so much of the room that is left.
@@ -20,23 +21,28 @@ constexpr uint64_t kOverflowSample = 1024;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
 constexpr double kCrowdedOverflow = 0.1;
 
+const IndexMap::Part& fullest_part(const IndexMap& index) {
+  return *std::ranges::min_element(index.parts(), {}, &IndexPart::scale);
+}
+
 }  // namespace
 
-void Resizer::ask_for_growth() {
+void Resizer::ask_for_growth(uint32_t position) {
   asked_in_epoch_ = owner_.view().epoch;
-  sizing_.note_crowded(owner_.layout().slots());
+  sizing_.note_crowded(owner_.layout().index().part_at(position).scale());
 }
 
 bool Resizer::may_begin() const {
   const View& view = owner_.view();
   return std::ranges::all_of(view.copies, &Copy::complete) && view.retired.empty() && owner_.certain() &&
-         segments_.estimated() && !awaits_count_ && owner_.env().now() >= retry_at_;
+         segments_.estimated() && owner_.env().now() >= retry_at_;
 }
 
 bool Resizer::overflow_check_due() const {
-  const IndexShape index = owner_.layout().index();
-  return owner_.env().now() >= next_overflow_check_ && segments_.totals().keys > index.slots() / 2 &&
-         index.overflow().count * kBucketSlots >= kOverflowSample / 8;
+  if (owner_.env().now() < next_overflow_check_) return false;
+  const IndexMap::Part& part = fullest_part(owner_.layout().index());
+  return segments_.totals().keys > part.scale() / 2 &&
+         part.shape.overflow().count * kBucketSlots >= kOverflowSample / 8;
 }
 
 bool Resizer::has_many_lost_slots() const {
@@ -46,7 +52,7 @@ bool Resizer::has_many_lost_slots() const {
 bool Resizer::should_drop_given_up() const {
   const View& view = owner_.view();
   return restore_waits_ && has_many_lost_slots() && !view.accepts_losses() &&
-         view.losses_accepted > std::max({view.losses_to_settle(), view.losses_settled, view.unmarked_loss});
+         view.losses_accepted > std::max({view.losses_to_settle(), view.losses_settled, dropped_loss_});
 }
 
 bool Resizer::will_make_room(uint64_t coming) const {
@@ -67,10 +73,8 @@ IndexSizing::Pressure Resizer::pressure() const {
                                                                                            : kNone;
 }
 
-// At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
 std::optional<IndexSizing::Wish> Resizer::find_wish() const {
   const auto wish = sizing_.wish(owner_.view(), owner_.env().now(), pressure());
-  const IndexShape index = owner_.layout().index();
   // However fast keys come, it is no gain if the shard would then be full sooner.
   if (wish && wish->can_wait &&
       !budget_.has_room_for(sizing_.bytes_until(keys_before(most_keys(owner_.view()))) + 1,
@@ -79,11 +83,57 @@ std::optional<IndexSizing::Wish> Resizer::find_wish() const {
   if (wish && wish->shrinks && budget_.gain_by(wish->slots) < 0) return std::nullopt;
   // The keys that are to come back fitted beside an index of this size. It would not grow to the same again.
   if (wish && wish->shrinks && owner_.view().awaits_restore() && !owner_.full()) return std::nullopt;
-  if (!wish || !has_many_lost_slots()) return wish;
-  if (wish->slots < index.slots() || index.doubled_slots() > kMaxIndexSlots) return std::nullopt;
-  uint64_t slots = index.doubled_slots();
-  while (slots < wish->least_slots && slots <= kMaxIndexSlots / 2) slots = IndexShape(slots).doubled_slots();
-  return IndexSizing::Wish{slots, slots};
+  return wish && wish->shrinks && has_many_lost_slots() ? std::nullopt : wish;
+}
+
+std::optional<RehashPlan> Resizer::plan_for(const IndexSizing::Wish& wish, uint64_t slots,
+                                            uint64_t most_parts) const {
+  using enum RehashGoal::Kind;
+  // At any other size a bucket would take on the lost keys of several old ones, and more with each rehash.
+  if (has_many_lost_slots()) return plan_rehash(owner_.view(), {.kind = kDouble, .scale = wish.least_slots});
+  // Nothing says which position a lost key had, so one that was anywhere in the index would go to every
+  // table.
+  return plan_rehash(owner_.view(), {.kind = wish.shrinks ? kShrink : kGrow,
+                                     .scale = slots,
+                                     .most_parts = most_parts,
+                                     .may_cut_into_parts = segments_.totals().lost_slots == 0});
+}
+
+std::optional<RehashPlan> Resizer::plan_to_drop(uint64_t most_parts) const {
+  const View& view = owner_.view();
+  if (dropped_loss_ != view.losses_accepted || dropped_loss_ <= view.losses_to_settle()) return std::nullopt;
+  const Census::Totals totals = segments_.totals();
+  return plan_rehash(
+      view, {.kind = RehashGoal::Kind::kRenew,
+             .scale = std::max(slots_for(view, totals.keys - std::min(totals.keys, totals.lost_slots)),
+                               sizing_.least_that_fits()),
+             .since = drops_before_,
+             .most_parts = most_parts,
+             .may_cut_into_parts = false});
+}
+
+void Resizer::note_fold(uint64_t log_bytes, uint64_t new_keys) {
+  if (log_bytes == 0) return;
+  keys_of_a_log_byte_ +=
+      (static_cast<double>(new_keys) / static_cast<double>(log_bytes) - keys_of_a_log_byte_) / 4;
+}
+
+// An index that cannot grow takes what keys it can, at any pace.
+Duration Resizer::insert_pace(uint64_t log_bytes) {
+  if (owner_.env().now() >= grew_at_ + kSweepGoesOn) {
+    first_load_.reset();
+    return {};
+  }
+  const double keys =
+      static_cast<double>(segments_.totals().keys) + (static_cast<double>(log_bytes) * keys_of_a_log_byte_);
+  if (!first_load_) first_load_ = keys / static_cast<double>(least_scale(owner_.view()));
+  return pace_of_inserts(owner_.view(), static_cast<uint64_t>(keys), *first_load_);
+}
+
+void Resizer::follow_view() {
+  if (rehash_ && rehash_->outdated()) rehash_.reset();
+  const uint32_t rehashes = owner_.view().rehashes;
+  if (std::exchange(counted_for_, std::nullopt).value_or(rehashes) != rehashes) segments_.recount();
 }
 
 bool Resizer::due() {
@@ -94,49 +144,66 @@ bool Resizer::due() {
     patience_ = std::min(patience_, kLeastPatience);
     retry_at_ = std::min(retry_at_, owner_.env().now());
   }
-  if (rehash_ && rehash_->outdated()) rehash_.reset();
   restore_waits_ = should_drop_given_up();
-  awaits_count_ = awaits_count_ && !segments_.counted();
   if (segments_.estimated()) {
     const Census::Totals& totals = segments_.totals();
     sizing_.observe(owner_.env().now(), totals.keys, totals.live_bytes);
   }
   if (rehash_) return !rehash_->ready();
-  return may_begin() && (should_drop_given_up() || overflow_check_due() || find_wish());
+  if (!may_begin()) return false;
+  if (should_drop_given_up() || plan_to_drop(1) || overflow_check_due()) return true;
+  const auto wish = find_wish();
+  return wish && plan_for(*wish, wish->least_slots, 1);
+}
+
+// False if there is nothing to do.
+Task<bool> Resizer::begin() {
+  if (should_drop_given_up()) {
+    dropped_loss_ = owner_.view().losses_accepted;
+    drops_before_ = owner_.view().epoch + 1;
+  }
+  if (plan_to_drop(1) || find_wish()) co_await extents_.refresh();
+  if (auto plan = plan_to_drop(spare_extents())) {
+    wish_ = {.least_slots = plan->scale, .slots = plan->scale};
+    rehash_.emplace(owner_, segments_, extents_, std::move(*plan), Rehash::Losses::kDropGivenUp);
+    co_return true;
+  }
+  const auto wish = find_wish();
+  if (!wish) co_return false;
+  wish_ = *wish;
+  auto plan = plan_for(wish_, affordable(wish_), spare_extents());
+  if (!plan) plan = plan_for(wish_, wish_.least_slots, 1);
+  if (!plan) co_return false;
+  const bool expects_losses = segments_.totals().lost_slots > 0 || patience_ > 0s;
+  rehash_.emplace(owner_, segments_, extents_, std::move(*plan),
+                  expects_losses ? Rehash::Losses::kKeep : Rehash::Losses::kNone);
+  co_return true;
 }
 
 Task<bool> Resizer::step() {
-  if (!rehash_ && should_drop_given_up()) {
-    const Census::Totals totals = segments_.totals();
-    const uint64_t slots = slots_for(owner_.view(), totals.keys - std::min(totals.keys, totals.lost_slots));
-    wish_ = {slots, slots};
-    co_await extents_.refresh();
-    rehash_.emplace(owner_, segments_, extents_, slots, Rehash::Losses::kDropGivenUp);
-  } else if (!rehash_) {
-    const auto wish = find_wish();
-    if (!wish) co_return co_await check_overflow();
-    wish_ = *wish;
-    co_await extents_.refresh();
-    const bool expects_losses = segments_.totals().lost_slots > 0 || patience_ > 0s;
-    rehash_.emplace(owner_, segments_, extents_, affordable(wish_),
-                    expects_losses ? Rehash::Losses::kKeep : Rehash::Losses::kNone);
-  }
+  if (!rehash_ && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
   restore_waits_ = false;
   const Progress progress = co_await rehash_->step();
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
   if (progress == Progress::kUnreadable)
     co_await write_off_records(owner_, segments_, rehash_->unidentified());
   if (progress != Progress::kGoesOn) give_up(progress);
+  if (progress == Progress::kGoesOn && !wish_.shrinks) grew_at_ = owner_.env().now();
   has_news_ = ready();
   co_return progress != Progress::kInterrupted;
 }
 
-// Room for keys that are merely expected must not be missed by the records of those that have come.
-uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
+uint64_t Resizer::spare_extents() const {
   auto free = extents_.free_extents();
   uint64_t spare = ~uint64_t{0};
   for (const Copy& copy : owner_.view().copies)
     spare = std::min(spare, free[copy.member] / 4 / shards_in_group(owner_.view()));
+  return spare;
+}
+
+// Room for keys that are merely expected must not be missed by the records of those that have come.
+uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
+  const uint64_t spare = spare_extents();
   const uint64_t extent_bytes = owner_.geometry().extent_bytes;
   const uint64_t extents = divide_up(wish.least_slots * kIndexBytesPerSlot, extent_bytes) + spare;
   const uint64_t most =
@@ -151,11 +218,10 @@ uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
   return slots;
 }
 
-Task<std::optional<double>> Resizer::share_full(uint64_t first, uint64_t count) {
+Task<std::optional<double>> Resizer::share_full(SlotIndex first, uint64_t count) {
   std::vector<Word> words(count);
   const Copy home = owner_.home();
-  if (!co_await read_words(owner_, home, owner_.layout().slot(static_cast<SlotIndex>(first)), words))
-    co_return std::nullopt;
+  if (!co_await read_words(owner_, home, owner_.layout().slot(first), words)) co_return std::nullopt;
   const auto full = std::ranges::count_if(words, [](Word word) { return Slot(word).full(); });
   co_return static_cast<double>(full) / static_cast<double>(count);
 }
@@ -163,14 +229,17 @@ Task<std::optional<double>> Resizer::share_full(uint64_t first, uint64_t count) 
 // The number of keys does not show that deletes and inserts have left the buckets uneven.
 Task<bool> Resizer::check_overflow() {
   next_overflow_check_ = owner_.env().now() + kBetweenOverflowChecks;
-  const IndexShape index = owner_.layout().index();
+  const IndexMap::Part part = fullest_part(owner_.layout().index());
+  const IndexShape index = part.shape;
   const uint64_t sample = std::min(index.overflow().count * kBucketSlots, kOverflowSample);
-  const std::optional<double> overflow = co_await share_full(index.slots() - sample, sample);
+  const std::optional<double> overflow =
+      co_await share_full(part.first_live_slot() + static_cast<uint32_t>(index.slots() - sample), sample);
   if (!overflow || *overflow < kCrowdedOverflow) co_return overflow.has_value();
 
-  sizing_.note_crowded(index.slots());
+  sizing_.note_crowded(part.scale());
   // The count of keys lags behind a fast load, so it cannot say whether the index is simply full.
-  const std::optional<double> load = co_await share_full(0, std::min(index.slots(), 8 * kOverflowSample));
+  const std::optional<double> load =
+      co_await share_full(part.first_live_slot(), std::min(index.slots(), 8 * kOverflowSample));
   if (!load || owner_.view().index_churns || *load > kSteadyLoads.most) co_return load.has_value();
   View next = owner_.view();
   next.index_churns = true;
@@ -178,7 +247,7 @@ Task<bool> Resizer::check_overflow() {
 }
 
 void Resizer::give_up(Progress why) {
-  if (why == Progress::kTooSmall) sizing_.note_too_small(rehash_->slots());
+  if (why == Progress::kTooSmall) sizing_.note_too_small(wish_, rehash_->plan().scale);
   rehash_.reset();
   if (why != Progress::kNoMemory && why != Progress::kUnreadable) return;
   owner_.complain(why == Progress::kNoMemory
@@ -196,12 +265,10 @@ Task<> Resizer::finish(const ChunkTable& sealed, View& next) {
   const uint64_t before = owner_.layout().slots();
   const Progress progress = co_await rehash_->finish(sealed, next);
   if (progress != Progress::kGoesOn) co_return give_up(progress);
-  if (rehash_->slots() < before) TESSERA_PROBE("index shrunk");
-  sizing_.note_rehash(owner_.env().now(), wish_, rehash_->slots());
+  if (next.slots() < before) TESSERA_PROBE("index shrunk");
+  sizing_.note_rehash(owner_.env().now(), wish_, rehash_->plan().scale, next);
   patience_ = {};
-  awaits_count_ = next.unmarked_loss != owner_.view().unmarked_loss;
-  // The checkpoints now hold every key of the live index, and not only those that were folded.
-  segments_.recount();
+  counted_for_ = next.rehashes;
 }
 
 }  // namespace tessera

@@ -12,8 +12,8 @@ class Resizer {
   Resizer(ShardOwner& owner, SegmentTable& segments, Extents& extents, Budget& budget)
       : owner_(owner), segments_(segments), extents_(extents), budget_(budget) {}
 
-  // An insert has found no free slot.
-  void ask_for_growth();
+  // An insert has found no free slot for a key of that position.
+  void ask_for_growth(uint32_t position);
   // A restore has found the shard full. Each key that it brings back needs a slot beside its given-up one.
   void make_room_for_restore() { restore_waits_ = true; }
   // Inserts wait for a larger index, and the last attempt at one has failed.
@@ -22,15 +22,22 @@ class Resizer {
   // beyond the `coming` bytes.
   bool will_make_room(uint64_t coming = 0) const;
 
+  // A fold has taken so much of the log, and counted so many more keys.
+  void note_fold(uint64_t log_bytes, uint64_t new_keys);
+  // How long each client should leave between two inserts, with so much in the log.
+  Duration insert_pace(uint64_t log_bytes);
+
+  // Call it while the shard serves and no job runs, before the count is saved.
+  void follow_view();
   bool due();
   // Runs beside folding and cleaning.
   Task<bool> step();
 
-  // A new index waits for a pause of the shard, in which reconfigure() calls finish().
+  // New parts wait for a pause of the shard, in which reconfigure() calls finish().
   bool ready() const { return rehash_ && rehash_->ready() && !rehash_->outdated(); }
   // Whether it has become ready since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
-  // Puts the new index in `next`. If it cannot, it leaves `next` as it is, and the old index stays.
+  // Puts them in `next`. If it cannot, it leaves `next` as it is, and the old tables stay.
   Task<> finish(const ChunkTable& sealed, View& next);
 
  private:
@@ -39,9 +46,14 @@ class Resizer {
   bool should_drop_given_up() const;
   IndexSizing::Pressure pressure() const;
   std::optional<IndexSizing::Wish> find_wish() const;
+  std::optional<RehashPlan> plan_for(const IndexSizing::Wish& wish, uint64_t slots,
+                                     uint64_t most_parts) const;
+  std::optional<RehashPlan> plan_to_drop(uint64_t most_parts) const;
+  Task<bool> begin();
+  uint64_t spare_extents() const;
   bool overflow_check_due() const;
   Task<bool> check_overflow();
-  Task<std::optional<double>> share_full(uint64_t first, uint64_t count);
+  Task<std::optional<double>> share_full(SlotIndex first, uint64_t count);
   uint64_t affordable(IndexSizing::Wish wish) const;
   void give_up(Rehash::Progress why);
 
@@ -56,12 +68,18 @@ class Resizer {
   bool has_news_ = false;
   bool inserts_wait_ = false;
   bool restore_waits_ = false;
-  bool awaits_count_ = false;  // The last count includes slots that have been dropped since.
-  Duration patience_{};        // Between failed attempts.
+  // A sweep drops the slots that were given up for this loss, from the parts that are older than that epoch.
+  uint64_t dropped_loss_ = 0;
+  Epoch drops_before_{};
+  std::optional<uint32_t> counted_for_;  // The view's rehashes, if the count has been corrected for the last.
+  Duration patience_{};                  // Between failed attempts.
   Time retry_at_;
+  Time grew_at_ = Time::min();                         // The last step of a rehash to a larger size.
   using Circumstances = std::pair<uint64_t, int64_t>;  // The view's revision, and the members in reach.
   Circumstances circumstances_;
   Time next_overflow_check_;
+  std::optional<double> first_load_;  // Of the sweep under way.
+  double keys_of_a_log_byte_ = 0;
 };
 
 }  // namespace tessera

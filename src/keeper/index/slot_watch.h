@@ -1,21 +1,26 @@
-// Collects the numbers of the slots that have changed, while somebody wants to know.
+// Collects the numbers of the slots of some tables that have changed, while somebody wants to know.
 #pragma once
 
 #include <algorithm>
 #include <vector>
 
-#include "base/numbers.h"
+#include "keeper/index/slot_runs.h"
 
 namespace tessera {
 
 class SlotWatch {
  public:
-  void start(uint64_t slots) { *this = SlotWatch(slots); }
-  void stop() { start(0); }
+  void start(std::span<const IndexTable> tables) {
+    watched_ = SlotRuns(tables);
+    listed_ = std::vector<bool>(watched_.size());
+    changed_ = {};
+  }
+  void stop() { start({}); }
 
   void note(SlotIndex index) {
-    if (index >= listed_.size() || listed_[index]) return;
-    listed_[index] = true;
+    const std::optional<uint32_t> rank = watched_.rank_of(index);
+    if (!rank || listed_[*rank]) return;
+    listed_[*rank] = true;
     changed_.push_back(index);
   }
   size_t size() const { return changed_.size(); }
@@ -25,13 +30,12 @@ class SlotWatch {
     const size_t left = changed_.size() - std::min(most, changed_.size());
     std::vector<SlotIndex> taken(changed_.begin() + static_cast<std::ptrdiff_t>(left), changed_.end());
     changed_.resize(left);
-    for (const SlotIndex index : taken) listed_[index] = false;
+    for (const SlotIndex index : taken) listed_[*watched_.rank_of(index)] = false;
     return taken;
   }
 
-  explicit SlotWatch(uint64_t slots = 0) : listed_(slots) {}
-
  private:
+  SlotRuns watched_;
   std::vector<bool> listed_;
   std::vector<SlotIndex> changed_;
 };

@@ -15,8 +15,20 @@ constexpr Duration kRetry = 200ms;
 
 }  // namespace
 
+// Moves keep the order of the keys, so only the table that the pass was in may have to be done again.
+void LossTaker::follow_moves() {
+  const View& view = owner_.view();
+  if (view.epoch - pass_->epoch != view.rehashes - pass_->rehashes) return;
+  if (pass_->next_slot < kEndOfIndex &&
+      owner_.layout().index().part_at(pass_->next_slot.position).epoch > pass_->epoch)
+    pass_->next_slot.offset = 0;
+  pass_->epoch = view.epoch;
+  pass_->rehashes = view.rehashes;
+}
+
 Time LossTaker::due() {
   const View& view = owner_.view();
+  if (pass_) follow_moves();
   // A new epoch may have another home, whose slots a replay has taken from the checkpoint.
   if (pass_ && (pass_->epoch != view.epoch || pass_->loss != view.loss.number)) drop_pass();
   const bool wanted = view.accepts_losses() || view.settles_losses();
@@ -52,7 +64,8 @@ bool LossTaker::is_in_pass(Slot slot) const {
 
 void LossTaker::begin_pass() {
   const Geometry& geometry = owner_.geometry();
-  pass_ = {.epoch = owner_.view().epoch, .loss = owner_.view().loss.number};
+  pass_ = {
+      .epoch = owner_.view().epoch, .rehashes = owner_.view().rehashes, .loss = owner_.view().loss.number};
   std::vector<SegmentState*> hopeless;
   for (auto& [id, state] : segments_.all()) {
     if (is_hopeless(state)) hopeless.push_back(&state);
@@ -105,7 +118,7 @@ Task<StripeWriter::Result> LossTaker::step() {
   std::map<SlotIndex, Slot> unreadable;
   Result result = co_await salvage_records(slots, unreadable);
   if (result == Result::kMoved) result = co_await replace_slots(slots.size(), unreadable);
-  if (result == Result::kMoved) pass_->next_slot += slots.size();
+  if (result == Result::kMoved) pass_->next_slot = walk.advance(slots.size());
   if (result == Result::kNoRoom) drop_pass();
   if (result == Result::kNoRoom || result == Result::kDamagedSlot) retry_at_ = owner_.env().now() + kRetry;
   co_return result;
@@ -196,13 +209,13 @@ Task<StripeWriter::Result> LossTaker::replace_slots(uint64_t count,
   for (size_t i = 0; i < changes.size(); ++i) {
     const auto [index, next] = changes[i];
     round.cas(owner_.link(home), owner_.layout().locate(home, owner_.layout().slot(index)),
-              live[index - pass_->next_slot].slot.word() ^ home.mask(), next.word() ^ home.mask(), found[i]);
+              live[index - walk.first()].slot.word() ^ home.mask(), next.word() ^ home.mask(), found[i]);
   }
   const bool answered = co_await round;
   bool all = true;
   for (size_t i = 0; i < changes.size(); ++i) {
     owner_.slot_watch().note(changes[i].index);
-    Slot& slot = live[changes[i].index - pass_->next_slot].slot;
+    Slot& slot = live[changes[i].index - walk.first()].slot;
     const bool swapped = found[i] == (slot.word() ^ home.mask());
     if (swapped) slot = changes[i].slot;
     pass_->changed_slots += swapped ? 1 : 0;
@@ -221,7 +234,7 @@ Task<bool> LossTaker::align_checkpoints(std::span<const SlotAt> live) {
     Round round;
     bool changed = false;
     for (const auto [index, saved] : checkpoint.slots()) {
-      const Slot now = live[index - pass_->next_slot].slot.with_claims(0);
+      const Slot now = live[index - checkpoint.first()].slot.with_claims(0);
       const bool matters = !saved.intact() || saved.lost() || now.lost() ||
                            (is_in_pass(saved) && !TESSERA_MUTANT(loss_ignores_checkpoints));
       if (saved == now || !matters) continue;

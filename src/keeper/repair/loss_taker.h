@@ -27,11 +27,12 @@ class LossTaker {
 
   struct Pass {
     Epoch epoch{};
+    uint32_t rehashes = 0;
     uint64_t loss = 0;  // 0 if it settles one.
     std::set<uint32_t> segments;
     bool leaves_some = false;      // Other hopeless segments are left for a later pass.
     bool leaves_given_up = false;  // Some slot awaits a restore.
-    uint64_t next_slot = 0;
+    IndexPoint next_slot;
     uint64_t changed_slots = 0;
   };
   struct Salvage {
@@ -45,6 +46,7 @@ class LossTaker {
   bool is_in_pass(Slot slot) const;
   void begin_pass();
   void drop_pass();
+  void follow_moves();
   Task<> read_record(Segment segment, Salvage& salvage);
   Task<Result> salvage_records(std::span<const SlotAt>& slots, std::map<SlotIndex, Slot>& unreadable);
   Slot replacement(SlotAt seen, Anchor anchor, const std::map<SlotIndex, Slot>& unreadable) const;

@@ -80,7 +80,8 @@ bool Scrubber::due() {
   if (alarmed) {
     alarmed_ = false;
     pass_->alarm = now;
-    pass_->next_slot = pass_->next_log_unit = 0;
+    pass_->next_slot = {};
+    pass_->next_log_unit = 0;
     for (const uint32_t id : std::exchange(suspects_, {})) {
       const SegmentState* suspect = segments_.find(id);
       if (suspect == nullptr || suspect->segment.damaged) continue;
@@ -99,9 +100,9 @@ Task<bool> Scrubber::scrub_more() {
   const Time now = owner_.env().now();
   next_step_ = now + kLeisure;
   percent_ = 100 - (100 * (pass_->segments.size() + 1) / (pass_->total_segments + 1));
-  if (const uint64_t first = pass_->next_slot; first < owner_.layout().slots()) {
-    if (!co_await scrub_slots(first, kSlotsPerStep)) co_return false;
-    pass_->next_slot = std::min(first + kSlotsPerStep, owner_.layout().slots());
+  if (IndexWalk walk(owner_, pass_->next_slot); walk.more()) {
+    if (!co_await scrub_slots(walk)) co_return false;
+    pass_->next_slot = walk.advance();
     co_return true;
   }
   if (pass_->next_log_unit < owner_.geometry().log_units()) co_return co_await scrub_logs();
@@ -220,13 +221,12 @@ Task<bool> Scrubber::scrub_suspect_slot() {
   const Epoch epoch = owner_.view().epoch;
   const SlotIndex index = owner_.suspect_slots().extract(owner_.suspect_slots().begin()).value();
   std::erase_if(await_new_home_, [&](const auto& slot) { return slot.first != epoch; });
-  if (index >= owner_.layout().slots() || await_new_home_.contains({epoch, index})) co_return true;
-  co_return co_await scrub_slots(index, 1);
+  if (!owner_.layout().index().holds(index) || await_new_home_.contains({epoch, index})) co_return true;
+  co_return co_await scrub_slots(IndexWalk(owner_, index, 1));
 }
 
-Task<bool> Scrubber::scrub_slots(uint64_t first, uint64_t count) {
-  IndexWalk index(owner_, first, count);
-  IndexWalk checkpoint(owner_, first, count);
+Task<bool> Scrubber::scrub_slots(IndexWalk index) {
+  IndexWalk checkpoint = index;
   if (!co_await index.read(owner_.home())) co_return false;
   for (const Copy& standby : owner_.standbys()) {
     if (!standby.complete) continue;

@@ -39,7 +39,7 @@ class Scrubber {
     bool has_segments = false;  // Otherwise it only answers an alarm, and does not count as a scrub.
     int64_t began_at_ms = 0;
     bool repaired = false;
-    uint64_t next_slot = 0;
+    IndexPoint next_slot;
     uint32_t next_log_unit = 0;
     std::vector<uint32_t> segments;
     size_t total_segments = 0;
@@ -56,7 +56,7 @@ class Scrubber {
   Task<std::vector<Damaged>> compare(const Copy& standby, IndexWalk& index, IndexWalk& checkpoint);
   Task<bool> mend_live_slot(SlotAt& live, Slot saved);
   Task<bool> scrub_suspect_slot();
-  Task<bool> scrub_slots(uint64_t first, uint64_t count);
+  Task<bool> scrub_slots(IndexWalk index);
   Task<bool> scrub_logs();
   bool start_again(const SegmentState& state);
   Task<bool> scrub_segment(SegmentState& state);

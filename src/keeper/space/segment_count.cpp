@@ -61,7 +61,7 @@ Task<bool> SegmentTable::resume_count() {
   estimated_ = true;
   if (loaded->sealed) {
     TESSERA_PROBE("census taken up");
-    counted_slots_ = kAllSlots;
+    counted_up_to_ = kEndOfIndex;
     sealed_in_epoch_ = loaded->census.epoch;
   }
   co_return true;
@@ -101,9 +101,14 @@ void SegmentTable::save_census() {
 
 void SegmentTable::recount() {
   if (sealed_in_epoch_ != 0) unseal_census();
-  counted_slots_ = 0;
+  counted_up_to_ = {};
   recounted_ = {};
   for (auto& [id, state] : segments_) state.recounted_bytes = 0;
+}
+
+// A count cannot tell which keys of the new tables it has seen in the old ones.
+void SegmentTable::note_rehash(uint32_t begin, uint32_t end) {
+  if (counted_up_to_ > IndexPoint{begin, 0} && counted_up_to_ < IndexPoint{end, 0}) recount();
 }
 
 Time SegmentTable::count_due() { return counted_copy() == nullptr || counted() ? Time::max() : next_count_; }
@@ -112,7 +117,7 @@ Task<bool> SegmentTable::count_more() {
   const auto guard = co_await slot_lock_.lock();
   const Copy* copy = counted_copy();
   if (copy == nullptr || counted()) co_return true;
-  IndexWalk walk(owner_, counted_slots_);
+  IndexWalk walk(owner_, counted_up_to_);
   if (!co_await walk.read(*copy)) co_return false;
   for (const auto [index, slot] : walk.slots()) {
     count(slot, true, recounted_, &SegmentState::recounted_bytes);
@@ -121,11 +126,11 @@ Task<bool> SegmentTable::count_more() {
     SegmentState* state = find(segment_place(owner_.geometry(), slot.address()).id);
     if (state != nullptr && state->expiring.empty() && !state->being_swept) state->expiring[0] = 1;
   }
-  counted_slots_ = walk.advance();
+  counted_up_to_ = walk.advance();
   next_count_ = owner_.env().now() + (estimated_ ? kBetweenSteps : 0ms);
   if (walk.more()) co_return true;
 
-  counted_slots_ = kAllSlots;
+  counted_up_to_ = kEndOfIndex;
   estimated_ = true;
   doubtful_bytes_ = 0;
   totals_ = recounted_;
@@ -143,7 +148,7 @@ void SegmentTable::replace(SlotIndex index, std::optional<Slot> before, Slot aft
   }
   count(*before, false, totals_, &SegmentState::live_bytes);
   count(after, true, totals_, &SegmentState::live_bytes);
-  if (counted() || index >= counted_slots_) return;
+  if (counted() || owner_.layout().index().point_of(index) >= counted_up_to_) return;
   count(*before, false, recounted_, &SegmentState::recounted_bytes);
   count(after, true, recounted_, &SegmentState::recounted_bytes);
 }

@@ -74,12 +74,14 @@ class SegmentTable {
   // afresh, a part at each step, and meanwhile the old figures serve as an estimate.
   const Copy* counted_copy();
   bool estimated() const { return estimated_; }
-  bool counted() const { return counted_slots_ == kAllSlots; }
+  bool counted() const { return counted_up_to_ == kEndOfIndex; }
   // Takes up the census that the last keeper has saved, the first time. The table must be loaded.
   Task<bool> resume_count();
   Time count_due();
   Task<bool> count_more();
   void recount();
+  // The tables of these positions are about to be replaced.
+  void note_rehash(uint32_t begin, uint32_t end);
   // Call these three in order around each change of the checkpoints. `before` is empty while no standby is
   // complete, and so there is no counted copy.
   void unseal_census();
@@ -93,7 +95,6 @@ class SegmentTable {
   void describe(Report& report) const;
 
  private:
-  static constexpr uint64_t kAllSlots = ~uint64_t{0};
   std::string encode_entry(uint32_t id) const;
   void write_entry(Round& round, const Copy& copy, uint32_t id, const std::string& entry);
   void count(Slot slot, bool add, Census::Totals& totals, uint64_t SegmentState::* live_bytes);
@@ -109,7 +110,7 @@ class SegmentTable {
   Census::Totals totals_;
   Census::Totals recounted_;
   uint64_t counted_salt_ = 0;
-  uint64_t counted_slots_ = 0;
+  IndexPoint counted_up_to_;
   uint64_t doubtful_bytes_ = 0;
   Epoch sealed_in_epoch_{};  // 0 while the saved census is not sealed.
   bool resumed_ = false;

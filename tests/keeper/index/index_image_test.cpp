@@ -5,6 +5,8 @@
 namespace tessera {
 namespace {
 
+std::vector<IndexTable> alone(IndexShape shape) { return {{0, kPositions, SlotIndex{0}, shape}}; }
+
 // The slots of a key's buckets.
 std::vector<Slot> candidates(const IndexImage& image, const IndexShape& shape, uint32_t tag) {
   std::vector<Slot> slots;
@@ -17,7 +19,7 @@ TEST(IndexImage, FollowsSlotsThatArePutDeletedAndTakenByOtherKeys) {
   const IndexShape from(4096);
   const IndexShape to(4096 + 512);
   Random random(1);
-  IndexImage image(from, to, 7);
+  IndexImage image(alone(from), alone(to), 7);
   std::vector<Slot> copy(image.slots().begin(), image.slots().end());
   image.copied_up_to(to.slots());
   std::vector<std::pair<Slot, uint32_t>> live;  // With the tags of their keys.
@@ -39,7 +41,7 @@ TEST(IndexImage, FollowsSlotsThatArePutDeletedAndTakenByOtherKeys) {
     const SlotAt seen{SlotIndex{index}, slot.with_claims(random.below(2))};
     const IndexImage::Update update = image.update(seen);
     ASSERT_NE(update, IndexImage::Update::kImpossible);
-    ASSERT_TRUE(update == IndexImage::Update::kDone || image.add_key(seen, tag));
+    ASSERT_TRUE(update == IndexImage::Update::kDone || image.add_key(seen, {0, tag}));
     for (const uint32_t changed : image.take_changes()) copy[changed] = image.slots()[changed];
   }
   for (const auto& [slot, tag] : live)
@@ -54,11 +56,11 @@ TEST(IndexImage, PutsALostSlotWhereverItsKeyWouldBeLookedFor) {
   for (int round = 0; round < 2000; ++round) {
     const IndexShape from((1 + random.below(100)) * kBucketSlots);
     const IndexShape to((1 + random.below(100)) * kBucketSlots);
-    IndexImage image(from, to, 7);
+    IndexImage image(alone(from), alone(to), 7);
     std::map<uint32_t, std::pair<uint32_t, uint32_t>> lost;  // Tags and fingerprints, by slot.
     for (uint32_t fingerprint = 1; fingerprint <= 20; ++fingerprint) {
       const auto tag = static_cast<uint32_t>(random.next());
-      lost[from.slot_at(tag, random.below(kPlaces))] = {tag, fingerprint};
+      lost[slot_among(from.buckets(tag), random.below(kPlaces))] = {tag, fingerprint};
     }
     for (const auto& [index, key] : lost)
       image.add_lost({SlotIndex{index}, Slot::of_lost(SlotVersion{index}, key.second, RecordAddress{0})});
@@ -72,7 +74,7 @@ TEST(IndexImage, PutsALostSlotWhereverItsKeyWouldBeLookedFor) {
 
 TEST(IndexImage, IsLaidOutInStepsIfItIsLarge) {
   const IndexShape to(5'000'000);
-  IndexImage image(IndexShape(4'000'000), to, 7);
+  IndexImage image(alone(IndexShape(4'000'000)), alone(to), 7);
   EXPECT_FALSE(image.is_laid_out());
   while (!image.is_laid_out()) image.lay_out_more();
   ASSERT_EQ(image.slots().size(), to.slots());
@@ -90,11 +92,11 @@ TEST(IndexImage, LeavesTheOverflowAreaEmptyWhenKeysComeInTheOrderOfTheirOldBucke
     keys.emplace_back(from.buckets(tag)[random.below(kUsualBuckets)], tag);
   }
   std::ranges::sort(keys);
-  IndexImage image(from, to, 7);
+  IndexImage image(alone(from), alone(to), 7);
   for (uint32_t index = 0; index < kKeys; ++index)
     ASSERT_TRUE(
         image.add_key({SlotIndex{index}, Slot::of_record(SlotVersion{index}, 1, RecordAddress{0}, 100)},
-                      keys[index].second));
+                      {0, keys[index].second}));
   EXPECT_LT(std::ranges::count_if(image.slots().subspan(to.overflow().first * kBucketSlots), &Slot::full),
             20);
 }

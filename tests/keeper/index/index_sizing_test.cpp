@@ -22,7 +22,7 @@ class Sizing : public testing::Test {
       }
       if (!wish_ || now_ < done_at_) continue;
       view_.index_slots = wish_->slots;
-      sizing_.note_rehash(now_, *wish_, wish_->slots);
+      sizing_.note_rehash(now_, *wish_, wish_->slots, view_);
       wish_.reset();
       ++rehashes_;
     }
@@ -76,7 +76,7 @@ TEST_F(Sizing, GivesBackAStepThatRoomHadCutShort) {
   const auto wish = sizing_.wish(view_, now_);
   ASSERT_TRUE(wish && wish->slots > wish->least_slots);
   view_.index_slots = wish->least_slots;
-  sizing_.note_rehash(now_, *wish, wish->least_slots);
+  sizing_.note_rehash(now_, *wish, wish->least_slots, view_);
   // There is no room for a further step while the load dies down.
   for (const Time end = now_ + 60s; now_ < end; now_ += 100ms) sizing_.observe(now_, keys_, live_bytes_);
   run(60s, 0);

@@ -1,8 +1,8 @@
 // Searches every order of the steps of two writers, folding, two moves of parts of an index, and a failover.
 //
 // Each of two keys has a part to itself, of one slot. The first move takes key 0 to a spare number, and the
-// second takes key 1 to the number that key 0 has left. A part that has been left keeps its bytes. Each writer
-// increments one key once, and may crash at any step.
+// second takes key 1 to the number that key 0 has left. A part that has been left keeps its bytes. Each
+// writer increments one key once, and may crash at any step.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -98,8 +98,8 @@ class Model {
     if (const auto [place, is_new] = seen_.insert(std::move(state)); is_new) queue_.push_back(&*place);
   }
   static bool names_a_slot(const State& state, const Frame& frame) {
-    return std::ranges::any_of(state.parts,
-                               [&](Part part) { return part.number == frame.number && part.epoch <= frame.epoch; });
+    return std::ranges::any_of(
+        state.parts, [&](Part part) { return part.number == frame.number && part.epoch <= frame.epoch; });
   }
 
   // What a get finds, by the key's buckets or by a hint of the number that the key had at first.
@@ -109,12 +109,14 @@ class Model {
       const bool is_live = std::ranges::count(state.parts, key, &Part::number) != 0;
       const Cell hinted = state.home[key];
       if (found.key != key) return false;
-      if ((is_live || !has(Rule::kHintsNeedALivePart)) && hinted.key == key && hinted.writers != found.writers)
+      if ((is_live || !has(Rule::kHintsNeedALivePart)) && hinted.key == key &&
+          hinted.writers != found.writers)
         return false;
       for (const int i : {0, 1}) {
         const bool holds = (found.writers >> i & 1) != 0;
         const Writer& writer = state.writers[i];
-        if (writer.key == key && writer.step == (holds ? Writer::kNotApplied : Writer::kApplied)) return false;
+        if (writer.key == key && writer.step == (holds ? Writer::kNotApplied : Writer::kApplied))
+          return false;
       }
     }
     return true;
@@ -189,8 +191,8 @@ class Model {
   void move(State state) {
     if (state.moves == 2) return;
     Part& part = state.parts[state.moves];
-    const bool may_finish =
-        state.phase == State::kSealed || (state.phase == State::kFenced && !has(Rule::kSealBeforeTheLastLook));
+    const bool may_finish = state.phase == State::kSealed ||
+                            (state.phase == State::kFenced && !has(Rule::kSealBeforeTheLastLook));
     if (state.phase == State::kServing) {
       state.image = state.home[part.number];
       state.noted = false;
@@ -233,7 +235,8 @@ TEST(MoveModel, NoOrderOfStepsGivesAWrongAnswer) {
 }
 
 TEST(MoveModel, EachRuleIsNeeded) {
-  for (auto rule = static_cast<int>(Rule::kAll) + 1; rule <= static_cast<int>(Rule::kHintsNeedALivePart); ++rule)
+  for (auto rule = static_cast<int>(Rule::kAll) + 1; rule <= static_cast<int>(Rule::kHintsNeedALivePart);
+       ++rule)
     EXPECT_TRUE(Model(static_cast<Rule>(rule)).goes_wrong()) << rule;
 }
 

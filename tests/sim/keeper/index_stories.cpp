@@ -1,30 +1,12 @@
 #include "sim/audit.h"
 #include "sim/flips.h"
-#include "sim/stories.h"
+#include "sim/rehashes.h"
 
 namespace tessera::sim {
 namespace {
 
 constexpr Stage::Cast kFolding{.fold_age_ms = 10};
 constexpr Stage::Cast kNotFolding{.fold_age_ms = 60'000};
-
-std::string key(int number) { return "k" + std::to_string(number); }
-
-// Does what a client does when its insert finds no free slot.
-void ask_for_growth(Stage& stage) {
-  const Word call{static_cast<uint64_t>(Call::kGrowIndex), stage.view().epoch};
-  store(&stage.home().region()[Directory(stage.view().geometry()).call(ShardId{0})], call);
-}
-
-void until_rehashed(Stage& stage, uint32_t count = 1) {
-  stage.await("the index is rehashed", [&] { return stage.view().rehashes >= count && stage.view().active; });
-  stage.world.run_for(1ms);
-}
-
-void rehash(Stage& stage) {
-  ask_for_growth(stage);
-  until_rehashed(stage, stage.view().rehashes + 1);
-}
 
 // Runs `meanwhile` when the new index is complete, and the keeper has yet to pause the shard.
 void rehash_around(Stage& stage, const std::function<void()>& meanwhile) {
@@ -34,12 +16,6 @@ void rehash_around(Stage& stage, const std::function<void()>& meanwhile) {
   meanwhile();
   stage.keeper().machine.resume();
   until_rehashed(stage);
-}
-
-void put_keys(Stage& stage, int first, int end) {
-  ClientProcess& writer = stage.client();
-  for (int k = first; k < end; ++k) stage.put(writer, key(k), "old");
-  writer.leave();
 }
 
 void versions_outlast_growth_and_shrinking(Stage& stage) {
@@ -345,7 +321,7 @@ void the_index_fills_to_its_last_slots(Stage& stage) {
 }  // namespace
 
 std::vector<Story> index_stories() {
-  return {
+  std::vector<Story> stories{
       {"TheIndexFillsToItsLastSlots",
        the_index_fills_to_its_last_slots,
        {.slots = 256, .log_bytes = 64 * kKiB},
@@ -372,8 +348,11 @@ std::vector<Story> index_stories() {
        an_unpublished_number_is_given_out_again_after_a_rehash,
        kNotFolding,
        {"fold_by_number"}},
-      {"AScanSpansRehashes", a_scan_spans_rehashes, kFolding, {"scan_ignores_rehash"}},
-      {"ALostKeyStaysLostThroughARehash", a_lost_key_stays_lost_through_a_rehash, kFolding, {}},
+      {"AScanSpansRehashes", a_scan_spans_rehashes, kFolding, {}},
+      {"ALostKeyStaysLostThroughARehash",
+       a_lost_key_stays_lost_through_a_rehash,
+       kFolding,
+       {"lost_in_one_table"}},
       {"ARecordIsBeyondRepairWhenTheIndexMustGrow",
        a_record_is_beyond_repair_when_the_index_must_grow,
        kFolding,
@@ -388,6 +367,15 @@ std::vector<Story> index_stories() {
       {"TheKeeperDiesInThePauseOfARehash", the_keeper_dies_during_a_rehash<true>, kFolding, {}},
       {"TheHomeDiesDuringARehash", the_home_dies_during_a_rehash, kFolding, {}},
   };
+  // An index of format 3 is one table, which the same code moves whole.
+  for (Story story : std::vector(stories)) {
+    story.cast.level = kOldestLevel;
+    story.catches.clear();
+    if (story.play == a_scan_spans_rehashes) story.catches = {"scan_ignores_rehash"};
+    story.name += "AtLevel3";
+    stories.push_back(std::move(story));
+  }
+  return stories;
 }
 
 }  // namespace tessera::sim

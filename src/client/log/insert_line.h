@@ -1,0 +1,45 @@
+// Slows a client's inserts in one shard to the pace that its keeper asks for while they outrun the index's
+// growth. Those that wait have no claim and no room in the log, so they hold up no write of an existing key.
+#pragma once
+
+#include "client/job.h"
+#include "format/directory.h"
+
+namespace tessera {
+
+class Shard;
+
+class InsertLine {
+ public:
+  InsertLine(Env& env, Shard& shard) : env_(env), shard_(shard) {}
+
+  void note(const LogSigns& signs) {
+    pace_ = std::min(signs.insert_pace_ns, LogSigns::kLongestInsertPaceNs) * std::chrono::nanoseconds(1);
+    if (pace_ != Duration::zero()) heard_at_ = env_.now();
+  }
+  // Whether an insert may go on now. If not, it calls await_turn().
+  bool lets_pass() { return line_.empty() && (pace_ == Duration::zero() || take_turn()); }
+  // It always yields true. An insert that has been abandoned needs no turn.
+  Task<bool> await_turn(const Job& job);
+
+ private:
+  struct Waiter : ListHook {
+    const Job& job;
+    Signal called;
+  };
+
+  bool take_turn();
+  Task<> read_pace();
+  Task<> call_waiters();
+
+  Env& env_;
+  Shard& shard_;
+  Duration pace_{0};
+  Time heard_at_;
+  Time next_turn_;
+  List<Waiter> line_;
+  bool calling_ = false;
+  Scope tasks_;
+};
+
+}  // namespace tessera

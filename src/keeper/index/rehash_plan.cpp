@@ -1,0 +1,236 @@
+#include "keeper/index/rehash_plan.h"
+
+#include <cmath>
+#include <map>
+
+namespace tessera {
+namespace {
+
+using Kind = RehashGoal::Kind;
+
+// A scan's cursor can name each slot of such a table.
+constexpr uint64_t kMostTableSlots = 1 << 15;
+// A rehash of so many slots takes most of a second, which is worth its pause.
+constexpr uint64_t kUsualRehashSlots = 1 << 20;
+// Each part takes about 40 bytes of a view, so they leave it five sixths for the rest.
+constexpr uint64_t kViewBytesPerPart = 256;
+// A rehash reads at most so many times the slots that it may make.
+constexpr uint64_t kMostShrinkage = 4;
+
+// Cuts the positions into `count` tables or slightly fewer, and deals those to parts.
+std::vector<IndexPart> lay_out_as(const PartSize& size, uint32_t begin, uint32_t end, uint64_t scale,
+                                  uint64_t count) {
+  const auto width = static_cast<uint32_t>(divide_up(end - begin, count));
+  const auto table_slots =
+      static_cast<uint32_t>(round_up(divide_up(scale * width, kPositions), kBucketSlots));
+  const uint64_t most = std::clamp<uint64_t>(size.slots / table_slots, 1, UINT16_MAX);
+  std::vector<IndexPart> parts;
+  for (uint32_t at = begin; at < end; at += parts.back().tables * width)
+    parts.push_back(
+        {at, width, table_slots, static_cast<uint16_t>(std::min(most, divide_up(end - at, width)))});
+  return parts;
+}
+
+uint64_t slots_of(std::span<const IndexPart> parts) {
+  uint64_t slots = 0;
+  for (const IndexPart& part : parts) slots += part.live_slots();
+  return slots;
+}
+
+// The last table is as large as the others, however few positions are left for it. So it tries some widths.
+std::vector<IndexPart> lay_out(const Geometry& geometry, uint32_t begin, uint32_t end, uint64_t scale) {
+  const PartSize size(geometry, scale);
+  const uint64_t fewest =
+      divide_up(end - begin, std::max<uint64_t>(size.table_slots * kPositions / scale, 1));
+  const auto cost = [](const std::vector<IndexPart>& parts) {
+    return std::pair(parts.size(), slots_of(parts));
+  };
+  std::vector<IndexPart> best = lay_out_as(size, begin, end, scale, fewest);
+  for (uint64_t more = 1; more <= std::min<uint64_t>(fewest / 3, 32); ++more) {
+    std::vector<IndexPart> other = lay_out_as(size, begin, end, scale, fewest + more);
+    if (cost(other) < cost(best)) best = std::move(other);
+  }
+  return best;
+}
+
+uint64_t doubled_until(uint64_t slots, uint64_t least) {
+  do {
+    slots = IndexShape(slots).doubled_slots();
+  } while (slots < least);
+  return slots;
+}
+
+// Gives each new part the lowest numbers that are free. False if there are none.
+bool give_numbers(const Geometry& geometry, std::span<const IndexPart> kept, std::span<IndexPart> made) {
+  const uint64_t stride = geometry.extent_bytes / kWordBytes;
+  std::map<uint64_t, uint64_t> taken;  // The ends of runs of strides, by their starts.
+  const auto take = [&](const IndexPart& part) {
+    taken[part.first_slot / stride] = (part.first_slot / stride) + extents_of(part, geometry);
+  };
+  std::ranges::for_each(kept, take);
+  for (IndexPart& part : made) {
+    uint64_t first = 0;
+    for (const auto [start, end] : taken) {
+      if (first + extents_of(part, geometry) > start) first = end;
+    }
+    if ((first * stride) + part.live_slots() > kMaxIndexSlots) return false;
+    part.first_slot = static_cast<SlotIndex>(first * stride);
+    take(part);
+  }
+  return true;
+}
+
+// What is left of the parts when the tables of these positions have gone. They start with a part.
+std::vector<IndexPart> parts_without(const IndexMap& index, uint32_t begin, uint32_t end) {
+  std::vector<IndexPart> kept;
+  for (const IndexMap::Part& part : index.parts()) {
+    if (part.begin >= begin && part.end <= end) continue;
+    IndexPart& rest = kept.emplace_back(part);
+    if (part.begin < begin || part.begin >= end) continue;
+    rest.gone += (end - part.begin) / part.width;
+    rest.begin = end;
+  }
+  return kept;
+}
+
+uint8_t next_generation(const IndexMap& index, uint32_t begin, uint32_t end) {
+  uint8_t latest = index.part_at(begin).generation;
+  for (const IndexMap::Part& part : index.parts()) {
+    if (part.begin >= begin && part.begin < end && static_cast<int8_t>(part.generation - latest) > 0)
+      latest = part.generation;
+  }
+  return latest + 1;
+}
+
+bool is_worth_moving(const IndexPart& part, const RehashGoal& goal) {
+  if (goal.kind == Kind::kRenew) return part.epoch < goal.since;
+  return goal.kind == Kind::kShrink ? part.scale() * 25 > goal.scale * 26
+                                    : part.scale() * 21 < goal.scale * 20;
+}
+
+RehashPlan plan_doubling(const IndexMap::Part& part, uint64_t scale) {
+  const auto table_slots =
+      static_cast<uint32_t>(doubled_until(part.table_slots, scale * part.width / kPositions));
+  const IndexPart made{part.begin, part.width, table_slots, static_cast<uint16_t>(part.tables - part.gone)};
+  return {part.begin, part.end, made.scale(), {made}};
+}
+
+// Takes as many tables as the new parts hold, and at least one.
+RehashPlan plan_from(const Geometry& geometry, const IndexMap& index, const IndexMap::Part& first,
+                     const RehashGoal& goal) {
+  const PartSize size(geometry, goal.scale);
+  const uint64_t parts = std::clamp<uint64_t>(goal.most_parts, 1, size.most_at_once);
+  const bool may_read_all = index.slots() <= kMostShrinkage * parts * size.slots;
+  const uint64_t scale = may_read_all ? goal.scale : std::max(goal.scale, first.scale() / kMostShrinkage);
+  const uint64_t span = parts * PartSize(geometry, scale).slots * kPositions / scale;
+  const uint32_t begin = may_read_all && span >= kPositions ? 0 : first.begin;
+  std::vector<IndexTable> tables =
+      index.tables(begin, static_cast<uint32_t>(std::min<uint64_t>(begin + span + 1, kPositions)));
+  for (;; tables.pop_back()) {
+    RehashPlan plan{begin, tables.back().end, scale, lay_out(geometry, begin, tables.back().end, scale)};
+    if (plan.made.size() <= parts || tables.size() == 1) return plan;
+  }
+}
+
+std::optional<RehashPlan> plan_for_one_table(const View& view, const RehashGoal& goal) {
+  if (goal.kind == Kind::kRenew && view.index_epoch >= goal.since) return std::nullopt;
+  RehashPlan plan{.scale = goal.kind == Kind::kDouble ? doubled_until(view.slots(), goal.scale) : goal.scale};
+  if (plan.scale > kMaxIndexSlots) return std::nullopt;
+  if (view.level() > kOldestLevel && goal.may_cut_into_parts && goal.kind != Kind::kDouble)
+    plan.made = lay_out(view.geometry(), 0, kPositions, plan.scale);
+  if (!give_numbers(view.geometry(), {}, plan.made)) plan.made.clear();
+  return plan;
+}
+
+}  // namespace
+
+// A table of n slots is fuller than the rest by a few times 1 / sqrt(n). But a rehash takes whole tables, so
+// it leaves about half of one unused in its last extent.
+PartSize::PartSize(const Geometry& geometry, uint64_t scale) {
+  const uint64_t usual =
+      geometry.part_slots != 0 ? geometry.part_slots : geometry.extent_bytes / kIndexBytesPerSlot;
+  slots = usual * divide_up(scale, usual * std::max<uint64_t>(geometry.view_bytes / kViewBytesPerPart, 1));
+  tables = std::max({static_cast<uint64_t>(std::sqrt(slots / 1600)), std::clamp<uint64_t>(slots / 16, 1, 4),
+                     divide_up(slots, kMostTableSlots)});
+  table_slots = slots / tables / kBucketSlots * kBucketSlots;
+  most_at_once = std::max<uint64_t>(geometry.part_slots != 0 ? tables / 2 : kUsualRehashSlots / slots, 1);
+}
+
+std::vector<Stretch> sweep_order(const View& view) {
+  const std::vector<IndexPart> parts = view.parts();
+  std::vector<Stretch> order;
+  order.reserve(parts.size());
+  size_t youngest = 0;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const uint32_t end = i + 1 < parts.size() ? parts[i + 1].begin : kPositions;
+    order.push_back({i, parts[i].scale(), static_cast<double>(end - parts[i].begin) / kPositions});
+    if (parts[i].epoch >= parts[youngest].epoch) youngest = i;
+  }
+  std::ranges::rotate(order, order.begin() + static_cast<std::ptrdiff_t>(youngest) + 1);
+  return order;
+}
+
+uint64_t least_scale(const View& view) {
+  return view.index_parts.empty() ? view.slots()
+                                  : std::ranges::min(view.index_parts, {}, &IndexPart::scale).scale();
+}
+
+uint64_t largest_scale(const View& view) {
+  return view.index_parts.empty() ? view.slots()
+                                  : std::ranges::max(view.index_parts, {}, &IndexPart::scale).scale();
+}
+
+void RehashPlan::apply_to(View& view) const {
+  const IndexMap before(view.geometry(), view.parts());
+  view.rehashes_of_parts += view.index_parts.empty() ? 0 : 1;
+  ++view.rehashes;
+  view.index_epoch = view.epoch;
+  view.index_slots = scale;
+  if (made.empty()) return;
+
+  std::vector<IndexPart> fresh = made;
+  view.index_parts = parts_without(before, begin, end);
+  TESSERA_CHECK(give_numbers(view.geometry(), view.index_parts, fresh), "the plan is for another index");
+  for (IndexPart& part : fresh) {
+    part.epoch = view.epoch;
+    part.generation = next_generation(before, begin, end);
+    view.index_parts.push_back(part);
+  }
+  std::ranges::sort(view.index_parts, {}, &IndexPart::begin);
+  view.index_slots = slots_of(view.index_parts);
+}
+
+std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal) {
+  if (view.index_parts.empty()) return plan_for_one_table(view, goal);
+  const IndexMap index(view.geometry(), view.index_parts);
+  for (const Stretch& stretch : sweep_order(view)) {
+    const IndexMap::Part& part = index.parts()[stretch.part];
+    if (!is_worth_moving(part, goal)) continue;
+    RehashPlan plan = goal.kind == Kind::kDouble ? plan_doubling(part, goal.scale)
+                                                 : plan_from(view.geometry(), index, part, goal);
+    const std::vector<IndexPart> kept = parts_without(index, plan.begin, plan.end);
+    // Tables are whole buckets, so a small one may come out as large as it was.
+    if (goal.kind == Kind::kShrink && slots_of(kept) + slots_of(plan.made) >= index.slots()) continue;
+    if (give_numbers(view.geometry(), kept, plan.made)) return plan;
+  }
+  return std::nullopt;
+}
+
+void lay_out_empty_index(View& view) {
+  if (view.level() > kOldestLevel && view.index_parts.empty()) {
+    std::vector<IndexPart> parts = lay_out(view.geometry(), 0, kPositions, view.slots());
+    if (!give_numbers(view.geometry(), {}, parts)) return;
+    view.index_slots = slots_of(parts);
+    view.index_parts = std::move(parts);
+    view.rehashes += view.replayed_epoch != 0 ? 1 : 0;  // A scan may have a cursor in the one table.
+  }
+  for (IndexPart& part : view.index_parts) part.epoch = view.index_epoch;
+}
+
+uint64_t extents_in_parts(const Geometry& geometry, uint64_t scale) {
+  uint64_t extents = 0;
+  for (const IndexPart& part : lay_out(geometry, 0, kPositions, scale)) extents += extents_of(part, geometry);
+  return extents;
+}
+
+}  // namespace tessera

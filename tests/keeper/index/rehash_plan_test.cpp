@@ -1,0 +1,134 @@
+#include "keeper/index/rehash_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "format/layout.h"
+#include "keeper/index/index_sizing.h"
+
+namespace tessera {
+namespace {
+
+using Kind = RehashGoal::Kind;
+
+View empty_shard(uint64_t server_bytes) {
+  View view{.spec = {.geometry = plan_geometry(8, 1, 40, 4, server_bytes)}};
+  lay_out_empty_index(view);
+  return view;
+}
+
+void carry_out(const RehashPlan& plan, View& view) {
+  ++view.epoch;
+  plan.apply_to(view);
+}
+
+// Each position has one table, and each slot has a number and bytes to itself.
+void expect_sound(const View& view) {
+  const IndexMap index(view.geometry(), view.parts());
+  std::map<uint64_t, uint64_t> numbers;
+  std::map<uint64_t, uint64_t> bytes;
+  uint64_t slots = 0;
+  for (const IndexTable& table : index.tables(0, kPositions)) {
+    const SlotIndex last = table.first + static_cast<uint32_t>(table.shape.slots() - 1);
+    ASSERT_TRUE(index.holds(table.first) && index.holds(last));
+    ASSERT_EQ(index.point_of(last), (IndexPoint{table.begin, last - table.first}));
+    ASSERT_EQ(index.slot_at(index.point_of(last)), last);
+    numbers[table.first] = last + 1;
+    bytes[index.slot_offset(table.first)] = index.slot_offset(last) + kWordBytes;
+    bytes[index.anchor_offset(table.first)] = index.anchor_offset(last) + sizeof(Anchor);
+    slots += table.shape.slots();
+  }
+  ASSERT_EQ(slots, view.slots());
+  for (const auto* runs : {&numbers, &bytes}) {
+    uint64_t used = 0;
+    for (const auto [start, end] : *runs) ASSERT_GE(start, std::exchange(used, end));
+  }
+  ASSERT_LE(bytes.rbegin()->second, index.extents() * view.geometry().extent_bytes);
+  ASSERT_LT(archive::encode(view).size(), view.geometry().view_bytes / 4);
+}
+
+TEST(RehashPlan, SweepsLeaveASoundIndexOfAboutTheSizeThatWasAskedFor) {
+  Random random(1);
+  for (const uint64_t server_bytes : {64 * kMiB, kGiB, 16 * kGiB, 200 * kGiB}) {
+    View view = empty_shard(server_bytes);
+    for (int sweep = 0; sweep < 12; ++sweep) {
+      const uint64_t scale =
+          view.geometry().first_index_slots * (100 + random.below(900)) / 800 * kBucketSlots;
+      const uint64_t most_parts = 1 + random.below(4);
+      // Some are cut short, as when the keys stop coming.
+      const bool ends = sweep % 3 != 1;
+      for (const Kind kind : {Kind::kGrow, Kind::kShrink}) {
+        for (uint64_t left = ends ? 10'000 : random.below(20); left > 0; --left) {
+          const auto plan = plan_rehash(view, {.kind = kind, .scale = scale, .most_parts = most_parts});
+          if (!plan) break;
+          carry_out(*plan, view);
+          ASSERT_NO_FATAL_FAILURE(expect_sound(view));
+        }
+      }
+      if (!ends) continue;
+      EXPECT_GE(least_scale(view), scale * 0.95);
+      EXPECT_LE(view.slots(), scale * 1.08);
+    }
+  }
+}
+
+TEST(RehashPlan, APartThatIsNotMovedKeepsItsNumbersAndAMovedOneChangesItsGeneration) {
+  View view = empty_shard(16 * kGiB);
+  for (int moves = 0; moves < 3000; ++moves) {
+    const IndexMap before(view.geometry(), view.parts());
+    const auto plan = plan_rehash(view, {Kind::kRenew, view.geometry().first_index_slots, view.epoch + 1});
+    carry_out(plan.value(), view);
+    const IndexMap after(view.geometry(), view.parts());
+    for (const IndexTable& table : before.tables(0, kPositions)) {
+      const bool moved = table.begin >= plan->begin && table.begin < plan->end;
+      ASSERT_EQ(after.epoch_of(table.first) != before.epoch_of(table.first), moved);
+      ASSERT_EQ((after.part_at(table.begin).generation - before.part_at(table.begin).generation) % 128 != 0,
+                moved);
+      ASSERT_TRUE(moved || after.table_at(table.begin).first == table.first);
+    }
+  }
+}
+
+TEST(RehashPlan, AnIndexOfFormat3StaysOneTableUntilItsLevelRises) {
+  View view{.spec = {.level = kOldestLevel, .geometry = plan_geometry(8, 1, 10, 1, kGiB)}};
+  lay_out_empty_index(view);
+  carry_out(plan_rehash(view, {Kind::kGrow, 1'000'000}).value(), view);
+  EXPECT_TRUE(view.index_parts.empty() && archive::try_encode(view, kOldestLevel));
+  EXPECT_EQ(view.slots(), 1'000'000U);
+  view.spec.level = kLatestLevel;
+  carry_out(plan_rehash(view, {Kind::kGrow, 2'000'000}).value(), view);
+  EXPECT_GT(view.index_parts.size(), 10U);
+  expect_sound(view);
+}
+
+// A keeper moves 700,000 keys a second, and a loader would insert as many. See journal/index-in-parts.md.
+TEST(RehashPlan, AShardGrowsToFourTimesItsGoalInBoundedSteps) {
+  for (const uint64_t server_bytes : {16 * kGiB, 200 * kGiB}) {
+    View view = empty_shard(server_bytes);
+    IndexSizing sizing;
+    IndexSizing::Wish wish{};
+    std::optional<RehashPlan> plan;
+    Time now;
+    Time done_at;
+    for (uint64_t keys = 0; keys < 624'000'000; now += 50ms) {
+      keys += 50ms / std::max<Duration>(pace_of_inserts(view, keys, 0.7), 1428ns);
+      sizing.observe(now, keys, keys * 40);
+      ASSERT_LT(keys, least_scale(view) * 0.85);
+      ASSERT_TRUE(view.rehashes == 0 || keys > view.slots() * 0.56) << keys;
+      if (plan && now >= done_at) {
+        carry_out(*plan, view);
+        sizing.note_rehash(now, wish, std::exchange(plan, std::nullopt)->scale, view);
+      }
+      const auto wanted = plan ? std::nullopt : sizing.wish(view, now);
+      if (!wanted) continue;
+      wish = *wanted;
+      plan = plan_rehash(view, {.kind = Kind::kGrow, .scale = wish.slots});
+      const uint64_t moved = keys * (plan.value().end - plan->begin) / kPositions;
+      ASSERT_LT(moved, 5'000'000U);
+      done_at = now + (moved * 1428ns);
+    }
+    expect_sound(view);
+  }
+}
+
+}  // namespace
+}  // namespace tessera
