@@ -75,11 +75,13 @@ Task<bool> ShardTerm::claim() {
   // A draft has ended the pause, and the groups' next move must keep its distance.
   if (view->active && !paused_in.empty()) pause_ = Pause{.groups = paused_in};
   // A recovery's view has a later origin, and would not be followed by this term's drafts.
+  if (after_failed_commit_ && view->origin >= after_failed_commit_->origin) after_failed_commit_.reset();
   const bool may_draft_on = certain_ && view_.drafts != 0 && view->origin <= view_.origin;
   if (co_await store(std::move(*view)) != CommitResult::kDone) {
     certain_ = certain_ || may_draft_on;  // A claim makes no generation that a draft could contradict.
     co_return false;
   }
+  after_failed_commit_.reset();
   servers_.start_term(inherited);
   announced_ = spread_ = false;
   co_return true;
@@ -260,12 +262,23 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   const bool gives_up = is_given_up(next) && !is_given_up(view_);
   const bool needs_permit = !precondition.empty();
   CommitResult stored = CommitResult::kInterrupted;
-  if (!lacks_etcd()) stored = co_await store(next, std::move(precondition));
+  const bool was_sent = !lacks_etcd();
+  if (was_sent) stored = co_await store(next, std::move(precondition));
   // etcd may have taken this view or not. Either way, it is the only one that this term lets follow.
-  if (stored != CommitResult::kDone && (needs_permit || !co_await draft(std::move(next)))) co_return stored;
+  if (stored != CommitResult::kDone && (needs_permit || !co_await draft(next))) {
+    if (was_sent && !certain_) after_failed_commit_ = draft_after(view_, std::move(next), env().random());
+    co_return stored;
+  }
   if (gives_up) certain_ = false;  // The new era takes a new term.
   announced_ = spread_ = false;
   co_return co_await publish() ? CommitResult::kDone : CommitResult::kInterrupted;
+}
+
+Task<> ShardTerm::draft_past_failed_commit() {
+  if (!after_failed_commit_ || !co_await draft(*after_failed_commit_)) co_return;
+  TESSERA_PROBE("draft follows a failed commit");
+  after_failed_commit_.reset();
+  announced_ = spread_ = false;
 }
 
 Task<bool> ShardTerm::draft(View next) {
@@ -273,8 +286,9 @@ Task<bool> ShardTerm::draft(View next) {
   if (!may_be_drafted(view_, next) || !co_await publish() || !holds_enough_for_draft(next, view_))
     co_return false;
   TESSERA_PROBE("view drafted");
-  ++next.revision;
-  ++next.drafts;
+  const auto generations = static_cast<uint32_t>(next.generation.number - view_.generation.number);
+  next.revision += generations;
+  next.drafts += generations;
   before_draft_ = view_;
   superseded_.push_back(replace_view(std::move(next)));
   certain_ = true;

@@ -34,6 +34,8 @@ class ShardTerm final : public ShardOwner {
   bool certain() const override { return certain_; }
   // Whether only drafts can follow the view, until it has claimed the shard again. See failover/drafts.h.
   bool lacks_etcd() const { return view_.drafts != 0 || !context_.board.read()->in_touch; }
+  // After a commit that got no answer and could not be drafted, it lets drafts go on if that is safe.
+  Task<> draft_past_failed_commit();
   // Whether a newer term has shown on a server.
   bool deposed() const { return servers_.deposed(); }
 
@@ -111,6 +113,7 @@ class ShardTerm final : public ShardOwner {
   Word outvoted_rivals_of_;  // A generation that a quorum of its former voters has heard of, so it has no
                              // rival.
   View before_draft_;        // The view that the present one follows, if that is a draft.
+  std::optional<View> after_failed_commit_;  // See draft_after().
   bool certain_ = false;
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;

@@ -58,6 +58,7 @@ class Worker final : public KeeperHost::Running {
     }
     if (!scheduler_) co_return next_claim_;
 
+    if (!owner_.deposed()) co_await owner_.draft_past_failed_commit();
     View next = co_await owner_.survey([this](uint32_t member) { return scheduler_->may_be_on(member); });
     if (owner_.deposed()) co_return env_.now();
     co_await save_segments(next);

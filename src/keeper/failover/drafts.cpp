@@ -19,6 +19,17 @@ bool may_be_drafted(const View& before, const View& next) {
          publishable(next).size() <= next.geometry().view_bytes && !TESSERA_MUTANT(no_drafts);
 }
 
+// Whoever goes on from `sent` needs a quorum of the voters of `before` too, and so meets this draft.
+std::optional<View> draft_after(const View& before, View sent, uint64_t random) {
+  for (Member& member : sent.members) member.up = before.is_up(member.id);
+  sent.voters = before.voters;
+  sent.former_voters = before.former_voters;
+  if (!may_be_drafted(before, sent)) return std::nullopt;
+  sent.generation = sent.generation.next(random);
+  ++sent.origin.revision;
+  return sent;
+}
+
 bool may_end_in_a_draft(const View& view) {
   return !view.active && !view.copies.empty() && view.origin.term != view.term;
 }

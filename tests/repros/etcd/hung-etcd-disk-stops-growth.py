@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """While etcd's disk hangs indexes still grow, also if a holder of blocks dies just after it began to.
 
 The runbook's TesseraEtcdUnreachable, and promises.md: writes go on while etcd is down. Until its next write

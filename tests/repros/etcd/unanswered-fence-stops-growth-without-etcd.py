@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """While etcd is down indexes still grow, also if a home paused just as etcd fell silent.
 
 The runbook's TesseraEtcdUnreachable. The home pauses for 1.5 s. The commit that would begin its failover gets

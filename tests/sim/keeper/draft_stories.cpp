@@ -98,6 +98,27 @@ void a_holder_of_blocks_dies_with_etcd(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+// The commit that marks the server as down fails. etcd has taken that of the fence, and only its answer is lost.
+template <bool kHome>
+void a_server_pauses_and_etcd_fails_in_the_commit(Stage& stage) {
+  stage.must_reach("draft follows a failed commit");
+  stage.put_some();
+  ServerProcess& server = kHome ? stage.home() : *stage.bystanders().back();
+  if (kHome) stage.network.block(stage.etcd.machine(), stage.keeper().machine);
+  stage.etcd.trouble.full = !kHome;
+  server.machine.pause();
+  stage.world.run_for(1500ms);
+  server.machine.resume();
+  stage.world.run_for(8s);
+  ClientProcess& writer = stage.client();
+  for (int key = 0; key < kNewKeys; ++key) expect_put(stage, writer, fmt::format("new{}", key), "value");
+  expect(std::ranges::all_of(published_on(stage, stage.home()).members, &Member::up), "no server stays down");
+  if (kHome) stage.network.unblock(stage.etcd.machine(), stage.keeper().machine);
+  stage.etcd.trouble.full = false;
+  if (stage.world.dice.one_in(2)) stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+}
+
 void the_home_and_the_keeper_die_after_the_index_grew_without_etcd(Stage& stage) {
   stage.put_some();
   lose_etcd(stage);
@@ -225,6 +246,8 @@ std::vector<Story> draft_stories() {
        the_home_and_the_keeper_die_after_the_index_grew_without_etcd,
        {},
        {}},
+      {"TheHomePausesAndEtcdFailsInTheFence", a_server_pauses_and_etcd_fails_in_the_commit<true>, {}, {}},
+      {"AHolderOfBlocksPausesAndEtcdFailsInTheCommit", a_server_pauses_and_etcd_fails_in_the_commit<false>, {}, {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},
