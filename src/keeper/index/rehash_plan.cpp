@@ -149,7 +149,9 @@ std::optional<RehashPlan> plan_for_one_table(const View& view, const RehashGoal&
 PartSize::PartSize(const Geometry& geometry, uint64_t scale) {
   const uint64_t usual =
       geometry.part_slots != 0 ? geometry.part_slots : geometry.extent_bytes / kIndexBytesPerSlot;
-  slots = usual * divide_up(scale, usual * std::max<uint64_t>(geometry.view_bytes / kViewBytesPerPart, 1));
+  const uint64_t step = usual * std::max<uint64_t>(geometry.view_bytes / kViewBytesPerPart, 1);
+  slots = usual * divide_up(scale, step);
+  smaller_up_to = round_up(scale, step) - step;
   tables = std::max({static_cast<uint64_t>(std::sqrt(slots / 1600)), std::clamp<uint64_t>(slots / 16, 1, 4),
                      divide_up(slots, kMostTableSlots)});
   table_slots = slots / tables / kBucketSlots * kBucketSlots;
@@ -225,12 +227,6 @@ void lay_out_empty_index(View& view) {
     view.rehashes += view.replayed_epoch != 0 ? 1 : 0;  // A scan may have a cursor in the one table.
   }
   for (IndexPart& part : view.index_parts) part.epoch = view.index_epoch;
-}
-
-uint64_t extents_in_parts(const Geometry& geometry, uint64_t scale) {
-  uint64_t extents = 0;
-  for (const IndexPart& part : lay_out(geometry, 0, kPositions, scale)) extents += extents_of(part, geometry);
-  return extents;
 }
 
 }  // namespace tessera

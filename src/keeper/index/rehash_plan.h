@@ -14,6 +14,7 @@ struct PartSize {
   PartSize(const Geometry& geometry, uint64_t scale);
 
   uint64_t slots;
+  uint64_t smaller_up_to;  // The largest scale that has smaller parts, or 0.
   uint64_t tables;
   uint64_t table_slots;
   uint64_t most_at_once;  // Parts that one rehash makes, if there is memory for them.
@@ -60,7 +61,5 @@ std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal);
 
 // For a shard that starts with no keys, at the size that the view has.
 void lay_out_empty_index(View& view);
-// The extents of an index of that scale, if it was laid out in one go.
-uint64_t extents_in_parts(const Geometry& geometry, uint64_t scale);
 
 }  // namespace tessera

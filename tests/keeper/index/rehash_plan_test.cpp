@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "format/layout.h"
+#include "keeper/index/copy_size.h"
 #include "keeper/index/index_sizing.h"
 
 namespace tessera {
@@ -98,6 +99,23 @@ TEST(RehashPlan, AnIndexOfFormat3StaysOneTableUntilItsLevelRises) {
   carry_out(plan_rehash(view, {Kind::kGrow, 2'000'000}).value(), view);
   EXPECT_GT(view.index_parts.size(), 10U);
   expect_sound(view);
+}
+
+TEST(RehashPlan, AnIndexThatGrowsOnePartAtATimeKeepsToTheRoomThatIsKeptForIt) {
+  for (const uint64_t server_bytes : {64 * kMiB, 256 * kMiB, kGiB, 16 * kGiB}) {
+    View view = empty_shard(server_bytes);
+    CopySize before;
+    for (uint64_t keys = 1000; keys < 8 * view.geometry().first_index_slots; keys += keys / 50) {
+      const CopySize size = copy_size_for(view, keys);
+      ASSERT_GE(size.extents, std::exchange(before, size).extents);
+      while (keys > most_keys(view)) {
+        const RehashPlan plan = plan_rehash(view, {Kind::kGrow, slots_for(view, keys)}).value();
+        ASSERT_LE(CopyLayout(view).extents() + plan.made.size(), size.extents + size.to_resize) << keys;
+        carry_out(plan, view);
+      }
+      ASSERT_LE(CopyLayout(view).extents(), size.extents) << keys;
+    }
+  }
 }
 
 // A keeper moves 700,000 keys a second, and a loader would insert as many. See journal/index-in-parts.md.
