@@ -25,8 +25,7 @@ constexpr double kIndexBytesOfAnOperation = 300;
 constexpr double kShareReadFromTheLog = 1.0 / 3;
 constexpr double kLogSeconds = 3;  // Twice as long as folding stops for when a keeper dies.
 constexpr double kLogBytesOfAClient = 32 * kKiB;
-constexpr uint64_t kKeeperBytesOfAShard = 256 * kMiB;
-constexpr uint64_t kKeeperBytesOfAKey = 77;  // While its index is resized.
+constexpr uint64_t kKeeperBytesOfAShard = 512 * kMiB;  // With one rehash.
 
 // The records that a keeper reads and stores for each write, in folding and cleaning.
 struct Upkeep {
@@ -111,7 +110,7 @@ void plan_homes(const FleetLoad& load, const FleetHardware& hardware, const Flow
   plan.server_gbit = sends(homes);
 }
 
-void plan_keepers(const FleetLoad& load, const FleetHardware& hardware, const Flows& flows, FleetPlan& plan) {
+void plan_keepers(const FleetHardware& hardware, const Flows& flows, FleetPlan& plan) {
   const uint64_t shards = plan.spec.geometry.shards;
   const double of_a_shard = gbit(std::max(flows.to_keepers, flows.from_keepers)) / real(shards);
   constexpr double kMostShards = 16;
@@ -120,7 +119,7 @@ void plan_keepers(const FleetLoad& load, const FleetHardware& hardware, const Fl
   plan.keepers = divide_up(shards, most) + 1;
   plan.keeper_cores = divide_up(shards, plan.keepers - 1);
   plan.keeper_gbit = of_a_shard * plan.keeper_cores;
-  plan.keeper_bytes = plan.keeper_cores * (kKeeperBytesOfAShard + (load.keys / shards * kKeeperBytesOfAKey));
+  plan.keeper_bytes = plan.keeper_cores * kKeeperBytesOfAShard;
 }
 
 }  // namespace
@@ -153,7 +152,7 @@ std::optional<FleetPlan> plan_fleet(const FleetLoad& load, const FleetHardware& 
     plan.server_cores =
         (real(load.clients) * load.batches_per_s * kMessagesOfABatch * kServerSecondsOfAMessage) +
         (real(load.operations_per_s) * kServerSecondsOfAnOperation / real(plan.spec.servers.size()));
-    plan_keepers(load, hardware, flows, plan);
+    plan_keepers(hardware, flows, plan);
     return plan;
   }
   return std::nullopt;

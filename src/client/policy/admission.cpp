@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMemory = 500ms;
 // A share shrinks when other clients start to write, and a longer queue would make no client faster.
 constexpr uint64_t kMostBursts = 4;
+constexpr uint64_t kBurstsSetAside = 2;
 
 uint64_t bytes_to_log(const Submission& write) {
   return frame_bytes(kRecordHeaderBytes + write.key_and_value_size());
@@ -19,6 +20,7 @@ bool is_unsized(const Submission& write) { return write.op == TESSERA_UPDATE || 
 }  // namespace
 
 bool Admission::full(Time now, bool log_overloaded) const {
+  if (bytes_set_aside_ > kBurstsSetAside * burst_bytes_) return true;
   if (writes_ <= 1) return false;
   // Without the largest, so that one large value shuts out nothing.
   const uint64_t bytes = bytes_ + (unsized_ * usual_frame_bytes_) - (large_.empty() ? 0 : large_.back());
@@ -35,8 +37,20 @@ void Admission::add(Submission& write) {
   if (bytes > least_bytes()) large_.insert(std::ranges::upper_bound(large_, bytes), bytes);
 }
 
+void Admission::set_aside(Submission& write) {
+  // One large value shuts out nothing as it is.
+  if (!write.admitted || write.set_aside || bytes_to_log(write) > burst_bytes_) return;
+  remove(write);
+  write.set_aside = true;
+  bytes_set_aside_ += bytes_to_log(write);
+}
+
 void Admission::remove(const Submission& write) {
   const uint64_t bytes = bytes_to_log(write);
+  if (write.set_aside) {
+    bytes_set_aside_ -= bytes;
+    return;
+  }
   --writes_;
   bytes_ -= bytes;
   unsized_ -= is_unsized(write) ? 1 : 0;

@@ -16,6 +16,9 @@ class Admission {
   // keep a large one out for ever.
   bool full(Time now, bool log_overloaded) const;
   void add(Submission& write);
+  // An insert that waits for the index is no load on the log, and should get no other write refused. But it
+  // must end in time too, so such inserts have an allowance of their own.
+  void set_aside(Submission& write);
   void remove(const Submission& write);
   void note_logged(Time now, uint64_t frame_bytes);
 
@@ -26,6 +29,7 @@ class Admission {
   uint64_t burst_bytes_;
   uint64_t writes_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t bytes_set_aside_ = 0;
   uint64_t unsized_ = 0;         // Writes whose value is not known yet. Each counts as a usual frame.
   std::vector<uint64_t> large_;  // The sizes above least_bytes(), in order.
   uint64_t usual_frame_bytes_ = 0;

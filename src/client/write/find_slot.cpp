@@ -14,11 +14,8 @@ bool holds_same_key(SlotAt earlier, SlotAt later) {
   return earlier.index == later.index && later.slot.version() - earlier.slot.version() < kEmptySlotJump;
 }
 
-// Requests that wait for the index are no load on the log, and must not get others refused.
-void stop_counting(Shard& shard, List<Submission>& requests) {
-  for (Submission& request : requests) {
-    if (std::exchange(request.admitted, false)) shard.log().admission().remove(request);
-  }
+void set_aside(Shard& shard, List<Submission>& requests) {
+  for (Submission& request : requests) shard.log().admission().set_aside(request);
 }
 
 }  // namespace
@@ -119,7 +116,7 @@ void Write::place_absent_key() {
     return await_home(&Write::check_neighbours);
   }
   if (!ticket_->take_insert_turn()) {
-    stop_counting(*shard_, requests_);
+    set_aside(*shard_, requests_);
     job_.delay = kIndexGrows;
     return detour_then(shard_->log().inserts().await_turn(job_), &Operation::resume);
   }
@@ -141,7 +138,7 @@ void Write::place_absent_key() {
   shard_->call_keeper(*route_, Call::kGrowIndex,
                       route_->index_in_parts ? route_->layout.index().position_of(hash_) : 0);
   job_.delay = kIndexFull;
-  stop_counting(*shard_, requests_);
+  set_aside(*shard_, requests_);
   if (!foreign_claim || !contention_->is_stale(*foreign_claim)) return retry();
   seen_ = *foreign_claim;
   bury_stale_claim();

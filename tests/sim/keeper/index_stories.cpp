@@ -158,14 +158,18 @@ void an_unpublished_number_is_given_out_again_after_a_rehash(Stage& stage) {
 void a_scan_spans_rehashes(Stage& stage) {
   stage.must_reach("index rehashed");
   put_keys(stage, 0, 40);
-  ClientProcess& client = stage.client();
-  const auto scan = stage.start(client, {.op = TESSERA_SCAN, .page_keys = 1});
-  for (int pages = 0; pages < 15; ++pages) stage.until_sends(client, stage.home());
-  client.machine.pause();
+  std::vector<std::pair<ClientProcess*, Stage::Pending>> scans;
+  for (int pages = 10; pages < 80; pages += 10) {
+    ClientProcess& client = stage.client();
+    scans.emplace_back(&client, stage.start(client, {.op = TESSERA_SCAN, .page_keys = 1}));
+    for (int page = 0; page < pages; ++page) stage.until_sends(client, stage.home());
+    client.machine.pause();
+  }
   rehash(stage);
-  client.machine.resume();
-  expect(stage.finish(scan).status == TESSERA_OK,
-         "the scan ends, and the history's check sees what it listed");
+  for (const auto& [client, scan] : scans) {
+    client->machine.resume();
+    expect(stage.finish(scan).status == TESSERA_OK, "the scan ends, and the history's check sees what it listed");
+  }
 }
 
 void a_lost_key_stays_lost_through_a_rehash(Stage& stage) {

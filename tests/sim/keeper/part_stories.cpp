@@ -180,17 +180,17 @@ void a_fold_moves_slots_after_the_last_lap(Stage& stage) {
   audit_copies(stage);
 }
 
-// With no keeper the index cannot grow, and the inserts would be many times what the client may queue.
+// With no keeper the index cannot grow, and the inserts are more than the client may queue for the log.
 void inserts_that_wait_get_no_save_refused(Stage& stage) {
   ClientProcess& game = stage.open_client({.burst_bytes = 4 * kKiB});
   stage.put(game, "match", "0");
   stage.keeper().machine.pause();
   std::vector<Stage::Pending> inserts;
-  for (int k = 0; k < 200; ++k) {
+  for (int k = 0; k < 110; ++k) {
     inserts.push_back(stage.start(game, putting(key(k), "v")));
     stage.world.run_for(1ms);
   }
-  expect(game.in_flight() > 150, "the story's inserts wait for the index");
+  expect(game.in_flight() > 85, "the story's inserts wait for the index");
   const Stage::Pending save = stage.start(game, putting("match", "1"));
   stage.world.run_for(20ms);
   expect(save->has_value() && (*save)->status == TESSERA_OK, "a key that exists is saved at once");
