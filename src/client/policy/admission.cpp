@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kMemory = 500ms;
 // A share shrinks when other clients start to write, and a longer queue would make no client faster.
 constexpr uint64_t kMostBursts = 4;
-constexpr uint64_t kBurstsSetAside = 2;
 
 uint64_t bytes_to_log(const Submission& write) {
   return frame_bytes(kRecordHeaderBytes + write.key_and_value_size());
@@ -20,7 +19,7 @@ bool is_unsized(const Submission& write) { return write.op == TESSERA_UPDATE || 
 }  // namespace
 
 bool Admission::full(Time now, bool log_overloaded) const {
-  if (bytes_set_aside_ > kBurstsSetAside * burst_bytes_) return true;
+  if (bytes_set_aside_ > burst_bytes_ + (burst_bytes_ / 2)) return true;
   if (writes_ <= 1) return false;
   // Without the largest, so that one large value shuts out nothing.
   const uint64_t bytes = bytes_ + (unsized_ * usual_frame_bytes_) - (large_.empty() ? 0 : large_.back());

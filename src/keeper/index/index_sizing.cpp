@@ -61,8 +61,11 @@ uint64_t most_keys(const View& view) {
 // clients.
 Duration pace_of_inserts(const View& view, uint64_t keys, double first_load) {
   if (view.index_parts.empty()) return {};
-  const double at_its_turn = loads_of(view).most + kLoadAtItsTurn;
-  const double during_a_sweep = std::max(at_its_turn - first_load, kLeastLoadOfASweep);
+  const IndexLoads loads = loads_of(view);
+  // Never below where the sweep began, nor near the load of the parts that it makes.
+  const double at_first = std::clamp(first_load, loads.usual + kLeastLoadOfASweep, kSteadyLoads.most);
+  const double at_its_turn = std::max(loads.most + kLoadAtItsTurn, at_first + kLeastLoadOfASweep);
+  const double during_a_sweep = at_its_turn - at_first;
   double excess = 0;
   double share = 0;
   for (const Stretch& part : sweep_order(view)) {

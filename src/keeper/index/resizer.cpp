@@ -20,6 +20,7 @@ constexpr uint64_t kHoldCostsOneIn = 8;
 constexpr uint64_t kOverflowSample = 1024;
 // At this share of the overflow area, one in a million of the inserts that need it finds no room.
 constexpr double kCrowdedOverflow = 0.1;
+constexpr double kChurnBelow = 0.79;
 
 const IndexMap::Part& fullest_part(const IndexMap& index) {
   return *std::ranges::min_element(index.parts(), {}, &IndexPart::scale);
@@ -240,7 +241,10 @@ Task<bool> Resizer::check_overflow() {
   // The count of keys lags behind a fast load, so it cannot say whether the index is simply full.
   const std::optional<double> load =
       co_await share_full(part.first_live_slot(), std::min(index.slots(), 8 * kOverflowSample));
-  if (!load || owner_.view().index_churns || *load > kSteadyLoads.most) co_return load.has_value();
+  // Near its highest load, one table in some hundreds is that crowded by chance.
+  const bool is_full = static_cast<double>(segments_.totals().keys) > static_cast<double>(part.scale()) * kChurnBelow;
+  if (!load || owner_.view().index_churns || is_full || *load > kSteadyLoads.most) co_return load.has_value();
+  owner_.log(Severity::kInfo, "its keys keep coming and going, so its index is kept emptier from now on");
   View next = owner_.view();
   next.index_churns = true;
   co_return co_await owner_.commit(std::move(next));

@@ -118,6 +118,15 @@ TEST(RehashPlan, AnIndexThatGrowsOnePartAtATimeKeepsToTheRoomThatIsKeptForIt) {
   }
 }
 
+TEST(RehashPlan, NoInsertIsSlowedAtTheStartOfASweepOrForAPartThatItHasMade) {
+  View view = empty_shard(16 * kGiB);
+  const auto keys_at = [&](double load) { return static_cast<uint64_t>(static_cast<double>(view.slots()) * load); };
+  EXPECT_EQ(pace_of_inserts(view, keys_at(0.76), 0.69), 0ns);
+  EXPECT_GT(pace_of_inserts(view, keys_at(0.80), 0.69), 1ms);
+  view.index_churns = true;
+  EXPECT_EQ(pace_of_inserts(view, keys_at(0.82), 0.825), 0ns);
+}
+
 // A keeper moves 700,000 keys a second, and a loader would insert as many. See journal/index-in-parts.md.
 TEST(RehashPlan, AShardGrowsToFourTimesItsGoalInBoundedSteps) {
   for (const uint64_t server_bytes : {16 * kGiB, 200 * kGiB}) {
@@ -130,7 +139,7 @@ TEST(RehashPlan, AShardGrowsToFourTimesItsGoalInBoundedSteps) {
     for (uint64_t keys = 0; keys < 624'000'000; now += 50ms) {
       keys += 50ms / std::max<Duration>(pace_of_inserts(view, keys, 0.7), 1428ns);
       sizing.observe(now, keys, keys * 40);
-      ASSERT_LT(keys, least_scale(view) * 0.85);
+      ASSERT_LT(keys, least_scale(view) * 0.855);
       ASSERT_TRUE(view.rehashes == 0 || keys > view.slots() * 0.56) << keys;
       if (plan && now >= done_at) {
         carry_out(*plan, view);

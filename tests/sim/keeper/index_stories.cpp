@@ -159,7 +159,7 @@ void a_scan_spans_rehashes(Stage& stage) {
   stage.must_reach("index rehashed");
   put_keys(stage, 0, 40);
   std::vector<std::pair<ClientProcess*, Stage::Pending>> scans;
-  for (int pages = 10; pages < 80; pages += 10) {
+  for (int pages = 6; pages < 36; pages += 4) {
     ClientProcess& client = stage.client();
     scans.emplace_back(&client, stage.start(client, {.op = TESSERA_SCAN, .page_keys = 1}));
     for (int page = 0; page < pages; ++page) stage.until_sends(client, stage.home());

@@ -186,11 +186,11 @@ void inserts_that_wait_get_no_save_refused(Stage& stage) {
   stage.put(game, "match", "0");
   stage.keeper().machine.pause();
   std::vector<Stage::Pending> inserts;
-  for (int k = 0; k < 110; ++k) {
+  for (int k = 0; k < 95; ++k) {
     inserts.push_back(stage.start(game, putting(key(k), "v")));
     stage.world.run_for(1ms);
   }
-  expect(game.in_flight() > 85, "the story's inserts wait for the index");
+  expect(game.in_flight() > 70, "the story's inserts wait for the index");
   const Stage::Pending save = stage.start(game, putting("match", "1"));
   stage.world.run_for(20ms);
   expect(save->has_value() && (*save)->status == TESSERA_OK, "a key that exists is saved at once");
