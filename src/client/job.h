@@ -82,7 +82,7 @@ struct Submission : ListHook, Pooled {
   bool keeps_expiry = false;
   bool has_id = false;
   bool admitted = false;
-  bool set_aside = false;  // See Admission.
+  bool set_aside = false;   // See Admission.
   bool internal = false;    // The client made it for itself, and nobody wants its result.
   bool wrote_last = false;  // The job's record holds this request's value or mark, and gives it its version.
   bool repeatable =

@@ -242,7 +242,8 @@ Task<bool> Resizer::check_overflow() {
   const std::optional<double> load =
       co_await share_full(part.first_live_slot(), std::min(index.slots(), 8 * kOverflowSample));
   // Near its highest load, one table in some hundreds is that crowded by chance.
-  const bool is_full = static_cast<double>(segments_.totals().keys) > static_cast<double>(part.scale()) * kChurnBelow;
+  const bool is_full =
+      static_cast<double>(segments_.totals().keys) > static_cast<double>(part.scale()) * kChurnBelow;
   if (!load || owner_.view().index_churns || is_full || *load > kSteadyLoads.most) co_return load.has_value();
   owner_.log(Severity::kInfo, "its keys keep coming and going, so its index is kept emptier from now on");
   View next = owner_.view();

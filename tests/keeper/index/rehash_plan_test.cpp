@@ -120,7 +120,9 @@ TEST(RehashPlan, AnIndexThatGrowsOnePartAtATimeKeepsToTheRoomThatIsKeptForIt) {
 
 TEST(RehashPlan, NoInsertIsSlowedAtTheStartOfASweepOrForAPartThatItHasMade) {
   View view = empty_shard(16 * kGiB);
-  const auto keys_at = [&](double load) { return static_cast<uint64_t>(static_cast<double>(view.slots()) * load); };
+  const auto keys_at = [&](double load) {
+    return static_cast<uint64_t>(static_cast<double>(view.slots()) * load);
+  };
   EXPECT_EQ(pace_of_inserts(view, keys_at(0.76), 0.69), 0ns);
   EXPECT_GT(pace_of_inserts(view, keys_at(0.80), 0.69), 1ms);
   view.index_churns = true;

@@ -98,7 +98,8 @@ void a_holder_of_blocks_dies_with_etcd(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
-// The commit that marks the server as down fails. etcd has taken that of the fence, and only its answer is lost.
+// The commit that marks the server as down fails. etcd has taken that of the fence, and only its answer is
+// lost.
 template <bool kHome>
 void a_server_pauses_and_etcd_fails_in_the_commit(Stage& stage) {
   stage.must_reach("draft follows a failed commit");
@@ -247,7 +248,10 @@ std::vector<Story> draft_stories() {
        {},
        {}},
       {"TheHomePausesAndEtcdFailsInTheFence", a_server_pauses_and_etcd_fails_in_the_commit<true>, {}, {}},
-      {"AHolderOfBlocksPausesAndEtcdFailsInTheCommit", a_server_pauses_and_etcd_fails_in_the_commit<false>, {}, {}},
+      {"AHolderOfBlocksPausesAndEtcdFailsInTheCommit",
+       a_server_pauses_and_etcd_fails_in_the_commit<false>,
+       {},
+       {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},

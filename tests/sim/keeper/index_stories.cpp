@@ -168,7 +168,8 @@ void a_scan_spans_rehashes(Stage& stage) {
   rehash(stage);
   for (const auto& [client, scan] : scans) {
     client->machine.resume();
-    expect(stage.finish(scan).status == TESSERA_OK, "the scan ends, and the history's check sees what it listed");
+    expect(stage.finish(scan).status == TESSERA_OK,
+           "the scan ends, and the history's check sees what it listed");
   }
 }
 
