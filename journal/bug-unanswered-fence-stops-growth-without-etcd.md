@@ -1,6 +1,6 @@
 # `unanswered-fence-stops-growth-without-etcd`
 
-It is open. It is what is left of [`failed-commit-stops-growth-without-etcd`](bug-failed-commit-stops-growth-without-etcd.md).
+It is what is left of [`failed-commit-stops-growth-without-etcd`](bug-failed-commit-stops-growth-without-etcd.md).
 
 **Found by** a review of that fix.
 
@@ -13,4 +13,7 @@ That spends a part of the 10 s after every crash to prevent a rare refusal of ne
 
 **Considered.** Drafts could change members. But a draft that reached too few servers may be stored long afterwards, when another keeper has acted on the view before it. A successor would have to commit a view before all other work, and keepers of 0.3.0 do not.
 
-**Test.** The script, which is expected to fail.
+**Fix.** The draft after such a commit skips a generation, and has the members of the view before it. So no draft changes a member, no server stays down, and the draft is right whether or not etcd took the commit.
+A commit that takes up an edit or a restarted server still cannot be followed, because a later keeper may have put data where the draft names no member.
+
+**Tests.** The script, and the stories `TheHomePausesAndEtcdFailsInTheFence` and `AHolderOfBlocksPausesAndEtcdFailsInTheCommit`.

@@ -69,3 +69,26 @@ a pace for each, which doubles with every 0.2% by which a part is fuller than it
 
 **What failed.** The first pace went by the folded keys, and allowed 2% more load over a whole sweep. One fold is 1.2% of an index of 7 million slots, so the pace jumped by 64 times at once, and a batch waited 280 ms.
 It now counts the keys in the log too, and spreads all the room that a sweep began with.
+
+At first the inserts that waited counted for nothing in a client's allowance. It then accepted more of them than could end in time, and the story of a burst of inserts failed in 61 of 100 seeds. A client cannot tell an insert
+from a save until it has looked, so it cannot refuse only inserts. They now have an allowance of their own, which holds about as many small keys as a client may have in flight.
+
+## Results
+
+These are single runs of `benchmarks/index_growth.py`, at 4+1 with encryption. Other work kept the machine's 32 cores at a load of 60 to 140, and waits reached 56 to 127 ms before any rehash. So they cannot show whether the goal of 50 ms is met.
+No request failed, and every answer was right.
+
+| | 20 million keys, on servers of 4 GiB | 156 million, on 16 GiB |
+|---|---|---|
+| the load took | 145 s | 1,333 s |
+| rehashes, and their median and longest pause | 94; 33 and 77 ms | 983; 31 and 68 ms |
+| longest wait at the home's death | 262 ms | 1,159 ms, of which the failover paused for 149 |
+| longest wait after the keeper's death | 84 ms | 77 ms, and then 4.9 s (see below) |
+| longest wait with no fault, of the game and of an insert | 75 and 280 ms | 10.2 s for inserts, while the game waited 31 ms |
+| the keeper's peak memory | 442 MB | 492 MB |
+| memory after the load, over that at rest | 1.056 | 1.035 |
+
+**What failed in the large run.** At 60 million keys the shard was taken for one whose keys come and go, as its final load of 61% shows. The likely cause is that a sweep keeps some part near 83%, so the keeper samples hundreds of such tables, and one had a crowded overflow area by chance.
+The limit fell to 72% at once, and the pace all but stopped inserts for 20 s. Churn now needs a load under 79%, and the pace never starts below the load at which its sweep began. The large run has not been repeated since.
+
+The wait of 4.9 s came when the new keeper began a planned move, which put a second copy of 4.7 GB on the home's server. That server was then dropped as silent. No rehash was under way, and the cause was not found.
