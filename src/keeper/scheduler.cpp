@@ -46,7 +46,7 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kLog, [this] { return folding_due() ? Time::min() : folder_.next_poll(); },
        [this] { return poll_or_fold(); }},
       {kIndex, [this] { return if_so(checkpointer_.copy_due()); }, [this] { return copy_index(); }},
-      {kIndex, [this] { return if_so(resizer_.due()); }, [this] { return resizer_.step(); }},
+      {kIndex, [this] { return if_so(resizer_.due(move_waits_)); }, [this] { return resizer_.step(); }},
       {kIndex, [this] { return if_so(spreader_.due()); }, [this] { return spreader_.spread(); }},
       {kIndex, [this] { return segments_.count_due(); }, [this] { return segments_.count_more(); }},
       {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},

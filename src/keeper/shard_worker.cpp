@@ -122,15 +122,19 @@ class Worker final : public KeeperHost::Running {
     if (lacks_etcd && change && !change->forced) change.reset();
     if (lacks_etcd && change) change->wanted = 0;
     // Inserts may be waiting for it, so it goes before a move that can wait.
-    if (Resizer& resizer = scheduler_->resizer(); resizer.ready() && (!change || change->can_wait)) {
+    Resizer& resizer = scheduler_->resizer();
+    const bool puts_off_a_move = resizer.ready() && change && change->can_wait;
+    if (resizer.ready() && (!change || change->can_wait)) {
       change = Change{.home = next.copies.front(),
                       .standbys = {next.copies.begin() + 1, next.copies.end()},
                       .resizer = &resizer};
     }
     const bool feasible =
         change && may_trust_copies(owner_, next, lapses, change->can_wait) && co_await is_feasible(*change);
-    const bool waits = awaits_permit(next, feasible && change->can_wait);
-    scheduler_->report_waiting_move(waits);
+    // No rehash could begin until the move's new standby was complete.
+    const bool yields = feasible && change->can_wait && resizer.is_urgent();
+    const bool waits = awaits_permit(next, feasible && change->can_wait && !yields) || yields;
+    scheduler_->report_waiting_move(waits || puts_off_a_move);
     if (!feasible || waits || (changed && !change->forced) || env_.now() < next_failover_ ||
         env_.now() < next_try(*change)) {
       // Until this term has committed, what its predecessor took for new copies cannot be freed.

@@ -131,13 +131,18 @@ Duration Resizer::insert_pace(uint64_t log_bytes) {
   return pace_of_inserts(owner_.view(), static_cast<uint64_t>(keys), *first_load_);
 }
 
+bool Resizer::is_urgent() const {
+  const auto wish = may_begin() && patience_ == 0s ? find_wish() : std::nullopt;
+  return wish && !wish->shrinks && !wish->can_wait && plan_for(*wish, wish->least_slots, 1);
+}
+
 void Resizer::follow_view() {
   if (rehash_ && rehash_->outdated()) rehash_.reset();
   const uint32_t rehashes = owner_.view().rehashes;
   if (std::exchange(counted_for_, std::nullopt).value_or(rehashes) != rehashes) segments_.recount();
 }
 
-bool Resizer::due() {
+bool Resizer::due(bool move_waits) {
   // Servers may have returned or been added, or a loss may have been given up.
   const auto in_reach = [&](const Member& member) { return owner_.if_up(member.id) != nullptr; };
   const Circumstances now(owner_.view().revision, std::ranges::count_if(owner_.view().members, in_reach));
@@ -151,7 +156,7 @@ bool Resizer::due() {
     sizing_.observe(owner_.env().now(), totals.keys, totals.live_bytes);
   }
   if (rehash_) return !rehash_->ready();
-  if (!may_begin()) return false;
+  if (!may_begin() || (move_waits && !is_urgent())) return false;
   if (should_drop_given_up() || plan_to_drop(1) || overflow_check_due()) return true;
   const auto wish = find_wish();
   return wish && plan_for(*wish, wish->least_slots, 1);

@@ -29,10 +29,13 @@ class Resizer {
 
   // Call it while the shard serves and no job runs, before the count is saved.
   void follow_view();
-  bool due();
+  // A sweep could keep a planned move waiting for minutes, so it gives way to one unless it is urgent.
+  bool due(bool move_waits);
   // Runs beside folding and cleaning.
   Task<bool> step();
 
+  // Whether the index is full, and can grow now.
+  bool is_urgent() const;
   // New parts wait for a pause of the shard, in which reconfigure() calls finish().
   bool ready() const { return rehash_ && rehash_->ready() && !rehash_->outdated(); }
   // Whether it has become ready since the last call.

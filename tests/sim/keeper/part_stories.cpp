@@ -82,6 +82,18 @@ void a_new_keeper_goes_on_with_the_copy_of_an_index(Stage& stage) {
   for (int k = 0; k < 80; ++k) stage.expect_value(key(k), "old");
 }
 
+void a_planned_move_waits_for_a_full_index(Stage& stage) {
+  put_keys(stage, 0, 40);
+  move_the_first_tables(stage);
+  const std::string home = stage.home().role.address;
+  stage.edit([&](Spec& spec) { std::ranges::find(spec.servers, home, &ServerSpec::address)->draining = true; });
+  stage.etcd.trouble.slowness = 200ms;
+  stage.keeper().machine.resume();
+  stage.await("the move begins", [&] { return stage.view().copies.size() > 2; });
+  expect(least_scale(stage.view()) > 256, "the index has grown first, and has yet to shrink again");
+  stage.etcd.trouble.slowness = {};
+}
+
 // Ann's insert is logged and never published, and a failover may still apply it.
 void a_record_is_abandoned_while_other_parts_move(Stage& stage) {
   const std::string match = key_of_the_last_part(stage);
@@ -265,6 +277,7 @@ std::vector<Story> part_stories() {
        {"replay_since_any_move"}},
       {"ANewKeeperGoesOnWithASweep", a_new_keeper_goes_on_with_a_sweep, kFolding, {}},
       {"ANewKeeperGoesOnWithTheCopyOfAnIndex", a_new_keeper_goes_on_with_the_copy_of_an_index, kFolding, {}},
+      {"APlannedMoveWaitsForAFullIndex", a_planned_move_waits_for_a_full_index, kFolding, {}},
       {"ARecordIsAbandonedWhileOtherPartsMove",
        a_record_is_abandoned_while_other_parts_move,
        kNotFolding,
