@@ -29,7 +29,7 @@ Task<bool> read_chunk(ShardOwner& owner, const Copy& copy, const ChunkTable& tab
   for (const Frame& frame : chunk.examine(owner.codec())) {
     if (!frame.good() || is_fold_note(frame.record())) continue;
     const Record header = RecordCodec::peek_logged(frame.record().data());
-    if (header.slot < owner.layout().slots() && owner.view().logged_in_index(header.epoch))
+    if (owner.layout().names_a_slot(header.slot, header.epoch))
       slots.push_back(
           {header.slot, RecordCodec::peek_slot(frame.record().data(), 0, chunk.address_of(frame))});
   }

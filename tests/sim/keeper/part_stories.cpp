@@ -86,7 +86,8 @@ void a_planned_move_waits_for_a_full_index(Stage& stage) {
   put_keys(stage, 0, 40);
   move_the_first_tables(stage);
   const std::string home = stage.home().role.address;
-  stage.edit([&](Spec& spec) { std::ranges::find(spec.servers, home, &ServerSpec::address)->draining = true; });
+  stage.edit(
+      [&](Spec& spec) { std::ranges::find(spec.servers, home, &ServerSpec::address)->draining = true; });
   stage.etcd.trouble.slowness = 200ms;
   stage.keeper().machine.resume();
   stage.await("the move begins", [&] { return stage.view().copies.size() > 2; });
