@@ -57,6 +57,7 @@ Moment EpochPoll::judge(const Attendance::Reading& reading, const std::shared_pt
   using Belief = Attendance::Belief;
   if (std::exchange(answered_on_, link).lock() != link && !TESSERA_MUTANT(watch_outlives_connection))
     attendance_.lose_sight();
+  if (!covers(answered_, cluster_.moment(), kViewLease)) watched_since_ = sent;
   const Belief belief = attendance_.judge(reading, cluster_.env().now());
   lacks_a_keeper_ = belief == Belief::kNone || belief == Belief::kWatched;
   if (lacks_a_keeper_ && !covers(stamped_, sent, kViewLease)) cluster_.look_everywhere();

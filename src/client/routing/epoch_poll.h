@@ -31,6 +31,8 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   Moment sent(Use use = Use::kRead) const { return use == Use::kRead ? sent_ : stamped_; }
   // Whether that READ was made on this connection.
   bool was_on(const Link& link) const { return believed_on_.lock().get() == &link; }
+  // When the first READ was sent of those that have followed each other too closely for a restore.
+  Moment watched_since() const { return watched_since_; }
   uint16_t lapses() const { return lapses_; }
   // Whether the last answer showed an old stamp.
   bool lacks_a_keeper() const { return lacks_a_keeper_; }
@@ -48,6 +50,7 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   uint64_t life_;
   Moment sent_;
   Moment stamped_;
+  Moment watched_since_;
   Moment asking_;
   Moment answered_;  // When the latest READ that was answered was sent.
   std::vector<Signs> signs_;

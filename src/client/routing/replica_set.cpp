@@ -59,6 +59,16 @@ bool ReplicaSet::is_vetted() const {
                               [](const Server& server) { return server.vetted->current()->failed(); });
 }
 
+Moment ReplicaSet::compared() const {
+  if (!is_vetted()) return {};
+  if (TESSERA_MUTANT(comparison_outlives_watch)) return cluster_.moment();
+  const auto stayed_in_view = [this](const Server& server) {
+    return covers(compared_, server.stamps->watched_since(), kViewLease);
+  };
+  const Moment watched = std::ranges::all_of(servers_, stayed_in_view) ? stamped(Use::kRead) : Moment{};
+  return watched.order > compared_.order ? watched : compared_;
+}
+
 Moment ReplicaSet::stamped(Use use) const {
   Moment stamped{.order = ~uint64_t{0}};
   for (const Server& server : servers_) stamped = earlier(stamped, server.stamps->sent(use));
@@ -75,7 +85,7 @@ bool ReplicaSet::lacks_a_keeper() const {
   return std::ranges::any_of(servers_, [](const Server& server) { return server.stamps->lacks_a_keeper(); });
 }
 
-void ReplicaSet::accept(const ProgressCheck& check) {
+void ReplicaSet::accept(const ProgressCheck& check, Moment began) {
   bool passed = true;
   for (size_t i = 0; i < servers_.size(); ++i) {
     const ProgressCheck::Server& seen = check.servers()[i];
@@ -91,11 +101,12 @@ void ReplicaSet::accept(const ProgressCheck& check) {
     servers_[i].vetted->use(check.servers()[i].link);
     servers_[i].progress = check.servers()[i].progress;
   }
+  compared_ = began;
   cluster_.heard().notify();
 }
 
-void ReplicaSet::compare() {
-  if (!comparing_ && !is_vetted()) cluster_.spawn(run_comparison(shared_from_this()));
+void ReplicaSet::compare(Moment begin) {
+  if (!comparing_ && !covers(compared(), begin, kViewLease)) cluster_.spawn(run_comparison(shared_from_this()));
 }
 
 Task<> ReplicaSet::run_comparison(std::shared_ptr<ReplicaSet> self) {
@@ -112,7 +123,7 @@ Task<> ReplicaSet::run_comparison(std::shared_ptr<ReplicaSet> self) {
   self->comparing_ = true;
   co_await check.compare();
   self->comparing_ = false;
-  self->accept(check);
+  self->accept(check, began);
 }
 
 void ReplicaSet::swap_after_cut(const Link& failed, RegionOffset address, Word expected, Word desired) {

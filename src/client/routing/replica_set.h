@@ -33,13 +33,16 @@ class ReplicaSet : public std::enable_shared_from_this<ReplicaSet> {
 
   // Whether a comparison has passed, and none of its connections has failed since.
   bool is_vetted() const;
+  // The latest moment as of which that comparison holds. It does while the servers stay in view. A stamp cannot
+  // replace it, because a keeper that goes back with a server goes on stamping it.
+  Moment compared() const;
   // The latest moment as of which all the servers' stamps allow that use.
   Moment stamped(Use use) const;
   // Reads each stamp that does not, within `age` of `begin`.
   void read_stamps(Use use, Moment begin, Duration age, Duration patience);
   bool lacks_a_keeper() const;
-  // Starts a comparison, unless one is under way.
-  void compare();
+  // Starts a comparison, unless one is under way or the last holds for a request that began at `begin`.
+  void compare(Moment begin);
   // Gives up memory that a failed connection owned: cuts that connection from the next one, and then sends
   // the CAS. A failover of one shard cuts its writers, whose chunks in every other shard would otherwise stay
   // open until those shards' keepers lost patience.
@@ -55,11 +58,12 @@ class ReplicaSet : public std::enable_shared_from_this<ReplicaSet> {
   };
 
   static Task<> swap_leftovers(std::shared_ptr<ReplicaSet> self);
-  void accept(const ProgressCheck& check);
+  void accept(const ProgressCheck& check, Moment began);
   static Task<> run_comparison(std::shared_ptr<ReplicaSet> self);
 
   Cluster& cluster_;
   std::vector<Server> servers_;
+  Moment compared_;
   bool comparing_ = false;
   std::vector<Leftover> leftovers_;
   Timer leftovers_timer_;

@@ -63,8 +63,8 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   [[clang::no_destroy]] static constinit const std::shared_ptr<Route> kNone;
   if (!route_) return route_;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
-  const Moment checked = earlier(agreed, route_->servers->stamped(use));
-  in_check_ = !covers(checked, begin, kViewLease) || !route_->servers->is_vetted();
+  const Moment checked = earlier(agreed, earlier(route_->servers->stamped(use), route_->servers->compared()));
+  in_check_ = !covers(checked, begin, kViewLease);
 
   // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
   const Duration patience = in_check_ ? Duration::zero() : kRenewalPatience;
@@ -75,7 +75,7 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   route_->servers->read_stamps(use, begin, kRenewAfter, patience);
   // Without stamps no comparison can pass.
   if (!lacks_a_keeper() || covers(route_->servers->stamped(Use::kRead), begin, kViewLease))
-    route_->servers->compare();
+    route_->servers->compare(begin);
   if (in_check_) return kNone;
   check_at_[static_cast<size_t>(use)] =
       std::clamp(begin.time + kBetweenChecks, checked.time + kRenewAfter, checked.time + kViewLease);
@@ -89,7 +89,7 @@ void Shard::follow_voters() {
 Task<> Shard::call_the_roll(Time deadline) {
   const Moment begin = cluster_.moment();
   roll_call_.ask(begin, kViewLease, {});
-  if (route_) route_->servers->compare();
+  if (route_) route_->servers->compare(begin);
   const auto awaits_voters = [&] {
     return !covers(roll_call_.agreed(), begin, kViewLease) && roll_call_.is_asking(begin, kViewLease);
   };

@@ -119,6 +119,39 @@ void an_idle_connection_outlives_a_restore(Stage& stage) {
   expect_the_write_to_survive(stage);
 }
 
+// A keeper on the home's machine goes back with it, clocks and connection too, and so goes on stamping it. One
+// that stands still from the snapshot to the restore plays that part.
+void a_home_goes_back_with_a_keeper(Stage& stage) {
+  KeeperProcess& undone = stage.keeper();
+  Machine& restored = stage.add_keeper().machine;
+  stage.world.run_for(3s);
+  ClientProcess& idle = stage.client("gold");
+  ServerProcess& home = stage.home();
+  const std::string snapshot = home.snapshot();
+  restored.pause();
+  restored.set_clock_rate(1e-3);
+  stage.put(stage.client(), "gold", "new");
+  stage.world.run_for(5s);
+  undone.kill();
+  snapshot.copy(home.region().data(), snapshot.size());
+  home.machine.set_wall_error(-5000);
+  restored.set_wall_error(-5000);
+  restored.set_clock_rate(1);
+  // Its other connections have ended, and the network takes a moment to return.
+  stage.network.block(restored, stage.etcd.machine());
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &home) stage.network.block(restored, server.machine);
+  }
+  restored.resume();
+  try_get(stage, idle, 900ms);
+  stage.check_history();
+  stage.network.unblock(restored, stage.etcd.machine());
+  for (ServerProcess& server : stage.servers) {
+    if (&server != &home) stage.network.unblock(restored, server.machine);
+  }
+  stage.await_whole();
+}
+
 // The worker has the shard well before the attendant can end the lapse.
 void a_keeper_returns_to_a_restored_home_and_could_fold(Stage& stage) {
   const Snapshots snapshots = snapshots_before_a_last_write(stage, false);
@@ -364,6 +397,7 @@ std::vector<Story> lapse_stories() {
       {"TwoOfThreeCopiesGoBack", two_of_three_copies_go_back, kThreeCopies, {}},
       {"AnHeirGoesBackAndTheHomeDies", an_heir_goes_back_and_the_home_dies, kThreeCopies, {}},
       {"AnIdleConnectionOutlivesARestore", an_idle_connection_outlives_a_restore, {}, {}},
+      {"AHomeGoesBackWithAKeeper", a_home_goes_back_with_a_keeper, {}, {"comparison_outlives_watch"}},
       {"AKeeperReturnsToARestoredHomeAndCouldFold",
        a_keeper_returns_to_a_restored_home_and_could_fold,
        {.fold_age_ms = 10, .open_chunk_ms = 60},
