@@ -334,7 +334,9 @@ class Inspection {
       }
       const StampWord stamp = server->stamp.decoded();
       const bool has_lapsed = stamp.lapses != server->epochs[view.shard].lapses;
-      const bool is_old = stamp.time_ms != 0 && stamp.time_ms < status_.now_ms - (kViewLease / 1ms);
+      // A keeper that shares the server's slow clock stamps by that clock.
+      const int64_t now_ms = std::min(status_.now_ms, server->stamp.server_ms);
+      const bool is_old = stamp.time_ms != 0 && stamp.time_ms < now_ms - (kViewLease / 1ms);
       shard.unvouched = shard.unvouched || has_lapsed || is_old;
       all_have_lapsed = all_have_lapsed && has_lapsed;
     }
