@@ -1,5 +1,7 @@
 #include "keeper/membership/attendant.h"
 
+#include <ranges>
+
 #include "format/archive.h"
 #include "keeper/membership/awake_clock.h"
 #include "remote/progress.h"
@@ -50,6 +52,7 @@ Task<> Attendant::attend(std::string address) {
   }
   peers_.at(address).hang_up();
   wanted_.erase(address);
+  vouched_at_.erase(address);
 }
 
 void Attendant::follow(const std::string& address, const std::shared_ptr<Link>& link, ProgressWord progress,
@@ -107,7 +110,7 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   const bool was_in_view = known.vouched_at && env_.now() - *known.vouched_at < kViewLease;
   const bool has_lapsed = belief < Attendance::Belief::kWatched && !was_in_view;
   const auto vouch = [&](uint16_t lapses) {
-    known.vouched_at = reading.sent;
+    known.vouched_at = vouched_at_[address] = reading.sent;
     board_.standings().vouch(server, lapses, reading.sent);
   };
   auto lapses = static_cast<uint16_t>(reading.decoded().lapses);
@@ -133,11 +136,28 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   stamping.cas(*link, directory.stamp(), reading.stamp, stamp, found[0]);
   // Clients write for as long as there are stamps, so the count must rise even if no worker is left to do it.
   // One that has risen shows that a worker has compared the server with its witnesses.
-  if (stands_still && known.seen_rising && !TESSERA_MUTANT(only_workers_raise)) {
+  if (stands_still && known.seen_rising && sees_witnesses_of(address) && !TESSERA_MUTANT(only_workers_raise)) {
     known.progress.count = progress.count + 1U;
     stamping.cas(*link, kProgressAt, stored_progress, with_word_check(as_word(known.progress)), found[1]);
   }
   if (co_await stamping && found[0] == reading.stamp) vouch(lapses);
+}
+
+// A keeper may have gone back together with the server, and must not help it to catch up with its witnesses. So
+// it needs more of the group's racks in view than may be lost. To get them back in view it reads the record.
+bool Attendant::sees_witnesses_of(const std::string& address) const {
+  const auto health = board_.read();
+  const ServerSpec* subject = health ? health->spec.find(address) : nullptr;
+  if (subject == nullptr) return false;
+  std::map<std::string_view, bool> racks;
+  for (const ServerSpec& server : health->spec.servers) {
+    if (server.group != subject->group) continue;
+    const auto vouched = vouched_at_.find(server.address);
+    racks[server.rack.empty() ? server.address : server.rack] |=
+        vouched != vouched_at_.end() && env_.now() - vouched->second < kStampLasts;
+  }
+  const size_t in_view = std::ranges::count(std::views::values(racks), true);
+  return in_view > std::min<size_t>(geometry_.m, racks.size() / 2) || TESSERA_MUTANT(raise_without_witnesses);
 }
 
 // The server's count is as high as this keeper knows it to be. But others may have known more.

@@ -43,6 +43,7 @@ class Attendant {
   Task<> visit(std::string address, std::shared_ptr<Link> link, Known& known);
   void follow(const std::string& address, const std::shared_ptr<Link>& link, ProgressWord progress,
               Known& known);
+  bool sees_witnesses_of(const std::string& address) const;
   bool may_end_lapse(const Attendance::Reading& reading, Known& known);
   Task<> keep_recording();
   Task<> keep_compacting();
@@ -53,6 +54,7 @@ class Attendant {
   const HealthBoard& board_;
   Peers peers_;
   std::map<std::string, bool> wanted_;  // It has an entry for each task.
+  std::map<std::string, Time> vouched_at_;
   std::optional<Time> read_at_;         // When the last reading of the record began that succeeded.
   Time lapse_seen_at_ = Time::min();
   Signal record_wanted_{env_};

@@ -120,8 +120,9 @@ void an_idle_connection_outlives_a_restore(Stage& stage) {
 }
 
 // A keeper on the home's machine goes back with it, clocks and connection too, and so goes on stamping it. One
-// that stands still from the snapshot to the restore plays that part.
-void a_home_goes_back_with_a_keeper(Stage& stage) {
+// that stands still from the snapshot to the restore plays that part. It reaches nobody else for a while.
+void go_back_with_a_keeper(Stage& stage, Duration apart) {
+  stage.must_reach("server went back");
   KeeperProcess& undone = stage.keeper();
   Machine& restored = stage.add_keeper().machine;
   stage.world.run_for(3s);
@@ -134,23 +135,24 @@ void a_home_goes_back_with_a_keeper(Stage& stage) {
   stage.world.run_for(5s);
   undone.kill();
   snapshot.copy(home.region().data(), snapshot.size());
-  home.machine.set_wall_error(-5000);
-  restored.set_wall_error(-5000);
+  for (Machine* machine : {&home.machine, &restored}) machine->set_wall_error(-5000);
   restored.set_clock_rate(1);
-  // Its other connections have ended, and the network takes a moment to return.
-  stage.network.block(restored, stage.etcd.machine());
+  std::vector others{&stage.etcd.machine()};
   for (ServerProcess& server : stage.servers) {
-    if (&server != &home) stage.network.block(restored, server.machine);
+    if (&server != &home) others.push_back(&server.machine);
   }
+  for (const Machine* other : others) stage.network.block(restored, *other);
   restored.resume();
   try_get(stage, idle, 900ms);
-  stage.check_history();
-  stage.network.unblock(restored, stage.etcd.machine());
-  for (ServerProcess& server : stage.servers) {
-    if (&server != &home) stage.network.unblock(restored, server.machine);
-  }
+  stage.world.run_for(apart);
+  for (const Machine* other : others) stage.network.unblock(restored, *other);
   stage.await_whole();
 }
+
+void a_home_goes_back_with_a_keeper(Stage& stage) { go_back_with_a_keeper(stage, 0s); }
+
+// That is time enough for its count to pass what the witnesses know, if anybody raises it.
+void a_home_goes_back_with_a_keeper_and_stays_apart(Stage& stage) { go_back_with_a_keeper(stage, 20s); }
 
 // The worker has the shard well before the attendant can end the lapse.
 void a_keeper_returns_to_a_restored_home_and_could_fold(Stage& stage) {
@@ -398,6 +400,10 @@ std::vector<Story> lapse_stories() {
       {"AnHeirGoesBackAndTheHomeDies", an_heir_goes_back_and_the_home_dies, kThreeCopies, {}},
       {"AnIdleConnectionOutlivesARestore", an_idle_connection_outlives_a_restore, {}, {}},
       {"AHomeGoesBackWithAKeeper", a_home_goes_back_with_a_keeper, {}, {"comparison_outlives_watch"}},
+      {"AHomeGoesBackWithAKeeperAndStaysApart",
+       a_home_goes_back_with_a_keeper_and_stays_apart,
+       {.fold_age_ms = 10, .open_chunk_ms = 60},
+       {"raise_without_witnesses"}},
       {"AKeeperReturnsToARestoredHomeAndCouldFold",
        a_keeper_returns_to_a_restored_home_and_could_fold,
        {.fold_age_ms = 10, .open_chunk_ms = 60},
