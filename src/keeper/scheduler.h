@@ -18,7 +18,8 @@
 
 namespace tessera {
 
-// All that it holds can be read again from the servers, and is at the start of each term.
+// All that it holds can be read again from the servers, and is at the start of each term, and whenever
+// the keeper has lost touch with most of them.
 class Scheduler {
  public:
   explicit Scheduler(ShardTerm& owner);

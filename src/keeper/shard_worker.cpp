@@ -61,6 +61,10 @@ class Worker final : public KeeperHost::Running {
     if (!owner_.deposed()) co_await owner_.draft_past_failed_commit();
     View next = co_await owner_.survey([this](uint32_t member) { return scheduler_->may_be_on(member); });
     if (owner_.deposed()) co_return env_.now();
+    if (owner_.servers().take_lost_touch() && !TESSERA_MUTANT(keeper_trusts_its_memory)) {
+      scheduler_.emplace(owner_);
+      co_return env_.now();
+    }
     co_await save_segments(next);
     co_await follow(std::move(next));
     while (owner_.voters_are_due() && co_await owner_.commit(owner_.view())) {

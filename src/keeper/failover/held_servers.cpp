@@ -75,6 +75,13 @@ void HeldServers::settle(const Member& member, uint16_t lapses) {
   if (const auto* found = find(member)) contacts_.at(found->first).settled = lapses;
 }
 
+bool HeldServers::holds_most_voters() const {
+  const auto is_held = [this](uint32_t id) {
+    return view_.member(id) != nullptr && link_to(*view_.member(id)) != nullptr;
+  };
+  return Tally(view_.voters, is_held).is_quorum();
+}
+
 bool HeldServers::is_replaced(const Member& member) const {
   const auto contact = contacts_.find(member.address);
   return contact != contacts_.end() && contact->second.held() && !contact->second.holds(member);
@@ -394,6 +401,10 @@ Task<> HeldServers::vet() {
   ProgressCheck check = check_of_all(true);
   co_await check.compare();
   co_await check.start_new_lives(env_);
+  const auto is_held = [this](const Copy& copy) {
+    return view_.member(copy.member) != nullptr && link_to(*view_.member(copy.member)) != nullptr;
+  };
+  const bool kept_touch = holds_most_voters() || std::ranges::all_of(view_.copies, is_held);
   for (const ProgressCheck::Server& server : check.servers()) {
     Contact& contact = *contact_on(*server.link);
     if (server.finding != ProgressCheck::Finding::kCurrent) {
@@ -401,6 +412,7 @@ Task<> HeldServers::vet() {
       continue;
     }
     takeovers_ += contact.vetted && contact.progress.life == server.progress.life ? 0 : 1;
+    lost_touch_ = lost_touch_ || (!contact.vetted && !kept_touch);
     contact.progress = server.progress;
     contact.vetted = true;
     contact.down = false;
@@ -433,15 +445,12 @@ Task<> HeldServers::keep_raising_progress() {
     }
     // A member that is out of reach may be the only witness against another, which must not catch up
     // meanwhile. But without etcd the view cannot drop one that stays away, and folding goes on.
-    const auto is_held = [&](uint32_t id) {
-      return view_.member(id) != nullptr && link_to(*view_.member(id)) != nullptr;
-    };
     const auto is_awaited = [&](const Member& member) {
       const auto contact = contacts_.find(member.address);
       const bool would_be_dropped = contact != contacts_.end() &&
                                     (contact->second.down || is_replaced(member)) &&
-                                    Tally(view_.voters, is_held).is_quorum();
-      return member.up && !is_held(member.id) && !would_be_dropped;
+                                    holds_most_voters();
+      return member.up && link_to(member) == nullptr && !would_be_dropped;
     };
     if (std::ranges::none_of(view_.members, is_awaited) && !deposed_)
       co_await check.advance(members_to_witness(view_));

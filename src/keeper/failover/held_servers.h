@@ -52,6 +52,9 @@ class HeldServers {
   void settle(const Member& member, uint16_t lapses);
   // What its stamp says. Empty unless it is held, and this keeper has lately found that it has not gone back.
   std::optional<uint16_t> lapses(const Member& member) const;
+  // Whether a server was taken over since the last call, while most voters and a copy had no connection from
+  // before. A keeper that is restored from a snapshot finds just that, and remembers a shard that it has since changed.
+  bool take_lost_touch() { return std::exchange(lost_touch_, false); }
   OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
   Peers& peers() { return peers_; }
 
@@ -81,6 +84,7 @@ class HeldServers {
 
   const Contacts::value_type* find(const Member& member) const;
   std::optional<uint16_t> lapses(const Contacts::value_type& entry) const;
+  bool holds_most_voters() const;
   bool needs_sweep(const std::string& address) const;
   bool can_fail_over_from(const std::string& address, const Spec& spec) const;
   bool shuns(const std::string& address, const Spec& spec);
@@ -114,6 +118,7 @@ class HeldServers {
 
   uint64_t inherited_revision_ = 0;
   bool deposed_ = false;
+  bool lost_touch_ = false;
   bool was_full_ = false;
   uint64_t takeovers_ = 0;
   std::shared_ptr<const ClusterHealth> surveyed_;

@@ -201,6 +201,46 @@ void a_home_goes_back_into_the_last_fold(Stage& stage) {
   stage.await_whole();
 }
 
+// A keeper goes back to before it folded, and nobody has taken its shard. A second keeper does that folding
+// while the first stands still, and the traces of its term are then wiped out.
+template <bool kWithTheHome>
+void a_keeper_goes_back(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  KeeperProcess& restored = stage.keeper();
+  const Etcd::Disk disk = stage.etcd.disk();
+  const Snapshots snapshots = snapshots_of_all(stage);
+  const Epoch epoch = stage.view().epoch;
+  restored.machine.pause();
+  restored.machine.set_clock_rate(1e-3);
+  KeeperProcess& undone = stage.add_keeper();
+  ClientProcess& writer = stage.client();
+  for (int key = 0; key < 24; ++key) stage.put(writer, fmt::format("later{}", key), std::string(200, 'n'));
+  writer.leave();
+  stage.until_folded();
+  stage.world.run_for(2s);
+  undone.kill();
+  stage.world.run_for(10ms);
+  expect(stage.view().epoch == epoch, "only the term has changed");
+  stage.etcd.restore(disk);
+  stage.etcd.restart_leases();
+  const Directory directory(stage.view().geometry());
+  for (const auto& [server, snapshot] : snapshots) {
+    const auto put_back = [&](RegionOffset from, RegionOffset to) {
+      snapshot.copy(server->region().data() + from, to - from, from);
+    };
+    put_back(Directory::signs(ShardId{0}), Directory::signs(ShardId{1}));
+    put_back(directory.promise(ShardId{0}), directory.promise(ShardId{1}));
+  }
+  if (kWithTheHome) stage.home().go_back(snapshots.at(&stage.home()));
+  stage.network.reset_connections(restored.machine);
+  restored.machine.set_clock_rate(1);
+  restored.machine.resume();
+  stage.put_some();
+  stage.until_folded();
+  stage.await_whole();
+}
+
 // ---- Clients without a keeper ----
 
 void all_pause_while_no_keeper_runs(Stage& stage) {
@@ -404,6 +444,8 @@ std::vector<Story> lapse_stories() {
        a_home_goes_back_with_a_keeper_and_stays_apart,
        {.fold_age_ms = 10, .open_chunk_ms = 60},
        {"raise_without_witnesses"}},
+      {"AKeeperGoesBack", a_keeper_goes_back<false>, {.fold_age_ms = 10, .slots = 256}, {"keeper_trusts_its_memory"}},
+      {"AKeeperGoesBackWithTheHome", a_keeper_goes_back<true>, {.fold_age_ms = 10, .slots = 256}, {}},
       {"AKeeperReturnsToARestoredHomeAndCouldFold",
        a_keeper_returns_to_a_restored_home_and_could_fold,
        {.fold_age_ms = 10, .open_chunk_ms = 60},
