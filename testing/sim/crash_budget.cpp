@@ -1,7 +1,5 @@
 #include "sim/crash_budget.h"
 
-#include <set>
-
 #include "admin/ok_to_stop.h"
 #include "format/vote_only.h"
 
@@ -23,7 +21,11 @@ std::vector<ShardId> CrashBudget::shards_hurt_by(const std::vector<ServerProcess
 
 std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
   if (!server.running()) return {};
-  const auto by_rack = [&](ShardId shard) { return !debts_[shard].crowded; };
+  const auto by_rack = [&](ShardId shard) {
+    const Debt& debt = debts_[shard];
+    const size_t others = debt.hurt_racks.size() - debt.hurt_racks.count(server.domain());
+    return !debt.crowded && (!debt.short_of_votes || others < most_);
+  };
   std::vector<ServerProcess*> victims;
   for (ServerProcess& other : cluster_.servers) {
     if (other.running() && other.domain() == server.domain()) victims.push_back(&other);
@@ -45,6 +47,7 @@ std::vector<ServerProcess*> CrashBudget::spend(ServerProcess& server) {
     victims = {&server};
   if (std::ranges::any_of(charges(), spent)) return {};
   for (uint32_t* crashes : charges()) ++*crashes;
+  for (const ShardId shard : shards_hurt_by(victims)) debts_[shard].hurt_racks.insert(server.domain());
   ++changes_;
   ++crashes_;
   return victims;
@@ -83,7 +86,13 @@ void CrashBudget::note(const View& view) {
   if (domains.size() >= geometry.columns() && voting_domains.size() >= geometry.least_votes()) return;
   ++changes_;
   Debt& debt = debts_[view.shard];
-  debt.crowded = true;
+  debt.crowded = debt.crowded || domains.size() < geometry.columns();
+  debt.short_of_votes = true;
+  for (const ServerSpec& server : view.spec.servers) {
+    const Member* member = view.member_at(server.address);
+    if (server.group == view.spec.shard_groups[view.shard] && (member == nullptr || !member->up))
+      debt.hurt_racks.insert(server.rack.empty() ? server.address : server.rack);
+  }
   // It writes nothing with fewer than two.
   debt.least = std::max(debt.least, geometry.m + 1 - std::clamp(servers, 2U, geometry.m + 1));
 }

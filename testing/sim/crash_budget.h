@@ -2,8 +2,11 @@
 //
 // That is m in each group from the moment it is whole, however many servers are paused or cut off meanwhile.
 // There are two limits. A shard that had only n servers up wrote to no more than n, and so survives n - 1.
-// A rack counts as one crash only if k + m racks were always up.
+// A rack counts as one crash only if k + m racks were always up. Once fewer than 2m + 1 have voted, it
+// must also be among the first m to have a server crashed or dropped.
 #pragma once
+
+#include <set>
 
 #include "sim/cluster.h"
 
@@ -28,6 +31,8 @@ class CrashBudget {
     std::map<uint32_t, uint32_t> crashes;  // By group.
     uint32_t least = 0;                    // What counts as spent in every group.
     bool crowded = false;
+    bool short_of_votes = false;
+    std::set<std::string> hurt_racks;
   };
 
   std::vector<ShardId> shards_hurt_by(const std::vector<ServerProcess*>& victims) const;

@@ -691,6 +691,17 @@ void an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m(Stage& stage) {
   expect_no_second_history(stage);
 }
 
+// The other half and the voter are a quorum, so only what the voter has heard stands in their way.
+void the_voter_changes_sides_and_etcd_goes_back(Stage& stage) {
+  auto [backup, left_behind] = let_half_go_on(stage);
+  left_behind.push_back(&stage.voter());
+  stage.replace_keeper();
+  confine(stage, stage.keeper(), left_behind);
+  stage.etcd.restore(backup);
+  stage.await("the keeper asks for a recovery", [&] { return stage.keeper().advises_recovery; });
+  expect_no_second_history(stage);
+}
+
 // A group of 0.3 has no voter. `etcd_votes` puts its view as a keeper of that release leaves it.
 void do_without_the_voter(Stage& stage, bool etcd_votes) {
   stage.voter().kill();
@@ -1009,6 +1020,7 @@ std::vector<Story> etcd_stories() {
        an_old_copy_of_etcd_meets_the_other_half_of_a_group_of_2m,
        {.m = 2, .servers = 4},
        {}},
+      {"TheVoterChangesSidesAndEtcdGoesBack", the_voter_changes_sides_and_etcd_goes_back, {.m = 2, .servers = 4}, {}},
       {"EtcdGoesBackWhileAGroupWithoutItsVoterIsSplit",
        etcd_goes_back_while_a_group_without_its_voter_is_split,
        {.m = 2, .servers = 4},
