@@ -84,7 +84,9 @@ bool HeldServers::holds_most_voters() const {
 
 bool HeldServers::is_replaced(const Member& member) const {
   const auto contact = contacts_.find(member.address);
-  return contact != contacts_.end() && contact->second.held() && !contact->second.holds(member);
+  const auto leads_to_it = [&](const auto& entry) { return entry.second.refused == member.incarnation; };
+  return contact != contacts_.end() && contact->second.held() && !contact->second.holds(member) &&
+         (contact->second.incarnation == member.incarnation || std::ranges::none_of(contacts_, leads_to_it));
 }
 
 Signal::Wait HeldServers::await_disturbance() {
@@ -183,9 +185,11 @@ Task<> HeldServers::dial(std::string address) {
   if (surveyed_->dead.contains(address) || shuns(address, surveyed_->spec)) {
     peer.hang_up();
     contact.down = true;
+    contact.refused = 0;
     co_return;
   }
   if (contact.connected() || env_.now() < contact.retry_at) co_return;
+  contact.refused = 0;
   const std::shared_ptr<Link> link = peer.shared_link();
   Round opening;
   opening.ping(*link);
@@ -221,7 +225,7 @@ void HeldServers::note_failure(const std::string& address, const Link& link) {
 void HeldServers::refuse(const std::string& address, const std::string& why) {
   complain_(address + " counts as down, because it leads to " + why);
   Contact& contact = contacts_.at(address);
-  contact.dialed = nullptr;
+  contact.refused = std::exchange(contact.dialed, nullptr)->welcome().incarnation;
   contact.down = true;
   contact.retry_at = env_.now() + kBetweenRechecks;
   peers_.at(address).hang_up();
@@ -273,11 +277,7 @@ Task<> HeldServers::recheck_address(std::string address) {
   const std::shared_ptr<Link> fresh = peer->shared_link();
   Round round;
   round.ping(*fresh);
-  if (!co_await round && fresh->fault() == Link::Fault::kRestarted) {
-    held->close();
-    // The next survey must find that server at its other address, or it would count as restarted.
-    for (auto& [other, contact] : contacts_) contact.retry_at = {};
-  }
+  if (!co_await round && fresh->fault() == Link::Fault::kRestarted) held->close();
   peer->hang_up();
 }
 

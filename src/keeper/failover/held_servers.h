@@ -43,7 +43,7 @@ class HeldServers {
 
   // The connection that the owner word names, or null unless this member is held.
   Link* link_to(const Member& member) const;
-  // Whether the member's address now leads to another server.
+  // Whether the member's address now leads to another server, and it was not last seen at another address.
   bool is_replaced(const Member& member) const;
   // For a member that is held, which of its two places for a view holds the last one that was sent there.
   uint16_t& side(const Member& member) { return contacts_.at(find(member)->first).side; }
@@ -64,6 +64,7 @@ class HeldServers {
     std::shared_ptr<Link> link;    // Named in the owner word.
     bool vetted = false;           // That link's server has been compared with the others.
     uint64_t incarnation = 0;      // Of the server that `progress` belongs to.
+    uint64_t refused = 0;  // The incarnation that was last found here, if it could not be used.
     ProgressWord progress;
     uint64_t joined_at_ms = 0;
     uint16_t side = 0;

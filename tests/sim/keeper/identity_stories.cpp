@@ -829,7 +829,39 @@ void an_idle_client_outlives_every_server(Stage& stage) {
   expect(answer.status == TESSERA_OK, "the client finds the new servers in its configuration");
 }
 
+// For a moment the server seems to have been replaced, and with the home it is most of the voters.
+template <bool kIsSeenThereFirst>
+void a_server_returns_to_its_address_as_the_home_restarts(Stage& stage) {
+  stage.put_some();
+  ServerProcess& dead = *stage.bystanders().front();
+  ServerProcess& mover = *stage.bystanders().back();
+  dead.kill();
+  stage.network.redirect(dead.role.address, &mover.machine);
+  stage.network.redirect(mover.role.address, &dead.machine);
+  stage.network.reset_connections(mover.machine);
+  stage.world.run_for(3s);
+  stage.await_whole();
+  ServerProcess& nowhere = stage.add_server({});
+  nowhere.kill();
+  stage.network.redirect(mover.role.address, kIsSeenThereFirst ? nullptr : &nowhere.machine);
+  if (kIsSeenThereFirst) stage.until_probe("two addresses lead to one server");
+  stage.world.run_for(20ms);
+  dead.start();
+  stage.network.redirect(dead.role.address, nullptr);
+  stage.network.reset_connections(mover.machine);
+  ServerProcess& home = stage.home();
+  home.kill();
+  home.start();
+  if (!kIsSeenThereFirst) stage.world.run_for(1s);
+  stage.network.redirect(mover.role.address, nullptr);
+  stage.until_failover();
+}
+
 }  // namespace
+
+Story open_identity_story() {
+  return {"AServerMovesUnseenAsTheHomeRestarts", a_server_returns_to_its_address_as_the_home_restarts<false>, {.servers = 4}, {}};
+}
 
 std::vector<Story> identity_stories() {
   constexpr Stage::Cast kTwoInARack{.fold_age_ms = 10, .racks = "aabcd"};
@@ -866,6 +898,7 @@ std::vector<Story> identity_stories() {
        {.servers = 3},
        {"no_wait_for_a_keeper"}},
       {"AGivenUpGroupReturnsToAnIdleClient", a_given_up_group_returns_to_an_idle_client, {.servers = 3}, {}},
+      {"AServerReturnsToItsAddressAsTheHomeRestarts", a_server_returns_to_its_address_as_the_home_restarts<true>, {.servers = 4}, {}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {}},
       {"ABusyClientIsCutOffWithServersThatAreGivenUp",
        a_busy_client_is_cut_off_with_servers_that_are_given_up,
