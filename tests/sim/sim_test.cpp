@@ -75,7 +75,8 @@ TEST(OpenBugs, AHomeGoesBackIntoTheLastFold) {
 // The README's `moved-server-counts-as-gone`.
 TEST(OpenBugs, AServerMovesUnseenAsTheHomeRestarts) {
   const std::optional<Violation> failure = play(open_identity_story(), 1);
-  EXPECT_THAT(failure.value_or(Violation("it passes")).what(), testing::HasSubstr("until a failover has ended"));
+  EXPECT_THAT(failure.value_or(Violation("it passes")).what(),
+              testing::HasSubstr("until a failover has ended"));
 }
 
 class Stories : public testing::TestWithParam<size_t> {};

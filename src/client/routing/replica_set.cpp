@@ -106,7 +106,8 @@ void ReplicaSet::accept(const ProgressCheck& check, Moment began) {
 }
 
 void ReplicaSet::compare(Moment begin) {
-  if (!comparing_ && !covers(compared(), begin, kViewLease)) cluster_.spawn(run_comparison(shared_from_this()));
+  if (!comparing_ && !covers(compared(), begin, kViewLease))
+    cluster_.spawn(run_comparison(shared_from_this()));
 }
 
 Task<> ReplicaSet::run_comparison(std::shared_ptr<ReplicaSet> self) {

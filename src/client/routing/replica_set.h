@@ -33,8 +33,8 @@ class ReplicaSet : public std::enable_shared_from_this<ReplicaSet> {
 
   // Whether a comparison has passed, and none of its connections has failed since.
   bool is_vetted() const;
-  // The latest moment as of which that comparison holds. It does while the servers stay in view. A stamp cannot
-  // replace it, because a keeper that goes back with a server goes on stamping it.
+  // The latest moment as of which that comparison holds. It does while the servers stay in view. A stamp
+  // cannot replace it, because a keeper that goes back with a server goes on stamping it.
   Moment compared() const;
   // The latest moment as of which all the servers' stamps allow that use.
   Moment stamped(Use use) const;

@@ -447,9 +447,8 @@ Task<> HeldServers::keep_raising_progress() {
     // meanwhile. But without etcd the view cannot drop one that stays away, and folding goes on.
     const auto is_awaited = [&](const Member& member) {
       const auto contact = contacts_.find(member.address);
-      const bool would_be_dropped = contact != contacts_.end() &&
-                                    (contact->second.down || is_replaced(member)) &&
-                                    holds_most_voters();
+      const bool would_be_dropped =
+          contact != contacts_.end() && (contact->second.down || is_replaced(member)) && holds_most_voters();
       return member.up && link_to(member) == nullptr && !would_be_dropped;
     };
     if (std::ranges::none_of(view_.members, is_awaited) && !deposed_)

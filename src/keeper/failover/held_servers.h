@@ -53,7 +53,8 @@ class HeldServers {
   // What its stamp says. Empty unless it is held, and this keeper has lately found that it has not gone back.
   std::optional<uint16_t> lapses(const Member& member) const;
   // Whether a server was taken over since the last call, while most voters and a copy had no connection from
-  // before. A keeper that is restored from a snapshot finds just that, and remembers a shard that it has since changed.
+  // before. A keeper that is restored from a snapshot finds just that, and remembers a shard that it has
+  // since changed.
   bool take_lost_touch() { return std::exchange(lost_touch_, false); }
   OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
   Peers& peers() { return peers_; }
@@ -64,7 +65,7 @@ class HeldServers {
     std::shared_ptr<Link> link;    // Named in the owner word.
     bool vetted = false;           // That link's server has been compared with the others.
     uint64_t incarnation = 0;      // Of the server that `progress` belongs to.
-    uint64_t refused = 0;  // The incarnation that was last found here, if it could not be used.
+    uint64_t refused = 0;          // The incarnation that was last found here, if it could not be used.
     ProgressWord progress;
     uint64_t joined_at_ms = 0;
     uint16_t side = 0;

@@ -136,15 +136,17 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   stamping.cas(*link, directory.stamp(), reading.stamp, stamp, found[0]);
   // Clients write for as long as there are stamps, so the count must rise even if no worker is left to do it.
   // One that has risen shows that a worker has compared the server with its witnesses.
-  if (stands_still && known.seen_rising && sees_witnesses_of(address) && !TESSERA_MUTANT(only_workers_raise)) {
+  if (stands_still && known.seen_rising && sees_witnesses_of(address) &&
+      !TESSERA_MUTANT(only_workers_raise)) {
     known.progress.count = progress.count + 1U;
     stamping.cas(*link, kProgressAt, stored_progress, with_word_check(as_word(known.progress)), found[1]);
   }
   if (co_await stamping && found[0] == reading.stamp) vouch(lapses);
 }
 
-// A keeper may have gone back together with the server, and must not help it to catch up with its witnesses. So
-// it needs more of the group's racks in view than may be lost. To get them back in view it reads the record.
+// A keeper may have gone back together with the server, and must not help it to catch up with its witnesses.
+// So it needs more of the group's racks in view than may be lost. To get them back in view it reads the
+// record.
 bool Attendant::sees_witnesses_of(const std::string& address) const {
   const auto health = board_.read();
   const ServerSpec* subject = health ? health->spec.find(address) : nullptr;

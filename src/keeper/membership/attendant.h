@@ -55,7 +55,7 @@ class Attendant {
   Peers peers_;
   std::map<std::string, bool> wanted_;  // It has an entry for each task.
   std::map<std::string, Time> vouched_at_;
-  std::optional<Time> read_at_;         // When the last reading of the record began that succeeded.
+  std::optional<Time> read_at_;  // When the last reading of the record began that succeeded.
   Time lapse_seen_at_ = Time::min();
   Signal record_wanted_{env_};
   bool read_has_failed_ = false;

@@ -860,7 +860,10 @@ void a_server_returns_to_its_address_as_the_home_restarts(Stage& stage) {
 }  // namespace
 
 Story open_identity_story() {
-  return {"AServerMovesUnseenAsTheHomeRestarts", a_server_returns_to_its_address_as_the_home_restarts<false>, {.servers = 4}, {}};
+  return {"AServerMovesUnseenAsTheHomeRestarts",
+          a_server_returns_to_its_address_as_the_home_restarts<false>,
+          {.servers = 4},
+          {}};
 }
 
 std::vector<Story> identity_stories() {
@@ -898,7 +901,10 @@ std::vector<Story> identity_stories() {
        {.servers = 3},
        {"no_wait_for_a_keeper"}},
       {"AGivenUpGroupReturnsToAnIdleClient", a_given_up_group_returns_to_an_idle_client, {.servers = 3}, {}},
-      {"AServerReturnsToItsAddressAsTheHomeRestarts", a_server_returns_to_its_address_as_the_home_restarts<true>, {.servers = 4}, {}},
+      {"AServerReturnsToItsAddressAsTheHomeRestarts",
+       a_server_returns_to_its_address_as_the_home_restarts<true>,
+       {.servers = 4},
+       {}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {}},
       {"ABusyClientIsCutOffWithServersThatAreGivenUp",
        a_busy_client_is_cut_off_with_servers_that_are_given_up,

@@ -119,8 +119,8 @@ void an_idle_connection_outlives_a_restore(Stage& stage) {
   expect_the_write_to_survive(stage);
 }
 
-// A keeper on the home's machine goes back with it, clocks and connection too, and so goes on stamping it. One
-// that stands still from the snapshot to the restore plays that part. It reaches nobody else for a while.
+// A keeper on the home's machine goes back with it, clocks and connection too, and so goes on stamping it.
+// One that stands still from the snapshot to the restore plays that part. It reaches nobody else for a while.
 void go_back_with_a_keeper(Stage& stage, Duration apart) {
   stage.must_reach("server went back");
   KeeperProcess& undone = stage.keeper();
@@ -444,7 +444,10 @@ std::vector<Story> lapse_stories() {
        a_home_goes_back_with_a_keeper_and_stays_apart,
        {.fold_age_ms = 10, .open_chunk_ms = 60},
        {"raise_without_witnesses"}},
-      {"AKeeperGoesBack", a_keeper_goes_back<false>, {.fold_age_ms = 10, .slots = 256}, {"keeper_trusts_its_memory"}},
+      {"AKeeperGoesBack",
+       a_keeper_goes_back<false>,
+       {.fold_age_ms = 10, .slots = 256},
+       {"keeper_trusts_its_memory"}},
       {"AKeeperGoesBackWithTheHome", a_keeper_goes_back<true>, {.fold_age_ms = 10, .slots = 256}, {}},
       {"AKeeperReturnsToARestoredHomeAndCouldFold",
        a_keeper_returns_to_a_restored_home_and_could_fold,
