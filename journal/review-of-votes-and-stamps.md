@@ -15,6 +15,8 @@ Each failed in 10 of 10 seeds before its fix. None was tried with real processes
 | `AKeeperGoesBack`, and `WithTheHome` | The keeper took its servers over again in the same term, and overwrote stripes by its old segment table. Nothing in the stamps brought this in, so older releases probably have it too. | A worker that has lost a copy and most voters reads the shard afresh. |
 | `AServerReturnsToItsAddressAsTheHomeRestarts` | A server that had changed its address counted as restarted. With one real crash that was most of the voters, and the view stayed unproven. etcd's runs used to vouch for it. | A member that was last seen at another address is only missing. |
 
+Seeds 20414 and 20614 of that day gave old values too. A client took a stamp that had risen for a keeper's visit, although it came from a later snapshot than the client had last seen. One had a slow clock, and the other met two restores. A rise now counts only on one connection.
+
 The step for a silent copy was `tessera drain`, which is refused in a group with no spare. The stories had edited the spec directly. It is now `accept-loss --switched-off`.
 
 **Options for the restored keeper.** A counter in the owner word would show the restore for certain, but needs a new format. A new term needs etcd, and a pause of all servers must pass without it. Reading afresh needs neither, and costs a resize that is under way.

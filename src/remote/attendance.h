@@ -41,8 +41,12 @@ class Attendance {
   };
 
   Belief judge(const Reading& reading, Time now);
-  // Call this before a reading that was made on another connection. A restore ends a busy one.
-  void lose_sight() { believed_as_of_.reset(); }
+  // Call this before a reading that was made on another connection. A restore ends a busy one, and can bring
+  // back a later stamp than this reader last saw, so that is no sign of a keeper.
+  void lose_sight() {
+    believed_as_of_.reset();
+    last_sent_.reset();
+  }
 
  private:
   // How far a stamp is behind the two clocks. Both count, since a restore can put the server's clock back.

@@ -58,6 +58,13 @@ TEST(Attendance, GoesOnWatchingUntilItLooksAwayOrItsConnectionChanges) {
   }
 }
 
+TEST(Attendance, TakesTheStampOfALaterSnapshotForNoKeepersVisit) {
+  Reader reader;
+  EXPECT_EQ(reader.read(9000, 1000), Belief::kNone);
+  reader.attendance.lose_sight();
+  EXPECT_EQ(reader.read(9100, 5000), Belief::kNone);
+}
+
 TEST(Attendance, DoesNotCountTheTimeForWhichItWasIdleAsAWait) {
   Reader reader;
   EXPECT_EQ(reader.read(100, 0), Belief::kAsOfThis);
