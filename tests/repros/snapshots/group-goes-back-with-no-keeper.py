@@ -17,6 +17,9 @@ from lib.snapshot import Snapshot, end_connections, freeze
 isolate()
 with ByHand(servers=3, code="2+1", memory="1GiB", shards=1) as cluster:
     cluster.run("put", "gold", 100).check_returncode()
+    # All are of one instant, or a later one would be a witness against an earlier.
+    for server in cluster.servers:
+        freeze(cluster.pids[server])
     snapshots = [Snapshot(cluster.pids[server]) for server in cluster.servers]
     cluster.run("put", "gold", 40).check_returncode()
     time.sleep(3)
