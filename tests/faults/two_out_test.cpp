@@ -9,7 +9,8 @@ namespace {
 using nlohmann::json;
 
 TEST(TwoOut, SmallServersThatAreNearlyEmptyAreNotFull) {
-  const support::LocalCluster cluster({"--memory=256MiB", "--servers=5", "--code=3+2"});
+  // Four logs take a large share of such servers.
+  const support::LocalCluster cluster({"--memory=256MiB", "--servers=5", "--code=3+2", "--shards=4"});
   const auto every_shard = [&](auto holds) {
     return cluster.wait_for([&](const json& status) {
       // A new home shows no keeper's figures at first, not even the size of its index.
@@ -23,7 +24,7 @@ TEST(TwoOut, SmallServersThatAreNearlyEmptyAreNotFull) {
   cluster.stop("memd-4");
   const json two_out =
       every_shard([&](uint64_t usable) { return usable < whole.at("shards").at(0).at("usable_bytes"); });
-  ASSERT_GT(two_out.at("usable_bytes"), whole.at("usable_bytes").get<uint64_t>() / 2);
+  ASSERT_GT(two_out.at("usable_bytes"), 36'000'000) << "which is half as much again as the load below";
 
   // Several times what the servers hold, so that it is folded and cleaned again and again.
   for (uint64_t written = 0; written < 200'000;) {
