@@ -147,9 +147,10 @@ Cause Planner::attempt(Submission& request) {
   State next;
   const Cause verdict = evaluate(request, next);
   const bool was_declined = request.has_id && remembered(declined(request.id)) != nullptr;
-  if (next.declined && request.has_id && !was_declined) return decline(request);
+  if (next.declined && request.has_id && !was_declined && !TESSERA_MUTANT(decline_is_not_stored))
+    return decline(request);
   if (verdict.status != TESSERA_OK) return verdict;
-  if (was_declined) return kDeclined;
+  if (was_declined && !TESSERA_MUTANT(declined_id_applies)) return kDeclined;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
   replace(std::move(next));
   last_writer_ = &request;

@@ -216,6 +216,47 @@ void everything_stops_at_any_step(Stage& stage) {
   for (const Stage::Pending& each : pending) stage.finish(each);
 }
 
+// The function declines while the player cannot pay, and writes once he can.
+Request sale(tessera_action action, std::string key) {
+  return {.op = TESSERA_UPDATE, .key = std::move(key), .value = "sold", .id = "order", .action = action};
+}
+
+// The checker knows no declined ids. To it one attempt kept the value, and the other was never applied.
+void explain_declines_to_the_checker(Stage& stage, const std::string& key) {
+  for (checker::Operation& each : stage.ledger.history[key]) {
+    if (each.action == TESSERA_DECLINE) each.action = TESSERA_KEEP;
+    if (each.action == TESSERA_WRITE && each.status == TESSERA_CONFLICT) each.status = TESSERA_UNAVAILABLE;
+  }
+}
+
+// Ann's attempt is held up, so Bo makes it again, and tells the player that it was declined. The key either
+// has a value or is absent, and what it remembers must outlast a failover and a plain put.
+void a_late_attempt_meets_its_declined_id(Stage& stage) {
+  ClientProcess& ann = stage.client("ann", 1h);
+  ClientProcess& bo = stage.client();
+  const tessera_version before = stage.put(bo, "wallet", "poor").version;
+  const std::array<std::string, 2> keys{"wallet", "no wallet"};
+  for (const ServerProcess& server : stage.servers) stage.hold(ann, server);
+  std::vector<Stage::Pending> late;
+  for (const std::string& key : keys) {
+    late.push_back(stage.start(ann, sale(TESSERA_WRITE, key)));
+    expect(call(stage, bo, sale(TESSERA_DECLINE, key)).status == TESSERA_CONFLICT, "the sale is declined");
+  }
+  stage.home().kill();
+  stage.until_failover();
+  expect(stage.get(bo, keys[0]).version.number == before.number &&
+             stage.get(bo, keys[1]).status == TESSERA_ABSENT,
+         "users see no change");
+  for (const std::string& key : keys) stage.put(bo, key, "rich");
+  for (const ServerProcess& server : stage.servers) stage.release(ann, server);
+  for (const Stage::Pending& attempt : late)
+    expect(stage.finish(attempt).status == TESSERA_CONFLICT, "the answer that it was declined stands");
+  for (const std::string& key : keys) {
+    stage.expect_value(key, "rich");
+    explain_declines_to_the_checker(stage, key);
+  }
+}
+
 }  // namespace
 
 std::vector<Story> request_id_stories() {
@@ -238,6 +279,10 @@ std::vector<Story> request_id_stories() {
       {"ALateReplayIsHidden", a_late_replay_is_hidden, {}},
       {"AHiddenWriteOutlastsItsId", a_hidden_write_outlasts_its_id, {}, {"trust_old_ids"}},
       {"EverythingStopsAtAnyStep", everything_stops_at_any_step, {}, {"trust_old_ids"}},
+      {"ALateAttemptMeetsItsDeclinedId",
+       a_late_attempt_meets_its_declined_id,
+       {},
+       {"decline_is_not_stored", "declined_id_applies"}},
   };
 }
 
