@@ -29,16 +29,17 @@ Task<Fetch> look_again(Shard& shard, const Route& route, SlotAt seen) {
   HomeRound round(shard, route);
   if (!in_log(geometry, seen.slot.address())) {
     const uint32_t id = segment_place(geometry, seen.slot.address()).id;
-    const bool just_one = shard.segment(id) != nullptr || shard.cluster().batching();
+    const bool just_one = shard.known_segments().find(id) != nullptr || shard.cluster().batching();
     entries.resize(just_one ? 1 : std::min(kEntriesAtOnce, geometry.max_segments));
     const auto first = static_cast<uint32_t>(id - (id % entries.size()));
-    for (uint32_t i = 0; i < entries.size(); ++i) shard.read_entry(round, route, first + i, entries[i]);
+    for (uint32_t i = 0; i < entries.size(); ++i)
+      shard.known_segments().read_entry(round, route, first + i, entries[i]);
   }
   round.read_slot(seen.index, word);
   if (!co_await round) co_return Fetch::kTrouble;
   for (SegmentEntry& entry : entries) {
     correct_segment_header(entry.data());
-    shard.remember(entry);
+    shard.known_segments().remember(entry);
   }
   co_return route.loaded(word).with_claims(0) == seen.slot.with_claims(0) ? Fetch::kFound : Fetch::kChanged;
 }
@@ -65,9 +66,9 @@ Task<Search> search(Shard& shard, const Route& route, SlotAt seen, bool thorough
   }
 
   const SegmentPlace place = segment_place(geometry, seen.slot.address());
-  if (shard.segment(place.id) == nullptr) co_return Search::kWrongBytes;
-  const Segment segment = *shard.segment(place.id);
-  shard.refresh_if_degraded(place.id);
+  if (shard.known_segments().find(place.id) == nullptr) co_return Search::kWrongBytes;
+  const Segment segment = *shard.known_segments().find(place.id);
+  shard.known_segments().refresh_if_degraded(place.id);
   if (!co_await shard.segments().read(segment, place.offset, bytes.writable())) co_return Search::kUnreadable;
   if (accept(shard, seen, bytes, Place::kStripe, fetched)) co_return Search::kFound;
   const auto passes = [&] { return accept(shard, seen, bytes, Place::kStripe, fetched); };
@@ -79,9 +80,9 @@ Task<Search> search(Shard& shard, const Route& route, SlotAt seen, bool thorough
   co_return Search::kFound;
 }
 
-bool too_many_lost(const Shard& shard, Slot slot) {
+bool too_many_lost(Shard& shard, Slot slot) {
   if (in_log(shard.geometry(), slot.address()) || shard.view_is_behind()) return false;
-  const Segment* segment = shard.segment(segment_place(shard.geometry(), slot.address()).id);
+  const Segment* segment = shard.known_segments().find(segment_place(shard.geometry(), slot.address()).id);
   return segment != nullptr && !shard.view().can_decode(*segment);
 }
 
@@ -177,7 +178,7 @@ Spot spot_of_whole(Shard& shard, const Route& route, Slot slot) {
                                  if (part == length) spot = {&route.home().peer->link(), at, spot.length};
                                });
   } else if (const SegmentPlace place = segment_place(geometry, slot.address());
-             const Segment* segment = shard.segment(place.id)) {
+             const Segment* segment = shard.known_segments().find(place.id)) {
     for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
       const Column& column = segment->columns[piece.column];
       if (piece.length == length)
@@ -198,7 +199,7 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
     return true;
   }
   const SegmentPlace place = segment_place(geometry, slot.address());
-  const Segment* segment = shard.segment(place.id);
+  const Segment* segment = shard.known_segments().find(place.id);
   if (segment == nullptr || !shard.segments().start(round, *segment, place.offset, bytes_.writable()))
     bytes_ = {};
   return static_cast<bool>(bytes_);

@@ -47,7 +47,7 @@ Task<bool> view_is_current(Shard& shard) {
 }  // namespace
 
 bool record_is_gone(Shard& shard, Slot slot) {
-  const Segment& segment = *shard.segment(segment_place(shard.geometry(), slot.address()).id);
+  const Segment& segment = *shard.known_segments().find(segment_place(shard.geometry(), slot.address()).id);
   return !segment.decodable([&](uint32_t id) { return !has_ended(shard, id); });
 }
 

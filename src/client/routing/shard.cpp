@@ -7,8 +7,6 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kBetweenRefreshes = 500ms;
-constexpr Duration kBetweenReadsAhead = 10ms;
 constexpr Duration kHopelessWait = 250ms;
 constexpr Duration kLongestRetry = 15ms;
 constexpr Duration kBetweenChecks = 20ms;  // While a renewal is under way.
@@ -203,59 +201,6 @@ Task<bool> Shard::confirm(std::shared_ptr<Route> route, Moment begin, Trust trus
 
 void Shard::note_logged(const Route& route, Moment sent) {
   if (sent.order > route.confirmed.order) route.confirmed = sent;
-}
-
-const Segment* Shard::segment(uint32_t id) const {
-  const uint32_t entry = id % geometry_.max_segments;
-  const Known* known = entry < known_.size() ? known_[entry] : nullptr;
-  return known != nullptr && known->segment.id == id ? &known->segment : nullptr;
-}
-
-void Shard::prefetch_segment(Slot slot) const {
-  if (in_log(geometry_, slot.address())) return;
-  const uint32_t entry = segment_place(geometry_, slot.address()).id % geometry_.max_segments;
-  if (entry >= known_.size()) return;
-  const auto* known = reinterpret_cast<const char*>(known_[entry]);
-  for (size_t at = 0; known != nullptr && at < sizeof(Segment); at += 64) __builtin_prefetch(known + at);
-}
-
-void Shard::read_entry(Round& round, const Route& route, uint32_t id, SegmentEntry& entry) const {
-  entry.resize(segment_entry_bytes(geometry_));
-  route.read(round, route.home(), route.layout.segment_entry(id), entry);
-}
-
-void Shard::remember(Bytes entry) {
-  auto segment = entry.empty() ? std::nullopt : decode_segment(geometry_, entry);
-  if (!segment) return;
-  // Ids wrap round at last, and one that is far below the newest is then newer still.
-  if (segment->id > newest_segment_ || newest_segment_ - segment->id > segment_ids(geometry_) / 2)
-    newest_segment_ = segment->id;
-  const uint32_t place = segment->id % geometry_.max_segments;
-  if (place >= known_.size()) known_.resize(place + 1);
-  if (known_[place] == nullptr) known_[place] = &segments_.emplace_back();
-  *known_[place] = {std::move(*segment), cluster_.env().now() + kBetweenRefreshes};
-}
-
-void Shard::refresh_if_degraded(uint32_t id) {
-  Known& known = *known_[id % geometry_.max_segments];
-  const auto up = [&](const Column& column) { return view_.is_up(column.member); };
-  if (!route_ || cluster_.env().now() < known.refresh_at || std::ranges::all_of(known.segment.columns, up))
-    return;
-  known.refresh_at = cluster_.env().now() + kBetweenRefreshes;
-  checks_.spawn(refresh(route_, id, 1));
-}
-
-void Shard::read_next_entries(Time now) {
-  read_ahead_at_ = now + kBetweenReadsAhead;
-  checks_.spawn(refresh(route_, newest_segment_ + 1, 2));
-}
-
-Task<> Shard::refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count) {
-  std::array<SegmentEntry, 2> entries;
-  HomeRound round(*this, *route);
-  for (uint32_t i = 0; i < count; ++i) read_entry(round, *route, first_id + i, entries[i]);
-  if (!co_await round) co_return;
-  for (const SegmentEntry& entry : entries) remember(entry);
 }
 
 Link* Shard::if_up(uint32_t member) {

@@ -1,11 +1,11 @@
 // What a client knows of one shard: its view, whether that view still holds, and where its segments are.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "client/log/log_writer.h"
 #include "client/policy/priorities.h"
+#include "client/read/known_segments.h"
 #include "client/routing/roll_call.h"
 #include "client/routing/route.h"
 #include "format/directory.h"
@@ -15,9 +15,6 @@
 namespace tessera {
 
 class Cluster;
-
-// The bytes of one entry of the segment table.
-using SegmentEntry = std::basic_string<char, std::char_traits<char>, pool::Allocator<char>>;
 
 class Shard final : SegmentReader::Members {
  public:
@@ -68,20 +65,7 @@ class Shard final : SegmentReader::Members {
   // Call it when every standby has shown the epoch behind a record that was sent at `sent`.
   static void note_logged(const Route& route, Moment sent);
 
-  // Null if this client has not seen that segment. An entry may be stale, which a record's checks reveal.
-  const Segment* segment(uint32_t id) const;
-  void prefetch_segment(Slot slot) const;
-  void read_entry(Round& round, const Route& route, uint32_t id, SegmentEntry& entry) const;
-  // Call it only if the home showed the epoch behind the READ.
-  void remember(Bytes entry);
-  // These two read entries in the background. A lost block may have been rebuilt. And ids are used in
-  // order, so a busy client can know a segment before any slot points there.
-  void refresh_if_degraded(uint32_t id);
-  void read_ahead(Time now) {
-    if (now >= read_ahead_at_) read_next_entries(now);
-  }
-
-  // Null too while this client reads around the member, because it lags.
+  // Null if the member is down, and while this client reads around the member, because it lags.
   Link* if_up(uint32_t member) override;
   // Whether the server has no copy of this shard, and parity could stand in for its blocks.
   bool can_do_without(const Peer& server) const;
@@ -91,6 +75,7 @@ class Shard final : SegmentReader::Members {
 
   Cluster& cluster() { return cluster_; }
   const RecordCodec& codec() const { return codec_; }
+  KnownSegments& known_segments() { return known_segments_; }
   SegmentReader& segments() { return reader_; }
   LogWriter& log() { return log_; }
 
@@ -98,7 +83,6 @@ class Shard final : SegmentReader::Members {
   Link* if_lagging(uint32_t member) override;
   Link* if_down(uint32_t member) override;
   Task<> ask_dropped(uint32_t member, std::shared_ptr<Peer> peer);
-  void read_next_entries(Time now);
   bool needs_new_view() const;
   void keep_looking();
   // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
@@ -108,7 +92,6 @@ class Shard final : SegmentReader::Members {
   Duration lease(Trust trust) const { return trust == Trust::kLease ? geometry_.lease_ms * 1ms : 0ms; }
   bool vouches(const Route& route, const Replica& standby);
   bool confirmed_by_polls(const Route& route, Moment begin, Trust trust);
-  Task<> refresh(std::shared_ptr<Route> route, uint32_t first_id, uint32_t count);
 
   Cluster& cluster_;
   Geometry geometry_;
@@ -130,14 +113,7 @@ class Shard final : SegmentReader::Members {
   uint64_t heard_revision_ = 0;
   bool full_ = false;
   Priorities priorities_;
-  struct Known {
-    Segment segment;
-    Time refresh_at;
-  };
-  PooledVector<Known*> known_;  // By entry.
-  std::deque<Known, pool::Allocator<Known>> segments_;
-  uint32_t newest_segment_ = 0;
-  Time read_ahead_at_;
+  KnownSegments known_segments_{*this, geometry_};
   SegmentReader reader_;
   Signal view_changed_;
   Time awaited_until_;
