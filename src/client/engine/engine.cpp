@@ -10,20 +10,19 @@ namespace tessera {
 namespace {
 
 constexpr Duration kWatchInterval = 25ms;
-constexpr size_t kOperationsBetweenLooks = 128;
 
 bool is_older(const Operation& a, const Operation& b) { return a.turn().number < b.turn().number; }
 
 }  // namespace
 
-Engine::Engine(Cluster& cluster, Results& results, AbandonedRecords& abandoned)
+Engine::Engine(Cluster& cluster, Results& results, RequestBudget& budget, AbandonedRecords& abandoned)
     : cluster_(cluster),
       env_(cluster.env()),
       results_(results),
+      budget_(budget),
       abandoned_(abandoned),
       start_timer_(env_, [this] { start_in_phase(); }),
       hold_timer_(env_, [this] { start_fresh(); }),
-      lateness_timer_(env_, [this] { check_lateness(); }),
       watch_timer_(env_, [this] { watch(); }) {
   abandoned_.take_in_notes();
 }
@@ -44,10 +43,10 @@ void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash has
   if (earlier != nullptr && earlier->timeout() == timeout) return earlier->add_twin(tag);
   cluster_.hints().prefetch(hash);
   Get& get = *new Get(*this, cluster_, hash, request, tag, timeout);
-  throttle_.note_new_read();
+  budget_.note_new_read();
   add(get);
   shortest_fresh_timeout_ = std::min(shortest_fresh_timeout_, timeout);
-  if (throttle_.is_slowing()) {
+  if (budget_.is_slowing()) {
     const Time now = env_.now();
     get.set_submitted(now);
     note_deadline(now + timeout);
@@ -62,7 +61,7 @@ void Engine::start(std::unique_ptr<Submission> request) {
   cluster_.hints().prefetch(request->hash);
   if (request->op == TESSERA_SCAN) {
     add(*new Scan(*this, cluster_, std::move(request)));
-    return throttle_.note_new_read();
+    return budget_.note_new_read();
   }
   if (writes_.empty()) writes_.prefetch();
   Write* write = writes_.find(request->hash, request->key());
@@ -100,9 +99,7 @@ void Engine::add(Operation& operation) {
   operation.turn().number = ++added_;
   fresh_.push_back(operation);
   ++operations_;
-  // After a stall, a caller may submit all that it has missed before it polls.
-  if (++fresh_operations_ % kOperationsBetweenLooks == 0 && watch_timer_.armed())
-    throttle_.note_overdue(env_.now(), env_.now() - watch_at_);
+  ++fresh_operations_;
   cluster_.count_jobs(1);
   if (!start_timer_.armed()) start_timer_.soon();
 }
@@ -110,8 +107,8 @@ void Engine::add(Operation& operation) {
 // An operation's second round goes to every server with data, and its others only to the home or the
 // standbys. So operations start on every other step, and those wide rounds coincide.
 void Engine::start_in_phase() {
-  if (const Time held_until = std::min(throttle_.not_before(), hold_limit_);
-      throttle_.is_slowing() && env_.now() < held_until) {
+  if (const Time held_until = std::min(budget_.not_before(), hold_limit_);
+      budget_.is_slowing() && env_.now() < held_until) {
     TESSERA_PROBE("batch held back");
     return hold_timer_.at(held_until);
   }
@@ -129,11 +126,7 @@ void Engine::start_fresh() {
   cluster_.call_every_roll(begin.time);
   hold_timer_.cancel();
   hold_limit_ = Time::max();
-  cluster_.set_longest_step(throttle_.longest_step());
-  throttle_.note_batch(begin.time, std::exchange(fresh_operations_, 0), results_.in_flight(),
-                       cluster_.random());
-  if (const Time look = throttle_.next_look(begin.time); !lateness_timer_.armed() || look < next_look_)
-    lateness_timer_.at(next_look_ = look);
+  budget_.note_batch(begin.time, std::exchange(fresh_operations_, 0));
   if (const Duration timeout = std::exchange(shortest_fresh_timeout_, Duration::max());
       timeout != Duration::max())
     note_deadline(begin.time + timeout);
@@ -197,23 +190,6 @@ Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
   lot.watched = false;
 }
 
-// A timer runs only after the replies that have arrived. So an owner that polls rarely sees no false
-// lateness.
-void Engine::check_lateness() {
-  // A client with only a few requests in flight slows down by itself.
-  const Time now = env_.now();
-  if (!cluster_.batching()) return throttle_.note_look(now, 0ns);
-  Duration owed{0};
-  for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
-    const Shard* shard = cluster_.shard(number);
-    const Link* home =
-        shard != nullptr && shard->latest_route() ? shard->latest_route()->home().peer->current() : nullptr;
-    if (home != nullptr) owed = std::max(owed, home->queued_for(now) - (home->quickest_reply() * 5 / 4));
-  }
-  throttle_.note_look(now, owed);
-  lateness_timer_.at(next_look_ = throttle_.next_look(now));
-}
-
 bool Engine::admit_fetch(Operation& get, uint64_t bytes) {
   const uint64_t held = fetched_bytes_ + results_.answer_bytes();
   if (held > 0 && held + bytes > cluster_.settings().max_in_flight_bytes) {
@@ -246,7 +222,6 @@ void Engine::note_results_taken() {
 // Ends requests at their deadlines, and notices a server that has gone quiet.
 void Engine::watch() {
   const Time now = env_.now();
-  throttle_.note_overdue(now, now - watch_at_);
   if (now >= next_deadline_) {
     if (!fresh_.empty()) start_fresh();
     next_deadline_ = Time::max();
@@ -267,7 +242,6 @@ void Engine::watch() {
     release([](Operation& /*operation*/) { return true; });
   }
   note_results_taken();
-  throttle_.check_backlog(now, results_.in_flight(), cluster_.stats().view_changes);
   cluster_.look_if_stalled();
   cluster_.call_every_roll(now);
   if (operations_ > 0)
@@ -278,8 +252,7 @@ void Engine::watch() {
 
 void Engine::finish(Submission& request, Cause cause, bool in_doubt) {
   request.unlink();
-  if (std::exchange(request.admitted, false))
-    cluster_.shard(request.hash.shard(cluster_.geometry().shards))->log().admission().remove(request);
+  budget_.release(request);
   std::unique_ptr<Submission> ended(&request);
   if (cause.status != TESSERA_OK) {
     request.result = {.tag = request.result.tag};
@@ -295,20 +268,17 @@ Cause Engine::explained(Cause cause) {
 }
 
 void Engine::retire(Operation& operation) {
-  throttle_.note_answered_read(operation.job().begin.time);
+  budget_.note_answered_read(operation.job().begin.time);
   destroy(operation);
 }
 
 void Engine::destroy(Operation& operation) {
   delete &operation;
   cluster_.count_jobs(-1);
-  throttle_.note_ended();
+  budget_.note_ended();
   if (--operations_ > 0) return;
-  const Time now = env_.now();
-  throttle_.check_backlog(now, results_.in_flight(), cluster_.stats().view_changes);
-  throttle_.note_idle(now);
+  budget_.note_idle();
   watch_timer_.cancel();
-  lateness_timer_.cancel();
 }
 
 void Engine::retire(Write& write, List<Submission>& queued) {

@@ -79,6 +79,7 @@ class Cluster {
   bool batching() const { return jobs_ > 8; }
   // The same, or else the requests in flight are the last few of such a batch.
   bool in_batch() { return peers_.sender().lockstep > 0ms; }
+  bool has_jobs() const { return jobs_ > 0; }
   void count_jobs(int change) {
     jobs_ += change;
     // The last few of a batch stay in step too.
