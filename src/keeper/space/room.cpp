@@ -147,6 +147,8 @@ uint64_t usable_bytes(const DataSize& contents, const std::function<uint64_t(uin
   const auto real = [](uint64_t number) { return static_cast<double>(number); };
   const uint64_t now = storable(contents.keys);
   if (contents.stored_bytes >= now) {
+    // A keeper that has yet to count knows its segments, but of no live bytes.
+    if (contents.live_bytes == 0) return 0;
     // Fewer keys need a smaller index, and so have more room for their records.
     const auto fits = [&](uint64_t live) {
       const double share = real(live) / real(contents.live_bytes);

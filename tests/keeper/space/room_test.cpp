@@ -140,6 +140,15 @@ TEST(Room, UsableBytesOfAnOverfullShardCountOnTheRoomThatFewerKeysLeave) {
   EXPECT_EQ(usable_bytes({1000, 16'000, 48'000}, [](uint64_t) { return 0; }), 0U);
 }
 
+// A new keeper whose standby is incomplete has no count, but its segments may fill the shard.
+TEST(Room, UsableBytesOfAFullShardThatIsNotCountedAskForNoKeys) {
+  const auto storable = [](uint64_t keys) {
+    EXPECT_EQ(keys, 0U);
+    return kGiB;
+  };
+  EXPECT_EQ(usable_bytes({.stored_bytes = 2 * kGiB}, storable), 0U);
+}
+
 TEST(Room, ADrainThatSendsAShardAwayKeepsTheQuota) {
   View view = view_of(2, 1, std::vector<uint64_t>(8, 512));
   view.spec.geometry.shards = 3;
