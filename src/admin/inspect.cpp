@@ -24,6 +24,7 @@ struct ServerReading {
   std::shared_ptr<Link> link;  // Null unless it answered.
   std::vector<ExtentEntry> extents;
   std::vector<EpochWord> epochs;
+  std::vector<PromiseWord> promises;
   Attendance::Reading stamp;
   Duration round_trip{0};
   std::optional<uint64_t> life;  // Empty if its memory has gone back in time.
@@ -170,6 +171,7 @@ class Inspection {
     if (!co_await opening) co_return;
     reading.round_trip = env_.now() - asked_at;
     reading.epochs.resize(geometry.shards);
+    reading.promises.resize(geometry.shards);
     Round round;
     if (header == RegionHeader::of(geometry)) {
       reading.extents.resize(reading.link->welcome().region_bytes / geometry.extent_bytes);
@@ -177,6 +179,7 @@ class Inspection {
       round.read(*reading.link, directory.extent_entry(0), mutable_bytes_in(reading.extents));
       for (ShardId shard{}; shard < geometry.shards; ++shard) {
         round.read(*reading.link, directory.signs(shard), mutable_bytes_of(reading.epochs[shard]));
+        round.read(*reading.link, directory.promise(shard), mutable_bytes_of(reading.promises[shard]));
       }
     }
     if (co_await round) servers_[address] = std::move(reading);
@@ -312,7 +315,15 @@ class Inspection {
       const ServerReading* server = reading_of(view, copy.member);
       return server != nullptr && server->epochs[view.shard].revision >= view.revision;
     };
-    if (!std::ranges::all_of(view.members, noted) || !std::ranges::all_of(view.copies, told))
+    // A view that is announced binds every later keeper, and its voters may not be those that are judged
+    // here.
+    const bool has_a_successor = std::ranges::any_of(view.members, [&](const Member& member) {
+      return alive(member.id) &&
+             contradicts(reading_of(view, member.id)->promises[view.shard], view.generation);
+    });
+    overtaken_ = overtaken_ || has_a_successor;
+    if (has_a_successor || !std::ranges::all_of(view.members, noted) ||
+        !std::ranges::all_of(view.copies, told))
       unsettled_.insert(view.shard);
     // The retired voter of an old view would otherwise hold up the upgrade that removes it.
     const auto can_vote = [&](uint32_t member) { return member == kRetiredVoter || view.is_up(member); };
@@ -565,7 +576,7 @@ class Inspection {
   std::set<ShardId> outdated_;        // Shards whose epoch ended as their tables were read.
   std::set<ShardId> unseen_;          // Shards that may have a later view than was read, on other servers.
   std::set<ShardId> short_;           // Shards that lack a copy or a block.
-  std::set<ShardId> unsettled_;       // Shards whose view lacks a loss, or has yet to reach a copy.
+  std::set<ShardId> unsettled_;       // Shards whose view lacks a loss, is not on every copy, or is old.
   std::set<ShardId> short_of_votes_;  // Shards that count on a voter which is down.
   std::set<ShardId> half_read_;       // Shards with a copy that went silent before its table was read.
   Spec spec_;

@@ -543,12 +543,35 @@ void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
   await_rest(stage);
 }
 
+// The published view has three voters, which are all up. But the next keeper will go by the one in etcd, and
+// the home and the dead newcomer are a quorum of its four.
+void a_voter_dies_as_it_joins(Stage& stage) {
+  stage.put_some();
+  ServerProcess& newcomer = *stage.bystanders().back();
+  newcomer.kill();
+  stage.world.run_for(1s);
+  stage.await_whole();
+  const RegionOffset at = Directory(stage.view().geometry()).promise(ShardId{0});
+  const Word before = load<Word>(&stage.home().region()[at]);
+  newcomer.start();
+  const Bytes region = bytes_in(stage.home().region());
+  expect(stage.world.run_until([&] { return load<Word>(&region[at]) != before; }, 5s), "a view is announced");
+  stage.keeper().machine.pause();
+  newcomer.kill();
+  expect(!stage.run(stage.inspect()).whole, "status does not call the cluster whole");
+  stage.keeper().machine.resume();
+  stage.await_whole();
+  stage.home().kill();
+  stage.until_failover();
+}
+
 }  // namespace
 
 std::vector<Story> failover_stories() {
   constexpr Stage::Cast kFolding{.fold_age_ms = 10};
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
   return {
+      {"AVoterDiesAsItJoins", a_voter_dies_as_it_joins, {.servers = 4}, {}},
       {"AProbeOfTheHomeIsHeldUp", a_probe_of_the_home_is_held_up, {}, {"one_probe"}},
       {"OneIsPausedWhileStripesAreWrittenAndAnotherCrashes",
        one_is_paused_while_stripes_are_written_and_another_crashes,
