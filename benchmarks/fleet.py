@@ -45,6 +45,20 @@ def local_cluster(*up_flags: object) -> Iterator[Path]:
             tessera("down", "--dir", folder)
 
 
+def pid_of(folder: Path, node: str) -> int:
+    return int((folder / "pids" / f"{node}.pid").read_text())
+
+
+def encrypt(folder: Path) -> None:
+    config = folder / "cluster.toml"
+    config.write_text('encryption = "always"\n' + config.read_text())
+    for file in list((folder / "pids").glob("keeper-*")):
+        os.kill(pid_of(folder, file.stem), signal.SIGKILL)
+        time.sleep(1)
+        tessera("start", file.stem, "--dir", folder)
+    tessera("wait")
+
+
 def cpu_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

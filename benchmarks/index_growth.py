@@ -19,24 +19,10 @@ import time
 from pathlib import Path
 from typing import Any
 
-from fleet import TESSERA, local_cluster, status, tessera
+from fleet import TESSERA, encrypt, local_cluster, pid_of, status
 
 SECONDS_OF_A_FAULT = 10  # Waits that end this soon after a kill count as that fault's.
 SECONDS_AT_REST = 15
-
-
-def pid_of(folder: Path, node: str) -> int:
-    return int((folder / "pids" / f"{node}.pid").read_text())
-
-
-def encrypt(folder: Path) -> None:
-    config = folder / "cluster.toml"
-    config.write_text('encryption = "always"\n' + config.read_text())
-    for file in list((folder / "pids").glob("keeper-*")):
-        os.kill(pid_of(folder, file.stem), signal.SIGKILL)
-        time.sleep(1)
-        tessera("start", file.stem, "--dir", folder)
-    tessera("wait")
 
 
 def victim_of(folder: Path, event: str) -> str:
