@@ -6,24 +6,24 @@
 # ---- Claims ----
 
 # A release is sent twice, or also from the word that a later claim has made.
-mutate(client/write/commit.cpp [[link_->flush();]] [[
+mutate(client/write/number.cpp [[link_->flush();]] [[
   if (TESSERA_MUTANT(release_resent)) {
     link_->flush();
-    link_->cas(route_.slot_address(seen_.index), route_.stored(claimed_), route_.stored(seen_.slot));
+    link_->cas(route_->slot_address(base_.index), route_->stored(base_.slot), route_->stored(seen_));
   }
-  if (TESSERA_MUTANT(release_any) && claimed_.claims() < kMaxClaims) {
-    link_->cas(route_.slot_address(seen_.index), route_.stored(claimed_.with_claims(claimed_.claims() + 1)),
-               route_.stored(claimed_));
+  if (TESSERA_MUTANT(release_any) && base_.slot.claims() < kMaxClaims) {
+    link_->cas(route_->slot_address(base_.index), route_->stored(base_.slot.with_claims(base_.slot.claims() + 1)),
+               route_->stored(base_.slot));
   }]])
 
 # A claim is released although a record has been sent under its number.
-mutate(client/write/write.cpp [[// A record has been sent under the number]] [[
+mutate(client/write/record.cpp [[// A record has been sent under the number]] [[
   if (claimed && publication.end > End::kBeaten &&
       (shard_->view_is_behind() ? TESSERA_MUTANT(release_on_epoch) : TESSERA_MUTANT(release_after_log)))
-    claim_->release();]])
+    number_.release();]])
 
 # A stale claim is cleared, where a tombstone should be written over it.
-mutate(client/write/outbid.cpp [[claim_.emplace(*route_, seen_, seen_.slot.fingerprint())]] [[
+mutate(client/write/outbid.cpp [[number_.claim(]] [[
   if (TESSERA_MUTANT(clear_stale)) {
     home().cas(route_->slot_address(seen_.index), route_->stored(seen_.slot),
                route_->stored(seen_.slot.with_claims(0)));
@@ -37,11 +37,11 @@ mutate(client/write/find_slot.cpp [[if (target) {]] [[
 # ---- Writes in doubt ----
 
 # A write forgets its record after one look at the slot, or reports a conflict while that record may still win.
-mutate(client/write/write.cpp [[if (logged_) return take_turn();]] [[
-  if (logged_ && TESSERA_MUTANT(doubt_once)) forget_record();]])
-mutate(client/write/write.cpp [[if (!claimed && slot.claims() == kMaxClaims)]] [[
+mutate(client/write/turn.cpp [[if (logged_) return take_turn();]] [[
+  if (logged_ && TESSERA_MUTANT(doubt_once)) logged_.reset();]])
+mutate(client/write/turn.cpp [[if (!claimed && slot.claims() == kMaxClaims)]] [[
   if (logged_ && TESSERA_MUTANT(give_up_logged) && requests_.front().condition == TESSERA_IF_VERSION) {
-    forget_record();
+    logged_.reset();
     return end({TESSERA_CONFLICT, ""});
   }]])
 
@@ -52,10 +52,10 @@ mutate(client/write/in_doubt.cpp [[// Only the writer of a version holds the num
 
 # A put counts as overwritten by one that it knows only from its cache, or while its own record may still win.
 mutate(client/write/find_slot.cpp [[// In a batch, a shortcut]] [[
-  if (TESSERA_MUTANT(ow_from_cache) && !first_) first_ = {seen_, route_};]])
+  if (TESSERA_MUTANT(ow_from_cache) && !first_.route) first_ = {seen_, route_};]])
 mutate(client/write/in_doubt.cpp [[const bool own_record_settled]] [[
   if (TESSERA_MUTANT(ow_after_log))
-    return logged_ && seen_.slot.version() > first_->seen.slot.version() && seen_.slot.blind();]])
+    return logged_ && seen_.slot.version() > first_.seen.slot.version() && seen_.slot.blind();]])
 
 # ---- Folding and cleaning ----
 

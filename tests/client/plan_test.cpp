@@ -1,6 +1,9 @@
 #include "client/write/plan.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <deque>
 
 namespace tessera {
 namespace {
@@ -11,13 +14,13 @@ std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current, b
   request.has_id = has_id;
   List<Submission> requests;
   requests.push_back(request);
-  const Plan plan = make_plan(requests, {.current = current,
-                                         .version = {1, 7},
-                                         .time = ClusterTime{},
-                                         .memory_full = true,
-                                         .max_request_ids = 1});
-  EXPECT_EQ(plan.kind != Plan::Kind::kNothing, request.result.status == TESSERA_OK && op != TESSERA_MARK);
-  return {request.result.status, request.result.version.number};
+  const auto [plan, outcomes] = make_plan(requests, {.current = current,
+                                                     .version = {1, 7},
+                                                     .time = ClusterTime{},
+                                                     .memory_full = true,
+                                                     .max_request_ids = 1});
+  EXPECT_EQ(plan.kind != Plan::Kind::kNothing, outcomes[0].cause.status == TESSERA_OK && op != TESSERA_MARK);
+  return {outcomes[0].cause.status, outcomes[0].version.number};
 }
 
 TEST(Plan, AFullClusterStoresNoNewMarkAndSharesAnOldOne) {
@@ -40,9 +43,10 @@ TEST(Plan, AFullClusterTakesNoRequestIdWithAValueThatHasExpired) {
   put.expires_at_ms = 1;
   List<Submission> requests;
   requests.push_back(put);
-  EXPECT_EQ(make_plan(requests, {.time = ClusterTime{2, 2}, .memory_full = true, .max_request_ids = 1}).kind,
-            Plan::Kind::kNothing);
-  EXPECT_EQ(put.result.status, TESSERA_FULL);
+  const Planned planned =
+      make_plan(requests, {.time = ClusterTime{2, 2}, .memory_full = true, .max_request_ids = 1});
+  EXPECT_EQ(planned.plan.kind, Plan::Kind::kNothing);
+  EXPECT_EQ(planned.outcomes[0].cause.status, TESSERA_FULL);
 }
 
 TEST(Plan, ARefusedPutGivesNoVersionOfARecordThatItHasNotRead) {
@@ -76,11 +80,11 @@ TEST(Plan, AnUpdateNeedsTheTimeOnlyForAnExpiry) {
   };
   List<Submission> requests;
   requests.push_back(request);
-  EXPECT_EQ(make_plan(requests, {.estimate_ms = 1000}).kind, Plan::Kind::kRecord);
+  EXPECT_EQ(make_plan(requests, {.estimate_ms = 1000}).plan.kind, Plan::Kind::kRecord);
   const Fetched session{.record = {.expires_at_ms = 5000}};
-  EXPECT_TRUE(make_plan(requests, {.current = &session, .estimate_ms = 1000}).lacks_time);
+  EXPECT_TRUE(make_plan(requests, {.current = &session, .estimate_ms = 1000}).plan.lacks_time);
   wanted_ms = 5000;
-  EXPECT_TRUE(make_plan(requests, {.estimate_ms = 1000}).lacks_time);
+  EXPECT_TRUE(make_plan(requests, {.estimate_ms = 1000}).plan.lacks_time);
 }
 
 TEST(Plan, ALateReplayKeepsOnlyTheNewestIdsOfRecordsThatItMayHaveApplied) {
@@ -90,11 +94,134 @@ TEST(Plan, ALateReplayKeepsOnlyTheNewestIdsOfRecordsThatItMayHaveApplied) {
     const Fetched current{.record = {.request_ids = bytes_in(ids)}};
     List<Submission> none;
     const ClusterTime time{now_s * 1000, now_s * 1000};
-    return make_plan(none, {.current = &current, .time = time, .replayed_ids = replayed}).ids.size();
+    return make_plan(none, {.current = &current, .time = time, .replayed_ids = replayed}).plan.ids.size();
   };
   EXPECT_EQ(ids_left({{.forget_at_s = 1000}, {.forget_at_s = 1001}, {.forget_at_s = 1001}}, 2899), 2);
   EXPECT_EQ(ids_left({{.forget_at_s = 1001}}, 2900), 0);
   EXPECT_EQ(ids_left({{.forget_at_s = 999}}, 2000), 0) << "an id of long ago may be used again";
+}
+
+// The requests of one plan.
+class Writes {
+ public:
+  // An `id` of 0 is none.
+  Submission& add(tessera_op op, Bytes value = "", uint64_t id = 0) {
+    Submission& request = owned_.emplace_back(op, 0, Record{.key = "key", .value = value}, KeyHash("key", 0));
+    request.keeps_expiry = op != TESSERA_PUT;
+    request.has_id = id != 0;
+    request.id.low = id;
+    list_.push_back(request);
+    return request;
+  }
+
+  // The key's record, if it has one, is at version 7.
+  Planned plan(const std::optional<Record>& record) const {
+    const Fetched current{.record = record.value_or(Record{})};
+    return make_plan(list_, {.current = record ? &current : nullptr,
+                             .version = {1, 7},
+                             .time = ClusterTime{1000, 1000},
+                             .expired_through_ms = 1000,
+                             .max_value_bytes = 100,
+                             .max_request_ids = 2});
+  }
+
+ private:
+  std::deque<Submission> owned_;
+  List<Submission> list_;
+};
+
+auto each(const Planned& planned, auto field) {
+  std::vector<std::decay_t<std::invoke_result_t<decltype(field), const Outcome&>>> fields;
+  std::ranges::transform(planned.outcomes, std::back_inserter(fields), field);
+  return fields;
+}
+
+tessera_status status(const Outcome& outcome) { return outcome.cause.status; }
+
+using testing::ElementsAre;
+
+TEST(Plan, RequestsTakeEffectInOrderAndTheLastWriterGetsTheVersion) {
+  Writes writes;
+  writes.add(TESSERA_INCREMENT).delta = 2;
+  writes.add(TESSERA_PUT, "never").condition = TESSERA_IF_ABSENT;
+  writes.add(TESSERA_INCREMENT).delta = 3;
+  Submission& late = writes.add(TESSERA_PUT, "late");
+  late.condition = TESSERA_IF_VERSION;
+  late.version = {1, 7};
+  const Planned planned = writes.plan(Record{.value = "10"});
+  EXPECT_EQ(planned.plan.value, "15");
+  EXPECT_FALSE(planned.plan.blind);
+  EXPECT_THAT(each(planned, status), ElementsAre(TESSERA_OK, TESSERA_CONFLICT, TESSERA_OK, TESSERA_CONFLICT));
+  EXPECT_THAT(each(planned, &Outcome::counter), ElementsAre(12, 0, 15, 0));
+  EXPECT_THAT(each(planned, &Outcome::wrote_last), ElementsAre(false, false, true, false));
+  EXPECT_THAT(each(planned, &Outcome::repeatable), ElementsAre(false, false, false, true));
+}
+
+TEST(Plan, OnePlanLeavesNoTraceInTheNext) {
+  Writes writes;
+  writes.add(TESSERA_INCREMENT, "", 5).delta = 1;
+  const RequestId spent{.low = 5, .forget_at_s = 100};
+  EXPECT_TRUE(writes.plan(Record{.value = "3", .request_ids = bytes_of(spent)}).outcomes[0].repeated);
+  const Planned afresh = writes.plan(std::nullopt);
+  EXPECT_FALSE(afresh.outcomes[0].repeated);
+  EXPECT_EQ(afresh.plan.value, "1");
+  EXPECT_EQ(afresh.plan.new_ids, 1);
+}
+
+TEST(Plan, APlainPutDropsTheExpiryAndCarriesTheIdsAlong) {
+  Writes writes;
+  writes.add(TESSERA_PUT, "first");
+  writes.add(TESSERA_PUT, "second");
+  const RequestId spent{.low = 5, .wrote_value = 1, .forget_at_s = 100};
+  const Plan plan =
+      writes.plan(Record{.expires_at_ms = 5000, .value = "old", .request_ids = bytes_of(spent)}).plan;
+  EXPECT_EQ(plan.value, "second");
+  EXPECT_TRUE(plan.blind);
+  EXPECT_EQ(plan.expires_at_ms, 0);
+  ASSERT_EQ(plan.ids.size(), 1);
+  EXPECT_FALSE(plan.ids[0].wrote_value);
+}
+
+TEST(Plan, ADeleteLeavesAGhostOnlyForRequestIds) {
+  Writes plain;
+  plain.add(TESSERA_DELETE);
+  EXPECT_EQ(plain.plan(Record{.value = "old"}).plan.kind, Plan::Kind::kTombstone);
+  EXPECT_EQ(plain.plan(std::nullopt).plan.kind, Plan::Kind::kNothing);
+  Writes with_id;
+  with_id.add(TESSERA_DELETE, "", 5);
+  const Plan plan = with_id.plan(Record{.value = "old"}).plan;
+  EXPECT_TRUE(plan.ghost);
+  EXPECT_EQ(plan.expires_at_ms, int64_t{id_end_s(1000)} * 1000);
+}
+
+TEST(Plan, AnExpiredKeyIsDeletedBeforeAnyoneIsToldThatItIsAbsent) {
+  Writes writes;
+  writes.add(TESSERA_PUT, "new").condition = TESSERA_IF_PRESENT;
+  const Planned planned = writes.plan(Record{.expires_at_ms = 1000, .value = "old"});
+  EXPECT_THAT(each(planned, status), ElementsAre(TESSERA_CONFLICT));
+  EXPECT_EQ(planned.plan.kind, Plan::Kind::kTombstone);
+}
+
+TEST(Plan, AnIdAppliesOnceInOnePlanAndAKeyHoldsOnlySoMany) {
+  Writes writes;
+  for (const uint64_t id : {1, 1, 2, 3}) writes.add(TESSERA_INCREMENT, "", id).delta = 1;
+  const Planned planned = writes.plan(std::nullopt);
+  EXPECT_EQ(planned.plan.value, "2");
+  EXPECT_THAT(each(planned, status), ElementsAre(TESSERA_OK, TESSERA_OK, TESSERA_OK, TESSERA_BUSY));
+  EXPECT_THAT(each(planned, &Outcome::repeated), ElementsAre(false, true, false, false));
+}
+
+TEST(Plan, ADeclineKeepsTheVersionAndBarsItsId) {
+  Writes writes;
+  writes.add(TESSERA_UPDATE, "", 5).update = [](void* /*context*/, tessera_item* /*item*/) {
+    return TESSERA_DECLINE;
+  };
+  writes.add(TESSERA_PUT, "late", 5);
+  const Planned planned = writes.plan(Record{.value = "old"});
+  EXPECT_THAT(each(planned, status), ElementsAre(TESSERA_CONFLICT, TESSERA_CONFLICT));
+  EXPECT_EQ(planned.plan.value, "old");
+  EXPECT_EQ(planned.plan.kept_version.number, 7);
+  EXPECT_EQ(planned.plan.new_ids, 1);
 }
 
 }  // namespace

@@ -10,34 +10,9 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "client/engine/operation.h"
+#include "client/routing/cluster.h"
 
 namespace tessera {
-
-// A CAS that raises a slot's claims, sent beside other verbs. The route must outlast it.
-class Claim {
- public:
-  Claim(const Route& route, SlotAt seen, uint32_t fingerprint);
-  void send(Round& round);
-
-  // These count only if the home showed the epoch behind the CAS.
-  bool granted() const { return before_ == route_.stored(seen_.slot); }
-  SlotAt claimed() const { return {seen_.index, claimed_}; }
-  SlotAt found() const { return {seen_.index, route_.loaded(before_)}; }
-
-  // A number belongs to the connection that was granted it. Otherwise two copies of this process could use
-  // it.
-  bool lapsed() const { return link_->failed(); }
-  // Allowed only if no byte of a record has been sent under the claim.
-  void release() const;
-
- private:
-  const Route& route_;
-  std::shared_ptr<Link> link_;
-  SlotAt seen_;
-  Slot claimed_;
-  Word before_;
-};
 
 // How an attempt to commit ended.
 struct Publication {
@@ -56,16 +31,23 @@ struct Publication {
   FrameEnd frame_end;
 };
 
-// The part of a write's state machine that logs and publishes.
-class Commit : public Operation {
- protected:
-  Commit(Engine& engine, Cluster& cluster, ShardId shard) : Operation(engine, cluster, shard, Use::kWrite) {}
+// The log step and the publish. The claim is in number.h.
+class Commit {
+ public:
+  // Where it happens. The shard and the route stay the same until it has ended.
+  struct Setting {
+    Shard& shard;
+    const Route& route;
+    Round& round;  // For the verbs of its next step.
+  };
 
   // `base` is the word that granted the record's number, and the log must have room for the record. A number
   // that was held, and not claimed, may be long out of date: `look_first` then reads the slot beside the log
   // step.
-  void log(SlotAt base, const Record& record, uint32_t fingerprint, bool look_first, Buffer draft = {});
-  virtual void after_commit(const Publication& publication) = 0;
+  void log(Setting at, SlotAt base, const Record& record, uint32_t fingerprint, bool look_first,
+           Buffer draft = {});
+  // Call it when the last round has ended, in whatever epoch. If it returns nothing, it has begun another.
+  std::optional<Publication> step(Setting at, bool round_failed);
 
   // The frame that was logged last.
   const Buffer& frame() const { return frame_; }
@@ -77,12 +59,13 @@ class Commit : public Operation {
     Signs signs;
   };
 
-  void after_log();
-  void check_slot();
-  void publish();
-  void after_publish();
+  enum class Stage : uint8_t { kLog, kLogAndLook, kPublish };
+
+  std::optional<Publication> after_log(Setting at, bool failed);
+  std::optional<Publication> check_slot(Setting at);
+  std::optional<Publication> publish(Setting at);
+  std::optional<Publication> after_publish(Setting at, bool failed);
   Publication interrupted() const;
-  void conclude(Publication publication);
 
   // The chunk closes when its last holder lets go, so it is held until the publish has been answered.
   std::shared_ptr<Chunk> chunk_;
@@ -93,7 +76,7 @@ class Commit : public Operation {
   Slot published_;
   Word before_;
   Moment logged_at_;
-  bool looked_ = false;
+  Stage stage_ = Stage::kLog;
   boost::container::small_vector<Receipt, 2> receipts_;  // The home's comes first.
 };
 

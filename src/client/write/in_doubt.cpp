@@ -16,8 +16,9 @@ constexpr Duration kHopeForOverwrite = 500ms;
 
 bool Write::has_first_sight(SlotIndex index) const {
   // A reading from an older epoch counts only if its home was certainly still the home.
-  return first_ && first_->seen.index == index && first_->route->epoch_of(index) == route_->epoch_of(index) &&
-         (first_->route == route_ || shard_->confirmed(*first_->route, job_.begin, Trust::kExact) ||
+  return first_.route && first_.seen.index == index &&
+         first_.route->epoch_of(index) == route_->epoch_of(index) &&
+         (first_.route == route_ || shard_->confirmed(*first_.route, job_.begin, Trust::kExact) ||
           TESSERA_MUTANT(ow_across_epochs));
 }
 
@@ -29,22 +30,24 @@ bool Write::saw_newer_put() {
     return false;
   }
   const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
-  return seen_.slot.version() > first_->seen.slot.version() && own_record_settled &&
+  return seen_.slot.version() > first_.seen.slot.version() && own_record_settled &&
          may_hold(seen_.slot, hash_) && (seen_.slot.blind() || TESSERA_MUTANT(ow_any_write));
 }
 
 // If that put is of this key, this one can be ordered just before it, where nobody could have seen it.
 void Write::check_overwritten() {
   if (knows_key_in(seen_)) return overwritten_if_confirmed();
-  needs_whole_record_ = false;
   read_.start(new_round(cluster_.in_batch() ? Contention::kRide : Duration::zero()), *shard_, *route_,
               seen_.slot, kRecordHeaderBytes + key_.size());
-  await_unfenced(&Write::after_overwriter_read);
+  await_unfenced(State::kKeyOfOverwriter);
 }
 
-void Write::after_overwriter_read() { identify(seen_, &Write::after_overwriter_identity); }
+void Write::after_key_of_overwriter() {
+  const std::optional<Identity> identity = identify_from_read(false);
+  identity ? after_overwriter(*identity) : await_record(State::kOverwriter, seen_);
+}
 
-void Write::after_overwriter_identity(Identity identity) {
+void Write::after_overwriter(Identity identity) {
   if (identity == Identity::kMine) return overwritten_if_confirmed();
   if (identity == Identity::kOther) return decide();
   identity == Identity::kChanged ? resume() : retry();
@@ -52,8 +55,8 @@ void Write::after_overwriter_identity(Identity identity) {
 
 // An acknowledged write never rests on a clock, so the lease does not count here.
 void Write::overwritten_if_confirmed() {
-  if (!shard_->confirmed(*first_->route, job_.begin, Trust::kExact) &&
-      awaits_standbys(Trust::kExact, &Write::overwritten))
+  if (!shard_->confirmed(*first_.route, job_.begin, Trust::kExact) &&
+      awaits_standbys(State::kStandbysOfOverwritten, Trust::kExact))
     return;
   overwritten();
 }
@@ -68,59 +71,33 @@ void Write::overwritten() {
   }
   // Only a put that nobody can have seen answers with no version.
   if (!logged_ || !logged_->keeps_number.value_or(false) || TESSERA_MUTANT(ow_no_version)) return end({});
-  applied(version_of(shard_->geometry(), {logged_->index, Slot::unused(attempts_.back().first)}));
+  applied(version_of(shard_->geometry(), {logged_->index, Slot::unused(logged_->attempts.back().first)}));
 }
 
 // ---- A record that was logged, and whose publish was not seen to succeed ----
-
-// None if the epoch in which this write logged has not ended, or did so too long ago.
-CopySet Write::cut_at_ending() const {
-  const auto& endings = shard_->view().endings;
-  const auto ending = std::ranges::find(endings, logged_->epoch, &Ending::epoch);
-  return ending == endings.end() ? 0 : ending->cut_on;
-}
-
-// Whether no replay can have found the record. A home that was dropped uncut has passed its log to nobody,
-// whereas a standby may have done so in a hand-over that was never committed.
-bool Write::missed_every_log() const {
-  const CopySet cut_on = cut_at_ending();
-  return logged_->may_hold == 0 ||
-         (logged_->may_hold == kHomeCopy && cut_on != 0 && (cut_on & kHomeCopy) == 0);
-}
-
-// Whether a replay, or a publish that went unanswered, may have applied this write's record.
-bool Write::is_in_doubt() const {
-  return logged_ && (route_->replayed_epoch > logged_->epoch || logged_->unanswered) && !missed_every_log();
-}
-
-// Whether `newest`, which is above the version that this write logged on, was certainly published after the
-// write began. It was if it is of a later epoch, and a cut that preceded all of those had yet to come.
-bool Write::began_before(const Record& newest) const {
-  return newest.epoch != in_record(logged_->epoch) && (cut_at_ending() & logged_->reached) != 0;
-}
 
 // A rehash carries over only what was published, and no later replay looks at older frames. So the record's
 // fate is decided, though it may not be known.
 void Write::follow_rehash() {
   if (!is_in_doubt() || TESSERA_MUTANT(doubt_ignores_rehash)) {
-    forget_record();
+    logged_.reset();
     return resume();
   }
   TESSERA_PROBE("write in doubt across a rehash");
-  buckets_.read(new_round(), home(), *route_, hash_);
-  await_home(&Write::find_moved_slot);
+  search().buckets.read(new_round(), home(), *route_, hash_);
+  await_home(State::kMovedSlot);
 }
 
 void Write::find_moved_slot() {
-  for (size_t i = 0; i < buckets_.size(); ++i) {
-    const SlotAt moved = buckets_[i];
+  for (size_t i = 0; i < search_->buckets.size(); ++i) {
+    const SlotAt moved = search_->buckets[i];
     if (!moved.slot.intact() || !may_hold(moved.slot, hash_) ||
         !same_history(logged_->built_on, moved.slot.version()))
       continue;
     logged_->index_epoch = route_->layout.index().part_of(moved.index).epoch;
     logged_->index = moved.index;
-    if (moved.slot.version() == logged_->built_on) forget_record();
-    inserting_ = false;
+    if (moved.slot.version() == logged_->built_on) logged_.reset();
+    basis_ = Basis::kNone;
     return see(moved);
   }
   // The slot was empty at the rehash or has been emptied since, and nothing is left of its history.
@@ -134,11 +111,11 @@ void Write::settle_doubt() {
   if (slot.version() == logged_->built_on || (!is_in_doubt() && slot.fits(logged_->built_on)))
     return start_over();
   TESSERA_PROBE("write in doubt");
-  if (slot.full()) return detour(fetch(*shard_, route_, job_, seen_, current_), &Write::after_newest_fetched);
+  if (slot.full()) return await_record(State::kNewest, seen_);
   compare_with_newest();
 }
 
-void Write::after_newest_fetched(Fetch fetch) {
+void Write::after_newest(Fetch fetch) {
   // A write that is in no doubt only had to rule out damage, whose repair would have replayed its record.
   if (fetch == Fetch::kFound) return is_in_doubt() ? compare_with_newest() : start_over();
   fetch == Fetch::kChanged ? resume() : retry();
@@ -174,9 +151,9 @@ Task<std::optional<bool>> Write::keeps_number() {
   co_return whole && (listed || TESSERA_MUTANT(folded_frame_counts));
 }
 
-void Write::after_number_check(std::optional<bool> keeps) {
-  logged_->keeps_number = keeps;
-  keeps ? compare_with_newest() : retry();
+Task<bool> Write::learn_if_number_is_kept() {
+  logged_->keeps_number = co_await keeps_number();
+  co_return logged_->keeps_number.has_value();
 }
 
 void Write::compare_with_newest() {
@@ -185,7 +162,7 @@ void Write::compare_with_newest() {
                                     : Record{.version = slot.version(),
                                              .replaced = slot.deleted_version(),
                                              .epoch = slot.deleted_in_epoch()};
-  if (std::ranges::count(attempts_, std::pair(newest.version, newest.epoch)) != 0) {
+  if (std::ranges::count(logged_->attempts, std::pair(newest.version, newest.epoch)) != 0) {
     TESSERA_PROBE("doubt ended: applied");
     return applied(version_of(shard_->geometry(), seen_));
   }
@@ -203,16 +180,17 @@ void Write::compare_with_newest() {
   // Later writes hide whether the record was applied. A concurrent put makes that irrelevant to a plain put,
   // provided that it can name the version at which it may have been seen.
   if (all_blind(requests_) && !logged_->keeps_number)
-    return detour(keeps_number(), &Write::after_number_check);
+    return await(State::kOwnFrame, learn_if_number_is_kept());
   const bool may_be_overwritten = all_blind(requests_) && *logged_->keeps_number;
   if (may_be_overwritten && slot.full() && slot.blind() && newest.key == key_ && !shard_->full()) {
-    if (began_before(newest)) return overwritten();
+    if (logged_->began_before(newest, shard_->view())) return overwritten();
     if (saw_newer_put()) return overwritten_if_confirmed();
   }
   TESSERA_PROBE("doubt hidden by later writes");
-  if (!hidden_since_) hidden_since_ = cluster_.env().now();
-  may_be_overwritten&& cluster_.env().now() - *hidden_since_ <= kHopeForOverwrite ? back_off()
-                                                                                  : give_up_on_fate();
+  const Time now = cluster_.env().now();
+  hidden_since_ = std::min(hidden_since_, now);
+  const bool hopes = may_be_overwritten && now - hidden_since_ <= kHopeForOverwrite;
+  hopes ? back_off() : give_up_on_fate();
 }
 
 // The record can no longer be applied, and may have been. Only the requests that are safe to run twice go on.
@@ -220,20 +198,15 @@ void Write::give_up_on_fate() {
   for (auto next = requests_.begin(); next != requests_.end();) {
     if (Submission& request = *next++; !request.repeatable) engine_.finish(request, kFateHidden, true);
   }
-  maybe_applied_ = true;
-  forget_record();
+  fate_was_hidden_ = true;
+  logged_.reset();
   requests_.empty() ? end({}) : resume();
 }
 
 void Write::start_over() {
-  forget_record();
-  inserting_ = false;
-  decide();
-}
-
-void Write::forget_record() {
   logged_.reset();
-  attempts_.clear();
+  if (basis_ == Basis::kAbsence) basis_ = Basis::kNone;
+  decide();
 }
 
 }  // namespace tessera

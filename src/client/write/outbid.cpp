@@ -16,14 +16,12 @@ bool Write::awaits_abandoned_record() {
     engine_.abandoned().remove(key_);
     return false;
   }
-  seen_.index = abandoned->index;
-  new_round().read(home(), route_->slot_address(seen_.index), mutable_bytes_of(shown_));
-  await_home(&Write::after_abandoned_slot);
+  read_slot(State::kAbandonedSlot, abandoned->index);
   return true;
 }
 
 void Write::after_abandoned_slot() {
-  seen_.slot = route_->loaded(shown_);
+  seen_ = shown();
   if (!seen_.slot.intact()) return damaged(seen_.index);
   if (seen_.slot.version() != engine_.abandoned().find(key_)->built_on) {
     engine_.abandoned().remove(key_);
@@ -31,10 +29,10 @@ void Write::after_abandoned_slot() {
   }
   TESSERA_PROBE("abandoned record outbid");
   if (!seen_.slot.full()) return outbid();
-  detour(fetch(*shard_, route_, job_, seen_, current_), &Write::after_outbid_fetch);
+  await_record(State::kRecordToOutbid, seen_);
 }
 
-void Write::after_outbid_fetch(Fetch fetch) {
+void Write::after_record_to_outbid(Fetch fetch) {
   if (fetch == Fetch::kFound) return outbid();
   fetch == Fetch::kChanged ? resume() : retry();
 }
@@ -64,20 +62,27 @@ void Write::outbid() {
     shard_->call_keeper(*route_, Call::kClearClaims);
     return retry();
   }
-  if (awaits_room(frame_bytes(unchanged_record(seen_).size()), &Write::outbid)) return;
-  claim_.emplace(*route_, seen_, seen_.slot.fingerprint()).send(new_round());
-  await_home(&Write::after_outbid_claim);
+  if (awaits_room(State::kRoomToOutbid, frame_bytes(unchanged_record(seen_).size()))) return;
+  number_.claim(new_round(), *route_, seen_, seen_.slot.fingerprint());
+  await_home(State::kOutbidClaim);
 }
 
 void Write::after_outbid_claim() {
-  if (!claim_->granted()) claim_.reset();
-  if (!claim_ || claim_->lapsed()) return retry();
-  const SlotAt base = claim_->claimed();
+  if (!number_.granted()) number_.forget();
+  if (!number_ || number_.lapsed()) return retry();
+  const SlotAt base = number_.base();
   const Record record = unchanged_record(base);
   if (!shard_->log().has_room(route_, frame_bytes(record.size()), *ticket_)) return retry();
   ticket_->give_back();
-  outbidding_ = true;
-  log(base, record, base.slot.fingerprint(), false);
+  commit_.log({*shard_, *route_, new_round()}, base, record, base.slot.fingerprint(), false);
+  await_unfenced(State::kOutbidCommit);
+}
+
+// However it ends, the slot is read again.
+void Write::step_outbid_commit() {
+  if (!step_commit()) return;
+  number_.forget();
+  back_off();
 }
 
 }  // namespace tessera

@@ -48,12 +48,12 @@ std::optional<int64_t> parse_counter(Bytes text) {
 // A key's state, as the requests so far have left it.
 class Planner {
  public:
-  explicit Planner(const PlanInput& input);
+  Planner(const PlanInput& input, Planned& planned);
 
-  void apply(Submission& request);
+  void apply(const Submission& request);
   // Whether the key now has a value or a mark that expires.
   bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
-  Plan finish() &&;
+  void finish();
 
  private:
   struct State {
@@ -64,14 +64,16 @@ class Planner {
     bool declined = false;  // By the update function that was to work it out.
   };
 
+  // Of the request that is being applied.
+  Outcome& outcome() { return outcomes_.back(); }
   const RequestId* remembered(RequestId id) const;
-  Cause repeat(Submission& request) const;
-  Cause attempt(Submission& request);
+  Cause repeat(const Submission& request);
+  Cause attempt(const Submission& request);
   Cause decline(const Submission& request);
-  Cause mark(Submission& request);
+  Cause mark(const Submission& request);
   Cause check_condition(const Submission& request) const;
-  Cause evaluate(Submission& request, State& next) const;
-  Cause change(Submission& request, State& next) const;
+  Cause evaluate(const Submission& request, State& next);
+  Cause change(const Submission& request, State& next);
   Cause find_room_for_id(const Submission& request) const;
   void remember_id(const Submission& request);
   void add_id(RequestId id, bool wrote_value);
@@ -79,22 +81,23 @@ class Planner {
 
   const PlanInput& given_;
   const ClusterTime time_;  // If it is unknown, nothing has run out by it.
-  Plan plan_;
+  Plan& plan_;
+  decltype(Planned::outcomes)& outcomes_;
   State state_;
   // It is zero if there is none yet, and the planned record's own will serve.
   tessera_version version_{};
   int64_t marked_until_ms_ = 0;  // An absent key keeps that version until then.
   bool changed_ = false;
   bool has_declined_ = false;
-  Submission* last_writer_ = nullptr;
-  std::vector<Submission*> marks_;  // Since that write. They get the version of the planned record.
-  PooledVector<Submission*> idle_;  // The marks and the refused requests since that write.
+  std::optional<size_t> last_writer_;  // Among the outcomes.
 };
 
-Planner::Planner(const PlanInput& input)
+Planner::Planner(const PlanInput& input, Planned& planned)
     : given_(input),
       time_(input.time.value_or(
-          ClusterTime{TESSERA_MUTANT(estimate_drops_ids) ? input.estimate_ms : 0, input.estimate_ms})) {
+          ClusterTime{TESSERA_MUTANT(estimate_drops_ids) ? input.estimate_ms : 0, input.estimate_ms})),
+      plan_(planned.plan),
+      outcomes_(planned.outcomes) {
   if (given_.current == nullptr) return;
   const Record& record = given_.current->record;
   for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
@@ -120,14 +123,12 @@ void Planner::replace(State next) {
   marked_until_ms_ = 0;
   if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
   changed_ = true;
-  last_writer_ = nullptr;
-  marks_.clear();
+  for (Outcome& earlier : std::span(outcomes_.data(), outcomes_.size()).subspan(last_writer_.value_or(0)))
+    earlier.wrote_last = false;
 }
 
-void Planner::apply(Submission& request) {
-  request.wrote_last = false;
-  request.repeatable = true;
-  request.result = {.tag = request.result.tag};
+void Planner::apply(const Submission& request) {
+  outcomes_.emplace_back();
   const bool marks = request.op == TESSERA_MARK;
   const RequestId* earlier = request.has_id ? remembered(request.id) : nullptr;
   // The version of a later value would let a writer that has been replaced write again.
@@ -136,13 +137,12 @@ void Planner::apply(Submission& request) {
   // A plain put does not read the record, which may be a mark, so its refusal names no version.
   if ((state_.present || marks) && cause.status != TESSERA_FULL && cause.status != TESSERA_UNKNOWN &&
       !replaced)
-    request.result.version = version_;
-  request.result.expires_at_ms = state_.expires_at_ms;
-  request.end(cause);
-  if (earlier == nullptr && last_writer_ != &request) idle_.push_back(&request);
+    outcome().version = version_;
+  outcome().expires_at_ms = state_.expires_at_ms;
+  outcome().cause = cause;
 }
 
-Cause Planner::attempt(Submission& request) {
+Cause Planner::attempt(const Submission& request) {
   if (request.outlasted_id) return kOutlastedId;
   State next;
   const Cause verdict = evaluate(request, next);
@@ -153,14 +153,13 @@ Cause Planner::attempt(Submission& request) {
   if (was_declined && !TESSERA_MUTANT(declined_id_applies)) return kDeclined;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
   replace(std::move(next));
-  last_writer_ = &request;
   remember_id(request);
   // A request that changed nothing would run again on top of this later one.
-  if (!TESSERA_MUTANT(replan_refusals)) {
-    for (Submission* earlier : idle_) earlier->repeatable = false;
-  }
-  idle_.clear();
-  request.repeatable = request.has_id || request.forgets_ids;
+  for (size_t i = last_writer_ ? *last_writer_ + 1 : 0; i < outcomes_.size(); ++i)
+    outcomes_[i].repeatable = outcomes_[i].repeated || TESSERA_MUTANT(replan_refusals);
+  last_writer_ = outcomes_.size() - 1;
+  outcome().wrote_last = state_.present;
+  outcome().repeatable = request.has_id || request.forgets_ids;
   return {};
 }
 
@@ -173,15 +172,13 @@ Cause Planner::decline(const Submission& request) {
   return kKept;
 }
 
-Plan Planner::finish() && {
-  if (!changed_) return std::move(plan_);
+void Planner::finish() {
+  if (!changed_) return;
   plan_.kind = Plan::Kind::kRecord;
   if (has_declined_) plan_.kept_version = version_;
-  for (Submission* mark : marks_) mark->wrote_last = true;
   if (state_.present) {
-    if (last_writer_ != nullptr) last_writer_->wrote_last = true;
     plan_.value = state_.value;
-    plan_.value_owner = state_.owner;
+    plan_.value_owner = std::move(state_.owner);
     plan_.expires_at_ms = state_.expires_at_ms;
   } else {
     plan_.ghost = true;
@@ -193,12 +190,9 @@ Plan Planner::finish() && {
     }
     for (const RequestId& id : plan_.ids)
       plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
-    if (plan_.expires_at_ms == 0) {
+    if (plan_.expires_at_ms == 0)
       plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing};
-      return std::move(plan_);
-    }
   }
-  return std::move(plan_);
 }
 
 // Returns the key's memory of that id, or null.
@@ -228,20 +222,20 @@ void Planner::add_id(RequestId id, bool wrote_value) {
   ++plan_.new_ids;
 }
 
-Cause Planner::repeat(Submission& request) const {
-  request.result.repeated = 1;
+Cause Planner::repeat(const Submission& request) {
+  outcome().repeated = true;
   if (request.op == TESSERA_INCREMENT && state_.present)
-    request.result.counter = parse_counter(state_.value).value_or(0);
+    outcome().counter = parse_counter(state_.value).value_or(0);
   return {};
 }
 
 // A mark that stands is left alone, so that those who mark one key do not end each other's marks.
-Cause Planner::mark(Submission& request) {
+Cause Planner::mark(const Submission& request) {
   if (version_.slot != 0) return {};
   if (!state_.present && given_.memory_full) return kFull;
   if (!state_.present && marked_until_ms_ == 0) marked_until_ms_ = expiry_of(request, time_.latest_ms);
   changed_ = true;
-  marks_.push_back(&request);
+  outcome().wrote_last = true;
   return {};
 }
 
@@ -256,7 +250,7 @@ Cause Planner::check_condition(const Submission& request) const {
 }
 
 // Works out the state that the request would leave.
-Cause Planner::evaluate(Submission& request, State& next) const {
+Cause Planner::evaluate(const Submission& request, State& next) {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
   next = state_;
   if (!request.keeps_expiry) next.expires_at_ms = expiry_of(request, time_.latest_ms);
@@ -272,7 +266,7 @@ Cause Planner::evaluate(Submission& request, State& next) const {
   return {};
 }
 
-Cause Planner::change(Submission& request, State& next) const {
+Cause Planner::change(const Submission& request, State& next) {
   const auto set = [&next](Buffer owner, Bytes value) {
     next = {true, next.expires_at_ms, value, std::move(owner)};
     return Cause{};
@@ -292,10 +286,10 @@ Cause Planner::change(Submission& request, State& next) const {
     case TESSERA_INCREMENT: {
       const auto number = state_.present ? parse_counter(state_.value) : 0;
       if (!number) return {TESSERA_INVALID, "the value is not a 64-bit decimal integer"};
-      if (__builtin_add_overflow(*number, request.delta, &request.result.counter)) {
+      if (__builtin_add_overflow(*number, request.delta, &outcome().counter)) {
         return {TESSERA_INVALID, "the counter would overflow"};
       }
-      return set_copy(std::to_string(request.result.counter));
+      return set_copy(std::to_string(outcome().counter));
     }
     default: {
       tessera_item item{.present = state_.present ? 1 : 0,
@@ -337,21 +331,29 @@ int64_t expiry_of(const Submission& request, int64_t now_ms) {
                                                                       : std::max<int64_t>(time, 1);
 }
 
-Plan make_plan(List<Submission>& requests, const PlanInput& input) {
-  Planner planner(input);
+Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
+  Planned planned;
+  Planner planner(input, planned);
   // A plain put replaces an expired value as it would any other.
   const bool ignores_past = !input.memory_full && all_blind(requests);
-  if (!input.time && (std::ranges::any_of(requests, needs_time) || (planner.expires() && !ignores_past)))
-    return {.lacks_time = true};
-  for (Submission& request : requests) {
-    planner.apply(request);
+  bool& lacks_time = planned.plan.lacks_time;
+  lacks_time =
+      !input.time && (std::ranges::any_of(requests, needs_time) || (planner.expires() && !ignores_past));
+  for (auto request = requests.begin(); request != requests.end() && !lacks_time; ++request) {
+    planner.apply(*request);
     // Only its function's answer shows whether an update starts a lifetime.
-    if (!input.time && planner.expires()) return {.lacks_time = true};
+    lacks_time = !input.time && planner.expires();
   }
-  Plan plan = std::move(planner).finish();
+  if (lacks_time) {
+    planned.outcomes.clear();
+    return planned;
+  }
+  planner.finish();
   // With full memory some are refused, so what is written may be only the old record's expiry.
-  plan.blind = ignores_past;
-  return plan;
+  planned.plan.blind = ignores_past;
+  planned.plan.memory_full = input.memory_full;
+  planned.plan.requests = static_cast<uint32_t>(planned.outcomes.size());
+  return planned;
 }
 
 bool needs_time(const Submission& request) {

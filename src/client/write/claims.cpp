@@ -1,0 +1,134 @@
+// What a write reads beside its claim, and what it makes of that.
+#include "base/check.h"
+#include "client/write/write.h"
+
+namespace tessera {
+
+// ---- Claiming a slot that holds the key ----
+
+void Write::update() {
+  // Before the claim, so that a full log does not leave claims standing.
+  if (awaits_room(State::kRoomToUpdate, likely_frame_bytes(requests_, seen_.slot))) return;
+  read_current(true);
+}
+
+// Reads as much of the record as the plan needs, beside the claim if there is one. With no claim, nothing
+// checks the slot again, so `seen_` must be what the home has shown since the write began.
+void Write::read_current(bool claims) {
+  const Slot slot = seen_.slot;
+  const bool whole = (slot.annotated() && !TESSERA_MUTANT(trust_header)) || need_record(requests_, slot);
+  const bool nothing = logged_ || (!whole && knows_plain(seen_));
+
+  Round& round = new_round();
+  if (claims) number_.claim(round, *route_, seen_, hash_.fingerprint());
+  read_ = {};
+  if (!nothing)
+    read_.start(round, *shard_, *route_, slot, whole ? ~uint64_t{0} : kRecordHeaderBytes + key_.size());
+  // Behind the claim: a reader that makes the expiry final either sees the claim, or is seen here.
+  if (slot.expires()) horizon_.start(round, home());
+  await_home(nothing ? State::kClaim : whole ? State::kRecord : State::kKey);
+}
+
+void Write::after_update_claim() {
+  if (number_ && !number_.granted()) {
+    // The record that was read still tells whose slot this was, which spares a READ if this put is
+    // overwritten.
+    if (!round().failed() && RecordCodec::starts_plain(read_.bytes(), seen_, key_, hash_))
+      cluster_.hints().note(hash_, seen_);
+    contention_->count_loss();
+    // The writers of another key with this fingerprint would never stand back for this one.
+    if (!logged_ && !knows_key_in(seen_)) return await_record(State::kWinner, seen_);
+    return lose_claim();
+  }
+  if (logged_) return start_commit();
+  current_ = {};
+  const auto identity =
+      state_ == State::kClaim ? Identity::kMine : identify_from_read(state_ == State::kRecord);
+  identity ? after_current(*identity) : await_record(State::kCurrent, seen_);
+}
+
+void Write::after_current(Identity identity) {
+  if (identity == Identity::kMine) plan(&current_, seen_);
+  if (identity == Identity::kMine && plan_.kind != Plan::Kind::kNothing) {
+    basis_ = Basis::kRecord;
+    return number_ ? start_commit() : see(seen_);
+  }
+  release_number();
+  if (identity == Identity::kMine) return finish_unchanged();
+  if (identity == Identity::kOther) cluster_.hints().forget(hash_);
+  identity == Identity::kTrouble || identity == Identity::kLost ? retry() : resume();
+}
+
+// The results rest on the home's bytes alone, like a get's.
+void Write::finish_unchanged() {
+  job_.needs_time = plan_.lacks_time;
+  if (job_.needs_time) return resume();
+  if (awaits_standbys(State::kStandbys, Trust::kLease)) return;
+  lost_a_request() ? resume() : applied({});
+}
+
+// ---- Claiming an empty slot ----
+
+void Write::insert() {
+  if (awaits_room(State::kRoomToInsert, likely_frame_bytes(requests_, seen_.slot))) return;
+  // Of two inserts of one key, the later claim is followed by a READ that shows the earlier.
+  Round& round = new_round();
+  number_.claim(round, *route_, seen_, hash_.fingerprint());
+  search().buckets.read(round, home(), *route_, hash_);
+  search_->anchors.read(round, home(), *route_, hash_);
+  await_home(State::kInsertClaim);
+}
+
+void Write::after_insert_claim() {
+  if (!number_.granted()) return lose_claim();
+  if (!search_->buckets.intact(cluster_.settings().restores)) return damaged(search_->buckets.damaged_slot());
+  search_->next = 0;
+  TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
+}
+
+void Write::check_rivals() {
+  while (search_->next < search_->buckets.size()) {
+    const SlotAt rival = search_->buckets[search_->next++];
+    if (rival.index == seen_.index || rival.slot.fingerprint() != hash_.fingerprint() || rival.slot.lost())
+      continue;
+    if (rival.slot.full()) {
+      if (is_other_key(rival)) continue;
+      return await_record(State::kRival, rival);
+    }
+    if (rival.slot.claims() == 0 || TESSERA_MUTANT(ignore_claims)) continue;
+    TESSERA_PROBE("insert met a rival claim");
+    release_number();
+    if (!contention_->is_stale(rival)) return back_off();
+    seen_ = rival;
+    return bury_stale_claim();
+  }
+  start_commit();
+}
+
+void Write::after_rival(Identity identity) {
+  if (identity == Identity::kOther) return check_rivals();
+  TESSERA_PROBE("insert found its key elsewhere");
+  release_number();
+  identity == Identity::kTrouble || identity == Identity::kLost ? retry() : resume();
+}
+
+// Ends another writer's stale claim on the empty slot `seen_`.
+void Write::bury_stale_claim() {
+  TESSERA_PROBE("stale claim buried");
+  outbid();
+}
+
+void Write::lose_claim() {
+  const SlotAt found = number_.found();
+  number_.forget();
+  see(found);
+}
+
+// Gives up a claim that was granted, and under which nothing has been sent.
+void Write::release_number() {
+  if (number_.is_claim() && number_.granted()) number_.release();
+  if (number_.is_claim() && number_.lapsed()) contention_->note_left(number_.base());
+  number_.forget();
+}
+
+}  // namespace tessera
