@@ -190,9 +190,11 @@ class Directory {
   static RegionOffset signs(ShardId shard) { return kProgressAt + kWordBytes + (shard * sizeof(Signs)); }
   RegionOffset witness(uint32_t place) const { return signs(ShardId{shards_}) + (place * kWordBytes); }
   // See remote/attendance.h.
-  RegionOffset stamp() const { return witness(kWitnessWords); }
+  RegionOffset stamp() const { return view(ShardId{0}, 0) + room_for_view(); }
+  // It counts while the other is zero. A keeper of release 0.3.1 writes it, and would vouch for too much.
+  RegionOffset stamp_of_level_3() const { return witness(kWitnessWords); }
   RegionOffset promise(ShardId shard) const {
-    return RegionOffset{round_up(stamp() + kWordBytes, 64)} + (shard * stride_);
+    return RegionOffset{round_up(stamp_of_level_3() + kWordBytes, 64)} + (shard * stride_);
   }
   RegionOffset call(ShardId shard) const { return promise(shard) + kWordBytes; }
   RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }
@@ -202,6 +204,12 @@ class Directory {
   RegionOffset priorities(ShardId shard) const { return promise(shard) + kPrioritiesAt; }
   RegionOffset view(ShardId shard, uint16_t side) const {
     return promise(shard) + kViewAt + (side % 2 * view_bytes_);
+  }
+  // A view leaves the end of each side free. See keeper/failover/receipts.h.
+  uint64_t room_for_view() const { return view_bytes_ - (receipt_words() * kWordBytes); }
+  uint64_t receipt_words() const { return std::min(view_bytes_ / 16 / kWordBytes, uint64_t{2} * kWitnessWords); }
+  RegionOffset receipt(ShardId shard, uint32_t place) const {
+    return view(shard, 1) + room_for_view() + (place * kWordBytes);
   }
   RegionOffset pulse(uint32_t seat) const { return promise(ShardId{shards_}) + (seat * sizeof(Pulse)); }
   RegionOffset extent_entry(uint64_t extent) const {

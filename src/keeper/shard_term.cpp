@@ -162,7 +162,7 @@ Task<> ShardTerm::raise_doubt(std::string newer, Coordinator::Pair mark) {
 
 Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
   ++next.revision;
-  if (publishable(next).size() > geometry_.view_bytes) {
+  if (publishable(next).size() > directory().room_for_view()) {
     complain("its view no longer fits the servers' directories");
     co_return CommitResult::kInterrupted;
   }

@@ -146,6 +146,7 @@ class Worker final : public KeeperHost::Running {
         co_await owner_.commit(std::move(next));
       co_return;
     }
+    owner_.servers().stop_awaiting_copies();
     change->lapses = std::move(lapses);
     if (permit_) change->precondition = permit_->precondition();
     const CommitResult result =

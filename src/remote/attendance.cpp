@@ -25,11 +25,12 @@ void Attendance::Reading::send(Env& env, Round& round, Link& link, const Directo
   sent = env.now();
   own_ms = env.wall_ms();
   round.read(link, RegionOffset{wire::kClockAt}, mutable_bytes_of(server_ms));
-  round.read(link, directory.stamp(), mutable_bytes_of(stamp));
+  round.read(link, directory.stamp_of_level_3(), mutable_bytes_of(of_level_3));
+  round.read(link, directory.stamp(), mutable_bytes_of(of_level_4));
 }
 
 StampWord Attendance::Reading::decoded() const {
-  return std::bit_cast<StampWord>(nearest_intact(stamp, passes_word_check).value_or(Word{1, 0}));
+  return std::bit_cast<StampWord>(nearest_intact(stamp(), passes_word_check).value_or(Word{1, 0}));
 }
 
 // A later stamp that is new by one clock, and just as old as the last by the other, shows that one's error.

@@ -25,8 +25,11 @@ class Attendance {
     Time sent;
     int64_t own_ms = 0;  // This machine's Unix time then.
     int64_t server_ms = 0;
-    Word stamp;
+    Word of_level_3;
+    Word of_level_4;
 
+    Word stamp() const { return has_level_4() ? of_level_4 : of_level_3; }
+    bool has_level_4() const { return nearest_intact(of_level_4, passes_word_check) != Word{}; }
     // Read the server's life behind this, because a new life is stamped too.
     void send(Env& env, Round& round, Link& link, const Directory& directory);
     // A stamp that is damaged beyond repair counts as the oldest possible.

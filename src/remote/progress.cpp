@@ -33,16 +33,19 @@ uint64_t WitnessTable::count_of(uint64_t server) const {
   return highest;
 }
 
-// The server's own word is best, then one that is empty or damaged, and then that of a server which has left.
 std::optional<uint32_t> WitnessTable::place_for(WitnessWord word, const WitnessedServers& members) const {
-  if (count_of(word.server) >= word.count) return std::nullopt;
+  return count_of(word.server) >= word.count ? std::nullopt : place_of(word.server, members);
+}
+
+// The server's own word is best, then one that is empty or damaged, and then that of a server which has left.
+std::optional<uint32_t> WitnessTable::place_of(uint64_t subject, const WitnessedServers& members) const {
   std::optional<uint32_t> empty;
   std::optional<uint32_t> departed;
-  for (uint32_t step = 0; step < kWitnessWords; ++step) {
+  for (uint32_t step = 0; step < words.size(); ++step) {
     // Each server starts at a place of its own, so that two writers seldom want the same one.
-    const auto place = static_cast<uint32_t>((word.server + step) % kWitnessWords);
+    const auto place = static_cast<uint32_t>((subject + step) % words.size());
     const uint64_t server = decode<WitnessWord>(words[place]).value_or(WitnessWord{}).server;
-    if (server == word.server) return place;
+    if (server == subject) return place;
     if (server == 0 && !empty) empty = place;
     if (!departed && std::ranges::count(members, server) == 0) departed = place;
   }
@@ -67,7 +70,7 @@ uint64_t ProgressCheck::highest_witnessed(size_t server) const {
 Task<> ProgressCheck::compare() {
   Round witnesses;
   for (size_t i = 0; i < servers_.size(); ++i) {
-    witnesses.read(*servers_[i].link, directory_.witness(0), mutable_bytes_of(readings_[i].witnesses));
+    witnesses.read(*servers_[i].link, directory_.witness(0), readings_[i].witnesses.bytes());
     witnesses.read(*servers_[i].link, kProgressAt, mutable_bytes_of(readings_[i].progress));
   }
   co_await witnesses;

@@ -24,12 +24,15 @@ WitnessedServers members_to_witness(const View& view);
 
 // The witness words of one server, as it stores them. A word counts wherever it lies.
 struct WitnessTable {
-  std::array<Word, kWitnessWords> words{};
+  std::vector<Word> words = std::vector<Word>(kWitnessWords);
 
+  MutableBytes bytes() { return {reinterpret_cast<char*>(words.data()), words.size() * kWordBytes}; }
   // The highest count that it has for that WitnessWord::server.
   uint64_t count_of(uint64_t server) const;
-  // Where to store the word, unless the table knows as much already. It never takes the place of a member's
-  // word, which may be the only evidence against a server that is out of reach.
+  // Where to store its word. It never takes the place of a member's word, which may be the only evidence
+  // against a server that is out of reach.
+  std::optional<uint32_t> place_of(uint64_t subject, const WitnessedServers& members) const;
+  // The same, unless the table knows as much already.
   std::optional<uint32_t> place_for(WitnessWord word, const WitnessedServers& members) const;
 };
 
@@ -57,6 +60,11 @@ class ProgressCheck {
   Task<> advance(WitnessedServers members);
   // Gives each server that went back a new life, in which it counts as current and empty.
   Task<> start_new_lives(Env& env);
+  // For a caller that has evidence of its own.
+  void overrule(size_t server, Finding finding) { servers_[server].finding = finding; }
+  bool is_current(size_t server) const { return servers_[server].finding == Finding::kCurrent; }
+  // What a witness should store of one of them.
+  WitnessWord witness_of(size_t server) const;
 
  private:
   struct Reading {
@@ -64,9 +72,6 @@ class ProgressCheck {
     WitnessTable witnesses;
   };
 
-  bool is_current(size_t server) const { return servers_[server].finding == Finding::kCurrent; }
-  // What a witness should store of one of them.
-  WitnessWord witness_of(size_t server) const;
   uint64_t highest_witnessed(size_t server) const;
   Task<> tell_witnesses(const WitnessedServers& members);
 

@@ -62,12 +62,15 @@ void Link::read_clock() {
 
 void Link::write(RegionOffset offset, Bytes bytes, const Buffer& owner) {
   if (failed()) return;
+  if (escort_ != nullptr) escort_->before_verb(nullptr);
   queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {});
   owner ? out_.copy_or_borrow(bytes, owner) : out_.copy(bytes);
 }
 
 void Link::cas(RegionOffset offset, Word expected, Word desired) {
-  if (!failed()) queue_cas(offset, expected, desired, {.length = kWordBytes});
+  if (failed()) return;
+  if (escort_ != nullptr) escort_->before_verb(nullptr);
+  queue_cas(offset, expected, desired, {.length = kWordBytes});
 }
 
 void Link::flush_after(Duration patience) { patience == Duration::zero() ? flush() : flush_within(patience); }
@@ -160,6 +163,7 @@ void Link::on_flush_timer() {
 
 void Link::queue_last_read() {
   if (unsent_last_reads_ == 0 || failed()) return;
+  if (escort_ != nullptr) escort_->before_last_read();
   uint32_t begin = ~uint32_t{0};
   uint32_t end = 0;
   const std::span sharers = std::span(last_reads_).last(std::exchange(unsent_last_reads_, 0));
@@ -173,10 +177,11 @@ void Link::queue_last_read() {
 }
 
 void Link::share_last_read(Bytes body) {
+  if (escort_ != nullptr) escort_->on_last_read(body);
   // A round that ends here may add to the list, and so move it.
   for (bool more = true; more;) {
     const LastRead read = last_reads_[next_last_read_++];
-    copy_body(read.into, body.substr(read.offset, read.length));
+    if (read.into != nullptr) copy_body(read.into, body.substr(read.offset, read.length));
     more = !read.ends_message;
     read.round->answered();
   }

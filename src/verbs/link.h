@@ -115,6 +115,19 @@ class Link final : StreamEvents, public ListHook {
  public:
   using Fault = LinkFault;
 
+  // Adds verbs of its own to every message. Nobody else may use Round::read_last() on its link.
+  class Escort {
+   public:
+    // `round` is null if nobody waits for the verb.
+    virtual void before_verb(Round* round) = 0;
+    virtual void before_last_read() = 0;
+    // It comes before any round that waits for that READ ends.
+    virtual void on_last_read(Bytes bytes) = 0;
+
+   protected:
+    ~Escort() = default;
+  };
+
   // No verb is sent unless the server is at `incarnation`. 0 accepts any.
   Link(SendScheduler& sender, const std::string& address, uint64_t incarnation);
   // One that has failed without dialing.
@@ -151,6 +164,8 @@ class Link final : StreamEvents, public ListHook {
   // Whether the server has also said that it applied none of them.
   bool cut_before(uint64_t place) const { return failed() && refused_from_ <= place; }
 
+  void set_escort(Escort* escort) { escort_ = escort; }
+
   // Verbs that nobody waits for. They leave with the next message. Bytes that lie in no `owner` are copied.
   void write(RegionOffset offset, Bytes bytes, const Buffer& owner = {});
   void cas(RegionOffset offset, Word expected, Word desired);
@@ -182,7 +197,7 @@ class Link final : StreamEvents, public ListHook {
   // One round's part of the READ that ends a message.
   struct LastRead {
     Round* round;
-    char* into;
+    char* into;  // It may be null.
     uint32_t offset;
     uint16_t length;
     bool ends_message = false;
@@ -220,6 +235,7 @@ class Link final : StreamEvents, public ListHook {
   void on_silence();
 
   SendScheduler& sender_;
+  Escort* escort_ = nullptr;
   bool welcomed_ = false;
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
@@ -288,6 +304,13 @@ class [[nodiscard]] Round {
                                   static_cast<uint16_t>(into.size()));
     ++link.unsent_last_reads_;
   }
+  // For the link's escort, which gets the word. A round waits for it once in each message.
+  void await_last_read(Link& link, RegionOffset offset) {
+    if (link.unsent_last_reads_ != 0 && link.last_reads_.back().round == this) return;
+    ++waiting_;
+    link.last_reads_.emplace_back(this, nullptr, static_cast<uint32_t>(offset), uint16_t{kWordBytes});
+    ++link.unsent_last_reads_;
+  }
   // For a round that has a listener.
   void read_in_place(Link& link, RegionOffset offset, uint32_t length, uint32_t ticket) {
     if (admit(link)) link.queue(wire::Verb::kRead, offset, length, {this, nullptr, length, ticket});
@@ -328,6 +351,7 @@ class [[nodiscard]] Round {
       failed_ = true;
       return false;
     }
+    if (link.escort_ != nullptr) link.escort_->before_verb(this);
     ++waiting_;
     if (!link.due_) link.flush_after(patience_);
     return true;

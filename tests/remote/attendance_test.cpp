@@ -16,7 +16,7 @@ struct Reader {
     return attendance.judge({.sent = sent,
                              .own_ms = kStart + now + own_error,
                              .server_ms = kStart + now + server_error,
-                             .stamp = stamp_at(kStart + stamp)},
+                             .of_level_4 = stamp_at(kStart + stamp)},
                             sent + (answered_after * 1ms));
   }
 

@@ -31,6 +31,7 @@ std::vector<Story> stories() {
   std::ranges::move(overload_stories(), std::back_inserter(all));
   std::ranges::move(identity_stories(), std::back_inserter(all));
   std::ranges::move(lapse_stories(), std::back_inserter(all));
+  std::ranges::move(receipt_stories(), std::back_inserter(all));
   std::ranges::move(move_stories(), std::back_inserter(all));
   std::ranges::move(protection_stories(), std::back_inserter(all));
   std::ranges::move(room_stories(), std::back_inserter(all));
@@ -59,17 +60,6 @@ std::optional<Violation> play(const Story& story, uint64_t seed, std::string_vie
   }
   hooks.mutant = "";
   return failure;
-}
-
-// The README's `restore-to-the-last-keepers-last-moment`. Its fix makes this a story like any other.
-TEST(OpenBugs, AHomeGoesBackIntoTheLastFold) {
-  bool fails = false;
-  for (uint64_t seed = 1; seed <= kStorySeeds && !fails; ++seed) {
-    const std::optional<Violation> failure = play(open_lapse_story(), seed);
-    if (failure) fmt::print("seed {}: {}\n", seed, failure->what());
-    fails = failure && failure->harm != Harm::kUnproven;
-  }
-  EXPECT_TRUE(fails);
 }
 
 // The README's `moved-server-counts-as-gone`.

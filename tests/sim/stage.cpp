@@ -208,7 +208,8 @@ void Stage::give_up_what_is_lost() {
 void Stage::renew_stamps() {
   for (ServerProcess& server : servers) {
     if (!server.running()) continue;
-    char* stamp = &server.region()[Directory(view().geometry()).stamp()];
+    const Directory directory(view().geometry());
+    char* stamp = &server.region()[view().level() >= 4 ? directory.stamp() : directory.stamp_of_level_3()];
     store(stamp, stamp_at(server.machine.wall_ms(), load<StampWord>(stamp).lapses));
   }
 }

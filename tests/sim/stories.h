@@ -71,8 +71,9 @@ std::vector<Story> identity_stories();
 Story open_identity_story();
 // Servers that go back, or only pause, while no keeper has them in view.
 std::vector<Story> lapse_stories();
+std::vector<Story> receipt_stories();
 // It fails, for a known issue.
-Story open_lapse_story();
+
 // Keepers that watch the servers and each other, and share the shards.
 std::vector<Story> membership_stories();
 

@@ -16,7 +16,7 @@ bool may_be_drafted(const View& before, const View& next) {
   changeable(same) = changeable(next);
   return !before.copies.empty() && !next.copies.empty() && !before.stranded &&
          archive::encode(same) == archive::encode(next) &&
-         publishable(next).size() <= next.geometry().view_bytes && !TESSERA_MUTANT(no_drafts);
+         publishable(next).size() <= Directory(next.geometry()).room_for_view() && !TESSERA_MUTANT(no_drafts);
 }
 
 // Whoever goes on from `sent` needs a quorum of the voters of `before` too, and so meets this draft.

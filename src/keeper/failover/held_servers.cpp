@@ -307,7 +307,7 @@ Task<bool> HeldServers::claim_region(Link& link, const std::string& address, Con
   Word stamped;
   Round joining;
   joining.cas(link, kJoinedAt, {}, now, joined);
-  joining.cas(link, directory_.stamp(), {}, stamp_at(peers_.sender().cluster_ms(env_.now())), stamped);
+  joining.cas(link, directory_.stamp_of_level_3(), {}, stamp_at(peers_.sender().cluster_ms(env_.now())), stamped);
   if (!co_await joining) co_return false;
   contact.joined_at_ms = (joined == Word{} ? now : joined).low;
   co_return true;
@@ -400,7 +400,7 @@ Task<> HeldServers::vet() {
   if (std::ranges::none_of(contacts_, is_new)) co_return;
   ProgressCheck check = check_of_all(true);
   co_await check.compare();
-  co_await check.start_new_lives(env_);
+  co_await receipts_.vet(env_, check);
   const auto is_held = [this](const Copy& copy) {
     return view_.member(copy.member) != nullptr && link_to(*view_.member(copy.member)) != nullptr;
   };
@@ -418,6 +418,7 @@ Task<> HeldServers::vet() {
     contact.down = false;
     contact.failing_since.reset();
   }
+  receipts_.set_counting(std::ranges::all_of(view_.copies, is_held) || TESSERA_MUTANT(receipts_catch_up));
 }
 
 // One raise serves all the shards of a group, so their workers take turns, by the cluster's clock.

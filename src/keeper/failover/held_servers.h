@@ -11,6 +11,7 @@
 #include "format/directory.h"
 #include "format/view.h"
 #include "keeper/coordinator.h"
+#include "keeper/failover/receipts.h"
 #include "keeper/membership/cluster_health.h"
 #include "remote/peers.h"
 #include "remote/progress.h"
@@ -56,6 +57,8 @@ class HeldServers {
   // before. A keeper that is restored from a snapshot finds just that, and remembers a shard that it has
   // since changed.
   bool take_lost_touch() { return std::exchange(lost_touch_, false); }
+  // The shard goes on without the copies that it does not hold, and without what they could tell.
+  void stop_awaiting_copies() { receipts_.set_counting(true); }
   OwnerWord owner_word(const Link& link) const { return {view_.term, link.welcome().connection}; }
   Peers& peers() { return peers_; }
 
@@ -117,6 +120,7 @@ class HeldServers {
   Directory directory_;
   Complain complain_;
   Peers peers_;
+  Receipts receipts_{directory_, view_};
 
   uint64_t inherited_revision_ = 0;
   bool deposed_ = false;

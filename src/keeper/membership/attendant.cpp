@@ -129,11 +129,13 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   const auto [early_ms, late_ms] = std::minmax(reading.own_ms, reading.server_ms);
   const Word stamp =
       stamp_at(std::clamp(peers_.sender().cluster_ms(reading.sent), early_ms, late_ms), lapses);
-  known.stamps = {reading.stamp, stamp};
+  known.stamps = {reading.stamp(), stamp};
   std::array<Word, 2> found;
   Round stamping;
   // By CAS, so that a verb which arrives after a restore stamps nothing.
-  stamping.cas(*link, directory.stamp(), reading.stamp, stamp, found[0]);
+  const bool has_level_4 = reading.has_level_4() || (board_.read()->spec.level >= 4 && !TESSERA_MUTANT(one_stamp_for_all_levels));
+  const Word replaced = has_level_4 ? reading.of_level_4 : reading.of_level_3;
+  stamping.cas(*link, has_level_4 ? directory.stamp() : directory.stamp_of_level_3(), replaced, stamp, found[0]);
   // Clients write for as long as there are stamps, so the count must rise even if no worker is left to do it.
   // One that has risen shows that a worker has compared the server with its witnesses.
   if (stands_still && known.seen_rising && sees_witnesses_of(address) &&
@@ -141,7 +143,7 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
     known.progress.count = progress.count + 1U;
     stamping.cas(*link, kProgressAt, stored_progress, with_word_check(as_word(known.progress)), found[1]);
   }
-  if (co_await stamping && found[0] == reading.stamp) vouch(lapses);
+  if (co_await stamping && found[0] == replaced) vouch(lapses);
 }
 
 // A keeper may have gone back together with the server, and must not help it to catch up with its witnesses.
@@ -164,7 +166,7 @@ bool Attendant::sees_witnesses_of(const std::string& address) const {
 
 // The server's count is as high as this keeper knows it to be. But others may have known more.
 bool Attendant::may_end_lapse(const Attendance::Reading& reading, Known& known) {
-  if (std::exchange(known.old_stamp, reading.stamp) != reading.stamp || !known.old_since) {
+  if (std::exchange(known.old_stamp, reading.stamp()) != reading.stamp() || !known.old_since) {
     known.old_since = lapse_seen_at_ = env_.now();
     record_wanted_.notify();
     return false;
@@ -175,7 +177,7 @@ bool Attendant::may_end_lapse(const Attendance::Reading& reading, Known& known) 
   if (!clocks_agree && reading.sent - *known.old_since < kStampLasts / 2) return false;
   if (read_at_ >= known.old_since || TESSERA_MUTANT(lapse_ends_without_record)) return true;
   // If this keeper has seen that very stamp while it was new, it needs no record of the time before.
-  return read_has_failed_ && std::ranges::count(known.stamps, reading.stamp) != 0;
+  return read_has_failed_ && std::ranges::count(known.stamps, reading.stamp()) != 0;
 }
 
 // Any keeper writes the record once it lacks what that keeper knew a turn before. So it is written about once

@@ -189,18 +189,6 @@ void a_standby_loses_power_while_no_keeper_runs(Stage& stage) {
   stage.expect_value("gold", "new");
 }
 
-void a_home_goes_back_into_the_last_fold(Stage& stage) {
-  const std::string snapshot = stage.home().snapshot();
-  stage.put_some();
-  stage.until_folded();
-  stage.world.run_for(1ms);
-  stage.keeper().kill();
-  stage.world.run_for(3s);
-  stage.home().go_back(snapshot);
-  stage.add_keeper();
-  stage.await_whole();
-}
-
 // A keeper goes back to before it folded, and nobody has taken its shard. A second keeper does that folding
 // while the first stands still, and the traces of its term are then wiped out.
 template <bool kWithTheHome>
@@ -415,10 +403,6 @@ void every_copy_goes_back_while_no_keeper_runs(Stage& stage) {
 }
 
 }  // namespace
-
-Story open_lapse_story() {
-  return {"AHomeGoesBackIntoTheLastFold", a_home_goes_back_into_the_last_fold, {.fold_age_ms = 10}, {}};
-}
 
 std::vector<Story> lapse_stories() {
   constexpr Stage::Cast kThreeCopies{.m = 2};

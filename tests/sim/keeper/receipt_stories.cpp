@@ -1,0 +1,80 @@
+// Servers that go back to a snapshot from the last keeper's last moment, which no progress count shows.
+#include "remote/attendance.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+// All of it fits between two raises of the counts, in most seeds.
+void undo_a_last_fold(Stage& stage, ServerProcess& server) {
+  const std::string snapshot = server.snapshot();
+  stage.put_some();
+  stage.until_folded();
+  stage.world.run_for(1ms);
+  stage.keeper().kill();
+  stage.world.run_for(3s);
+  server.go_back(snapshot);
+}
+
+void a_home_goes_back_into_the_last_fold(Stage& stage) {
+  undo_a_last_fold(stage, stage.home());
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+// Its blocks lack the last stripes, so the keys would not survive another loss.
+void a_bystander_goes_back_into_the_last_fold(Stage& stage) {
+  undo_a_last_fold(stage, *stage.bystanders().front());
+  stage.add_keeper();
+  stage.await_whole();
+}
+
+// Only the standby has a receipt, and the keeper has sent the home many messages by the time that it is read.
+void a_home_goes_back_into_the_last_fold_beside_a_silent_standby(Stage& stage) {
+  undo_a_last_fold(stage, stage.home());
+  ServerProcess& standby = stage.standby();
+  standby.machine.pause();
+  stage.add_keeper();
+  stage.world.run_for(20s);
+  standby.machine.resume();
+  stage.await_whole();
+}
+
+// A keeper of release 0.3.1 stamps the servers of an upgraded cluster, but has no shard and raises no count.
+void a_home_goes_back_under_a_stray_keeper(Stage& stage) {
+  const Directory directory(stage.view().geometry());
+  const auto stamp_all = [&] {
+    for (ServerProcess& server : stage.servers)
+      store(&server.region()[directory.stamp_of_level_3()], stamp_at(server.machine.wall_ms()));
+  };
+  ClientProcess& writer = stage.client("gold");
+  stage.world.run_for(1s);
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  const std::string snapshot = stage.home().snapshot();
+  stage.put(writer, "gold", "new");
+  writer.kill();
+  stage.world.run_for(3s);
+  stage.home().go_back(snapshot);
+  stamp_all();
+  const Answer answer = stage.finish(stage.start(stage.client(), {.key = "gold", .timeout = 1s}));
+  stage.world.run_for(3s);
+  stage.add_keeper();
+  stage.await_whole();
+  stage.check();
+  expect(answer.status == TESSERA_UNAVAILABLE, "nobody is answered");
+}
+
+}  // namespace
+
+std::vector<Story> receipt_stories() {
+  return {
+      {"AHomeGoesBackIntoTheLastFold", a_home_goes_back_into_the_last_fold, {.fold_age_ms = 10}, {"no_receipts"}},
+      {"ABystanderGoesBackIntoTheLastFold", a_bystander_goes_back_into_the_last_fold, {.servers = 3, .fold_age_ms = 10}, {"no_receipts"}},
+      {"AHomeGoesBackIntoTheLastFoldBesideASilentStandby", a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
+       {.k = 1, .servers = 2, .fold_age_ms = 10}, {"receipts_catch_up"}},
+      {"AHomeGoesBackUnderAStrayKeeper", a_home_goes_back_under_a_stray_keeper, {}, {"one_stamp_for_all_levels"}},
+  };
+}
+
+}  // namespace tessera::sim
