@@ -43,13 +43,7 @@ A shorter lease makes the time shorter, and makes every hiccup of the keepers an
 the group is only paused. Every machine holds the same bytes in both. To refuse the first is to refuse the second, which is every restart of all keepers, and that must need no operator. Or the write must wait until etcd has a count from after it, and then an outage of etcd stops all writes.
 Both are ruled out. Refusing only when the servers are far ahead of the record does not help, since the snapshot may be just as old as the record.
 
-## What is still open
-
-`restore-to-the-last-keepers-last-moment`. A keeper raises the counts four times a second, and not between its own steps. So take a snapshot in the last quarter of a second of the last keeper's life, in the middle of a fold, a rebuild or a failover.
-A restore then undoes the keeper's writes to that server, and no count shows it. A home can then lack records that no log has any more. Older releases have this too. The story `AHomeGoesBackIntoTheLastFold` shows it.
-
-Waiting can close this, so it is a bug and no limit. A raise, with its copying to the witnesses, must come between a keeper's writes and each step that relies on them. That is three more round trips twice in a fold of seven, with a CAS for each pair of servers, so it was not built as it stands.
-A cheaper way is a number for each shard that rides on the fold's own rounds: one word says how far this server has come, and another how far all had come before it was written to.
+A snapshot from the last keeper's last quarter of a second is closed by [receipts](receipts.md).
 
 ## Wrong guesses
 

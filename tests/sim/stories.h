@@ -71,9 +71,8 @@ std::vector<Story> identity_stories();
 Story open_identity_story();
 // Servers that go back, or only pause, while no keeper has them in view.
 std::vector<Story> lapse_stories();
+// Servers that go back by less than any count shows.
 std::vector<Story> receipt_stories();
-// It fails, for a known issue.
-
 // Keepers that watch the servers and each other, and share the shards.
 std::vector<Story> membership_stories();
 

@@ -1,5 +1,7 @@
 #include "keeper/failover/receipts.h"
 
+#include <map>
+
 #include "base/check.h"
 
 namespace tessera {
@@ -63,28 +65,30 @@ void Receipts::Server::on_last_read(Bytes bytes) {
 
 Task<> Receipts::vet(Env& env, ProgressCheck& check) {
   const std::span servers = check.servers();
-  std::vector<WitnessTable> witnesses(servers.size(), {std::vector<Word>(directory_.receipt_words())});
-  std::vector<WitnessTable> own = witnesses;
-  // A number that is too low proves something only when it is read after the witnesses have answered.
-  for (std::vector<WitnessTable>* tables : {&witnesses, &own}) {
-    Round round;
+  std::vector<WitnessTable> tables(servers.size(), {std::vector<Word>(directory_.receipt_words())});
+  const auto read_tables = [&](Round& round) {
     for (size_t i = 0; i < servers.size(); ++i)
-      round.read(*servers[i].link, directory_.receipt(view_.shard, 0), (*tables)[i].bytes());
-    co_await round;
-  }
-  const auto highest_receipt = [&](uint64_t server) {
-    uint64_t highest = 0;
-    for (const WitnessTable& table : witnesses) highest = std::max(highest, table.count_of(server));
-    for (const Server& known : servers_)
-      highest = std::max(highest, known.sent.server == server ? known.answered : 0);
-    return highest;
+      round.read(*servers[i].link, directory_.receipt(view_.shard, 0), tables[i].bytes());
   };
+  Round witnesses;
+  read_tables(witnesses);
+  co_await witnesses;
+  std::map<uint64_t, uint64_t> highest;
+  for (const Server& known : servers_) highest[known.sent.server] = known.answered;
+  for (size_t i = 0; i < servers.size(); ++i) {
+    const uint64_t name = check.witness_of(i).server;
+    for (const WitnessTable& table : tables) highest[name] = std::max(highest[name], table.count_of(name));
+  }
+  // A number that is too low proves something only when it is read after the witnesses have answered.
+  Round again;
+  read_tables(again);
+  co_await again;
   for (size_t i = 0; i < servers.size(); ++i) {
     const uint64_t name = check.witness_of(i).server;
     if (servers[i].link->failed()) {
       check.overrule(i, ProgressCheck::Finding::kUnheard);
-    } else if (check.is_current(i) && own[i].count_of(name) < highest_receipt(name) &&
-               is_legible(own[i], name) && !TESSERA_MUTANT(no_receipts)) {
+    } else if (check.is_current(i) && tables[i].count_of(name) < highest[name] &&
+               is_legible(tables[i], name) && !TESSERA_MUTANT(no_receipts)) {
       TESSERA_PROBE("server behind its receipt");
       check.overrule(i, ProgressCheck::Finding::kWentBack);
     }
@@ -101,10 +105,9 @@ Task<> Receipts::vet(Env& env, ProgressCheck& check) {
     const auto is_it = [&](const Server& known) { return known.sent.server == name; };
     const auto escort = std::ranges::find_if(servers_, is_on_it);
     if (!check.is_current(i) || (escort != servers_.end() && is_it(*escort))) continue;
-    const uint64_t floor = highest_receipt(name);
     servers_.remove_if([&](const Server& known) { return is_on_it(known) || is_it(known); });
-    Server& server = servers_.emplace_back(*this, servers[i].link, name, std::move(own[i]));
-    server.sent.count = std::max(server.answered, floor);
+    Server& server = servers_.emplace_back(*this, servers[i].link, name, std::move(tables[i]));
+    server.sent.count = std::max(server.answered, highest[name]);
   }
 }
 

@@ -72,7 +72,7 @@ std::vector<Story> receipt_stories() {
       {"AHomeGoesBackIntoTheLastFold", a_home_goes_back_into_the_last_fold, {.fold_age_ms = 10}, {"no_receipts"}},
       {"ABystanderGoesBackIntoTheLastFold", a_bystander_goes_back_into_the_last_fold, {.servers = 3, .fold_age_ms = 10}, {"no_receipts"}},
       {"AHomeGoesBackIntoTheLastFoldBesideASilentStandby", a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
-       {.k = 1, .servers = 2, .fold_age_ms = 10}, {"receipts_catch_up"}},
+       {.fold_age_ms = 10}, {"receipts_catch_up"}},
       {"AHomeGoesBackUnderAStrayKeeper", a_home_goes_back_under_a_stray_keeper, {}, {"one_stamp_for_all_levels"}},
   };
 }
