@@ -207,7 +207,9 @@ class Directory {
   }
   // A view leaves the end of each side free. See keeper/failover/receipts.h.
   uint64_t room_for_view() const { return view_bytes_ - (receipt_words() * kWordBytes); }
-  uint64_t receipt_words() const { return std::min(view_bytes_ / 16 / kWordBytes, uint64_t{2} * kWitnessWords); }
+  uint64_t receipt_words() const {
+    return std::min(view_bytes_ / 16 / kWordBytes, uint64_t{2} * kWitnessWords);
+  }
   RegionOffset receipt(ShardId shard, uint32_t place) const {
     return view(shard, 1) + room_for_view() + (place * kWordBytes);
   }

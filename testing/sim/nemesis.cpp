@@ -259,8 +259,9 @@ Nemesis::Undo Nemesis::take_snapshot(ServerProcess& server) {
     const auto then = load<ProgressWord>(&snapshot[kProgressAt]);
     const auto knows_better = [&](ServerProcess& other) {
       if (&other == &server || !other.running() || other.role.group != server.role.group) return true;
-      const auto witnesses =
-          load<WitnessTable>(&other.region()[Directory(cluster_.layout.spec.geometry).witness(0)]);
+      WitnessTable witnesses;
+      std::copy_n(&other.region()[Directory(cluster_.layout.spec.geometry).witness(0)],
+                  witnesses.bytes().size(), witnesses.bytes().data());
       // A raise that is still on its way may add one.
       return witnesses.count_of(incarnation + then.life) > then.count + 1U;
     };

@@ -1,6 +1,7 @@
 #include "sim/processes.h"
 
 #include "format/directory.h"
+#include "remote/attendance.h"
 
 namespace tessera::sim {
 
@@ -52,11 +53,17 @@ void ServerProcess::start_host() {
   machine.network.listen(thread(), [this](const Network::OpenStream& open) { host_->accept(open); });
 }
 
+RegionOffset place_of_stamp(const char* region) {
+  const auto header = load<RegionHeader>(&region[kRegionHeaderAt]);
+  const Directory directory(header.shards, header.view_bytes);
+  const Attendance::Reading reading{.of_level_4 = load<Word>(&region[directory.stamp()])};
+  return reading.has_level_4() ? directory.stamp() : directory.stamp_of_level_3();
+}
+
 void ServerProcess::go_back(const std::string& snapshot) {
   machine.world.trace(Detail::kEvents, "{} goes back to a snapshot", machine.name);
-  const auto header = load<RegionHeader>(&region()[kRegionHeaderAt]);
   undone_lives_[load<ProgressWord>(&region()[kProgressAt]).life] =
-      load<StampWord>(&snapshot[Directory(header.shards, header.view_bytes).stamp()]).lapses;
+      load<StampWord>(&snapshot[place_of_stamp(snapshot.data())]).lapses;
   machine.network.reset_connections(machine);
   start_host();  // What is on its way over those connections must not be applied either.
   snapshot.copy(region().data(), snapshot.size());
@@ -66,7 +73,7 @@ bool ServerProcess::is(const Member& member, const View& view) const {
   if (incarnation() != member.incarnation) return false;
   const auto undone = undone_lives_.find(member.life);
   if (undone == undone_lives_.end()) return true;
-  const uint64_t lapses = load<StampWord>(&region_.get()[Directory(view.geometry()).stamp()]).lapses;
+  const uint64_t lapses = load<StampWord>(&region_.get()[place_of_stamp(region_.get())]).lapses;
   return load<ProgressWord>(&region_.get()[kProgressAt]).life == member.life && lapses != undone->second &&
          load<EpochWord>(&region_.get()[Directory::signs(view.shard)]).lapses == lapses;
 }

@@ -11,6 +11,9 @@
 
 namespace tessera::sim {
 
+// Of the one that counts, in a server's memory or a snapshot of it.
+RegionOffset place_of_stamp(const char* region);
+
 constexpr const char* kSecret = "simulated";
 
 class Process {

@@ -208,8 +208,7 @@ void Stage::give_up_what_is_lost() {
 void Stage::renew_stamps() {
   for (ServerProcess& server : servers) {
     if (!server.running()) continue;
-    const Directory directory(view().geometry());
-    char* stamp = &server.region()[view().level() >= 4 ? directory.stamp() : directory.stamp_of_level_3()];
+    char* stamp = &server.region()[place_of_stamp(server.region().data())];
     store(stamp, stamp_at(server.machine.wall_ms(), load<StampWord>(stamp).lapses));
   }
 }

@@ -31,7 +31,9 @@ Receipts::Server::~Server() { link->set_escort(nullptr); }
 
 void Receipts::Server::record(WitnessWord word) {
   const auto known = std::ranges::find(table.words, word.server, &Word::low);
-  if (known != table.words.end() && passes_word_check(*known) && std::bit_cast<WitnessWord>(*known).count > word.count) return;
+  if (known != table.words.end() && passes_word_check(*known) &&
+      std::bit_cast<WitnessWord>(*known).count > word.count)
+    return;
   const std::optional<uint32_t> place = known != table.words.end()
                                             ? static_cast<uint32_t>(known - table.words.begin())
                                             : table.place_of(word.server, members_to_witness(all.view_));

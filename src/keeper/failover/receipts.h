@@ -3,7 +3,8 @@
 // The progress counts rise only four times a second, and a whole fold fits between two raises. So a shard's
 // worker also numbers its messages to each server. Each message ends by writing its number there and reading
 // it back, which is its receipt. Every verb to another server is preceded by the receipts that have come in.
-// If no server is behind a receipt that another holds, they are as a crash of the keeper could have left them.
+// If no server is behind a receipt that another holds, they are as a crash of the keeper could have left
+// them.
 #pragma once
 
 #include <list>

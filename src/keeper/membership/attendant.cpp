@@ -134,9 +134,11 @@ Task<> Attendant::visit(std::string address, std::shared_ptr<Link> link, Known& 
   Round stamping;
   // By CAS, so that a verb which arrives after a restore stamps nothing.
   const auto health = board_.read();
-  const bool has_level_4 = reading.has_level_4() || (health && health->spec.level >= 4 && !TESSERA_MUTANT(one_stamp_for_all_levels));
+  const bool has_level_4 = reading.has_level_4() ||
+                           (health && health->spec.level >= 4 && !TESSERA_MUTANT(one_stamp_for_all_levels));
   const Word replaced = has_level_4 ? reading.of_level_4 : reading.of_level_3;
-  stamping.cas(*link, has_level_4 ? directory.stamp() : directory.stamp_of_level_3(), replaced, stamp, found[0]);
+  stamping.cas(*link, has_level_4 ? directory.stamp() : directory.stamp_of_level_3(), replaced, stamp,
+               found[0]);
   // Clients write for as long as there are stamps, so the count must rise even if no worker is left to do it.
   // One that has risen shows that a worker has compared the server with its witnesses.
   if (stands_still && known.seen_rising && sees_witnesses_of(address) &&

@@ -6,9 +6,9 @@ namespace tessera::sim {
 namespace {
 
 // All of it fits between two raises of the counts, in most seeds.
-void undo_a_last_fold(Stage& stage, ServerProcess& server) {
+void undo_a_last_fold(Stage& stage, ServerProcess& server, const std::function<void()>& write) {
   const std::string snapshot = server.snapshot();
-  stage.put_some();
+  write();
   stage.until_folded();
   stage.world.run_for(1ms);
   stage.keeper().kill();
@@ -17,21 +17,28 @@ void undo_a_last_fold(Stage& stage, ServerProcess& server) {
 }
 
 void a_home_goes_back_into_the_last_fold(Stage& stage) {
-  undo_a_last_fold(stage, stage.home());
+  undo_a_last_fold(stage, stage.home(), [&] { stage.put_some(); });
   stage.add_keeper();
   stage.await_whole();
 }
 
 // Its blocks lack the last stripes, so the keys would not survive another loss.
 void a_bystander_goes_back_into_the_last_fold(Stage& stage) {
-  undo_a_last_fold(stage, *stage.bystanders().front());
+  undo_a_last_fold(stage, *stage.bystanders().front(), [&] { stage.put_some(); });
   stage.add_keeper();
   stage.await_whole();
 }
 
-// Only the standby has a receipt, and the keeper has sent the home many messages by the time that it is read.
+// The fold of a delete writes no stripe, so only the standby has a receipt. The keeper has sent the home many
+// messages by the time that it is read.
 void a_home_goes_back_into_the_last_fold_beside_a_silent_standby(Stage& stage) {
-  undo_a_last_fold(stage, stage.home());
+  stage.put_some();
+  stage.until_folded();
+  ClientProcess& writer = stage.client();
+  undo_a_last_fold(stage, stage.home(), [&] {
+    stage.remove(writer, "item0");
+    writer.leave();
+  });
   ServerProcess& standby = stage.standby();
   standby.machine.pause();
   stage.add_keeper();
@@ -69,11 +76,22 @@ void a_home_goes_back_under_a_stray_keeper(Stage& stage) {
 
 std::vector<Story> receipt_stories() {
   return {
-      {"AHomeGoesBackIntoTheLastFold", a_home_goes_back_into_the_last_fold, {.fold_age_ms = 10}, {"no_receipts"}},
-      {"ABystanderGoesBackIntoTheLastFold", a_bystander_goes_back_into_the_last_fold, {.servers = 3, .fold_age_ms = 10}, {"no_receipts"}},
-      {"AHomeGoesBackIntoTheLastFoldBesideASilentStandby", a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
-       {.fold_age_ms = 10}, {"receipts_catch_up"}},
-      {"AHomeGoesBackUnderAStrayKeeper", a_home_goes_back_under_a_stray_keeper, {}, {"one_stamp_for_all_levels"}},
+      {"AHomeGoesBackIntoTheLastFold",
+       a_home_goes_back_into_the_last_fold,
+       {.fold_age_ms = 10},
+       {"no_receipts"}},
+      {"ABystanderGoesBackIntoTheLastFold",
+       a_bystander_goes_back_into_the_last_fold,
+       {.servers = 3, .fold_age_ms = 10},
+       {"no_receipts"}},
+      {"AHomeGoesBackIntoTheLastFoldBesideASilentStandby",
+       a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
+       {.fold_age_ms = 10},
+       {"receipts_catch_up"}},
+      {"AHomeGoesBackUnderAStrayKeeper",
+       a_home_goes_back_under_a_stray_keeper,
+       {},
+       {"one_stamp_for_all_levels"}},
   };
 }
 
