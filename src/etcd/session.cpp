@@ -10,9 +10,8 @@ namespace {
 using nlohmann::json;
 
 constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
-// A request that was forwarded to a leader who has just died is never answered, so sending it again soon is
-// what lets a failover commit right after an election.
-constexpr Duration kBetweenSends = 250ms;
+// How often a late call asks whether it should be sent again.
+constexpr Duration kBetweenLooks = 50ms;
 // How long a census waits for the remaining members once one has answered.
 constexpr Duration kCensusGrace = 500ms;
 
@@ -63,6 +62,7 @@ class Session::Race {
  public:
   struct Arrival {
     size_t member = 0;
+    Time sent_at;
     Answer answer;
   };
 
@@ -72,10 +72,11 @@ class Session::Race {
   void send_to(size_t member) {
     problems_.try_emplace(member, "no answer");
     ++unanswered_;
-    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member](HttpReply reply) {
-      loop.post([inbox, member, reply = std::move(reply)] {
+    last_sent_ = loop_.now();
+    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member, sent_at = last_sent_](HttpReply reply) {
+      loop.post([inbox, member, sent_at, reply = std::move(reply)] {
         if (const auto open = inbox.lock()) {
-          open->arrivals.push_back({member, parse(reply)});
+          open->arrivals.push_back({member, sent_at, parse(reply)});
           open->arrived.notify();
         }
       });
@@ -95,6 +96,10 @@ class Session::Race {
     co_return arrival;
   }
 
+  const std::string& path() const { return path_; }
+  Time began() const { return began_; }
+  Time last_sent() const { return last_sent_; }
+  size_t sends() const { return requests_.size(); }
   size_t unanswered() const { return unanswered_; }
   void blame(size_t member, std::string problem) { problems_[member] = std::move(problem); }
   std::string problems() const {
@@ -114,6 +119,8 @@ class Session::Race {
   net::Loop& loop_;
   const std::string path_;
   const std::string request_;
+  const Time began_ = loop_.now();
+  Time last_sent_;
   std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(Signal(loop_));
   std::map<size_t, std::string> problems_;
   size_t unanswered_ = 0;
@@ -138,24 +145,40 @@ Task<Answer> Session::call(net::Loop& loop, std::string path, json request) {
 }
 
 Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members) {
-  std::deque<size_t> circle(members.begin(), members.end());  // Without those that have failed.
-  const Time deadline = loop.now() + kCallLimit;
-  for (Time next_send; loop.now() < deadline && (!circle.empty() || race.unanswered() > 0);) {
-    if (!circle.empty() && loop.now() >= next_send) {
-      race.send_to(circle.front());
-      std::ranges::rotate(circle, std::next(circle.begin()));
-      next_send = loop.now() + kBetweenSends;
+  if (members.empty()) co_return Answer{.error = "etcd has just been replaced"};
+  race.send_to(members.front());
+  for (const Time deadline = race.began() + kCallLimit; loop.now() < deadline && race.unanswered() > 0;) {
+    const Time next_look = std::max(race.last_sent() + Resends::kBetweenScouts, loop.now() + kBetweenLooks);
+    auto arrival = co_await race.next(std::min(deadline, next_look));
+    if (!arrival) {
+      if (const auto member = pick_for_resend(race, members, loop.now())) race.send_to(*member);
+      continue;
     }
-    auto arrival = co_await race.next(circle.empty() ? deadline : std::min(deadline, next_send));
-    if (!arrival) continue;
     if (arrival->answer.error.empty()) {
-      if (accept(arrival->member, arrival->answer.body)) co_return std::move(arrival->answer);
+      if (accept(arrival->member, arrival->answer.body)) {
+        const std::scoped_lock lock(mutex_);
+        resends_[race.path()].note_answer(arrival->sent_at, loop.now());
+        co_return std::move(arrival->answer);
+      }
       race.blame(arrival->member, "it answers for another etcd");
     }
-    std::erase(circle, arrival->member);
-    next_send = Time();
+    const auto failed = std::ranges::find(members, arrival->member);
+    if (failed == members.end()) continue;
+    const auto next = members.erase(failed);
+    std::ranges::rotate(members, next);
+    if (!members.empty()) race.send_to(members.front());
   }
-  co_return Answer{.error = members.empty() ? "etcd has just been replaced" : race.problems()};
+  co_return Answer{.error = race.problems()};
+}
+
+std::optional<size_t> Session::pick_for_resend(const Race& race, std::span<const size_t> members, Time now) {
+  if (members.empty() || now >= race.began() + kCallLimit) return std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  Resends& resends = resends_[race.path()];
+  const Resends::Step step = resends.next_step(race.began(), race.last_sent(), now);
+  if (step == Resends::Step::kWait) return std::nullopt;
+  if (step == Resends::Step::kScout) return members[resends.scouts() % members.size()];
+  return std::ranges::count(members, preferred_) != 0 ? preferred_ : members[race.sends() % members.size()];
 }
 
 // Returns nothing while a census is due.

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "etcd/http_client.h"
+#include "etcd/resends.h"
 #include "net/loop.h"
 
 namespace tessera::etcd {
@@ -26,8 +27,8 @@ class Session {
 
   explicit Session(const Config& config);
 
-  // Sends the request to the member that answered last. If that one fails or is late, the next gets the
-  // request too, and so on in a circle. The first answer counts, so no member can hold up a call by
+  // Sends the request to the member that answered last. If that one fails or is late, others get the
+  // request too (see Resends). The first answer counts, so no member can hold up a call by
   // misbehaving. The request must therefore be safe to apply twice.
   Task<Answer> call(net::Loop& loop, std::string path, nlohmann::json request);
 
@@ -40,6 +41,8 @@ class Session {
   Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members);
   Task<std::string> take_census(net::Loop& loop);
   std::vector<size_t> members_to_try();
+  // Which of these members should get another copy of the request now, if any.
+  std::optional<size_t> pick_for_resend(const Race& race, std::span<const size_t> members, Time now);
   bool accept(size_t member, const nlohmann::json& body);
 
   const Config config_;
@@ -47,6 +50,7 @@ class Session {
 
   std::mutex mutex_;  // Guards what follows.
   size_t preferred_ = 0;
+  std::map<std::string, Resends> resends_;  // By path.
   std::string cluster_id_;                // Of the etcd in use. Empty while a census is due.
   std::vector<std::string> cluster_ids_;  // As each member last gave it.
 };
