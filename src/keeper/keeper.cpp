@@ -9,6 +9,7 @@
 #include "keeper/membership/etcd_watch.h"
 #include "keeper/membership/prober.h"
 #include "keeper/membership/pulses.h"
+#include "keeper/membership/traces.h"
 #include "keeper/shard_worker.h"
 
 namespace tessera {
@@ -113,6 +114,15 @@ class Keeper::Impl {
     std::unique_ptr<KeeperHost::Running> running;
   };
 
+  // All that decides which shards fall to this keeper.
+  struct Sharing {
+    std::optional<uint32_t> own_seat;
+    Seats seats;
+    std::vector<uint32_t> groups;
+
+    friend bool operator==(const Sharing&, const Sharing&) = default;
+  };
+
   static KeeperSettings with_suffix(KeeperSettings settings, Env& env) {
     settings.name += "#" + std::to_string(env.random() % 1000000);
     return settings;
@@ -144,11 +154,14 @@ class Keeper::Impl {
     post_cluster_health(spec, blind_to);
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem() && attendant_->has_read_the_record()) share_shards(spec);
+    if (traces_->is_wanted()) searches_->spawn(traces_->search(pulses_->peers(), spec, board_.read()->dead));
   }
 
   void follow(const Spec& spec) {
     if (std::exchange(cluster_id_, spec.geometry.cluster_id) != cluster_id_) {
       workers_.clear();
+      traces_ = std::make_shared<Traces>();
+      searches_.emplace();
       pulses_ = std::make_unique<Pulses>(env_, coordinator_, settings_.secret, spec.geometry,
                                          [this] { review_.soon(); });
       attendant_.emplace(env_, coordinator_, settings_.secret, spec.geometry, board_);
@@ -266,7 +279,8 @@ class Keeper::Impl {
                                  .in_touch = !etcd_.problem(),
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
-                                 .leads = workers_.contains(ShardId{0})};
+                                 .leads = workers_.contains(ShardId{0}),
+.traces = traces_};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.
       const bool may_be_cut_off = blind_to != 0 || (!suspicion.refused && pulses_->another_sees_more());
@@ -298,10 +312,10 @@ class Keeper::Impl {
   void share_shards(const Spec& spec) {
     const std::optional<uint32_t> seat = pulses_->seat();
     if (!seat && !is_blind_) return;
-    std::pair seats(is_blind_ ? std::nullopt : seat, pulses_->fittest_seats());
-    if (std::exchange(shared_among_, seats) == seats && !workers_.empty() && unattended_ == 0) return;
+    const Sharing sharing{is_blind_ ? std::nullopt : seat, pulses_->fittest_seats(), groups_to_divide(spec)};
+    if (std::exchange(sharing_, sharing) == sharing && !workers_.empty() && unattended_ == 0) return;
     const std::vector<uint32_t> owners =
-        seats.first ? divide_shards(spec.geometry.shards, seats.second) : std::vector<uint32_t>();
+        sharing.own_seat ? divide_shards(sharing.groups, sharing.seats) : std::vector<uint32_t>();
     // Ending a stuck worker would wait for its thread. It stays, and keeps this keeper unfit until it moves
     // again.
     std::erase_if(workers_, [&](const auto& entry) {
@@ -338,6 +352,8 @@ class Keeper::Impl {
   std::map<std::string, Prober::Suspicion> suspects_;  // Of both.
   std::unique_ptr<Pulses> pulses_;                     // Once the cluster is known.
   std::optional<Attendant> attendant_;                 // Likewise.
+  std::shared_ptr<Traces> traces_;  // Likewise.
+  std::optional<Scope> searches_;  // They use the connections of `pulses_`.
   EtcdWatch etcd_;
 
   uint64_t cluster_id_ = 0;
@@ -359,7 +375,7 @@ class Keeper::Impl {
   Lasting without_etcd_;
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;
-  std::pair<std::optional<uint32_t>, Seats> shared_among_;  // This keeper's seat, and all seats.
+  Sharing sharing_;
   std::map<ShardId, Worker> workers_;
 };
 

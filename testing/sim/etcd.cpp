@@ -99,6 +99,7 @@ void Etcd::restart_leases() {
 }
 
 std::vector<Coordinator::Entry> Etcd::list(const std::string& prefix) {
+  ++reads[prefix];
   std::vector<Coordinator::Entry> entries;
   for (auto at = disk_.items.lower_bound(prefix); at != disk_.items.end() && at->first.starts_with(prefix);) {
     const Item& item = at->second;

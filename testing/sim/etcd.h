@@ -48,6 +48,7 @@ class Etcd {
   void restart_leases();
 
   Trouble trouble;
+  std::map<std::string, uint64_t> reads;  // How many it has answered, by prefix.
   // For each key that a transaction has put, once all of it is applied.
   std::function<void(const std::string& key, const std::string& value)> on_commit;
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keeper/failover/drafts.h"
+#include "keeper/membership/traces.h"
 #include "remote/view_reader.h"
 
 namespace tessera {
@@ -23,12 +24,20 @@ void begin_era(View& view, int64_t unix_ms, uint64_t random) {
 bool Witnesses::is_new_shard() const { return view_.voters.empty() && !TESSERA_MUTANT(lay_out_twice); }
 
 Task<> Witnesses::ask(Env& env, Peers& peers) {
+  const auto is_its_own = [&](const ServerSpec& server) {
+    return server.group == health_.spec.shard_groups[view_.shard] || view_.member_at(server.address) != nullptr;
+  };
+  Traces::Incarnations blank;
+  if (is_new_shard() && health_.traces && !std::ranges::all_of(health_.spec.servers, is_its_own))
+    blank = co_await health_.traces->servers_without(env, view_.shard);
   TaskGroup reads(env);
   for (const ServerSpec& server : health_.spec.servers) {
     // A shard that etcd does not know may still be in a group that it was to leave.
-    const bool matters = is_new_shard() || server.group == health_.spec.shard_groups[view_.shard] ||
-                         view_.member_at(server.address) != nullptr;
-    if (!matters || health_.refusing.contains(server.address)) continue;
+    if (!(is_new_shard() || is_its_own(server)) || health_.refusing.contains(server.address)) continue;
+    if (blank.contains(server.address) && !is_its_own(server)) {
+      heard_[server.address] = {.incarnation = blank.at(server.address)};
+      continue;
+    }
     silent_.insert(server.address);
     if (!health_.dead.contains(server.address)) reads.spawn(hear(peers.at(server.address)));
   }

@@ -20,4 +20,22 @@ enum class Belonging : uint8_t {
 // server.
 Task<Belonging> claim_server(Link& link, Geometry geometry, Coordinator& coordinator, bool may_claim);
 
+// Does the same for many servers at once, which share their readings of etcd.
+class Claimer {
+ public:
+  Claimer(Env& env, Coordinator& coordinator, const Geometry& geometry)
+      : coordinator_(coordinator), geometry_(geometry), read_(env) {}
+
+  // Its tasks may be destroyed only all together.
+  Task<Belonging> claim(Link& link, bool may_claim);
+
+ private:
+  Coordinator& coordinator_;
+  const Geometry geometry_;
+  Signal read_;
+  uint64_t readings_begun_ = 0;
+  uint64_t readings_done_ = 0;
+  bool etcd_holds_it_ = false;
+};
+
 }  // namespace tessera

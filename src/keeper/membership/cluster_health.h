@@ -16,6 +16,8 @@
 
 namespace tessera {
 
+class Traces;
+
 struct ClusterHealth {
   Spec spec;
   std::set<std::string> dead;      // Addresses that refuse connections, or whose silence has been agreed on.
@@ -35,6 +37,7 @@ struct ClusterHealth {
   bool doubted = false;  // etcd is known to have gone back, and has yet to be recovered.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
+  std::shared_ptr<Traces> traces;  // Null outside a keeper.
 };
 
 class HealthBoard {

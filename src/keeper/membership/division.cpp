@@ -1,43 +1,104 @@
 #include "keeper/membership/division.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tessera {
+namespace {
 
-std::vector<uint32_t> divide_shards(uint32_t shards, const Seats& seats) {
-  // Pretend that the seats were taken one by one, and that each newcomer took shards from whoever had most.
-  std::vector<std::vector<uint32_t>> shares(1);
-  for (uint32_t shard = 0; shard < shards; ++shard) shares[0].push_back(shard);
-  const auto size = [](const auto& share) { return share.size(); };
-  while (shares.size() <= seats.rbegin()->first) {
-    std::vector<uint32_t> taken;
+// Which shards each seat has. The order of ties is that of release 0.3, whose keepers know of no groups.
+class Deal {
+ public:
+  explicit Deal(std::span<const uint32_t> groups) : groups_(groups), shares_(1) {
+    for (uint32_t shard = 0; shard < groups.size(); ++shard) {
+      shares_[0].shards.push_back(shard);
+      ++shares_[0].by_group[groups[shard]];
+    }
+  }
+
+  size_t seats() const { return shares_.size(); }
+  const std::vector<uint32_t>& shards_of(uint32_t seat) const { return shares_[seat].shards; }
+
+  // The newcomer takes shards from whoever has most.
+  void add_seat() {
+    Share& taker = shares_.emplace_back();
     for (;;) {
-      std::vector<uint32_t>& largest = *std::ranges::max_element(shares, {}, size);
-      if (largest.size() <= taken.size() + 1) break;
-      taken.push_back(largest.back());
-      largest.pop_back();
+      const size_t most = std::ranges::max_element(shares_, {}, &Share::size)->size();
+      if (most <= taker.size() + 1) return;
+      Move best;
+      for (Share& giver : shares_) {
+        if (giver.size() != most) continue;
+        for (const uint32_t shard : std::views::reverse(giver.shards)) consider(shard, giver, taker, best);
+      }
+      make(best);
     }
-    shares.push_back(std::move(taken));
   }
-  // Then the shards of each empty seat, and those beyond a keeper's limit, go to whoever has fewest.
-  const auto load = [&](const auto& seat) {
-    return std::pair(shares[seat.first].size() >= seat.second, shares[seat.first].size());
+
+  // The shards of an empty seat, and those beyond a keeper's limit, go to whoever has fewest.
+  void relieve(uint32_t seat, const Seats& seats) {
+    const auto load = [&](const auto& each) {
+      return std::pair(shares_[each.first].size() >= each.second, shares_[each.first].size());
+    };
+    Share& giver = shares_[seat];
+    for (const size_t limit = seats.contains(seat) ? seats.at(seat) : 0; giver.size() > limit;) {
+      const auto least = load(*std::ranges::min_element(seats, {}, load));
+      if (seats.contains(seat) && least.first) return;
+      Move best;
+      for (const auto& taker : seats) {
+        if (load(taker) != least) continue;
+        for (const uint32_t shard : std::span(giver.shards).subspan(limit))
+          consider(shard, giver, shares_[taker.first], best);
+      }
+      make(best);
+    }
+  }
+
+ private:
+  struct Share {
+    std::vector<uint32_t> shards;
+    std::map<uint32_t, int> by_group;
+
+    size_t size() const { return shards.size(); }
   };
-  for (uint32_t seat = 0; seat < shares.size(); ++seat) {
-    const auto found = seats.find(seat);
-    std::vector<uint32_t>& share = shares[seat];
-    for (const size_t limit = found == seats.end() ? 0 : found->second; share.size() > limit;) {
-      const auto taker = std::ranges::min_element(seats, {}, load);
-      if (found != seats.end() && load(*taker).first) break;
-      shares[taker->first].push_back(share[limit]);
-      share.erase(share.begin() + static_cast<std::ptrdiff_t>(limit));
-    }
+  struct Move {
+    uint32_t shard = 0;
+    Share* giver = nullptr;
+    Share* taker = nullptr;
+    int gain = 0;  // How many more of the shard's group the giver has.
+  };
+
+  void consider(uint32_t shard, Share& giver, Share& taker, Move& best) const {
+    const int gain = giver.by_group[groups_[shard]] - taker.by_group[groups_[shard]];
+    if (best.giver == nullptr || gain > best.gain) best = {shard, &giver, &taker, gain};
   }
-  std::vector<uint32_t> owners(shards);
+
+  void make(const Move& move) const {
+    std::erase(move.giver->shards, move.shard);
+    move.taker->shards.push_back(move.shard);
+    --move.giver->by_group[groups_[move.shard]];
+    ++move.taker->by_group[groups_[move.shard]];
+  }
+
+  std::span<const uint32_t> groups_;
+  std::vector<Share> shares_;
+};
+
+}  // namespace
+
+std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seats& seats) {
+  // Pretend that the seats were taken one by one, and that some were then left.
+  Deal deal(groups);
+  while (deal.seats() <= seats.rbegin()->first) deal.add_seat();
+  for (uint32_t seat = 0; seat < deal.seats(); ++seat) deal.relieve(seat, seats);
+  std::vector<uint32_t> owners(groups.size());
   for (const auto& [seat, limit] : seats) {
-    for (const uint32_t shard : shares[seat]) owners[shard] = seat;
+    for (const uint32_t shard : deal.shards_of(seat)) owners[shard] = seat;
   }
   return owners;
+}
+
+std::vector<uint32_t> groups_to_divide(const Spec& spec) {
+  return spec.level > kOldestLevel ? spec.shard_groups : std::vector<uint32_t>(spec.geometry.shards);
 }
 
 }  // namespace tessera

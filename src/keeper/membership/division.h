@@ -3,7 +3,10 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <vector>
+
+#include "format/spec.h"
 
 namespace tessera {
 
@@ -14,6 +17,12 @@ using Seats = std::map<uint32_t, uint32_t>;  // For each, the most shards that i
 // The shares differ by one shard at most. When one keeper of a full row of seats dies, only its own shards
 // move, and when a keeper takes an empty seat, only the shards that it gets move. What a keeper cannot take
 // goes to those that can, and stays its own if there are none.
-std::vector<uint32_t> divide_shards(uint32_t shards, const Seats& seats);
+//
+// `groups` has the group of each shard. A server's death gives all the shards of its group work at once, so
+// they go to different keepers as far as those rules allow.
+std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seats& seats);
+
+// All in one while keepers of release 0.3 may take part, which divide the shards as if that were so.
+std::vector<uint32_t> groups_to_divide(const Spec& spec);
 
 }  // namespace tessera

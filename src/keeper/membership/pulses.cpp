@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "format/directory.h"
-#include "keeper/membership/claim.h"
 #include "remote/headcount.h"
 
 namespace tessera {
@@ -22,7 +21,7 @@ constexpr int kMuchQuicker = 8;
 Pulses::Pulses(Env& env, Coordinator& coordinator, Secret secret, const Geometry& geometry,
                std::function<void()> changed)
     : env_(env),
-      coordinator_(coordinator),
+      claimer_(env, coordinator, geometry),
       geometry_(geometry),
       peers_(env, std::move(secret), 1s),
       changed_(std::move(changed)),
@@ -116,8 +115,7 @@ Task<bool> Pulses::check_header(std::string address, std::shared_ptr<Link> link)
   Round opening;
   opening.ping(*link);
   if (!co_await opening || !boards_.contains(address)) co_return false;
-  const Belonging belonging =
-      co_await claim_server(*link, geometry_, coordinator_, boards_[address].may_claim);
+  const Belonging belonging = co_await claimer_.claim(*link, boards_[address].may_claim);
   if (belonging != Belonging::kOurs || !boards_.contains(address)) co_return false;
   boards_[address].checked = link;
   co_return true;

@@ -14,6 +14,7 @@
 #include "format/spec.h"
 #include "keeper/coordinator.h"
 #include "keeper/membership/awake_clock.h"
+#include "keeper/membership/claim.h"
 #include "keeper/membership/division.h"
 #include "remote/peers.h"
 
@@ -55,6 +56,8 @@ class Pulses {
   // How far this machine's clock is ahead of the cluster's time.
   int64_t cluster_ms() { return peers_.sender().cluster_ms(env_.now()); }
   Duration clock_error() { return peers_.sender().clock().own_error(); }
+  // Its connections, which go to every server.
+  Peers& peers() { return peers_; }
 
  private:
   struct Other {
@@ -87,7 +90,7 @@ class Pulses {
   Duration lifetime() const { return (2 * patience_) + 200ms; }
 
   Env& env_;
-  Coordinator& coordinator_;
+  Claimer claimer_;
   const Geometry geometry_;
   Peers peers_;
   std::function<void()> changed_;

@@ -623,7 +623,7 @@ std::vector<Story> failover_stories() {
       {"EtcdIsLostBeforeAShardHasMovedToItsNewGroup",
        etcd_is_lost_before_a_shard_has_moved_to_its_new_group,
        {},
-       {"lay_out_twice"}},
+       {"lay_out_twice", "overlook_traces"}},
       {"AKeeperDiesAsItRecordsARebuiltBlock",
        a_keeper_dies_as_it_records_a_rebuilt_block,
        {.fold_age_ms = 500},

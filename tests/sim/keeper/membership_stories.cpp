@@ -444,6 +444,30 @@ void no_keeper_has_room_for_all_shards(Stage& stage) {
     expect(keeper.health().shards == 2 && !keeper.health().problem, "each keeper goes on with its own");
 }
 
+// Stage has just created the cluster.
+void a_wide_cluster_is_created(Stage& stage) {
+  const size_t shards = stage.views().size();
+  const size_t of_a_group = stage.view().members.size();
+  for (const Thread* worker : std::span(stage.keeper().threads()).subspan(1))
+    expect(worker->connections.size() <= of_a_group, "a shard connects to the servers of its own group alone");
+  expect(stage.etcd.reads[kSpecKey] <= shards + (stage.servers.size() / 2),
+         "the spec is not read for each server: " + std::to_string(stage.etcd.reads[kSpecKey]));
+}
+
+void a_second_keeper_shares_each_group(Stage& stage) {
+  const auto keepers_of_group_0 = [&] {
+    return std::set{stage.views().at(ShardId{0}).keeper, stage.views().at(ShardId{1}).keeper}.size();
+  };
+  stage.put_some();
+  stage.add_keeper();
+  stage.await("both keepers have shards", [&] { return count_shards(stage).size() == 2; });
+  stage.world.run_for(2s);
+  expect(keepers_of_group_0() == 1, "at level 3 they divide the shards as release 0.3 does");
+  stage.edit([](Spec& spec) { spec.level = kLatestLevel; });
+  stage.await("they share the group", [&] { return keepers_of_group_0() == 2; }, 3s);
+  stage.put_some();
+}
+
 void keepers_have_unequal_limits(Stage& stage) {
   stage.put_some();
   stage.keeper().descriptors = 124;      // Enough for three shards,
@@ -508,6 +532,8 @@ std::vector<Story> membership_stories() {
        many_writers_spread_the_homes,
        {.slots = 256, .log_unit_bytes = 128, .shards = 4},
        {}},
+      {"AWideClusterIsCreated", a_wide_cluster_is_created, {.servers = 24, .groups = 6, .shards = 12}, {}},
+      {"ASecondKeeperSharesEachGroup", a_second_keeper_shares_each_group, {.servers = 8, .groups = 2, .shards = 4, .level = 3}, {}},
       {"NoKeeperHasRoomForAllShards", no_keeper_has_room_for_all_shards, {.shards = 4}, {}},
   };
 }
