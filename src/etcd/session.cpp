@@ -73,7 +73,8 @@ class Session::Race {
     problems_.try_emplace(member, "no answer");
     ++unanswered_;
     last_sent_ = loop_.now();
-    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member, sent_at = last_sent_](HttpReply reply) {
+    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member,
+                          sent_at = last_sent_](HttpReply reply) {
       loop.post([inbox, member, sent_at, reply = std::move(reply)] {
         if (const auto open = inbox.lock()) {
           open->arrivals.push_back({member, sent_at, parse(reply)});

@@ -51,8 +51,8 @@ class Session {
   std::mutex mutex_;  // Guards what follows.
   size_t preferred_ = 0;
   std::map<std::string, Resends> resends_;  // By path.
-  std::string cluster_id_;                // Of the etcd in use. Empty while a census is due.
-  std::vector<std::string> cluster_ids_;  // As each member last gave it.
+  std::string cluster_id_;                  // Of the etcd in use. Empty while a census is due.
+  std::vector<std::string> cluster_ids_;    // As each member last gave it.
 };
 
 }  // namespace tessera::etcd

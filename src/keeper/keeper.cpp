@@ -280,7 +280,7 @@ class Keeper::Impl {
                                  .etcd_has_spec = etcd_.has_spec(),
                                  .doubted = etcd_.doubted(),
                                  .leads = workers_.contains(ShardId{0}),
-.traces = traces_};
+                                 .traces = traces_};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.
       const bool may_be_cut_off = blind_to != 0 || (!suspicion.refused && pulses_->another_sees_more());
@@ -352,8 +352,8 @@ class Keeper::Impl {
   std::map<std::string, Prober::Suspicion> suspects_;  // Of both.
   std::unique_ptr<Pulses> pulses_;                     // Once the cluster is known.
   std::optional<Attendant> attendant_;                 // Likewise.
-  std::shared_ptr<Traces> traces_;  // Likewise.
-  std::optional<Scope> searches_;  // They use the connections of `pulses_`.
+  std::shared_ptr<Traces> traces_;                     // Likewise.
+  std::optional<Scope> searches_;                      // They use the connections of `pulses_`.
   EtcdWatch etcd_;
 
   uint64_t cluster_id_ = 0;

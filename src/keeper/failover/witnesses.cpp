@@ -25,7 +25,8 @@ bool Witnesses::is_new_shard() const { return view_.voters.empty() && !TESSERA_M
 
 Task<> Witnesses::ask(Env& env, Peers& peers) {
   const auto is_its_own = [&](const ServerSpec& server) {
-    return server.group == health_.spec.shard_groups[view_.shard] || view_.member_at(server.address) != nullptr;
+    return server.group == health_.spec.shard_groups[view_.shard] ||
+           view_.member_at(server.address) != nullptr;
   };
   Traces::Incarnations blank;
   if (is_new_shard() && health_.traces && !std::ranges::all_of(health_.spec.servers, is_its_own))

@@ -1,7 +1,7 @@
 // Finds the servers that have never heard of a shard, in one search for all of a keeper's workers.
 //
-// A shard that etcd does not know may be new, or may live in any group. Only the servers can tell, and if each
-// worker asked them all, a cluster's creation would take a connection for every shard and server.
+// A shard that etcd does not know may be new, or may live in any group. Only the servers can tell, and if
+// each worker asked them all, a cluster's creation would take a connection for every shard and server.
 #pragma once
 
 #include <atomic>

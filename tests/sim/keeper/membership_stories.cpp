@@ -449,7 +449,8 @@ void a_wide_cluster_is_created(Stage& stage) {
   const size_t shards = stage.views().size();
   const size_t of_a_group = stage.view().members.size();
   for (const Thread* worker : std::span(stage.keeper().threads()).subspan(1))
-    expect(worker->connections.size() <= of_a_group, "a shard connects to the servers of its own group alone");
+    expect(worker->connections.size() <= of_a_group,
+           "a shard connects to the servers of its own group alone");
   expect(stage.etcd.reads[kSpecKey] <= shards + (stage.servers.size() / 2),
          "the spec is not read for each server: " + std::to_string(stage.etcd.reads[kSpecKey]));
 }
@@ -533,7 +534,10 @@ std::vector<Story> membership_stories() {
        {.slots = 256, .log_unit_bytes = 128, .shards = 4},
        {}},
       {"AWideClusterIsCreated", a_wide_cluster_is_created, {.servers = 24, .groups = 6, .shards = 12}, {}},
-      {"ASecondKeeperSharesEachGroup", a_second_keeper_shares_each_group, {.servers = 8, .groups = 2, .shards = 4, .level = 3}, {}},
+      {"ASecondKeeperSharesEachGroup",
+       a_second_keeper_shares_each_group,
+       {.servers = 8, .groups = 2, .shards = 4, .level = 3},
+       {}},
       {"NoKeeperHasRoomForAllShards", no_keeper_has_room_for_all_shards, {.shards = 4}, {}},
   };
 }
