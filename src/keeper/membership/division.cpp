@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/check.h"
+
 namespace tessera {
 namespace {
 
@@ -73,6 +75,7 @@ class Deal {
   }
 
   void make(const Move& move) const {
+    TESSERA_CHECK(move.giver != nullptr, "a seat that is to give has a shard");
     std::erase(move.giver->shards, move.shard);
     move.taker->shards.push_back(move.shard);
     --move.giver->by_group[groups_[move.shard]];
