@@ -31,7 +31,7 @@ for ever. Only `SSL_get_error` tells the two apart.
 
 **The cost** is half again of the main job's CPU time (`docs/security.md` has the table), which is why loopback must not pay it. Arithmetic from the cipher's speed had
 promised a sixth. In a profile of the client, AES-GCM itself is 6% and `memmove` 7%: OpenSSL copies each byte twice in each direction. The rest is its code for each record, run from
-cold caches. Kernel TLS would remove the copies, and was not tried.
+cold caches. Kernel TLS would remove the copies, and was not tried. [Records of our own](cheap-encryption.md) later took most of that cost away.
 
 ## Changing the secret
 
