@@ -92,6 +92,13 @@ OpenSslUse::OpenSslUse() {
 
 OpenSslUse::~OpenSslUse() { leave(); }
 
+OSSL_LIB_CTX* OpenSslUse::library() {
+  // The host's threads may still use a client while the process exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
+  static OSSL_LIB_CTX* const kLibrary = OSSL_LIB_CTX_new();
+  return kLibrary;
+}
+
 bool OpenSslUse::is_possible() { return !may_have_inherited_locks; }
 
 }  // namespace tessera::net

@@ -5,6 +5,8 @@
 // fork.
 #pragma once
 
+struct ossl_lib_ctx_st;
+
 namespace tessera::net {
 
 // Every call of OpenSSL is made while one of these lasts. A thread has at most one at a time.
@@ -14,6 +16,10 @@ class OpenSslUse {
   OpenSslUse(const OpenSslUse&) = delete;
   OpenSslUse& operator=(const OpenSslUse&) = delete;
   ~OpenSslUse();
+
+  // Algorithms come from here. Another library may have loaded the machine's openssl.cnf into the default
+  // one.
+  static ossl_lib_ctx_st* library();
 
   // False in a child that was forked while such a thread was inside OpenSSL, where a call could hang.
   static bool is_possible();

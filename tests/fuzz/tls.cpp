@@ -6,13 +6,14 @@
 
 #include "base/check.h"
 
+namespace tessera {
 namespace {
 
-using namespace tessera;
 using net::Records;
 
 struct End final : net::Transport {
-  End(Side side, uint64_t records_per_key) : tls(*this, side, "thirty-two bytes of a shared key", records_per_key) {}
+  End(Side side, uint64_t records_per_key)
+      : tls(*this, side, "thirty-two bytes of a shared key", records_per_key) {}
 
   Transfer write(Bytes bytes) override {
     peer->inbound += bytes;
@@ -51,7 +52,8 @@ void play_a_stream(FuzzedDataProvider& script) {
   for (int step = 0; step < 32 && script.remaining_bytes() > 0; ++step) {
     const int action = script.ConsumeIntegralInRange(0, 7);
     if (action == 0) {
-      reader.inbound.insert(script.ConsumeIntegralInRange<size_t>(0, reader.inbound.size()), script.ConsumeRandomLengthString());
+      reader.inbound.insert(script.ConsumeIntegralInRange<size_t>(0, reader.inbound.size()),
+                            script.ConsumeRandomLengthString());
       forged = true;
     } else if (action < 4) {
       const std::string text(any_size(), static_cast<char>(step));
@@ -65,7 +67,8 @@ void play_a_stream(FuzzedDataProvider& script) {
   reader.most_at_once = kMiB;
   while ((!reader.inbound.empty() || reader.tls.has_unread()) && reader.receive(64 * kKiB)) {
   }
-  TESSERA_CHECK(forged ? sent.starts_with(reader.received) : sent == reader.received, "only what was sent arrives");
+  TESSERA_CHECK(forged ? sent.starts_with(reader.received) : sent == reader.received,
+                "only what was sent arrives");
 }
 
 // Zeros at the end are padding, so any bytes stand for some type, content and padding, or for none.
@@ -81,14 +84,16 @@ void open_any_plaintext(Bytes inner) {
   TESSERA_CHECK(Records::size_of(whole) == whole.size(), "its header has its size");
   const auto opened = opener.open(whole, &record[Records::kHeaderBytes]);
   const size_t type_at = inner.find_last_not_of('\0');
-  TESSERA_CHECK(opened ? opened->content == inner.substr(0, type_at) : type_at == Bytes::npos, "it reads back");
+  TESSERA_CHECK(opened ? opened->content == inner.substr(0, type_at) : type_at == Bytes::npos,
+                "it reads back");
 }
 
 }  // namespace
+}  // namespace tessera
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider script(data, size);
-  open_any_plaintext(script.ConsumeRandomLengthString(Records::kMostContentBytes));
-  play_a_stream(script);
+  tessera::open_any_plaintext(script.ConsumeRandomLengthString(tessera::net::Records::kMostContentBytes));
+  tessera::play_a_stream(script);
   return 0;
 }
