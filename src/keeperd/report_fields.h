@@ -41,7 +41,7 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"clients_cut", &Report::clients_cut, "Clients cut for holding a chunk of the log open.", true},
     {"failovers", &Report::failovers, "Failovers.", true},
 });
-// The time and the retired field are not listed.
+// The time and the bookmark are not listed.
 static_assert((kReportFields.size() + 2) * sizeof(uint64_t) == sizeof(Report), "list every field above");
 
 }  // namespace tessera::keeper

@@ -17,6 +17,13 @@ constexpr int64_t kBetweenSavesMs = 600'000;
 constexpr uint64_t kLogBytesPerStep = 4 * kMiB;
 constexpr uint64_t kAskedBytesAtOnce = 4 * kMiB;
 
+enum Stretch : uint8_t { kInIndex, kInLog, kInSegments };
+struct Bookmark {
+  uint32_t offset;  // Of a slot in its table, or else a unit of the log or the id of a segment.
+  uint32_t position : 24;
+  uint32_t stretch : 8;
+};
+
 // Whether a checkpoint may hold `saved` while the live slot is `live`, with no move interrupted. A record is
 // in the checkpoints before its slot leaves the log.
 bool may_lag(const Geometry& geometry, Slot saved, Slot live) {
@@ -66,6 +73,43 @@ void Scrubber::begin_pass(bool with_segments) {
   walk_.end();
 }
 
+Task<bool> Scrubber::resume() {
+  if (inherited_bookmark_) co_return true;
+  Report last;
+  Round round;
+  round.read(owner_.link(owner_.home()), owner_.directory().report(owner_.shard()), mutable_bytes_of(last));
+  if (!co_await round) co_return false;
+  inherited_bookmark_ = last.scrub_bookmark;
+  co_return true;
+}
+
+void Scrubber::describe(Report& report) const {
+  report.scrub_percent = percent_;
+  report.scrub_bookmark = pass_ && pass_->routine ? bookmark() : inherited_bookmark_.value_or(0);
+}
+
+// Segments are read from the highest id down.
+uint64_t Scrubber::bookmark() const {
+  const auto at = [](Stretch stretch, uint32_t position, uint32_t offset) {
+    return std::bit_cast<uint64_t>(Bookmark{offset, position, stretch});
+  };
+  if (pass_->next_slot < kEndOfIndex) return at(kInIndex, pass_->next_slot.position, pass_->next_slot.offset);
+  if (pass_->next_log_unit < owner_.geometry().log_units()) return at(kInLog, 0, pass_->next_log_unit);
+  uint32_t highest = walk_.current() != nullptr ? walk_.current()->segment.id : 0;
+  for (const uint32_t id : pass_->segments) highest = std::max(highest, id);
+  return at(kInSegments, 0, highest);
+}
+
+// A bookmark has no check. A wrong one leaves some of the shard to the next pass.
+void Scrubber::skip_to(uint64_t bookmark) {
+  const auto at = std::bit_cast<Bookmark>(bookmark);
+  pass_->next_slot = at.stretch == kInIndex ? IndexPoint{at.position, at.offset} : kEndOfIndex;
+  if (at.stretch == kInLog) pass_->next_log_unit = at.offset;
+  if (at.stretch != kInSegments) return;
+  pass_->next_log_unit = owner_.geometry().log_units();
+  std::erase_if(pass_->segments, [&](uint32_t id) { return id > at.offset; });
+}
+
 bool Scrubber::due() {
   if (!owner_.suspect_slots().empty()) return true;
   const Time now = owner_.env().now();
@@ -76,7 +120,11 @@ bool Scrubber::due() {
   if (!whole && !alarmed) return pass_ && (pass_->requested || pass_->alarm || now >= next_step_);
 
   if (whole || !pass_) begin_pass(whole || now >= next_alarmed_segments_);
-  if (whole) pass_->routine = !requested;
+  if (whole) {
+    pass_->routine = !requested;
+    const uint64_t inherited = std::exchange(inherited_bookmark_, 0).value_or(0);
+    if (pass_->routine) skip_to(inherited);
+  }
   if (alarmed) {
     alarmed_ = false;
     pass_->alarm = now;

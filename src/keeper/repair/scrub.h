@@ -4,7 +4,7 @@
 // full speed, and others at about 40 MB a second. When a client meets damage, a slot that it names is
 // repaired at once, because a key is waiting. The indexes and logs are then read again, within a tenth of the
 // time. The segment that the client named is read next, so that damage which fails gets is reported long
-// before a whole pass would come to it.
+// before a whole pass would come to it. A scheduled pass can take hours, so a new keeper goes on with it.
 #pragma once
 
 #include "keeper/compaction/segment_walk.h"
@@ -24,7 +24,9 @@ class Scrubber {
   }
   bool due();
   Task<bool> scrub_more();
-  void describe(Report& report) const { report.scrub_percent = percent_; }
+  void describe(Report& report) const;
+  // Takes up the last keeper's bookmark, the first time. Call it before a report replaces that.
+  Task<bool> resume();
   // Whether a live slot is so damaged that only a replay can repair it, for which a standby must become the
   // home.
   bool take_need_for_new_home() { return std::exchange(needs_new_home_, false); }
@@ -49,6 +51,8 @@ class Scrubber {
 
   bool routine_pass_due();
   void begin_pass(bool with_segments);
+  uint64_t bookmark() const;
+  void skip_to(uint64_t bookmark);
   Task<bool> end_pass();
   void count_repair();
   Task<Damaged> ask_records(const Copy& standby, SlotAt live, Slot saved);
@@ -67,6 +71,7 @@ class Scrubber {
   SegmentWalk walk_;
   std::optional<Pass> pass_;
   uint64_t percent_ = 0;
+  std::optional<uint64_t> inherited_bookmark_;  // 0 once a pass has used it.
   int64_t scrubbed_at_ms_ = 0;  // As in the view, which may be behind.
   bool alarmed_ = false;
   std::set<uint32_t> suspects_;  // The segments that alarms have named.
