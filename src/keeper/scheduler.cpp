@@ -71,6 +71,7 @@ Task<Time> Scheduler::step() {
 
 Lanes::Verdict Scheduler::verdict(Time end) {
   if (!segments_.in_sync() || owner_.disturbed()) return Lanes::Verdict::kStop;
+  steer_folding();
   const bool has_news = should_refuse_puts() != owner_.full() || stock_revision_ != owner_.view().revision ||
                         std::exchange(asks_for_new_home_, false) || resizer_.take_news();
   return has_news || owner_.env().now() >= end ? Lanes::Verdict::kWindDown : Lanes::Verdict::kGoOn;
@@ -102,7 +103,8 @@ Task<bool> Scheduler::prepare() {
   // Trouble there must not stop the other work.
   if (may_move_records() && segments_.counted_copy() != nullptr) co_await free_unused_segments();
   if (owner_.env().now() >= next_stock_ || stock_revision_ != owner_.view().revision) co_await take_stock();
-  if (const bool full = should_refuse_puts(); budget_.knows_room()) owner_.set_full(full);
+  steer_folding();
+  if (budget_.knows_room()) owner_.set_full(should_refuse_puts());
   co_return segments_.in_sync() && co_await owner_.publish();
 }
 
@@ -140,19 +142,25 @@ Task<bool> Scheduler::take_loss() {
   co_return heed(co_await loss_taker_.step());
 }
 
-bool Scheduler::should_refuse_puts() {
+// Weighs the shard against its room, and tells folding what follows from that.
+void Scheduler::steer_folding() {
   budget_.weigh();
   // Only folding shows what writes and deletes have done to the room. And a move pauses the shard for as long
   // as its log takes to copy.
   const bool hurries_move = move_waits_ && owner_.env().now() >= doubts_settled_at_;
   folder_.set_urgent(owner_.full() || hurries_move || folder_.log_bytes() > budget_.spare_bytes());
-  // A new keeper takes back no refusal before it knows the room.
-  if (!budget_.knows_room()) return owner_.full();
+  if (!budget_.knows_room()) return;
   // Deletes, which are all that a full shard takes, must not wait.
   folder_.set_room(owner_.full() ? owner_.geometry().log_bytes : budget_.log_room());
-  const bool full = budget_.full(folder_.log_bytes(), cleaning_is_stuck());
-  awaits_growth_ = full && !owner_.full() && may_await_growth();
-  return (full && !awaits_growth_) || resizer_.stuck();
+  awaits_growth_ = is_out_of_room() && !owner_.full() && may_await_growth();
+}
+
+bool Scheduler::is_out_of_room() { return budget_.full(folder_.log_bytes(), cleaning_is_stuck()); }
+
+// As of the last steer_folding(). A new keeper takes back no refusal before it knows the room.
+bool Scheduler::should_refuse_puts() {
+  if (!budget_.knows_room()) return owner_.full();
+  return (is_out_of_room() && !awaits_growth_) || resizer_.stuck();
 }
 
 // A refusal that a larger index would take back at once is put off, briefly and once for each size. Nothing

@@ -63,6 +63,8 @@ class Scheduler {
   void ask_for_new_home();
   void answer_call(Word call);
   bool heed(StripeWriter::Result result);
+  void steer_folding();
+  bool is_out_of_room();
   bool should_refuse_puts();
   bool may_await_growth();
 
