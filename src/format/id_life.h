@@ -34,6 +34,15 @@ struct ReplayedIds {
 
   uint32_t end_of_newest(uint32_t end_s) const { return end_s >= from_s ? std::max(end_s, until_s) : end_s; }
 
+  // Calls visit(id) for each of the record's ids that lasts beyond that time, with the end that it now has.
+  void for_each_living_id(const Record& record, int64_t now_ms, auto visit) const {
+    for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
+      auto id = load<RequestId>(record.request_ids.data() + at);
+      if (id.forget_at_s == newest_id_end_s(record)) id.forget_at_s = end_of_newest(id.forget_at_s);
+      if (int64_t{id.forget_at_s} * 1000 > now_ms) visit(id);
+    }
+  }
+
   // A replay has just met records, whose newest ids would end at `first_end_s` or later.
   void note(uint32_t first_end_s, int64_t now_ms) {
     constexpr int64_t kUsualDelayMs = 60'000;

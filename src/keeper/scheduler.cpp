@@ -33,10 +33,10 @@ Scheduler::Scheduler(ShardTerm& owner)
       budget_(owner, segments_, extents_),
       checkpointer_(owner, extents_),
       resizer_(owner, segments_, extents_, budget_),
-      folder_(owner, segments_, extents_),
-      cleaner_(owner, segments_, extents_, scratch_),
+      folder_(owner, segments_, extents_, &reaper_),
+      cleaner_(owner, segments_, extents_, scratch_, &reaper_),
       rebuilder_(owner, segments_, extents_),
-      expiry_sweeper_(owner, segments_, scratch_),
+      expiry_sweeper_(owner, segments_, reaper_, scratch_),
       scrubber_(owner, segments_, scratch_),
       loss_taker_(owner, segments_, extents_),
       lanes_(owner.env(), list_jobs()) {}
@@ -91,6 +91,7 @@ Task<bool> Scheduler::prepare() {
     doubts_settled_at_ = owner_.env().now() + kWaitForDoubts;
   has_retired_copies_ = !owner_.view().retired.empty();
   folder_.set_keeps_notes(has_retired_copies_);
+  reaper_.set_leaves_frames(has_retired_copies_);
   const auto& copies = owner_.view().copies;
   if (!segments_.in_sync() && !(co_await segments_.load(copies) && co_await segments_.write_to(copies)))
     co_return false;
@@ -144,6 +145,7 @@ Task<bool> Scheduler::take_loss() {
 
 // Weighs the shard against its room, and tells folding what follows from that.
 void Scheduler::steer_folding() {
+  expiry_sweeper_.count_expired();
   budget_.weigh();
   // Only folding shows what writes and deletes have done to the room. And a move pauses the shard for as long
   // as its log takes to copy.

@@ -78,6 +78,7 @@ class Scheduler {
   Budget budget_;
   Checkpointer checkpointer_;
   Resizer resizer_;
+  Reaper reaper_{owner_, segments_};
   LogFolder folder_;
   Spreader spreader_{owner_, budget_};
   Cleaner cleaner_;

@@ -51,6 +51,8 @@ std::vector<Story> protection_stories();
 std::vector<Story> room_stories();
 // A keeper's jobs that run side by side.
 std::vector<Story> scheduler_stories();
+// Keepers that delete expired keys.
+std::vector<Story> expiry_stories();
 // A segment table that is full.
 std::vector<Story> segment_table_stories();
 // An etcd that goes back, and an operator who goes by status.

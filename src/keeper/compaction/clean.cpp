@@ -22,7 +22,7 @@ uint64_t too_little(const Geometry& geometry, uint64_t live_bytes, bool idle) {
 bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const {
   const Geometry& geometry = owner_.geometry();
   const uint64_t dead = state.garbage_bytes(geometry);
-  const uint64_t cost = too_little(geometry, state.live_bytes, mood == Mood::kIdle);
+  const uint64_t cost = too_little(geometry, state.lasting_bytes(geometry), mood == Mood::kIdle);
   if (dead <= cost || state.segment.damaged || (state.open && mood != Mood::kIdle)) return false;
   return has_room_to_narrow(state, k);
 }
@@ -55,19 +55,22 @@ bool Cleaner::due(Mood mood) {
   uint64_t garbage = 0;
   const uint32_t k = widest_k(owner_.view(), extents_.free_extents());
   SegmentState* narrow = nullptr;
+  SegmentState* expired = nullptr;
   SegmentState* victim = nullptr;
   double best = 0;
   for (auto& [id, state] : segments_.all()) {
     const uint64_t dead = state.garbage_bytes(geometry);
-    live += state.live_bytes;
+    live += state.lasting_bytes(geometry);
     garbage += dead;
     if (without_room_.contains(id) || state.writer != nullptr || state.given_up) continue;
     if (state.segment.k < k && !state.segment.damaged && readable(state.segment)) narrow = &state;
     if (!is_worth_cleaning(state, mood, k)) continue;
+    // Waiting would spare next to no copying, and its keys take up slots.
+    if (state.is_nearly_all(state.expired_bytes, geometry) && readable(state.segment)) expired = &state;
     // What has lasted long will last longer, so its free space is worth more than a young segment's.
     const double age = std::chrono::duration<double>(now - state.born).count() + 1;
     const double worth =
-        static_cast<double>(dead) / static_cast<double>(state.live_bytes + 1) * std::sqrt(age);
+        static_cast<double>(dead) / static_cast<double>(state.lasting_bytes(geometry) + 1) * std::sqrt(age);
     if (worth <= best || !readable(state.segment)) continue;
     best = worth;
     victim = &state;
@@ -80,6 +83,7 @@ bool Cleaner::due(Mood mood) {
           : 0;
   // One that was written while servers were missing spends more on parity than it now must.
   if (victim == nullptr || garbage <= allowed) victim = narrow;
+  if (expired != nullptr) victim = expired;
   const auto can_clean = [&](const SegmentState& state) {
     return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged &&
            !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);

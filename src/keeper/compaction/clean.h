@@ -1,7 +1,8 @@
 // Frees segments that are largely dead, by moving what still lives in them.
 //
 // Under load it leaves garbage up to a share of the live bytes, because the longer it waits the less it
-// must copy. It leaves almost none when writes stop, or when memory is short.
+// must copy. It leaves almost none when writes stop, or when memory is short. Expired records count as
+// garbage, and their keys are deleted on the way.
 //
 // Interrupted cleanings can leave victims' records split between them and the last segment that there was
 // room for. None of them can then be emptied by copying. So once every victim has lacked room, they all take
@@ -17,12 +18,12 @@ namespace tessera {
 
 class Cleaner {
  public:
-  Cleaner(ShardOwner& owner, SegmentTable& segments, Extents& extents, Scratch& scratch)
+  Cleaner(ShardOwner& owner, SegmentTable& segments, Extents& extents, Scratch& scratch, Reaper* reaper = nullptr)
       : owner_(owner),
         segments_(segments),
         extents_(extents),
         scratch_(scratch),
-        stripe_writer_(owner, segments, extents, &Report::cleaned_bytes),
+        stripe_writer_(owner, segments, extents, &Report::cleaned_bytes, StripeWriter::Reserve::kUse, reaper),
         walk_(owner, segments, kPartBytes),
         crossing_(owner, segments) {}
 

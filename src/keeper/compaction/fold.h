@@ -9,10 +9,10 @@ namespace tessera {
 
 class LogFolder {
  public:
-  LogFolder(ShardOwner& owner, SegmentTable& segments, Extents& extents)
+  LogFolder(ShardOwner& owner, SegmentTable& segments, Extents& extents, Reaper* reaper = nullptr)
       : owner_(owner),
         segments_(segments),
-        stripe_writer_(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave) {}
+        stripe_writer_(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave, reaper) {}
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();

@@ -1,6 +1,7 @@
 #include "keeper/compaction/stripe_writer.h"
 
 #include "base/invariant.h"
+#include "keeper/compaction/save_slots.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -17,6 +18,8 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
   Result result = Result::kMoved;
   std::vector<Move>& moves = moves_;
   moves.clear();
+  expired_.clear();
+  const int64_t wall_ms = owner_.cluster_ms();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
     const auto& [bytes, address] = candidates[i];
@@ -49,12 +52,18 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
       if (!record && live.address() == address) result = Result::kDamagedRecord;
       if (!record) continue;
       move.expires_at_ms = record->expires_at_ms;
+      if (record->expired(wall_ms)) {
+        expired_.push_back({slots[i], *record, moves.size()});
+        // If it has to be moved after all, it must not count as garbage at once, and so be moved again.
+        move.expires_at_ms = wall_ms + Reaper::kTryAgainMs;
+      }
     }
     moves.push_back(move);
   }
 
   // These only bring the checkpoints into line. They go first, in case the other place is moved here too.
   moves.insert(moves.begin(), already_moved.begin(), already_moved.end());
+  for (Reaper::Key& key : expired_) key.origin += already_moved.size();
   return result;
 }
 
@@ -66,9 +75,10 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   const Result result = choose_moves(candidates, slots);
   if (result == Result::kDamagedSlot) co_return result;
   std::vector<Move>& moves = moves_;
+  co_await drop_expired();
   if (!co_await drop_unpublished_copies(moves)) co_return Result::kInterrupted;
   if (const Result written = co_await write_stripes(moves); written != Result::kMoved) co_return written;
-  std::erase_if(moves, [](const Move& move) { return move.left; });
+  std::erase_if(moves, [](const Move& move) { return move.dropped; });
   TESSERA_PROBE("stripes written");
   if (moves.empty()) co_return result;
   const auto guard = co_await segments_.slot_lock().lock();
@@ -78,6 +88,13 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   if (!TESSERA_MUTANT(free_before_ckpt) && !co_await write_checkpoints(moves)) co_return Result::kInterrupted;
   TESSERA_PROBE("checkpoints written");
   co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
+}
+
+Task<> StripeWriter::drop_expired() {
+  if (reaper_ == nullptr || expired_.empty()) co_return;
+  co_await reaper_->reap(expired_);
+  for (const Reaper::Key& key : expired_) moves_[key.origin].dropped = key.gone;
+  std::erase_if(moves_, [](const Move& move) { return move.dropped; });
 }
 
 // An interrupted fold leaves copies in stripes while the live slots still point into the log. Such a copy
@@ -246,7 +263,7 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves) {
       if (!move.from_log || move.bytes.size() <= k * geometry.extent_bytes) co_return Result::kNoRoom;
       TESSERA_PROBE("record left in the log");
       left_in_log_.push_back(move.old_address);
-      move.left = true;
+      move.dropped = true;
       moves = moves.subspan(1);
       continue;
     }
@@ -339,38 +356,19 @@ bool StripeWriter::is_written(RecordAddress address, uint64_t size) const {
 
 // This never lowers a version: a checkpoint holds only what the live index showed earlier.
 Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
-  const auto checkpoint = [](const Move& move) {
-    return (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0);
-  };
+  std::vector<SlotAt> slots;
+  slots.reserve(moves.size());
   for (const Move& move : moves) {
     TESSERA_INVARIANT(7, move.bytes.empty() || is_written(move.new_address, move.bytes.size()),
                       owner_.shard(), move.index, move.new_address);
+    if (TESSERA_MUTANT(ckpt_strictly_higher) && !move.from_log && !move.bytes.empty()) continue;
+    slots.push_back(
+        {move.index, (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0)});
   }
-  const Copy* counted = segments_.counted_copy();
-  const auto mask = counted != nullptr ? std::optional(counted->mask()) : std::nullopt;
-  segments_.unseal_census();
-  std::vector<Word> replaced(moves.size());
-  Round round;
-  for (const Copy& standby : owner_.standbys()) {
-    Link& link = owner_.link(standby);
-    for (size_t i = 0; i < moves.size(); ++i) {
-      if (&standby == counted) read_slot(round, owner_, link, standby, moves[i].index, replaced[i]);
-      if (TESSERA_MUTANT(ckpt_strictly_higher) && !moves[i].from_log && !moves[i].bytes.empty()) continue;
-      write_slot(round, owner_, link, standby, moves[i].index, checkpoint(moves[i]));
-    }
-  }
-  if (!co_await round) {
-    segments_.recount();
-    co_return false;
-  }
-  const auto length = [](Slot slot) { return static_cast<int64_t>(slot.full() ? slot.length() : 0); };
-  for (size_t i = 0; i < moves.size(); ++i) {
-    const auto before = mask ? std::optional(Slot(replaced[i] ^ *mask)) : std::nullopt;
-    segments_.replace(moves[i].index, before, checkpoint(moves[i]));
-    if (saved_slots_ != nullptr) saved_slots_->push_back({moves[i].index, checkpoint(moves[i])});
-    growth_ += length(moves[i].live) - length(before.value_or(moves[i].live));
-  }
-  segments_.save_census();
+  const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots);
+  if (!growth) co_return false;
+  growth_ += *growth;
+  if (saved_slots_ != nullptr) saved_slots_->insert(saved_slots_->end(), slots.begin(), slots.end());
   co_return true;
 }
 

@@ -2,6 +2,7 @@
 // cleaning both end here. They copy side by side, and take turns under the slot lock to change slots.
 #pragma once
 
+#include "keeper/compaction/reaper.h"
 #include "keeper/index/live_slots.h"
 #include "keeper/space/extents.h"
 
@@ -20,10 +21,11 @@ class StripeWriter {
   // Cleaning needs room for one segment to make any more, so folding must leave it that.
   enum class Reserve : uint8_t { kUse, kLeave };
 
-  // Each stripe_writer fills segments of its own, which keeps records of different ages apart.
+  // Each stripe_writer fills segments of its own, which keeps records of different ages apart. With a
+  // reaper, it deletes the keys that have expired instead of moving their records.
   StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
-               Reserve reserve = Reserve::kUse)
-      : owner_(owner), segments_(segments), extents_(extents), moved_bytes_(moved_bytes), reserve_(reserve) {}
+               Reserve reserve = Reserve::kUse, Reaper* reaper = nullptr)
+      : owner_(owner), segments_(segments), extents_(extents), moved_bytes_(moved_bytes), reserve_(reserve), reaper_(reaper) {}
 
   Task<Result> move_live(std::span<const Candidate> candidates);
   // The addresses of live records that move_live() has left in the log since the last call. While servers are
@@ -46,11 +48,12 @@ class StripeWriter {
     bool from_log = false;
     RecordAddress old_address{};
     RecordAddress new_address{};
-    bool left = false;
+    bool dropped = false;  // It stays in the log, or its key has been deleted.
   };
 
   Result choose_moves(std::span<const Candidate> candidates, std::span<const SlotAt> slots);
   Task<Result> copy_and_publish(std::span<const Candidate> candidates);
+  Task<> drop_expired();
   Task<bool> drop_unpublished_copies(std::vector<Move>& moves);
   Task<Result> read_slots_again(std::vector<Move>& moves);
   SegmentState& begin_writing(SegmentState& state);
@@ -70,11 +73,13 @@ class StripeWriter {
   Extents& extents_;
   ShardOwner::Counter moved_bytes_;
   Reserve reserve_;
+  Reaper* reaper_;
   std::optional<uint32_t> open_;
   std::vector<uint32_t> written_;  // The segments that name this as their writer.
   int64_t growth_ = 0;
   std::vector<SlotAt>* saved_slots_ = nullptr;
   std::vector<Move> moves_;
+  std::vector<Reaper::Key> expired_;  // Those of them that seem to have.
   std::vector<RecordAddress> left_in_log_;
   Scratch data_room_;
   Scratch parity_room_;

@@ -23,6 +23,12 @@ void SegmentState::note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wa
   expiring[static_cast<int64_t>(std::min<uint64_t>(round_up(expires_at_ms, step), INT64_MAX))] += bytes;
 }
 
+uint64_t SegmentState::unswept_bytes(int64_t by_ms) const {
+  uint64_t bytes = 0;
+  for (auto part = expiring.begin(); part != expiring.end() && part->first <= by_ms; ++part) bytes += part->second;
+  return bytes;
+}
+
 Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& view, const Copy& copy) {
   const CopyLayout layout(view);
   std::string table(layout.segment_table_bytes(), 0);

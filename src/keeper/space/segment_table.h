@@ -26,17 +26,28 @@ struct SegmentState {
   uint64_t live_bytes = 0;
   std::map<int64_t, uint64_t> expiring;  // Bytes, by a time at which they will have expired.
   bool being_swept = false;              // Until that sweep ends, `expiring` is incomplete.
+  uint64_t swept_bytes = 0;              // That had expired when sweeps took them out of `expiring`.
+  uint64_t expired_bytes = 0;            // Those, and the ones still in it. Some may have died earlier.
   uint64_t recounted_bytes = 0;          // The live bytes that a count under way has found so far.
 
   uint64_t filled_bytes(const Geometry& geometry) const {
     return segment.stripes * segment.stripe_bytes(geometry);
   }
+  // No less than what is live and has not expired.
+  uint64_t lasting_bytes(const Geometry& geometry) const {
+    return std::min(live_bytes, filled_bytes(geometry) - std::min(filled_bytes(geometry), expired_bytes));
+  }
+  bool is_nearly_all(uint64_t bytes, const Geometry& geometry) const {
+    return bytes > filled_bytes(geometry) / 10 * 9;
+  }
   // What cleaning it would gain.
   uint64_t garbage_bytes(const Geometry& geometry) const {
     const uint64_t taken = open || segment.packed ? filled_bytes(geometry) : segment.capacity(geometry);
-    return taken - std::min(taken, live_bytes);
+    return taken - std::min(taken, lasting_bytes(geometry));
   }
   void note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wall_ms);
+  // Of `expiring`, what will have expired by then.
+  uint64_t unswept_bytes(int64_t by_ms) const;
 };
 
 // The segment table of one copy. An entry with a damaged header is left out.
