@@ -26,6 +26,7 @@ std::optional<int64_t> MajorityTime::reached_ms() {
   wanted_until_ = now + kKeptReady;
   if (asking_.empty()) asking_.spawn(ask());
   const std::optional<ClusterTime> time = client_->is_open ? client_->time().at(now, now) : std::nullopt;
+  if (!time) TESSERA_PROBE("keeper lacks the time");
   return time ? std::optional(time->earliest_ms) : std::nullopt;
 }
 
