@@ -22,7 +22,7 @@ struct Report {
   uint64_t lost_keys = 0;         // Whose records or slots were damaged on every copy.
   uint64_t counted = 0;           // 0 while a new keeper is still counting keys and live bytes.
   uint64_t full = 0;
-  uint64_t scrub_bookmark = 0;    // Where the next keeper goes on with a scheduled scrub. 0 is its start.
+  uint64_t scrub_bookmark = 0;  // Where the next keeper goes on with a scheduled scrub. 0 is its start.
 
   // Totals since this keeper took the shard.
   uint64_t logged_writes = 0;  // Records that it has taken from the log.

@@ -100,12 +100,8 @@ Planner::Planner(const PlanInput& input, Planned& planned)
       outcomes_(planned.outcomes) {
   if (given_.current == nullptr) return;
   const Record& record = given_.current->record;
-  for (size_t at = 0; at < record.request_ids.size(); at += sizeof(RequestId)) {
-    auto id = load<RequestId>(record.request_ids.data() + at);
-    if (id.forget_at_s == newest_id_end_s(record))
-      id.forget_at_s = given_.replayed_ids.end_of_newest(id.forget_at_s);
-    if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.push_back(id);
-  }
+  given_.replayed_ids.for_each_living_id(record, time_.earliest_ms,
+                                         [this](RequestId id) { plan_.ids.push_back(id); });
   if (record.ghost) {
     if (record.value.size() == sizeof marked_until_ms_) marked_until_ms_ = load<int64_t>(record.value.data());
   } else {

@@ -18,7 +18,8 @@ namespace tessera {
 
 class Cleaner {
  public:
-  Cleaner(ShardOwner& owner, SegmentTable& segments, Extents& extents, Scratch& scratch, Reaper* reaper = nullptr)
+  Cleaner(ShardOwner& owner, SegmentTable& segments, Extents& extents, Scratch& scratch,
+          Reaper* reaper = nullptr)
       : owner_(owner),
         segments_(segments),
         extents_(extents),

@@ -64,7 +64,8 @@ Task<bool> ExpirySweeper::reap_more() {
   std::vector<Reaper::Key> expired;
   for (size_t i = 0; read && i < records.size(); ++i) {
     const Slot live = slots[i].slot;
-    if (!live.intact() || !live.expires() || live.version() != RecordCodec::peek(records[i].bytes.data()).version)
+    if (!live.intact() || !live.expires() ||
+        live.version() != RecordCodec::peek(records[i].bytes.data()).version)
       continue;
     const auto record = owner_.codec().decode(records[i].bytes, RecordCodec::Place::kStripe);
     if (!record) continue;

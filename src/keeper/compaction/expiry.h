@@ -1,4 +1,5 @@
-// Keeps count of what has expired in each segment, and has those keys deleted that cleaning will not soon meet.
+// Keeps count of what has expired in each segment, and has those keys deleted that cleaning will not soon
+// meet.
 #pragma once
 
 #include "keeper/compaction/segment_walk.h"

@@ -12,7 +12,8 @@ class LogFolder {
   LogFolder(ShardOwner& owner, SegmentTable& segments, Extents& extents, Reaper* reaper = nullptr)
       : owner_(owner),
         segments_(segments),
-        stripe_writer_(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave, reaper) {}
+        stripe_writer_(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave,
+                       reaper) {}
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();

@@ -25,7 +25,8 @@ class OwnChunk {
 
  private:
   // `from` and `to` give an entry from the open one. Yields whether every swap happened.
-  Task<bool> swap_entries(std::function<ChunkEntry(ChunkEntry)> from, std::function<ChunkEntry(ChunkEntry)> to);
+  Task<bool> swap_entries(std::function<ChunkEntry(ChunkEntry)> from,
+                          std::function<ChunkEntry(ChunkEntry)> to);
 
   ShardOwner& owner_;
   uint64_t nonce_;

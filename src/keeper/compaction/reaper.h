@@ -1,9 +1,9 @@
 // Deletes the expired keys that a fold, a cleaning or a sweep has met, thousands at a time.
 //
 // It takes the three steps of any write, each for all the keys at once: it claims their slots, logs
-// tombstones in a chunk of its own, and publishes them. So a renewal, a failover or a rehash meets nothing that
-// a client could not have done. It then saves the empty slots in the checkpoints and gives the chunk back, so
-// that no fold has to read it.
+// tombstones in a chunk of its own, and publishes them. So a renewal, a failover or a rehash meets nothing
+// that a client could not have done. It then saves the empty slots in the checkpoints and gives the chunk
+// back, so that no fold has to read it.
 #pragma once
 
 #include "keeper/compaction/majority_time.h"
@@ -26,8 +26,8 @@ class Reaper {
 
   Reaper(ShardOwner& owner, SegmentTable& segments) : owner_(owner), segments_(segments), time_(owner) {}
 
-  // Spares the keys that have not expired by the majority's time. It also leaves those for which the log has no
-  // room or a server does not answer. It takes the slot lock.
+  // Spares the keys that have not expired by the majority's time. It also leaves those for which the log has
+  // no room or a server does not answer. It takes the slot lock.
   Task<> reap(std::span<Key> keys);
   // Whether its frames must stay in the log, for a retired copy. No reaping may be under way.
   void set_leaves_frames(bool leaves) { leaves_frames_ = leaves; }

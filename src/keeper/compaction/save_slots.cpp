@@ -2,7 +2,8 @@
 
 namespace tessera {
 
-Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segments, std::span<const SlotAt> slots) {
+Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segments,
+                                        std::span<const SlotAt> slots) {
   const Copy* counted = segments.counted_copy();
   const auto mask = counted != nullptr ? std::optional(counted->mask()) : std::nullopt;
   segments.unseal_census();

@@ -363,7 +363,8 @@ Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
                       owner_.shard(), move.index, move.new_address);
     if (TESSERA_MUTANT(ckpt_strictly_higher) && !move.from_log && !move.bytes.empty()) continue;
     slots.push_back(
-        {move.index, (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0)});
+        {move.index,
+         (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0)});
   }
   const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots);
   if (!growth) co_return false;

@@ -25,7 +25,12 @@ class StripeWriter {
   // reaper, it deletes the keys that have expired instead of moving their records.
   StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
                Reserve reserve = Reserve::kUse, Reaper* reaper = nullptr)
-      : owner_(owner), segments_(segments), extents_(extents), moved_bytes_(moved_bytes), reserve_(reserve), reaper_(reaper) {}
+      : owner_(owner),
+        segments_(segments),
+        extents_(extents),
+        moved_bytes_(moved_bytes),
+        reserve_(reserve),
+        reaper_(reaper) {}
 
   Task<Result> move_live(std::span<const Candidate> candidates);
   // The addresses of live records that move_live() has left in the log since the last call. While servers are

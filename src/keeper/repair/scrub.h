@@ -72,7 +72,7 @@ class Scrubber {
   std::optional<Pass> pass_;
   uint64_t percent_ = 0;
   std::optional<uint64_t> inherited_bookmark_;  // 0 once a pass has used it.
-  int64_t scrubbed_at_ms_ = 0;  // As in the view, which may be behind.
+  int64_t scrubbed_at_ms_ = 0;                  // As in the view, which may be behind.
   bool alarmed_ = false;
   std::set<uint32_t> suspects_;  // The segments that alarms have named.
   bool needs_new_home_ = false;

@@ -25,7 +25,8 @@ void SegmentState::note_expiry(int64_t expires_at_ms, uint64_t bytes, int64_t wa
 
 uint64_t SegmentState::unswept_bytes(int64_t by_ms) const {
   uint64_t bytes = 0;
-  for (auto part = expiring.begin(); part != expiring.end() && part->first <= by_ms; ++part) bytes += part->second;
+  for (auto part = expiring.begin(); part != expiring.end() && part->first <= by_ms; ++part)
+    bytes += part->second;
   return bytes;
 }
 

@@ -73,7 +73,8 @@ void the_home_crashes_after_expired_keys_were_made_again(Stage& stage) {
 void a_renewal_races_the_keeper(Stage& stage) {
   ClientProcess& owner = stage.client("first", 10s);
   call(stage, stage.client(), expiring("lock", 500ms));
-  const auto renewal = stage.start(owner, {.op = TESSERA_EXPIRE, .key = "lock", .expiry = TESSERA_EXPIRY_NEVER});
+  const auto renewal =
+      stage.start(owner, {.op = TESSERA_EXPIRE, .key = "lock", .expiry = TESSERA_EXPIRY_NEVER});
   stage.until_probe("logged");
   stage.hold(owner, stage.home());
   stage.until_probe("expired keys logged");
@@ -93,7 +94,8 @@ void the_keeper_and_a_group_are_ahead(Stage& stage) {
   stage.replace_keeper();
   stage.keeper().machine.set_wall_error(kErrorMs);
   stage.world.run_for(15s);
-  for (int number = 0; number < 12; ++number) call(stage, client, expiring(fmt::format("lock{}", number), 10min));
+  for (int number = 0; number < 12; ++number)
+    call(stage, client, expiring(fmt::format("lock{}", number), 10min));
   stage.world.run_for(15s);
   for (int number = 0; number < 12; ++number)
     expect(stage.get(client, fmt::format("lock{}", number)).status == TESSERA_OK, "no lock has expired");
