@@ -128,12 +128,16 @@ void go_back_with_a_keeper(Stage& stage, Duration apart) {
   stage.world.run_for(3s);
   ClientProcess& idle = stage.client("gold");
   ServerProcess& home = stage.home();
-  const std::string snapshot = home.snapshot();
+  std::string snapshot = home.snapshot();
   restored.pause();
   restored.set_clock_rate(1e-3);
   stage.put(stage.client(), "gold", "new");
   stage.world.run_for(5s);
   undone.kill();
+  // A worker that went back too would carry the home past its receipts, so only the counts are left to tell.
+  const Directory directory(stage.view().geometry());
+  const RegionOffset receipts = directory.receipt(ShardId{0}, 0);
+  std::copy_n(&home.region()[receipts], directory.receipt_words() * kWordBytes, &snapshot[receipts]);
   snapshot.copy(home.region().data(), snapshot.size());
   for (Machine* machine : {&home.machine, &restored}) machine->set_wall_error(-5000);
   restored.set_clock_rate(1);
