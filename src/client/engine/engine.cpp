@@ -3,8 +3,6 @@
 #include "base/check.h"
 #include "client/read/get.h"
 #include "client/read/outage.h"
-#include "client/read/scan.h"
-#include "client/write/write.h"
 
 namespace tessera {
 namespace {
@@ -53,36 +51,6 @@ void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash has
     limit_hold(now, now + timeout);
   }
   if (request.if_changed == 0) fresh_gets_.add(get);
-}
-
-void Engine::start(std::unique_ptr<Submission> request) {
-  note_deadline(request->deadline);
-  limit_hold(request->submitted, request->deadline);
-  cluster_.hints().prefetch(request->hash);
-  if (request->op == TESSERA_SCAN) {
-    add(*new Scan(*this, cluster_, std::move(request)));
-    return budget_.note_new_read();
-  }
-  if (writes_.empty()) writes_.prefetch();
-  Write* write = writes_.find(request->hash, request->key());
-  if (write == nullptr) {
-    write = new Write(*this, cluster_, *request);
-    add(*write);
-    writes_.add(*write);
-  }
-  write->queued().push_back(*request.release());
-}
-
-void Engine::tidy(Bytes key) {
-  const KeyHash hash(key, cluster_.geometry().hash_seed);
-  if (writes_.find(hash, key) != nullptr) return;
-  // No state of the key lets this apply.
-  auto request = std::make_unique<Submission>(TESSERA_DELETE, 0, Record{.key = key}, hash);
-  request->condition = TESSERA_IF_ABSENT;
-  request->submitted = env_.now();
-  request->deadline = request->submitted + cluster_.settings().timeout;
-  request->internal = true;
-  start(std::move(request));
 }
 
 // A request keeps at least half of its time for itself.
@@ -250,23 +218,6 @@ void Engine::watch() {
 
 // ---- Ending ----
 
-void Engine::finish(Submission& request, Cause cause, bool in_doubt) {
-  request.unlink();
-  budget_.release(request);
-  std::unique_ptr<Submission> ended(&request);
-  if (cause.status != TESSERA_OK) {
-    request.result = {.tag = request.result.tag};
-    request.end({in_doubt ? TESSERA_UNKNOWN : cause.status, explained(cause).message});
-  }
-  if (!request.internal) results_.add(std::move(ended));
-}
-
-Cause Engine::explained(Cause cause) {
-  const LinkFault fault = cluster_.peers().sender().local_fault();
-  if (fault != LinkFault::kNone && cause.kind == Cause::Kind::kNoAnswer) cause.message = describe(fault);
-  return cause;
-}
-
 void Engine::retire(Operation& operation) {
   budget_.note_answered_read(operation.job().begin.time);
   destroy(operation);
@@ -279,18 +230,6 @@ void Engine::destroy(Operation& operation) {
   if (--operations_ > 0) return;
   budget_.note_idle();
   watch_timer_.cancel();
-}
-
-void Engine::retire(Write& write, List<Submission>& queued) {
-  writes_.remove(write);
-  if (queued.empty()) return destroy(write);
-  Write& next = *new Write(*this, cluster_, queued.front());
-  next.queued().swap(queued);
-  running_.push_back(next);
-  delete &write;
-  writes_.add(next);
-  next.set_begin(cluster_.moment());
-  next.resume();
 }
 
 }  // namespace tessera

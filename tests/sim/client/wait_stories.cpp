@@ -30,6 +30,21 @@ void a_keeper_dies_with_the_home_where_silence_may_be_long(Stage& stage) {
   stage.put(client, "key", "later");
 }
 
+void a_timeout_names_its_server(Stage& stage) {
+  ClientProcess& client = stage.client("key");
+  stage.hold(client, stage.home());
+  // The first ends before the connection is given up, and the others while the client dials again.
+  for (const Duration timeout : {300ms, 3000ms}) {
+    for (const tessera_op op : {TESSERA_GET, TESSERA_DELETE}) {
+      const std::string message = stage.finish(stage.start(client, {.op = op, .key = "other", .timeout = timeout})).message;
+      expect(message.find(stage.home().role.address + " (no answer; it has the key's slot)") != std::string::npos,
+             "this names the home: " + message);
+      expect(message.find(stage.standby().role.address) == std::string::npos, "this spares the standby: " + message);
+    }
+  }
+  stage.release(client, stage.home());
+}
+
 // With `crash`, the home dies half-way.
 void race_on_a_slow_link(Stage& stage, bool crash, Duration longest_wait) {
   constexpr int kWriters = 6;
@@ -631,6 +646,7 @@ std::vector<Story> wait_stories() {
        {.m = 2, .servers = 6, .shards = 2},
        {}},
       {"AWaitingGetMeetsABriefLoss", a_waiting_get_meets_a_brief_loss, {}},
+      {"ATimeoutNamesItsServer", a_timeout_names_its_server, {}},
       {"ShortDeadlinesFollowEachOther", short_deadlines_follow_each_other, {}},
       {"ASlowPollerHasABusyNeighbour", a_slow_poller_has_a_busy_neighbour, {.fold_age_ms = 200, .slots = 8}},
       {"AWriterDiesWithPriority", a_writer_dies_with_priority, {.fold_age_ms = 10}},
