@@ -57,7 +57,7 @@ void Link::read_clock() {
     return;
   clock_unsent_ = clock_unanswered_ = true;
   queue(wire::Verb::kRead, wire::kClockAt, sizeof(int64_t),
-        {.length = sizeof(int64_t), .ticket = kClockRead});
+        {.length = sizeof(int64_t), .kind = Kind::kClock});
 }
 
 void Link::write(RegionOffset offset, Bytes bytes, const Buffer& owner) {
@@ -65,6 +65,21 @@ void Link::write(RegionOffset offset, Bytes bytes, const Buffer& owner) {
   if (escort_ != nullptr) escort_->before_verb(nullptr);
   queue(wire::Verb::kWrite, offset, static_cast<uint32_t>(bytes.size()), {});
   owner ? out_.copy_or_borrow(bytes, owner) : out_.copy(bytes);
+}
+
+uint64_t Link::write_on(RegionOffset offset, Bytes bytes, const Buffer& owner) {
+  constexpr uint32_t kLongestMerged = 256 * kKiB;
+  OpenWrite& last = open_write_;
+  if (!failed() && replies_owed_ < replies_.size() && last.place + 1 == verbs_queued() &&
+      last.offset + last.length == offset && last.length + bytes.size() <= kLongestMerged) {
+    out_.copy_or_borrow(bytes, owner);
+    last.length += static_cast<uint32_t>(bytes.size());
+    wire::write_header(out_.at(last.header_at), wire::Verb::kWrite, last.offset, last.length);
+  } else {
+    last = {verbs_queued(), offset, static_cast<uint32_t>(bytes.size()), out_.position()};
+    write(offset, bytes, owner);
+  }
+  return last.place;
 }
 
 void Link::cas(RegionOffset offset, Word expected, Word desired) {
@@ -99,6 +114,11 @@ void SendScheduler::take_step() {
     const bool prompt = now - stepped_at_ < kPromptTurn;
     if (step_ < yields_until_step_ && prompt && !std::exchange(yielded_, true)) return timer_.at(now);
     stepped_at_ = now;
+  }
+  while (!hooks_.empty()) {
+    StepHook& hook = hooks_.front();
+    hooks_.pop_front();
+    hook.before_step();
   }
   yielded_ = false;
   ++step_;
@@ -173,15 +193,18 @@ void Link::queue_last_read() {
   }
   for (LastRead& read : sharers) read.offset -= begin;
   sharers.back().ends_message = true;
-  queue(wire::Verb::kRead, begin, end - begin, {.length = end - begin, .ticket = kLastRead});
+  queue(wire::Verb::kRead, begin, end - begin, {.length = end - begin, .kind = Kind::kLastRead});
 }
 
 void Link::share_last_read(Bytes body) {
   if (escort_ != nullptr) escort_->on_last_read(body);
+  const uint64_t message = ++sender_.messages_heard_;
   // A round that ends here may add to the list, and so move it.
   for (bool more = true; more;) {
     const LastRead read = last_reads_[next_last_read_++];
-    if (read.into != nullptr) copy_body(read.into, body.substr(read.offset, read.length));
+    const Bytes part(body.data() + read.offset, read.length);
+    if (read.is_fence) read.round->passed_fence_ = sender_.passes_fence(*read.round, part, message);
+    if (read.into != nullptr) copy_body(read.into, part);
     more = !read.ends_message;
     read.round->answered();
   }
@@ -236,18 +259,19 @@ void Link::send() {
 void Link::on_readable() {
   if (!welcomed_) return shake_hands();
 
-  if (prefetched_until_ < verbs_forgotten_ + replies_owed_) prefetch_listeners();
+  if (prefetched_until_ < verbs_forgotten_ + replies_owed_) prefetch_rounds();
   MutableBytes into = sender_.room_for_replies();
   bool direct = false;
   if (received_ > 0) {
     const Reply& reply = replies_[next_reply_];
     const size_t left = reply.length + 1 - received_;
     direct = left >= kDirectReceiveBytes;
-    if (direct) into = {reply.into + received_ - 1, left};
+    if (direct) into = {rest_of_body(), left};
   }
   const Transfer got = stream_->receive(into);
   if (got.error != StreamError::kNone) return close(fault_of(got.error));
   if (got.bytes == 0) return;
+  sender_.heard_at_ = sender_.env.now();
   sender_.traffic.bytes_received += got.bytes;
   if (!direct) sender_.replies_used_ += got.bytes;
   direct ? count_received(got.bytes) : deliver({into.data(), got.bytes});
@@ -270,33 +294,25 @@ void Link::on_readable() {
 }
 
 void Link::note_reply_time() {
-  const Time now = sender_.env.now();
+  const Time now = sender_.heard_at_;
   round_trip_ = quiet_before_ = std::max(std::exchange(longest_quiet_, 0ns), now - heard_at_);
   quickest_reply_.note(now, now - owed_since_);
   sender_.common_delay_.note(now, now - owed_since_);
 }
 
-// Three tight loops, so that the misses of each overlap.
-void Link::prefetch_listeners() {
+// A thread that has slept often wakes on another core, with cold caches. A round is usually the head of a
+// row, whose next two lines its step needs too.
+void Link::prefetch_rounds() {
   constexpr size_t kMostAtOnce = 1024;
   const size_t first =
       std::max<uint64_t>(prefetched_until_, verbs_forgotten_ + next_reply_) - verbs_forgotten_;
   const std::span owed = std::span(replies_).subspan(first, std::min(replies_owed_ - first, kMostAtOnce));
   prefetched_until_ = verbs_forgotten_ + first + owed.size();
-  const auto for_each_round = [&](auto visit) {
-    const Round* last = nullptr;
-    for (const Reply& reply : owed) {
-      if (reply.round != nullptr && std::exchange(last, reply.round) != reply.round) visit(*reply.round);
-    }
-  };
-  for_each_round(
-      [](const Round& round) { __builtin_prefetch(static_cast<const void*>(&round.listener_), 1); });
-  for_each_round([](const Round& round) {
-    if (round.listener_ != nullptr) round.listener_->prefetch_self();
-  });
-  for_each_round([](const Round& round) {
-    if (round.listener_ != nullptr) round.listener_->prefetch_more();
-  });
+  for (const Reply& reply : owed) {
+    if (reply.round == nullptr) continue;
+    pool::prefetch(reply.round, 192);
+    __builtin_prefetch(reply.into, 1);
+  }
 }
 
 void Link::deliver(Bytes bytes) {
@@ -309,23 +325,30 @@ void Link::deliver(Bytes bytes) {
         return close();
       }
       bytes.remove_prefix(1);
-      Reply& reply = replies_[next_reply_];
+      const Reply& reply = replies_[next_reply_];
       if (reply.length <= bytes.size()) {
         const Bytes body(bytes.data(), reply.length);
         bytes.remove_prefix(body.size());
-        if (reply.into != nullptr) copy_body(reply.into, body);
+        if (reply.kind == Kind::kCopied && reply.into != nullptr)
+          copy_body(static_cast<char*>(reply.into), body);
         finish_reply(sender_.replies_, body);
         continue;
       }
       received_ = 1;
-      if (reply.ticket != kNoTicket) reply.into = (pieced_ = Buffer(reply.length)).data();
+      if (reply.kind != Kind::kCopied) pieced_ = Buffer(reply.length);
     }
     const Reply& reply = replies_[next_reply_];
     const size_t count = std::min<size_t>(bytes.size(), reply.length + 1 - received_);
-    if (reply.into != nullptr) std::memcpy(reply.into + received_ - 1, bytes.data(), count);
+    if (char* const rest = rest_of_body()) std::memcpy(rest, bytes.data(), count);
     bytes.remove_prefix(count);
     count_received(count);
   }
+}
+
+// Where the next bytes go of a body that has begun to arrive. Null discards them.
+char* Link::rest_of_body() const {
+  char* const body = pieced_ ? pieced_.data() : static_cast<char*>(replies_[next_reply_].into);
+  return body != nullptr ? body + received_ - 1 : nullptr;
 }
 
 inline void Link::count_received(size_t bytes) {
@@ -338,12 +361,12 @@ inline void Link::count_received(size_t bytes) {
 
 [[gnu::always_inline]] inline void Link::finish_reply(const Buffer& buffer, Bytes body) {
   const Reply reply = replies_[next_reply_++];
-  if (reply.ticket == kLastRead) return share_last_read(body);
-  if (reply.ticket == kClockRead) {
+  if (reply.kind == Kind::kLastRead) return share_last_read(body);
+  if (reply.kind == Kind::kClock) {
     clock_unanswered_ = false;
     return sender_.clock_.note(address_, clock_asked_at_, load<int64_t>(body.data()));
   }
-  if (reply.ticket != kNoTicket) reply.round->listener_->on_reply(reply.ticket, buffer, body);
+  if (reply.kind == Kind::kInPlace) *static_cast<Slice*>(reply.into) = {buffer, body.data()};
   // The waiter may close this link, whose flush timer then keeps it from counting as drained.
   if (reply.round != nullptr) reply.round->answered();
 }

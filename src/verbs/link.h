@@ -24,20 +24,19 @@ struct Traffic {
 
 class Link;
 
-// The owner of a round that no coroutine awaits.
-class RoundListener {
+// Bytes that are left where they lie. They keep all of their buffer, so let go of them before a long wait.
+struct Slice {
+  Buffer owner;
+  const char* data = nullptr;
+};
+
+// Queues verbs that should go just once in each message.
+class StepHook : public ListHook {
  public:
-  // Shows the bytes of a READ where they arrived. The listener may keep them by keeping their buffer.
-  virtual void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) = 0;
-  // Every verb has been answered, or its link has failed. This may destroy the round.
-  virtual void on_round_end() = 0;
-  // Replies are about to be delivered. A thread that has slept often wakes on another core, with cold caches,
-  // so the listener should start fetching its own memory, and then whatever that points at.
-  virtual void prefetch_self() const {}
-  virtual void prefetch_more() const {}
+  virtual void before_step() = 0;
 
  protected:
-  ~RoundListener() = default;
+  ~StepHook() = default;
 };
 
 // What the links of one owner have in common. It sends their messages together, as a step.
@@ -54,6 +53,8 @@ class SendScheduler {
   Duration lockstep{0};
   bool is_application = false;  // See wire::Proof.
   Traffic traffic;
+  // Judges the bytes that a round has asked for with Round::fence(). No two messages have the same number.
+  bool (*passes_fence)(Round& round, Bytes bytes, uint64_t message) = nullptr;
 
   // Returns an estimate of the cluster's Unix time at an instant of the monotonic clock. That clock
   // drifts, so an owner that keeps asking also has the servers' clocks read again every few seconds.
@@ -76,6 +77,12 @@ class SendScheduler {
   uint64_t step() const { return step_; }
   // Runs the timer just after that. It must last until then, or as long as this.
   void after_next_step(Timer& timer);
+  // Calls the hook once, just before that. Its verbs precede the READs that end the messages.
+  void before_next_step(StepHook& hook) {
+    if (!hook.is_linked()) hooks_.push_back(hook);
+  }
+  // When the latest bytes arrived. For a step that they have set off, it can stand in for the clock.
+  Time heard_at() const { return heard_at_; }
   // The owner replaces requests as they end. So its next few steps wait one turn, for the replacements.
   void expect_more() { yields_until_step_ = step_ + 3; }
   Signal failed{env};  // Notified when a link does.
@@ -90,6 +97,9 @@ class SendScheduler {
   void check_clocks();
 
   List<Link> due_;
+  List<StepHook> hooks_;
+  Time heard_at_;
+  uint64_t messages_heard_ = 0;
   Timer* follower_ = nullptr;
   LinkFault local_fault_ = LinkFault::kNone;
   uint64_t step_ = 1;
@@ -100,7 +110,7 @@ class SendScheduler {
   // The links share one buffer, which stays cached. Not those of a whole thread: an update function may drive
   // another client while this is still being read.
   Buffer replies_;
-  size_t replies_used_ = 0;  // A listener may have kept some of these bytes.
+  size_t replies_used_ = 0;  // A Slice may have kept some of these bytes.
   Timer timer_;
   RecentMinimum common_delay_{500ms};
   uint64_t connections_opened_ = 0;
@@ -168,6 +178,9 @@ class Link final : StreamEvents, public ListHook {
 
   // Verbs that nobody waits for. They leave with the next message. Bytes that lie in no `owner` are copied.
   void write(RegionOffset offset, Bytes bytes, const Buffer& owner = {});
+  // The same, but it lengthens the last verb if that is such a WRITE, is unsent, and ends at `offset`.
+  // Returns the verb's place. The link must have no escort.
+  uint64_t write_on(RegionOffset offset, Bytes bytes, const Buffer& owner);
   void cas(RegionOffset offset, Word expected, Word desired);
 
   // Has the server's clock read, ahead of the verbs that follow, unless that was done a moment ago.
@@ -185,21 +198,25 @@ class Link final : StreamEvents, public ListHook {
  private:
   friend class Round;
   friend class SendScheduler;
+  enum class Kind : uint8_t {
+    kCopied,
+    kInPlace,
+    kLastRead,  // It serves the first few of `last_reads_`.
+    kClock,
+  };
   struct Reply {
     Round* round;
-    char* into;  // Null discards the body.
+    void* into;  // A Slice, or else where the body is copied. Null discards it.
     uint32_t length;
-    uint32_t ticket = kNoTicket;  // With one, the body goes to the round's listener.
+    Kind kind = Kind::kCopied;
   };
-  static constexpr uint32_t kNoTicket = ~uint32_t{0};
-  static constexpr uint32_t kLastRead = kNoTicket - 1;  // The reply serves the first few of `last_reads_`.
-  static constexpr uint32_t kClockRead = kNoTicket - 2;
   // One round's part of the READ that ends a message.
   struct LastRead {
     Round* round;
     char* into;  // It may be null.
     uint32_t offset;
     uint16_t length;
+    bool is_fence = false;
     bool ends_message = false;
   };
 
@@ -209,7 +226,7 @@ class Link final : StreamEvents, public ListHook {
   // memory.
   [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Reply reply) {
     wire::write_header(out_.extend(sizeof(wire::VerbHeader)), verb, offset, length);
-    replies_.emplace_back(reply.round, reply.into, reply.length, reply.ticket);
+    replies_.emplace_back(reply.round, reply.into, reply.length, reply.kind);
   }
   [[gnu::always_inline]] void queue_cas(RegionOffset offset, Word expected, Word desired, Reply reply) {
     queue(wire::Verb::kCas, offset, kWordBytes, reply);
@@ -218,7 +235,7 @@ class Link final : StreamEvents, public ListHook {
       body = append(body, bytes_of(half));
   }
   void flush_after(Duration patience);
-  void prefetch_listeners();
+  void prefetch_rounds();
   void note_reply_time();
   void queue_last_read();
   void share_last_read(Bytes body);
@@ -227,6 +244,7 @@ class Link final : StreamEvents, public ListHook {
   void leave_sender();
   void shake_hands();
   void deliver(Bytes bytes);
+  char* rest_of_body() const;
   void count_received(size_t bytes);
   void finish_reply(const Buffer& buffer, Bytes body);
   void send();
@@ -255,7 +273,15 @@ class Link final : StreamEvents, public ListHook {
   size_t next_last_read_ = 0;     // The first that has not been answered.
   size_t unsent_last_reads_ = 0;  // How many at the end have no verb yet.
 
-  Buffer pieced_;  // A body for a listener, which is arriving in pieces.
+  Buffer pieced_;  // A body that is not to be copied, and is arriving in pieces.
+
+  // The last WRITE of write_on().
+  struct OpenWrite {
+    uint64_t place = ~uint64_t{0};
+    RegionOffset offset{};
+    uint32_t length = 0;
+    size_t header_at = 0;  // In the outbox.
+  } open_write_;
 
   uint64_t verbs_forgotten_ = 0;  // Answered, and no longer in `replies_`.
   uint64_t verbs_answered_ = 0;   // When the link failed.
@@ -281,14 +307,12 @@ class Link final : StreamEvents, public ListHook {
 
 // Verbs to any servers, awaited together: one co_await is one round trip. It yields whether all were
 // answered. A verb that was not may still be applied. A round must be awaited, and what it reads into or
-// writes from must last until then.
+// writes from must last until then. In place of a coroutine, then() can name a function to follow it.
 class [[nodiscard]] Round {
  public:
   Round() = default;
   // A round that rides on other traffic, and makes its own messages only after `patience`.
-  explicit Round(Duration patience) : patience_(patience) {}
-  // A round that is used again and again, and never awaited.
-  explicit Round(RoundListener& listener) : listener_(&listener) {}
+  explicit Round(Duration patience) { restart(patience); }
   Round(const Round&) = delete;
   Round& operator=(const Round&) = delete;
 
@@ -311,9 +335,18 @@ class [[nodiscard]] Round {
     link.last_reads_.emplace_back(this, nullptr, static_cast<uint32_t>(offset), uint16_t{kWordBytes});
     ++link.unsent_last_reads_;
   }
-  // For a round that has a listener.
-  void read_in_place(Link& link, RegionOffset offset, uint32_t length, uint32_t ticket) {
-    if (admit(link)) link.queue(wire::Verb::kRead, offset, length, {this, nullptr, length, ticket});
+  // The same kind of READ, whose bytes go to SendScheduler::passes_fence.
+  void fence(Link& link, RegionOffset offset, uint16_t length) {
+    passed_fence_ = false;
+    if (!admit(link)) return;
+    link.last_reads_.emplace_back(this, nullptr, static_cast<uint32_t>(offset), length, true);
+    ++link.unsent_last_reads_;
+  }
+  bool passed_fence() const { return passed_fence_; }
+  // The bytes stay where they arrive. `into` is left alone if they do not.
+  void read_in_place(Link& link, RegionOffset offset, uint32_t length, Slice& into) {
+    if (admit(link))
+      link.queue(wire::Verb::kRead, offset, length, {this, &into, length, Link::Kind::kInPlace});
   }
   void write(Link& link, RegionOffset offset, Bytes bytes) {
     if (!admit(link)) return;
@@ -331,16 +364,26 @@ class [[nodiscard]] Round {
   // Waits for the link to open, and for the verbs before this one.
   void ping(Link& link) { read(link, RegionOffset{}, {}); }
 
-  // Begins the next use of a round that has a listener.
+  // Begins the next use of a round that has ended.
   void restart(Duration patience = {}) {
-    patience_ = patience;
+    patience_ = std::chrono::ceil<Patience>(std::clamp<Duration>(patience, 0ns, 1h));
     failed_ = false;
+  }
+  // Calls `next` once every verb has been answered or its link has failed, which may be at once. That may
+  // destroy the round.
+  void then(void (*next)(Round&)) {
+    if (!pending()) return next(*this);
+    follower_.next = next;
+    follows_ = Follows::kFunction;
   }
   bool pending() const { return waiting_ != 0; }
   bool failed() const { return failed_; }
 
   bool await_ready() const noexcept { return waiting_ == 0; }
-  void await_suspend(std::coroutine_handle<> waiter) noexcept { waiter_ = waiter; }
+  void await_suspend(std::coroutine_handle<> waiter) noexcept {
+    follower_.coroutine = waiter.address();
+    follows_ = Follows::kCoroutine;
+  }
   bool await_resume() const noexcept { return !failed_; }
 
  private:
@@ -358,15 +401,24 @@ class [[nodiscard]] Round {
   }
   void answered() {
     if (--waiting_ != 0) return;
-    if (listener_ != nullptr) return listener_->on_round_end();
-    if (waiter_) resume_task(std::exchange(waiter_, {}));
+    const Follows follows = std::exchange(follows_, Follows::kNothing);
+    if (follows == Follows::kFunction) return follower_.next(*this);
+    if (follows == Follows::kCoroutine)
+      resume_task(std::coroutine_handle<>::from_address(follower_.coroutine));
   }
 
-  RoundListener* listener_ = nullptr;
-  std::coroutine_handle<> waiter_;
-  Duration patience_{0};
+  // A round is the head of each of a client's rows, and so is kept small.
+  using Patience = std::chrono::duration<uint32_t, std::micro>;
+  enum class Follows : uint8_t { kNothing, kFunction, kCoroutine };
+  union {
+    void (*next)(Round&);
+    void* coroutine;
+  } follower_{};
+  Patience patience_{0};
   uint32_t waiting_ = 0;
+  Follows follows_ = Follows::kNothing;
   bool failed_ = false;
+  bool passed_fence_ = false;
 };
 
 }  // namespace tessera

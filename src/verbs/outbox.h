@@ -12,6 +12,10 @@ class Outbox {
  public:
   bool empty() const { return copied_.size() == 0; }
 
+  // Copied bytes keep their positions until all have been sent.
+  size_t position() const { return copied_.size(); }
+  char* at(size_t position) { return copied_.extend(0) - (copied_.size() - position); }
+
   char* extend(size_t bytes) { return copied_.extend(bytes); }
   void copy(Bytes bytes) { copied_.append(bytes); }
   // Long runs are sent from where they lie, and so must last until then, or lie in `owner`. They must follow

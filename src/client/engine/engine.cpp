@@ -1,7 +1,6 @@
 #include "client/engine/engine.h"
 
 #include "base/check.h"
-#include "client/read/get.h"
 #include "client/read/outage.h"
 
 namespace tessera {
@@ -9,71 +8,75 @@ namespace {
 
 constexpr Duration kWatchInterval = 25ms;
 
-bool is_older(const Operation& a, const Operation& b) { return a.turn().number < b.turn().number; }
+// The visitor may end the row, or put it in another line.
+void take_each(List<Party>& line, auto visit) {
+  while (!line.empty()) {
+    Party& party = line.front();
+    line.pop_front();
+    visit(party);
+  }
+}
 
 }  // namespace
 
 Engine::Engine(Cluster& cluster, Results& results, RequestBudget& budget, AbandonedRecords& abandoned)
-    : cluster_(cluster),
-      env_(cluster.env()),
-      results_(results),
-      budget_(budget),
-      abandoned_(abandoned),
-      start_timer_(env_, [this] { start_in_phase(); }),
-      hold_timer_(env_, [this] { start_fresh(); }),
-      watch_timer_(env_, [this] { watch(); }) {
+    : cluster_(cluster), env_(cluster.env()), results_(results), budget_(budget), abandoned_(abandoned) {
+  cluster_.peers().sender().passes_fence = Row::home_shows_epoch;
   abandoned_.take_in_notes();
 }
 
 Engine::~Engine() {
   tasks_.reset();
-  for (auto& [shard, lot] : lots_) running_.splice(running_.end(), lot.parked);
-  for (List<Operation>* operations : {&fresh_, &running_, &awaiting_memory_, &releasing_})
-    operations->clear_and_dispose(std::default_delete<Operation>());
+  rows_.clear();
+  // Any that is left was made for a row that could not be allocated.
+  fresh_parties_.clear_and_dispose(std::default_delete<Party>());
 }
 
 // ---- Starting ----
 
-void Engine::start_get(const tessera_request& request, uint64_t tag, KeyHash hash, Duration timeout) {
-  if (fresh_gets_.empty()) fresh_gets_.prefetch();
-  Get* earlier =
-      request.if_changed != 0 ? nullptr : fresh_gets_.find(hash, {request.key.data, request.key.size});
-  if (earlier != nullptr && earlier->timeout() == timeout) return earlier->add_twin(tag);
-  cluster_.hints().prefetch(hash);
-  Get& get = *new Get(*this, cluster_, hash, request, tag, timeout);
-  budget_.note_new_read();
-  add(get);
-  shortest_fresh_timeout_ = std::min(shortest_fresh_timeout_, timeout);
-  if (budget_.is_slowing()) {
-    const Time now = env_.now();
-    get.set_submitted(now);
-    note_deadline(now + timeout);
-    limit_hold(now, now + timeout);
-  }
-  if (request.if_changed == 0) fresh_gets_.add(get);
+Party& Engine::own_party(ShardId shard, Use use) {
+  fresh_parties_.push_back(*new Party(*this, cluster_, shard, use));
+  return fresh_parties_.back();
 }
 
-// A request keeps at least half of its time for itself.
-void Engine::limit_hold(Time now, Time deadline) {
-  hold_limit_ = std::min(hold_limit_, now + ((deadline - now) / 2));
+Party& Engine::choose_party(ShardId shard, Use use, Duration timeout) {
+  // Rows that come within so long count as submitted together.
+  constexpr Duration kTogether = 100us;
+  if (place_of(shard, use) >= joinable_.size()) joinable_.resize(place_of(shard, use) + 1);
+  Party*& party = joinable_[place_of(shard, use)];
+  const bool is_timed = timeout > 0ns && budget_.is_slowing();
+  const Time now = is_timed ? env_.now() : Time{};
+  const bool suits = party != nullptr && party->timeout == timeout &&
+                     (!is_timed || (party->submitted != Time::max() && now <= party->submitted));
+  if (suits) return *party;
+  party = &own_party(shard, use);
+  party->timeout = timeout;
+  if (is_timed) {
+    party->submitted = now + kTogether;
+    note_request(now, party->submitted + timeout);
+  }
+  return *party;
+}
+
+void Engine::close_ranks() {
+  if (2 * live_rows_ > rows_.size()) return;
+  std::erase(rows_, nullptr);
+  for (uint32_t number = 0; number < rows_.size(); ++number) rows_[number]->number_ = number;
+}
+
+void Engine::note_request(Time submitted, Time deadline) {
+  note_deadline(deadline);
+  // A request keeps at least half of its time for itself.
+  hold_limit_ = std::min(hold_limit_, submitted + ((deadline - submitted) / 2));
 }
 
 void Engine::note_deadline(Time deadline) {
   next_deadline_ = std::min(next_deadline_, deadline);
-  if (watch_timer_.armed() && deadline < watch_at_) watch_timer_.at(watch_at_ = deadline);
+  if (deadline < watch_at_ && watch_timer_.armed()) watch_timer_.at(watch_at_ = deadline);
 }
 
-void Engine::add(Operation& operation) {
-  operation.turn().number = ++added_;
-  fresh_.push_back(operation);
-  ++operations_;
-  ++fresh_operations_;
-  cluster_.count_jobs(1);
-  if (!start_timer_.armed()) start_timer_.soon();
-}
-
-// An operation's second round goes to every server with data, and its others only to the home or the
-// standbys. So operations start on every other step, and those wide rounds coincide.
+// A row's second round goes to every server with data, and its others only to the home or the standbys. So
+// rows start on every other step, and those wide rounds coincide.
 void Engine::start_in_phase() {
   if (const Time held_until = std::min(budget_.not_before(), hold_limit_);
       budget_.is_slowing() && env_.now() < held_until) {
@@ -81,7 +84,7 @@ void Engine::start_in_phase() {
     return hold_timer_.at(held_until);
   }
   SendScheduler& sender = cluster_.peers().sender();
-  if (!running_.empty()) sender.expect_more();
+  if (live_rows_ > fresh_.size()) sender.expect_more();
   if (cluster_.batching() && sender.step() == started_at_step_ + 1)
     return sender.after_next_step(start_timer_);
   start_fresh();
@@ -89,50 +92,72 @@ void Engine::start_in_phase() {
 
 void Engine::start_fresh() {
   started_at_step_ = cluster_.peers().sender().step();
-  fresh_gets_.clear();
+  gets_.close_batch();
   const Moment begin = cluster_.moment();
   cluster_.call_every_roll(begin.time);
   hold_timer_.cancel();
   hold_limit_ = Time::max();
-  budget_.note_batch(begin.time, std::exchange(fresh_operations_, 0));
-  if (const Duration timeout = std::exchange(shortest_fresh_timeout_, Duration::max());
-      timeout != Duration::max())
-    note_deadline(begin.time + timeout);
+  const size_t count = fresh_.size();
+  budget_.note_batch(begin.time, count);
 
-  releasing_.swap(fresh_);
-  release([&](Operation& operation) {
-    operation.set_begin(begin);
-    return false;
+  take_each(fresh_parties_, [&](Party& party) {
+    if (const size_t place = place_of(party.shard_number, party.use); place < joinable_.size())
+      joinable_[place] = nullptr;
+    party.job.begin = begin;
+    party.submitted = std::min(party.submitted, begin.time);
+    if (party.timeout > 0ns) note_deadline(party.submitted + party.timeout);
+    party.find_route();
   });
-  if (!watch_timer_.armed() && operations_ > 0)
+  // A row may add others, which belong to the next batch.
+  for (size_t i = 0; i < count; ++i) fresh_[i]->start();
+  fresh_.erase(fresh_.begin(), fresh_.begin() + static_cast<ptrdiff_t>(count));
+  if (!watch_timer_.armed() && live_rows_ > 0)
     watch_timer_.at(watch_at_ = std::min(begin.time + kWatchInterval, next_deadline_));
 }
 
-// Resumes each operation in `releasing_`, or ends it with what has held it up.
-void Engine::release(auto should_end) {
-  while (!releasing_.empty()) {
-    Operation& operation = releasing_.front();
-    releasing_.pop_front();
-    running_.push_back(operation);
-    should_end(operation) ? operation.end(operation.job().delay) : operation.resume();
-  }
+void Engine::replace(Row& row, std::unique_ptr<Row> next) {
+  next->number_ = row.number_;
+  Row& heir = *next;
+  rows_[heir.number_] = std::move(next);
+  Party& party = *heir.party_;
+  party.unlink();
+  party.job.begin = cluster_.moment();
+  party.find_route();
+  heir.start();
+}
+
+void Engine::defer(Row& row, Row::Step next) {
+  if (deferred_.empty()) deferred_timer_.soon();
+  deferred_.emplace_back(&row, next);
+}
+
+void Engine::run_deferred() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a step may add to the list.
+  for (size_t i = 0; i < deferred_.size(); ++i) deferred_[i].second(*deferred_[i].first);
+  deferred_.clear();
 }
 
 // ---- Waiting ----
 
-void Engine::park(Operation& operation, const std::shared_ptr<Route>& tried) {
-  Shard* shard = cluster_.shard(operation.shard_number());
-  if (operation.job().abandoned || (shard != nullptr && is_hopeless(*shard, operation.job())))
-    return operation.end(operation.job().delay);
-  Lot& lot = lots_[{operation.shard_number(), operation.use()}];
-  // If any of them has yet to try the latest route, they all go on as soon as that is usable.
-  if (lot.parked.empty() || shard == nullptr || tried != shard->latest_route()) lot.tried = tried;
-  operation.unlink();
-  lot.parked.push_back(operation);
-  if (!std::exchange(lot.watched, true)) spawn(watch_lot(lot, operation.shard_number()));
+void Engine::stand_in(List<Party>& line, Row& row) {
+  Party& party = row.alone();
+  party.parked = &row;
+  line.push_back(party);
 }
 
-// Thousands of operations may wait for one shard. They sleep, and this one coroutine looks out for them all.
+void Engine::park(Row& row) {
+  Party& party = row.alone();
+  if (party.job.abandoned || (party.shard != nullptr && is_hopeless(*party.shard, party.job)))
+    return row.end(party.job.delay);
+  Lot& lot = lots_[{party.shard_number, party.use}];
+  // If any of them has yet to try the latest route, they all go on as soon as that is usable.
+  if (lot.parked.empty() || party.shard == nullptr || party.route != party.shard->latest_route())
+    lot.tried = party.route;
+  stand_in(lot.parked, row);
+  if (!std::exchange(lot.watched, true)) spawn(watch_lot(lot, party.shard_number));
+}
+
+// Thousands of rows may wait for one shard. They sleep, and this one coroutine looks out for them all.
 Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
   for (uint32_t setbacks = 0; !lot.parked.empty();) {
     co_await sleep_for(env_, 0ns);  // Others join in this turn.
@@ -141,93 +166,59 @@ Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
     if (shard == nullptr) {
       co_await cluster_.await_missing_shard();
     } else if (gone = co_await is_gone(*shard); !gone && !lot.parked.empty()) {
-      setbacks = std::max(setbacks, lot.parked.front().job().setbacks);
+      setbacks = std::max(setbacks, lot.parked.front().job.setbacks);
       co_await shard->await_retry(lot.tried.get(), setbacks);
       if (lot.parked.empty()) break;
-      Operation& first = lot.parked.front();
-      if (!shard->view().stranded && !shard->route(first.job().begin, first.use())) continue;
+      const Party& first = lot.parked.front();
+      if (!shard->view().stranded && !shard->route(first.job.begin, first.use)) continue;
     }
-    releasing_.swap(lot.parked);
-    release([&](Operation& operation) {
-      ++operation.job().setbacks;
-      if (gone) operation.job().delay = kShardGone;
-      return gone;
+    List<Party> released;
+    released.swap(lot.parked);
+    take_each(released, [&](Party& party) {
+      ++party.job.setbacks;
+      gone ? party.parked->end(kShardGone) : party.parked->resume();
     });
   }
   lot.tried.reset();
   lot.watched = false;
 }
 
-bool Engine::admit_fetch(Operation& get, uint64_t bytes) {
-  const uint64_t held = fetched_bytes_ + results_.answer_bytes();
-  if (held > 0 && held + bytes > cluster_.settings().max_in_flight_bytes) {
-    get.unlink();
-    get.turn().awaited_bytes = bytes;
-    line_is_mixed_ |= !awaiting_memory_.empty() && is_older(get, awaiting_memory_.back());
-    awaiting_memory_.push_back(get);
-    return false;
-  }
-  fetched_bytes_ += bytes;
-  return true;
-}
-
-void Engine::note_results_taken() {
-  // Each looks its key up again, and the quickest get the room. A caller may be unable to use any answer
-  // before the oldest, so the oldest are woken, and no more than fit.
-  constexpr int kAtOnce = 64;
-  const uint64_t most = cluster_.settings().max_in_flight_bytes;
-  uint64_t bytes = fetched_bytes_ + results_.answer_bytes();
-  if (awaiting_memory_.empty() || bytes > most / 2) return;
-  if (std::exchange(line_is_mixed_, false)) awaiting_memory_.sort(is_older);
-  for (int i = 0; i < kAtOnce && !awaiting_memory_.empty(); ++i) {
-    bytes += awaiting_memory_.front().turn().awaited_bytes;
-    if (i > 0 && bytes > most) break;
-    releasing_.splice(releasing_.end(), awaiting_memory_, awaiting_memory_.begin());
-  }
-  release([](Operation& /*get*/) { return false; });
-}
+// ---- Ending ----
 
 // Ends requests at their deadlines, and notices a server that has gone quiet.
 void Engine::watch() {
   const Time now = env_.now();
-  if (now >= next_deadline_) {
-    if (!fresh_.empty()) start_fresh();
-    next_deadline_ = Time::max();
-    const auto expire_all = [&](List<Operation>& operations, bool idle) {
-      for (auto next = operations.begin(); next != operations.end();) {
-        Operation& operation = *next++;
-        if (idle) operation.note_wait();
-        const Time deadline = operation.expire(now);
-        next_deadline_ = std::min(next_deadline_, deadline);
-        // One that waits for replies ends when they have come.
-        if (idle && operation.job().abandoned)
-          releasing_.splice(releasing_.end(), operations, List<Operation>::s_iterator_to(operation));
-      }
-    };
-    expire_all(running_, false);
-    expire_all(awaiting_memory_, true);
-    for (auto& [shard, lot] : lots_) expire_all(lot.parked, true);
-    release([](Operation& /*operation*/) { return true; });
-  }
-  note_results_taken();
+  if (now >= next_deadline_) expire_rows(now);
+  gets_.note_results_taken();
   cluster_.look_if_stalled();
   cluster_.call_every_roll(now);
-  if (operations_ > 0)
+  if (live_rows_ > 0)
     watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
 }
 
-// ---- Ending ----
-
-void Engine::retire(Operation& operation) {
-  budget_.note_answered_read(operation.job().begin.time);
-  destroy(operation);
+void Engine::expire_rows(Time now) {
+  while (!fresh_.empty()) start_fresh();
+  next_deadline_ = Time::max();
+  List<Party> ending;
+  for (const std::unique_ptr<Row>& row : rows_) {
+    if (!row) continue;
+    Party& party = *row->party_;
+    const bool in_line = party.is_linked();
+    if (in_line && party.job.delay.kind == kNoAnswer.kind && party.shard != nullptr &&
+        party.shard->lacks_a_keeper())
+      party.job.delay = kNoKeeper;
+    next_deadline_ = std::min(next_deadline_, row->expire(now));
+    // One that waits for replies ends when they have come.
+    if (in_line && party.job.abandoned) {
+      party.unlink();
+      ending.push_back(party);
+    }
+  }
+  take_each(ending, [](Party& party) { party.parked->end(party.job.delay); });
 }
 
-void Engine::destroy(Operation& operation) {
-  delete &operation;
-  cluster_.count_jobs(-1);
-  budget_.note_ended();
-  if (--operations_ > 0) return;
+void Engine::rest() {
+  rows_.clear();
   budget_.note_idle();
   watch_timer_.cancel();
 }

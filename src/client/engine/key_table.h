@@ -32,7 +32,7 @@ class KeyTable {
 
   // A table that is mostly unused shrinks, so that this costs no more than filling it did.
   void clear() {
-    heads_.assign(std::clamp(std::bit_ceil(8 * size_), kLeastHeads, heads_.size()), nullptr);
+    heads_.assign(std::clamp(std::bit_ceil(4 * size_), kLeastHeads, heads_.size()), nullptr);
     size_ = 0;
   }
 

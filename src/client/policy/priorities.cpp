@@ -36,12 +36,15 @@ void Priorities::swap(const Route& route, uint32_t place, PriorityWord from, Pri
 
 void Priorities::start_refresh(const Route& route, Time now) {
   refresh_at_ = now + (any_ ? kWhileAnyWaits : kBetweenRefreshes);
-  round_.restart(kRideAlong);
-  round_.read_in_place(route.home().peer->link(), address_, sizeof(Words), 0);
+  restart(kRideAlong);
+  read_in_place(route.home().peer->link(), address_, sizeof(Words), refreshed_);
+  then([](Round& round) { static_cast<Priorities&>(round).end_refresh(); });
 }
 
-void Priorities::on_reply(uint32_t /*ticket*/, const Buffer& /*buffer*/, Bytes bytes) {
-  if (any_ || bytes != bytes_of(kNobody)) note(load<Words>(bytes.data()));
+void Priorities::end_refresh() {
+  const Slice words = std::exchange(refreshed_, {});
+  if (!failed() && (any_ || Bytes(words.data, sizeof(Words)) != bytes_of(kNobody)))
+    note(load<Words>(words.data));
 }
 
 void Priorities::note(std::span<const PriorityWord> words) {

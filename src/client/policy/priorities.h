@@ -7,7 +7,7 @@
 
 namespace tessera {
 
-class Priorities final : RoundListener {
+class Priorities final : Round {
  public:
   using Words = std::array<PriorityWord, kPriorityWords>;
 
@@ -22,7 +22,7 @@ class Priorities final : RoundListener {
 
   // Reads the words with the home's next message, unless that was done a moment ago.
   void refresh(const Route& route, Time now) {
-    if (now >= refresh_at_ && !round_.pending()) start_refresh(route, now);
+    if (now >= refresh_at_ && !pending()) start_refresh(route, now);
   }
   // For a waiting writer, who reads them with each look and then notes them.
   void read(Round& round, Link& home, std::span<PriorityWord> into) const {
@@ -36,8 +36,7 @@ class Priorities final : RoundListener {
 
  private:
   void start_refresh(const Route& route, Time now);
-  void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) override;
-  void on_round_end() override {}
+  void end_refresh();
 
   Env& env_;
   RegionOffset address_;
@@ -46,7 +45,7 @@ class Priorities final : RoundListener {
   bool any_ = false;
   Duration round_trip_{0};
   Time refresh_at_;
-  Round round_{*this};
+  Slice refreshed_;
 };
 
 }  // namespace tessera

@@ -1,69 +1,96 @@
-// A get reads the key's slot on the home, and then the record that the slot points at.
+// A get reads the key's slot on the home, and then the record that the slot points at. get.cpp has those
+// steps, and absence.cpp has what follows if no slot holds the key.
 //
-// A game's tick finds its caches cold, so a get's cost is mostly the memory that it touches. Buckets and
-// records are therefore examined where they arrive, values are left there, and whatever few gets need is kept
-// apart.
+// A game's tick finds its caches cold, so a get's cost is mostly the memory and the code that it touches.
+// Buckets and records are therefore examined where they arrive, values are left there, and whatever few gets
+// need is kept apart.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-
-#include "client/engine/operation.h"
+#include "client/engine/row.h"
 #include "client/read/expiry.h"
 
 namespace tessera {
 
-class Get final : public Operation {
+class Get final : public Row {
  public:
-  Get(Engine& engine, Cluster& cluster, KeyHash hash, const tessera_request& request, uint64_t tag,
-      Duration timeout);
+  Get(Party& party, KeyHash hash, Slice key, size_t key_size, uint64_t tag)
+      : Row(party),
+        hash_(hash),
+        key_(std::move(key)),
+        tag_(tag),
+        key_size_(static_cast<uint16_t>(key_size)) {}
 
-  // Another request that gets the same answer. Add it only before the get has started.
-  void add_twin(uint64_t tag) { twins_.push_back(tag); }
-  // Its timeout counts from this time, and not from its start.
-  void set_submitted(Time time) { submitted_ = time; }
-  void set_begin(Moment begin) override {
-    job_.begin = begin;
-    submitted_ = std::min(submitted_, begin.time);
+  // Call these two only before the get has started. A twin is another request that gets the same answer.
+  void add_twin(uint64_t tag) {
+    if (!twins_) twins_ = std::make_unique<Twins>();
+    twins_->tags.push_back(tag);
   }
+  void set_known_version(tessera_version version) { extras().known_version = version; }
+
   Time expire(Time now) override;
   void end(Cause cause) override;
 
   KeyHash hash() const { return hash_; }
-  Bytes key() const { return {key_.data(), key_.size()}; }
-  Duration timeout() const { return timeout_; }
+  Bytes key() const { return {key_.data, key_size_}; }
+  // While it waits for memory.
+  uint64_t awaited_bytes() const { return extras_->awaited_bytes; }
   Get* next_in_table = nullptr;
 
  private:
+  // Which slots it has asked for.
+  enum class Look : uint8_t {
+    kRemembered,  // Only the one in which the key was last seen.
+    kBuckets,
+    kOverflow,
+  };
+
+  struct Twins : Pooled {
+    boost::container::small_vector<uint64_t, 5, pool::Allocator<uint64_t>> tags;
+  };
+
+  // What one try has learned besides its candidate.
+  struct Findings {
+    PooledVector<SlotAt> more_candidates;  // Further slots with the key's fingerprint.
+    PooledVector<SlotAt> neighbours;   // The full slots of the buckets, until anchors have vouched for them.
+    uint32_t version_sum = 0;          // Of the key's buckets. Any write of the key raises it.
+    std::optional<SlotIndex> damaged;  // With such a slot, a key that seems absent may not be.
+    bool lost = false;                 // A slot that may have held the key has lost its record.
+    bool unreadable = false;           // A candidate's record could not be read.
+    bool knows_horizon = false;
+  };
+
   // What only some gets need.
   struct Extras : Pooled {
     std::optional<tessera_version> known_version;  // Of a get with `if_changed`.
-    std::vector<SlotAt> more_candidates;           // Further slots with the key's fingerprint.
-    RecordRead read;                               // For a record that is not read in place.
-    Fetched found;
+    bool thorough = false;  // Every slot is checked for damage and loss, even when there is a candidate.
     uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
     uint64_t admitted_bytes = 0;
+    uint64_t awaited_bytes = 0;
+    Findings findings;
+    HorizonRead horizon;
+    Time seen_at;  // When the candidate was examined, if it expires.
+    Fetched found;
     BucketAnchors anchors;
-    PooledVector<SlotAt>
-        neighbours;  // The full slots of the buckets, until the anchors have vouched for them.
   };
 
+  // get.cpp
   void look_up() override;
-  void on_reply(uint32_t ticket, const Buffer& buffer, Bytes bytes) override;
-  void prefetch_self() const override { pool::prefetch(this, sizeof *this); }
-  void prefetch_more() const override;
-  void find_candidates(SlotIndex first_index, Bytes words);
-  void check_slots(SlotIndex first_index, Bytes words);
+  void retry() override;
+  void forget_last_try();
+  void read_record_too(Round& round, const Hint& hint);
+  void after_slots();
+  void find_candidates(SlotIndex first_index, const char* words, uint32_t places);
   void examine_candidate();
+  bool answers_without_reading();
   void read_record();
+  void read_horizon(Round& round);
   void check_record();
+  void fetch_record();
   void after_fetch(Fetch fetch);
-  void judge(const Fetched& found);
-  void judge_kept_record() { judge(extras_->found); }
+  void judge(const Record& record, const Buffer& bytes);
+  void judge_kept_record() { judge(extras_->found.record, extras_->found.bytes); }
+  bool awaits_proof_of_life(const Record& record, const Buffer& bytes);
   void after_expiry(Fetch fetch);
-  void next_candidate();
-  void read_overflow_bucket();
-  void conclude_absent();
-  void after_strays(Fetch fetch);
   void answer(const tessera_result& result, const Buffer& bytes = {});
   void report(const tessera_result& result, const Buffer& bytes);
   // Returns false if the get must wait until results have been taken. It then starts afresh.
@@ -71,28 +98,27 @@ class Get final : public Operation {
   void release_memory();
   Extras& extras();
 
+  // absence.cpp
+  void check_bucket(SlotIndex first_index, const char* words);
+  void next_candidate();
+  static bool has_overflow_bucket(const std::array<SlotIndex, kKeyBuckets>& starts) {
+    return starts[2] != starts[0] && starts[2] != starts[1] && !TESSERA_MUTANT(no_overflow_read);
+  }
+  void read_overflow_bucket();
+  void conclude_absent();
+  void after_strays(Fetch fetch);
+
   KeyHash hash_;
-  SlotAt candidate_;          // A slot with the key's fingerprint. It is empty if there is none.
-  uint32_t version_sum_ = 0;  // Of the key's buckets. Any write of the key raises it.
-  bool remembered_ = false;   // Only the slot in which the key was last seen is read, and not its buckets.
-  bool lost_ = false;         // A slot that may have held the key has lost its record.
-  bool unreadable_ = false;   // A candidate's record could not be read.
-  bool thorough_ = false;     // Every slot is checked for damage and loss, even when there is a candidate.
-  bool overflow_unread_ = false;
-  bool doubts_absence_ = false;
-  bool knows_horizon_ = false;
-  std::optional<SlotIndex> damaged_;  // With such a slot, a key that seems absent may not be.
-  HorizonRead horizon_;
-  Time seen_at_;  // When the candidate was examined, if it expires.
-  Buffer reply_buffer_;
-  Bytes reply_;              // The record, or slots that have yet to be checked.
-  SlotIndex reply_index_{};  // Of the first of those slots.
-  uint64_t tag_ = 0;
-  Time submitted_ = Time::max();
-  Duration timeout_{0};
-  PooledVector<uint64_t> twins_;
+  Slice key_;
+  uint64_t tag_;
+  std::unique_ptr<Twins> twins_;
   std::unique_ptr<Extras> extras_;
-  boost::container::small_vector<char, 32> key_;
+  SlotAt candidate_;  // A slot with the key's fingerprint. It is empty if there is none.
+  std::array<Slice, kUsualBuckets> slots_;
+  [[no_unique_address]] RecordRead read_;
+  uint16_t key_size_;
+  Look look_ = Look::kBuckets;
 };
+static_assert(sizeof(Get) <= 192, "a get should take three cache lines");
 
 }  // namespace tessera

@@ -17,8 +17,45 @@ uint64_t readable_length(const Geometry& geometry, Slot slot) {
   return std::min(slot.length(), geometry.segment_bytes() - segment_place(geometry, slot.address()).offset);
 }
 
+// The whole record of the sighted version, if the bytes start with that.
+std::optional<Record> sighted_record(const Shard& shard, SlotAt seen, Bytes bytes, Place place) {
+  std::optional<Record> record = shard.codec().decode(bytes, place);
+  if (record &&
+      (record->tombstone || (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check))))
+    record.reset();
+  return record;
+}
+
 bool accept(const Shard& shard, SlotAt seen, const Buffer& bytes, Place place, Fetched& fetched) {
-  return accept_record(shard, seen, bytes, bytes.bytes(), place, fetched);
+  const auto record = sighted_record(shard, seen, bytes.bytes(), place);
+  if (record) fetched = {bytes, *record};
+  return record.has_value();
+}
+
+// Where one READ finds the first `length` bytes of a slot's record. It has no link if there is no such place,
+// or none within reach.
+struct Spot {
+  Link* link = nullptr;
+  RegionOffset address{};
+};
+
+Spot spot_of(Shard& shard, const Route& route, Slot slot, uint64_t length) {
+  const Geometry& geometry = shard.geometry();
+  Spot spot;
+  if (in_log(geometry, slot.address())) {
+    route.layout.for_each_part(route.home().copy, route.layout.log(slot.address()), length,
+                               [&](RegionOffset at, uint64_t, uint64_t part) {
+                                 if (part == length) spot = {&route.home().peer->link(), at};
+                               });
+  } else if (const SegmentPlace place = segment_place(geometry, slot.address());
+             const Segment* segment = shard.known_segments().find(place.id)) {
+    for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
+      const Column& column = segment->columns[piece.column];
+      if (piece.length == length)
+        spot = {shard.if_up(column.member), shard.segments().address(column, piece.extent_offset)};
+    });
+  }
+  return spot.link != nullptr && spot.link->failed() ? Spot{} : spot;
 }
 
 // Reads the slot again, and its segment's entry. kFound means that the slot still points there.
@@ -159,57 +196,50 @@ std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {
   return best;
 }
 
-bool accept_record(const Shard& shard, SlotAt seen, const Buffer& buffer, Bytes bytes, Place place,
-                   Fetched& fetched) {
-  const auto record = shard.codec().decode(bytes, place);
-  if (!record || record->tombstone) return false;
-  if (record->version != seen.slot.version() && !TESSERA_MUTANT(no_version_check)) return false;
-  fetched = {buffer, *record};
-  return true;
-}
-
-Spot spot_of_whole(Shard& shard, const Route& route, Slot slot) {
-  const Geometry& geometry = shard.geometry();
-  const uint64_t length = readable_length(geometry, slot);
-  Spot spot{.length = static_cast<uint32_t>(length)};
-  if (in_log(geometry, slot.address())) {
-    route.layout.for_each_part(route.home().copy, route.layout.log(slot.address()), length,
-                               [&](RegionOffset at, uint64_t, uint64_t part) {
-                                 if (part == length) spot = {&route.home().peer->link(), at, spot.length};
-                               });
-  } else if (const SegmentPlace place = segment_place(geometry, slot.address());
-             const Segment* segment = shard.known_segments().find(place.id)) {
-    for_each_cell(geometry, *segment, place.offset, length, [&](CellPiece piece) {
-      const Column& column = segment->columns[piece.column];
-      if (piece.length == length)
-        spot = {shard.if_up(column.member), shard.segments().address(column, piece.extent_offset),
-                spot.length};
-    });
-  }
-  return spot.link != nullptr && spot.link->failed() ? Spot{} : spot;
+inline void RecordRead::aim(const Geometry& geometry, Slot slot, uint64_t limit) {
+  bytes_ = {};
+  version_ = slot.version();
+  place_ = place_of(geometry, slot);
+  length_ = static_cast<uint32_t>(std::min(limit, readable_length(geometry, slot)));
 }
 
 bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
   const Geometry& geometry = shard.geometry();
-  bytes_ = Buffer(std::min(limit, readable_length(geometry, slot)));
-  place_ = place_of(geometry, slot);
-  slot_ = slot;
+  aim(geometry, slot, limit);
+  const Buffer copy(length_);
   if (place_ == Place::kLog) {
-    route.read(round, route.home(), route.layout.log(slot.address()), bytes_.writable());
-    return true;
+    route.read(round, route.home(), route.layout.log(slot.address()), copy.writable());
+  } else {
+    const SegmentPlace place = segment_place(geometry, slot.address());
+    const Segment* segment = shard.known_segments().find(place.id);
+    if (segment == nullptr || !shard.segments().start(round, *segment, place.offset, copy.writable()))
+      return false;
   }
-  const SegmentPlace place = segment_place(geometry, slot.address());
-  const Segment* segment = shard.known_segments().find(place.id);
-  if (segment == nullptr || !shard.segments().start(round, *segment, place.offset, bytes_.writable()))
-    bytes_ = {};
-  return static_cast<bool>(bytes_);
+  bytes_ = {copy, copy.data()};
+  return true;
 }
 
-bool RecordRead::finish(const Shard& shard, SlotAt seen, Fetched& fetched) {
+bool RecordRead::start_in_place(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
+  aim(shard.geometry(), slot, limit);
+  // The cache must not keep a record that lies in a buffer which other replies share.
+  const Spot spot = shard.cluster().hints().keeps_values() ? Spot{} : spot_of(shard, route, slot, length_);
+  if (spot.link == nullptr) [[unlikely]]
+    return start(round, shard, route, slot, limit);
+  round.read_in_place(*spot.link, spot.address, length_, bytes_);
+  return true;
+}
+
+std::optional<Record> RecordRead::record(const Shard& shard, SlotAt seen) const {
   // A replay gives out again the number of a record that was never published, whose bytes may linger at the
   // address of an older version.
-  if (slot_.version() != seen.slot.version() && !TESSERA_MUTANT(any_address)) return false;
-  return bytes_ && accept(shard, seen, bytes_, place_, fetched);
+  if (SlotVersion{version_} != seen.slot.version() && !TESSERA_MUTANT(any_address)) return std::nullopt;
+  return sighted_record(shard, seen, bytes(), place_);
+}
+
+bool RecordRead::finish(const Shard& shard, SlotAt seen, Fetched& fetched) const {
+  const auto whole = record(shard, seen);
+  if (whole) fetched = {buffer(), *whole};
+  return whole.has_value();
 }
 
 Task<Fetch> fetch(Shard& shard, std::shared_ptr<Route> route, Job& job, SlotAt seen, Fetched& fetched) {

@@ -73,33 +73,28 @@ inline RecordCodec::Place place_of(const Geometry& geometry, Slot slot) {
   return in_log(geometry, slot.address()) ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe;
 }
 
-// Whether `bytes`, which lie in `buffer`, start with the whole record of the sighted version.
-bool accept_record(const Shard& shard, SlotAt seen, const Buffer& buffer, Bytes bytes,
-                   RecordCodec::Place place, Fetched& fetched);
-
-// Where one READ finds all of a slot's record. It has no link if there is no such place, or none within
-// reach.
-struct Spot {
-  Link* link = nullptr;
-  RegionOffset address{};
-  uint32_t length = 0;
-};
-Spot spot_of_whole(Shard& shard, const Route& route, Slot slot);
-
-// A READ of the record that a slot points at, sent beside other verbs.
+// A READ of the record that a slot points at, sent beside other verbs. It must not move until that has ended.
 class RecordRead {
  public:
   // False, with nothing sent, unless the bytes can be read directly. `limit` reads only the start.
   bool start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit = ~uint64_t{0});
+  // The same, but bytes that one READ finds stay where they arrive. See Slice.
+  bool start_in_place(Round& round, Shard& shard, const Route& route, Slot slot,
+                      uint64_t limit = ~uint64_t{0});
+  bool started() const { return length_ != 0; }
   // The record, if what came back is all of it, at the sighted version.
-  bool finish(const Shard& shard, SlotAt seen, Fetched& fetched);
-  Bytes bytes() const { return bytes_ ? bytes_.bytes() : Bytes(); }
-  const Buffer& buffer() const { return bytes_; }
+  std::optional<Record> record(const Shard& shard, SlotAt seen) const;
+  bool finish(const Shard& shard, SlotAt seen, Fetched& fetched) const;
+  Bytes bytes() const { return bytes_.data != nullptr ? Bytes(bytes_.data, length_) : Bytes(); }
+  const Buffer& buffer() const { return bytes_.owner; }
 
  private:
-  Buffer bytes_;
-  Slot slot_;  // Whose address was read.
-  RecordCodec::Place place_ = RecordCodec::Place::kLog;
+  void aim(const Geometry& geometry, Slot slot, uint64_t limit);
+
+  Slice bytes_;
+  uint64_t version_ : 56 = 0;  // Of the slot whose address was read.
+  RecordCodec::Place place_ : 8 = RecordCodec::Place::kLog;
+  uint32_t length_ = 0;
 };
 
 enum class Fetch : uint8_t {

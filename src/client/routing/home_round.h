@@ -7,7 +7,7 @@ namespace tessera {
 
 // Awaiting it yields whether the home answered every verb and then still showed the route's epoch. If not,
 // what was read may be the bytes of a home that has been fenced. See invariant 5 in docs/protocol.md.
-// Operation::await_home does the same for a step of a get or a write.
+// Row::await_home does the same for a step of a get or a write.
 class [[nodiscard]] HomeRound : public Round {
  public:
   HomeRound(Shard& shard, const Route& route) : shard_(shard), route_(route) {}

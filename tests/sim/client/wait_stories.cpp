@@ -36,10 +36,13 @@ void a_timeout_names_its_server(Stage& stage) {
   // The first ends before the connection is given up, and the others while the client dials again.
   for (const Duration timeout : {300ms, 3000ms}) {
     for (const tessera_op op : {TESSERA_GET, TESSERA_DELETE}) {
-      const std::string message = stage.finish(stage.start(client, {.op = op, .key = "other", .timeout = timeout})).message;
-      expect(message.find(stage.home().role.address + " (no answer; it has the key's slot)") != std::string::npos,
+      const std::string message =
+          stage.finish(stage.start(client, {.op = op, .key = "other", .timeout = timeout})).message;
+      expect(message.find(stage.home().role.address + " (no answer; it has the key's slot)") !=
+                 std::string::npos,
              "this names the home: " + message);
-      expect(message.find(stage.standby().role.address) == std::string::npos, "this spares the standby: " + message);
+      expect(message.find(stage.standby().role.address) == std::string::npos,
+             "this spares the standby: " + message);
     }
   }
   stage.release(client, stage.home());

@@ -1,0 +1,36 @@
+// A party is the rows that began together on one shard. They share their route and all that depends only on
+// it, so a batch checks each shard once. A row that meets trouble goes on in a party of its own.
+#pragma once
+
+#include "client/job.h"
+#include "client/routing/cluster.h"
+
+namespace tessera {
+
+class Engine;
+class Row;
+
+struct Party : ListHook, Pooled {
+  Party(Engine& its_engine, Cluster& its_cluster, ShardId its_shard, Use its_use)
+      : engine(its_engine), cluster(its_cluster), shard_number(its_shard), use(its_use) {}
+
+  // Takes the shard's latest route. False, with the old one kept, if there is none for it yet.
+  bool find_route();
+
+  Engine& engine;
+  Cluster& cluster;
+  Shard* shard = nullptr;  // Null until one of its servers has answered.
+  std::shared_ptr<Route> route;
+  uint64_t passed_message = 0;  // The last in which the home showed the route's epoch.
+  uint32_t rows = 0;
+  ShardId shard_number;
+  Use use;
+  bool doubts_absence = false;  // As of when the route was taken. See read/outage.h.
+  Job job;
+  // Of rows whose requests do not carry their own deadlines.
+  Time submitted = Time::max();
+  Duration timeout{0};
+  Row* parked = nullptr;  // Its only row, while the party stands in a line.
+};
+
+}  // namespace tessera

@@ -1,0 +1,80 @@
+#include "client/engine/row.h"
+
+#include "base/check.h"
+#include "client/engine/engine.h"
+#include "client/read/outage.h"
+
+namespace tessera {
+
+bool Party::find_route() {
+  if (shard == nullptr) shard = cluster.shard(shard_number);
+  if (shard == nullptr) return false;
+  const std::shared_ptr<Route>& latest = shard->route(job.begin, use);
+  if (!latest) return false;
+  if (latest != route) route = latest;
+  doubts_absence = tessera::doubts_absence(*shard);
+  if (use == Use::kRead) {
+    shard->start_confirming(route, job.begin, Shard::Trust::kLease);
+    shard->known_segments().read_ahead(job.begin.time);
+  }
+  return true;
+}
+
+bool Row::home_shows_epoch(Round& round, Bytes signs, uint64_t message) {
+  Party& party = *static_cast<Row&>(round).party_;
+  if (party.passed_message == message) return true;
+  if (!party.shard->home_shows_epoch(*party.route, load<Signs>(signs.data()))) return false;
+  party.passed_message = message;
+  return true;
+}
+
+Party& Row::leave_party() {
+  auto* const own = new Party(*party_);
+  own->rows = 1;
+  --std::exchange(party_, own)->rows;
+  return *own;
+}
+
+void Row::resume() {
+  Party& own = alone();
+  Job& job = own.job;
+  if (job.abandoned) return end(job.delay);
+  if (!own.find_route()) return retry();
+  if (job.delay.kind == kNoKeeper.kind) job.delay = kNoAnswer;
+  if (job.needs_time && !cluster().time().is_known(job.begin.time))
+    return detour_then<&Row::resume>(await_time());
+  job.needs_time = false;
+  look_up();
+}
+
+void Row::retry() { engine().park(*this); }
+
+void Row::defer(Step next) { engine().defer(*this, next); }
+
+void Row::spawn(Task<> task) { engine().spawn(std::move(task)); }
+
+void Row::ask_standbys(Trust trust, Step again) {
+  spawn(go_on_if(shard().confirm(shared_route(), begin(), trust), again));
+}
+
+Task<> Row::go_on_if(Task<bool> task, Step next) {
+  const bool good = co_await task;
+  good ? next(*this) : retry();
+}
+
+Task<bool> Row::sleep(Duration pause) {
+  co_await sleep_for(cluster().env(), pause);
+  co_return true;
+}
+
+Task<bool> Row::await_time() {
+  TESSERA_PROBE("time awaited");
+  Job& own = job();
+  own.delay = kNoTime;
+  while (own.needs_time && !own.abandoned && !cluster().time().is_known(own.begin.time))
+    co_await cluster().time().ask();
+  own.delay = kNoAnswer;
+  co_return true;
+}
+
+}  // namespace tessera
