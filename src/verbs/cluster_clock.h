@@ -57,15 +57,18 @@ class ClusterClock {
 
   // These return an estimate, which is always to be had. It serves for schedules and reports, and must never
   // end the life of a key or of a request id.
-  int64_t unix_ms(Time at) const { return time_at(estimate_, at).earliest_ms; }
-  int64_t latest_unix_ms(Time at) const { return time_at(estimate_, at).latest_ms; }
+  int64_t unix_ms(Time at) const { return time_at(estimate(), at).earliest_ms; }
+  int64_t latest_unix_ms(Time at) const { return time_at(estimate(), at).latest_ms; }
   // Whether that estimate goes back to a time on which most machines agreed.
-  bool has_ever_agreed() const { return has_ever_agreed_; }
+  bool has_ever_agreed() const {
+    if (!has_ever_agreed_) estimate();
+    return has_ever_agreed_;
+  }
   // Returns how far a server's clock is ahead of the estimate.
   Duration error_of(const Reading& reading) const {
-    return reading.offset.nearest_to(estimate_.least) - estimate_.least;
+    return reading.offset.nearest_to(estimate().least) - estimate().least;
   }
-  Duration own_error() const { return own_offset() - estimate_.nearest_to(own_offset()); }
+  Duration own_error() const { return own_offset() - estimate().nearest_to(own_offset()); }
   // The readings of the connected servers, by address.
   const std::map<std::string, Reading>& readings() const { return readings_; }
 
@@ -94,7 +97,13 @@ class ClusterClock {
   }
   enum class Among : uint8_t { kAllServers, kThoseHeard };
   Count count(Time since, Among among) const;
-  void update_estimate();
+  void note_change();
+  // A count takes all readings, so one for each reading would cost the square of their number.
+  Range estimate() const {
+    if (estimate_is_old_) update_estimate();
+    return estimate_;
+  }
+  void update_estimate() const;
 
   Env& env_;
   std::map<std::string, Reading> readings_;
@@ -103,8 +112,9 @@ class ClusterClock {
   // These two spare a count until something changes.
   Count last_count_;
   Time fails_since_ = Time::max();
-  Range estimate_;
-  bool has_ever_agreed_ = false;
+  mutable Range estimate_;
+  mutable bool estimate_is_old_ = false;
+  mutable bool has_ever_agreed_ = false;
 };
 
 }  // namespace tessera
