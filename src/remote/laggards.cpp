@@ -22,12 +22,27 @@ constexpr Duration kOffenceCounts = 10s;
 
 }  // namespace
 
+Duration Laggards::queue_at(const Peer& peer, Time now) {
+  const Link* link = peer.current();
+  return link == nullptr ? 0ns : std::max(link->queued_for(now) - (link->quickest_reply() * 5 / 4), 0ns);
+}
+
+// The trouble may be a congested network, which whatever is done about a stall would keep congested.
+Duration Laggards::patience() const {
+  return std::max(kLeastLag, kTimesTheOthers * peers_.sender().common_delay(env_.now()));
+}
+
+bool Laggards::is_stalled(const Peer& peer) const {
+  const Link* link = peer.current();
+  return link != nullptr && link->quiet_since(Time::max()) && link->quiet_since(env_.now() - patience());
+}
+
 Duration Laggards::patience_for(const Peer& peer) const {
-  Duration others = peers_.sender().common_delay(env_.now());
+  Duration longest = std::max(patience(), peer.current()->open() ? 0ns : kLeastSetUp);
   for (const auto& [address, delay] : delays_) {
-    if (address != peer.address()) others = std::max(others, delay.length);
+    if (address != peer.address()) longest = std::max(longest, kTimesTheOthers * delay.length);
   }
-  return std::max(peer.current()->open() ? kLeastLag : kLeastSetUp, kTimesTheOthers * others);
+  return longest;
 }
 
 void Laggards::watch() {

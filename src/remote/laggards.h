@@ -1,4 +1,5 @@
-// Finds the servers that answer one client far more slowly than the others do, or not at all.
+// A client's one judge of slowness. It finds the servers that answer it far more slowly than the others do,
+// or not at all.
 //
 // Keepers may reach such a server well, and so never drop it. But a block can be decoded from parity, so the
 // client need not wait for it. Nothing that is safe or unsafe depends on this.
@@ -19,6 +20,12 @@ class Laggards {
 
   Laggards(Env& env, Peers& peers, IsDispensable is_dispensable)
       : env_(env), peers_(peers), is_dispensable_(std::move(is_dispensable)) {}
+
+  // For how much longer than the network explains the server has kept the client waiting, twice in a row.
+  static Duration queue_at(const Peer& peer, Time now);
+  // For how long a server may owe a reply and say nothing, before it counts as stalled.
+  Duration patience() const;
+  bool is_stalled(const Peer& peer) const;
 
   // Call this every 25 ms or so while requests are in flight. It closes the connection to a server that lags,
   // so that the READs which wait for it fail, and are decoded instead.

@@ -13,9 +13,6 @@ constexpr Duration kMostBetweenLooks = 120ms;
 constexpr Duration kLeastTrouble = 80ms;
 // Trouble that lasts longer may mean that the view is too old to name a server that knows better.
 constexpr Duration kLongTrouble = 500ms;
-constexpr Duration kStalled = 100ms;
-// The trouble may be a congested network, which looks would keep congested.
-constexpr int kTimesTheCommonDelay = 4;
 constexpr Duration kBetweenOpeningRounds = 50ms;
 // These two apply to an open for which no timeout has been set.
 constexpr Duration kUsualOpen = 2s;
@@ -193,10 +190,8 @@ bool Cluster::can_do_without(const Peer& peer) const {
 
 void Cluster::look_if_stalled() {
   laggards_.watch();
-  const Time now = env_.now();
-  const Time long_ago = now - std::max(kStalled, kTimesTheCommonDelay * peers_.sender().common_delay(now));
   peers_.for_each([&](const Peer& peer) {
-    if (peer.current() == nullptr || !peer.current()->quiet_since(long_ago) || avoids(peer)) return;
+    if (!laggards_.is_stalled(peer) || avoids(peer)) return;
     for (size_t step = 0, start = random_.below(shards_.size()); step < shards_.size(); ++step) {
       const Shard* shard = shards_[(start + step) % shards_.size()].get();
       const Member* member = shard == nullptr ? nullptr : shard->view().member_at(peer.address());
@@ -215,7 +210,7 @@ void Cluster::drop(const std::shared_ptr<Peer>& peer, const Shard& from) {
     return home != nullptr && home->up && home->address == peer->address();
   };
   const Link* link = peer->current();
-  if (link == nullptr || link->failed() || link->quiet_since(env_.now() - kStalled) ||
+  if (link == nullptr || link->failed() || laggards_.is_stalled(*peer) ||
       std::ranges::none_of(shards_, has_it_as_home))
     return peer->hang_up();
   TESSERA_PROBE("dropped server is another shard's home");
@@ -224,8 +219,9 @@ void Cluster::drop(const std::shared_ptr<Peer>& peer, const Shard& from) {
 
 Task<> Cluster::hang_up_if_it_stalls(std::shared_ptr<Peer> peer) {
   peer->current()->flush();
-  co_await sleep_for(env_, kStalled);
-  if (peer->current()->quiet_since(env_.now() - (kStalled / 2))) peer->hang_up();
+  const Duration patience = laggards_.patience();
+  co_await sleep_for(env_, patience);
+  if (peer->current()->quiet_since(env_.now() - (patience / 2))) peer->hang_up();
 }
 
 std::shared_ptr<EpochPoll> Cluster::poll_of(const Member& member) {
@@ -328,13 +324,15 @@ void Cluster::adopt(std::vector<View> views) {
 
   std::set<std::string> named;
   std::set<std::pair<uint64_t, size_t>> specs;  // Most views have the same one.
+  std::vector<const View*> latest;
   for (const auto& shard : shards_) {
+    if (shard) latest.push_back(&shard->view());
     if (!shard || !specs.emplace(shard->view().spec.serial, shard->view().spec.servers.size()).second)
       continue;
     for (const ServerSpec& server : shard->view().spec.servers) named.insert(server.address);
   }
   roster_.follow(std::move(named));
-  note_new_views();
+  upkeep_.follow(latest);
   problems_.clear();
   std::erase_if(polls_, [](const auto& poll) { return poll.second.expired(); });
   peers_.forget_unused();

@@ -6,6 +6,7 @@
 #include "client/routing/hints.h"
 #include "client/routing/shard.h"
 #include "client/routing/timekeeping.h"
+#include "client/routing/upkeep.h"
 #include "client/store.h"
 #include "remote/cluster_choice.h"
 #include "remote/laggards.h"
@@ -34,12 +35,8 @@ class Cluster {
   // Hangs up on a server that a shard holds to be down, unless it answers and is the home of another.
   void drop(const std::shared_ptr<Peer>& peer, const Shard& from);
 
-  // Call this when requests start, and while they wait. It asks the voters of all groups once a second, and
-  // not only those that the requests need. So the time is at hand when a request needs it, and a client that
-  // is busy with one group need not wait for a keeper when it turns to another. See remote/attendance.h.
-  void call_every_roll(Time now) {
-    if (now >= next_roll_call_) ask_all_voters();
-  }
+  // Call this when requests start, and while they wait.
+  void call_every_roll(Time now) { upkeep_.run_if_due(now); }
   Timekeeping& time() { return time_; }
 
   // What shards share. Each lasts for as long as somebody holds it.
@@ -96,8 +93,6 @@ class Cluster {
     Time looked_at;
     Time next_look;
   };
-  void ask_all_voters();
-  void note_new_views();
   bool may_look(Lookout& lookout, bool news);
   const Member* pick_informant(const View& view);
   void start_asking(const std::string& address);
@@ -119,14 +114,11 @@ class Cluster {
   tessera_stats stats_{};
   uint64_t moments_ = 0;
   int jobs_ = 0;
-  Time next_roll_call_ = Time::min();
-  uint64_t roll_calls_ = 0;
   Duration longest_step_ = 5ms;
 
   Signal polled_{env_};
   Signal heard_{env_};
   std::map<std::tuple<std::string, uint64_t, uint64_t>, std::weak_ptr<EpochPoll>> polls_;
-  std::map<uint64_t, std::shared_ptr<EpochPoll>> voters_;  // Those that are up, by incarnation.
 
   ClusterChoice choice_{settings_.servers, settings_.cluster_id};
   RegionHeader header_;  // Zero until the choice is made. It never changes after that.
@@ -148,6 +140,7 @@ class Cluster {
   Signal answered_;
   Laggards laggards_{env_, peers_, [this](const Peer& peer) { return can_do_without(peer); }};
   Timekeeping time_{*this, peers_};
+  Upkeep upkeep_{*this};
   Scope tasks_;
 };
 

@@ -11,10 +11,6 @@ namespace tessera {
 
 class Cluster;
 
-constexpr Duration kRenewAfter = Duration(kViewLease) / 2;
-// How long a READ that is not yet urgent waits for a message to ride on: two of a game's ticks.
-constexpr Duration kRenewalPatience = 110ms;
-
 // What a request wants of a shard. While no keeper stamps the servers, only reading can go on.
 enum class Use : uint8_t { kRead, kWrite };
 

@@ -75,9 +75,9 @@ Moment ReplicaSet::stamped(Use use) const {
   return stamped;
 }
 
-void ReplicaSet::read_stamps(Use use, Moment begin, Duration age, Duration patience) {
+void ReplicaSet::read_stamps(Use use, Moment begin) {
   for (const Server& server : servers_) {
-    if (!covers(server.stamps->sent(use), begin, age)) server.stamps->ask(begin, age, patience);
+    if (!covers(server.stamps->sent(use), begin, kViewLease)) server.stamps->ask(begin, kViewLease, {});
   }
 }
 

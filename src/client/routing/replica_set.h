@@ -38,8 +38,8 @@ class ReplicaSet : public std::enable_shared_from_this<ReplicaSet> {
   Moment compared() const;
   // The latest moment as of which all the servers' stamps allow that use.
   Moment stamped(Use use) const;
-  // Reads each stamp that does not, within `age` of `begin`.
-  void read_stamps(Use use, Moment begin, Duration age, Duration patience);
+  // Reads each stamp that does not, for a request that began at `begin`.
+  void read_stamps(Use use, Moment begin);
   bool lacks_a_keeper() const;
   // Starts a comparison, unless one is under way or the last holds for a request that began at `begin`.
   void compare(Moment begin);

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kHopelessWait = 250ms;
 constexpr Duration kLongestRetry = 15ms;
-constexpr Duration kBetweenChecks = 20ms;  // While a renewal is under way.
 
 }  // namespace
 
@@ -59,25 +58,25 @@ void Shard::adopt(View view) {
 const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   // A destructor would need a guard, which a forked child could inherit as held.
   [[clang::no_destroy]] static constinit const std::shared_ptr<Route> kNone;
+  wanted_at_ = cluster_.env().now();
   if (!route_) return route_;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
   const Moment checked = earlier(agreed, earlier(route_->servers->stamped(use), route_->servers->compared()));
   in_check_ = !covers(checked, begin, kViewLease);
-
-  // A busy client renews both checks half-way through their time, with READs that ride on its other messages.
-  const Duration patience = in_check_ ? Duration::zero() : kRenewalPatience;
-  if (!covers(agreed, begin, kRenewAfter)) {
-    roll_call_.ask(begin, kRenewAfter, patience);
+  // In a busy client, Upkeep has renewed the polls by now.
+  if (!in_check_) {
+    check_at_[static_cast<size_t>(use)] = checked.time + kViewLease;
+    return route_;
+  }
+  if (!covers(agreed, begin, kViewLease)) {
+    roll_call_.ask(begin, kViewLease);
     follow_voters();
   }
-  route_->servers->read_stamps(use, begin, kRenewAfter, patience);
+  route_->servers->read_stamps(use, begin);
   // Without stamps no comparison can pass.
   if (!lacks_a_keeper() || covers(route_->servers->stamped(Use::kRead), begin, kViewLease))
     route_->servers->compare(begin);
-  if (in_check_) return kNone;
-  check_at_[static_cast<size_t>(use)] =
-      std::clamp(begin.time + kBetweenChecks, checked.time + kRenewAfter, checked.time + kViewLease);
-  return route_;
+  return kNone;
 }
 
 void Shard::follow_voters() {
@@ -86,7 +85,7 @@ void Shard::follow_voters() {
 
 Task<> Shard::call_the_roll(Time deadline) {
   const Moment begin = cluster_.moment();
-  roll_call_.ask(begin, kViewLease, {});
+  roll_call_.ask(begin, kViewLease);
   if (route_) route_->servers->compare(begin);
   const auto awaits_voters = [&] {
     return !covers(roll_call_.agreed(), begin, kViewLease) && roll_call_.is_asking(begin, kViewLease);
@@ -99,7 +98,7 @@ Task<> Shard::call_the_roll(Time deadline) {
 Task<bool> Shard::view_is_latest(Time deadline) {
   const Moment begin = cluster_.moment();
   const auto agreed = [&] { return covers(roll_call_.agreed(), begin, {}); };
-  roll_call_.ask(begin, {}, {});
+  roll_call_.ask(begin, {});
   while (!agreed() && roll_call_.is_asking(begin, {}) && cluster_.env().now() < deadline)
     co_await cluster_.polled().wait_at_most(deadline - cluster_.env().now());
   co_return agreed();

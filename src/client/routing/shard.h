@@ -30,6 +30,8 @@ class Shard final : SegmentReader::Members {
   const std::shared_ptr<Route>& route(Moment begin, Use use) {
     return begin.time < check_at_[static_cast<size_t>(use)] ? route_ : check_route(begin, use);
   }
+  // Whether a request may have used its servers lately. One that finds the route unexpired leaves no trace.
+  bool is_in_use(Time now) const { return now < wanted_at_ + (2 * kViewLease); }
   // Whether requests wait because no keeper stamps the servers with its copies.
   bool lacks_a_keeper() const { return route_ && route_->servers->lacks_a_keeper(); }
   // Only for telling whether a route is still the latest. No request may start on it.
@@ -108,6 +110,7 @@ class Shard final : SegmentReader::Members {
   RollCall roll_call_;
   // For each use, a request that began before this may take the route without a check.
   std::array<Time, 2> check_at_{Time::min(), Time::min()};
+  Time wanted_at_ = Time::min();
   bool in_check_ = false;  // The last request that asked for the route must wait for a check.
   Word last_checked_;      // The last epoch word that passed its check.
   uint64_t heard_revision_ = 0;

@@ -9,12 +9,13 @@ namespace {
 
 constexpr Duration kBetweenAskings = 100ms;
 
-// A connection that the client already has to that address, or else one to whichever server is there now.
+// The connection that the client has or will want to the member at that address, or else one to whichever
+// server is there now.
 std::shared_ptr<Link> link_to(Peers& peers, const std::string& address) {
   for (auto each = peers.all().lower_bound({address, 0});
        each != peers.all().end() && each->first.first == address; ++each) {
     const Link* link = each->second->current();
-    if (link != nullptr && !link->failed()) return each->second->shared_link();
+    if (link == nullptr ? each->first.second != 0 : !link->failed()) return each->second->shared_link();
   }
   return peers.at(address).shared_link();
 }

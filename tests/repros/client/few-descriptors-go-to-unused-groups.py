@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Marks: open
+# Marks: test
 """A client that has descriptors enough for its key's group is served, as in 0.3.0.
 
-A client dials every group as it opens, and gives none of those descriptors up.
+A client dials every group as it opens, and must give those descriptors up.
 Eight groups of three, and a limit of 16 open files. In the control the limit is 64.
 """
 

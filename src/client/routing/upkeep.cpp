@@ -1,0 +1,78 @@
+#include "client/routing/upkeep.h"
+
+#include "base/check.h"
+#include "client/routing/cluster.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kBetweenRuns = 100ms;
+constexpr Duration kRenewAfter = Duration(kViewLease) / 2;
+constexpr Duration kRenewBy = kViewLease - 300ms;
+constexpr Duration kFrugalFor = 1min;
+
+}  // namespace
+
+void Upkeep::follow(const std::vector<const View*>& views) {
+  decltype(polls_) polls;
+  for (const View* view : views) {
+    const auto add = [&](uint32_t id) {
+      const Member* member = view->member(id);
+      if (member != nullptr && member->up && !polls.contains(member->incarnation))
+        polls[member->incarnation] = cluster_.poll_of(*member);
+    };
+    for (const Voter& voter : view->voters) add(voter.member);
+    for (const Copy& copy : view->copies) add(copy.member);
+  }
+  polls_ = std::move(polls);
+  cluster_.time().follow(views);
+}
+
+void Upkeep::run() {
+  const Moment begin = cluster_.moment();
+  const Time now = begin.time;
+  const Duration since_last = kBetweenRuns + (now - std::max(next_run_, now - kViewLease));
+  next_run_ = now + kBetweenRuns;
+  if (cluster_.peers().sender().local_fault() == LinkFault::kNoDescriptors) free_descriptors(now);
+  const bool is_frugal = now < frugal_until_ || TESSERA_MUTANT(only_used_groups_are_asked);
+  const std::set<std::string> in_use = is_frugal ? servers_in_use(now) : std::set<std::string>();
+  for (const auto& [incarnation, poll] : polls_) {
+    if (covers(poll->sent(), begin, kRenewAfter) || (is_frugal && !in_use.contains(poll->address())))
+      continue;
+    // The READs wait for a message to ride on for as long as the lease allows. An owner that polls seldom
+    // needs one turn to send them, and another to hear the answer. With no keeper, a late answer would be
+    // final.
+    const Duration spare = poll->sent().time + kRenewBy - now - (2 * since_last);
+    const bool may_ride = poll->sent().order != 0 && !poll->lacks_a_keeper() && spare > 0ns;
+    poll->ask(begin, kRenewAfter, may_ride ? spare : 0ns);
+  }
+  // Otherwise the voters of a group that no request needs could all be replaced in time.
+  if (Shard* shard = cluster_.shard(ShardId{runs_++ % cluster_.geometry().shards})) shard->follow_voters();
+}
+
+std::set<std::string> Upkeep::servers_in_use(Time now) const {
+  std::set<std::string> addresses;
+  for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+    const Shard* shard = cluster_.shard(number);
+    if (shard == nullptr || !shard->is_in_use(now)) continue;
+    for (const Member& member : shard->view().members) addresses.insert(member.address);
+  }
+  return addresses;
+}
+
+// A connection that is given up costs a wait for the next stamp, so that is done only for a request's sake.
+void Upkeep::free_descriptors(Time now) {
+  const std::set<std::string> in_use = servers_in_use(now);
+  const auto lacks_one = [&](const auto& entry) {
+    const Link* link = entry.second->current();
+    return link != nullptr && link->fault() == LinkFault::kNoDescriptors &&
+           in_use.contains(entry.first.first);
+  };
+  if (std::ranges::none_of(cluster_.peers().all(), lacks_one)) return;
+  frugal_until_ = now + kFrugalFor;
+  cluster_.peers().for_each([&](Peer& peer) {
+    if (!in_use.contains(peer.address())) peer.hang_up();
+  });
+}
+
+}  // namespace tessera
