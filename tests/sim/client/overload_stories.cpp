@@ -271,7 +271,9 @@ int count_ticks_held(Stage& stage, ClientProcess& client, int ticks) {
   int count = 0;
   std::vector<Stage::Pending> gets;
   for (int tick = 0; tick < ticks; ++tick) {
-    for (int i = 0; i < 12; ++i) gets.push_back(stage.start(client, {.key = fmt::format("k{}", i)}));
+    // The keys are new, or a tick would merely join the gets that are being held, and not be counted.
+    for (int i = 0; i < 12; ++i)
+      gets.push_back(stage.start(client, {.key = fmt::format("k{}", gets.size())}));
     expect(client.told_to_wait() == 0, "a light load is never refused");
     stage.world.run_for(50ms);
     count += std::exchange(held, false) ? 1 : 0;
@@ -281,17 +283,20 @@ int count_ticks_held(Stage& stage, ClientProcess& client, int ticks) {
   return count;
 }
 
-// Replies begin to take 20 ms longer than they did, which is how a home with a long queue looks to its
-// clients.
+// Replies begin to take 20 ms longer than they did, as on a busy link, and then 80 ms, which is how a home
+// with a long queue looks to its clients.
 void an_overloaded_home_is_given_a_rest(Stage& stage) {
   ClientProcess& client = stage.client("score");
   stage.home().machine.pause();
   stage.world.after(200ms, [&] { stage.home().machine.resume(); });
   expect(count_ticks_held(stage, client, 20) == 0, "one stall holds nothing back");
   const Duration usual = std::exchange(stage.network.weather.latency, 7ms);
+  expect(count_ticks_held(stage, client, 60) == 0,
+         "nor does a short queue, which larger batches would lengthen");
+  stage.network.weather.latency = 28ms;
   expect(count_ticks_held(stage, client, 60) > 10, "ticks are held back while the home stays late");
   stage.network.weather.latency = usual;
-  count_ticks_held(stage, client, 120);
+  count_ticks_held(stage, client, 40);
   expect(count_ticks_held(stage, client, 20) == 0, "nothing is held back once the home has recovered");
 }
 
@@ -318,7 +323,7 @@ void expect_absent(Stage& stage, const std::vector<Stage::Pending>& gets) {
 void a_tick_that_comes_in_a_gap_keeps_its_deadline(Stage& stage) {
   stage.must_reach("batch held back");
   ClientProcess& client = stage.client("score");
-  stage.network.weather.latency = 7ms;
+  stage.network.weather.latency = 28ms;
   for (int tick = 0; tick < 100; ++tick) {
     const auto gets = start_gets(stage, client, 12);
     expect(client.told_to_wait() == 0, "a light load is never refused");
