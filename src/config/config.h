@@ -13,12 +13,25 @@ namespace tessera {
 
 // Starts the address of an etcd that listens on a Unix socket. An absolute path follows.
 constexpr std::string_view kUnixScheme = "unix://";
+// Starts that of one which speaks TLS. "host:port" follows.
+constexpr std::string_view kTlsScheme = "https://";
+
+// What etcd asks of its clients. load_config() makes the paths absolute. Only those who call etcd read the
+// files, so clients need not have them.
+struct EtcdAccess {
+  std::string ca_file;  // The authority that signed etcd's certificates. Empty: the system's authorities.
+  std::string cert_file;
+  std::string key_file;
+  std::string user;
+  std::string password_file;
+};
 
 struct Config {
   ClientSettings client;
   std::vector<ServerSpec> servers;  // The [[server]] tables, whose addresses are also in `client`.
-  std::vector<std::string> etcd;    // Each "host:port" or a Unix socket. Clients need none.
+  std::vector<std::string> etcd;    // Each "host:port", or with one of those schemes. Clients need none.
   std::string etcd_prefix = "tessera/";
+  EtcdAccess etcd_access;
   std::string secret_file;  // As the file spells it.
 };
 
@@ -32,7 +45,7 @@ std::optional<Config> parse_config(std::string_view text, const std::string& nam
 // Whether the file and its secret are regular files. A pipe takes one reader at a time, and this opens none.
 bool is_in_regular_files(const std::string& path);
 
-// The text of a file with these servers, etcd settings and secret file. It leaves [client] out.
+// The text of a file with these servers, etcd settings and secret file. It leaves [client] and `etcd_access` out.
 std::string format_config(const Config& config);
 
 // Whether this is "host:port" or "[IPv6]:port".

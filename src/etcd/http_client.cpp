@@ -1,5 +1,7 @@
 #include "etcd/http_client.h"
 
+#include <netdb.h>
+
 #include <array>
 
 namespace tessera::etcd {
@@ -31,8 +33,6 @@ class HttpClient::Exchange {
     set(CURLOPT_PROXY, "");  // Whatever the environment says.
     // Under HTTP/2, a request that is sent again would queue on the connection that has stalled.
     set(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-    // Without this, cancelling a request would wait for its name lookup to end.
-    set(CURLOPT_QUICK_EXIT, 1L);
     add_header("Content-Type: application/json");
     add_header("Expect:");
   }
@@ -41,9 +41,23 @@ class HttpClient::Exchange {
   ~Exchange() {
     curl_easy_cleanup(easy);
     curl_slist_free_all(headers_);
+    curl_slist_free_all(route_);
   }
 
   void set(CURLoption option, auto value) { curl_easy_setopt(easy, option, value); }
+  // An empty text leaves the default.
+  void set_text(CURLoption option, const std::string& text) {
+    if (!text.empty()) set(option, text.c_str());
+  }
+  // The certificate is still checked against the name in the URL.
+  void connect_to(const net::Endpoint& endpoint) {
+    std::array<char, NI_MAXHOST> host{};
+    ::getnameinfo(endpoint.address(), endpoint.length, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+    const std::string text = host.data();
+    const bool is_v6 = endpoint.storage.ss_family == AF_INET6;
+    route_ = curl_slist_append(route_, ("::" + (is_v6 ? "[" + text + "]" : text) + ":").c_str());
+    set(CURLOPT_CONNECT_TO, route_);
+  }
   void add_header(const std::string& line) {
     headers_ = curl_slist_append(headers_, line.c_str());
     set(CURLOPT_HTTPHEADER, headers_);
@@ -70,10 +84,11 @@ class HttpClient::Exchange {
   std::string request_;
   std::string reply_;
   curl_slist* headers_ = nullptr;
+  curl_slist* route_ = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_{};
 };
 
-HttpClient::HttpClient(const Config& config) : multi_(new_multi()) {
+HttpClient::HttpClient(const Config& config) : access_(config.etcd_access), multi_(new_multi()) {
   for (const std::string& member : config.etcd) {
     if (member.starts_with(kUnixScheme)) sockets_.try_emplace(member, member.substr(kUnixScheme.size()));
   }
@@ -92,12 +107,21 @@ HttpClient::~HttpClient() {
   curl_multi_cleanup(multi_);
 }
 
-HttpClient::Request HttpClient::send(const std::string& address, const std::string& path, std::string json,
-                                     Done done) {
-  const auto socket = sockets_.find(address);
-  auto exchange = std::make_shared<Exchange>(std::move(json), std::move(done));
-  exchange->set(CURLOPT_URL, ("http://" + (socket != sockets_.end() ? "localhost" : address) + path).c_str());
-  if (socket != sockets_.end()) exchange->set(CURLOPT_UNIX_SOCKET_PATH, socket->second.text().c_str());
+HttpClient::Request HttpClient::send(const std::string& address, const net::Endpoint* endpoint, const HttpPost& post, Done done) {
+  auto exchange = std::make_shared<Exchange>(post.json, std::move(done));
+  if (endpoint == nullptr) {
+    exchange->set_text(CURLOPT_URL, "http://localhost" + post.path);
+    exchange->set_text(CURLOPT_UNIX_SOCKET_PATH, sockets_.at(address).text());
+  } else {
+    exchange->set_text(CURLOPT_URL, (address.starts_with(kTlsScheme) ? "" : "http://") + address + post.path);
+    exchange->connect_to(*endpoint);
+  }
+  exchange->set_text(CURLOPT_CAINFO, access_.ca_file);
+  exchange->set_text(CURLOPT_SSLCERT, access_.cert_file);
+  exchange->set_text(CURLOPT_SSLKEY, access_.key_file);
+  // A named authority replaces the system's.
+  if (!access_.ca_file.empty()) exchange->set(CURLOPT_CAPATH, nullptr);
+  if (!post.token.empty()) exchange->add_header("Authorization: " + post.token);
   {
     const std::scoped_lock lock(mutex_);
     queued_.push_back(exchange);

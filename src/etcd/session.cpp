@@ -2,7 +2,9 @@
 
 #include <sodium.h>
 
-#include <deque>
+#include <numeric>
+
+#include "net/service.h"
 
 namespace tessera::etcd {
 namespace {
@@ -14,26 +16,17 @@ constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
 constexpr Duration kBetweenLooks = 50ms;
 // How long a census waits for the remaining members once one has answered.
 constexpr Duration kCensusGrace = 500ms;
-
-// Returns the message of a reply. A streamed reply has one message a line, and wraps each in "result".
-Answer parse(const HttpReply& reply) {
-  if (reply.status == 0) return {.error = reply.body};
-  json body = json::parse(reply.body.substr(0, reply.body.find('\n')), nullptr, false);
-  // A streamed reply carries its "error" under status 200. From 3.6 on, other errors have only a "message".
-  for (const char* field : {"error", "message"}) {
-    if (body.contains(field)) return {.error = body.at(field).dump().substr(0, 200)};
-  }
-  if (reply.status == 404) return {.error = "it has no /v3/ gateway; set enable-grpc-gateway: true"};
-  if (body.contains("result")) body = json(body.at("result"));
-  if (reply.status == 200 && body.contains("header")) return {.body = std::move(body)};
-  const std::string text =
-      json(reply.body.substr(0, 120)).dump(-1, ' ', true, json::error_handler_t::replace);
-  return {.error = "the answer (HTTP " + std::to_string(reply.status) + ") is not etcd's: " + text};
-}
+constexpr Duration kAfterFailedLogin = 1s;
 
 std::string cluster_id_of(const json& body) {
   const json& header = body.at("header");
   return header.contains("cluster_id") ? header.at("cluster_id").dump() : "none";
+}
+
+bool asks_for_a_login(const std::string& error) {
+  return std::ranges::any_of(
+      std::array{"invalid auth token", "user name is empty", "revision of auth store is old"},
+      [&](const char* words) { return error.find(words) != std::string::npos; });
 }
 
 }  // namespace
@@ -57,95 +50,81 @@ std::string from_base64(const std::string& text) {
   return bytes;
 }
 
-// One request, under way to several members. Destroying it cancels those that are unanswered.
-class Session::Race {
- public:
-  struct Arrival {
-    size_t member = 0;
-    Time sent_at;
-    Answer answer;
-  };
-
-  Race(Session& session, net::Loop& loop, std::string path, std::string request)
-      : session_(session), loop_(loop), path_(std::move(path)), request_(std::move(request)) {}
-
-  void send_to(size_t member) {
-    problems_.try_emplace(member, "no answer");
-    ++unanswered_;
-    last_sent_ = loop_.now();
-    const auto deliver = [&loop = loop_, inbox = std::weak_ptr(inbox_), member,
-                          sent_at = last_sent_](HttpReply reply) {
-      loop.post([inbox, member, sent_at, reply = std::move(reply)] {
-        if (const auto open = inbox.lock()) {
-          open->arrivals.push_back({member, sent_at, parse(reply)});
-          open->arrived.notify();
-        }
-      });
-    };
-    requests_.push_back(session_.http_.send(session_.config_.etcd[member], path_, request_, deliver));
-  }
-
-  // Returns nothing if no reply comes by then.
-  Task<std::optional<Arrival>> next(Time deadline) {
-    if (inbox_->arrivals.empty() && loop_.now() < deadline)
-      co_await inbox_->arrived.wait_at_most(deadline - loop_.now());
-    if (inbox_->arrivals.empty()) co_return std::nullopt;
-    Arrival arrival = std::move(inbox_->arrivals.front());
-    inbox_->arrivals.pop_front();
-    --unanswered_;
-    if (!arrival.answer.error.empty()) problems_[arrival.member] = arrival.answer.error;
-    co_return arrival;
-  }
-
-  const std::string& path() const { return path_; }
-  Time began() const { return began_; }
-  Time last_sent() const { return last_sent_; }
-  size_t sends() const { return requests_.size(); }
-  size_t unanswered() const { return unanswered_; }
-  void blame(size_t member, std::string problem) { problems_[member] = std::move(problem); }
-  std::string problems() const {
-    std::string text;
-    for (const auto& [member, problem] : problems_)
-      text += (text.empty() ? "etcd at " : "; at ") + session_.config_.etcd[member] + ": " + problem;
-    return text;
-  }
-
- private:
-  struct Inbox {
-    Signal arrived;
-    std::deque<Arrival> arrivals;
-  };
-
-  Session& session_;
-  net::Loop& loop_;
-  const std::string path_;
-  const std::string request_;
-  const Time began_ = loop_.now();
-  Time last_sent_;
-  std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>(Signal(loop_));
-  std::map<size_t, std::string> problems_;
-  size_t unanswered_ = 0;
-  std::vector<HttpClient::Request> requests_;
-};
-
 Session::Session(const Config& config) : config_(config), http_(config), cluster_ids_(config.etcd.size()) {}
 
 Task<Answer> Session::call(net::Loop& loop, std::string path, json request) {
   if (config_.etcd.empty()) co_return Answer{.error = "the configuration file names no etcd"};
+  HttpPost post{std::move(path), request.dump(), token()};
+  Answer answer = co_await send(loop, post);
+  if (config_.etcd_access.user.empty() || !asks_for_a_login(answer.error)) co_return answer;
+  answer.error = co_await replace_token(loop, post.token);
+  if (!answer.error.empty()) co_return answer;
+  post.token = token();
+  co_return co_await send(loop, std::move(post));
+}
+
+std::string Session::token() {
+  const std::scoped_lock lock(mutex_);
+  return token_;
+}
+
+// etcd hashes the password slowly, so one call logs in for all.
+Task<std::string> Session::replace_token(net::Loop& loop, std::string refused) {
+  const auto turn = std::make_shared<char>();
+  for (const Time deadline = loop.now() + kCallLimit;; co_await sleep_for(loop, kBetweenLooks)) {
+    const std::scoped_lock lock(mutex_);
+    if (token_ != refused) co_return "";
+    if (loop.now() < next_login_) co_return login_problem_;
+    if (loop.now() >= deadline) co_return "etcd has yet to answer a login";
+    if (!logging_in_.expired()) continue;
+    logging_in_ = turn;
+    break;
+  }
+  const Answer answer = co_await log_in(loop);
+  const std::scoped_lock lock(mutex_);
+  login_problem_ = answer.error;
+  if (answer.error.empty()) {
+    token_ = answer.body.at("token");
+  } else {
+    next_login_ = loop.now() + kAfterFailedLogin;
+  }
+  co_return answer.error;
+}
+
+// It needs no census, which may itself need a login. etcd would refuse it if it came with an expired token.
+Task<Answer> Session::log_in(net::Loop& loop) {
+  json login = {{"name", config_.etcd_access.user}};
+  try {
+    login["password"] = net::read_secret(config_.etcd_access.password_file);
+  } catch (const std::runtime_error& problem) {
+    co_return Answer{.error = std::string("etcd_password_file: ") + problem.what()};
+  }
+  Race race(loop, http_, config_.etcd, {"/v3/auth/authenticate", login.dump(-1, ' ', false, json::error_handler_t::replace)});
+  std::vector<size_t> members = members_to_try();
+  if (members.empty()) {
+    members.resize(config_.etcd.size());
+    std::iota(members.begin(), members.end(), 0);
+  }
+  co_return co_await first_answer(loop, race, members, [](size_t /*member*/, const json& body) {
+    return body.contains("token") && body.at("token").is_string();
+  });
+}
+
+Task<Answer> Session::send(net::Loop& loop, HttpPost post) {
   if (members_to_try().empty()) {
     if (std::string problem = co_await take_census(loop); !problem.empty())
       co_return Answer{.error = problem};
   }
   const std::vector<size_t> members = members_to_try();
-  Race race(*this, loop, std::move(path), request.dump());
-  const Answer answer = co_await first_answer(loop, race, members);
+  Race race(loop, http_, config_.etcd, std::move(post));
+  const Answer answer = co_await first_answer(loop, race, members, std::bind_front(&Session::accept, this));
   // A member that was left out may have been joined to the others since.
   const std::scoped_lock lock(mutex_);
   if (!answer.error.empty() && members.size() < config_.etcd.size()) cluster_id_.clear();
   co_return answer;
 }
 
-Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members) {
+Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members, Accepts accepts) {
   if (members.empty()) co_return Answer{.error = "etcd has just been replaced"};
   race.send_to(members.front());
   for (const Time deadline = race.began() + kCallLimit; loop.now() < deadline && race.unanswered() > 0;) {
@@ -156,7 +135,7 @@ Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size
       continue;
     }
     if (arrival->answer.error.empty()) {
-      if (accept(arrival->member, arrival->answer.body)) {
+      if (accepts(arrival->member, arrival->answer.body)) {
         const std::scoped_lock lock(mutex_);
         resends_[race.path()].note_answer(arrival->sent_at, loop.now());
         co_return std::move(arrival->answer);
@@ -207,7 +186,7 @@ bool Session::accept(size_t member, const json& body) {
 Task<std::string> Session::take_census(net::Loop& loop) {
   // A member answers this by itself, even without a leader.
   const json request = {{"key", to_base64(config_.etcd_prefix)}, {"serializable", true}};
-  Race race(*this, loop, "/v3/kv/range", request.dump());
+  Race race(loop, http_, config_.etcd, {"/v3/kv/range", request.dump(), token()});
   for (size_t member = 0; member < config_.etcd.size(); ++member) race.send_to(member);
   std::vector<std::string> ids(config_.etcd.size());
   std::map<std::string, size_t> votes;

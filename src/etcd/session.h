@@ -1,9 +1,7 @@
 // A process's way to etcd: calls on its JSON gateway, which any one of its members may answer.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
-#include "etcd/http_client.h"
+#include "etcd/race.h"
 #include "etcd/resends.h"
 #include "net/loop.h"
 
@@ -13,11 +11,6 @@ namespace tessera::etcd {
 std::string to_base64(Bytes bytes);
 // Throws if the text is not base64.
 std::string from_base64(const std::string& text);
-
-struct Answer {
-  nlohmann::json body;
-  std::string error;  // Empty if etcd has answered.
-};
 
 // The threads of a process share one session. Each call runs on its caller's loop.
 class Session {
@@ -35,10 +28,14 @@ class Session {
   const Config& config() const { return config_; }
 
  private:
-  class Race;
+  using Accepts = std::function<bool(size_t member, const nlohmann::json& body)>;
 
-  // Yields the first answer of these members that comes from the etcd in use.
-  Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members);
+  std::string token();
+  // Returns why it could not, if so.
+  Task<std::string> replace_token(net::Loop& loop, std::string refused);
+  Task<Answer> log_in(net::Loop& loop);
+  Task<Answer> send(net::Loop& loop, HttpPost post);
+  Task<Answer> first_answer(net::Loop& loop, Race& race, std::vector<size_t> members, Accepts accepts);
   Task<std::string> take_census(net::Loop& loop);
   std::vector<size_t> members_to_try();
   // Which of these members should get another copy of the request now, if any.
@@ -53,6 +50,10 @@ class Session {
   std::map<std::string, Resends> resends_;  // By path.
   std::string cluster_id_;                  // Of the etcd in use. Empty while a census is due.
   std::vector<std::string> cluster_ids_;    // As each member last gave it.
+  std::string token_;
+  std::weak_ptr<void> logging_in_;  // It lasts while a call does that.
+  std::string login_problem_;
+  Time next_login_;
 };
 
 }  // namespace tessera::etcd

@@ -23,8 +23,8 @@ class Etcd : public ::testing::Test {
     }
     for (size_t i = 0; i < count; ++i) {
       const std::string address = ports.pick();
-      const std::string url = "http://" + address;
-      config.etcd.push_back(address);
+      const std::string url = (scheme.empty() ? "http://" : scheme) + address;
+      config.etcd.push_back(scheme + address);
       support::Arguments command{"etcd",
                                  "--name=m" + std::to_string(i),
                                  "--data-dir=" + (dir.path() / std::to_string(members.size())).string(),
@@ -54,6 +54,7 @@ class Etcd : public ::testing::Test {
     return loop.run(etcd->list(prefix)).value();
   }
 
+  std::string scheme;  // Of the members that are launched next.
   support::TempDir dir;
   local::PortPicker ports;
   std::deque<support::Process> members;
