@@ -7,6 +7,7 @@
 #include <cmath>
 #include <set>
 
+#include "admin/room_check.h"
 #include "format/vote_only.h"
 
 namespace tessera::cli {
@@ -256,6 +257,7 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
                            {"Data", data_text(status.total)}, {"Memory", memory_text(status)},
                            {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};
   if (const auto lack = find_lack_of_votes(status.spec)) rows.push_back({"Votes", "TOO FEW: " + *lack});
+  if (const auto excess = find_excess_for_upgrade(status)) rows.push_back({"Upgrade", "TOO FULL: " + *excess});
   if (!extras.moves.empty() || status.moving) {
     rows.push_back(
         {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});

@@ -29,6 +29,10 @@ CopySize copy_size_for(const View& view, uint64_t keys) {
     const CopySize index = size_in_parts(view.geometry(), layout.slots());
     return {layout.extents_before_index() + index.extents, index.to_resize};
   }
+  // An index of format 3 is rehashed whole. Release 0.3 kept the room for that only once it was near, and a
+  // cluster that it has filled must not be full after the upgrade.
+  if (!view.copies.empty() && keys_soon(keys) <= most_keys(view))
+    return {std::min(layout.extents(), CopyLayout(view).extents()), 0};
   const bool has_grown = layout.slots() > view.geometry().first_index_slots;
   return {layout.extents(), has_grown ? layout.extents() - layout.extents_before_index() : 0};
 }

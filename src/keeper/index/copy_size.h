@@ -13,7 +13,7 @@ struct CopySize {
   friend auto operator<=>(const CopySize&, const CopySize&) = default;
 };
 
-// It rises with the keys, and does not depend on the size that the index has now.
+// It rises with the keys, and does not depend on the size that an index in parts has now.
 CopySize copy_size_for(const View& view, uint64_t keys);
 
 }  // namespace tessera

@@ -80,10 +80,10 @@ void Budget::weigh() {
   const Quota quota = quota_with(size);
   quota_ = quota.columns;
   storable_ = storable_bytes(geometry, quota_);
-  // Room is kept for a whole log. log_room() lets writers go a quarter of one past the quota, as those of the
+  // Room is kept for at least three quarters of a log, unless the servers are small. log_room() lets writers go a quarter of one past the quota, as those of the
   // cluster that was backed up may have.
-  if (owner_.env().now() < lends_until_)
-    storable_ += std::min(geometry.log_bytes, quota.lendable * geometry.extent_bytes) / 2;
+  if (const uint64_t kept = quota.lendable * geometry.extent_bytes; owner_.env().now() < lends_until_)
+    storable_ += (kept >= geometry.log_bytes / 4 * 3 ? geometry.log_bytes : kept) / 2;
   allowed_ = quota_ + std::min(quota.lendable, reclaimable / 4 * 3 / (k_ * geometry.extent_bytes) * k_);
   keep_room_for_copies(size);
 }
@@ -97,6 +97,10 @@ void Budget::keep_room_for_copies(CopySize size) {
   }
   const bool has_other_room = segments_.columns() < for_a_move_.quota.columns + for_a_move_.quota.lendable;
   extents_.keep_free((has_other_room && !lacks_room() ? for_a_move_ : bare_).kept);
+}
+
+void Budget::note_lack_of_room() {
+  if (!TESSERA_MUTANT(fold_waits_for_room)) lacks_room_until_ = owner_.env().now() + 2s;
 }
 
 void Budget::note_fold(uint64_t log_bytes, int64_t grown_bytes) {

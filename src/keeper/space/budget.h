@@ -40,8 +40,8 @@ class Budget {
   // Takes a little more for a few seconds. The cluster that was backed up may have overshot its room, and its
   // keys fell to other shards.
   void lend_to_restore() { lends_until_ = owner_.env().now() + 3s; }
-  // A fold has found no room. For a while cleaning goes first.
-  void note_lack_of_room() { lacks_room_until_ = owner_.env().now() + 2s; }
+  // A fold has found no room. For a while cleaning goes first, and no room is kept for a planned move.
+  void note_lack_of_room();
   bool lacks_room() const { return owner_.env().now() < lacks_room_until_; }
   bool knows_room() const { return room_ && segments_.estimated(); }
   // Whether to refuse puts, with so much still in the log. Garbage is no reason to, unless

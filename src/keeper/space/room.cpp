@@ -8,6 +8,8 @@ namespace {
 
 // A segment each for fresh records, for the survivors of cleaning and for a rebuilt block.
 constexpr uint64_t kWorkingSegments = 3;
+// So much of a quota is left to garbage: cleaning cannot get below that at a useful speed.
+constexpr uint64_t kGarbageOneIn = 20;
 
 uint64_t less(uint64_t amount, uint64_t taken) { return amount - std::min(amount, taken); }
 
@@ -83,8 +85,10 @@ Quota Room::share_of(std::vector<Group::Server> servers, const Kept& kept, uint3
     for (uint64_t k = less(columns_apart(geometry_, some, limit), geometry_.m); k > 0; --k) {
       const uint64_t segments =
           segments_that_fit(some, k + geometry_.m, limit, uint64_t{shards} * geometry_.max_segments) / shards;
-      // Writers are slowed before a log overfills its shard, so on small servers the room for one gives way.
-      const uint64_t for_the_log = divide_up(geometry_.log_bytes, k * geometry_.extent_bytes);
+      // Writers are slowed before a log overfills its shard. So its last quarter may take half of the room that is
+      // left to garbage, and on small servers the room for the rest gives way too.
+      const uint64_t of_a_log = divide_up(geometry_.log_bytes, k * geometry_.extent_bytes);
+      const uint64_t for_the_log = of_a_log - std::min(of_a_log / 4, segments / (2 * kGarbageOneIn));
       const uint64_t reserve =
           std::clamp(segments - (segments / 2), kWorkingSegments, kWorkingSegments + for_the_log);
       best = std::max(best, Quota{less(segments, reserve) * k, (reserve - kWorkingSegments) * k});
@@ -138,9 +142,8 @@ Room::Plan Room::plan(CopySize size, uint32_t homes, uint32_t more) const {
   return plan;
 }
 
-// The last twentieth is left to garbage: cleaning cannot get below that at a useful speed.
 uint64_t storable_bytes(const Geometry& geometry, uint64_t columns) {
-  return columns * geometry.extent_bytes / 20 * 19;
+  return columns * geometry.extent_bytes / kGarbageOneIn * (kGarbageOneIn - 1);
 }
 
 uint64_t usable_bytes(const DataSize& contents, const std::function<uint64_t(uint64_t)>& storable) {

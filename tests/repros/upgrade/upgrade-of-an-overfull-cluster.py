@@ -23,6 +23,7 @@ with ByHand(servers=4, memory="256MiB", code="2+1", shards=4) as cluster:
     stored = cluster.load("put", "k", 10_000 if CONTROL else 10**6, SIZE)["stored"]
     time.sleep(4)
     install(cluster, new)
+    assert ("TOO FULL" in must(cluster, "status")) != CONTROL, "status must tell before the keepers restart"
     for keeper in cluster.keepers:
         restart(cluster, keeper), time.sleep(3)
     must(cluster, "wait", timeout_s=60)

@@ -130,6 +130,28 @@ void narrow_segments_fill_the_servers(Stage& stage) {
   stage.until_folded();
 }
 
+// The budget takes all shards to be of one size, so it sees room that a larger one has taken.
+void only_the_room_for_a_move_is_left(Stage& stage) {
+  const Geometry& geometry = stage.view().geometry();
+  const Directory directory(geometry);
+  for (ServerProcess* server : {&stage.home(), &stage.standby()}) {
+    uint64_t spared = CopyLayout(stage.view()).extents();
+    const uint64_t bytes = server->region().size();
+    for (uint64_t extent = directory.first_extent(geometry.extent_bytes, bytes); extent < bytes / geometry.extent_bytes; ++extent) {
+      char* entry = &server->region()[directory.extent_entry(extent)];
+      if (load<Word>(entry) != Word{}) continue;
+      if (spared == 0) store(entry, ExtentEntry(ShardId{7}, ExtentEntry::Use::kBlock, 0).word());
+      spared -= std::min<uint64_t>(spared, 1);
+    }
+  }
+  stage.world.run_for(2s);
+  ClientProcess& client = stage.client();
+  for (int write = 0; write < 100; ++write) {
+    const Answer answer = stage.finish(stage.start(client, putting(item(write % 4), std::string(500, 'v') + item(write))));
+    expect(answer.status == TESSERA_OK, "folds take that room, so the log does not fill");
+  }
+}
+
 void a_failover_finds_no_room(Stage& stage) {
   stage.put_some();
   const Geometry& geometry = stage.view().geometry();
@@ -319,6 +341,7 @@ std::vector<Story> room_stories() {
        narrow_segments_fill_the_servers,
        {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 3272, .max_segments = 1024},
        {}},
+      {"OnlyTheRoomForAMoveIsLeft", only_the_room_for_a_move_is_left, {.servers = 3, .fold_age_ms = 200}, {"fold_waits_for_room"}},
       {"GroupsHaveUnequalSharesOfTheShards",
        groups_have_unequal_shares_of_the_shards,
        {.servers = 8, .fold_age_ms = 200, .groups = 2, .shards = 3, .max_segments = 512},
