@@ -1,5 +1,6 @@
 #include "admin/admin.h"
 
+#include "admin/rack_goal.h"
 #include "admin/rack_names.h"
 #include "admin/room_check.h"
 #include "client/routing/cluster.h"
@@ -100,6 +101,7 @@ Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secr
   if (Failure fault = find_fault(spec)) co_return fault;
   if (Failure clash = find_clash_of_racks({}, spec.servers)) co_return clash;
   spec.serial = 0;
+  if (Failure miss = find_missed_goal({}, spec)) co_return miss;
   if (Failure lack = find_lack_of_votes(spec)) co_return lack;
   spec.serial = 1;
 
@@ -168,11 +170,12 @@ Task<Verdict> edit_spec(Env& env, Coordinator& coordinator, SpecEdit edit) {
     if (stored == tried) co_return Verdict{};  // Only the reply was lost.
     // Losing to another edit is no failure: one of the rivals wins each round, so all of them finish.
     if (std::exchange(tried_over, stored) == stored) ++failures;
-    const std::vector<ServerSpec> servers_before = spec.servers;
+    const Spec before = spec;
     if (Failure failure = edit(spec)) co_return refusal(*failure);
-    if (Failure clash = find_clash_of_racks(servers_before, spec.servers)) co_return refusal(*clash);
+    if (Failure clash = find_clash_of_racks(before.servers, spec.servers)) co_return refusal(*clash);
     ++spec.serial;
     if (Failure fault = find_fault(spec)) co_return refusal(*fault);
+    if (Failure miss = find_missed_goal(before, spec)) co_return refusal(*miss);
     assign_shards(spec);
     tried = archive::encode(spec);
     if (co_await coordinator.commit(kSpecKey, tried, stored)) co_return Verdict{};

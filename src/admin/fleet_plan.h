@@ -24,18 +24,19 @@ struct FleetHardware {
   uint64_t server_bytes = 0;
   uint32_t server_gbit = 25;
   uint32_t keeper_gbit = 25;
+  uint32_t zones = 0;  // If given, the cluster must carry the load without any one of them.
 };
 
 struct FleetPlan {
-  Spec spec;  // Its servers have no racks.
+  Spec spec;  // Its racks are the zones.
   uint32_t groups = 0;
   const char* limit = "";  // Why there are no fewer groups.
-  uint64_t usable_keys = 0;
+  uint64_t usable_keys = 0;  // While a zone is down, if there are zones.
 
   double server_cores = 0;  // Of each, on average.
   double server_gbit = 0;   // That the busiest sends.
   uint32_t keepers = 0;
-  // Of each, while one is down.
+  // Of each, while one is down, or a whole zone.
   uint32_t keeper_cores = 0;
   double keeper_gbit = 0;
   uint64_t keeper_bytes = 0;
@@ -43,6 +44,9 @@ struct FleetPlan {
 
 // The keys of that size at which a cluster of like groups refuses puts.
 uint64_t count_usable_keys(const Spec& spec, uint64_t pair_bytes);
+
+// Why that code cannot survive the loss of one of those zones, if so.
+std::optional<std::string> find_lack_of_zones(const FleetHardware& hardware);
 
 // The smallest cluster whose data stays below the alert, and whose links and keepers' threads are at most
 // half busy. Empty if no cluster of such servers can carry the load.

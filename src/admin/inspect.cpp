@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "admin/rack_goal.h"
 #include "base/check.h"
 #include "client/routing/cluster.h"
 #include "format/chunk.h"
@@ -33,6 +34,11 @@ struct ServerReading {
     return link->welcome().incarnation == member.incarnation && life == member.life;
   }
 };
+
+View without_racks(View view) {
+  for (Member& member : view.members) member.rack.clear();
+  return view;
+}
 
 class Inspection {
  public:
@@ -75,7 +81,10 @@ class Inspection {
     overtaken_ = overtaken_ || sum_of_revisions() != first_revisions;
 
     const FailoverRoom room(spec_, views_, free_extents());
-    for (const View& view : views_) judge_shard(view, room);
+    std::vector<View> unracked;
+    std::ranges::transform(views_, std::back_inserter(unracked), without_racks);
+    const FailoverRoom room_by_server(spec_, unracked, free_extents());
+    for (const View& view : views_) judge_shard(view, room, room_by_server);
     for (const ServerSpec& server : spec_.servers) judge_server(server, room);
     add_up();
     read_welcomes();
@@ -285,6 +294,13 @@ class Inspection {
     return least;
   }
 
+  int can_lose_and_serve(const View& view, const IsAlive& alive, const FailoverRoom& room) const {
+    const int for_the_data = can_lose(view, alive);
+    if (for_the_data <= 0) return for_the_data;
+    return std::min({for_the_data, next_segment_can_lose(view, alive), std::max(service_can_lose(view, alive), 0),
+                     room.can_lose(view.shard), std::max(quorum_can_lose(view, alive), 0)});
+  }
+
   // Of the segments that could be read, whether those members are enough for each, and for the index.
   bool suffice(const View& view, const IsAlive& members) const {
     const auto is_readable = [&](const Segment& segment) {
@@ -355,7 +371,7 @@ class Inspection {
     shard.serving = shard.serving && !shard.unvouched;
   }
 
-  void judge_shard(const View& view, const FailoverRoom& room) {
+  void judge_shard(const View& view, const FailoverRoom& room, const FailoverRoom& room_by_server) {
     ShardStatus& shard = status_.shards[view.shard];
     const IsAlive alive = [&](uint32_t member) {
       return view.is_up(member) && reading_of(view, member) != nullptr;
@@ -414,18 +430,18 @@ class Inspection {
     }
     shard.lost_segments = lost.size();
     if (shard.report.counted != 0) shard.stored_bytes = shard.report.stored_bytes;
-    shard.can_lose = shard.log_lost ? -1 : can_lose(view, alive);
+    shard.can_lose = shard.log_lost ? -1 : can_lose_and_serve(view, alive, room);
     if (!shard.log_lost && std::ranges::any_of(view.members, only_cut_off, &Member::id) &&
         suffice(view, serves))
       shard.can_lose = std::max(shard.can_lose, 0);
-    if (shard.can_lose > 0)
-      shard.can_lose = std::min({shard.can_lose, next_segment_can_lose(view, alive),
-                                 std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
-                                 std::max(quorum_can_lose(view, alive), 0)});
+    shard.can_lose_servers = shard.can_lose;
+    if (shard.can_lose >= 0 && std::cmp_less(shard.can_lose, status_.geometry.m))
+      shard.can_lose_servers = std::max(shard.can_lose, can_lose_and_serve(without_racks(view), alive, room_by_server));
     judge_stamps(view, shard);
     shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
                   !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
-                  std::cmp_greater_equal(shard.can_lose, status_.geometry.m) &&
+                  std::cmp_greater_equal(shard.can_lose_servers, status_.geometry.m) &&
+ std::cmp_greater_equal(shard.can_lose, racks_to_survive(spec_, shard.group)) &&
                   !unsettled_.contains(view.shard);
   }
 
@@ -543,6 +559,7 @@ class Inspection {
     status_.whole = std::ranges::all_of(shards, &ShardStatus::whole);
     status_.moving = std::ranges::any_of(shards, &ShardStatus::moving);
     status_.can_lose = std::ranges::min(shards, {}, &ShardStatus::can_lose).can_lose;
+    status_.can_lose_servers = std::ranges::min(shards, {}, &ShardStatus::can_lose_servers).can_lose_servers;
     Report& total = status_.total = shards.front().report;
     for (const ShardStatus& shard : std::span(shards).subspan(1)) {
       for (const auto field : {&Report::keys,          &Report::live_bytes,

@@ -58,6 +58,7 @@ struct ShardStatus {
   bool whole = false;
   bool moving = false;          // A planned move is under way.
   int can_lose = 0;             // -1 if something is unreadable now.
+  int can_lose_servers = 0;  // The same, as if no racks were named.
   bool unproven = false;        // See View.
   bool has_a_copy = false;      // On a server that answers.
   bool index_lost = false;      // No copy of its index answers: all its keys are affected.
@@ -92,9 +93,10 @@ struct ClusterStatus {
   Tuning tuning;
   Spec spec;             // The latest that any shard follows.
   bool serving = false;  // Every shard takes gets and puts.
-  bool whole = false;    // It can lose m servers.
+  bool whole = false;    // It can lose m servers, or its racks_to_survive().
   bool moving = false;
   int can_lose = 0;  // How many more servers, or racks where they are named, whichever they are.
+  int can_lose_servers = 0;
   std::vector<ServerStatus> servers;
   std::vector<ShardStatus> shards;
   std::vector<View> views;

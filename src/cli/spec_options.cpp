@@ -27,6 +27,8 @@ constexpr uint32_t kHourMs = 3'600'000;
 
 constexpr auto kTuningFields = std::to_array<TuningField>({
     {"homes", &Tuning::homes, 1, kMaxGroupServers, "How many servers of a group share its indexes and logs"},
+    {"survive_racks", &Tuning::survive_racks, 0, kMaxColumns,
+     "Refuse any layout that would not survive the loss of so many racks, or zones"},
     {"silence_ms", &Tuning::silence_ms, 20, kHourMs, "Until a silent server is dropped"},
     {"open_chunk_ms", &Tuning::open_chunk_ms, 30, kHourMs, "Until a client that holds up the log is cut"},
     {"fold_age_ms", &Tuning::fold_age_ms, 1, kHourMs, "The longest that a record waits in the log"},

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <set>
 
+#include "admin/rack_goal.h"
 #include "admin/room_check.h"
 #include "format/vote_only.h"
 
@@ -64,8 +65,9 @@ std::string protection_text(const ClusterStatus& status) {
       std::ranges::any_of(status.servers, [](const auto& server) { return !server.rack.empty(); });
   std::set<uint32_t> groups;
   for (const ServerStatus& server : status.servers) groups.insert(server.group);
-  return fmt::format("{} ({}+{} code; {} of {} up, in {})",
-                     count_text(std::max(status.can_lose, 0), racks ? "more rack" : "more server"),
+  const std::string servers = status.can_lose_servers > std::max(status.can_lose, 0) ? ", or " + count_text(status.can_lose_servers, "more server") : "";
+  return fmt::format("{}{} ({}+{} code; {} of {} up, in {})",
+                     count_text(std::max(status.can_lose, 0), racks ? "more rack" : "more server"), servers,
                      status.geometry.k, status.geometry.m,
                      std::ranges::count(status.servers, true, &ServerStatus::reachable),
                      count_text(status.servers.size(), "server"), count_text(groups.size(), "group"));
@@ -256,6 +258,7 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
   std::vector<Row> rows = {{"Health", health_text(status)},   {"Can lose", protection_text(status)},
                            {"Data", data_text(status.total)}, {"Memory", memory_text(status)},
                            {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};
+  if (const auto lack = find_lack_of_racks(status.spec)) rows.push_back({"Racks", "TOO FEW: " + *lack});
   if (const auto lack = find_lack_of_votes(status.spec)) rows.push_back({"Votes", "TOO FEW: " + *lack});
   if (const auto excess = find_excess_for_upgrade(status)) rows.push_back({"Upgrade", "TOO FULL: " + *excess});
   if (!extras.moves.empty() || status.moving) {

@@ -67,10 +67,13 @@ struct Tuning {
   uint32_t scrub_interval_s = 86400;  // 0 scrubs only on demand.
   // 1 stops folding, so that a test or a benchmark can fail over with a full log. Puts fail once it is full.
   uint32_t fold_paused = 0;
+  // Commands refuse whatever would leave a group unable to lose so many racks. See admin/rack_goal.h.
+  uint32_t survive_racks = 0;
 
   void fields(auto& io) {
     io(homes, silence_ms, open_chunk_ms, fold_age_ms, garbage_percent, rebuild_mib_per_s, scrub_interval_s,
        fold_paused);
+    io.tagged(80, survive_racks);
   }
 };
 

@@ -2,14 +2,25 @@
 
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "format/voters.h"
 
 namespace tessera {
 namespace {
 
-// How many of the group's servers that stay are in each rack, the largest first.
+bool votes_survive(const std::vector<uint32_t>& sizes, uint32_t m, size_t racks) {
+  const uint64_t limit = limit_of_a_rack(sizes, m);
+  const uint64_t worst_loss =
+      std::max(uint64_t{m} * kWholeVote, weight_of_racks(std::span(sizes).first(racks), limit));
+  return weight_of_racks(sizes, limit) > 2 * worst_loss;
+}
+
+bool has_racks(const Spec& spec) {
+  return std::ranges::any_of(spec.servers, [](const ServerSpec& server) { return !server.rack.empty(); });
+}
+
+}  // namespace
+
 std::vector<uint32_t> rack_sizes(const Spec& spec, uint32_t group, bool with_voters) {
   std::map<std::string_view, uint32_t> racks;
   std::vector<uint32_t> sizes;
@@ -35,24 +46,11 @@ size_t racks_that_data_survives(const Geometry& geometry, const std::vector<uint
   return std::ranges::upper_bound(columns, geometry.m) - columns.begin();
 }
 
-bool votes_survive(const std::vector<uint32_t>& sizes, uint32_t m, size_t racks) {
-  const uint64_t limit = limit_of_a_rack(sizes, m);
-  const uint64_t worst_loss =
-      std::max(uint64_t{m} * kWholeVote, weight_of_racks(std::span(sizes).first(racks), limit));
-  return weight_of_racks(sizes, limit) > 2 * worst_loss;
-}
-
 std::set<uint32_t> groups_in(const Spec& spec) {
   std::set<uint32_t> groups;
   for (const ServerSpec& server : spec.servers) groups.insert(server.group);
   return groups;
 }
-
-bool has_racks(const Spec& spec) {
-  return std::ranges::any_of(spec.servers, [](const ServerSpec& server) { return !server.rack.empty(); });
-}
-
-}  // namespace
 
 uint32_t count_lacking_voters(const Spec& spec, uint32_t group) {
   const std::vector<uint32_t> with_data = rack_sizes(spec, group, false);

@@ -4,6 +4,8 @@
 // data, and a program of 0.3, which knows no such role, merely leaves it unused.
 #pragma once
 
+#include <set>
+
 #include "format/spec.h"
 
 namespace tessera {
@@ -38,6 +40,12 @@ inline void set_leaving(ServerSpec& server, bool leaves) {
     server.draining = leaves;
   }
 }
+
+std::set<uint32_t> groups_in(const Spec& spec);
+// How many of the group's servers that stay are in each rack, the largest first.
+std::vector<uint32_t> rack_sizes(const Spec& spec, uint32_t group, bool with_voters);
+// Of racks with so many servers that hold data.
+size_t racks_that_data_survives(const Geometry& geometry, const std::vector<uint32_t>& sizes);
 
 // How many voters the group must add, each in a rack of its own, so that the loss of any m servers leaves a
 // majority, and so does that of as many racks as its data survives.

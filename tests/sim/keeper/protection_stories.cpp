@@ -170,6 +170,50 @@ void one_server_is_left_of_a_rack(Stage& stage) {
   stage.until_failover();
 }
 
+Verdict ask_to_survive(Stage& stage, uint32_t racks) {
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  return stage.run(retune(admin, [racks](Tuning& tuning) { tuning.survive_racks = racks; }));
+}
+
+void each_of_three_zones_dies_in_turn(Stage& stage) {
+  store_a_few_segments(stage);
+  for (const char* zone : {"a", "b", "c"}) {
+    const ClusterStatus status = stage.await_whole();
+    expect(status.can_lose == 1 && status.can_lose_servers == 2, "it can lose a zone, or two servers");
+    for (ServerProcess& server : stage.servers) {
+      if (server.role.rack == zone) server.kill();
+    }
+    stage.put_some(20, 500);
+    stage.world.run_for(3s);
+    expect(!stage.run(stage.inspect()).whole, "it is not whole in two zones");
+    for (ServerProcess& server : stage.servers) {
+      if (server.role.rack == zone) server.start();
+    }
+  }
+  stage.await_whole();
+  stage.servers[stage.world.dice.between(0U, 1U)].kill();
+  stage.servers[stage.world.dice.between(2U, 5U)].kill();
+  stage.put_some(2);
+}
+
+void an_operator_asks_to_survive_two_racks(Stage& stage) {
+  Operator admin(stage.operator_thread, *stage.coordinator, stage.with_addresses());
+  store_a_few_segments(stage);
+  expect(ask_to_survive(stage, 3).status == TESSERA_INVALID, "more than the code allows is refused");
+  expect(ask_to_survive(stage, 2).status == TESSERA_OK, "five racks allow two");
+  ServerProcess& last = stage.servers[5];
+  last.kill();
+  const ClusterStatus status = stage.await_status("its blocks are rebuilt", [&](const ClusterStatus& now) {
+    return !now.find(last.role.address)->holds_data;
+  });
+  expect(!status.whole, "it is not whole with four racks");
+  const auto remove = [&] { return stage.run(remove_servers(admin, {last.role.address}, {})).status; };
+  expect(remove() == TESSERA_INVALID, "the fifth rack cannot be removed");
+  expect(ask_to_survive(stage, 1).status == TESSERA_OK && remove() == TESSERA_OK, "until the goal is lowered");
+  stage.await_whole();
+  expect(ask_to_survive(stage, 2).status == TESSERA_INVALID, "four racks do not allow two");
+}
+
 }  // namespace
 
 std::vector<Story> protection_stories() {
@@ -202,6 +246,9 @@ std::vector<Story> protection_stories() {
        a_rack_is_removed_while_a_server_is_drained,
        {.fold_age_ms = 10, .racks = "aabcd"},
        {}},
+      {"EachOfThreeZonesDiesInTurn", each_of_three_zones_dies_in_turn, {.k = 4, .m = 2, .servers = 9, .fold_age_ms = 200, .racks = "abcabcabc"}, {}},
+      {"EachOfThreeZonesWithNoSpareDiesInTurn", each_of_three_zones_dies_in_turn, {.k = 4, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "abcabc"}, {}},
+      {"AnOperatorAsksToSurviveTwoRacks", an_operator_asks_to_survive_two_racks, {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "aabcde"}, {}},
       {"OneServerIsLeftOfARack",
        one_server_is_left_of_a_rack,
        {.servers = 11, .fold_age_ms = 200, .slots = 4096, .racks = "aaaabbbbccc", .max_segments = 512},
