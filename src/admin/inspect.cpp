@@ -297,8 +297,9 @@ class Inspection {
   int can_lose_and_serve(const View& view, const IsAlive& alive, const FailoverRoom& room) const {
     const int for_the_data = can_lose(view, alive);
     if (for_the_data <= 0) return for_the_data;
-    return std::min({for_the_data, next_segment_can_lose(view, alive), std::max(service_can_lose(view, alive), 0),
-                     room.can_lose(view.shard), std::max(quorum_can_lose(view, alive), 0)});
+    return std::min({for_the_data, next_segment_can_lose(view, alive),
+                     std::max(service_can_lose(view, alive), 0), room.can_lose(view.shard),
+                     std::max(quorum_can_lose(view, alive), 0)});
   }
 
   // Of the segments that could be read, whether those members are enough for each, and for the index.
@@ -436,12 +437,13 @@ class Inspection {
       shard.can_lose = std::max(shard.can_lose, 0);
     shard.can_lose_servers = shard.can_lose;
     if (shard.can_lose >= 0 && std::cmp_less(shard.can_lose, status_.geometry.m))
-      shard.can_lose_servers = std::max(shard.can_lose, can_lose_and_serve(without_racks(view), alive, room_by_server));
+      shard.can_lose_servers =
+          std::max(shard.can_lose, can_lose_and_serve(without_racks(view), alive, room_by_server));
     judge_stamps(view, shard);
     shard.whole = shard.serving && view.former_voters.empty() && Tally(view.voters, alive).is_unanimous() &&
                   !half_read_.contains(view.shard) && !outdated_.contains(view.shard) &&
                   std::cmp_greater_equal(shard.can_lose_servers, status_.geometry.m) &&
- std::cmp_greater_equal(shard.can_lose, racks_to_survive(spec_, shard.group)) &&
+                  std::cmp_greater_equal(shard.can_lose, racks_to_survive(spec_, shard.group)) &&
                   !unsettled_.contains(view.shard);
   }
 

@@ -58,7 +58,7 @@ struct ShardStatus {
   bool whole = false;
   bool moving = false;          // A planned move is under way.
   int can_lose = 0;             // -1 if something is unreadable now.
-  int can_lose_servers = 0;  // The same, as if no racks were named.
+  int can_lose_servers = 0;     // The same, as if no racks were named.
   bool unproven = false;        // See View.
   bool has_a_copy = false;      // On a server that answers.
   bool index_lost = false;      // No copy of its index answers: all its keys are affected.

@@ -26,9 +26,11 @@ std::string shortfall_text(const Spec& spec, uint32_t group, uint32_t wanted) {
   const auto code_text = [](const Geometry& code) {
     return std::to_string(code.k) + "+" + std::to_string(code.m);
   };
-  std::string text = "group " + std::to_string(group) + " should survive the loss of " + racks_text(wanted) +
-                     ", but " + code_text(spec.geometry) + " on " + std::to_string(std::reduce(sizes.begin(), sizes.end())) + " servers in " + racks_text(sizes.size()) + " survives " +
-                     std::to_string(racks_survived(spec.geometry, sizes)) + "; spread it evenly over more racks";
+  std::string text =
+      "group " + std::to_string(group) + " should survive the loss of " + racks_text(wanted) + ", but " +
+      code_text(spec.geometry) + " on " + std::to_string(std::reduce(sizes.begin(), sizes.end())) +
+      " servers in " + racks_text(sizes.size()) + " survives " +
+      std::to_string(racks_survived(spec.geometry, sizes)) + "; spread it evenly over more racks";
   // The code that spends the least on parity.
   std::optional<Geometry> best;
   for (uint32_t m = spec.geometry.m; m <= spec.geometry.m + 1; ++m) {
@@ -43,7 +45,8 @@ std::string shortfall_text(const Spec& spec, uint32_t group, uint32_t wanted) {
 }  // namespace
 
 uint32_t racks_to_survive(const Spec& spec, uint32_t group) {
-  return std::max({racks_survived(spec.geometry, rack_sizes(spec, group, false)), spec.tuning.survive_racks, 1U});
+  return std::max(
+      {racks_survived(spec.geometry, rack_sizes(spec, group, false)), spec.tuning.survive_racks, 1U});
 }
 
 std::optional<std::string> find_lack_of_racks(const Spec& spec) {

@@ -9,7 +9,8 @@ namespace tessera {
 // at least one, or what the operator has asked for.
 uint32_t racks_to_survive(const Spec& spec, uint32_t group);
 
-// Why some group cannot be whole even with every server up, and what mends that. Its votes are another matter.
+// Why some group cannot be whole even with every server up, and what mends that. Its votes are another
+// matter.
 std::optional<std::string> find_lack_of_racks(const Spec& spec);
 
 // Why an edit would leave a group further from what the operator has asked for, if so. A new cluster has an

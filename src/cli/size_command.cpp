@@ -27,22 +27,26 @@ void print_plan(const FleetLoad& load, const FleetHardware& hardware) {
   const bool has_zones = hardware.zones != 0;
   std::cout << table({
       {"servers",
-       fmt::format("{}, in {} of {}{}{}{}", servers, count_text(plan->groups, "group"), servers / plan->groups,
-has_zones ? fmt::format(", with {} in each zone", servers / plan->groups / hardware.zones) : "",
-                   plan->groups > 1 ? "; fewer would lack the " : "", plan->groups > 1 ? plan->limit : "")},
+       fmt::format(
+           "{}, in {} of {}{}{}{}", servers, count_text(plan->groups, "group"), servers / plan->groups,
+           has_zones ? fmt::format(", with {} in each zone", servers / plan->groups / hardware.zones) : "",
+           plan->groups > 1 ? "; fewer would lack the " : "", plan->groups > 1 ? plan->limit : "")},
       {"", fmt::format("each has {}, and keeps {:.1f} cores busy on average",
                        size_text(hardware.server_bytes), plan->server_cores)},
       {"", fmt::format("a home sends {:.1f} of its {} Gbit/s", plan->server_gbit, hardware.server_gbit)},
       {"capacity",
        fmt::format("{} keys, or {}{}, so it is {}% full", plan->usable_keys,
-                   size_text(plan->usable_keys * load.pair_bytes), has_zones ? " while a zone is down" : "", load.keys * 100 / plan->usable_keys)},
-      {"keepers", has_zones ? fmt::format("{}, with {} in each zone", plan->keepers, plan->keepers / hardware.zones) : fmt::format("{}, of which one may be down", plan->keepers)},
+                   size_text(plan->usable_keys * load.pair_bytes), has_zones ? " while a zone is down" : "",
+                   load.keys * 100 / plan->usable_keys)},
+      {"keepers", has_zones
+                      ? fmt::format("{}, with {} in each zone", plan->keepers, plan->keepers / hardware.zones)
+                      : fmt::format("{}, of which one may be down", plan->keepers)},
       {"", fmt::format("each needs {} and {}", count_text(plan->keeper_cores, "core"),
                        size_text(plan->keeper_bytes))},
       {"", fmt::format("each receives {:.1f} of its {} Gbit/s", plan->keeper_gbit, hardware.keeper_gbit)},
-      {"create",
-       fmt::format("tessera create --code {}+{} --shards {} --log-size {}MiB --homes {}{}", geometry.k,
-                   geometry.m, geometry.shards, geometry.log_bytes / kMiB, plan->spec.tuning.homes, has_zones ? " --survive-racks 1" : "")},
+      {"create", fmt::format("tessera create --code {}+{} --shards {} --log-size {}MiB --homes {}{}",
+                             geometry.k, geometry.m, geometry.shards, geometry.log_bytes / kMiB,
+                             plan->spec.tuning.homes, has_zones ? " --survive-racks 1" : "")},
   });
 }
 
@@ -77,7 +81,9 @@ void add_size_command(CLI::App& app) {
       ->required();
   add_number("--server-gbit", hardware.server_gbit, 1, 10'000, "The speed of a server's link");
   add_number("--keeper-gbit", hardware.keeper_gbit, 1, 10'000, "The speed of a keeper's link");
-  add_number("--zones", hardware.zones, 3, kMaxColumns, "Spread it over so many zones, of which one may be down")->default_str("");
+  add_number("--zones", hardware.zones, 3, kMaxColumns,
+             "Spread it over so many zones, of which one may be down")
+      ->default_str("");
   command.callback([options] { print_plan(options->load, options->hardware); });
 }
 

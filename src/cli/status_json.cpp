@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/spec_options.h"
 #include "admin/rack_goal.h"
+#include "cli/spec_options.h"
 #include "format/vote_only.h"
 #include "keeperd/report_fields.h"
 
@@ -81,8 +81,8 @@ std::string status_json(const ClusterStatus& status) {
                              {"whole", status.whole},
                              {"moving", status.moving},
                              {"can_lose", status.can_lose},
-{"can_lose_servers", status.can_lose_servers},
-{"lacks_racks", find_lack_of_racks(status.spec).has_value()},
+                             {"can_lose_servers", status.can_lose_servers},
+                             {"lacks_racks", find_lack_of_racks(status.spec).has_value()},
                              {"lacks_votes", find_lack_of_votes(status.spec).has_value()}},
                             status.total);
   object["servers"] = Json::array();

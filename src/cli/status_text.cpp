@@ -65,7 +65,9 @@ std::string protection_text(const ClusterStatus& status) {
       std::ranges::any_of(status.servers, [](const auto& server) { return !server.rack.empty(); });
   std::set<uint32_t> groups;
   for (const ServerStatus& server : status.servers) groups.insert(server.group);
-  const std::string servers = status.can_lose_servers > std::max(status.can_lose, 0) ? ", or " + count_text(status.can_lose_servers, "more server") : "";
+  const std::string servers = status.can_lose_servers > std::max(status.can_lose, 0)
+                                  ? ", or " + count_text(status.can_lose_servers, "more server")
+                                  : "";
   return fmt::format("{}{} ({}+{} code; {} of {} up, in {})",
                      count_text(std::max(status.can_lose, 0), racks ? "more rack" : "more server"), servers,
                      status.geometry.k, status.geometry.m,
@@ -260,7 +262,8 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
                            {"Log", log_text(status)},         {"Keepers", keepers_text(status, extras)}};
   if (const auto lack = find_lack_of_racks(status.spec)) rows.push_back({"Racks", "TOO FEW: " + *lack});
   if (const auto lack = find_lack_of_votes(status.spec)) rows.push_back({"Votes", "TOO FEW: " + *lack});
-  if (const auto excess = find_excess_for_upgrade(status)) rows.push_back({"Upgrade", "TOO FULL: " + *excess});
+  if (const auto excess = find_excess_for_upgrade(status))
+    rows.push_back({"Upgrade", "TOO FULL: " + *excess});
   if (!extras.moves.empty() || status.moving) {
     rows.push_back(
         {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});

@@ -45,7 +45,8 @@ std::optional<Config> parse_config(std::string_view text, const std::string& nam
 // Whether the file and its secret are regular files. A pipe takes one reader at a time, and this opens none.
 bool is_in_regular_files(const std::string& path);
 
-// The text of a file with these servers, etcd settings and secret file. It leaves [client] and `etcd_access` out.
+// The text of a file with these servers, etcd settings and secret file. It leaves [client] and `etcd_access`
+// out.
 std::string format_config(const Config& config);
 
 // Whether this is "host:port" or "[IPv6]:port".

@@ -107,7 +107,8 @@ HttpClient::~HttpClient() {
   curl_multi_cleanup(multi_);
 }
 
-HttpClient::Request HttpClient::send(const std::string& address, const net::Endpoint* endpoint, const HttpPost& post, Done done) {
+HttpClient::Request HttpClient::send(const std::string& address, const net::Endpoint* endpoint,
+                                     const HttpPost& post, Done done) {
   auto exchange = std::make_shared<Exchange>(post.json, std::move(done));
   if (endpoint == nullptr) {
     exchange->set_text(CURLOPT_URL, "http://localhost" + post.path);

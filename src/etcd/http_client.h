@@ -36,8 +36,8 @@ class HttpClient {
   explicit HttpClient(const Config& config);
   ~HttpClient();
 
-  // Posts to the member with that address, at that endpoint unless it is a Unix socket. Any thread may call it.
-  // `done` is called on the client's thread.
+  // Posts to the member with that address, at that endpoint unless it is a Unix socket. Any thread may call
+  // it. `done` is called on the client's thread.
   Request send(const std::string& address, const net::Endpoint* endpoint, const HttpPost& post, Done done);
 
  private:

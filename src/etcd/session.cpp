@@ -99,7 +99,8 @@ Task<Answer> Session::log_in(net::Loop& loop) {
   } catch (const std::runtime_error& problem) {
     co_return Answer{.error = std::string("etcd_password_file: ") + problem.what()};
   }
-  Race race(loop, http_, config_.etcd, {"/v3/auth/authenticate", login.dump(-1, ' ', false, json::error_handler_t::replace)});
+  Race race(loop, http_, config_.etcd,
+            {"/v3/auth/authenticate", login.dump(-1, ' ', false, json::error_handler_t::replace)});
   std::vector<size_t> members = members_to_try();
   if (members.empty()) {
     members.resize(config_.etcd.size());
@@ -124,7 +125,8 @@ Task<Answer> Session::send(net::Loop& loop, HttpPost post) {
   co_return answer;
 }
 
-Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members, Accepts accepts) {
+Task<Answer> Session::first_answer(net::Loop& loop, Race& race, std::vector<size_t> members,
+                                   Accepts accepts) {
   if (members.empty()) co_return Answer{.error = "etcd has just been replaced"};
   race.send_to(members.front());
   for (const Time deadline = race.began() + kCallLimit; loop.now() < deadline && race.unanswered() > 0;) {

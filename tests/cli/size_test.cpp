@@ -53,7 +53,8 @@ TEST(Size, PlansOnlyWhatCreateAcceptsAndTheAlertLeavesAlone) {
 }
 
 TEST(Size, PlansForTheLossOfAZoneOrNamesACodeThatSurvivesIt) {
-  EXPECT_THAT(tessera(words_of("size --keys 1000 --bytes 10 --memory 16GiB --code 8+2 --zones 3")), ends_with(2, "--code 4+2"));
+  EXPECT_THAT(tessera(words_of("size --keys 1000 --bytes 10 --memory 16GiB --code 8+2 --zones 3")),
+              ends_with(2, "--code 4+2"));
   const FleetLoad load{.keys = 300'000'000, .pair_bytes = 1000};
   const auto plan = plan_fleet(load, {.k = 4, .m = 2, .server_bytes = 64 * kGiB, .zones = 3});
   ASSERT_TRUE(plan);

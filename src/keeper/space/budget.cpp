@@ -80,8 +80,8 @@ void Budget::weigh() {
   const Quota quota = quota_with(size);
   quota_ = quota.columns;
   storable_ = storable_bytes(geometry, quota_);
-  // Room is kept for at least three quarters of a log, unless the servers are small. log_room() lets writers go a quarter of one past the quota, as those of the
-  // cluster that was backed up may have.
+  // Room is kept for at least three quarters of a log, unless the servers are small. log_room() lets writers
+  // go a quarter of one past the quota, as those of the cluster that was backed up may have.
   if (const uint64_t kept = quota.lendable * geometry.extent_bytes; owner_.env().now() < lends_until_)
     storable_ += (kept >= geometry.log_bytes / 4 * 3 ? geometry.log_bytes : kept) / 2;
   allowed_ = quota_ + std::min(quota.lendable, reclaimable / 4 * 3 / (k_ * geometry.extent_bytes) * k_);

@@ -85,8 +85,8 @@ Quota Room::share_of(std::vector<Group::Server> servers, const Kept& kept, uint3
     for (uint64_t k = less(columns_apart(geometry_, some, limit), geometry_.m); k > 0; --k) {
       const uint64_t segments =
           segments_that_fit(some, k + geometry_.m, limit, uint64_t{shards} * geometry_.max_segments) / shards;
-      // Writers are slowed before a log overfills its shard. So its last quarter may take half of the room that is
-      // left to garbage, and on small servers the room for the rest gives way too.
+      // Writers are slowed before a log overfills its shard. So its last quarter may take half of the room
+      // that is left to garbage, and on small servers the room for the rest gives way too.
       const uint64_t of_a_log = divide_up(geometry_.log_bytes, k * geometry_.extent_bytes);
       const uint64_t for_the_log = of_a_log - std::min(of_a_log / 4, segments / (2 * kGarbageOneIn));
       const uint64_t reserve =

@@ -20,8 +20,8 @@ namespace tessera {
 // are taken to be of one size.
 struct Quota {
   uint64_t columns = 0;  // That it may fill before it refuses puts.
-  // Beyond those it has room to clean and to rebuild, and so many to fold most of a log. Until puts are refused,
-  // garbage may borrow them.
+  // Beyond those it has room to clean and to rebuild, and so many to fold most of a log. Until puts are
+  // refused, garbage may borrow them.
   uint64_t lendable = 0;
 
   friend auto operator<=>(const Quota&, const Quota&) = default;

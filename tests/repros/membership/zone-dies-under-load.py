@@ -37,4 +37,7 @@ with Racked(racks="abcabcabc", code="4+2", memory="512MiB", survive_racks=1, etc
             cluster.boot(node)
         must(cluster, "wait", timeout_s=120)
         print(summary(cluster))
-verdict(not failed and degraded and set(letters) == {"="}, f"{failed} requests failed; of the stored keys, {tally(letters)}")
+verdict(
+    not failed and degraded and set(letters) == {"="},
+    f"{failed} requests failed; of the stored keys, {tally(letters)}",
+)

@@ -209,7 +209,8 @@ void an_operator_asks_to_survive_two_racks(Stage& stage) {
   expect(!status.whole, "it is not whole with four racks");
   const auto remove = [&] { return stage.run(remove_servers(admin, {last.role.address}, {})).status; };
   expect(remove() == TESSERA_INVALID, "the fifth rack cannot be removed");
-  expect(ask_to_survive(stage, 1).status == TESSERA_OK && remove() == TESSERA_OK, "until the goal is lowered");
+  expect(ask_to_survive(stage, 1).status == TESSERA_OK && remove() == TESSERA_OK,
+         "until the goal is lowered");
   stage.await_whole();
   expect(ask_to_survive(stage, 2).status == TESSERA_INVALID, "four racks do not allow two");
 }
@@ -246,9 +247,18 @@ std::vector<Story> protection_stories() {
        a_rack_is_removed_while_a_server_is_drained,
        {.fold_age_ms = 10, .racks = "aabcd"},
        {}},
-      {"EachOfThreeZonesDiesInTurn", each_of_three_zones_dies_in_turn, {.k = 4, .m = 2, .servers = 9, .fold_age_ms = 200, .racks = "abcabcabc"}, {}},
-      {"EachOfThreeZonesWithNoSpareDiesInTurn", each_of_three_zones_dies_in_turn, {.k = 4, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "abcabc"}, {}},
-      {"AnOperatorAsksToSurviveTwoRacks", an_operator_asks_to_survive_two_racks, {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "aabcde"}, {}},
+      {"EachOfThreeZonesDiesInTurn",
+       each_of_three_zones_dies_in_turn,
+       {.k = 4, .m = 2, .servers = 9, .fold_age_ms = 200, .racks = "abcabcabc"},
+       {}},
+      {"EachOfThreeZonesWithNoSpareDiesInTurn",
+       each_of_three_zones_dies_in_turn,
+       {.k = 4, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "abcabc"},
+       {}},
+      {"AnOperatorAsksToSurviveTwoRacks",
+       an_operator_asks_to_survive_two_racks,
+       {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .racks = "aabcde"},
+       {}},
       {"OneServerIsLeftOfARack",
        one_server_is_left_of_a_rack,
        {.servers = 11, .fold_age_ms = 200, .slots = 4096, .racks = "aaaabbbbccc", .max_segments = 512},

@@ -137,7 +137,8 @@ void only_the_room_for_a_move_is_left(Stage& stage) {
   for (ServerProcess* server : {&stage.home(), &stage.standby()}) {
     uint64_t spared = CopyLayout(stage.view()).extents();
     const uint64_t bytes = server->region().size();
-    for (uint64_t extent = directory.first_extent(geometry.extent_bytes, bytes); extent < bytes / geometry.extent_bytes; ++extent) {
+    for (uint64_t extent = directory.first_extent(geometry.extent_bytes, bytes);
+         extent < bytes / geometry.extent_bytes; ++extent) {
       char* entry = &server->region()[directory.extent_entry(extent)];
       if (load<Word>(entry) != Word{}) continue;
       if (spared == 0) store(entry, ExtentEntry(ShardId{7}, ExtentEntry::Use::kBlock, 0).word());
@@ -147,7 +148,8 @@ void only_the_room_for_a_move_is_left(Stage& stage) {
   stage.world.run_for(2s);
   ClientProcess& client = stage.client();
   for (int write = 0; write < 100; ++write) {
-    const Answer answer = stage.finish(stage.start(client, putting(item(write % 4), std::string(500, 'v') + item(write))));
+    const Answer answer =
+        stage.finish(stage.start(client, putting(item(write % 4), std::string(500, 'v') + item(write))));
     expect(answer.status == TESSERA_OK, "folds take that room, so the log does not fill");
   }
 }
@@ -341,7 +343,10 @@ std::vector<Story> room_stories() {
        narrow_segments_fill_the_servers,
        {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 3272, .max_segments = 1024},
        {}},
-      {"OnlyTheRoomForAMoveIsLeft", only_the_room_for_a_move_is_left, {.servers = 3, .fold_age_ms = 200}, {"fold_waits_for_room"}},
+      {"OnlyTheRoomForAMoveIsLeft",
+       only_the_room_for_a_move_is_left,
+       {.servers = 3, .fold_age_ms = 200},
+       {"fold_waits_for_room"}},
       {"GroupsHaveUnequalSharesOfTheShards",
        groups_have_unequal_shares_of_the_shards,
        {.servers = 8, .fold_age_ms = 200, .groups = 2, .shards = 3, .max_segments = 512},
