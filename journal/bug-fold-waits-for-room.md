@@ -10,4 +10,4 @@
 
 **Cost.** Overwrites in a nearly full group that has lost a server can spend that room, and `can_lose` then says 0.
 
-**Tests.** The story `NarrowSegmentsFillTheServers` (mutant `fold_waits_for_room`), and both scripts. A story of the first script's own steps passed without the fix, and was not kept.
+**Tests.** The stories `NarrowSegmentsFillTheServers` and `OnlyTheRoomForAMoveIsLeft` (mutant `fold_waits_for_room`), and both scripts. A story of the first script's own steps passed without the fix, and was not kept.

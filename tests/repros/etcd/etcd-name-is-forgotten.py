@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Keepers keep the last address of etcd's name while the name service is down, so a dead home is failed over.
 
-The name service has been down for a minute, and then etcd restarts at the same address. The name's first address
-refuses connections. In the control the name stays known.
+The name service has been down for a minute, and then etcd restarts at the same address. The name's first
+address refuses connections. In the control the name stays known.
 """
 
 import socket

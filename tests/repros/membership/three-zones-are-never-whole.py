@@ -2,7 +2,8 @@
 # Marks: test
 """A healthy 4+2 cluster in three zones is whole, so that `tessera wait` returns and no alert fires.
 
-One at 8+2 says why it is not, and is refused if the operator asks to survive a zone. The control has nine racks.
+One at 8+2 says why it is not, and is refused if the operator asks to survive a zone.
+The control has nine racks.
 """
 
 from lib.harness import CONTROL, Cluster, verdict
@@ -22,5 +23,6 @@ with Cluster(servers=9, code="4+2", racks=9 if CONTROL else 3, memory="1GiB") as
     waited, whole = cluster.run("wait", timeout_s=15).returncode, cluster.status()["whole"]
 verdict(
     whole and waited == 0 and warned and refused,
-    f"at 4+2 whole is {whole}, and wait exits with {waited}; 8+2 is warned of: {warned}, and refused: {refused}",
+    f"at 4+2 whole is {whole}, and wait exits with {waited};"
+    f" 8+2 is warned of: {warned}, and refused: {refused}",
 )

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A cluster that was created to survive a zone loses nothing, and fails no request, when one loses power.
 
-The zone has a home, a keeper and a member of etcd. Once it is back and the cluster is whole, another zone dies.
+The zone has a home, a keeper and a member of etcd. Once it is back and the cluster is whole, another
+zone dies.
 """
 
 import time

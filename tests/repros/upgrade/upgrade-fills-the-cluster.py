@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""A cluster with large indexes, which release 0.3.1 has nearly filled, still takes puts after each step of the upgrade.
+"""A cluster with large indexes, which release 0.3.1 has nearly filled, still takes puts after each step
+of the upgrade.
 
-Room to rehash a whole index was once kept at all times. The first run builds commit 2aa71e1, which takes minutes.
-TESSERA_THIRD_RELEASE_BIN names programs that are built already.
+Room to rehash a whole index was once kept at all times. The first run builds commit 2aa71e1, which takes
+minutes. TESSERA_THIRD_RELEASE_BIN names programs that are built already.
 """
 
 import time
