@@ -19,14 +19,14 @@ mutate(client/write/number.cpp [[link_->flush();]] [[
 # A claim is released although a record has been sent under its number.
 mutate(client/write/record.cpp [[// A record has been sent under the number]] [[
   if (claimed && publication.end > End::kBeaten &&
-      (shard_->view_is_behind() ? TESSERA_MUTANT(release_on_epoch) : TESSERA_MUTANT(release_after_log)))
+      (shard().view_is_behind() ? TESSERA_MUTANT(release_on_epoch) : TESSERA_MUTANT(release_after_log)))
     number_.release();]])
 
 # A stale claim is cleared, where a tombstone should be written over it.
 mutate(client/write/outbid.cpp [[number_.claim(]] [[
   if (TESSERA_MUTANT(clear_stale)) {
-    home().cas(route_->slot_address(seen_.index), route_->stored(seen_.slot),
-               route_->stored(seen_.slot.with_claims(0)));
+    home().cas(route().slot_address(seen_.index), route().stored(seen_.slot),
+               route().stored(seen_.slot.with_claims(0)));
     return back_off();
   }]])
 
@@ -42,17 +42,18 @@ mutate(client/write/turn.cpp [[if (logged_) return take_turn();]] [[
 mutate(client/write/turn.cpp [[if (!claimed && slot.claims() == kMaxClaims)]] [[
   if (logged_ && TESSERA_MUTANT(give_up_logged) && requests_.front().condition == TESSERA_IF_VERSION) {
     logged_.reset();
-    return end({TESSERA_CONFLICT, ""});
+    end({TESSERA_CONFLICT, ""});
+    return true;
   }]])
 
 # A delete takes any empty slot at its number for its own.
 mutate(client/write/in_doubt.cpp [[// Only the writer of a version holds the number after it]] [[
   if (TESSERA_MUTANT(delete_by_number) && !slot.full() && plan_.kind == Plan::Kind::kTombstone)
-    return applied(version_of(shard_->geometry(), seen_));]])
+    return applied(version_of(shard().geometry(), seen_));]])
 
 # A put counts as overwritten by one that it knows only from its cache, or while its own record may still win.
 mutate(client/write/find_slot.cpp [[// In a batch, a shortcut]] [[
-  if (TESSERA_MUTANT(ow_from_cache) && !first_.route) first_ = {seen_, route_};]])
+  if (TESSERA_MUTANT(ow_from_cache) && !first_.route) first_ = {seen_, shared_route()};]])
 mutate(client/write/in_doubt.cpp [[const bool own_record_settled]] [[
   if (TESSERA_MUTANT(ow_after_log))
     return logged_ && seen_.slot.version() > first_.seen.slot.version() && seen_.slot.blind();]])

@@ -66,7 +66,7 @@ void Admission::note_logged(Time now, uint64_t frame_bytes) {
 }
 
 double Admission::logged_lately(Time now) const {
-  return logged_bytes_ * std::exp(1.0 * (logged_at_ - now) / kMemory);
+  return now == logged_at_ ? logged_bytes_ : logged_bytes_ * std::exp(1.0 * (logged_at_ - now) / kMemory);
 }
 
 }  // namespace tessera

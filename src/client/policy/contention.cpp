@@ -12,7 +12,6 @@ constexpr Duration kAskAfter = 20ms;
 constexpr Duration kLongestPause = 80ms;
 // The few that have waited this long look more often again.
 constexpr Duration kOverdue = 300ms;
-constexpr Duration kLate = 2s;
 // A fault ages all writers alike, and must not make them equals.
 constexpr Duration kClearlyOlder = 100ms;
 // Enough for a client that polls 20 times a second to claim, log and publish.

@@ -11,6 +11,7 @@ class Contention {
 
   // In a batch, a waiting writer's look waits this long for a message to ride on, before it makes its own.
   static constexpr Duration kRide = 1ms;
+  static constexpr Duration kLate = 2s;
 
   Contention(Shard& shard, KeyHash hash, Time begin)
       : shard_(shard),

@@ -13,6 +13,7 @@ class Priorities final : Round {
 
   Priorities(Env& env, RegionOffset address) : env_(env), address_(address) {}
 
+  bool any_is_taken() const { return any_; }
   // The place of the word that names this key, or else of one that it could have.
   uint32_t place_of(uint32_t key) const;
   const PriorityWord& at(uint32_t place) const { return words_[place]; }

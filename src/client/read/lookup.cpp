@@ -145,57 +145,6 @@ bool BucketAnchors::vouch_for(SlotAt seen) const {
          TESSERA_MUTANT(client_ignores_anchors);
 }
 
-void Buckets::read(Round& round, Link& home, const Route& route, KeyHash hash) {
-  mask_ = route.home().mask;
-  fingerprint_ = hash.fingerprint();
-  starts_ = route.layout.buckets(hash);
-  for (size_t i = 0; i < starts_.size(); ++i) {
-    round.read(home, route.slot_address(starts_[i]),
-               mutable_bytes_in(std::span(&words_[i * kBucketSlots], kBucketSlots)));
-  }
-}
-
-bool Buckets::intact(bool restores) const {
-  return std::ranges::all_of(words_, [&](Word word) {
-    const Slot slot(word ^ mask_);
-    return !casts_doubt(slot, fingerprint_) || (restores && slot.intact() && slot.given_up());
-  });
-}
-
-std::optional<SlotIndex> Buckets::damaged_slot() const {
-  for (size_t i = 0; i < size(); ++i) {
-    if (!(*this)[i].slot.intact()) return (*this)[i].index;
-  }
-  return std::nullopt;
-}
-
-std::vector<SlotAt> Buckets::strays(const BucketAnchors& anchors) const {
-  std::vector<SlotAt> strays;
-  for (size_t i = 0; i < size(); ++i) {
-    if (!anchors.vouch_for((*this)[i])) strays.push_back((*this)[i]);
-  }
-  return strays;
-}
-
-std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {
-  std::optional<SlotAt> best;
-  uint32_t most_free = 0;
-  for (size_t bucket = 0; bucket < starts_.size() && (bucket < kUsualBuckets || !best); ++bucket) {
-    SlotAt candidate;
-    uint32_t free = 0;
-    for (uint32_t step = 0; step < kBucketSlots; ++step) {
-      // Keys start at different places, so that concurrent inserts seldom meet.
-      const SlotAt seen = (*this)[(bucket * kBucketSlots) + ((hash.tag() + step) % kBucketSlots)];
-      if (seen.slot.full() || seen.slot.claims() > 0 || seen.slot.version() > kLastInsertVersion) continue;
-      candidate = seen;
-      ++free;
-    }
-    if (free > most_free) best = candidate;
-    most_free = std::max(most_free, free);
-  }
-  return best;
-}
-
 inline void RecordRead::aim(const Geometry& geometry, Slot slot, uint64_t limit) {
   bytes_ = {};
   version_ = slot.version();

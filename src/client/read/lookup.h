@@ -25,32 +25,6 @@ class BucketAnchors {
   std::array<Anchor, kPlaces> anchors_;
 };
 
-// All the slots in which a key may be.
-class Buckets : public Pooled {
- public:
-  // Not defaulted, which would clear the room for the slots.
-  Buckets() {}  // NOLINT(modernize-use-equals-default)
-  void read(Round& round, Link& home, const Route& route, KeyHash hash);
-
-  size_t size() const { return words_.size(); }
-  SlotAt operator[](size_t i) const {
-    return {static_cast<SlotIndex>(starts_[i / kBucketSlots] + (i % kBucketSlots)), Slot(words_[i] ^ mask_)};
-  }
-  // If not, a key that seems absent may not be. To a restore, a lost slot holds no key.
-  bool intact(bool restores = false) const;
-  std::optional<SlotIndex> damaged_slot() const;
-  // The slots for which the anchors do not vouch.
-  std::vector<SlotAt> strays(const BucketAnchors& anchors) const;
-  // An unclaimed empty slot in the emptier of the usual buckets, or else in the overflow area.
-  std::optional<SlotAt> free_slot(KeyHash hash) const;
-
- private:
-  Word mask_;
-  uint32_t fingerprint_;
-  std::array<SlotIndex, kKeyBuckets> starts_;
-  std::array<Word, kPlaces> words_;
-};
-
 inline bool may_hold(Slot slot, KeyHash hash) {
   return slot.full() && slot.fingerprint() == hash.fingerprint() && !slot.lost();
 }

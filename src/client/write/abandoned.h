@@ -23,20 +23,49 @@ struct LoggedAt {
 
 // They outlast a store that is discarded after a failed allocation, and pass to the next one.
 class AbandonedRecords {
- public:
-  // A write allocates this before it logs, so that it can leave its record here when no memory is to be had.
   struct Note : ListHook, Pooled {
     Buffer data;  // It holds the key.
     Bytes key;
     LoggedAt at{};
   };
 
+ public:
+  // A write makes one before it logs, so that it can leave its record here when no memory is to be had.
+  class Reservation {
+   public:
+    Reservation() = default;
+    Reservation(const Reservation&) = delete;
+    ~Reservation() { cancel(); }
+
+    explicit operator bool() const { return records_ != nullptr; }
+    void make(AbandonedRecords& records) {
+      records.unreserved_ > 0 ? void(--records.unreserved_) : records.blank_notes_.push_back(*new Note);
+      records_ = &records;
+    }
+    void cancel() {
+      if (records_ != nullptr) ++std::exchange(records_, nullptr)->unreserved_;
+    }
+    // For a write that is destroyed before it has ended. Its record counts once take_in_notes() has returned.
+    void leave(const Buffer& data, Bytes key, const LoggedAt& at) noexcept {
+      Note& note = records_->blank_notes_.front();
+      note.unlink();
+      note.data = data;
+      note.key = key;
+      note.at = at;
+      std::exchange(records_, nullptr)->notes_.push_back(note);
+    }
+
+   private:
+    AbandonedRecords* records_ = nullptr;
+  };
+
   AbandonedRecords() = default;
   AbandonedRecords(const AbandonedRecords&) = delete;
-  ~AbandonedRecords() { notes_.clear_and_dispose(std::default_delete<Note>()); }
+  ~AbandonedRecords() {
+    for (List<Note>* notes : {&notes_, &blank_notes_}) notes->clear_and_dispose(std::default_delete<Note>());
+  }
 
-  // For a write that is destroyed before it has ended. Its record counts once take_in_notes() has returned.
-  void leave(std::unique_ptr<Note> note) noexcept { notes_.push_back(*note.release()); }
+  bool empty() const { return records_.empty(); }
   void take_in_notes() {
     for (; !notes_.empty(); notes_.pop_front_and_dispose(std::default_delete<Note>()))
       add(notes_.front().key, notes_.front().at);
@@ -63,6 +92,8 @@ class AbandonedRecords {
 
  private:
   std::map<std::string, LoggedAt, std::less<>> records_;
+  size_t unreserved_ = 0;  // Of the blank notes.
+  List<Note> blank_notes_;
   List<Note> notes_;
   std::string last_surplus_;
 };

@@ -1,5 +1,6 @@
 // What a write reads beside its claim, and what it makes of that.
 #include "base/check.h"
+#include "client/engine/engine.h"
 #include "client/write/write.h"
 
 namespace tessera {
@@ -20,10 +21,10 @@ void Write::read_current(bool claims) {
   const bool nothing = logged_ || (!whole && knows_plain(seen_));
 
   Round& round = new_round();
-  if (claims) number_.claim(round, *route_, seen_, hash_.fingerprint());
-  read_ = {};
-  if (!nothing)
-    read_.start(round, *shard_, *route_, slot, whole ? ~uint64_t{0} : kRecordHeaderBytes + key_.size());
+  if (claims) number_.claim(round, route(), seen_, hash_.fingerprint());
+  // A plan may keep the whole record for long, so that must not lie among other replies.
+  if (whole && !nothing) read_.start(round, shard(), route(), slot);
+  if (!whole && !nothing) read_.start_in_place(round, shard(), route(), slot, kRecordHeaderBytes + key_.size());
   // Behind the claim: a reader that makes the expiry final either sees the claim, or is seen here.
   if (slot.expires()) horizon_.start(round, home());
   await_home(nothing ? State::kClaim : whole ? State::kRecord : State::kKey);
@@ -33,36 +34,36 @@ void Write::after_update_claim() {
   if (number_ && !number_.granted()) {
     // The record that was read still tells whose slot this was, which spares a READ if this put is
     // overwritten.
-    if (!round().failed() && RecordCodec::starts_plain(read_.bytes(), seen_, key_, hash_))
-      cluster_.hints().note(hash_, seen_);
-    contention_->count_loss();
+    note_key_if_read();
+    read_ = {};
+    contention().count_loss();
     // The writers of another key with this fingerprint would never stand back for this one.
     if (!logged_ && !knows_key_in(seen_)) return await_record(State::kWinner, seen_);
     return lose_claim();
   }
   if (logged_) return start_commit();
-  current_ = {};
-  const auto identity =
-      state_ == State::kClaim ? Identity::kMine : identify_from_read(state_ == State::kRecord);
-  identity ? after_current(*identity) : await_record(State::kCurrent, seen_);
+  if (state_ == State::kClaim) return after_current(Identity::kMine, kUnread);
+  Fetched current;
+  const std::optional<Identity> identity = identify_from_read(state_ == State::kRecord, current);
+  identity ? after_current(*identity, current) : await_record(State::kCurrent, seen_);
 }
 
-void Write::after_current(Identity identity) {
-  if (identity == Identity::kMine) plan(&current_, seen_);
+void Write::after_current(Identity identity, const Fetched& current) {
+  if (identity == Identity::kMine) plan(&current, seen_);
   if (identity == Identity::kMine && plan_.kind != Plan::Kind::kNothing) {
     basis_ = Basis::kRecord;
     return number_ ? start_commit() : see(seen_);
   }
   release_number();
   if (identity == Identity::kMine) return finish_unchanged();
-  if (identity == Identity::kOther) cluster_.hints().forget(hash_);
+  if (identity == Identity::kOther) cluster().hints().forget(hash_);
   identity == Identity::kTrouble || identity == Identity::kLost ? retry() : resume();
 }
 
 // The results rest on the home's bytes alone, like a get's.
 void Write::finish_unchanged() {
-  job_.needs_time = plan_.lacks_time;
-  if (job_.needs_time) return resume();
+  job().needs_time = plan_.lacks_time;
+  if (job().needs_time) return resume();
   if (awaits_standbys(State::kStandbys, Trust::kLease)) return;
   lost_a_request() ? resume() : applied({});
 }
@@ -72,17 +73,14 @@ void Write::finish_unchanged() {
 void Write::insert() {
   if (awaits_room(State::kRoomToInsert, likely_frame_bytes(requests_, seen_.slot))) return;
   // Of two inserts of one key, the later claim is followed by a READ that shows the earlier.
-  Round& round = new_round();
-  number_.claim(round, *route_, seen_, hash_.fingerprint());
-  search().buckets.read(round, home(), *route_, hash_);
-  search_->anchors.read(round, home(), *route_, hash_);
-  await_home(State::kInsertClaim);
+  number_.claim(new_round(), route(), seen_, hash_.fingerprint());
+  read_buckets(State::kInsertClaim);
 }
 
 void Write::after_insert_claim() {
+  keep_buckets();
   if (!number_.granted()) return lose_claim();
-  if (!search_->buckets.intact(cluster_.settings().restores)) return damaged(search_->buckets.damaged_slot());
-  search_->next = 0;
+  if (!search_->buckets.intact(cluster().settings().restores)) return damaged(search_->buckets.damaged_slot());
   TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
 }
 
@@ -98,7 +96,7 @@ void Write::check_rivals() {
     if (rival.slot.claims() == 0 || TESSERA_MUTANT(ignore_claims)) continue;
     TESSERA_PROBE("insert met a rival claim");
     release_number();
-    if (!contention_->is_stale(rival)) return back_off();
+    if (!contention().is_stale(rival)) return back_off();
     seen_ = rival;
     return bury_stale_claim();
   }
@@ -127,7 +125,7 @@ void Write::lose_claim() {
 // Gives up a claim that was granted, and under which nothing has been sent.
 void Write::release_number() {
   if (number_.is_claim() && number_.granted()) number_.release();
-  if (number_.is_claim() && number_.lapsed()) contention_->note_left(number_.base());
+  if (number_.is_claim() && number_.lapsed()) contention().note_left(number_.base());
   number_.forget();
 }
 

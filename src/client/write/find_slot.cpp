@@ -1,6 +1,7 @@
 // How a write finds its slot.
 #include "base/check.h"
 #include "client/read/outage.h"
+#include "client/engine/engine.h"
 #include "client/write/write.h"
 
 namespace tessera {
@@ -21,48 +22,40 @@ void set_aside(Shard& shard, List<Submission>& requests) {
 }  // namespace
 
 void Write::look_up() {
-  if (!contention_) {
-    contention_.emplace(*shard_, hash_, job_.begin.time);
-    ticket_.emplace(shard_->log(), job_);
-  }
   race_if_late();
-  shard_->log().prepare();
-  if (awaits_abandoned_record()) return;
-  if (logged_ && logged_->index_epoch != route_->epoch_of(logged_->index)) return follow_rehash();
+  shard().log().prepare();
+  if (!engine().abandoned().empty() && awaits_abandoned_record()) return;
+  if (logged_ && logged_->index_epoch != route().epoch_of(logged_->index)) return follow_rehash();
   // A write that has logged asks only the slot that it logged in. The key may be elsewhere by now.
   if (logged_ && !TESSERA_MUTANT(doubt_by_key)) return read_slot(State::kSlot, logged_->index);
 
   if (basis_ == Basis::kAbsence) basis_ = Basis::kNone;
-  shard_->priorities().refresh(*route_, job_.begin.time);
-  Hint* hint = logged_ ? nullptr : cluster_.hints().find(hash_);
-  if (hint != nullptr && route_->layout.index().holds(hint->index)) return use_hint(*hint);
-  search().buckets.read(new_round(), home(), *route_, hash_);
-  search_->next = 0;
-  search_->lost_candidate.reset();
-  search_->doubts_absence = doubts_absence(*shard_);
-  await_home(State::kBuckets);
+  shard().priorities().refresh(route(), begin().time);
+  Hint* hint = logged_ ? nullptr : cluster().hints().find(hash_);
+  if (hint != nullptr && route().layout.index().holds(hint->index)) return use_hint(*hint);
+  new_round();
+  read_buckets(State::kBuckets);
 }
 
 // A held number lapses with the epoch, and with the connection, which a copy of this process does not have.
 uint32_t Write::holding_period() const {
-  const Link* link = route_->home().peer->current();
+  const Link* link = route().home().peer->current();
   const uint64_t connection = link != nullptr && link->open() ? link->welcome().connection : 0;
-  return static_cast<uint32_t>(low_bits(mix((connection << 24) + route_->epoch), 30)) | 1;
+  return static_cast<uint32_t>(low_bits(mix((connection << 24) + route().epoch), 30)) | 1;
 }
 
 void Write::use_hint(Hint& hint) {
   seen_ = hint.sighting();
   // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
-  const bool shortcut = (!cluster_.batching() || hint.usual_writer) && !first_.route && !shard_->full() &&
-                        likely_to_write(shard_->geometry(), requests_, seen_) &&
-                        !contention_->must_stand_back(*route_);
+  const bool shortcut = (!cluster().batching() || hint.usual_writer) && !first_.route && !shard().full() &&
+                        likely_to_write(shard().geometry(), requests_, seen_) &&
+                        !must_stand_back();
   if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
       !need_record(requests_, seen_.slot)) {
-    current_ = {};
-    plan(&current_, seen_);
+    plan(&kUnread, seen_);
     if (plan_.kind != Plan::Kind::kNothing) {
       hint.held_epoch = 0;  // A number is used for one record only.
-      number_.take_held(*route_, seen_);
+      number_.take_held(route(), seen_);
       return start_commit();
     }
   } else if (shortcut && seen_.slot.claims() == 0) {
@@ -74,7 +67,7 @@ void Write::use_hint(Hint& hint) {
 
 void Write::read_slot(State state, SlotIndex index) {
   seen_.index = index;
-  new_round().read(home(), route_->slot_address(index), mutable_bytes_of(shown_));
+  new_round().read(home(), route().slot_address(index), mutable_bytes_of(shown_));
   await_home(state);
 }
 
@@ -83,21 +76,54 @@ Write::Search& Write::search() {
   return *search_;
 }
 
+// They end the round that has been begun.
+void Write::read_buckets(State state) {
+  const auto starts = route().layout.buckets(hash_);
+  Link& link = home();
+  for (size_t i = 0; i < starts.size(); ++i)
+    read_in_place(link, route().slot_address(starts[i]), kBucketSlots * kWordBytes, buckets_[i]);
+  if (state == State::kInsertClaim) search().anchors.read(*this, link, route(), hash_);
+  await_home(state);
+}
+
+// Until a slot has disappointed this write, it tries the first that has its key's fingerprint.
+void Write::after_buckets() {
+  const bool is_trusting = !search_ || (search_->other_keys.empty() && !search_->met_lost_record);
+  for (uint32_t i = 0; i < kKeyBuckets && is_trusting; ++i) {
+    const char* const words = buckets_[i].data;
+    for (uint32_t places = places_of_fingerprint(words, route().home().mask, hash_.fingerprint()); places != 0; places &= places - 1) {
+      const uint32_t place = std::countr_zero(places);
+      const Slot slot = route().loaded(load<Word>(words + (place * kWordBytes)));
+      if (!may_hold(slot, hash_)) continue;
+      buckets_ = {};
+      return see({route().layout.buckets(hash_)[i] + place, slot});
+    }
+  }
+  keep_buckets().lost_candidate.reset();
+  search_buckets();
+}
+
+// Copies them out of the reply, for a search that may take several steps.
+Write::Search& Write::keep_buckets() {
+  search().buckets.assign(route(), hash_, std::exchange(buckets_, {}));
+  search_->next = 0;
+  return *search_;
+}
+
 void Write::search_buckets() {
   while (search_->next < search_->buckets.size()) {
     const SlotAt candidate = search_->buckets[search_->next++];
     if (!may_hold(candidate.slot, hash_) || is_other_key(candidate)) continue;
     // Another key with this fingerprint may change faster than it can be ruled out, one look at a time.
-    if (search_->other_keys.empty() && !search_->met_lost_record) return see(candidate);
     seen_ = candidate;
     return await_record(State::kCandidate, candidate);
   }
   // A lost record may also be this key's, which an insert would then put in two slots.
-  if (search_->lost_candidate || search_->doubts_absence) {
-    job_.delay = search_->lost_candidate.value_or(cause_of_doubt(*shard_));
+  if (search_->lost_candidate || party().doubts_absence) {
+    job().delay = search_->lost_candidate.value_or(cause_of_doubt(shard()));
     return retry();
   }
-  search_->buckets.intact(cluster_.settings().restores) ? place_absent_key()
+  search_->buckets.intact(cluster().settings().restores) ? place_absent_key()
                                                         : damaged(search_->buckets.damaged_slot());
 }
 
@@ -107,7 +133,7 @@ void Write::after_candidate(Identity identity) {
   if (identity == Identity::kTrouble) return retry();
   if (identity == Identity::kLost) {
     // That may be another key's record, so the rest are still worth a look.
-    search_->lost_candidate = std::exchange(job_.delay, kNoAnswer);
+    search_->lost_candidate = std::exchange(job().delay, kNoAnswer);
   }
   search_buckets();
 }
@@ -115,13 +141,13 @@ void Write::after_candidate(Identity identity) {
 void Write::place_absent_key() {
   plan(nullptr, {});
   if (plan_.kind == Plan::Kind::kNothing) {
-    search_->anchors.read(new_round(), home(), *route_, hash_);
+    search_->anchors.read(new_round(), home(), route(), hash_);
     return await_home(State::kAnchors);
   }
-  if (!ticket_->take_insert_turn()) {
-    set_aside(*shard_, requests_);
-    job_.delay = kIndexGrows;
-    return await(State::kFreshStart, shard_->log().inserts().await_turn(job_));
+  if (!shard().log().take_insert_turn(ticket_)) {
+    set_aside(shard(), requests_);
+    job().delay = kIndexGrows;
+    return await(State::kFreshStart, shard().log().inserts().await_turn(job()));
   }
   std::optional<SlotAt> target;
   std::optional<SlotAt> foreign_claim;
@@ -138,11 +164,11 @@ void Write::place_absent_key() {
   }
 
   TESSERA_PROBE("no free slot");
-  shard_->call_keeper(*route_, Call::kGrowIndex,
-                      route_->index_in_parts ? route_->layout.index().position_of(hash_) : 0);
-  job_.delay = kIndexFull;
-  set_aside(*shard_, requests_);
-  if (!foreign_claim || !contention_->is_stale(*foreign_claim)) return retry();
+  shard().call_keeper(route(), Call::kGrowIndex,
+                      route().index_in_parts ? route().layout.index().position_of(hash_) : 0);
+  job().delay = kIndexFull;
+  set_aside(shard(), requests_);
+  if (!foreign_claim || !contention().is_stale(*foreign_claim)) return retry();
   seen_ = *foreign_claim;
   bury_stale_claim();
 }
@@ -151,7 +177,7 @@ void Write::place_absent_key() {
 void Write::check_neighbours() {
   std::vector<SlotAt> strays = search_->buckets.strays(search_->anchors);
   if (strays.empty()) return after_strays(Fetch::kFound);
-  await(State::kStrays, check_strays(*shard_, route_, job_, std::move(strays)));
+  await(State::kStrays, check_strays(shard(), shared_route(), job(), std::move(strays)));
 }
 
 void Write::after_strays(Fetch fetch) {
@@ -160,28 +186,40 @@ void Write::after_strays(Fetch fetch) {
   fetch == Fetch::kChanged ? resume() : retry();
 }
 
-// Says whose key `seen_` holds, if the READ in `read_` tells. The record is then in `current_`, unless only
-// its start was needed.
-std::optional<Write::Identity> Write::identify_from_read(bool needs_whole_record) {
-  if (round().failed()) return std::nullopt;
-  if (!needs_whole_record && RecordCodec::starts_plain(read_.bytes(), seen_, key_, hash_)) {
-    cluster_.hints().note(hash_, seen_);
-    return Identity::kMine;
-  }
-  if (!read_.finish(*shard_, seen_, current_)) return std::nullopt;
-  return identify(seen_, Fetch::kFound);
+// Whether the READ in `read_` shows the start of a plain record of this key, in `seen_`.
+bool Write::note_key_if_read() {
+  if (round().failed() || !RecordCodec::starts_plain(read_.bytes(), seen_, key_, hash_)) return false;
+  cluster().hints().note(hash_, seen_);
+  return true;
 }
 
-// The same for a record that has been fetched into `current_`, or could not be.
+// Says whose key `seen_` holds, if that READ tells. The record is then in `current`, unless only its start was
+// needed.
+std::optional<Write::Identity> Write::identify_from_read(bool needs_whole_record, Fetched& current) {
+  std::optional<Identity> identity;
+  if (!needs_whole_record && note_key_if_read()) {
+    identity = Identity::kMine;
+  } else if (!round().failed() && read_.finish(shard(), seen_, current)) {
+    identity = identify(seen_, current.record);
+  }
+  read_ = {};
+  return identity;
+}
+
+// The same for a record that a detour has fetched, or could not fetch.
 Write::Identity Write::identify(SlotAt seen, Fetch fetch) {
   if (fetch == Fetch::kLost) {
     search().met_lost_record = true;
-    cluster_.hints().forget(hash_);  // The slot may have passed to another key.
+    cluster().hints().forget(hash_);  // The slot may have passed to another key.
     return Identity::kLost;
   }
   if (fetch != Fetch::kFound) return fetch == Fetch::kChanged ? Identity::kChanged : Identity::kTrouble;
-  if (current_.record.key == key_) {
-    cluster_.hints().note(hash_, seen);
+  return identify(seen, extras().current.record);
+}
+
+Write::Identity Write::identify(SlotAt seen, const Record& record) {
+  if (record.key == key_) {
+    cluster().hints().note(hash_, seen);
     return Identity::kMine;
   }
   TESSERA_PROBE("fingerprint of another key");
@@ -192,7 +230,7 @@ Write::Identity Write::identify(SlotAt seen, Fetch fetch) {
 
 // Whether the slot is known to hold this key.
 bool Write::knows_key_in(SlotAt seen) {
-  const Hint* hint = cluster_.hints().find(hash_);
+  const Hint* hint = cluster().hints().find(hash_);
   return hint != nullptr && holds_same_key(hint->sighting(), seen);
 }
 

@@ -17,16 +17,16 @@ constexpr Duration kHopeForOverwrite = 500ms;
 bool Write::has_first_sight(SlotIndex index) const {
   // A reading from an older epoch counts only if its home was certainly still the home.
   return first_.route && first_.seen.index == index &&
-         first_.route->epoch_of(index) == route_->epoch_of(index) &&
-         (first_.route == route_ || shard_->confirmed(*first_.route, job_.begin, Trust::kExact) ||
+         first_.route->epoch_of(index) == route().epoch_of(index) &&
+         (first_.route == shared_route() || shard().confirmed(*first_.route, begin(), Trust::kExact) ||
           TESSERA_MUTANT(ow_across_epochs));
 }
 
 // Whether `seen_` shows a plain put that was published after this one began. That may be this one's own.
 bool Write::saw_newer_put() {
-  if (!all_blind(requests_) || shard_->full()) return false;
+  if (!all_blind(requests_) || shard().full()) return false;
   if (!has_first_sight(seen_.index)) {
-    first_ = {seen_, route_};
+    first_ = {seen_, shared_route()};
     return false;
   }
   const bool own_record_settled = !logged_ || seen_.slot.version() > logged_->built_on;
@@ -37,13 +37,13 @@ bool Write::saw_newer_put() {
 // If that put is of this key, this one can be ordered just before it, where nobody could have seen it.
 void Write::check_overwritten() {
   if (knows_key_in(seen_)) return overwritten_if_confirmed();
-  read_.start(new_round(cluster_.in_batch() ? Contention::kRide : Duration::zero()), *shard_, *route_,
+  read_.start_in_place(new_round(cluster().in_batch() ? Contention::kRide : Duration::zero()), shard(), route(),
               seen_.slot, kRecordHeaderBytes + key_.size());
   await_unfenced(State::kKeyOfOverwriter);
 }
 
 void Write::after_key_of_overwriter() {
-  const std::optional<Identity> identity = identify_from_read(false);
+  const std::optional<Identity> identity = identify_from_read(false, extras().current);
   identity ? after_overwriter(*identity) : await_record(State::kOverwriter, seen_);
 }
 
@@ -55,7 +55,7 @@ void Write::after_overwriter(Identity identity) {
 
 // An acknowledged write never rests on a clock, so the lease does not count here.
 void Write::overwritten_if_confirmed() {
-  if (!shard_->confirmed(*first_.route, job_.begin, Trust::kExact) &&
+  if (!shard().confirmed(*first_.route, begin(), Trust::kExact) &&
       awaits_standbys(State::kStandbysOfOverwritten, Trust::kExact))
     return;
   overwritten();
@@ -63,7 +63,7 @@ void Write::overwritten_if_confirmed() {
 
 void Write::overwritten() {
   TESSERA_PROBE("put overwritten");
-  const int64_t now_ms = cluster_.peers().sender().clock().latest_unix_ms(job_.begin.time);
+  const int64_t now_ms = cluster().peers().sender().clock().latest_unix_ms(begin().time);
   for (Submission& request : requests_) {
     // Readers may have seen the expiry in a logged record, and the estimate of the time has moved since.
     if (logged_ && request.result.status == TESSERA_OK && !TESSERA_MUTANT(ow_new_expiry)) continue;
@@ -71,7 +71,7 @@ void Write::overwritten() {
   }
   // Only a put that nobody can have seen answers with no version.
   if (!logged_ || !logged_->keeps_number.value_or(false) || TESSERA_MUTANT(ow_no_version)) return end({});
-  applied(version_of(shard_->geometry(), {logged_->index, Slot::unused(logged_->attempts.back().first)}));
+  applied(version_of(shard().geometry(), {logged_->index, Slot::unused(logged_->attempts.back().first)}));
 }
 
 // ---- A record that was logged, and whose publish was not seen to succeed ----
@@ -84,17 +84,18 @@ void Write::follow_rehash() {
     return resume();
   }
   TESSERA_PROBE("write in doubt across a rehash");
-  search().buckets.read(new_round(), home(), *route_, hash_);
-  await_home(State::kMovedSlot);
+  new_round();
+  read_buckets(State::kMovedSlot);
 }
 
 void Write::find_moved_slot() {
+  keep_buckets();
   for (size_t i = 0; i < search_->buckets.size(); ++i) {
     const SlotAt moved = search_->buckets[i];
     if (!moved.slot.intact() || !may_hold(moved.slot, hash_) ||
         !same_history(logged_->built_on, moved.slot.version()))
       continue;
-    logged_->index_epoch = route_->layout.index().part_of(moved.index).epoch;
+    logged_->index_epoch = route().layout.index().part_of(moved.index).epoch;
     logged_->index = moved.index;
     if (moved.slot.version() == logged_->built_on) logged_.reset();
     basis_ = Basis::kNone;
@@ -126,9 +127,9 @@ void Write::after_newest(Fetch fetch) {
 // Only a replay that does not find the record, or a rehash of its slot, frees a number.
 Task<std::optional<bool>> Write::keeps_number() {
   if (logged_->index_epoch > logged_->epoch) co_return false;
-  if (route_->replayed_epoch <= logged_->epoch) co_return true;
+  if (route().replayed_epoch <= logged_->epoch) co_return true;
   // The chunk was open on the heir at the fence, and nothing is folded between a fence and its replay.
-  const auto& endings = shard_->view().endings;
+  const auto& endings = shard().view().endings;
   if (logged_->met_fence && !endings.empty() && endings.back().epoch == logged_->epoch) {
     TESSERA_PROBE("record met the fence");
     co_return true;
@@ -136,15 +137,15 @@ Task<std::optional<bool>> Write::keeps_number() {
   // A frame that is still in the home's log was in that of every heir. The bytes alone may be left over from
   // a chunk that had been folded.
   const FrameEnd end = logged_->frame_end;
-  const RecordAddress after = RecordAddress{end.first_unit * shard_->geometry().log_unit_bytes} + end.offset;
+  const RecordAddress after = RecordAddress{end.first_unit * shard().geometry().log_unit_bytes} + end.offset;
   FrameTrailer trailer{};
   Word word;
-  const std::shared_ptr<Route> route = route_;
-  HomeRound round(*shard_, *route);
-  round.read_range(route->layout.log(RecordAddress{after - sizeof trailer}), mutable_bytes_of(trailer));
+  const std::shared_ptr<Route> kept = shared_route();
+  HomeRound round(shard(), *kept);
+  round.read_range(kept->layout.log(RecordAddress{after - sizeof trailer}), mutable_bytes_of(trailer));
   round.read_range(CopyLayout::chunk_entry(end.first_unit), mutable_bytes_of(word));
   if (!co_await round) co_return std::nullopt;
-  const ChunkEntry entry(word ^ route->home().mask);
+  const ChunkEntry entry(word ^ kept->home().mask);
   const bool listed = entry.intact() && !entry.free() && entry.nonce() == end.nonce;
   const bool whole = trailer.seal == FrameTrailer::seal_of(end.nonce, end.offset) &&
                      trailer.tag == FrameTrailer::tag_of(end.nonce);
@@ -158,22 +159,22 @@ Task<bool> Write::learn_if_number_is_kept() {
 
 void Write::compare_with_newest() {
   const Slot slot = seen_.slot;
-  const Record newest = slot.full() ? current_.record
+  const Record newest = slot.full() ? extras().current.record
                                     : Record{.version = slot.version(),
                                              .replaced = slot.deleted_version(),
                                              .epoch = slot.deleted_in_epoch()};
   if (std::ranges::count(logged_->attempts, std::pair(newest.version, newest.epoch)) != 0) {
     TESSERA_PROBE("doubt ended: applied");
-    return applied(version_of(shard_->geometry(), seen_));
+    return applied(version_of(shard().geometry(), seen_));
   }
   // Only the writer of a version holds the number after it, so that record was this write's.
   if (newest.replaced == logged_->number && logged_->number == logged_->built_on + 1) {
     TESSERA_PROBE("doubt ended: applied and replaced");
-    return applied(version_of(shard_->geometry(), {seen_.index, Slot::unused(logged_->number)}));
+    return applied(version_of(shard().geometry(), {seen_.index, Slot::unused(logged_->number)}));
   }
   // Had the record won the replay, all that followed it would be of later epochs.
   const bool predates_replay = slot.full() && !logged_->unanswered &&
-                               route_->epoch - logged_->epoch < kRecordEpochs &&
+                               route().epoch - logged_->epoch < kRecordEpochs &&
                                newest.epoch == in_record(logged_->epoch);
   if (newest.replaced < logged_->number || predates_replay) return start_over();
 
@@ -182,21 +183,21 @@ void Write::compare_with_newest() {
   if (all_blind(requests_) && !logged_->keeps_number)
     return await(State::kOwnFrame, learn_if_number_is_kept());
   const bool may_be_overwritten = all_blind(requests_) && *logged_->keeps_number;
-  if (may_be_overwritten && slot.full() && slot.blind() && newest.key == key_ && !shard_->full()) {
-    if (logged_->began_before(newest, shard_->view())) return overwritten();
+  if (may_be_overwritten && slot.full() && slot.blind() && newest.key == key_ && !shard().full()) {
+    if (logged_->began_before(newest, shard().view())) return overwritten();
     if (saw_newer_put()) return overwritten_if_confirmed();
   }
   TESSERA_PROBE("doubt hidden by later writes");
-  const Time now = cluster_.env().now();
-  hidden_since_ = std::min(hidden_since_, now);
-  const bool hopes = may_be_overwritten && now - hidden_since_ <= kHopeForOverwrite;
+  const Time now = cluster().env().now();
+  extras().hidden_since = std::min(extras().hidden_since, now);
+  const bool hopes = may_be_overwritten && now - extras().hidden_since <= kHopeForOverwrite;
   hopes ? back_off() : give_up_on_fate();
 }
 
 // The record can no longer be applied, and may have been. Only the requests that are safe to run twice go on.
 void Write::give_up_on_fate() {
   for (auto next = requests_.begin(); next != requests_.end();) {
-    if (Submission& request = *next++; !request.repeatable) engine_.finish(request, kFateHidden, true);
+    if (Submission& request = *next++; !request.repeatable) engine().finish(request, kFateHidden, true);
   }
   fate_was_hidden_ = true;
   logged_.reset();

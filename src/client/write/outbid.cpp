@@ -7,13 +7,13 @@ namespace tessera {
 
 // Returns false if this client has no abandoned record of the key that could still be applied.
 bool Write::awaits_abandoned_record() {
-  const LoggedAt* abandoned = engine_.abandoned().find(key_);
+  const LoggedAt* abandoned = engine().abandoned().find(key_);
   if (abandoned == nullptr) return false;
   // An earlier store's record may even be of a cluster that has been created anew since.
-  if (abandoned->index_epoch != route_->epoch_of(abandoned->index) ||
-      route_->replayed_epoch > abandoned->epoch ||
-      (TESSERA_MUTANT(any_move_ends_doubt) && shard_->view().index_epoch > abandoned->epoch)) {
-    engine_.abandoned().remove(key_);
+  if (abandoned->index_epoch != route().epoch_of(abandoned->index) ||
+      route().replayed_epoch > abandoned->epoch ||
+      (TESSERA_MUTANT(any_move_ends_doubt) && shard().view().index_epoch > abandoned->epoch)) {
+    engine().abandoned().remove(key_);
     return false;
   }
   read_slot(State::kAbandonedSlot, abandoned->index);
@@ -23,8 +23,8 @@ bool Write::awaits_abandoned_record() {
 void Write::after_abandoned_slot() {
   seen_ = shown();
   if (!seen_.slot.intact()) return damaged(seen_.index);
-  if (seen_.slot.version() != engine_.abandoned().find(key_)->built_on) {
-    engine_.abandoned().remove(key_);
+  if (seen_.slot.version() != engine().abandoned().find(key_)->built_on) {
+    engine().abandoned().remove(key_);
     return resume();
   }
   TESSERA_PROBE("abandoned record outbid");
@@ -41,17 +41,17 @@ void Write::after_record_to_outbid(Fetch fetch) {
 Record Write::unchanged_record(SlotAt base) const {
   Record record{.tombstone = true};
   if (base.slot.full()) {
-    record = current_.record;
-    const tessera_version version = version_of(shard_->geometry(), base, record);
+    record = extras_->current.record;
+    const tessera_version version = version_of(shard().geometry(), base, record);
     record.kept_version = {version.slot, version.number};
     record.blind = false;
     record.key_tag = hash_.tag();
-    record.place = route_->layout.place_of(hash_, base.index);
+    record.place = route().layout.place_of(hash_, base.index);
   }
   record.slot = base.index;
   record.version = base.slot.granted_number();
   record.replaced = base.slot.version();
-  record.epoch = in_record(route_->epoch);
+  record.epoch = in_record(route().epoch);
   return record;
 }
 
@@ -59,11 +59,11 @@ Record Write::unchanged_record(SlotAt base) const {
 // higher number overtakes it.
 void Write::outbid() {
   if (seen_.slot.claims() == kMaxClaims) {
-    shard_->call_keeper(*route_, Call::kClearClaims);
+    shard().call_keeper(route(), Call::kClearClaims);
     return retry();
   }
   if (awaits_room(State::kRoomToOutbid, frame_bytes(unchanged_record(seen_).size()))) return;
-  number_.claim(new_round(), *route_, seen_, seen_.slot.fingerprint());
+  number_.claim(new_round(), route(), seen_, seen_.slot.fingerprint());
   await_home(State::kOutbidClaim);
 }
 
@@ -72,9 +72,9 @@ void Write::after_outbid_claim() {
   if (!number_ || number_.lapsed()) return retry();
   const SlotAt base = number_.base();
   const Record record = unchanged_record(base);
-  if (!shard_->log().has_room(route_, frame_bytes(record.size()), *ticket_)) return retry();
-  ticket_->give_back();
-  commit_.log({*shard_, *route_, new_round()}, base, record, base.slot.fingerprint(), false);
+  if (!shard().log().has_room(shared_route(), frame_bytes(record.size()), ticket_)) return retry();
+  ticket_.give_back();
+  commit_.log({shard(), route(), new_round()}, base, record, base.slot.fingerprint(), false);
   await_unfenced(State::kOutbidCommit);
 }
 

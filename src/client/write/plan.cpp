@@ -21,15 +21,6 @@ RequestId declined(RequestId id) {
   return id;
 }
 
-bool same(tessera_version a, tessera_version b) {
-  return a.slot != 0 && a.slot == b.slot && a.number == b.number;
-}
-
-bool is_blind(const Submission& request) {
-  return request.op == TESSERA_PUT && request.condition == TESSERA_ALWAYS && !request.keeps_expiry &&
-         !request.has_id && !request.forgets_ids;
-}
-
 Buffer copy_of(Bytes bytes) {
   Buffer buffer(bytes.size());
   append(buffer.data(), bytes);
@@ -240,7 +231,7 @@ Cause Planner::check_condition(const Submission& request) const {
     return {TESSERA_CONFLICT, "the key has a value"};
   if (request.condition == TESSERA_IF_PRESENT && !state_.present)
     return {TESSERA_CONFLICT, "the key has no value"};
-  if (request.condition == TESSERA_IF_VERSION && !same(request.version, version_))
+  if (request.condition == TESSERA_IF_VERSION && !same_version(request.version, version_))
     return {TESSERA_CONFLICT, "the key is not at that version"};
   return {};
 }
@@ -350,35 +341,6 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
   planned.plan.memory_full = input.memory_full;
   planned.plan.requests = static_cast<uint32_t>(planned.outcomes.size());
   return planned;
-}
-
-bool needs_time(const Submission& request) {
-  return request.has_id || request.expiry_is_relative || request.expires_at_ms != 0;
-}
-
-bool all_blind(const List<Submission>& requests) {
-  return !requests.empty() && std::ranges::all_of(requests, is_blind);
-}
-
-bool need_record(const List<Submission>& requests, Slot slot) {
-  if (requests.empty() || (slot.expires() && !all_blind(requests))) return true;
-  return std::ranges::any_of(requests, [](const Submission& request) {
-    return request.op != TESSERA_PUT && request.op != TESSERA_DELETE;
-  });
-}
-
-bool likely_to_write(const Geometry& geometry, const List<Submission>& requests, SlotAt seen) {
-  return std::ranges::any_of(requests, [&](const Submission& request) {
-    if (request.condition == TESSERA_IF_VERSION) return same(request.version, version_of(geometry, seen));
-    return request.condition != TESSERA_IF_ABSENT && request.op != TESSERA_MARK;
-  });
-}
-
-uint64_t likely_frame_bytes(const List<Submission>& requests, Slot slot) {
-  constexpr uint64_t kOverhead = frame_bytes(kRecordHeaderBytes) + 16;
-  if (requests.empty() || requests.back().op == TESSERA_DELETE) return kOverhead;
-  const Submission& last = requests.back();
-  return kOverhead + (last.op == TESSERA_PUT || !slot.full() ? last.key_and_value_size() : slot.length());
 }
 
 }  // namespace tessera

@@ -6,49 +6,49 @@
 
 namespace tessera {
 
-Write::Write(Engine& engine, Cluster& cluster, const Submission& first)
-    : Operation(engine, cluster, first.hash.shard(cluster.geometry().shards), Use::kWrite),
-      data_(first.data),
-      key_(first.key()),
-      hash_(first.hash) {}
+const Fetched Write::kUnread;
+
+Write::Write(Party& party, const Submission& first) : Row(party), hash_(first.hash), key_(first.key()), data_(first.data) {}
 
 Write::~Write() {
-  if (note_ && logged_) {
-    note_->data = data_;
-    note_->key = key_;
-    note_->at = static_cast<const LoggedAt&>(*logged_);
-    engine_.abandoned().leave(std::move(note_));
-  }
+  if (note_ && logged_) note_.leave(data_, key_, *logged_);
   for (List<Submission>* requests : {&requests_, &queued_})
     requests->clear_and_dispose(std::default_delete<Submission>());
 }
 
-void Write::set_begin(Moment begin) {
+void Write::start() {
   requests_.splice(requests_.end(), queued_);
-  job_.begin = begin;
-  job_.abandoned = false;
-  job_.needs_time = std::ranges::any_of(requests_, needs_time);
+  if (!std::ranges::any_of(requests_, needs_time) || cluster().time().is_known(begin().time)) return Row::start();
+  job().needs_time = true;
+  resume();
 }
 
-void Write::prefetch_more() const {
-  cluster_.hints().prefetch(hash_);
-  if (!requests_.empty()) pool::prefetch(&requests_.front(), sizeof(Submission));
-  // The key follows the headers of its buffer and its frame. The value is summed once the claim has been
-  // granted.
-  constexpr size_t kHeader = 16 + kFrameKeyAt;
-  pool::prefetch(key_.data() - kHeader, kHeader + (number_ && !logged_ ? 1536 : key_.size()));
+Write::Extras& Write::extras() {
+  if (!extras_) extras_ = std::make_unique<Extras>(shard(), hash_, begin().time);
+  return *extras_;
+}
+
+// A thread that has slept often wakes with cold caches. The value is summed once the claim has been granted.
+inline void Write::prefetch_next() const {
+  constexpr size_t kStartOfFrame = 1344;
+  if (ahead_.row == nullptr) return;
+  pool::prefetch(ahead_.row, sizeof(Write));
+  pool::prefetch(ahead_.request, sizeof(Submission));
+  cluster().hints().prefetch(ahead_.hash);
+  pool::prefetch(ahead_.frame, number_ && !logged_ ? kStartOfFrame : 1);
 }
 
 // ---- States ----
 
 void Write::step(Fetch fetch) {
+  prefetch_next();
   switch (state_) {
     case State::kFreshStart:
       return resume();
     case State::kSlot:
       return see(shown());
     case State::kBuckets:
-      return search_buckets();
+      return after_buckets();
     case State::kCandidate:
       return after_candidate(identify(seen_, fetch));
     case State::kAnchors:
@@ -66,7 +66,7 @@ void Write::step(Fetch fetch) {
     case State::kRecord:
       return after_update_claim();
     case State::kCurrent:
-      return after_current(identify(seen_, fetch));
+      return after_current(identify(seen_, fetch), extras().current);
     case State::kWinner:
       identify(seen_, fetch);
       return lose_claim();
@@ -110,45 +110,45 @@ void Write::step(Fetch fetch) {
 
 void Write::await_home(State state) {
   state_ = state;
-  Operation::await_home(&Write::go_on);
+  Row::await_home<&Write::go_on>();
 }
 
 void Write::await_unfenced(State state) {
   state_ = state;
-  Operation::await_unfenced(&Write::go_on);
+  Row::await_unfenced<&Write::go_on>();
 }
 
-void Write::await(State state, Task<Fetch> detour) {
+void Write::await(State state, Task<Fetch> task) {
   state_ = state;
-  Operation::detour(std::move(detour), &Write::step);
+  detour<&Write::step>(std::move(task));
 }
 
-void Write::await(State state, Task<bool> detour) {
+void Write::await(State state, Task<bool> task) {
   state_ = state;
-  detour_then(std::move(detour), &Write::go_on);
+  detour_then<&Write::go_on>(std::move(task));
 }
 
-// The record lands in `current_`.
+// The record lands in Extras::current.
 void Write::await_record(State state, SlotAt seen) {
-  await(state, fetch(*shard_, route_, job_, seen, current_));
+  await(state, fetch(shard(), shared_route(), job(), seen, extras().current));
 }
 
 void Write::sleep(State state, Duration pause) {
   state_ = state;
-  sleep_then(pause, &Write::go_on);
+  sleep_then<&Write::go_on>(pause);
 }
 
 bool Write::awaits_standbys(State state, Trust trust) {
   state_ = state;
-  return Operation::awaits_standbys(trust, &Write::go_on);
+  return Row::awaits_standbys<&Write::go_on>(trust);
 }
 
 bool Write::awaits_room(State state, uint64_t bytes) {
-  if (shard_->log().has_room(route_, bytes, *ticket_)) {
+  if (shard().log().has_room(shared_route(), bytes, ticket_)) {
     race_if_late();
     return false;
   }
-  await(state, shard_->log().make_room(route_, bytes, *ticket_));
+  await(state, shard().log().make_room(shared_route(), bytes, ticket_, job()));
   return true;
 }
 
@@ -157,15 +157,15 @@ bool Write::awaits_room(State state, uint64_t bytes) {
 void Write::retry() {
   set_racing(false);
   release_number();
-  if (contention_) {
-    ticket_->give_back();
-    contention_->note_fault(route_.get());
-  }
-  Operation::retry();
+  ticket_.give_back();
+  buckets_ = {};
+  read_ = {};
+  if (shared_route()) contention().note_fault(&route());
+  Row::retry();
 }
 
 void Write::damaged(std::optional<SlotIndex> slot) {
-  job_.delay = report_slot(*shard_, *route_, slot);
+  job().delay = report_slot(shard(), route(), slot);
   retry();
 }
 
@@ -178,13 +178,13 @@ void Write::applied(tessera_version version) {
 
 void Write::end(Cause cause) {
   set_racing(false);
-  if (contention_ && route_) contention_->withdraw(*route_);
+  if (extras_) contention().withdraw(route());
   if (logged_ && cause.status != TESSERA_OK && !TESSERA_MUTANT(forget_abandoned))
-    engine_.abandoned().add(key_, *logged_);
-  note_.reset();
-  while (!requests_.empty()) engine_.finish(requests_.front(), cause, may_be_applied());
-  if (cause.status == TESSERA_OK) engine_.settle_surplus();
-  engine_.retire(*this, queued_);
+    engine().abandoned().add(key_, *logged_);
+  note_.cancel();
+  while (!requests_.empty()) engine().finish(requests_.front(), cause, may_be_applied());
+  if (cause.status == TESSERA_OK) engine().settle_surplus();
+  engine().retire(*this, queued_);
 }
 
 Time Write::expire(Time now) {
@@ -197,12 +197,12 @@ Time Write::expire(Time now) {
         next = std::min(next, request.deadline);
         continue;
       }
-      engine_.finish(request, job_.delay, under_way && may_be_applied());
+      engine().finish(request, job().delay, under_way && may_be_applied());
       // Those that are left may need none.
-      if (under_way) job_.needs_time = false;
+      if (under_way) job().needs_time = false;
     }
   }
-  job_.abandoned = requests_.empty();
+  if (requests_.empty()) job().abandoned = true;
   return next;
 }
 

@@ -11,29 +11,31 @@
 //   outbid.cpp     how to keep an earlier record from ever being applied
 #pragma once
 
-#include "client/engine/operation.h"
+#include "client/engine/row.h"
 #include "client/policy/contention.h"
 #include "client/read/expiry.h"
+#include "client/write/buckets.h"
 #include "client/write/logged.h"
 #include "client/write/number.h"
 #include "client/write/plan.h"
 
 namespace tessera {
 
-class Write final : public Operation {
+class Write final : public Row {
  public:
   // `first` only names the key. Requests are added to queued().
-  Write(Engine& engine, Cluster& cluster, const Submission& first);
+  Write(Party& party, const Submission& first);
   ~Write() override;
 
   // The requests that wait for those under way.
   List<Submission>& queued() { return queued_; }
-  void set_begin(Moment begin) override;
   Time expire(Time now) override;
   void end(Cause cause) override;
 
   KeyHash hash() const { return hash_; }
   Bytes key() const { return key_; }
+  // Names the write that will usually step after this one, and its first request.
+  void precede(const Write& next, const Submission& request) { ahead_ = {&next, &request, request.data.data(), next.hash_}; }
   Write* next_in_table = nullptr;
 
  private:
@@ -95,7 +97,6 @@ class Write final : public Operation {
     Search() {}  // NOLINT(modernize-use-equals-default): that would clear the room for the slots.
 
     uint32_t next = 0;             // In `buckets`.
-    bool doubts_absence = false;   // The shard did, when they were read.
     bool met_lost_record = false;  // In a slot with the key's fingerprint.
     std::optional<Cause> lost_candidate;
     std::vector<SlotAt> other_keys;
@@ -103,39 +104,63 @@ class Write final : public Operation {
     Buckets buckets;
   };
 
+  // What only a write that meets other writers, or trouble, needs.
+  struct Extras : Pooled {
+    Extras(Shard& shard, KeyHash hash, Time begin) : contention(shard, hash, begin) {}
+
+    Contention contention;
+    Fetched current;  // What a detour has fetched.
+    Time hidden_since = Time::max();
+  };
+
+  // The memory of the next write, which may have ended. It is only prefetched.
+  struct Ahead {
+    const void* row = nullptr;
+    const void* request = nullptr;
+    const char* frame = nullptr;
+    KeyHash hash;
+  };
+
   // write.cpp
+  void start() override;
   // `fetch` is what a detour has yielded.
   void step(Fetch fetch);
   void go_on() { step(Fetch::kFound); }
   void await_home(State state);
   void await_unfenced(State state);
-  void await(State state, Task<Fetch> detour);
+  [[gnu::cold]] void await(State state, Task<Fetch> task);
   // It retries if the detour yields false.
-  void await(State state, Task<bool> detour);
-  void await_record(State state, SlotAt seen);
-  void sleep(State state, Duration pause);
+  [[gnu::cold]] void await(State state, Task<bool> task);
+  [[gnu::cold]] void await_record(State state, SlotAt seen);
+  [[gnu::cold]] void sleep(State state, Duration pause);
   // These two return false if there is no need to wait.
   bool awaits_standbys(State state, Trust trust);
   bool awaits_room(State state, uint64_t bytes);
-  void prefetch_self() const override { pool::prefetch(this, sizeof *this); }
-  void prefetch_more() const override;
-  void retry() override;
+  void prefetch_next() const;
+  Extras& extras();
+  Contention& contention() { return extras().contention; }
+  [[gnu::cold]] void retry() override;
   void applied(tessera_version version);
-  void damaged(std::optional<SlotIndex> slot);
+  [[gnu::cold]] void damaged(std::optional<SlotIndex> slot);
 
   // find_slot.cpp
   void look_up() override;
   void use_hint(Hint& hint);
   void read_slot(State state, SlotIndex index);
-  SlotAt shown() const { return {seen_.index, route_->loaded(shown_)}; }
+  SlotAt shown() const { return {seen_.index, route().loaded(shown_)}; }
   Search& search();
+  void read_buckets(State state);
+  void after_buckets();
+  Search& keep_buckets();
   void search_buckets();
-  void after_candidate(Identity identity);
+  [[gnu::cold]] void after_candidate(Identity identity);
   void place_absent_key();
   void check_neighbours();
   void after_strays(Fetch fetch);
-  std::optional<Identity> identify_from_read(bool needs_whole_record);
+  std::optional<Identity> identify_from_read(bool needs_whole_record, Fetched& current);
+  bool note_key_if_read();
   Identity identify(SlotAt seen, Fetch fetch);
+  Identity identify(SlotAt seen, const Record& record);
   bool knows_key_in(SlotAt seen);
   // The same, and its record has nothing that a write would have to carry along.
   bool knows_plain(SlotAt seen) { return !seen.slot.annotated() && knows_key_in(seen); }
@@ -146,6 +171,8 @@ class Write final : public Operation {
   void see(SlotAt seen);
   void decide();
   void take_turn();
+  bool waits_for_its_turn();
+  bool must_stand_back() { return shard().priorities().any_is_taken() && contention().must_stand_back(route()); }
   void set_racing(bool racing);
   void race_if_late();
   // Whether this is a plain put, and so was the slot's last write.
@@ -154,24 +181,25 @@ class Write final : public Operation {
   void look_again(Duration patience = {});
   void after_look();
   void admit_queued();
-  void back_off();
+  [[gnu::cold]] void back_off();
 
   // claims.cpp
   void update();
   void read_current(bool claims);
   void after_update_claim();
-  void after_current(Identity identity);
+  void after_current(Identity identity, const Fetched& current);
   void finish_unchanged();
   void insert();
   void after_insert_claim();
   void check_rivals();
-  void after_rival(Identity identity);
-  void bury_stale_claim();
+  [[gnu::cold]] void after_rival(Identity identity);
+  [[gnu::cold]] void bury_stale_claim();
   void lose_claim();
   void release_number();
 
   // record.cpp
   bool mark_old_attempts();
+  void tell_the_time(PlanInput& input, Slot slot);
   void plan(const Fetched* current, SlotAt seen);
   // Whether a request has reached its deadline since `plan_` was made.
   bool lost_a_request() const { return plan_.requests != requests_.size(); }
@@ -188,55 +216,55 @@ class Write final : public Operation {
   void after_overwriter(Identity identity);
   void overwritten_if_confirmed();
   void overwritten();
-  void follow_rehash();
-  void find_moved_slot();
+  [[gnu::cold]] void follow_rehash();
+  [[gnu::cold]] void find_moved_slot();
   void settle_doubt();
-  void after_newest(Fetch fetch);
-  void compare_with_newest();
+  [[gnu::cold]] void after_newest(Fetch fetch);
+  [[gnu::cold]] void compare_with_newest();
   Task<std::optional<bool>> keeps_number();
   Task<bool> learn_if_number_is_kept();
-  void give_up_on_fate();
+  [[gnu::cold]] void give_up_on_fate();
   void start_over();
   bool has_first_sight(SlotIndex index) const;
-  bool is_in_doubt() const { return logged_ && logged_->is_in_doubt(*route_, shard_->view()); }
+  bool is_in_doubt() const { return logged_ && logged_->is_in_doubt(route(), shard().view()); }
   bool may_be_applied() const { return logged_ || fate_was_hidden_; }
 
   // outbid.cpp
-  bool awaits_abandoned_record();
-  void after_abandoned_slot();
-  void after_record_to_outbid(Fetch fetch);
+  [[gnu::cold]] bool awaits_abandoned_record();
+  [[gnu::cold]] void after_abandoned_slot();
+  [[gnu::cold]] void after_record_to_outbid(Fetch fetch);
   Record unchanged_record(SlotAt base) const;
-  void outbid();
-  void after_outbid_claim();
-  void step_outbid_commit();
+  [[gnu::cold]] void outbid();
+  [[gnu::cold]] void after_outbid_claim();
+  [[gnu::cold]] void step_outbid_commit();
+
+  // Stands for a record of which a plan needs nothing.
+  static const Fetched kUnread;
 
   State state_ = State::kFreshStart;
   Basis basis_ = Basis::kNone;
   bool racing_ = false;           // See Store::is_racing().
   bool fate_was_hidden_ = false;  // That of an earlier record, after which planning afresh was safe.
-  Buffer data_;                   // It holds the key.
-  Bytes key_;
+  Ahead ahead_;
   KeyHash hash_;
+  Bytes key_;
   List<Submission> requests_;  // Each leaves at its deadline, whatever the write is doing.
-  List<Submission> queued_;
-
+  std::unique_ptr<Extras> extras_;
+  std::unique_ptr<Search> search_;
   SlotAt seen_;  // The slot that the write is working on, as the home last showed it.
   Word shown_;   // Where a READ of that slot lands.
+  std::array<Slice, kKeyBuckets> buckets_;
   FirstSight first_;
-  HorizonRead horizon_;
   RecordRead read_;
-  Fetched current_;
-  Plan plan_;
+  HorizonRead horizon_;
+  LogWriter::Ticket ticket_;
   Number number_;  // Set from when a claim is sent until it is released or its commit has ended.
+  Plan plan_;
   Commit commit_;
   std::optional<Logged> logged_;
-  std::unique_ptr<AbandonedRecords::Note> note_;  // Set from before the first record until the write ends.
-  Time hidden_since_ = Time::max();
-
-  // These two exist once the shard is known.
-  std::optional<Contention> contention_;
-  std::optional<LogWriter::Ticket> ticket_;
-  std::unique_ptr<Search> search_;
+  AbandonedRecords::Reservation note_;  // Made before the first record, and kept until the write ends.
+  Buffer data_;                         // It holds the key.
+  List<Submission> queued_;
 };
 
 }  // namespace tessera

@@ -1,0 +1,53 @@
+#include "client/write/buckets.h"
+
+namespace tessera {
+
+void Buckets::assign(const Route& route, KeyHash hash, const std::array<Slice, kKeyBuckets>& read) {
+  mask_ = route.home().mask;
+  fingerprint_ = hash.fingerprint();
+  starts_ = route.layout.buckets(hash);
+  for (size_t i = 0; i < size(); ++i) words_[i] = load<Word>(read[i / kBucketSlots].data + (i % kBucketSlots * kWordBytes));
+}
+
+bool Buckets::intact(bool restores) const {
+  return std::ranges::all_of(words_, [&](Word word) {
+    const Slot slot(word ^ mask_);
+    return !casts_doubt(slot, fingerprint_) || (restores && slot.intact() && slot.given_up());
+  });
+}
+
+std::optional<SlotIndex> Buckets::damaged_slot() const {
+  for (size_t i = 0; i < size(); ++i) {
+    if (!(*this)[i].slot.intact()) return (*this)[i].index;
+  }
+  return std::nullopt;
+}
+
+std::vector<SlotAt> Buckets::strays(const BucketAnchors& anchors) const {
+  std::vector<SlotAt> strays;
+  for (size_t i = 0; i < size(); ++i) {
+    if (!anchors.vouch_for((*this)[i])) strays.push_back((*this)[i]);
+  }
+  return strays;
+}
+
+std::optional<SlotAt> Buckets::free_slot(KeyHash hash) const {
+  std::optional<SlotAt> best;
+  uint32_t most_free = 0;
+  for (size_t bucket = 0; bucket < starts_.size() && (bucket < kUsualBuckets || !best); ++bucket) {
+    SlotAt candidate;
+    uint32_t free = 0;
+    for (uint32_t step = 0; step < kBucketSlots; ++step) {
+      // Keys start at different places, so that concurrent inserts seldom meet.
+      const SlotAt seen = (*this)[(bucket * kBucketSlots) + ((hash.tag() + step) % kBucketSlots)];
+      if (seen.slot.full() || seen.slot.claims() > 0 || seen.slot.version() > kLastInsertVersion) continue;
+      candidate = seen;
+      ++free;
+    }
+    if (free > most_free) best = candidate;
+    most_free = std::max(most_free, free);
+  }
+  return best;
+}
+
+}  // namespace tessera
