@@ -5,22 +5,23 @@
 
 namespace tessera {
 
-Chunk::Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
+Chunk::Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links, uint32_t first_unit,
              uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow)
-    : route_(std::move(route)),
-      links_(std::move(links)),
+    : sender_(sender), route_(std::move(route)),
       first_unit_(first_unit),
       units_(units),
       unit_bytes_(unit_bytes),
       nonce_(nonce),
-      slow_(slow) {}
+      slow_(slow) {
+  for (const std::shared_ptr<Link>& each : links) copies_.push_back({each});
+}
 
 void Chunk::for_each_entry(auto visit) const {
-  for (size_t i = 0; i < links_.size(); ++i) {
+  for (size_t i = 0; i < copies_.size(); ++i) {
     const Replica& replica = route_->replicas[i];
     for (uint32_t unit = 0; unit < units_; ++unit) {
-      const auto open = ChunkEntry::opened(nonce_, unit == 0 ? units_ : 0, links_[i]->welcome().connection);
-      visit(*links_[i], route_->layout.locate(replica.copy, CopyLayout::chunk_entry(first_unit_ + unit)),
+      const auto open = ChunkEntry::opened(nonce_, unit == 0 ? units_ : 0, link(i).welcome().connection);
+      visit(link(i), route_->layout.locate(replica.copy, CopyLayout::chunk_entry(first_unit_ + unit)),
             replica.mask, slow_ ? open.as_slow() : open);
     }
   }
@@ -28,6 +29,7 @@ void Chunk::for_each_entry(auto visit) const {
 
 void Chunk::close() {
   if (std::exchange(closed_, true)) return;
+  queue_fill();  // Nothing may be written behind the close.
   for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
     if (!link.failed()) return link.cas(address, open.word() ^ mask, open.closed(used_).word() ^ mask);
     // The last frames may be torn or missing there, so the entry cannot say how many bytes are used.
@@ -36,7 +38,7 @@ void Chunk::close() {
   });
   // Others may be waiting for as much room as this.
   const bool large = units_ > 32;
-  for (const auto& link : links_) large ? link->flush() : link->flush_within(kRideAlong);
+  for (const OnCopy& copy : copies_) large ? copy.link->flush() : copy.link->flush_within(kRideAlong);
 }
 
 void Chunk::give_back() {
@@ -44,11 +46,11 @@ void Chunk::give_back() {
   for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
     link.cas(address, open.word() ^ mask, mask);
   });
-  for (const auto& link : links_) link->flush();
+  for (const OnCopy& copy : copies_) copy.link->flush();
 }
 
 void Chunk::take(Round& round, PooledVector<Word>& before) const {
-  before.resize(links_.size() * units_);
+  before.resize(copies_.size() * units_);
   size_t next = 0;
   for_each_entry([&](Link& link, RegionOffset address, Word mask, ChunkEntry open) {
     round.cas(link, address, mask, open.word() ^ mask, before[next++]);
@@ -67,23 +69,26 @@ RecordAddress Chunk::append(Round& round, const Buffer& frame) {
   RecordCodec::mark_frame(frame.writable(), nonce_, used_);
   const RecordAddress address = RecordAddress{first_unit_ * unit_bytes_} + used_;
   used_ += frame.size();
-  // A long frame goes to the home at once too, so that the two transfers overlap.
-  const bool waits = frame.size() < 32 * kKiB;
-  for (size_t i = 0; i < links_.size(); ++i) {
+  for (size_t i = 0; i < copies_.size(); ++i) {
+    OnCopy& copy = copies_[i];
     route_->layout.for_each_part(route_->replicas[i].copy, route_->layout.log(address), frame.size(),
                                  [&](RegionOffset at, uint64_t offset, uint64_t length) {
-                                   const Bytes part(frame.data() + offset, length);
-                                   i == 0 && waits ? links_[i]->write(at, part, frame)
-                                                   : round.write(*links_[i], at, part);
+      const uint64_t verb = copy.link->write_on(at, {frame.data() + offset, length}, frame);
+      if (offset == 0) copy.verb_of_last_frame = verb;
                                  });
-    links_[i]->write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)),
-                     bytes_of(ChunkFill(nonce_, used_)));
   }
+  sender_.before_next_step(*this);
+  // A long frame goes to the home at once too, so that the two transfers overlap.
+  if (frame.size() >= 32 * kKiB) round.ping(link(0));
   return address + kFrameHeadBytes;
 }
 
-bool Chunk::broken() const {
-  return closed_ || std::ranges::any_of(links_, [](const auto& link) { return link->failed(); });
+void Chunk::queue_fill() {
+  if (filled_ == used_) return;
+  for (size_t i = 0; i < copies_.size(); ++i) {
+    link(i).write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)), bytes_of(ChunkFill(nonce_, used_)));
+  }
+  filled_ = used_;
 }
 
 }  // namespace tessera

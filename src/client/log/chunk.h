@@ -2,6 +2,8 @@
 // write in it lets go, behind that write's verbs.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "client/routing/route.h"
 #include "format/chunk.h"
 
@@ -17,9 +19,9 @@ struct FrameEnd {
   uint64_t offset = 0;  // In the chunk.
 };
 
-class Chunk {
+class Chunk final : StepHook {
  public:
-  Chunk(std::shared_ptr<Route> route, PooledVector<std::shared_ptr<Link>> links, uint32_t first_unit,
+  Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links, uint32_t first_unit,
         uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow);
   Chunk(const Chunk&) = delete;
   ~Chunk() {
@@ -37,28 +39,39 @@ class Chunk {
   void take(Round& round, PooledVector<Word>& before) const;
   bool was_free(const PooledVector<Word>& before) const;
 
-  // Marks the frame and sends it to the standbys, with the chunk's fill behind it. The home's copy leaves
-  // with the publish. Appending at once to every copy keeps frames in offset order, with no holes. Returns
-  // the record's address.
+  // Marks the frame and queues it for every copy, which keeps frames in offset order, with no holes. The frames
+  // of one step become one WRITE, with the chunk's fill behind it. The caller's READs of the epoch follow that,
+  // and make it leave for the standbys. The home's copy leaves with the publish. Returns the record's address.
   RecordAddress append(Round& round, const Buffer& frame);
   FrameEnd end_of_last_frame() const { return {first_unit_, nonce_, used_}; }
 
   // In the order of the route's replicas.
-  Link& link(size_t replica) const { return *links_[replica]; }
-  bool broken() const;
+  Link& link(size_t replica) const { return *copies_[replica].link; }
+  // The place on that link of the verb in which the last frame begins.
+  uint64_t verb_of_last_frame(size_t replica) const { return copies_[replica].verb_of_last_frame; }
+  bool broken() const { return closed_ || std::ranges::any_of(copies_, [](const OnCopy& copy) { return copy.link->failed(); }); }
   uint64_t size() const { return units_ * unit_bytes_; }
   uint64_t room() const { return size() - used_; }
 
  private:
-  void for_each_entry(auto visit) const;
+  struct OnCopy {
+    std::shared_ptr<Link> link;
+    uint64_t verb_of_last_frame = 0;
+  };
 
+  void for_each_entry(auto visit) const;
+  void before_step() override { queue_fill(); }
+  void queue_fill();
+
+  SendScheduler& sender_;
   std::shared_ptr<Route> route_;
-  PooledVector<std::shared_ptr<Link>> links_;
+  boost::container::small_vector<OnCopy, 2> copies_;
   uint32_t first_unit_;
   uint32_t units_;
   uint64_t unit_bytes_;
   uint64_t nonce_;
   uint64_t used_ = 0;
+  uint64_t filled_ = 0;  // What the last fill that was queued says.
   bool slow_;
   bool closed_ = false;
 };
