@@ -182,17 +182,6 @@ TEST(Plan, APlainPutDropsTheExpiryAndCarriesTheIdsAlong) {
   EXPECT_FALSE(plan.ids[0].wrote_value);
 }
 
-TEST(Plan, ABarePutGetsWhatItWouldWithAConditionThatHolds) {
-  const auto plan_with = [](tessera_condition condition) {
-    Writes writes;
-    writes.add(TESSERA_PUT, "new").condition = condition;
-    const auto [plan, outcomes] = writes.plan(Record{.value = "old"});
-    const Outcome told = outcomes.at(0);
-    return std::tuple(plan.kind, plan.ghost, plan.requests, plan.expires_at_ms, std::string(plan.value), plan.kept_version.slot, told.cause.status, told.version.slot, told.expires_at_ms, told.wrote_last, told.repeatable);
-  };
-  EXPECT_EQ(plan_with(TESSERA_ALWAYS), plan_with(TESSERA_IF_PRESENT));
-}
-
 TEST(Plan, ADeleteLeavesAGhostOnlyForRequestIds) {
   Writes plain;
   plain.add(TESSERA_DELETE);

@@ -25,7 +25,6 @@ class KeyTable {
   }
 
   bool empty() const { return size_ == 0; }
-  void prefetch(KeyHash hash) { __builtin_prefetch(static_cast<const void*>(&head(hash)), 1); }
   void prefetch() const {
     pool::prefetch(static_cast<const void*>(heads_.data()),
                    std::min<size_t>(heads_.size() * sizeof(void*), 8192));

@@ -49,7 +49,6 @@ class Commit {
   // Call it when the last round has ended, in whatever epoch. If it returns nothing, it has begun another.
   std::optional<Publication> step(Setting at, bool round_failed);
 
-  bool is_publishing() const { return stage_ == Stage::kPublish; }
   // The frame that was logged last.
   const Buffer& frame() const { return frame_; }
 

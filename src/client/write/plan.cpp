@@ -302,7 +302,23 @@ Cause Planner::change(const Submission& request, State& next) {
   }
 }
 
-[[gnu::noinline]] Planned plan_in_full(const List<Submission>& requests, const PlanInput& input) {
+}  // namespace
+
+void Plan::renew_ids(int64_t from_ms) {
+  for (RequestId& id : std::span(ids).last(new_ids)) {
+    id.forget_at_s = std::max<uint32_t>(id.forget_at_s, id_end_s(from_ms));
+    if (ghost) expires_at_ms = std::max(expires_at_ms, int64_t{id.forget_at_s} * 1000);
+  }
+}
+
+int64_t expiry_of(const Submission& request, int64_t now_ms) {
+  if (!request.expiry_is_relative) return request.expires_at_ms;
+  int64_t time = 0;
+  return __builtin_add_overflow(now_ms, request.expires_at_ms, &time) ? INT64_MAX
+                                                                      : std::max<int64_t>(time, 1);
+}
+
+Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
   Planned planned;
   Planner planner(input, planned);
   // A plain put replaces an expired value as it would any other.
@@ -325,37 +341,6 @@ Cause Planner::change(const Submission& request, State& next) {
   planned.plan.memory_full = input.memory_full;
   planned.plan.requests = static_cast<uint32_t>(planned.outcomes.size());
   return planned;
-}
-
-// One plain put with no expiry, and nothing to carry along. Most writes are, and need no Planner.
-bool is_bare_put(const List<Submission>& requests, const PlanInput& input) {
-  return all_blind(requests) && &requests.front() == &requests.back() && !input.memory_full && !depends_on_time(requests, input.current);
-}
-
-Planned plan_bare_put(const Submission& put) {
-  Planned planned{.plan = {.kind = Plan::Kind::kRecord, .blind = true, .requests = 1, .value = put.value(), .value_owner = put.data}};
-  planned.outcomes.push_back({.wrote_last = true, .repeatable = false});
-  return planned;
-}
-
-}  // namespace
-
-void Plan::renew_ids(int64_t from_ms) {
-  for (RequestId& id : std::span(ids).last(new_ids)) {
-    id.forget_at_s = std::max<uint32_t>(id.forget_at_s, id_end_s(from_ms));
-    if (ghost) expires_at_ms = std::max(expires_at_ms, int64_t{id.forget_at_s} * 1000);
-  }
-}
-
-int64_t expiry_of(const Submission& request, int64_t now_ms) {
-  if (!request.expiry_is_relative) return request.expires_at_ms;
-  int64_t time = 0;
-  return __builtin_add_overflow(now_ms, request.expires_at_ms, &time) ? INT64_MAX
-                                                                      : std::max<int64_t>(time, 1);
-}
-
-Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
-  return is_bare_put(requests, input) ? plan_bare_put(requests.front()) : plan_in_full(requests, input);
 }
 
 }  // namespace tessera

@@ -32,17 +32,10 @@ Write::Extras& Write::extras() {
 inline void Write::prefetch_next() const {
   constexpr size_t kStartOfFrame = 1344;
   if (ahead_.row == nullptr) return;
-  const auto fetch = [this](const void* from, const void* to) {
-    const auto offset = [this](const void* member) { return static_cast<const char*>(member) - reinterpret_cast<const char*>(this); };
-    pool::prefetch(ahead_.row + offset(from), offset(to) - offset(from));
-  };
-  if (state_ == State::kCommit && !commit_.is_publishing()) return fetch(&commit_, this + 1);
-  const bool only_looks = !number_;
-  fetch(&seen_, only_looks ? static_cast<const void*>(&plan_) : this + 1);
-  pool::prefetch(ahead_.request, only_looks ? 128 : sizeof(Submission));
+  pool::prefetch(ahead_.row, sizeof(Write));
+  pool::prefetch(ahead_.request, sizeof(Submission));
   cluster().hints().prefetch(ahead_.hash);
   pool::prefetch(ahead_.frame, number_ && !logged_ ? kStartOfFrame : 1);
-  if (state_ == State::kCommit) engine().prefetch_write(ahead_.hash);
 }
 
 // ---- States ----

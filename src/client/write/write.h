@@ -34,8 +34,8 @@ class Write final : public Row {
 
   KeyHash hash() const { return hash_; }
   Bytes key() const { return key_; }
-  // Names the write that will usually step soon after this one, and its first request.
-  void precede(const Write& next, const Submission& request) { ahead_ = {reinterpret_cast<const char*>(&next), &request, request.data.data(), next.hash_}; }
+  // Names the write that will usually step after this one, and its first request.
+  void precede(const Write& next, const Submission& request) { ahead_ = {&next, &request, request.data.data(), next.hash_}; }
   Write* next_in_table = nullptr;
 
  private:
@@ -115,7 +115,7 @@ class Write final : public Row {
 
   // The memory of the next write, which may have ended. It is only prefetched.
   struct Ahead {
-    const char* row = nullptr;
+    const void* row = nullptr;
     const void* request = nullptr;
     const char* frame = nullptr;
     KeyHash hash;
@@ -241,7 +241,6 @@ class Write final : public Row {
   // Stands for a record of which a plan needs nothing.
   static const Fetched kUnread;
 
-  // They are in the order in which a write comes to need them. See prefetch_next().
   State state_ = State::kFreshStart;
   Basis basis_ = Basis::kNone;
   bool racing_ = false;           // See Store::is_racing().
@@ -250,7 +249,6 @@ class Write final : public Row {
   KeyHash hash_;
   Bytes key_;
   List<Submission> requests_;  // Each leaves at its deadline, whatever the write is doing.
-  List<Submission> queued_;
   std::unique_ptr<Extras> extras_;
   std::unique_ptr<Search> search_;
   SlotAt seen_;  // The slot that the write is working on, as the home last showed it.
@@ -261,11 +259,12 @@ class Write final : public Row {
   HorizonRead horizon_;
   LogWriter::Ticket ticket_;
   Number number_;  // Set from when a claim is sent until it is released or its commit has ended.
-  std::optional<Logged> logged_;
   Plan plan_;
+  Commit commit_;
+  std::optional<Logged> logged_;
   AbandonedRecords::Reservation note_;  // Made before the first record, and kept until the write ends.
   Buffer data_;                         // It holds the key.
-  Commit commit_;
+  List<Submission> queued_;
 };
 
 }  // namespace tessera
