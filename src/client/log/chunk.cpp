@@ -89,7 +89,6 @@ void Chunk::queue_fill() {
     link(i).write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)), bytes_of(ChunkFill(nonce_, used_)));
   }
   filled_ = used_;
-  queued_at_ = {};
 }
 
 }  // namespace tessera

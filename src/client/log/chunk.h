@@ -43,8 +43,6 @@ class Chunk final : StepHook {
   // of one step become one WRITE, with the chunk's fill behind it. The caller's READs of the epoch follow that,
   // and make it leave for the standbys. The home's copy leaves with the publish. Returns the record's address.
   RecordAddress append(Round& round, const Buffer& frame);
-  // The frames that leave with one step share a reading of the clock. This is it, or "never" between steps.
-  Moment& queued_at() { return queued_at_; }
   FrameEnd end_of_last_frame() const { return {first_unit_, nonce_, used_}; }
 
   // In the order of the route's replicas.
@@ -74,7 +72,6 @@ class Chunk final : StepHook {
   uint64_t nonce_;
   uint64_t used_ = 0;
   uint64_t filled_ = 0;  // What the last fill that was queued says.
-  Moment queued_at_;
   bool slow_;
   bool closed_ = false;
 };

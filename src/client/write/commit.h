@@ -38,7 +38,6 @@ class Commit {
   struct Setting {
     Shard& shard;
     const Route& route;
-    Moment begin;  // Of the write.
     Round& round;  // For the verbs of its next step.
   };
 
