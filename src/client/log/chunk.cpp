@@ -5,9 +5,11 @@
 
 namespace tessera {
 
-Chunk::Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links, uint32_t first_unit,
-             uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow)
-    : sender_(sender), route_(std::move(route)),
+Chunk::Chunk(SendScheduler& sender, std::shared_ptr<Route> route,
+             std::span<const std::shared_ptr<Link>> links, uint32_t first_unit, uint32_t units,
+             uint64_t unit_bytes, uint64_t nonce, bool slow)
+    : sender_(sender),
+      route_(std::move(route)),
       first_unit_(first_unit),
       units_(units),
       unit_bytes_(unit_bytes),
@@ -73,8 +75,9 @@ RecordAddress Chunk::append(Round& round, const Buffer& frame) {
     OnCopy& copy = copies_[i];
     route_->layout.for_each_part(route_->replicas[i].copy, route_->layout.log(address), frame.size(),
                                  [&](RegionOffset at, uint64_t offset, uint64_t length) {
-      const uint64_t verb = copy.link->write_on(at, {frame.data() + offset, length}, frame);
-      if (offset == 0) copy.verb_of_last_frame = verb;
+                                   const uint64_t verb =
+                                       copy.link->write_on(at, {frame.data() + offset, length}, frame);
+                                   if (offset == 0) copy.verb_of_last_frame = verb;
                                  });
   }
   sender_.before_next_step(*this);
@@ -86,7 +89,8 @@ RecordAddress Chunk::append(Round& round, const Buffer& frame) {
 void Chunk::queue_fill() {
   if (filled_ == used_) return;
   for (size_t i = 0; i < copies_.size(); ++i) {
-    link(i).write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)), bytes_of(ChunkFill(nonce_, used_)));
+    link(i).write(route_->layout.locate(route_->replicas[i].copy, route_->layout.chunk_fill(first_unit_)),
+                  bytes_of(ChunkFill(nonce_, used_)));
   }
   filled_ = used_;
 }

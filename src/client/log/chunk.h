@@ -21,8 +21,8 @@ struct FrameEnd {
 
 class Chunk final : StepHook {
  public:
-  Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links, uint32_t first_unit,
-        uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow);
+  Chunk(SendScheduler& sender, std::shared_ptr<Route> route, std::span<const std::shared_ptr<Link>> links,
+        uint32_t first_unit, uint32_t units, uint64_t unit_bytes, uint64_t nonce, bool slow);
   Chunk(const Chunk&) = delete;
   ~Chunk() {
     try {
@@ -39,9 +39,10 @@ class Chunk final : StepHook {
   void take(Round& round, PooledVector<Word>& before) const;
   bool was_free(const PooledVector<Word>& before) const;
 
-  // Marks the frame and queues it for every copy, which keeps frames in offset order, with no holes. The frames
-  // of one step become one WRITE, with the chunk's fill behind it. The caller's READs of the epoch follow that,
-  // and make it leave for the standbys. The home's copy leaves with the publish. Returns the record's address.
+  // Marks the frame and queues it for every copy, which keeps frames in offset order, with no holes. The
+  // frames of one step become one WRITE, with the chunk's fill behind it. The caller's READs of the epoch
+  // follow that, and make it leave for the standbys. The home's copy leaves with the publish. Returns the
+  // record's address.
   RecordAddress append(Round& round, const Buffer& frame);
   FrameEnd end_of_last_frame() const { return {first_unit_, nonce_, used_}; }
 
@@ -49,7 +50,9 @@ class Chunk final : StepHook {
   Link& link(size_t replica) const { return *copies_[replica].link; }
   // The place on that link of the verb in which the last frame begins.
   uint64_t verb_of_last_frame(size_t replica) const { return copies_[replica].verb_of_last_frame; }
-  bool broken() const { return closed_ || std::ranges::any_of(copies_, [](const OnCopy& copy) { return copy.link->failed(); }); }
+  bool broken() const {
+    return closed_ || std::ranges::any_of(copies_, [](const OnCopy& copy) { return copy.link->failed(); });
+  }
   uint64_t size() const { return units_ * unit_bytes_; }
   uint64_t room() const { return size() - used_; }
 

@@ -180,9 +180,9 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   // A write keeps its chunk open for three round trips.
   const bool slow =
       4 * links_[0]->round_trip(shard_.cluster().env().now()) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
-  const auto taken = std::allocate_shared<Chunk>(pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
-                                                 run.units, shard_.geometry().log_unit_bytes,
-                                                 low_bits(random.next(), ChunkEntry::kNonceBits), slow);
+  const auto taken = std::allocate_shared<Chunk>(
+      pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
+      run.units, shard_.geometry().log_unit_bytes, low_bits(random.next(), ChunkEntry::kNonceBits), slow);
   being_taken_ = taken;
   PooledVector<Word> before;
   boost::container::small_vector<Signs, 3> signs(links_.size());

@@ -6,7 +6,8 @@ void Buckets::assign(const Route& route, KeyHash hash, const std::array<Slice, k
   mask_ = route.home().mask;
   fingerprint_ = hash.fingerprint();
   starts_ = route.layout.buckets(hash);
-  for (size_t i = 0; i < size(); ++i) words_[i] = load<Word>(read[i / kBucketSlots].data + (i % kBucketSlots * kWordBytes));
+  for (size_t i = 0; i < size(); ++i)
+    words_[i] = load<Word>(read[i / kBucketSlots].data + (i % kBucketSlots * kWordBytes));
 }
 
 bool Buckets::intact(bool restores) const {

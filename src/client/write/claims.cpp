@@ -24,7 +24,8 @@ void Write::read_current(bool claims) {
   if (claims) number_.claim(round, route(), seen_, hash_.fingerprint());
   // A plan may keep the whole record for long, so that must not lie among other replies.
   if (whole && !nothing) read_.start(round, shard(), route(), slot);
-  if (!whole && !nothing) read_.start_in_place(round, shard(), route(), slot, kRecordHeaderBytes + key_.size());
+  if (!whole && !nothing)
+    read_.start_in_place(round, shard(), route(), slot, kRecordHeaderBytes + key_.size());
   // Behind the claim: a reader that makes the expiry final either sees the claim, or is seen here.
   if (slot.expires()) horizon_.start(round, home());
   await_home(nothing ? State::kClaim : whole ? State::kRecord : State::kKey);
@@ -80,7 +81,8 @@ void Write::insert() {
 void Write::after_insert_claim() {
   keep_buckets();
   if (!number_.granted()) return lose_claim();
-  if (!search_->buckets.intact(cluster().settings().restores)) return damaged(search_->buckets.damaged_slot());
+  if (!search_->buckets.intact(cluster().settings().restores))
+    return damaged(search_->buckets.damaged_slot());
   TESSERA_MUTANT(no_recheck) ? start_commit() : check_neighbours();
 }
 

@@ -1,7 +1,7 @@
 // How a write finds its slot.
 #include "base/check.h"
-#include "client/read/outage.h"
 #include "client/engine/engine.h"
+#include "client/read/outage.h"
 #include "client/write/write.h"
 
 namespace tessera {
@@ -48,8 +48,7 @@ void Write::use_hint(Hint& hint) {
   seen_ = hint.sighting();
   // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
   const bool shortcut = (!cluster().batching() || hint.usual_writer) && !first_.route && !shard().full() &&
-                        likely_to_write(shard().geometry(), requests_, seen_) &&
-                        !must_stand_back();
+                        likely_to_write(shard().geometry(), requests_, seen_) && !must_stand_back();
   if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
       !need_record(requests_, seen_.slot)) {
     plan(&kUnread, seen_);
@@ -91,7 +90,8 @@ void Write::after_buckets() {
   const bool is_trusting = !search_ || (search_->other_keys.empty() && !search_->met_lost_record);
   for (uint32_t i = 0; i < kKeyBuckets && is_trusting; ++i) {
     const char* const words = buckets_[i].data;
-    for (uint32_t places = places_of_fingerprint(words, route().home().mask, hash_.fingerprint()); places != 0; places &= places - 1) {
+    for (uint32_t places = places_of_fingerprint(words, route().home().mask, hash_.fingerprint());
+         places != 0; places &= places - 1) {
       const uint32_t place = std::countr_zero(places);
       const Slot slot = route().loaded(load<Word>(words + (place * kWordBytes)));
       if (!may_hold(slot, hash_)) continue;
@@ -124,7 +124,7 @@ void Write::search_buckets() {
     return retry();
   }
   search_->buckets.intact(cluster().settings().restores) ? place_absent_key()
-                                                        : damaged(search_->buckets.damaged_slot());
+                                                         : damaged(search_->buckets.damaged_slot());
 }
 
 void Write::after_candidate(Identity identity) {
@@ -193,8 +193,8 @@ bool Write::note_key_if_read() {
   return true;
 }
 
-// Says whose key `seen_` holds, if that READ tells. The record is then in `current`, unless only its start was
-// needed.
+// Says whose key `seen_` holds, if that READ tells. The record is then in `current`, unless only its start
+// was needed.
 std::optional<Write::Identity> Write::identify_from_read(bool needs_whole_record, Fetched& current) {
   std::optional<Identity> identity;
   if (!needs_whole_record && note_key_if_read()) {

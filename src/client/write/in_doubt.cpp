@@ -37,8 +37,8 @@ bool Write::saw_newer_put() {
 // If that put is of this key, this one can be ordered just before it, where nobody could have seen it.
 void Write::check_overwritten() {
   if (knows_key_in(seen_)) return overwritten_if_confirmed();
-  read_.start_in_place(new_round(cluster().in_batch() ? Contention::kRide : Duration::zero()), shard(), route(),
-              seen_.slot, kRecordHeaderBytes + key_.size());
+  read_.start_in_place(new_round(cluster().in_batch() ? Contention::kRide : Duration::zero()), shard(),
+                       route(), seen_.slot, kRecordHeaderBytes + key_.size());
   await_unfenced(State::kKeyOfOverwriter);
 }
 

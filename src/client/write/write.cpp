@@ -8,7 +8,8 @@ namespace tessera {
 
 const Fetched Write::kUnread;
 
-Write::Write(Party& party, const Submission& first) : Row(party), hash_(first.hash), key_(first.key()), data_(first.data) {}
+Write::Write(Party& party, const Submission& first)
+    : Row(party), hash_(first.hash), key_(first.key()), data_(first.data) {}
 
 Write::~Write() {
   if (note_ && logged_) note_.leave(data_, key_, *logged_);
@@ -18,7 +19,8 @@ Write::~Write() {
 
 void Write::start() {
   requests_.splice(requests_.end(), queued_);
-  if (!std::ranges::any_of(requests_, needs_time) || cluster().time().is_known(begin().time)) return Row::start();
+  if (!std::ranges::any_of(requests_, needs_time) || cluster().time().is_known(begin().time))
+    return Row::start();
   job().needs_time = true;
   resume();
 }

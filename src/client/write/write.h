@@ -35,7 +35,9 @@ class Write final : public Row {
   KeyHash hash() const { return hash_; }
   Bytes key() const { return key_; }
   // Names the write that will usually step after this one, and its first request.
-  void precede(const Write& next, const Submission& request) { ahead_ = {&next, &request, request.data.data(), next.hash_}; }
+  void precede(const Write& next, const Submission& request) {
+    ahead_ = {&next, &request, request.data.data(), next.hash_};
+  }
   Write* next_in_table = nullptr;
 
  private:
@@ -172,7 +174,9 @@ class Write final : public Row {
   void decide();
   void take_turn();
   bool waits_for_its_turn();
-  bool must_stand_back() { return shard().priorities().any_is_taken() && contention().must_stand_back(route()); }
+  bool must_stand_back() {
+    return shard().priorities().any_is_taken() && contention().must_stand_back(route());
+  }
   void set_racing(bool racing);
   void race_if_late();
   // Whether this is a plain put, and so was the slot's last write.
