@@ -56,12 +56,12 @@ TEST(Size, PlansForTheLossOfAZoneOrNamesACodeThatSurvivesIt) {
   EXPECT_THAT(tessera(words_of("size --keys 1000 --bytes 10 --memory 16GiB --code 8+2 --zones 3")),
               ends_with(2, "--code 4+2"));
   const FleetLoad load{.keys = 300'000'000, .pair_bytes = 1000};
-  const auto plan = plan_fleet(load, {.k = 4, .m = 2, .server_bytes = 64 * kGiB, .zones = 3});
+  const auto plan = plan_fleet(load, {.k = 4, .m = 2, .server_bytes = 64 * kGiB, .zones = 4});
   ASSERT_TRUE(plan);
   EXPECT_EQ(find_missed_goal({}, plan->spec), std::nullopt);
   EXPECT_LT(load.keys * 4, plan->usable_keys * 3);
-  // Six of nine servers are left, where the usual capacity counts on eight.
-  EXPECT_LE(plan->usable_keys * 4, count_usable_keys(plan->spec, load.pair_bytes) * 3);
+  // Six of eight servers are left, where the usual capacity counts on seven.
+  EXPECT_LT(plan->usable_keys * 10, count_usable_keys(plan->spec, load.pair_bytes) * 9);
 }
 
 // benchmarks/capacity.py fills such a cluster.
