@@ -1,0 +1,64 @@
+"""A group of ten whose servers and keepers each have a link of limited rate, as in a real fleet. Clients have
+no limit. No path is loopback, so all traffic is encrypted. Call isolate() first.
+"""
+
+import os
+import statistics
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from lib.byhand import ByHand
+from lib.harness import until
+
+OPS_PER_CLIENT = 4844  # In a second of the main job.
+
+
+class Narrow(ByHand):
+    def __init__(self, keys: int, keepers: int = 2, shards: int = 10) -> None:
+        super().__init__(
+            servers=10, keepers=keepers, memory="2GiB", apart=True, code="8+1", shards=shards, homes=10
+        )
+        self.keys = keys
+
+    def load_and_limit(self, mbit: int, keeper_mbit: int) -> None:
+        self.bench(keys=self.keys, clients=2, rate=1000, seconds=1)
+        until(lambda: self.status()["live_bytes"] > 1200 * self.keys, 60, "the load is folded")
+        for node in self.servers + self.keepers:
+            rate = mbit if node in self.servers else keeper_mbit
+            self.shape(node, f"tbf rate {rate}mbit burst 128kb latency 50ms")
+
+    def shape(self, node: str, discipline: str) -> None:
+        for inside, device in (((), node), (self.inside[node], "eth0")):
+            command = [*inside, "tc", "qdisc", "replace", "dev", device, "root", *discipline.split()]
+            subprocess.run(command, check=True)
+
+    def silence(self, node: str) -> None:
+        self.shape(node, "pfifo limit 0")
+
+    def seconds_of_cpu(self, nodes: list[str]) -> float:
+        stats = (Path(f"/proc/{self.pids[n]}/stat").read_text().rpartition(")")[2].split() for n in nodes)
+        return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+    def run_job(self, rate: int, warmup: int, seconds: int, story: Callable[[], float]) -> dict[str, Any]:
+        """Runs the main job. `story` runs after the warm-up, and returns the time of its fault."""
+        job = {"keys": self.keys, "clients": max(rate // OPS_PER_CLIENT, 1), "rate": rate}
+        load = self.start_bench(**job, no_load=True, warmup=warmup, seconds=seconds, series=True)
+        time.sleep(warmup)
+        fault_at = story()
+        result = self.finish(load)
+        fault = int(fault_at - result["started_at"])
+        p99 = [round(second["p99_us"] / 1000, 1) for second in result["series"]]
+        normal, later = statistics.median(p99[: fault - 1]), p99[fault + 11 :]
+        return {
+            "p99_ms": p99,
+            "fault_second": fault,
+            "normal_ms": normal,
+            "later_ms": statistics.median(later),
+            "slow_seconds": sum(ms > 3 * normal for ms in later),
+            "later_seconds": len(later),
+            "longest_ms": round(result["max_us"] / 1000),
+            "failed": result["failed"],
+        }
