@@ -226,10 +226,9 @@ Task<bool> Scheduler::clean() {
   co_return heed(result);
 }
 
-// Blocks give way to a log that is filling, but never stop: the cluster is not whole until they are rebuilt.
 Time Scheduler::rebuilding_due() {
   if (!may_move_records() && checkpointer_.has_slots_to_copy()) return Time::max();
-  return rebuilder_.due(folder_.log_bytes() > owner_.geometry().log_bytes / 2);
+  return rebuilder_.due();
 }
 
 Task<bool> Scheduler::rebuild() {

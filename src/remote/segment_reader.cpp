@@ -73,36 +73,40 @@ Task<bool> SegmentReader::read(const Segment& segment, uint64_t offset, MutableB
   co_return good;
 }
 
-Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, MutableBytes into) {
-  Round round;
-  if (start(round, segment, offset, into)) co_return co_await round;
+Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, MutableBytes into,
+                                       SpareLinks* spare) {
   // Every column of data that can be read is, or a check of these bytes would miss its damage.
   Links links{};
   uint32_t sources = 0;
   for (uint32_t column = 0;
        column < segment.columns.size() && std::cmp_less(std::popcount(sources), segment.k); ++column) {
-    links[column] = members_.if_up(segment.columns[column].member);
+    links[column] = link_to(segment.columns[column]);
     if (links[column] != nullptr && !links[column]->failed()) sources |= 1U << column;
   }
   if (segment.k == 0 || std::cmp_not_equal(std::popcount(sources), segment.k)) co_return false;
 
-  const uint64_t length = into.size() / segment.k;
-  const Buffer room((segment.k + 1) * length);
-  boost::container::static_vector<char*, kMaxColumns> from;
-  for (uint32_t source = 0; source < segment.columns.size(); ++source) {
-    if ((sources >> source & 1) == 0) continue;
-    from.push_back(room.data() + (from.size() * length));
-    round.read(*links[source], address(segment.columns[source], offset / segment.k), {from.back(), length});
+  // Data is read and decoded where it belongs.
+  const uint64_t cell = geometry_.cell_bytes;
+  const uint64_t stripes = into.size() / segment.stripe_bytes(geometry_);
+  const Buffer parity(std::popcount(sources >> segment.k) * stripes * cell);
+  char* next_parity = parity.data();
+  std::vector<char*> cells;
+  SpareRound round(spare);
+  for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+    for (uint32_t source = 0; source < segment.columns.size(); ++source) {
+      if ((sources >> source & 1) == 0) continue;
+      cells.push_back(source < segment.k ? &into[((stripe * segment.k) + source) * cell]
+                                         : std::exchange(next_parity, next_parity + cell));
+      round.read(*links[source], address(segment.columns[source], (offset / segment.k) + (stripe * cell)),
+                 {cells.back(), cell});
+    }
   }
-  if (!co_await round) co_return false;
-  TESSERA_PROBE("decoded from parity");
-  for (uint32_t column = 0, next_source = 0; column < segment.k; ++column) {
-    const bool was_read = (sources >> column & 1) != 0;
-    char* const bytes = was_read ? from[next_source++] : room.data() + (segment.k * length);
-    if (!was_read) code(segment).decode(column, sources, {from.data(), from.size()}, {bytes, length});
-    for (uint64_t at = 0; at < length; at += geometry_.cell_bytes)
-      std::copy_n(bytes + at, geometry_.cell_bytes,
-                  &into[(at * segment.k) + (column * geometry_.cell_bytes)]);
+  if (!co_await round.carry()) co_return false;
+  for (uint32_t column = 0; column < segment.k; ++column) {
+    if ((sources >> column & 1) != 0) continue;
+    TESSERA_PROBE("decoded from parity");
+    for (uint64_t first = 0; first < cells.size(); first += segment.k)
+      code(segment).decode(column, sources, {&cells[first], segment.k}, into.subspan((first + column) * cell, cell));
   }
   co_return true;
 }

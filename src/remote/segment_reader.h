@@ -5,7 +5,7 @@
 
 #include "format/code.h"
 #include "format/segment.h"
-#include "verbs/link.h"
+#include "remote/spare_links.h"
 
 namespace tessera {
 
@@ -34,12 +34,14 @@ class SegmentReader {
   Task<bool> read_column(const Segment& segment, uint32_t column, uint64_t offset, MutableBytes into,
                          uint32_t avoid = 0);
   // Reads whole stripes. Where a column is missing, this reads half as much as read() does.
-  Task<bool> read_stripes(const Segment& segment, uint64_t offset, MutableBytes into);
+  Task<bool> read_stripes(const Segment& segment, uint64_t offset, MutableBytes into,
+ SpareLinks* spare = nullptr);
   // Reads a range in one way after another, until what is in `into` passes. Each stripe may need to do
   // without other columns.
   Task<bool> read_around_damage(const Segment& segment, uint64_t offset, MutableBytes into,
                                 std::function<bool()> passes);
 
+  Link* link_to(const Column& column) { return members_.if_up(column.member); }
   RegionOffset address(const Column& column, uint64_t offset) const {
     return RegionOffset{column.extent * geometry_.extent_bytes} + offset;
   }

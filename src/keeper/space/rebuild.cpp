@@ -5,14 +5,9 @@
 namespace tessera {
 namespace {
 
-// Small enough that a client's READ does not wait long behind one, and that its sources stay cached.
-constexpr uint64_t kPartBytes = 128 * kKiB;
-constexpr uint64_t kPartsAtOnce = 3;  // Of a block.
 constexpr uint64_t kStepBytes = 4 * kMiB;
-// A step that took longer was held up, and did not keep folding from the servers all that time.
-constexpr Duration kLongestStep = 250ms;
-
-uint64_t part_bytes(const Geometry& geometry) { return std::min(kPartBytes, geometry.extent_bytes / 8); }
+constexpr Duration kStepTime = 50ms;
+constexpr uint64_t kRepairedBytesAtOnce = 128 * kKiB;
 
 int64_t count_up(const View& view, const Segment& segment) {
   return std::ranges::count_if(segment.columns,
@@ -155,12 +150,11 @@ uint64_t Rebuilder::bytes_to_move() const {
 }
 
 // By the limit as it is now, so that a change of it acts on a wait that has begun.
-Time Rebuilder::due(bool gives_way) const {
+Time Rebuilder::due() const {
   const auto under_way = [](const auto& transfer) { return transfer.has_value(); };
   if (queue_.empty() && std::ranges::none_of(transfers_, under_way)) return Time::max();
-  Time due = step_ended_ + (step_bytes_ == 0 ? 1ms : 0ms);
-  if (gives_way) due += 2 * std::min(step_ended_ - step_began_, kLongestStep);
-  return std::max(due, step_began_ + time_to_move(owner_.view(), step_bytes_));
+  return std::max(step_ended_ + (step_bytes_ == 0 ? 1ms : 0ms),
+                  step_began_ + time_to_move(owner_.view(), step_bytes_));
 }
 
 Task<bool> Rebuilder::move_more() {
@@ -176,20 +170,18 @@ Task<bool> Rebuilder::move_more() {
   co_return good;
 }
 
+// A failover waits for the step to end.
+bool Rebuilder::step_goes_on() const {
+  return step_bytes_ == 0 ||
+         (step_bytes_ < step_limit_ && owner_.env().now() < step_began_ + kStepTime && !owner_.disturbed());
+}
+
 Task<> Rebuilder::work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good) {
-  while (good && step_bytes_ < step_limit_) {
+  while (good && step_goes_on()) {
     if (!transfer && !co_await begin(transfer)) co_return;
     if (!transfer) continue;
-    if (transfer->walk) {
-      co_await rebuild_parts(*transfer, scratch);
-    } else {
-      const uint64_t bytes = part_bytes(owner_.geometry());
-      const MutableBytes room = scratch.resize(kPartsAtOnce * bytes);
-      TaskGroup parts(owner_.env());
-      for (uint64_t part = 0; part < kPartsAtOnce; ++part)
-        parts.spawn(copy_parts(*transfer, room.subspan(part * bytes, bytes)));
-      co_await parts.join();
-    }
+    while (is_wanted(*transfer))
+      co_await (transfer->walk ? repair_part(*transfer, scratch) : make_part(*transfer, scratch));
     if (transfer->good && transfer->next < transfer->block.bytes) co_return;
     if (!co_await end(transfer)) good = false;
   }
@@ -219,10 +211,10 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
     co_await sleep_for(owner_.env(), 1ms);
   if (state != nullptr) transfer->source = state->segment;
   transfer->block.bytes = transfer->source.stripes * owner_.geometry().cell_bytes;
-  if (state != nullptr && !owner_.view().is_up(state->segment.columns[block.column].member) &&
-      !TESSERA_MUTANT(rebuild_unchecked)) {
-    transfer->walk = std::make_unique<SegmentWalk>(
-        owner_, segments_, kPartsAtOnce * part_bytes(owner_.geometry()) * state->segment.k);
+  if (state != nullptr) {
+    const bool lost = !owner_.view().is_up(state->segment.columns[block.column].member);
+    transfer->maker = std::make_unique<BlockMaker>(owner_.geometry(), owner_.shard(), state->segment,
+                                                   block.column, lost, transfer->target);
   }
   co_return true;
 }
@@ -232,55 +224,44 @@ bool Rebuilder::is_wanted(Transfer& transfer) {
   // A segment that has been cleaned meanwhile needs its block no longer.
   if (segments_.find_as_of(transfer.began, transfer.block.segment) == nullptr)
     transfer.next = transfer.block.bytes;
-  return transfer.good && transfer.next < transfer.block.bytes && step_bytes_ < step_limit_;
+  return transfer.good && transfer.next < transfer.block.bytes && step_goes_on();
 }
 
-// Each takes the next part when its last is written, so some read while others write. A plain copy spreads no
-// damage, so nothing is checked, and nothing is decoded.
-Task<> Rebuilder::copy_parts(Transfer& transfer, MutableBytes room) {
-  const Block& block = transfer.block;
-  const uint32_t others = TESSERA_MUTANT(rebuild_unchecked) ? 0 : ~(1U << block.column);
-  while (is_wanted(transfer)) {
-    const MutableBytes part = room.first(std::min(room.size(), block.bytes - transfer.next));
-    const uint64_t offset = std::exchange(transfer.next, transfer.next + part.size());
-    step_bytes_ += part.size();
-    if (!co_await owner_.reader().read_column(transfer.source, block.column, offset, part, others))
-      transfer.good = false;
-    if (transfer.good) co_await write_part(transfer, offset, bytes_in(part));
-  }
+Task<> Rebuilder::make_part(Transfer& transfer, Scratch& scratch) {
+  const auto result = co_await transfer.maker->make_more(owner_.reader(), owner_.spare(), scratch);
+  const uint64_t made = transfer.maker->bytes_made();
+  step_bytes_ += made - std::exchange(transfer.next, made);
+  transfer.good = result != BlockMaker::Result::kInterrupted;
+  if (result != BlockMaker::Result::kDamaged) co_return;
+  const uint64_t part_bytes = std::min(kRepairedBytesAtOnce, owner_.geometry().extent_bytes / 2);
+  transfer.walk = std::make_unique<SegmentWalk>(owner_, segments_, part_bytes * transfer.source.k);
+  transfer.next = 0;
 }
 
-// A lost block is made from records that have passed their checksums. Decoded without that, it would take on
-// any damage of the others. Stripes that are beyond repair stay as they are, so that the rest is protected.
-Task<> Rebuilder::rebuild_parts(Transfer& transfer, Scratch& scratch) {
+// The block is made from records that the walk has repaired. Stripes that are beyond repair stay as they are,
+// so that the rest is protected.
+Task<> Rebuilder::repair_part(Transfer& transfer, Scratch& scratch) {
   const Geometry& geometry = owner_.geometry();
   const Segment& segment = transfer.source;
+  transfer.good = co_await transfer.walk->look_at_more(segment, scratch) != SegmentWalk::Result::kUnreadable;
+  if (!transfer.good) co_return;
+  const MutableBytes stripes = transfer.walk->passed_stripes(segment);
+  const uint32_t column = transfer.block.column;
   std::string parity(geometry.m * geometry.cell_bytes, 0);
   std::string part;
-  while (is_wanted(transfer)) {
-    transfer.good =
-        co_await transfer.walk->look_at_more(segment, scratch) != SegmentWalk::Result::kUnreadable;
-    if (!transfer.good) co_return;
-    const MutableBytes stripes = transfer.walk->passed_stripes(segment);
-    const uint32_t column = transfer.block.column;
-    part.clear();
-    for (uint64_t at = 0; at < stripes.size(); at += segment.stripe_bytes(geometry)) {
-      part.append(column < segment.k ? &stripes[at + (column * geometry.cell_bytes)]
-                                     : owner_.reader().code(segment).encode_stripe(
-                                           geometry.cell_bytes, &stripes[at], parity.data())[column],
-                  geometry.cell_bytes);
-    }
-    step_bytes_ += std::max<uint64_t>(part.size(), geometry.cell_bytes);
-    co_await write_part(transfer, std::exchange(transfer.next, transfer.next + part.size()), part);
+  for (uint64_t at = 0; at < stripes.size(); at += segment.stripe_bytes(geometry)) {
+    part.append(column < segment.k ? &stripes[at + (column * geometry.cell_bytes)]
+                                   : owner_.reader().code(segment).encode_stripe(
+                                         geometry.cell_bytes, &stripes[at], parity.data())[column],
+                geometry.cell_bytes);
   }
-}
-
-Task<> Rebuilder::write_part(Transfer& transfer, uint64_t offset, Bytes part) {
+  step_bytes_ += std::max<uint64_t>(part.size(), geometry.cell_bytes);
   Link* link = owner_.if_up(transfer.target.member);
-  Round round;
+  SpareRound round(&owner_.spare());
   if (link != nullptr && !part.empty())
-    round.write(*link, owner_.reader().address(transfer.target, offset), part);
-  if (link == nullptr || !co_await round) transfer.good = false;
+    round.write(*link, owner_.reader().address(transfer.target, transfer.next), part);
+  transfer.next += part.size();
+  transfer.good = link != nullptr && co_await round.carry();
 }
 
 Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {

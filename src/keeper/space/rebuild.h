@@ -4,6 +4,7 @@
 #pragma once
 
 #include "keeper/compaction/segment_walk.h"
+#include "keeper/space/block_maker.h"
 #include "keeper/space/extents.h"
 #include "keeper/space/placement.h"
 
@@ -17,9 +18,9 @@ class Rebuilder {
   // Lists the misplaced blocks afresh, by the extent tables as they were last read.
   void plan();
   uint64_t bytes_to_move() const;
-  // When the next step may begin, or Time::max(). With `gives_way`, it rests for longer than it works.
-  Time due(bool gives_way) const;
-  // Copies a few MiB. A block may take many steps.
+  // When the next step may begin, or Time::max().
+  Time due() const;
+  // Copies a few MiB at most. A block may take many steps.
   Task<bool> move_more();
   // The segments in which it has met damage since the last call. It leaves their repair to a scrub.
   std::set<uint32_t> take_suspects() { return std::exchange(suspects_, {}); }
@@ -41,7 +42,8 @@ class Rebuilder {
     Column target;
     uint64_t next = 0;  // The parts before this are written, once a step has ended.
     bool good = true;
-    std::unique_ptr<SegmentWalk> walk;  // For a block that is lost.
+    std::unique_ptr<BlockMaker> maker;
+    std::unique_ptr<SegmentWalk> walk;  // It starts over if that has met damage.
   };
   using Free = std::map<uint32_t, uint64_t>;
 
@@ -55,10 +57,10 @@ class Rebuilder {
   bool is_awaited(const SegmentState& state, uint32_t column) const;
   Task<> work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good);
   Task<bool> begin(std::optional<Transfer>& transfer);
-  Task<> copy_parts(Transfer& transfer, MutableBytes room);
-  Task<> rebuild_parts(Transfer& transfer, Scratch& scratch);
+  Task<> make_part(Transfer& transfer, Scratch& scratch);
+  Task<> repair_part(Transfer& transfer, Scratch& scratch);
+  bool step_goes_on() const;
   bool is_wanted(Transfer& transfer);
-  Task<> write_part(Transfer& transfer, uint64_t offset, Bytes part);
   Task<bool> end(std::optional<Transfer>& transfer);
 
   ShardOwner& owner_;

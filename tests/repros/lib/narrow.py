@@ -19,7 +19,7 @@ OPS_PER_CLIENT = 4844  # In a second of the main job.
 class Narrow(ByHand):
     def __init__(self, keys: int, keepers: int = 2, shards: int = 10) -> None:
         super().__init__(
-            servers=10, keepers=keepers, memory="2GiB", apart=True, code="8+1", shards=shards, homes=10
+            servers=10, keepers=keepers, memory="2GiB", apart=True, code="8+1", shards=shards, homes=shards
         )
         self.keys = keys
 
@@ -28,7 +28,7 @@ class Narrow(ByHand):
         until(lambda: self.status()["live_bytes"] > 1200 * self.keys, 60, "the load is folded")
         for node in self.servers + self.keepers:
             rate = mbit if node in self.servers else keeper_mbit
-            self.shape(node, f"tbf rate {rate}mbit burst 128kb latency 50ms")
+            self.shape(node, f"tbf rate {rate}mbit burst {max(128, rate // 8)}kb latency 50ms")
 
     def shape(self, node: str, discipline: str) -> None:
         for inside, device in (((), node), (self.inside[node], "eth0")):

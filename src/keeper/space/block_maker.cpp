@@ -1,0 +1,104 @@
+#include "keeper/space/block_maker.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// The stripes of a part stay cached until they have been checked.
+constexpr uint64_t kMostRead = kMiB;
+
+}  // namespace
+
+BlockMaker::BlockMaker(const Geometry& geometry, ShardId shard, Segment segment, uint32_t column, bool lost,
+                       Column target)
+    : codec_(geometry.hash_seed, shard),
+      cell_bytes_(geometry.cell_bytes),
+      largest_record_(largest_frame(geometry.max_value_bytes, geometry.max_request_ids)),
+      most_cells_(geometry.extent_bytes / 2 / geometry.cell_bytes),
+      segment_(std::move(segment)),
+      column_(column),
+      lost_(lost),
+      target_(target) {}
+
+Task<BlockMaker::Result> BlockMaker::make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch) {
+  const uint64_t wanted = std::min(spare.step_bytes(), kMostRead) / cell_bytes_ / (lost_ ? segment_.k : 1);
+  const uint64_t cells =
+      std::min(std::max<uint64_t>(std::min(wanted, most_cells_), 1), segment_.stripes - (next_ / cell_bytes_));
+  const MutableBytes room = scratch.resize(cells * cell_bytes_ * (lost_ ? segment_.columns.size() : 1));
+  const Result result = co_await (lost_ ? decode(reader, spare, room, cells) : copy(reader, spare, room));
+  next_ += cells * cell_bytes_;
+  co_return result;
+}
+
+// A plain copy spreads no damage, so nothing is checked.
+Task<BlockMaker::Result> BlockMaker::copy(SegmentReader& reader, SpareLinks& spare, MutableBytes room) {
+  const Column& source = segment_.columns[column_];
+  Link* from = reader.link_to(source);
+  Link* to = reader.link_to(target_);
+  if (from == nullptr || to == nullptr) co_return Result::kInterrupted;
+  SpareRound round(&spare);
+  round.read(*from, reader.address(source, next_), room);
+  if (!co_await round.carry()) co_return Result::kInterrupted;
+  round.write(*to, reader.address(target_, next_), bytes_in(room));
+  co_return co_await round.carry() ? Result::kGood : Result::kInterrupted;
+}
+
+// Decoded from records that had not passed their checksums, a block would take on any damage of the others.
+Task<BlockMaker::Result> BlockMaker::decode(SegmentReader& reader, SpareLinks& spare, MutableBytes room,
+                                            uint64_t cells) {
+  const uint64_t stripe_bytes = segment_.k * cell_bytes_;
+  const uint64_t parity_bytes = (segment_.columns.size() - segment_.k) * cell_bytes_;
+  const MutableBytes data = room.first(cells * stripe_bytes);
+  if (!co_await reader.read_stripes(segment_, next_ * segment_.k, data, &spare)) co_return Result::kInterrupted;
+  if (!passes_checks(bytes_in(data)) && !TESSERA_MUTANT(rebuild_unchecked)) co_return Result::kDamaged;
+
+  Link* to = reader.link_to(target_);
+  if (to == nullptr) co_return Result::kInterrupted;
+  SpareRound round(&spare);
+  for (uint64_t cell = 0; cell < cells; ++cell) {
+    char* stripe = &data[cell * stripe_bytes];
+    char* parity = room.data() + data.size() + (cell * parity_bytes);
+    const char* made = column_ < segment_.k
+                           ? stripe + (column_ * cell_bytes_)
+                           : reader.code(segment_).encode_stripe(cell_bytes_, stripe, parity)[column_];
+    round.write(*to, reader.address(target_, next_ + (cell * cell_bytes_)), {made, cell_bytes_});
+  }
+  co_return co_await round.carry() ? Result::kGood : Result::kInterrupted;
+}
+
+// No checksum covers the zeros behind a record or a padding mark, but they take part in the parity.
+bool BlockMaker::is_sound(Bytes stored) const {
+  const auto record = codec_.decode(stored, RecordCodec::Place::kStripe);
+  return record && stored.find_first_not_of('\0', record->size()) == Bytes::npos;
+}
+
+bool BlockMaker::passes_checks(Bytes stripes) {
+  const uint64_t stripe_bytes = segment_.k * cell_bytes_;
+  const uint64_t end = (next_ * segment_.k) + stripes.size();
+  const auto size_of = [](Bytes start) {
+    return start.size() < kRecordHeaderBytes
+               ? kRecordHeaderBytes
+               : std::max(round_up(RecordCodec::peek_size(start.data()), kRecordAlignment), kRecordHeaderBytes);
+  };
+  for (Bytes rest = stripes; !rest.empty();) {
+    const uint64_t offset = end - rest.size();
+    const bool is_padding = unfinished_.empty() && load<uint64_t>(rest.data()) == codec_.padding_mark(offset);
+    const uint64_t size =
+        is_padding ? stripe_bytes - (offset % stripe_bytes) : size_of(unfinished_.empty() ? rest : unfinished_);
+    const Bytes piece = rest.substr(0, size - unfinished_.size());
+    rest.remove_prefix(piece.size());
+    if (is_padding) {
+      if (piece.find_first_not_of('\0', sizeof(uint64_t)) != Bytes::npos) return false;
+    } else if (piece.size() == size) {
+      if (!is_sound(piece)) return false;
+    } else {
+      unfinished_ += piece;
+      const bool is_whole = size_of(unfinished_) == unfinished_.size();
+      if (size > largest_record_ || (is_whole && !is_sound(std::exchange(unfinished_, {})))) return false;
+    }
+  }
+  return unfinished_.empty() || end < segment_.stripes * stripe_bytes;
+}
+
+}  // namespace tessera

@@ -1,0 +1,90 @@
+#include "remote/spare_links.h"
+
+#include "base/check.h"
+
+namespace tessera {
+namespace {
+
+// The longest that a slice should wait in queues, its own included, and so make others wait.
+constexpr Duration kShortQueue = 2ms;
+// Verbs are cut only at multiples of this, so no word is.
+constexpr uint64_t kLeastSlice = 16 * kKiB;
+constexpr uint64_t kLargestSlice = 2 * kMiB;
+constexpr int kRestPerDelay = 4;
+// A thread that is busy or lacks a processor finds every reply late, which says nothing of the links.
+constexpr int kTimesOwnLag = 4;
+// However busy the links are, a segment takes no longer than this. Its size follows that of the servers.
+constexpr uint64_t kLongestSegmentMs = 32'000;
+constexpr uint64_t kSmallSegment = 16 * kMiB;
+constexpr size_t kMostDistances = 1024;
+
+}  // namespace
+
+SpareLinks::SpareLinks(Env& env, const Geometry& geometry)
+    : env_(env),
+      least_bytes_per_ms_(std::max(geometry.segment_bytes(), kSmallSegment) / kLongestSegmentMs),
+      slice_bytes_(kLeastSlice) {}
+
+// It never rises on one connection, or a queue that lasts would pass for distance.
+Duration SpareLinks::distance_of(const Link& link) {
+  if (!link.open() || link.quickest_reply() == RecentMinimum::kUnknown) return 0ns;
+  if (distances_.size() > kMostDistances) distances_.clear();
+  Distance& known = distances_[link.welcome().incarnation];
+  if (known.connection != link.welcome().connection || link.quickest_reply() < known.round_trip)
+    known = {link.welcome().connection, link.quickest_reply()};
+  return known.round_trip;
+}
+
+Task<bool> SpareLinks::time_slice(Round& slice, uint64_t bytes, Duration distance) {
+  const Time began = env_.now();
+  const Duration usual = (distance * 3 / 2) + kShortQueue;
+  Timer alarm(env_, [&] { own_lag_ += (std::min<Duration>(env_.now() - began - usual, 100ms) - own_lag_) / 16; });
+  alarm.at(began + usual);
+  if (!co_await slice) co_return false;
+
+  const Duration took = env_.now() - began;
+  // This thread has not looked since the slice was due, so it may have been on time.
+  if (alarm.armed() && took > usual) own_lag_ += (std::min<Duration>(took - usual, 100ms) - own_lag_) / 16;
+  const Duration allowed = usual + (kTimesOwnLag * own_lag_);
+  if (took <= allowed || TESSERA_MUTANT(fill_the_links)) {
+    if (2 * bytes > slice_bytes_) slice_bytes_ = std::min(slice_bytes_ + (slice_bytes_ / 8), kLargestSlice);
+  } else if (!alarm.armed()) {
+    const Duration counted = std::min<Duration>(took, 100ms);
+    const uint64_t fitting = slice_bytes_ * (allowed / 1us) / (std::min(took, 2 * allowed) / 1us);
+    slice_bytes_ =
+        std::clamp(std::max(fitting, least_bytes_per_ms_ * (counted / 1ms)), kLeastSlice, kLargestSlice);
+    rests_until_ = std::min(env_.now() + (kRestPerDelay * (took - allowed)),
+                            began + Duration(slice_bytes_ * 1'000'000 / least_bytes_per_ms_));
+  }
+  co_return true;
+}
+
+Task<bool> SpareRound::carry() {
+  const std::vector<Verb> verbs = std::exchange(verbs_, {});
+  uint64_t done = 0;  // Of the first verb that is left.
+  for (std::span left(verbs); !left.empty();) {
+    if (spare_ != nullptr && spare_->env_.now() < spare_->rests_until_)
+      co_await sleep_for(spare_->env_, spare_->rests_until_ - spare_->env_.now());
+    const uint64_t limit = (spare_ != nullptr ? spare_->slice_bytes_ : kGiB) / kLeastSlice * kLeastSlice;
+    uint64_t bytes = 0;
+    Duration distance{0};
+    Round slice;
+    while (!left.empty() && bytes < limit) {
+      const Verb& verb = left.front();
+      const uint64_t size = std::min(verb.size - done, round_up(limit - bytes, kLeastSlice));
+      verb.into != nullptr ? slice.read(*verb.link, verb.offset + done, {verb.into + done, size})
+                           : slice.write(*verb.link, verb.offset + done, {verb.from + done, size});
+      if (spare_ != nullptr) distance = std::max(distance, spare_->distance_of(*verb.link));
+      bytes += size;
+      done += size;
+      if (done < verb.size) continue;
+      left = left.subspan(1);
+      done = 0;
+    }
+    if (spare_ == nullptr ? !co_await slice : !co_await spare_->time_slice(slice, bytes, distance))
+      co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace tessera

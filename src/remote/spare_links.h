@@ -1,0 +1,70 @@
+// Gives work that can wait what the links have to spare. Nothing that is safe or unsafe depends on it.
+//
+// Nobody knows the links' rates or who else uses them. But a link that has nothing to spare has a queue, so
+// the one signal is whether bytes are late. They go in slices. A slice that is prompt is followed at once by a
+// larger one. One that is late is followed by a smaller one, after a rest in which the queue can drain.
+// journal/spare-links.md has the reasoning behind the figures.
+#pragma once
+
+#include <map>
+
+#include "format/spec.h"
+#include "verbs/link.h"
+
+namespace tessera {
+
+// One for each thread.
+class SpareLinks {
+ public:
+  SpareLinks(Env& env, const Geometry& geometry);
+
+  // How many bytes a step of a job may move, and still end soon.
+  uint64_t step_bytes() const { return 8 * slice_bytes_; }
+
+ private:
+  friend class SpareRound;
+  struct Distance {
+    uint64_t connection = 0;
+    Duration round_trip{0};
+  };
+
+  Duration distance_of(const Link& link);
+  Task<bool> time_slice(Round& slice, uint64_t bytes, Duration distance);
+
+  Env& env_;
+  const uint64_t least_bytes_per_ms_;
+  uint64_t slice_bytes_;
+  Time rests_until_;
+  Duration own_lag_{0};                     // How late this thread's timers have lately been.
+  std::map<uint64_t, Distance> distances_;  // By incarnation.
+};
+
+// Like a Round, but it takes only what the links have to spare. Its verbs take effect in order on each link.
+// With no SpareLinks, they all leave at once. The links must last until it has ended.
+class SpareRound {
+ public:
+  explicit SpareRound(SpareLinks* spare) : spare_(spare) {}
+
+  void read(Link& link, RegionOffset offset, MutableBytes into) {
+    verbs_.push_back({&link, offset, into.size(), into.data(), nullptr});
+  }
+  void write(Link& link, RegionOffset offset, Bytes bytes) {
+    verbs_.push_back({&link, offset, bytes.size(), nullptr, bytes.data()});
+  }
+  // Yields whether all were answered. It may then be filled again.
+  Task<bool> carry();
+
+ private:
+  struct Verb {
+    Link* link;
+    RegionOffset offset;
+    uint64_t size;
+    char* into;
+    const char* from;
+  };
+
+  SpareLinks* spare_;
+  std::vector<Verb> verbs_;
+};
+
+}  // namespace tessera
