@@ -22,11 +22,11 @@ from lib.narrow import OPS_PER_CLIENT, Narrow
 K = 8
 
 
-def read_meters(cluster: Narrow) -> list[float]:
+def read_meters(cluster: Narrow, survivors: list[str]) -> list[float]:
     """The time, the bytes that keepers have received, and the CPU seconds of keepers and of servers."""
     devices = json.loads(subprocess.check_output(["ip", "-j", "-s", "link"]))
     received = sum(each["stats64"]["tx"]["bytes"] for each in devices if each["ifname"] in cluster.keepers)
-    return [time.time(), received, *map(cluster.seconds_of_cpu, (cluster.keepers, cluster.servers[1:]))]
+    return [time.time(), received, *map(cluster.seconds_of_cpu, (cluster.keepers, survivors))]
 
 
 def main() -> int:
@@ -41,19 +41,23 @@ def main() -> int:
     isolate()
     with Narrow(options.keys, options.keepers, options.shards) as cluster:
         cluster.load_and_limit(options.mbit, options.keeper_mbit)
+        # It has no copy, so the time is the rebuild's alone.
+        bystanders = (each for each in cluster.status()["servers"] if each["homes"] + each["standbys"] == 0)
+        victim = cluster.node_at(max(bystanders, key=lambda each: each["allocated_bytes"])["address"])
+        survivors = [node for node in cluster.servers if node != victim]
         job = {"keys": options.keys, "clients": max(options.rate // OPS_PER_CLIENT, 1), "no_load": True}
         # Twice as long as the links allow.
         seconds = 20 + 2 * options.keys * 1250 * 8e-6 / options.keepers / options.keeper_mbit
         load = cluster.start_bench(**job, rate=options.rate, seconds=seconds)
         time.sleep(8)
-        start = read_meters(cluster)
+        start = read_meters(cluster, survivors)
         time.sleep(7)
-        crash = read_meters(cluster)
+        crash = read_meters(cluster, survivors)
         moved = cluster.status()["moved_bytes"]
-        cluster.kill(cluster.servers[0])
+        cluster.kill(victim)
         until(lambda: not cluster.status()["whole"], 10, "the crash shows")
         until(lambda: time.sleep(0.2) or cluster.status()["whole"], 200, "the cluster is whole")
-        end = read_meters(cluster)
+        end = read_meters(cluster, survivors)
         result = cluster.finish(load)
         made = cluster.status()["moved_bytes"] - moved
     before, during = ([b - a for a, b in zip(*pair)] for pair in ((start, crash), (crash, end)))
@@ -65,6 +69,7 @@ def main() -> int:
         "mb": round(made / 1e6),
         "seconds": round(during[0], 1),
         "share_of_spare": round(K * made / during[0] / spare, 2),
+        "links_busy": round(during[1] / during[0] / (options.keepers * options.keeper_mbit / 8e-6), 2),
         "cpu_seconds_a_gb": {"keepers": round(keepers, 1), "servers": round(servers, 1)},
         "failed": result["failed"],
     }

@@ -11,6 +11,7 @@
 #include "keeper/membership/pulses.h"
 #include "keeper/membership/traces.h"
 #include "keeper/shard_worker.h"
+#include "keeper/space/helper.h"
 
 namespace tessera {
 namespace {
@@ -38,11 +39,11 @@ constexpr int kEtcdLagOnAFullLink = 4;
 
 // A worker needs a descriptor for each server of its group, and a few for its loop. The rest of the keeper
 // watches every server in several ways, and serves etcd and the metrics.
-uint64_t most_workers(const Spec& spec, uint64_t descriptors) {
+uint64_t most_workers(const Spec& spec, uint64_t descriptors, uint64_t set_aside = 0) {
   std::map<uint32_t, uint64_t> sizes;
   uint64_t largest = 0;
   for (const ServerSpec& server : spec.servers) largest = std::max(largest, ++sizes[server.group]);
-  return (descriptors - std::min<uint64_t>(descriptors, 64 + (6 * spec.servers.size()))) / (largest + 4);
+  return (descriptors - std::min<uint64_t>(descriptors, set_aside + 64 + (6 * spec.servers.size()))) / (largest + 4);
 }
 
 // Tells whether a condition has held for a while.
@@ -152,6 +153,9 @@ class Keeper::Impl {
     pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
                   std::max(large_prober_.lag(), etcd_.lag()), suspects);
     post_cluster_health(spec, blind_to);
+    // It needs a descriptor for every server, and shards come first.
+    if (!helper_ && most_workers(spec, host_.descriptor_limit(), spec.servers.size() + 4) >= spec.geometry.shards)
+      helper_ = host_.spawn([this](Env& env, Coordinator&) { return start_helper(env, settings_.secret, board_); });
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem() && attendant_->has_read_the_record()) share_shards(spec);
     if (traces_->is_wanted()) searches_->spawn(traces_->search(pulses_->peers(), spec, board_.read()->dead));
@@ -160,6 +164,7 @@ class Keeper::Impl {
   void follow(const Spec& spec) {
     if (std::exchange(cluster_id_, spec.geometry.cluster_id) != cluster_id_) {
       workers_.clear();
+      helper_.reset();
       traces_ = std::make_shared<Traces>();
       searches_.emplace();
       pulses_ = std::make_unique<Pulses>(env_, coordinator_, settings_.secret, spec.geometry,
@@ -376,6 +381,7 @@ class Keeper::Impl {
   bool is_blind_ = false;
   std::optional<std::string> unfit_because_;
   Sharing sharing_;
+  std::unique_ptr<KeeperHost::Running> helper_;
   std::map<ShardId, Worker> workers_;
 };
 

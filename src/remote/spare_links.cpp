@@ -13,6 +13,8 @@ constexpr uint64_t kLargestSlice = 2 * kMiB;
 constexpr int kRestPerDelay = 4;
 // A thread that is busy or lacks a processor finds every reply late, which says nothing of the links.
 constexpr int kTimesOwnLag = 4;
+// So that one pause of this process soon ceases to count.
+constexpr Duration kLongestCounted = 100ms;
 // However busy the links are, a segment takes no longer than this. Its size follows that of the servers.
 constexpr uint64_t kLongestSegmentMs = 32'000;
 constexpr uint64_t kSmallSegment = 16 * kMiB;
@@ -37,26 +39,32 @@ Duration SpareLinks::distance_of(const Link& link) {
 
 Task<bool> SpareLinks::time_slice(Round& slice, uint64_t bytes, Duration distance) {
   const Time began = env_.now();
-  const Duration usual = (distance * 3 / 2) + kShortQueue;
-  Timer alarm(env_, [&] { own_lag_ += (std::min<Duration>(env_.now() - began - usual, 100ms) - own_lag_) / 16; });
-  alarm.at(began + usual);
+  const Time due = began + (distance * 3 / 2) + kShortQueue;
+  const auto note_lag = [&] { own_lag_ += (std::min(env_.now() - due, kLongestCounted) - own_lag_) / 16; };
+  Timer alarm(env_, note_lag);
+  alarm.at(due);
   if (!co_await slice) co_return false;
 
+  // If this thread has not looked since the slice was due, it may have been on time.
+  if (alarm.armed() && env_.now() > due) note_lag();
   const Duration took = env_.now() - began;
-  // This thread has not looked since the slice was due, so it may have been on time.
-  if (alarm.armed() && took > usual) own_lag_ += (std::min<Duration>(took - usual, 100ms) - own_lag_) / 16;
-  const Duration allowed = usual + (kTimesOwnLag * own_lag_);
+  const Duration allowed = due - began + (kTimesOwnLag * own_lag_);
   if (took <= allowed || TESSERA_MUTANT(fill_the_links)) {
     if (2 * bytes > slice_bytes_) slice_bytes_ = std::min(slice_bytes_ + (slice_bytes_ / 8), kLargestSlice);
   } else if (!alarm.armed()) {
-    const Duration counted = std::min<Duration>(took, 100ms);
-    const uint64_t fitting = slice_bytes_ * (allowed / 1us) / (std::min(took, 2 * allowed) / 1us);
-    slice_bytes_ =
-        std::clamp(std::max(fitting, least_bytes_per_ms_ * (counted / 1ms)), kLeastSlice, kLargestSlice);
-    rests_until_ = std::min(env_.now() + (kRestPerDelay * (took - allowed)),
-                            began + Duration(slice_bytes_ * 1'000'000 / least_bytes_per_ms_));
+    give_way(took, allowed);
   }
   co_return true;
+}
+
+void SpareLinks::give_way(Duration took, Duration allowed) {
+  if (slice_bytes_ < 2 * kLeastSlice) {
+    const Duration at_least_rate(kLeastSlice * 1'000'000 / least_bytes_per_ms_);
+    rests_until_ = env_.now() + std::min(kRestPerDelay * (took - allowed), at_least_rate - took);
+  }
+  const uint64_t fitting = slice_bytes_ * (allowed / 1us) / (std::min(took, 2 * allowed) / 1us);
+  const uint64_t least = least_bytes_per_ms_ * (std::min(took, kLongestCounted) / 1ms);
+  slice_bytes_ = std::clamp(std::max(fitting, least), kLeastSlice, kLargestSlice);
 }
 
 Task<bool> SpareRound::carry() {

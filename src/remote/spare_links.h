@@ -2,7 +2,7 @@
 //
 // Nobody knows the links' rates or who else uses them. But a link that has nothing to spare has a queue, so
 // the one signal is whether bytes are late. They go in slices. A slice that is prompt is followed at once by a
-// larger one. One that is late is followed by a smaller one, after a rest in which the queue can drain.
+// larger one. One that is late is followed by a smaller one, or by a rest if it was the smallest.
 // journal/spare-links.md has the reasoning behind the figures.
 #pragma once
 
@@ -30,6 +30,7 @@ class SpareLinks {
 
   Duration distance_of(const Link& link);
   Task<bool> time_slice(Round& slice, uint64_t bytes, Duration distance);
+  void give_way(Duration took, Duration allowed);
 
   Env& env_;
   const uint64_t least_bytes_per_ms_;

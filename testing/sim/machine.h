@@ -93,6 +93,9 @@ class Machine {
   Duration clock_loss() const;
 
   Duration link_delay{};  // Added to all that it sends or receives.
+  uint64_t link_bytes_per_ms = 0;  // Each way, with one queue for all its connections. 0 is no limit.
+  Duration sends_until{};
+  Duration receives_until{};
   Duration etcd_delay{};  // Added to each of its calls of etcd.
   World& world;
   Network& network;

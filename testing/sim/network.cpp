@@ -193,6 +193,12 @@ void Endpoint::expect(Kind kind, size_t bytes, Duration extra_delay) {
   const Weather& weather = network_.weather;
   Duration delay = extra_delay + world_.dice.between(weather.latency, 2 * weather.latency);
   delay += machine().link_delay + sender().link_delay;
+  const auto queue = [&](const Machine& end, Duration& busy_until) {
+    if (end.link_bytes_per_ms == 0) return Duration{};
+    busy_until = std::max(busy_until, world_.now()) + Duration(bytes * 1'000'000 / end.link_bytes_per_ms);
+    return busy_until - world_.now();
+  };
+  delay += std::max(queue(sender(), peer_.machine_.sends_until), queue(machine_, machine_.receives_until));
   if (world_.dice.one_in(weather.lag_odds)) delay += world_.dice.any_scale(weather.latency, weather.lag);
   parcels_.push_back({world_.now() + delay, bytes, kind});
   if (!scheduled_) schedule(parcels_.front().due);

@@ -88,9 +88,10 @@ class KeeperProcess final : public Process, public KeeperHost {
  public:
   KeeperProcess(Machine& its_machine, Etcd& etcd) : Process(its_machine), etcd_(etcd) {}
 
-  // The main one first.
+  // The main one first, and then the helper.
   const std::vector<Thread*>& threads() const { return threads_; }
 
+  Thread& helper_thread() { return *threads_.at(1); }
   // The thread of the worker that was started last.
   Thread& last_worker() { return *threads_.back(); }
   bool wind_down() { return keeper_->wind_down(); }

@@ -34,6 +34,7 @@ std::vector<Story> stories() {
   std::ranges::move(receipt_stories(), std::back_inserter(all));
   std::ranges::move(move_stories(), std::back_inserter(all));
   std::ranges::move(protection_stories(), std::back_inserter(all));
+  std::ranges::move(rebuild_stories(), std::back_inserter(all));
   std::ranges::move(room_stories(), std::back_inserter(all));
   std::ranges::move(scheduler_stories(), std::back_inserter(all));
   std::ranges::move(expiry_stories(), std::back_inserter(all));

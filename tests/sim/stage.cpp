@@ -12,7 +12,7 @@ namespace tessera::sim {
 namespace {
 
 Layout layout_of(const Stage::Cast& cast) {
-  Layout layout{.region_bytes = 512 * kKiB, .turn_bytes = 16 * kKiB, .keepers = 1};
+  Layout layout{.region_bytes = cast.region_bytes, .turn_bytes = 16 * kKiB, .keepers = 1};
   layout.spec.level = cast.level;
   layout.spec.geometry = {.k = cast.k,
                           .m = cast.m,

@@ -29,6 +29,7 @@ class Stage : public Cluster {
     uint32_t level = kLatestLevel;
     uint32_t spare_voters = 0;  // A group gets those that it needs in any case.
     uint32_t part_slots = 0;
+    uint64_t region_bytes = 512 * kKiB;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;
 

@@ -44,6 +44,7 @@ class KnownSegments {
   PooledVector<Known*> known_;  // By entry.
   uint32_t newest_segment_ = 0;
   Time read_ahead_at_;
+  Time sample_at_;  // When it next tells the keeper what it has to decode.
   std::deque<Known, pool::Allocator<Known>> segments_;
   Scope refreshes_;
 };

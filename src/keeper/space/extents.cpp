@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/log_io.h"
+#include "keeper/space/loan.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -251,7 +252,6 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
   const auto first_of_copy = [&](uint32_t extent) {
     return table.entries[extent].use() == Use::kFirstOfCopy;
   };
-  std::vector<Word> ignored(orphans.size());
   for (const uint32_t extent : orphans) {
     if (!first_of_copy(extent)) continue;
     const Copy dropped{.member = member, .salt = table.entries[extent].salt(), .extents = {extent}};
@@ -266,12 +266,17 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
     if (!co_await cuts) co_return false;
   }
   Round round;
+  std::vector<Word> expected(orphans.size());
+  std::vector<Word> found(orphans.size());
   for (size_t i = 0; i < orphans.size(); ++i) {
-    round.cas(*link, owner_.directory().extent_entry(orphans[i]), table.entries[orphans[i]].word(), {},
-              ignored[i]);
+    const ExtentEntry entry = table.entries[orphans[i]];
+    if (!TESSERA_MUTANT(free_loan_without_cut)) cut_helper(round, *link, LoanState::of(entry));
+    expected[i] = entry.word();
+    round.cas(*link, owner_.directory().extent_entry(orphans[i]), expected[i], {}, found[i]);
     table.set(orphans[i], {});
   }
-  co_return co_await round;
+  // A helper may have changed an entry meanwhile.
+  co_return (co_await round) && found == expected;
 }
 
 Task<bool> Extents::has_room_for_copies(std::vector<uint32_t> members, size_t count) {

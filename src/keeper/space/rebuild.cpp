@@ -1,12 +1,16 @@
 #include "keeper/space/rebuild.h"
 
 #include "base/check.h"
+#include "format/much_read.h"
 
 namespace tessera {
 namespace {
 
 constexpr uint64_t kStepBytes = 4 * kMiB;
 constexpr Duration kStepTime = 50ms;
+// A part that took longer was held up, which is no reason to wait longer for a helper.
+constexpr Duration kLongestPart = 500ms;
+constexpr Duration kBetweenLooksAtLoans = 10ms;
 constexpr uint64_t kRepairedBytesAtOnce = 128 * kKiB;
 
 int64_t count_up(const View& view, const Segment& segment) {
@@ -92,6 +96,19 @@ void Rebuilder::plan() {
   wanted_.clear();
   wanted_ = queue_moves();
   if (!wanted_.empty()) queue_moves();
+  if (bytes_to_move() > 0) return;
+  reads_.clear();
+  longest_own_block_ = 0s;
+}
+
+std::vector<const Rebuilder::Transfer*> Rebuilder::under_way() const {
+  std::vector<const Transfer*> all;
+  const auto add = [&](const std::optional<Transfer>& transfer) {
+    if (transfer) all.push_back(&*transfer);
+  };
+  std::ranges::for_each(transfers_, add);
+  std::ranges::for_each(lent_, add);
+  return all;
 }
 
 Rebuilder::Free Rebuilder::queue_moves() {
@@ -103,11 +120,12 @@ Rebuilder::Free Rebuilder::queue_moves() {
   Free leaving;
   Free wanted;
   planned_at_ = owner_.env().now();
+  const std::vector<const Transfer*> transfers = under_way();
   for (auto& [id, state] : segments_.all()) {
     if (count_up(owner_.view(), state.segment) > state.too_few_blocks) state.too_few_blocks = 0;
     Segment planned = state.segment;
-    for (const auto& transfer : transfers_) {
-      if (transfer && transfer->block.segment == id && state.moving)
+    for (const Transfer* transfer : transfers) {
+      if (transfer->block.segment == id && state.moving)
         planned.columns[transfer->block.column] = transfer->target;
     }
     const auto up = [&](const Column& column) { return owner_.view().is_up(column.member); };
@@ -130,30 +148,47 @@ Rebuilder::Free Rebuilder::queue_moves() {
           free[place.member] += shards;
         const int64_t spare = count_up(owner_.view(), planned) - planned.k;
         place.member = *target;
-        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes, spare});
+        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes, spare, column < planned.k});
       }
     }
   }
-  std::ranges::sort(queue_, {}, [](const Block& block) {
-    return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare, block.segment,
-                      block.column);
-  });
+  sort_queue();
   return wanted;
+}
+
+// Each get of a lost block of data reads k others. Where no client has told, the newest is the likeliest.
+void Rebuilder::sort_queue() {
+  std::ranges::sort(queue_, {}, [this](const Block& block) {
+    const auto reads = TESSERA_MUTANT(rebuild_unread_first) ? reads_.end() : reads_.find(block.segment);
+    return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare, block.lost && block.is_data,
+                      reads != reads_.end() ? reads->second : 0, block.segment, block.column);
+  });
+}
+
+Task<> Rebuilder::hear_readers() {
+  const RegionOffset place = MuchRead::place(owner_.directory(), owner_.shard());
+  MuchRead told;
+  Round round;
+  round.read(owner_.link(owner_.home()), place, mutable_bytes_of(told));
+  owner_.link(owner_.home()).write(place, bytes_of(MuchRead{}));
+  if (!co_await round || told.samples == MuchRead{}.samples) co_return;
+  for (const uint32_t sample : told.samples) ++reads_[sample - 1];
+  sort_queue();
 }
 
 uint64_t Rebuilder::bytes_to_move() const {
   uint64_t bytes = 0;
   for (const Block& block : queue_) bytes += block.bytes;
-  for (const auto& transfer : transfers_)
-    bytes += transfer ? std::max<uint64_t>(transfer->block.bytes - transfer->next, 1) : 0;
+  for (const Transfer* transfer : under_way())
+    bytes += std::max<uint64_t>(transfer->block.bytes - transfer->next, 1);
   return bytes;
 }
 
 // By the limit as it is now, so that a change of it acts on a wait that has begun.
 Time Rebuilder::due() const {
-  const auto under_way = [](const auto& transfer) { return transfer.has_value(); };
-  if (queue_.empty() && std::ranges::none_of(transfers_, under_way)) return Time::max();
-  return std::max(step_ended_ + (step_bytes_ == 0 ? 1ms : 0ms),
+  if (queue_.empty() && under_way().empty()) return Time::max();
+  const Duration when_idle = lent_.empty() ? 1ms : kBetweenLooksAtLoans;
+  return std::max(step_ended_ + (step_bytes_ == 0 ? when_idle : 0ms),
                   step_began_ + time_to_move(owner_.view(), step_bytes_));
 }
 
@@ -165,7 +200,9 @@ Task<bool> Rebuilder::move_more() {
   bool good = true;
   TaskGroup workers(owner_.env());
   for (size_t i = 0; i < transfers_.size(); ++i) workers.spawn(work(transfers_[i], scratches_[i], good));
+  if (!queue_.empty() && queue_.back().lost) workers.spawn(hear_readers());
   co_await workers.join();
+  if (good && (!lent_.empty() || may_lend()) && !owner_.disturbed()) good = co_await tend_loans();
   step_ended_ = owner_.env().now();
   co_return good;
 }
@@ -178,7 +215,11 @@ bool Rebuilder::step_goes_on() const {
 
 Task<> Rebuilder::work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good) {
   while (good && step_goes_on()) {
-    if (!transfer && !co_await begin(transfer)) co_return;
+    if (!transfer && !co_await take_back(transfer, false)) good = false;
+    if (!transfer && good && !co_await begin(transfer)) {
+      if (!co_await take_back(transfer, true)) good = false;
+      if (!transfer) co_return;
+    }
     if (!transfer) continue;
     while (is_wanted(*transfer))
       co_await (transfer->walk ? repair_part(*transfer, scratch) : make_part(*transfer, scratch));
@@ -212,9 +253,9 @@ Task<bool> Rebuilder::begin(std::optional<Transfer>& transfer) {
   if (state != nullptr) transfer->source = state->segment;
   transfer->block.bytes = transfer->source.stripes * owner_.geometry().cell_bytes;
   if (state != nullptr) {
-    const bool lost = !owner_.view().is_up(state->segment.columns[block.column].member);
+    transfer->decodes = !owner_.view().is_up(state->segment.columns[block.column].member);
     transfer->maker = std::make_unique<BlockMaker>(owner_.geometry(), owner_.shard(), state->segment,
-                                                   block.column, lost, transfer->target);
+                                                   block.column, transfer->decodes, transfer->target);
   }
   co_return true;
 }
@@ -228,7 +269,10 @@ bool Rebuilder::is_wanted(Transfer& transfer) {
 }
 
 Task<> Rebuilder::make_part(Transfer& transfer, Scratch& scratch) {
+  const Time began = owner_.env().now();
   const auto result = co_await transfer.maker->make_more(owner_.reader(), owner_.spare(), scratch);
+  transfer.worked += std::min(owner_.env().now() - began, kLongestPart);
+  longest_own_block_ = std::max(longest_own_block_, transfer.worked);
   const uint64_t made = transfer.maker->bytes_made();
   step_bytes_ += made - std::exchange(transfer.next, made);
   transfer.good = result != BlockMaker::Result::kInterrupted;
@@ -271,9 +315,10 @@ Task<bool> Rebuilder::end(std::optional<Transfer>& transfer) {
   SegmentState* state = segments_.find_as_of(ended.began, ended.block.segment);
   if (state != nullptr) state->moving = false;
   // A plain copy may have taken the damage along before it was repaired.
-  const bool outdated = state != nullptr && state->mended && !ended.walk;
+  const bool outdated = state != nullptr && state->mended && !ended.decodes;
+  if (state != nullptr && ended.decodes && ended.good) state->too_few_blocks = 0;
   if (state != nullptr && ended.walk && ended.good) {
-    state->too_few_blocks = ended.walk->has_passed_over() ? count_up(owner_.view(), state->segment) : 0;
+    if (ended.walk->has_passed_over()) state->too_few_blocks = count_up(owner_.view(), state->segment);
     if (ended.walk->has_met_damage()) suspects_.insert(ended.block.segment);
   }
   const bool awaited = state != nullptr && is_awaited(*state, ended.block.column);

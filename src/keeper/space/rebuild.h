@@ -3,9 +3,12 @@
 // changes, so the index is not touched.
 #pragma once
 
+#include <list>
+
 #include "keeper/compaction/segment_walk.h"
 #include "keeper/space/block_maker.h"
 #include "keeper/space/extents.h"
+#include "keeper/space/loan.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -32,6 +35,7 @@ class Rebuilder {
     bool lost;
     uint64_t bytes;
     int64_t spare = 0;  // How many more blocks its segment can lose until this one is rebuilt.
+    bool is_data = false;
   };
   // A block on its way to a new extent.
   // NOLINTNEXTLINE(bugprone-exception-escape): moving a Segment never allocates.
@@ -42,8 +46,11 @@ class Rebuilder {
     Column target;
     uint64_t next = 0;  // The parts before this are written, once a step has ended.
     bool good = true;
+    bool decodes = false;
     std::unique_ptr<BlockMaker> maker;
     std::unique_ptr<SegmentWalk> walk;  // It starts over if that has met damage.
+    std::unique_ptr<Loan> loan;
+    Duration worked{0};
   };
   using Free = std::map<uint32_t, uint64_t>;
 
@@ -55,6 +62,9 @@ class Rebuilder {
   void ask_for_room(const Segment& segment, uint32_t column, const Free& free, const Roles& roles,
                     Free& wanted) const;
   bool is_awaited(const SegmentState& state, uint32_t column) const;
+  void sort_queue();
+  Task<> hear_readers();
+  std::vector<const Transfer*> under_way() const;
   Task<> work(std::optional<Transfer>& transfer, Scratch& scratch, bool& good);
   Task<bool> begin(std::optional<Transfer>& transfer);
   Task<> make_part(Transfer& transfer, Scratch& scratch);
@@ -62,6 +72,14 @@ class Rebuilder {
   bool step_goes_on() const;
   bool is_wanted(Transfer& transfer);
   Task<bool> end(std::optional<Transfer>& transfer);
+
+  // These are in rebuild_loans.cpp.
+  bool may_lend() const;
+  Task<bool> tend_loans();
+  Task<bool> lend(std::optional<Transfer>& transfer);
+  Task<bool> collect(std::optional<Transfer>& transfer);
+  Task<bool> take_back(std::optional<Transfer>& transfer, bool idle);
+  void post_notices();
 
   ShardOwner& owner_;
   SegmentTable& segments_;
@@ -72,6 +90,10 @@ class Rebuilder {
   // One is copied while the other takes its extent or is entered in the tables.
   std::array<std::optional<Transfer>, 2> transfers_;
   std::array<Scratch, 2> scratches_;
+  std::list<std::optional<Transfer>> lent_;  // The most urgent first.
+  std::set<uint32_t> noticed_;               // The members that show a notice of offers.
+  Duration longest_own_block_{0};            // Of this rebuild. It tells how long to wait for a helper.
+  std::map<uint32_t, uint64_t> reads_;       // By segment, how often clients have named it as much read.
   std::set<uint32_t> suspects_;
   Time planned_at_;
   uint64_t step_limit_ = 0;  // In bytes.

@@ -448,7 +448,7 @@ void no_keeper_has_room_for_all_shards(Stage& stage) {
 void a_wide_cluster_is_created(Stage& stage) {
   const size_t shards = stage.views().size();
   const size_t of_a_group = stage.view().members.size();
-  for (const Thread* worker : std::span(stage.keeper().threads()).subspan(1))
+  for (const Thread* worker : std::span(stage.keeper().threads()).subspan(2))
     expect(worker->connections.size() <= of_a_group,
            "a shard connects to the servers of its own group alone");
   expect(stage.etcd.reads[kSpecKey] <= shards + (stage.servers.size() / 2),

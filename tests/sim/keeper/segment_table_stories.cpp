@@ -322,7 +322,7 @@ Task<int> move_after_an_id_is_reused(StandIn& keeper) {
   keeper.segments.find(keeper.padding.front())->segment.columns.back() = {};
   Rebuilder mover(keeper.owner, keeper.segments, keeper.extents);
   mover.plan();
-  expect(mover.due(false) != Time::max(), "the story has lost a block");
+  expect(mover.due() != Time::max(), "the story has lost a block");
   co_await give_id_to_narrower_segment(keeper, keeper.padding.front());
   int moved = 0;
   const ProbeWatch watch([&](std::string_view name) { moved += name == "block moved"; });

@@ -1,0 +1,362 @@
+#include "format/loan.h"
+#include "sim/audit.h"
+#include "sim/stories.h"
+
+namespace tessera::sim {
+namespace {
+
+std::string item(uint64_t number) { return fmt::format("item{}", number); }
+
+void fill(Stage& stage, uint64_t keys, char letter = 'v') {
+  ClientProcess& client = stage.client();
+  for (uint64_t key = 0; key < keys; ++key) stage.put(client, item(key), std::string(550, letter));
+  stage.until_folded();
+}
+
+std::vector<Segment> segments_of(Stage& stage) { return stage.image().segments(stage.view().copies.front()); }
+
+uint64_t block_bytes_on(Stage& stage, const ServerProcess* server) {
+  uint64_t bytes = 0;
+  for (const Segment& segment : segments_of(stage)) {
+    for (const Column& column : segment.columns) {
+      if (stage.image().server(column.member) == server) bytes += segment.stripes * stage.view().geometry().cell_bytes;
+    }
+  }
+  return bytes;
+}
+
+// Of the servers that have no copy.
+ServerProcess& fullest(Stage& stage) {
+  return *std::ranges::max(stage.bystanders(), {}, [&](const auto* each) { return block_bytes_on(stage, each); });
+}
+
+bool is_rebuilt(Stage& stage) { return block_bytes_on(stage, nullptr) == 0; }
+
+void until_rebuilt(Stage& stage, Duration limit) {
+  for (const Duration end = stage.world.now() + limit; !is_rebuilt(stage); stage.world.run_for(10ms))
+    expect(stage.world.now() < end, fmt::format("the blocks are rebuilt within {} ms", limit / 1ms));
+}
+
+// ---- What the links have to spare ----
+
+void a_rebuild_takes_what_the_links_spare(Stage& stage) {
+  constexpr uint64_t kKeys = 12'000;
+  constexpr uint64_t kBytesPerMs = 20'000;
+  fill(stage, kKeys);
+  ClientProcess& reader = stage.client();
+  for (uint64_t key = 0; key < kKeys; key += 100) stage.get(reader, item(key));
+  for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = kBytesPerMs;
+  ServerProcess& victim = fullest(stage);
+  // Each source sends as much as was lost.
+  const Duration least = block_bytes_on(stage, &victim) / kBytesPerMs * 1ms;
+  victim.kill();
+  stage.until_probe("decoded from parity");
+  const Duration began = stage.world.now();
+  std::vector<Duration> waits;
+  for (; !is_rebuilt(stage); stage.world.run_for(1ms)) {
+    const Duration asked = stage.world.now();
+    stage.get(reader, item(stage.world.dice.below(kKeys)));
+    waits.push_back(stage.world.now() - asked);
+    expect(asked < began + (3 * least), "the rebuild gets a good share of the links");
+  }
+  expect(std::ranges::max(waits) < 10ms, fmt::format("no get waits {} ms", std::ranges::max(waits) / 1ms));
+}
+
+void a_rebuild_goes_on_where_nothing_is_spare(Stage& stage) {
+  fill(stage, 2000);
+  stage.keeper().machine.link_delay = 10ms;
+  fullest(stage).kill();
+  until_rebuilt(stage, 6s);
+}
+
+void what_is_read_most_is_rebuilt_first(Stage& stage) {
+  fill(stage, 600);
+  ServerProcess& victim = fullest(stage);
+  // The oldest would come last.
+  std::optional<std::pair<uint32_t, std::string>> oldest;
+  const ShardImage image = stage.image();
+  const std::vector<Segment> segments = segments_of(stage);
+  for (const Slot slot : image.slots(image.view.copies.front())) {
+    const std::optional<uint32_t> id = segment_of(image.geometry, slot);
+    if (!id || (oldest && oldest->first <= *id)) continue;
+    const Segment& segment = *std::ranges::find(segments, *id, &Segment::id);
+    if (image.server(segment.columns[0].member) == &victim || image.server(segment.columns[1].member) == &victim)
+      oldest.emplace(*id, image.decode(*image.target(image.view.copies.front(), slot), slot.address())->key);
+  }
+  const uint64_t lost = block_bytes_on(stage, &victim);
+  stage.keeper().machine.link_delay = 10ms;
+  stage.edit([](Spec& spec) { spec.tuning.rebuild_mib_per_s = 1; });
+  ClientProcess& reader = stage.client();
+  stage.world.run_for(1s);
+  victim.kill();
+  const auto is_whole = [&](const Segment& segment) {
+    return segment.id != oldest->first || std::ranges::all_of(segment.columns, [&](const Column& column) {
+      return stage.image().server(column.member) != nullptr;
+    });
+  };
+  for (; !std::ranges::all_of(segments_of(stage), is_whole); stage.world.run_for(10ms))
+    stage.get(reader, oldest->second);
+  expect(block_bytes_on(stage, nullptr) > lost / 2, "the block that is read comes before most others");
+}
+
+// ---- Helpers ----
+
+// Returns keepers that are too new to be given the shard.
+std::vector<KeeperProcess*> add_helpers(Stage& stage, size_t count) {
+  stage.world.run_for(10s);
+  std::vector<KeeperProcess*> helpers(count);
+  for (KeeperProcess*& helper : helpers) helper = &stage.add_keeper();
+  stage.world.run_for(1s);
+  return helpers;
+}
+
+// The shard's keeper is then so far away that helpers find the rebuild under way. Its own helper stays out.
+KeeperProcess& add_a_helper(Stage& stage) {
+  KeeperProcess& owner = stage.keeper();
+  KeeperProcess& helper = *add_helpers(stage, 1).front();
+  owner.machine.link_delay = 10ms;
+  owner.helper_thread().stall(1h);
+  return helper;
+}
+
+void every_keeper_helps(Stage& stage) {
+  constexpr uint64_t kBytesPerMs = 10'000;
+  fill(stage, 12'000);
+  const std::vector<KeeperProcess*> helpers = add_helpers(stage, 3);
+  stage.keepers.front().machine.link_bytes_per_ms = kBytesPerMs / 5;
+  for (KeeperProcess* helper : helpers) helper->machine.link_bytes_per_ms = kBytesPerMs;
+  ServerProcess& victim = fullest(stage);
+  const Duration alone = 2 * block_bytes_on(stage, &victim) / (kBytesPerMs / 5) * 1ms;
+  stage.must_reach("block made by a helper");
+  victim.kill();
+  until_rebuilt(stage, alone / 2);
+  await_rest(stage);
+}
+
+void nothing_is_lent_at_level_3(Stage& stage) {
+  fill(stage, 600);
+  add_a_helper(stage);
+  fullest(stage).kill();
+  const Directory directory(stage.view().geometry());
+  for (; !is_rebuilt(stage); stage.world.run_for(10ms)) {
+    for (ServerProcess& server : stage.servers) {
+      for (uint64_t extent = 0; extent < server.region().size() / stage.view().geometry().extent_bytes; ++extent) {
+        const auto entry = load<ExtentEntry>(&server.region()[directory.extent_entry(extent)]);
+        expect(LoanState::of(entry).stage == LoanState::kNotLent, "a keeper of 0.3 would cut no helper");
+      }
+    }
+  }
+}
+
+// The first verb of a message, as it leaves.
+struct Caught {
+  ServerProcess* server = nullptr;
+  uint64_t offset = 0;
+  std::string body;
+
+  Bytes in_memory() const { return bytes_in(server->region()).substr(offset, body.size()); }
+};
+
+// Only a helper sends a keeper's verbs to the extent table or beyond, if that keeper has no shard.
+Caught until_helper_sends(Stage& stage, const KeeperProcess& helper, wire::Verb verb) {
+  const uint64_t table = Directory(stage.view().geometry()).extent_entry(0);
+  Caught caught;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from != &helper.machine || caught.server != nullptr || bytes.size() < sizeof(wire::VerbHeader)) return;
+    const auto header = load<wire::VerbHeader>(bytes.data());
+    if (header.verb == verb && header.offset >= table)
+      caught = {&stage.server(to.name), header.offset, std::string(bytes.substr(sizeof header, header.length))};
+  };
+  stage.await("a helper sends that verb", [&] { return caught.server != nullptr; });
+  stage.network.on_send = nullptr;
+  return caught;
+}
+
+// Its WRITE is still on its way when the extent has come to hold another segment's block.
+template <bool kOwnerDies>
+void a_helper_writes_late(Stage& stage) {
+  fill(stage, 600);
+  KeeperProcess& owner = stage.keeper();
+  KeeperProcess& helper = add_a_helper(stage);
+  fullest(stage).kill();
+  const Caught write = until_helper_sends(stage, helper, wire::Verb::kWrite);
+  stage.hold(helper, *write.server);
+  helper.kill();
+  owner.machine.link_delay = 0ms;
+  if (kOwnerDies) {
+    owner.kill();
+    stage.add_keeper();
+  }
+  until_rebuilt(stage, 10s);
+  for (char letter = 'a'; letter < 'e' && write.in_memory() == write.body; ++letter) fill(stage, 600, letter);
+  await_rest(stage);
+  const bool was_there = write.in_memory() == write.body;
+  stage.release(helper, *write.server);
+  stage.world.run_for(100ms);
+  expect(was_there || write.in_memory() != write.body, "no WRITE of a helper lands in memory that is reused");
+}
+
+void a_helper_is_paused(Stage& stage) {
+  fill(stage, 600);
+  KeeperProcess& helper = add_a_helper(stage);
+  fullest(stage).kill();
+  stage.until_probe("offer taken");
+  stage.world.run_for(stage.world.dice.between(0us, 100us));
+  helper.machine.pause();
+  stage.must_reach("helper cut");
+  until_rebuilt(stage, 10s);
+  fill(stage, 600, 'w');
+  helper.machine.resume();
+  await_rest(stage);
+}
+
+void a_helper_loses_an_offer_to_another(Stage& stage) {
+  fill(stage, 600);
+  KeeperProcess& helper = add_a_helper(stage);
+  fullest(stage).kill();
+  const Caught take = until_helper_sends(stage, helper, wire::Verb::kCas);
+  char* entry = &take.server->region()[take.offset];
+  if (take.in_memory() == take.body) store(entry, LoanState{1'000'000, LoanState::kTaken}.entry(ShardId{0}));
+  const Geometry geometry = stage.view().geometry();
+  const uint64_t extent = (take.offset - Directory(geometry).extent_entry(0)) / kWordBytes;
+  bool wrote = false;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from != &helper.machine || &to != &take.server->machine || bytes.size() < sizeof(wire::VerbHeader)) return;
+    const auto header = load<wire::VerbHeader>(bytes.data());
+    wrote |= header.verb == wire::Verb::kWrite && header.offset / geometry.extent_bytes == extent;
+  };
+  until_rebuilt(stage, 10s);
+  stage.network.on_send = nullptr;
+  expect(!wrote, "only the connection that the entry names writes to the extent");
+}
+
+// The story is that helper.
+void an_offer_is_taken_as_it_is_withdrawn(Stage& stage) {
+  fill(stage, 600);
+  stage.keeper().helper_thread().stall(1h);
+  ServerProcess& victim = fullest(stage);
+  SendScheduler sender(stage.operator_thread, kSecret, 1s);
+  std::map<std::string, Link> links;
+  for (ServerProcess& server : stage.servers) links.try_emplace(server.machine.name, sender, server.machine.name, 0);
+  stage.world.run_for(10ms);
+  const Geometry geometry = stage.view().geometry();
+  const Word not_lent = LoanState().entry(ShardId{0});
+  Link* taker = nullptr;
+  uint64_t extent = 0;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    for (uint64_t each = 0; &from == &stage.keeper().machine && taker == nullptr &&
+                            each < stage.layout.region_bytes / geometry.extent_bytes; ++each) {
+      char* entry = &stage.server(to.name).region()[Directory(geometry).extent_entry(each)];
+      if (LoanState::of(load<ExtentEntry>(entry)).stage != LoanState::kOffered ||
+          bytes.find(std::string(entry, kWordBytes).append(bytes_of(not_lent))) == Bytes::npos)
+        continue;
+      taker = &links.at(to.name);
+      extent = each;
+      store(entry, LoanState{taker->welcome().connection, LoanState::kTaken}.entry(ShardId{0}));
+    }
+  };
+  victim.kill();
+  stage.await("an offer is withdrawn", [&] { return taker != nullptr; });
+  stage.network.on_send = nullptr;
+  until_rebuilt(stage, 10s);
+  expect(taker->failed(), "the helper is cut before its extent holds a block");
+}
+
+// The helper copies what the snapshot had in that extent, and cannot know.
+void a_helpers_source_goes_back(Stage& stage) {
+  std::map<ServerProcess*, std::string> snapshots;
+  for (ServerProcess* server : stage.bystanders()) snapshots[server] = server->snapshot();
+  fill(stage, 600);
+  const KeeperProcess& helper = add_a_helper(stage);
+  ServerProcess& source = fullest(stage);
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining |= server.address == source.role.address;
+  });
+  until_helper_sends(stage, helper, wire::Verb::kCas);
+  source.go_back(snapshots.at(&source));
+  stage.world.run_for(5s);
+  audit_copies(stage);
+  await_rest(stage);
+}
+
+void a_helper_leaves_damage_to_the_shards_keeper(Stage& stage) {
+  fill(stage, 600);
+  add_a_helper(stage);
+  ServerProcess& victim = fullest(stage);
+  for (const Segment& segment : segments_of(stage)) {
+    const uint32_t column = stage.image().server(segment.columns[0].member) == &victim ? 1 : 0;
+    stage.image().column(segment, column)[stage.world.dice.below(uint64_t{64} * segment.stripes)] ^= 1;
+  }
+  stage.must_reach("offer taken");
+  victim.kill();
+  until_rebuilt(stage, 60s);
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  stage.await("the scrub has ended", [&] { return stage.view().scrubs_done > 0; });
+}
+
+void keepers_fail_while_they_help(Stage& stage) {
+  fill(stage, 600);
+  add_helpers(stage, 2);
+  for (KeeperProcess& keeper : stage.keepers) keeper.machine.link_delay = 10ms;
+  Dice& dice = stage.world.dice;
+  ClientProcess& client = stage.client();
+  for (int round = 0; round < 2; ++round) {
+    ServerProcess& victim = fullest(stage);
+    victim.kill();
+    victim.start();
+    for (int fault = 0; fault < 12; ++fault) {
+      KeeperProcess& keeper = stage.keepers[dice.below(stage.keepers.size())];
+      if (dice.one_in(8)) {
+        keeper.crash();
+        keeper.start();
+      } else if (dice.one_in(3)) {
+        dice.among(keeper.threads())->stall(dice.any_scale(10ms, 2s));
+      } else {
+        stage.network.break_connection(keeper.machine, dice.any_scale(10ms, 5s));
+      }
+      for (int put = 0; put < 30; ++put)
+        stage.finish(stage.start(client, putting(item(dice.below(600)), fmt::format("{:.<550}", stage.world.now() / 1ns))));
+      stage.world.run_for(dice.between(0ms, 200ms));
+      audit_copies(stage);
+    }
+    await_rest(stage);
+  }
+}
+
+}  // namespace
+
+std::vector<Story> rebuild_stories() {
+  constexpr Stage::Cast kSmall{.servers = 4, .fold_age_ms = 1, .slots = 2048, .max_segments = 256, .region_bytes = kMiB};
+  const auto large = [](uint32_t extent_bytes) {
+    return Stage::Cast{.servers = 4,
+                       .fold_age_ms = 100,
+                       .slots = 32'768,
+                       .log_bytes = 512 * kKiB,
+                       .log_unit_bytes = 4 * kKiB,
+                       .extent_bytes = extent_bytes,
+                       .max_segments = 256,
+                       .region_bytes = 32 * kMiB};
+  };
+  Stage::Cast old = kSmall;
+  old.level = kOldestLevel;
+  Stage::Cast two_parities = kSmall;
+  two_parities.m = 2;
+  two_parities.servers = 5;
+  return {
+      {"ARebuildTakesWhatTheLinksSpare", a_rebuild_takes_what_the_links_spare, large(512 * kKiB), {"fill_the_links"}},
+      {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
+      {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
+      {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
+      {"NothingIsLentAtLevel3", nothing_is_lent_at_level_3, old, {"lend_beside_old_keepers"}},
+      {"AHelperWritesLate", a_helper_writes_late<false>, kSmall, {"take_back_without_cut"}},
+      {"AHelperOfADeadKeeperWritesLate", a_helper_writes_late<true>, kSmall, {"free_loan_without_cut"}},
+      {"AHelperIsPaused", a_helper_is_paused, kSmall, {}},
+      {"AHelperLosesAnOfferToAnother", a_helper_loses_an_offer_to_another, kSmall, {"help_unasked"}},
+      {"AnOfferIsTakenAsItIsWithdrawn", an_offer_is_taken_as_it_is_withdrawn, kSmall, {"take_back_blindly"}},
+      {"AHelpersSourceGoesBack", a_helpers_source_goes_back, kSmall, {"trust_helpers_sources"}},
+      {"AHelperLeavesDamageToTheShardsKeeper", a_helper_leaves_damage_to_the_shards_keeper, two_parities, {}},
+      {"KeepersFailWhileTheyHelp", keepers_fail_while_they_help, kSmall, {}},
+  };
+}
+
+}  // namespace tessera::sim
