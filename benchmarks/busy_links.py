@@ -17,8 +17,8 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests/repros"))
 
-from lib.harness import isolate, leave
-from lib.narrow import Narrow
+from lib.harness import isolate, leave  # type: ignore[import]  # noqa: E402
+from lib.narrow import Narrow  # type: ignore[import]  # noqa: E402
 
 Flows = Counter[tuple[str, str]]  # By sender and receiver.
 
@@ -83,7 +83,9 @@ def main() -> int:
     parser.add_argument("--warmup", type=int, default=30)
     parser.add_argument("--before", type=int, default=15, help="seconds before the fault")
     parser.add_argument("--after", type=int, default=55)
-    parser.add_argument("--rebuild-mib-per-s", type=int, default=0, help="shows what is not the rebuild's doing")
+    parser.add_argument(
+        "--rebuild-mib-per-s", type=int, default=0, help="shows what is not the rebuild's doing"
+    )
     options = parser.parse_args()
     isolate()
     with Narrow(options.keys, options.keepers) as cluster:

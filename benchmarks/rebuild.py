@@ -2,9 +2,9 @@
 """The rate of a rebuild and its CPU time, where the keepers' links are the limit. It needs eight idle cores
 and tc.
 
-It prints a line of JSON. What the links have to spare is their rate, less what the keepers received before the
-crash. A rebuild at 8+1 must receive eight bytes for each that it makes. TESSERA_BIN names the folder of the
-programs.
+It prints a line of JSON. What the links have to spare is their rate, less what the keepers received before
+the crash. A rebuild at 8+1 must receive eight bytes for each that it makes. TESSERA_BIN names the folder of
+the programs.
 """
 
 import argparse
@@ -16,8 +16,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests/repros"))
 
-from lib.harness import isolate, leave, until
-from lib.narrow import OPS_PER_CLIENT, Narrow
+from lib.harness import isolate, leave, until  # type: ignore[import]  # noqa: E402
+from lib.narrow import OPS_PER_CLIENT, Narrow  # type: ignore[import]  # noqa: E402
 
 K = 8
 
@@ -56,7 +56,7 @@ def main() -> int:
         moved = cluster.status()["moved_bytes"]
         cluster.kill(victim)
         until(lambda: not cluster.status()["whole"], 10, "the crash shows")
-        until(lambda: time.sleep(0.2) or cluster.status()["whole"], 200, "the cluster is whole")
+        until(lambda: cluster.status()["whole"], 200, "the cluster is whole")
         end = read_meters(cluster, survivors)
         result = cluster.finish(load)
         made = cluster.status()["moved_bytes"] - moved

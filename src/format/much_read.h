@@ -1,5 +1,5 @@
-// Where clients tell a shard's keeper which segments they have to decode, so that it rebuilds those first. Only
-// speed rests on it.
+// Where clients tell a shard's keeper which segments they have to decode, so that it rebuilds those first.
+// Only speed rests on it.
 #pragma once
 
 #include "format/directory.h"

@@ -43,7 +43,8 @@ uint64_t most_workers(const Spec& spec, uint64_t descriptors, uint64_t set_aside
   std::map<uint32_t, uint64_t> sizes;
   uint64_t largest = 0;
   for (const ServerSpec& server : spec.servers) largest = std::max(largest, ++sizes[server.group]);
-  return (descriptors - std::min<uint64_t>(descriptors, set_aside + 64 + (6 * spec.servers.size()))) / (largest + 4);
+  return (descriptors - std::min<uint64_t>(descriptors, set_aside + 64 + (6 * spec.servers.size()))) /
+         (largest + 4);
 }
 
 // Tells whether a condition has held for a while.
@@ -154,8 +155,10 @@ class Keeper::Impl {
                   std::max(large_prober_.lag(), etcd_.lag()), suspects);
     post_cluster_health(spec, blind_to);
     // It needs a descriptor for every server, and shards come first.
-    if (!helper_ && most_workers(spec, host_.descriptor_limit(), spec.servers.size() + 4) >= spec.geometry.shards)
-      helper_ = host_.spawn([this](Env& env, Coordinator&) { return start_helper(env, settings_.secret, board_); });
+    if (!helper_ &&
+        most_workers(spec, host_.descriptor_limit(), spec.servers.size() + 4) >= spec.geometry.shards)
+      helper_ =
+          host_.spawn([this](Env& env, Coordinator&) { return start_helper(env, settings_.secret, board_); });
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
     if (!etcd_.problem() && attendant_->has_read_the_record()) share_shards(spec);
     if (traces_->is_wanted()) searches_->spawn(traces_->search(pulses_->peers(), spec, board_.read()->dead));

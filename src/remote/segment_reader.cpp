@@ -106,7 +106,8 @@ Task<bool> SegmentReader::read_stripes(const Segment& segment, uint64_t offset, 
     if ((sources >> column & 1) != 0) continue;
     TESSERA_PROBE("decoded from parity");
     for (uint64_t first = 0; first < cells.size(); first += segment.k)
-      code(segment).decode(column, sources, {&cells[first], segment.k}, into.subspan((first + column) * cell, cell));
+      code(segment).decode(column, sources, {&cells[first], segment.k},
+                           into.subspan((first + column) * cell, cell));
   }
   co_return true;
 }

@@ -1,8 +1,8 @@
 // Gives work that can wait what the links have to spare. Nothing that is safe or unsafe depends on it.
 //
 // Nobody knows the links' rates or who else uses them. But a link that has nothing to spare has a queue, so
-// the one signal is whether bytes are late. They go in slices. A slice that is prompt is followed at once by a
-// larger one. One that is late is followed by a smaller one, or by a rest if it was the smallest.
+// the one signal is whether bytes are late. They go in slices. A slice that is prompt is followed at once by
+// a larger one. One that is late is followed by a smaller one, or by a rest if it was the smallest.
 // journal/spare-links.md has the reasoning behind the figures.
 #pragma once
 

@@ -92,7 +92,7 @@ class Machine {
   // How much it has lost, over all the times that it ran slow.
   Duration clock_loss() const;
 
-  Duration link_delay{};  // Added to all that it sends or receives.
+  Duration link_delay{};           // Added to all that it sends or receives.
   uint64_t link_bytes_per_ms = 0;  // Each way, with one queue for all its connections. 0 is no limit.
   Duration sends_until{};
   Duration receives_until{};

@@ -23,8 +23,8 @@ BlockMaker::BlockMaker(const Geometry& geometry, ShardId shard, Segment segment,
 
 Task<BlockMaker::Result> BlockMaker::make_more(SegmentReader& reader, SpareLinks& spare, Scratch& scratch) {
   const uint64_t wanted = std::min(spare.step_bytes(), kMostRead) / cell_bytes_ / (lost_ ? segment_.k : 1);
-  const uint64_t cells =
-      std::min(std::max<uint64_t>(std::min(wanted, most_cells_), 1), segment_.stripes - (next_ / cell_bytes_));
+  const uint64_t cells = std::min(std::max<uint64_t>(std::min(wanted, most_cells_), 1),
+                                  segment_.stripes - (next_ / cell_bytes_));
   const MutableBytes room = scratch.resize(cells * cell_bytes_ * (lost_ ? segment_.columns.size() : 1));
   const Result result = co_await (lost_ ? decode(reader, spare, room, cells) : copy(reader, spare, room));
   next_ += cells * cell_bytes_;
@@ -50,7 +50,8 @@ Task<BlockMaker::Result> BlockMaker::decode(SegmentReader& reader, SpareLinks& s
   const uint64_t stripe_bytes = segment_.k * cell_bytes_;
   const uint64_t parity_bytes = (segment_.columns.size() - segment_.k) * cell_bytes_;
   const MutableBytes data = room.first(cells * stripe_bytes);
-  if (!co_await reader.read_stripes(segment_, next_ * segment_.k, data, &spare)) co_return Result::kInterrupted;
+  if (!co_await reader.read_stripes(segment_, next_ * segment_.k, data, &spare))
+    co_return Result::kInterrupted;
   if (!passes_checks(bytes_in(data)) && !TESSERA_MUTANT(rebuild_unchecked)) co_return Result::kDamaged;
 
   Link* to = reader.link_to(target_);
@@ -79,13 +80,14 @@ bool BlockMaker::passes_checks(Bytes stripes) {
   const auto size_of = [](Bytes start) {
     return start.size() < kRecordHeaderBytes
                ? kRecordHeaderBytes
-               : std::max(round_up(RecordCodec::peek_size(start.data()), kRecordAlignment), kRecordHeaderBytes);
+               : std::max(round_up(RecordCodec::peek_size(start.data()), kRecordAlignment),
+                          kRecordHeaderBytes);
   };
   for (Bytes rest = stripes; !rest.empty();) {
     const uint64_t offset = end - rest.size();
     const bool is_padding = unfinished_.empty() && load<uint64_t>(rest.data()) == codec_.padding_mark(offset);
-    const uint64_t size =
-        is_padding ? stripe_bytes - (offset % stripe_bytes) : size_of(unfinished_.empty() ? rest : unfinished_);
+    const uint64_t size = is_padding ? stripe_bytes - (offset % stripe_bytes)
+                                     : size_of(unfinished_.empty() ? rest : unfinished_);
     const Bytes piece = rest.substr(0, size - unfinished_.size());
     rest.remove_prefix(piece.size());
     if (is_padding) {

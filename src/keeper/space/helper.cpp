@@ -58,7 +58,8 @@ class Helper final : public KeeperHost::Running {
       const bool at_all = env_.now() >= next_look;
       if (at_all) next_look = env_.now() + until_next(env_, kBetweenLooks);
       const bool eager = look(at_all);
-      co_await news_.wait_at_most(eager ? kBetweenEagerLooks : std::max<Duration>(next_look - env_.now(), 1ns));
+      co_await news_.wait_at_most(eager ? kBetweenEagerLooks
+                                        : std::max<Duration>(next_look - env_.now(), 1ns));
     }
   }
 
@@ -142,7 +143,8 @@ class Helper final : public KeeperHost::Running {
   Task<bool> swap(const Job& job, LoanState from, LoanState to) {
     Word found;
     Round round;
-    round.cas(*job.link, directory_.extent_entry(job.extent), from.entry(job.shard), to.entry(job.shard), found);
+    round.cas(*job.link, directory_.extent_entry(job.extent), from.entry(job.shard), to.entry(job.shard),
+              found);
     co_return (co_await round) && found == from.entry(job.shard);
   }
 
@@ -176,8 +178,8 @@ class Helper final : public KeeperHost::Running {
       if (!link && !source.address.empty()) co_return BlockMaker::Result::kInterrupted;
       segment.columns.push_back(connections.add(std::move(link), source.extent));
     }
-    BlockMaker maker(geometry_, job.shard, segment, order->column, order->columns[order->column].address.empty(),
-                     connections.add(job.link, job.extent));
+    BlockMaker maker(geometry_, job.shard, segment, order->column,
+                     order->columns[order->column].address.empty(), connections.add(job.link, job.extent));
     SegmentReader reader(env_, geometry_, connections);
     if (scratches_.empty()) scratches_.emplace_back();
     Scratch scratch = std::move(scratches_.back());

@@ -148,7 +148,8 @@ Rebuilder::Free Rebuilder::queue_moves() {
           free[place.member] += shards;
         const int64_t spare = count_up(owner_.view(), planned) - planned.k;
         place.member = *target;
-        queue_.push_back({id, column, lost, planned.stripes * geometry.cell_bytes, spare, column < planned.k});
+        queue_.push_back(
+            {id, column, lost, planned.stripes * geometry.cell_bytes, spare, column < planned.k});
       }
     }
   }
@@ -160,8 +161,9 @@ Rebuilder::Free Rebuilder::queue_moves() {
 void Rebuilder::sort_queue() {
   std::ranges::sort(queue_, {}, [this](const Block& block) {
     const auto reads = TESSERA_MUTANT(rebuild_unread_first) ? reads_.end() : reads_.find(block.segment);
-    return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare, block.lost && block.is_data,
-                      reads != reads_.end() ? reads->second : 0, block.segment, block.column);
+    return std::tuple(block.lost, TESSERA_MUTANT(rebuild_in_any_order) ? 0 : -block.spare,
+                      block.lost && block.is_data, reads != reads_.end() ? reads->second : 0, block.segment,
+                      block.column);
   });
 }
 

@@ -1,5 +1,5 @@
-// The part of a Rebuilder that has other keepers make blocks. It never depends on them: it goes on making blocks
-// itself, and those are the offers that nobody has taken, or has finished in good time.
+// The part of a Rebuilder that has other keepers make blocks. It never depends on them: it goes on making
+// blocks itself, and those are the offers that nobody has taken, or has finished in good time.
 #include "base/check.h"
 #include "keeper/space/rebuild.h"
 
@@ -21,7 +21,8 @@ bool Rebuilder::may_lend() const {
 
 Task<bool> Rebuilder::tend_loans() {
   const auto count_open = [&] {
-    return std::ranges::count_if(lent_, [](const auto& each) { return each && each->loan->stage() <= LoanState::kOffered; });
+    return std::ranges::count_if(
+        lent_, [](const auto& each) { return each && each->loan->stage() <= LoanState::kOffered; });
   };
   const ptrdiff_t were_open = count_open();
   bool good = true;

@@ -19,7 +19,8 @@ uint64_t block_bytes_on(Stage& stage, const ServerProcess* server) {
   uint64_t bytes = 0;
   for (const Segment& segment : segments_of(stage)) {
     for (const Column& column : segment.columns) {
-      if (stage.image().server(column.member) == server) bytes += segment.stripes * stage.view().geometry().cell_bytes;
+      if (stage.image().server(column.member) == server)
+        bytes += segment.stripes * stage.view().geometry().cell_bytes;
     }
   }
   return bytes;
@@ -27,7 +28,8 @@ uint64_t block_bytes_on(Stage& stage, const ServerProcess* server) {
 
 // Of the servers that have no copy.
 ServerProcess& fullest(Stage& stage) {
-  return *std::ranges::max(stage.bystanders(), {}, [&](const auto* each) { return block_bytes_on(stage, each); });
+  return *std::ranges::max(stage.bystanders(), {},
+                           [&](const auto* each) { return block_bytes_on(stage, each); });
 }
 
 bool is_rebuilt(Stage& stage) { return block_bytes_on(stage, nullptr) == 0; }
@@ -80,7 +82,8 @@ void what_is_read_most_is_rebuilt_first(Stage& stage) {
     const std::optional<uint32_t> id = segment_of(image.geometry, slot);
     if (!id || (oldest && oldest->first <= *id)) continue;
     const Segment& segment = *std::ranges::find(segments, *id, &Segment::id);
-    if (image.server(segment.columns[0].member) == &victim || image.server(segment.columns[1].member) == &victim)
+    if (image.server(segment.columns[0].member) == &victim ||
+        image.server(segment.columns[1].member) == &victim)
       oldest.emplace(*id, image.decode(*image.target(image.view.copies.front(), slot), slot.address())->key);
   }
   const uint64_t lost = block_bytes_on(stage, &victim);
@@ -91,8 +94,8 @@ void what_is_read_most_is_rebuilt_first(Stage& stage) {
   victim.kill();
   const auto is_whole = [&](const Segment& segment) {
     return segment.id != oldest->first || std::ranges::all_of(segment.columns, [&](const Column& column) {
-      return stage.image().server(column.member) != nullptr;
-    });
+             return stage.image().server(column.member) != nullptr;
+           });
   };
   for (; !std::ranges::all_of(segments_of(stage), is_whole); stage.world.run_for(10ms))
     stage.get(reader, oldest->second);
@@ -140,7 +143,8 @@ void nothing_is_lent_at_level_3(Stage& stage) {
   const Directory directory(stage.view().geometry());
   for (; !is_rebuilt(stage); stage.world.run_for(10ms)) {
     for (ServerProcess& server : stage.servers) {
-      for (uint64_t extent = 0; extent < server.region().size() / stage.view().geometry().extent_bytes; ++extent) {
+      for (uint64_t extent = 0; extent < server.region().size() / stage.view().geometry().extent_bytes;
+           ++extent) {
         const auto entry = load<ExtentEntry>(&server.region()[directory.extent_entry(extent)]);
         expect(LoanState::of(entry).stage == LoanState::kNotLent, "a keeper of 0.3 would cut no helper");
       }
@@ -162,10 +166,12 @@ Caught until_helper_sends(Stage& stage, const KeeperProcess& helper, wire::Verb 
   const uint64_t table = Directory(stage.view().geometry()).extent_entry(0);
   Caught caught;
   stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
-    if (&from != &helper.machine || caught.server != nullptr || bytes.size() < sizeof(wire::VerbHeader)) return;
+    if (&from != &helper.machine || caught.server != nullptr || bytes.size() < sizeof(wire::VerbHeader))
+      return;
     const auto header = load<wire::VerbHeader>(bytes.data());
     if (header.verb == verb && header.offset >= table)
-      caught = {&stage.server(to.name), header.offset, std::string(bytes.substr(sizeof header, header.length))};
+      caught = {&stage.server(to.name), header.offset,
+                std::string(bytes.substr(sizeof header, header.length))};
   };
   stage.await("a helper sends that verb", [&] { return caught.server != nullptr; });
   stage.network.on_send = nullptr;
@@ -221,7 +227,8 @@ void a_helper_loses_an_offer_to_another(Stage& stage) {
   const uint64_t extent = (take.offset - Directory(geometry).extent_entry(0)) / kWordBytes;
   bool wrote = false;
   stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
-    if (&from != &helper.machine || &to != &take.server->machine || bytes.size() < sizeof(wire::VerbHeader)) return;
+    if (&from != &helper.machine || &to != &take.server->machine || bytes.size() < sizeof(wire::VerbHeader))
+      return;
     const auto header = load<wire::VerbHeader>(bytes.data());
     wrote |= header.verb == wire::Verb::kWrite && header.offset / geometry.extent_bytes == extent;
   };
@@ -237,7 +244,8 @@ void an_offer_is_taken_as_it_is_withdrawn(Stage& stage) {
   ServerProcess& victim = fullest(stage);
   SendScheduler sender(stage.operator_thread, kSecret, 1s);
   std::map<std::string, Link> links;
-  for (ServerProcess& server : stage.servers) links.try_emplace(server.machine.name, sender, server.machine.name, 0);
+  for (ServerProcess& server : stage.servers)
+    links.try_emplace(server.machine.name, sender, server.machine.name, 0);
   stage.world.run_for(10ms);
   const Geometry geometry = stage.view().geometry();
   const Word not_lent = LoanState().entry(ShardId{0});
@@ -245,7 +253,8 @@ void an_offer_is_taken_as_it_is_withdrawn(Stage& stage) {
   uint64_t extent = 0;
   stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
     for (uint64_t each = 0; &from == &stage.keeper().machine && taker == nullptr &&
-                            each < stage.layout.region_bytes / geometry.extent_bytes; ++each) {
+                            each < stage.layout.region_bytes / geometry.extent_bytes;
+         ++each) {
       char* entry = &stage.server(to.name).region()[Directory(geometry).extent_entry(each)];
       if (LoanState::of(load<ExtentEntry>(entry)).stage != LoanState::kOffered ||
           bytes.find(std::string(entry, kWordBytes).append(bytes_of(not_lent))) == Bytes::npos)
@@ -315,7 +324,8 @@ void keepers_fail_while_they_help(Stage& stage) {
         stage.network.break_connection(keeper.machine, dice.any_scale(10ms, 5s));
       }
       for (int put = 0; put < 30; ++put)
-        stage.finish(stage.start(client, putting(item(dice.below(600)), fmt::format("{:.<550}", stage.world.now() / 1ns))));
+        stage.finish(stage.start(
+            client, putting(item(dice.below(600)), fmt::format("{:.<550}", stage.world.now() / 1ns))));
       stage.world.run_for(dice.between(0ms, 200ms));
       audit_copies(stage);
     }
@@ -326,7 +336,8 @@ void keepers_fail_while_they_help(Stage& stage) {
 }  // namespace
 
 std::vector<Story> rebuild_stories() {
-  constexpr Stage::Cast kSmall{.servers = 4, .fold_age_ms = 1, .slots = 2048, .max_segments = 256, .region_bytes = kMiB};
+  constexpr Stage::Cast kSmall{
+      .servers = 4, .fold_age_ms = 1, .slots = 2048, .max_segments = 256, .region_bytes = kMiB};
   const auto large = [](uint32_t extent_bytes) {
     return Stage::Cast{.servers = 4,
                        .fold_age_ms = 100,
@@ -343,7 +354,10 @@ std::vector<Story> rebuild_stories() {
   two_parities.m = 2;
   two_parities.servers = 5;
   return {
-      {"ARebuildTakesWhatTheLinksSpare", a_rebuild_takes_what_the_links_spare, large(512 * kKiB), {"fill_the_links"}},
+      {"ARebuildTakesWhatTheLinksSpare",
+       a_rebuild_takes_what_the_links_spare,
+       large(512 * kKiB),
+       {"fill_the_links"}},
       {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
       {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
       {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
