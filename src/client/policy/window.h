@@ -31,6 +31,7 @@ class RequestWindow {
   void check(Time now, size_t in_flight, uint64_t view_changes);
   // That call is overdue by so much, because the client has not been polled or has had no processor.
   void note_overdue(Time now, Duration overdue);
+  Time view_changed_at() const { return view_changed_at_; }
 
  private:
   static constexpr size_t kNoLimit = ~size_t{0};
@@ -51,7 +52,7 @@ class RequestWindow {
   size_t reads_ = 0;  // That have not ended.
   Time newest_read_;  // When it began, among those that have ended.
   uint64_t view_changes_ = 0;
-  Time view_changed_at_;
+  Time view_changed_at_ = Time::min();
 };
 
 }  // namespace tessera

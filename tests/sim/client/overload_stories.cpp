@@ -300,6 +300,22 @@ void an_overloaded_home_is_given_a_rest(Stage& stage) {
   expect(count_ticks_held(stage, client, 20) == 0, "nothing is held back once the home has recovered");
 }
 
+void a_slowed_client_takes_no_burst_of_writes(Stage& stage) {
+  ClientProcess& client = stage.open_client({.burst_bytes = 16 * kKiB});
+  const auto count_refused = [&] {
+    std::vector<Stage::Pending> puts;
+    while (puts.size() < 20)
+      puts.push_back(stage.start(client, putting(fmt::format("save{}", puts.size()), std::string(100, 'v'))));
+    const size_t refused = client.told_to_wait();
+    for (const auto& put : puts) expect(stage.finish(put).status == TESSERA_OK, "a put failed");
+    return refused;
+  };
+  expect(count_refused() == 0, "a burst is accepted while the home is prompt");
+  stage.network.weather.latency = 28ms;
+  expect(count_ticks_held(stage, client, 60) > 10, "the story slowed the client");
+  expect(count_refused() > 0, "it is not while the keeper has to queue too");
+}
+
 // One part of a message in thirty is late by as much as a retransmission takes, and the rest are prompt.
 void lost_packets_are_not_taken_for_overload(Stage& stage) {
   ClientProcess& client = stage.client("score");
@@ -420,6 +436,7 @@ std::vector<Story> overload_stories() {
        {}},
       {"ALargeWriteIsAcceptedAndShutsOutNoOther", a_large_write_is_accepted_and_shuts_out_no_other, {}, {}},
       {"AnOverloadedHomeIsGivenARest", an_overloaded_home_is_given_a_rest, {}, {}},
+      {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
       {"ATickThatComesInAGapKeepsItsDeadline", a_tick_that_comes_in_a_gap_keeps_its_deadline, {}, {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
