@@ -39,7 +39,16 @@ It took a slow get that began after another had ended. By arithmetic, at five ti
 | | a gap beyond 3 ms | 464 | 1.0 s, after 4.6 | 0 |
 | | no gap | 454 | 0.7 s, after 3.9 | 0 |
 
-@LATER@
+Longer runs showed more. With that many gets served, the keepers fell behind, and each client had still accepted a whole burst of writes for each shard. **A client that keeps a gap now takes only the writes that a log has lately taken from it,**
+except in the 10 s after a change of view, since a failover's backlog is promised a wait. These runs had 300 clients for 12 s, each on a fresh cluster on one core, and lacked that exception.
+
+| build | thousands a second | thousands failed |
+|---|---|---|
+| Old, which also has slower encryption and another engine | 457 | 71 |
+| The new gap and window | 528, 514, 659 | 178 with four false failovers, 34, 89 |
+| **And no burst** | 919, 706, 968 | 1.4, 1.3, 0.5 |
+
+**The target that none fails is still missed.** A few of the first writes wait for the log until their deadline. How soon all is normal afterwards was not timed.
 
 ## Clients that have no processor
 
@@ -56,7 +65,7 @@ no more than a client does, so the first failure of nearly every storm was a ful
 
 The wrong guess was that clients which rest would shorten the run queue. Their messages for each operation did not fall. A limit on every first batch would help, but would refuse the bulk loads that the manual allows.
 
-@SCRIPTS@
+`overload-collapse` passed one run of two, with 46 and 69% in the first storm and over 90% in the second, so it stays open. On eight cores, `many-writers` had a p99 of 1.2, 2.9 and 1.2 s, against 0.6 and 1.4 s before and a goal of 1.
 
 `slow-link-waits` is no matter of overload: [each turn at one key takes three round trips](bug-slow-link-waits.md).
 
