@@ -576,9 +576,12 @@ class Inspection {
                                &Report::clients_cut,   &Report::failovers}) {
         total.*field += shard.report.*field;
       }
-      for (const auto field : {&Report::scrubs_done, &Report::scrub_percent, &Report::counted}) {
+      for (const auto field :
+           {&Report::scrubs_done, &Report::scrub_percent, &Report::counted, &Report::archive_copies}) {
         total.*field = std::min(total.*field, shard.report.*field);
       }
+      for (const auto field : {&Report::archive_lacking, &Report::archive_lag_ms})
+        total.*field = std::max(total.*field, shard.report.*field);
       total.written_at_ms = std::min(total.written_at_ms, shard.report.written_at_ms);
     }
     // Keys spread evenly, so the shard with the least room is full first. One that has yet to tell has 0.

@@ -35,6 +35,8 @@ struct Entry {
   Bytes key;
   Bytes value;
   int64_t expires_at_ms = 0;
+  bool absent = false;  // Only an archive has these two.
+  Bytes request_ids;
 
   friend bool operator==(const Entry&, const Entry&) = default;
 };

@@ -15,7 +15,18 @@ struct Block {
   uint64_t file_bytes = 0;     // Their share of the file.
 };
 
-class Reader {
+// What a restore takes its keys from.
+class Source {
+ public:
+  virtual uint64_t file_bytes() const = 0;
+  // Threads may call it at once.
+  virtual bool next(Block& block) = 0;
+
+ protected:
+  ~Source() = default;
+};
+
+class Reader final : public Source {
  public:
   // A file lists keys in the order of their buckets. Inserted like that, they crowd an index that held them
   // with ease. kMixed goes through the file several times instead, and takes a part of each block each time.
@@ -24,10 +35,10 @@ class Reader {
   explicit Reader(const std::filesystem::path& path);
 
   const FileHeader& header() const { return header_; }
-  uint64_t file_bytes() const { return file_bytes_; }
+  uint64_t file_bytes() const override { return file_bytes_; }
 
-  // Threads may call it at once. The file is sound once each of them has got false.
-  bool next(Block& block);
+  // The file is sound once each thread has got false.
+  bool next(Block& block) override;
   // Starts again in the same file, even if another has taken its name.
   void rewind(Order order = Order::kOfFile);
 

@@ -16,7 +16,8 @@ constexpr size_t kBlocksInFlight = 4;
 // More puts than this fall out of the cache between their steps, and cost half as much again.
 constexpr size_t kMaxPutsInFlight = 512;
 constexpr size_t kReadAheadBytes = 2 * kMiB;
-constexpr int kSlotShift = 32;  // A tag is a block's slot, and then the index of an entry.
+constexpr int kSlotShift = 32;                    // A tag is a block's slot, and then the index of an entry.
+constexpr uint64_t kOnlyIds = uint64_t{1} << 63;  // In the tag of a key that stays absent.
 // The keeper may still be making room, by cleaning or by growing an index. After a loss it may first have to
 // clear an index of the lost keys, which takes longer.
 constexpr std::chrono::seconds kPatienceWhenFull{5};
@@ -62,7 +63,7 @@ void forget_ids(Session& session, std::vector<std::string> keys) {
 // One thread's share of a restore.
 class Loader {
  public:
-  Loader(const ClientSettings& settings, Reader& file, Crew& crew, Window& window, bool overwrite,
+  Loader(const ClientSettings& settings, Source& file, Crew& crew, Window& window, bool overwrite,
          Clock::duration patience_when_full, Restored& tally)
       : file_(file),
         crew_(crew),
@@ -122,20 +123,22 @@ class Loader {
       if (entry.expires_at_ms != 0 && !now_ms)
         throw Failure(TESSERA_UNAVAILABLE,
                       "too few servers answered with clocks that agree to tell which keys have expired");
-      if (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms) {
+      const bool absent = entry.absent || (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms);
+      if (absent && entry.request_ids.empty()) {
         ++tally_.expired;
         finish(tag);
         continue;
       }
-      const tessera_status status = session_.store().submit(
+      const tessera_status status = session_.store().restore(
           {.size = sizeof(tessera_request),
-           .op = TESSERA_PUT,
-           .tag = tag,
+           .op = absent ? TESSERA_DELETE : TESSERA_PUT,
+           .tag = absent ? tag | kOnlyIds : tag,
            .key = {entry.key.data(), entry.key.size()},
            .value = {entry.value.data(), entry.value.size()},
            .condition = overwrite_ ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
-           .expiry = entry.expires_at_ms != 0 ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
-           .expiry_ms = entry.expires_at_ms});
+           .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
+           .expiry_ms = entry.expires_at_ms},
+          entry.request_ids);
       if (status == TESSERA_BUSY) return;
       if (status != TESSERA_OK) throw Failure(status, session_.store().last_error());
       ++in_flight_;
@@ -149,9 +152,11 @@ class Loader {
 
   void take(const tessera_result& result) {
     --in_flight_;
+    const uint64_t tag = result.tag & ~kOnlyIds;
     if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
-      result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
-      finish(result.tag);
+      if (tag == result.tag) result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
+      if (tag != result.tag && !entry_of(tag).absent) ++tally_.expired;
+      finish(tag);
       return;
     }
     const bool full = result.status == TESSERA_FULL;
@@ -160,7 +165,7 @@ class Loader {
       tally_.written += std::exchange(written_, 0);
       throw Failure(result.status, result.message);
     }
-    unsent_.push_back(result.tag);
+    unsent_.push_back(tag);
     resume_at_ = Clock::now() + kRetryAfter;
   }
 
@@ -172,7 +177,7 @@ class Loader {
     window_.give_back(std::exchange(longest_wait_, {}));
   }
 
-  Reader& file_;
+  Source& file_;
   Crew& crew_;
   Window& window_;
   bool overwrite_;
@@ -227,9 +232,8 @@ void forget_ids_of_absent_keys(const ClientSettings& settings) {
   } while (cursor != 0);
 }
 
-void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, bool after_loss,
+void restore(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally) {
-  file.rewind(Reader::Order::kMixed);
   Crew crew("restoring", file.file_bytes());
   Window window(threads * kBlocksInFlight);
   crew.run(threads, [&] {

@@ -23,8 +23,9 @@ struct Restored {
   std::atomic<uint64_t> kept = 0;  // The cluster had the key already.
 };
 
-// The keys that it writes forget their request ids. `tally` is right even if it throws.
-void restore(const ClientSettings& settings, Reader& file, unsigned threads, bool overwrite, bool after_loss,
+// The keys that it writes have only the request ids that the source gives. `tally` is right even if it
+// throws.
+void restore(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite, bool after_loss,
              Restored& tally);
 
 }  // namespace tessera::backup

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "backup/archive_source.h"
 #include "backup/crew.h"
 #include "backup/failure.h"
 #include "backup/restore.h"
@@ -19,6 +20,7 @@ namespace {
 
 struct Flags {
   std::string file;
+  std::vector<std::string> more_folders;
   unsigned threads = std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U);
   bool overwrite = false;
   bool keep_existing = false;
@@ -74,17 +76,14 @@ void settle(cli::Admin& admin, uint64_t loss) {
   });
 }
 
-void run_check(const Flags& flags) {
-  Reader file(flags.file);
-  const uint64_t keys = verify(file, flags.threads);
-  std::cout << fmt::format("{} is sound: {} keys, begun at {:%F %T} UTC\n", flags.file, keys,
-                           fmt::gmtime(file.header().started_at_ms / 1000));
+void tell_it_is_sound(const Flags& flags, uint64_t keys, const char* event, int64_t at_ms) {
+  std::cout << fmt::format("{} is sound: {} keys, {} at {:%F %T} UTC\n", flags.file, keys, event,
+                           fmt::gmtime(at_ms / 1000));
 }
 
-void run_restore(const Flags& flags) {
-  if (flags.check) return run_check(flags);
+// `check` reads all of the source, and returns its number of keys.
+void restore_from(const Flags& flags, Source& file, const std::function<uint64_t()>& check) {
   const Clock::time_point started = Clock::now();
-  Reader file(flags.file);
   const Config config = keeper::require_config();
   const uint64_t loss = await_open_loss(config);
   std::optional<cli::Admin> admin;
@@ -95,7 +94,7 @@ void run_restore(const Flags& flags) {
                   "the cluster already has keys, so nothing was restored. Pass --overwrite to "
                   "replace those that the file also has, or --keep-existing to leave them");
   }
-  const uint64_t keys = verify(file, flags.threads);
+  const uint64_t keys = check();
   Restored tally;
   try {
     if (!flags.keep_existing) forget_ids_of_absent_keys(config.client);
@@ -115,6 +114,35 @@ void run_restore(const Flags& flags) {
   if (admin) settle(*admin, loss);
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(), speed(file.file_bytes(), started));
+}
+
+void restore_archive(const Flags& flags) {
+  std::vector<std::string> folders = flags.more_folders;
+  folders.insert(folders.begin(), flags.file);
+  ArchiveSource source(folders);
+  const auto check = [&] {
+    const uint64_t keys = source.verify(flags.threads);
+    for (const std::string& warning : source.warnings()) std::cerr << "tessera: " << warning << '\n';
+    return keys;
+  };
+  if (!flags.check) return restore_from(flags, source, check);
+  const uint64_t keys = check();
+  if (!source.warnings().empty()) throw Failure(TESSERA_CONFLICT, "a restore would need the other copy");
+  tell_it_is_sound(flags, keys, "last added to", source.last_change_ms());
+}
+
+void run_restore(const Flags& flags) {
+  if (std::error_code unknown;
+      std::filesystem::is_directory(flags.file, unknown) || !flags.more_folders.empty())
+    return restore_archive(flags);
+  Reader file(flags.file);
+  const auto check = [&] {
+    const uint64_t keys = verify(file, flags.threads);
+    file.rewind(Reader::Order::kMixed);
+    return keys;
+  };
+  flags.check ? tell_it_is_sound(flags, check(), "begun", file.header().started_at_ms)
+              : restore_from(flags, file, check);
 }
 
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& help,
@@ -140,8 +168,11 @@ void add_commands(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   add_command(app, "backup", "Copy every key to a file, while the cluster serves", flags, run_backup)
       .add_flag("--overwrite", flags->overwrite, "Replace FILE if it is an earlier backup");
-  CLI::App& command = add_command(app, "restore", "Check a backup file, then write its keys to the cluster",
-                                  flags, run_restore);
+  CLI::App& command =
+      add_command(app, "restore", "Check a backup file or an archive, then write its keys to the cluster",
+                  flags, run_restore);
+  command.get_option("FILE")->description("The backup file, or an archiver's folder");
+  command.add_option("FOLDERS", flags->more_folders, "The folders of the other archivers");
   CLI::Option* overwrite =
       command.add_flag("--overwrite", flags->overwrite, "Replace keys that the cluster has");
   command.add_flag("--keep-existing", flags->keep_existing, "Leave keys that the cluster has")

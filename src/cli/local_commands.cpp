@@ -3,6 +3,7 @@
 
 #include "cli/admin.h"
 #include "cli/commands.h"
+#include "cli/local_archive.h"
 #include "cli/progress.h"
 #include "cli/spec_options.h"
 #include "cli/status_text.h"
@@ -24,6 +25,7 @@ struct Options {
   uint32_t keepers = 2;
   uint32_t groups = 1;
   uint32_t racks = 0;
+  bool archive = false;
   SpecOptions shape;
   std::string node;
   std::map<std::string, std::string> relays;
@@ -86,6 +88,15 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
   return status;
 }
 
+void bring_up_archive(ClusterDir& dir, const Config& config) {
+  std::vector<std::string> addresses;
+  for (const char* node : local::kArchivers) {
+    addresses.push_back(dir.launch(node));
+    await("the archivers to listen", [&] { return dir.ready(node); });
+  }
+  take_over_archive(dir, config, std::move(addresses));
+}
+
 void up(const Options& options) {
   Spec spec = options.shape.plan(arrange_servers(options), options.server.memory_bytes);
   add_lacking_voters(spec);
@@ -100,6 +111,7 @@ void up(const Options& options) {
   net::catch_stop_signals();
   try {
     const ClusterStatus status = bring_up(dir, options, config, spec);
+    if (options.archive) bring_up_archive(dir, config);
     std::cout << fmt::format(
         "Serving: {} of {} at {}+{}, {}and {}. It can lose {}.\nexport TESSERA_CONFIG={}\n",
         count_text(options.servers, "server"), size_text(options.server.memory_bytes), spec.geometry.k,
@@ -162,6 +174,8 @@ void add_local_commands(CLI::App& app) {
   begin.add_flag("--prefault", options->server.prefault, "Servers take all their memory at the start");
   begin.add_option("--spin-us", options->server.spin_us,
                    "Servers stay awake this long after each message (default: 0)");
+  begin.add_flag("--archive", options->archive,
+                 "Keep every key on disk in DIR, and bring back those that are there");
   begin.add_option("--keepers", options->keepers, "Keepers (default: 2)")->check(from_one_to(256));
   begin.add_option("--groups", options->groups, "Coding groups to deal the servers into (default: 1)")
       ->check(from_one_to(512));
@@ -173,10 +187,10 @@ void add_local_commands(CLI::App& app) {
       ->type_name("NODE ADDR");
   options->shape.add_to(begin);
 
-  add("down", "End its processes, and with them its data", down);
+  add("down", "End its processes, and with them all data that is not archived", down);
 
   add("start", "Start a dead node again, or a further one, and print its address", start)
-      .add_option("NODE", options->node, "etcd, memd-N, voter-N or keeper-N")
+      .add_option("NODE", options->node, "etcd, memd-N, voter-N, keeper-N or archiver-N")
       ->required();
 }
 

@@ -41,6 +41,9 @@ class Store {
   // The same, with another tag for its result.
   // `waited` is for how long the library has already held the request.
   tessera_status submit(const tessera_request& request, uint64_t tag, Duration waited = {});
+  // With ClientSettings::restores: a write that gives its key these request ids, as a record has them. Their
+  // bytes must last until its result.
+  tessera_status restore(const tessera_request& request, Bytes request_ids);
   const char* last_error() const;
   Sharding sharding() const;
 

@@ -35,6 +35,10 @@ struct Report {
   uint64_t failovers = 0;
 
   int64_t written_at_ms = 0;  // In the cluster's time. Renewed every second.
+
+  uint64_t archive_copies = 0;   // Archivers that answer, and have all the kept keys.
+  uint64_t archive_lacking = 0;  // The other archivers.
+  uint64_t archive_lag_ms = 0;
 };
 
 }  // namespace tessera

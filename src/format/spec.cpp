@@ -122,6 +122,9 @@ std::optional<std::string> find_fault(const Spec& spec) {
   for (const ServerSpec& server : spec.servers) {
     if (!addresses.insert(server.address).second) return "server " + server.address + " is listed twice";
   }
+  for (const std::string& archiver : spec.archiving.archivers) {
+    if (!addresses.insert(archiver).second) return "the address " + archiver + " is listed twice";
+  }
   const auto sizes = group_sizes(spec);
   if (sizes.empty()) return "the cluster needs servers that are not draining";
   const uint32_t least = g.least_servers();

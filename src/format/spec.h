@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "format/archive.h"
+#include "format/archiving.h"
 #include "format/loss.h"
 
 namespace tessera {
@@ -107,6 +108,7 @@ struct Spec {
   // but only before this Unix time, so that it cannot apply to a later outage. A view's spec has none.
   std::vector<Loss> losses;
   int64_t losses_lapse_at_ms = 0;
+  Archiving archiving;
 
   const ServerSpec* find(const std::string& address) const;
   // The entry of a server that answers at one of the listed addresses. That is the address's own, unless the
@@ -116,6 +118,7 @@ struct Spec {
     io.level(level);
     io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted, losses_settled,
        losses, losses_lapse_at_ms);
+    io.tagged(90, archiving);
   }
 };
 

@@ -123,6 +123,7 @@ struct View {
   // Complete copies that were dropped since the last fold. With any current log, each still holds everything.
   std::vector<Copy> retired;
   std::vector<Ending> endings;  // The last few. They let a write that is in doubt tell what came after it.
+  std::vector<ListedStream> streams;
   Spec spec;
 
   // A shard takes up a spec of a higher level only with a new epoch, so each epoch's records have one level.
@@ -169,6 +170,7 @@ struct View {
     io.tagged(2, rehashes_of_parts);
     io.tagged(40, replayed_ids.from_s);
     io.tagged(41, replayed_ids.until_s);
+    io.tagged(90, streams);
   }
 };
 

@@ -20,6 +20,7 @@ enum Lane : uint8_t {
   kSegments = 2,  // Jobs that read a segment's records. Only they erase one, so none loses its own in a step.
   kBlocks = 4,
   kIndex = 8,  // Jobs that pass over the index. Only they commit a view, so no two commits overlap.
+  kStream = 64,
 };
 
 Time if_so(bool due) { return due ? Time::min() : Time::max(); }
@@ -39,7 +40,9 @@ Scheduler::Scheduler(ShardTerm& owner)
       expiry_sweeper_(owner, segments_, reaper_, scratch_),
       scrubber_(owner, segments_, scratch_),
       loss_taker_(owner, segments_, extents_),
-      lanes_(owner.env(), list_jobs()) {}
+      lanes_(owner.env(), list_jobs()) {
+  folder_.set_gate([this](ChunkEntry entry) { return streamer_.may_fold(entry); });
+}
 
 std::vector<Lanes::Job> Scheduler::list_jobs() {
   return {
@@ -47,6 +50,9 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
        [this] { return poll_or_fold(); }},
       {kIndex, [this] { return if_so(checkpointer_.copy_due()); }, [this] { return copy_index(); }},
       {kIndex, [this] { return if_so(resizer_.due(move_waits_)); }, [this] { return resizer_.step(); }},
+      {kStream, [this] { return streamer_.due(); }, [this] { return streamer_.step(); }},
+      {kIndex, [this] { return if_so(streamer_.listing_due()); },
+       [this] { return streamer_.list_streams(); }},
       {kIndex, [this] { return if_so(spreader_.due()); }, [this] { return spreader_.spread(); }},
       {kIndex, [this] { return segments_.count_due(); }, [this] { return segments_.count_more(); }},
       {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},
@@ -296,6 +302,7 @@ void Scheduler::write_report() {
   segments_.describe(report);
   budget_.describe(report);
   scrubber_.describe(report);
+  streamer_.describe(report);
   const uint64_t copies = view.copies.size() + view.retired.size();
   report.log_bytes = folder_.log_bytes();
   report.used_bytes += copies * (owner_.layout().bytes() - geometry.log_bytes + report.log_bytes);

@@ -15,6 +15,7 @@
 #include "keeper/space/budget.h"
 #include "keeper/space/rebuild.h"
 #include "keeper/space/spreader.h"
+#include "keeper/stream/streamer.h"
 
 namespace tessera {
 
@@ -86,6 +87,7 @@ class Scheduler {
   ExpirySweeper expiry_sweeper_;
   Scrubber scrubber_;
   LossTaker loss_taker_;
+  Streamer streamer_{owner_, segments_};
   Lanes lanes_;
 
   // As of the start of the step, when the voters had heard of the view. A commit within a step has yet to

@@ -5,8 +5,10 @@
 //   nodes/NAME.json        the node's address, and the identity of its last process
 //   pids/NAME.pid, logs/NAME.log, etcd/
 //   sockets/               where etcd listens; only the owner may enter
+//   archive/NAME/          an archiver's files, which outlast the cluster
+//   archive/current        a link that names the cluster which `up --archive` would bring back
 //
-// A node's name is "etcd", "memd-N", "voter-N" or "keeper-N".
+// A node's name is "etcd", "memd-N", "voter-N", "keeper-N" or "archiver-N".
 #pragma once
 
 #include <map>
@@ -25,6 +27,8 @@ struct MemoryServerFlags {
   uint32_t spin_us = 0;
 };
 
+constexpr std::array kArchivers = {"archiver-0", "archiver-1"};
+
 // The name of each server's node.
 std::vector<std::string> nodes_of(const std::vector<ServerSpec>& servers);
 
@@ -34,6 +38,7 @@ class ClusterDir {
   explicit ClusterDir(const std::filesystem::path& path);
 
   std::filesystem::path config_path() const { return path_ / "cluster.toml"; }
+  std::filesystem::path archive_path() const { return path_ / "archive"; }
   bool holds_cluster() const;
 
   // Replaces the files of a cluster that has ended with those of a new one, and fills in the servers'

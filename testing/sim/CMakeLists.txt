@@ -7,7 +7,7 @@ find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 tessera_folder(sim tessera_admin tessera_memserver tessera_checker fmt::fmt)
 
-set(folders admin client format keeper memserver remote verbs)
+set(folders admin archive client format keeper memserver remote verbs)
 list(TRANSFORM folders REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1/*")
 file(GLOB_RECURSE marked CONFIGURE_DEPENDS ${folders})
 

@@ -8,6 +8,9 @@ constexpr int64_t kRoundingMs = 2;
 // A client whose own clock is wrong goes by the earliest time that the servers' answers allow.
 constexpr int64_t kLongestReadingMs = 1000;
 
+// The history must make sense without marks and syncs.
+bool is_recorded(uint32_t op) { return op != TESSERA_MARK && op != TESSERA_SYNC; }
+
 tessera_bytes raw_bytes(const std::string& text) { return {text.data(), text.size()}; }
 
 }  // namespace
@@ -50,7 +53,7 @@ void ClientProcess::destroy() {
   scope_.reset();
   store_.reset();
   for (const auto& [tag, flight] : flights_) {
-    const bool recorded = !flight.scan && flight.request.op != TESSERA_MARK;
+    const bool recorded = !flight.scan && is_recorded(flight.request.op);
     if (recorded && flight.clock_gain != machine.clock_gain()) allow_for_gain(flight, operation_of(flight));
   }
   flights_.clear();
@@ -105,7 +108,7 @@ void ClientProcess::submit(Request request, Done done) {
   tessera_request raw = raw_request(tag, flight);
   if (raw.op == TESSERA_SCAN) {
     flight.scan.emplace(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms());
-  } else if (raw.op != TESSERA_MARK) {  // The history must make sense without marks.
+  } else if (is_recorded(raw.op)) {
     auto& operations = ledger_.history[flight.request.key];
     flight.place = operations.size();
     operations.push_back(checker::Operation::sent(raw, id_, ledger_.tick(), ledger_.earliest_clock_ms()));
@@ -192,7 +195,7 @@ void ClientProcess::finish(tessera_result result) {
     if (scan_goes_on(flight, result)) return;
     world.trace(Detail::kRequests, "  {} ends a scan with status {} {}", machine.name, result.status,
                 result.message);
-  } else if (flight.request.op != TESSERA_MARK) {
+  } else if (is_recorded(flight.request.op)) {
     checker::Operation& operation = operation_of(flight);
     allow_for_gain(flight, operation);
     operation.answer(result, ledger_.tick(), ledger_.latest_clock_ms());

@@ -3,6 +3,7 @@
 
 #include "admin/inspect.h"
 #include "format/view.h"
+#include "sim/archiver.h"
 #include "sim/client.h"
 
 namespace tessera::sim {
@@ -71,6 +72,7 @@ class Cluster {
   std::deque<ServerProcess> servers;
   std::deque<KeeperProcess> keepers;
   std::deque<ClientProcess> clients;
+  std::deque<ArchiverProcess> archivers;
   std::function<void(const View&)> on_view;
 
  private:

@@ -1,6 +1,7 @@
 #include "sim/run.h"
 
 #include "admin/admin.h"
+#include "sim/archives.h"
 #include "sim/audit.h"
 #include "sim/changes.h"
 #include "sim/losses.h"
@@ -26,6 +27,7 @@ class Run {
     cluster_.world.trace(Detail::kEvents, "{}", describe(plan_));
     cluster_.create();
     Workload workload(cluster_, plan_.workload);
+    Archives archives(cluster_);
     Nemesis nemesis(cluster_, plan_.faults);
     Changes changes(cluster_, plan_.faults.changes);
     Losses losses(cluster_, plan_.faults.disasters);
@@ -38,7 +40,7 @@ class Run {
     try {
       storm(workload, nemesis);
       if (plan_.faults.disasters > 0) losses.end();
-      heal(workload, changes);
+      heal(workload, changes, archives);
       nemesis.disable_a_keeper();
       crash_what_it_can_lose(nemesis);
     } catch (const Violation&) {
@@ -70,11 +72,12 @@ class Run {
     nemesis.stop();
   }
 
-  void heal(Workload& workload, Changes& changes) {
+  void heal(Workload& workload, Changes& changes, Archives& archives) {
     const auto all_answered = [&] { return workload.all_sent() && workload.idle(); };
     cluster_.await("the operator's changes are made", [&] { return changes.finished(); }, 120s);
     cluster_.await_whole();
     if (plan_.faults.weights[kFlipBits] > 0) scrub();
+    archives.heal();
     cluster_.await("every request has ended", all_answered, 300s);
     workload.expect_answers();
     workload.allow(kRequestsAfterHealing);

@@ -42,6 +42,7 @@ std::vector<Story> stories() {
   std::ranges::move(etcd_stories(), std::back_inserter(all));
   std::ranges::move(draft_stories(), std::back_inserter(all));
   std::ranges::move(upgrade_stories(), std::back_inserter(all));
+  std::ranges::move(archive_stories(), std::back_inserter(all));
   std::ranges::move(power_cut_stories(), std::back_inserter(all));
   std::ranges::move(command_stories(), std::back_inserter(all));
   std::ranges::move(verdict_stories(), std::back_inserter(all));

@@ -63,6 +63,8 @@ std::vector<Story> etcd_stories();
 std::vector<Story> draft_stories();
 // A cluster of format 3 whose level is raised.
 std::vector<Story> upgrade_stories();
+// Keys that are kept on disk, and disks that fail.
+std::vector<Story> archive_stories();
 // The ways back after a power cut.
 std::vector<Story> power_cut_stories();
 // Commands that race each other, and keepers that miss some of their edits.

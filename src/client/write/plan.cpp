@@ -198,6 +198,10 @@ void Planner::remember_id(const Submission& request) {
   if (request.forgets_ids) {
     plan_.ids.clear();
     plan_.new_ids = 0;
+    for (size_t at = 0; at < request.restored_ids.size(); at += sizeof(RequestId)) {
+      const auto id = load<RequestId>(&request.restored_ids[at]);
+      if (int64_t{id.forget_at_s} * 1000 > time_.earliest_ms) plan_.ids.push_back(id);
+    }
   } else if (request.has_id) {
     add_id(request.id, true);
   }

@@ -36,6 +36,8 @@ class LogFolder {
   void set_insert_pace(Duration pace) { insert_pace_ = pace; }
   // Whether folds must log notes, and leave earlier ones in the log. No fold may be under way.
   void set_keeps_notes(bool keeps);
+  // A chunk that is closed on the home is folded only once this allows it. Each poll asks again.
+  void set_gate(std::function<bool(ChunkEntry)> may_fold) { may_fold_ = std::move(may_fold); }
   // In chunks, open or closed, on one copy.
   uint64_t log_bytes() const { return log_bytes_; }
   Time last_write() const { return last_write_; }
@@ -67,6 +69,7 @@ class LogFolder {
   ShardOwner& owner_;
   SegmentTable& segments_;
   StripeWriter stripe_writer_;
+  std::function<bool(ChunkEntry)> may_fold_;
   Epoch epoch_{};
   std::map<uint64_t, Watch> watches_;       // By the copy's salt.
   std::vector<uint32_t> closed_;            // The home's closed chunks, the oldest last.

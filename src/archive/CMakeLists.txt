@@ -1,0 +1,4 @@
+find_package(fmt REQUIRED)
+
+# It admits keepers as a memory server does.
+tessera_folder(archive tessera_format tessera_memserver fmt::fmt)

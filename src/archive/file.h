@@ -1,0 +1,45 @@
+// An archiver's file: a head, and then batches of one stream, of which the first begins a base.
+#pragma once
+
+#include <array>
+
+#include "archive/disk.h"
+#include "archive/messages.h"
+
+namespace tessera::archiver {
+
+constexpr uint64_t kFirstBatchAt = 4096;
+
+// It is written again after each sync, so it may be one sync behind. Before `synced_bytes` a bad batch is
+// damaged, and behind them it is the torn end of the file.
+struct FileHead {
+  uint64_t checksum = 0;
+  std::array<char, 8> magic = {'T', 'E', 'S', 'S', 'E', 'R', 'A', 'A'};
+  uint64_t version = kVersion;
+  Source source;
+  uint64_t synced_bytes = kFirstBatchAt;
+  uint64_t base_bytes = 0;  // Where its base ends, or 0 if it has not.
+  BatchHeader last;
+};
+
+struct File {
+  uint64_t serial = 0;  // It rises with each file of a shard.
+  std::string name;
+  FileHead head;
+  bool damaged = false;  // Then the head means nothing.
+
+  // Moves the head past the next batch.
+  void add(const BatchHeader& header);
+};
+
+std::string folder_of(uint64_t cluster_id);
+File new_file(const Source& source, uint64_t serial);
+// The shard's files in their order. Each head is brought up to the last whole batch.
+std::vector<File> find_files(Disk& disk, uint64_t cluster_id, uint32_t shard);
+// Those that give the shard's keys: the last with a whole base, and those that go on with its stream.
+std::span<const File> current_files(std::span<const File> files);
+// Empty unless a whole batch lies there. It points into `buffer`.
+std::optional<Batch> read_batch(Disk& disk, const std::string& file, uint64_t offset,
+                                std::vector<char>& buffer);
+
+}  // namespace tessera::archiver

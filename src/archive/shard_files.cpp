@@ -1,0 +1,97 @@
+#include "archive/shard_files.h"
+
+#include "base/check.h"
+
+namespace tessera::archiver {
+
+ShardFiles::ShardFiles(Disk& disk, const Source& source, uint64_t slack_bytes)
+    : disk_(disk), slack_bytes_(slack_bytes), files_(find_files(disk, source.cluster_id, source.shard)) {
+  // A crash has left a file with no batch.
+  if (!files_.empty() && !files_.back().damaged && files_.back().head.synced_bytes == kFirstBatchAt) {
+    disk_.remove(files_.back().name);
+    files_.pop_back();
+  }
+  // The last process may have died between a write and its sync.
+  if (!files_.empty()) disk_.sync(files_.back().name);
+}
+
+Receipt ShardFiles::receipt() const {
+  if (files_.empty()) return {};
+  const std::span<const File> current = current_files(files_);
+  if (current.empty() || &current.back() != &files_.back()) return {.last = files_.back().head.last};
+  uint64_t bytes = 0;
+  for (const File& file : current) bytes += file.head.synced_bytes;
+  return {.last = files_.back().head.last,
+          .has_base = 1,
+          .wants_base = bytes > (2 * current.front().head.base_bytes) + slack_bytes_ ? 1U : 0U};
+}
+
+void ShardFiles::append(const Source& source, Bytes batches) {
+  while (!batches.empty()) {
+    // Those that go to one file share a sync.
+    std::optional<File> next;
+    size_t bytes = 0;
+    for (std::optional<Batch> batch; bytes < batches.size(); bytes += batch->bytes.size()) {
+      batch = parse_batch(batches.substr(bytes));
+      if (!batch) throw Refusal("a batch has arrived damaged");
+      if (batch->header.mark == BatchHeader::kBeginsBase) {
+        if (next) break;
+        begin_file(source, batch->header);
+      }
+      if (!next && !files_.empty()) next = files_.back();
+      if (!next || next->damaged || batch->header.previous != next->head.last.checksum)
+        throw Refusal("a batch does not follow the last one");
+      next->add(batch->header);
+    }
+    save(std::move(*next), batches.substr(0, bytes));
+    batches.remove_prefix(bytes);
+  }
+}
+
+void ShardFiles::begin_file(const Source& source, const BatchHeader& first) {
+  File file = new_file(source, files_.empty() ? 1 : files_.back().serial + 1);
+  if (first.previous != 0) file.head.last = receipt().last;
+  // Nothing can be restored from a stream that has ended before its base did.
+  const std::span<const File> current = current_files(files_);
+  const uint64_t last_needed = current.empty() ? 0 : current.back().serial;
+  const auto is_useless = [&](const File& last) {
+    return !last.damaged &&
+           (last.head.synced_bytes == kFirstBatchAt || (first.previous == 0 && last.serial > last_needed));
+  };
+  for (; !files_.empty() && is_useless(files_.back()); files_.pop_back()) disk_.remove(files_.back().name);
+  write_head(file);
+  disk_.sync(file.name);
+  files_.push_back(std::move(file));
+}
+
+void ShardFiles::save(File next, Bytes batches) {
+  File& file = files_.back();
+  try {
+    disk_.write(file.name, file.head.synced_bytes, batches);
+    if (!TESSERA_MUTANT(receipt_before_sync)) disk_.sync(file.name);
+  } catch (const Refusal&) {
+    // After a failed sync, the kernel may go on showing bytes that it will never write.
+    disk_.truncate(file.name, file.head.synced_bytes);
+    throw;
+  }
+  const bool ends_base = next.head.base_bytes != file.head.base_bytes;
+  file = std::move(next);
+  write_head(file);
+  if (ends_base) remove_superseded();
+}
+
+void ShardFiles::write_head(File& file) {
+  file.head.checksum = checksum_of(file.head);
+  disk_.write(file.name, 0, bytes_of(file.head));
+}
+
+// Those from before an accepted loss stay, since they may have the only copies of the lost keys.
+void ShardFiles::remove_superseded() {
+  for (size_t i = files_.size() - 1; i-- > 0;) {
+    if (files_[i].damaged || files_[i].head.source.losses != files_.back().head.source.losses) continue;
+    disk_.remove(files_[i].name);
+    files_.erase(files_.begin() + static_cast<ptrdiff_t>(i));
+  }
+}
+
+}  // namespace tessera::archiver

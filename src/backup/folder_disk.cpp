@@ -1,0 +1,108 @@
+#include "backup/folder_disk.h"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+
+namespace tessera::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <class Result>
+Result or_refuse(Result result, const char* verb, const fs::path& path) {
+  const int error = errno;
+  if (result >= 0) return result;
+  throw archiver::Refusal("cannot " + (verb + (" " + path.string())) + ": " +
+                          std::generic_category().message(error));
+}
+
+net::Descriptor open_folder(const fs::path& path) {
+  return net::Descriptor(or_refuse(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open", path));
+}
+
+void sync_folder(const fs::path& path) { or_refuse(::fsync(open_folder(path).get()), "sync", path); }
+
+void make_folder(const fs::path& path) {
+  if (path.has_parent_path() && ::access(path.parent_path().c_str(), F_OK) < 0)
+    make_folder(path.parent_path());
+  if (::mkdir(path.c_str(), S_IRWXU) < 0 && errno != EEXIST) or_refuse(-1, "make", path);
+  sync_folder(path / "..");
+}
+
+}  // namespace
+
+FolderDisk::FolderDisk(fs::path root, Access access) : root_(std::move(root)), access_(access) {
+  if (access == Access::kRead) return;
+  make_folder(root_);
+  lock_ = open_folder(root_);
+  if (::flock(lock_.get(), LOCK_EX | LOCK_NB) == 0) return;
+  if (errno == EWOULDBLOCK) throw archiver::Refusal("another archiver is using " + root_.string());
+  or_refuse(-1, "lock", root_);
+}
+
+int FolderDisk::open(const std::string& file, bool create) {
+  const std::scoped_lock held(mutex_);
+  if (const auto found = files_.find(file); found != files_.end()) return found->second.get();
+  const fs::path path = root_ / file;
+  if (create) make_folder(path.parent_path());
+  const int flags = (access_ == Access::kRead ? O_RDONLY : O_RDWR) | (create ? O_CREAT : 0) | O_CLOEXEC;
+  net::Descriptor opened(or_refuse(::open(path.c_str(), flags, S_IRUSR | S_IWUSR), "open", path));
+  if (access_ == Access::kWrite) sync_folder(path.parent_path());
+  return files_.emplace(file, std::move(opened)).first->second.get();
+}
+
+std::vector<std::string> FolderDisk::list(const std::string& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator each(root_ / folder, error); !error && each != fs::directory_iterator();
+       each.increment(error))
+    names.push_back(fs::path(folder) / each->path().filename());
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw archiver::Refusal("cannot list " + (root_ / folder).string() + ": " + error.message());
+  return names;
+}
+
+bool FolderDisk::read(const std::string& file, uint64_t offset, MutableBytes into) {
+  const fs::path path = root_ / file;
+  for (const int fd = open(file, false); !into.empty();) {
+    const size_t got =
+        or_refuse(::pread(fd, into.data(), into.size(), static_cast<off_t>(offset)), "read", path);
+    if (got == 0) return false;
+    into = into.subspan(got);
+    offset += got;
+  }
+  return true;
+}
+
+void FolderDisk::write(const std::string& file, uint64_t offset, Bytes bytes) {
+  const fs::path path = root_ / file;
+  for (const int fd = open(file, true); !bytes.empty();) {
+    const size_t put =
+        or_refuse(::pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write", path);
+    bytes.remove_prefix(put);
+    offset += put;
+  }
+}
+
+void FolderDisk::truncate(const std::string& file, uint64_t size) {
+  const fs::path path = root_ / file;
+  or_refuse(::ftruncate(open(file, false), static_cast<off_t>(size)), "truncate", path);
+}
+
+// A file that somebody has removed would go on taking writes.
+void FolderDisk::sync(const std::string& file) {
+  const fs::path path = root_ / file;
+  or_refuse(::fdatasync(open(file, false)), "sync", path);
+  struct stat facts{};
+  or_refuse(::fstat(open(file, false), &facts), "examine", path);
+  if (facts.st_nlink == 0) throw archiver::Refusal(path.string() + " has been removed; restart the archiver");
+}
+
+void FolderDisk::remove(const std::string& file) {
+  const fs::path path = root_ / file;
+  if (::unlink(path.c_str()) < 0 && errno != ENOENT) or_refuse(-1, "remove", path);
+  const std::scoped_lock held(mutex_);
+  files_.erase(file);
+}
+
+}  // namespace tessera::backup

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/progress.h"
+
+namespace tessera::cli {
+
+void add_archive_commands(CLI::App& app);  // archiver, archive
+
+// Stores the choice in the spec, and waits until each of those archivers has every kept key.
+void start_archiving(Admin& admin, const Archiving& archiving, const Waiting& waiting);
+
+}  // namespace tessera::cli

@@ -1,0 +1,14 @@
+// The archive of a cluster from `tessera up --archive`.
+#pragma once
+
+#include "cli/admin.h"
+#include "local/cluster_dir.h"
+
+namespace tessera::cli {
+
+// Gives a new cluster the keys of the last one that was archived in this folder, and archives it in that
+// one's place. If it is interrupted, the next call starts from the same keys.
+void take_over_archive(const local::ClusterDir& dir, const Config& config,
+                       std::vector<std::string> archivers);
+
+}  // namespace tessera::cli

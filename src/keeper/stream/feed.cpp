@@ -1,0 +1,169 @@
+#include "keeper/stream/feed.h"
+
+namespace tessera {
+namespace {
+
+using archiver::BatchHeader;
+using archiver::Receipt;
+
+constexpr Duration kPatience = 10s;
+constexpr Duration kBetweenDials = 100ms;
+constexpr uint64_t kUsualMessageBytes = 4 * kMiB;
+static_assert(kUsualMessageBytes + sizeof(BatchHeader) + archiver::kMaxPayloadBytes <=
+              archiver::kMaxMessageBytes);
+constexpr uint64_t kMostQueuedBytes = 256 * kMiB;
+
+uint64_t bytes_of_batch(const Payload& payload) { return sizeof(BatchHeader) + payload.bytes->size(); }
+
+}  // namespace
+
+Feed::Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<void()> on_receipt)
+    : owner_(owner),
+      start_(std::move(start)),
+      passes_(passes),
+      on_receipt_(std::move(on_receipt)),
+      source_{owner.geometry().cluster_id, owner.shard(), owner.geometry().shards,
+              owner.view().losses_accepted},
+      has_base_(flows()) {
+  connection_.emplace().spawn(run(0ns));
+}
+
+// ---- Batches ----
+
+void Feed::queue(Payload payload, uint32_t mark) {
+  queued_bytes_ += bytes_of_batch(payload);
+  queue_.push_back({std::move(payload), mark, passes_.begun, passes_.whole, owner_.env().now()});
+  queued_.notify();
+}
+
+void Feed::add(std::span<const Payload> payloads) {
+  if (queued_bytes_ > std::min(4 * owner_.geometry().log_bytes, kMostQueuedBytes))
+    break_off("too much waits for it", kBetweenDials);
+  if (!flows()) return;
+  for (const Payload& payload : payloads) queue(payload, BatchHeader::kNone);
+}
+
+void Feed::begin_base() {
+  scan_ = std::make_shared<BaseScan>();
+  queue(Payload(), BatchHeader::kBeginsBase);
+}
+
+bool Feed::scan_due() const {
+  return scan_ && !scan_->finished() && connected_ &&
+         queued_bytes_ < std::min(owner_.geometry().log_bytes, kUsualMessageBytes / 2);
+}
+
+Task<bool> Feed::scan_more(SegmentTable& segments) {
+  const std::shared_ptr<BaseScan> scan = scan_;
+  Payloads states(owner_.view().replayed_ids);
+  if (!co_await scan->read_more(owner_, segments, states)) co_return false;
+  if (scan != scan_) co_return true;
+  for (Payload& payload : states.take()) queue(std::move(payload), BatchHeader::kNone);
+  if (scan->finished()) queue(Payload(), BatchHeader::kEndsBase);
+  co_return true;
+}
+
+void Feed::drop_stream(const std::string& why) {
+  if (flows()) {
+    TESSERA_PROBE("stream has a gap");
+    owner_.log(Severity::kWarning, "archiver " + start_.address + " must get all keys again, because " + why);
+  }
+  start_.stream.id = 0;
+  has_base_ = false;
+  queue_.clear();
+  queued_bytes_ = 0;
+  scan_.reset();
+}
+
+void Feed::break_off(const std::string& why, Duration pause) {
+  drop_stream(why);
+  connected_ = false;
+  connection_.emplace().spawn(run(pause));
+}
+
+// ---- The connection ----
+
+Task<> Feed::run(Duration pause) {
+  for (;; pause = kBetweenDials) {
+    co_await sleep_for(owner_.env(), pause);
+    const std::string trouble = co_await converse();
+    connected_ = false;
+    owner_.complain("archiver " + start_.address + ": " + trouble);
+  }
+}
+
+// Yields why it has ended.
+Task<std::string> Feed::converse() {
+  Env& env = owner_.env();
+  archiver::Pipe pipe(env, owner_.secret(), Side::kCaller,
+                      [&](StreamEvents& events) { return env.connect(start_.address, events); });
+  pipe.send(bytes_of(archiver::Hello{.source = source_, .author = start_.author}));
+  for (bool greeted = false;; greeted = true) {
+    const std::optional<Bytes> answer = co_await pipe.receive(kPatience);
+    if (!answer) co_return describe(pipe.fault());
+    if (answer->size() != sizeof(Receipt))
+      co_return std::string(answer->substr(std::min(answer->size(), sizeof(Receipt))));
+    // One whose disk has failed still answers a hello, but not the batches behind it.
+    connected_ = greeted;
+    take(load<Receipt>(answer->data()));
+    if (greeted && queue_.empty()) co_await queued_.wait_at_most(archiver::kBetweenPings);
+    send_batches(pipe);
+  }
+}
+
+BatchHeader Feed::header_of(const Queued& batch, uint64_t previous) const {
+  BatchHeader header{.previous = previous,
+                     .stream = stream().id,
+                     .author = start_.author,
+                     .number = batch.number,
+                     .payload_checksum = batch.payload.checksum,
+                     .payload_bytes = static_cast<uint32_t>(batch.payload.bytes->size()),
+                     .mark = batch.mark};
+  header.checksum = checksum_of(header);
+  return header;
+}
+
+void Feed::send_batches(archiver::Pipe& pipe) const {
+  std::deque<BatchHeader> headers;
+  std::vector<Bytes> parts;
+  uint64_t bytes = 0;
+  for (auto batch = queue_.begin(); batch != queue_.end() && bytes < kUsualMessageBytes; ++batch) {
+    headers.push_back(header_of(*batch, headers.empty() ? *previous_ : headers.back().checksum));
+    parts.insert(parts.end(), {bytes_of(headers.back()), *batch->payload.bytes});
+    bytes += bytes_of_batch(batch->payload);
+  }
+  pipe.send(parts);
+}
+
+// It drops the batches that the archiver has.
+bool Feed::can_go_on_from(const Receipt& receipt) {
+  const bool is_ours = receipt.last.stream == stream().id;
+  if (!previous_) {
+    previous_ = receipt.last.checksum;
+    TESSERA_PROBE("stream taken over");
+    return is_ours && (receipt.last.number >= start_.last_batch || TESSERA_MUTANT(old_disk_goes_on));
+  }
+  for (const uint64_t last = is_ours ? receipt.last.checksum : 0; previous_ != last; queue_.pop_front()) {
+    if (queue_.empty()) return false;
+    previous_ = header_of(queue_.front(), *previous_).checksum;
+    queued_bytes_ -= bytes_of_batch(queue_.front().payload);
+    if (queue_.front().mark == BatchHeader::kEndsBase) scan_.reset();
+  }
+  return true;
+}
+
+void Feed::take(const Receipt& receipt) {
+  if (flows() && can_go_on_from(receipt) && (scan_ || receipt.has_base != 0)) {
+    has_base_ = receipt.last.stream == stream().id && receipt.has_base != 0;
+    if (has_base_) start_.last_batch = receipt.last.number;
+    if (receipt.wants_base != 0 && !scan_) begin_base();
+  } else {
+    drop_stream("its disk does not have what was sent to it");
+    start_.stream.id = owner_.env().random() | 1;
+    previous_ = 0;
+    begin_base();
+  }
+  on_receipt_();
+}
+
+}  // namespace tessera

@@ -1,0 +1,85 @@
+// One shard's stream to one archiver. It keeps each batch until the archiver has synced it, and goes on from
+// there after a broken connection. If that is impossible, the stream has a gap, and a new one begins.
+#pragma once
+
+#include <deque>
+
+#include "archive/messages.h"
+#include "archive/pipe.h"
+#include "keeper/stream/key_states.h"
+
+namespace tessera {
+
+class Feed {
+ public:
+  struct Start {
+    std::string address;
+    ListedStream stream;  // Its id is 0 if there is none to go on with.
+    archiver::Author author;
+    uint64_t last_batch = 0;  // See PassWord.
+  };
+  // The numbers of the shard's last pass, and of the last that covered the whole log.
+  struct Passes {
+    uint64_t begun = 0;
+    uint64_t whole = 0;
+  };
+
+  // `passes` must outlast the feed. It calls `on_receipt` outside the keeper's jobs too.
+  Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<void()> on_receipt);
+
+  const ListedStream& stream() const { return start_.stream; }
+  // Whether it has a stream, and so needs every change.
+  bool flows() const { return stream().id != 0; }
+  bool has_base() const { return has_base_; }
+  // Whether the archiver answers, and could give back the whole shard.
+  bool is_sound() const { return connected_ && has_base_; }
+  // A whole pass, up to which the archiver has synced every batch.
+  uint64_t synced_pass() const { return queue_.empty() ? passes_.whole : queue_.front().after; }
+  // The number of the last batch that it has synced.
+  uint64_t last_batch() const { return start_.last_batch; }
+  // For how long the oldest batch has waited.
+  Duration delay() const { return queue_.empty() ? 0ns : owner_.env().now() - queue_.front().since; }
+
+  void add(std::span<const Payload> payloads);
+  bool scan_due() const;
+  Task<bool> scan_more(SegmentTable& segments);
+  // Ends the stream. A new one begins after that pause, once the archiver answers.
+  void break_off(const std::string& why, Duration pause);
+
+ private:
+  struct Queued {
+    Payload payload;
+    uint32_t mark;
+    uint64_t number;
+    uint64_t after;  // The last whole pass before it.
+    Time since;
+  };
+
+  void queue(Payload payload, uint32_t mark);
+  void drop_stream(const std::string& why);
+  void begin_base();
+  archiver::BatchHeader header_of(const Queued& batch, uint64_t previous) const;
+  Task<> run(Duration pause);
+  Task<std::string> converse();
+  bool can_go_on_from(const archiver::Receipt& receipt);
+  void take(const archiver::Receipt& receipt);
+  void send_batches(archiver::Pipe& pipe) const;
+
+  ShardOwner& owner_;
+  Start start_;
+  const Passes& passes_;
+  std::function<void()> on_receipt_;
+  archiver::Source source_;
+  // The checksum of the batch before the queue's first. An earlier keeper's is unknown until the archiver
+  // says.
+  std::optional<uint64_t> previous_;
+  std::deque<Queued> queue_;
+  uint64_t queued_bytes_ = 0;
+  bool connected_ = false;
+  bool has_base_;
+  std::shared_ptr<BaseScan> scan_;
+  Signal queued_{owner_.env()};
+  std::optional<Scope> connection_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,27 @@
+// Reads what keys hold now, through the live index.
+//
+// Each task yields false unless it is sure of every key. That may be for a passing reason, such as a record
+// that has just been moved, or because a key is lost. A lost key must not pass for an absent one, or the
+// archive would drop its only copy.
+#pragma once
+
+#include "keeper/space/segment_table.h"
+#include "keeper/stream/payloads.h"
+
+namespace tessera {
+
+Task<bool> look_up_keys(ShardOwner& owner, SegmentTable& segments, std::span<const Bytes> keys,
+                        Payloads& states);
+
+// A pass over all the kept keys. It meets each key that is not written meanwhile.
+class BaseScan {
+ public:
+  bool finished() const { return next_ == kEndOfIndex; }
+  Task<bool> read_more(ShardOwner& owner, SegmentTable& segments, Payloads& states);
+
+ private:
+  IndexPoint next_;
+  Epoch epoch_{};  // Of the last step.
+};
+
+}  // namespace tessera

@@ -1,0 +1,61 @@
+// Sends the changes of a shard's kept keys to the archivers, and tells clients when they are on disk.
+// See "The archive" in docs/protocol.md.
+#pragma once
+
+#include <list>
+
+#include "keeper/stream/feed.h"
+#include "keeper/stream/log_tail.h"
+
+namespace tessera {
+
+class Streamer {
+ public:
+  Streamer(ShardOwner& owner, SegmentTable& segments)
+      : owner_(owner), segments_(segments), tail_(owner, segments) {}
+
+  // A pass over the log, or a step of a base. They take turns, so each entry of a key is newer than the last.
+  Time due() const;
+  Task<bool> step();
+
+  // Commits a view that lists the streams for which folding waits.
+  bool listing_due() const { return lists_others_; }
+  Task<bool> list_streams();
+
+  bool may_fold(ChunkEntry entry);
+  void describe(Report& report) const;
+
+ private:
+  Task<bool> read_words();
+  void follow_view();
+  Task<> pass();
+  void note_failure();
+  void write_saved(uint64_t number);
+  void tell_clients();
+  bool any_flows() const { return std::ranges::any_of(feeds_, &Feed::flows); }
+  bool is_promised(const ListedStream& stream) const;
+  std::vector<ListedStream> streams_to_list();
+
+  ShardOwner& owner_;
+  SegmentTable& segments_;
+  LogTail tail_;
+  std::optional<archiver::Author> author_;  // Known once the last keeper's words have been read.
+  uint64_t revision_ = 0;
+  Epoch epoch_{};
+  Feed::Passes passes_;
+  uint64_t before_epoch_ = 0;  // The last pass of earlier epochs.
+  uint64_t saved_ = 0;
+  uint64_t last_batch_ = 0;  // See PassWord.
+  uint64_t released_ = 0;    // The last pass whose chunks folding has been allowed to take.
+  // Of a commit that is under way or has failed. They bind as those of the view do.
+  std::optional<std::vector<ListedStream>> proposed_;
+  bool lists_others_ = false;
+  uint32_t failures_ = 0;  // Of passes, in a row.
+  Time next_pass_;
+  Time next_scan_;
+  Time next_listing_;
+  Time saved_at_;
+  std::list<Feed> feeds_;
+};
+
+}  // namespace tessera

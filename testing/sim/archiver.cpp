@@ -1,0 +1,108 @@
+#include "sim/archiver.h"
+
+#include "archive/contents.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr size_t kSectorBytes = 512;
+
+}  // namespace
+
+void Disk::spend() {
+  if (fails_after == 0) throw archiver::Refusal("the disk has failed");
+  if (fails_after) --*fails_after;
+}
+
+std::vector<std::string> Disk::list(const std::string& folder) {
+  std::vector<std::string> names;
+  for (const auto& [name, file] : files_) {
+    if (name.starts_with(folder + "/")) names.push_back(name);
+  }
+  return names;
+}
+
+bool Disk::read(const std::string& file, uint64_t offset, MutableBytes into) {
+  const std::string& bytes = files_.at(file).bytes;
+  return offset + into.size() <= bytes.size() && bytes.copy(into.data(), into.size(), offset) == into.size();
+}
+
+void Disk::write(const std::string& file, uint64_t offset, Bytes bytes) {
+  if (fails_after == 0) bytes = bytes.substr(0, bytes.size() / 2 / kSectorBytes * kSectorBytes);
+  File& changed = files_[file];
+  changed.bytes.resize(std::max<size_t>(changed.bytes.size(), offset + bytes.size()));
+  changed.bytes.replace(offset, bytes.size(), bytes);
+  for (size_t sector = offset / kSectorBytes; sector * kSectorBytes < offset + bytes.size(); ++sector)
+    changed.dirty.insert(sector);
+  spend();
+}
+
+void Disk::truncate(const std::string& file, uint64_t size) {
+  spend();
+  files_.at(file).bytes.resize(size);
+}
+
+void Disk::sync(const std::string& file) {
+  spend();
+  File& changed = files_.at(file);
+  changed.synced = changed.bytes;
+  changed.dirty.clear();
+}
+
+void Disk::remove(const std::string& file) {
+  spend();
+  files_.erase(file);
+}
+
+void Disk::lose_power(Dice& dice) {
+  fails_after.reset();
+  std::erase_if(files_, [&](const auto& file) { return !file.second.synced && dice.one_in(2); });
+  for (auto& [name, file] : files_) {
+    std::string left = file.synced.value_or("");
+    if (dice.one_in(2)) left.resize(file.bytes.size());
+    for (const size_t sector : file.dirty) {
+      const size_t at = sector * kSectorBytes;
+      if (at < std::min(left.size(), file.bytes.size()) && !dice.one_in(3))
+        file.bytes.copy(&left[at], std::min(kSectorBytes, left.size() - at), at);
+    }
+    file = {left, left};
+  }
+}
+
+void ArchiverProcess::build() {
+  const auto log = [this](const std::string& line) {
+    machine.world.trace(Detail::kEvents, "{}: {}", machine.name, line);
+  };
+  archiver_.emplace(thread(), disk, archiver::Settings{.secret = kSecret, .slack_bytes = 0, .log = log});
+  machine.network.listen(thread(), [this](const Network::OpenStream& open) { archiver_->accept(open); });
+}
+
+void ArchiverProcess::destroy() {
+  machine.network.stop_listening(machine);
+  archiver_.reset();
+}
+
+void ArchiverProcess::cut_power() {
+  lose_power();
+  disk.lose_power(machine.world.dice);
+}
+
+ArchivedKeys ArchiverProcess::after_power_cut(const View& view) {
+  Disk left = disk;
+  left.lose_power(machine.world.dice);
+  archiver::Contents contents(left, view.geometry().cluster_id, view.shard);
+  contents.check();
+  ArchivedKeys keys;
+  std::vector<char> buffer;
+  std::vector<archiver::Entry> entries;
+  for (size_t batch = 0; batch < contents.batches(); ++batch) {
+    contents.read(batch, buffer, entries);
+    for (const archiver::Entry& entry : entries) {
+      keys[std::string(entry.key)] = {entry.absent, std::string(entry.value), entry.expires_at_ms,
+                                      entry.request_ids.size() / sizeof(RequestId)};
+    }
+  }
+  return keys;
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,62 @@
+// The shipping archiver on a simulated machine, with a disk that loses what has not been synced.
+#pragma once
+
+#include "archive/archiver.h"
+#include "sim/processes.h"
+
+namespace tessera::sim {
+
+class Disk final : public archiver::Disk {
+ public:
+  std::vector<std::string> list(const std::string& folder) override;
+  bool read(const std::string& file, uint64_t offset, MutableBytes into) override;
+  void write(const std::string& file, uint64_t offset, Bytes bytes) override;
+  void truncate(const std::string& file, uint64_t size) override;
+  void sync(const std::string& file) override;
+  void remove(const std::string& file) override;
+
+  // Each sector that has changed since its file's last sync is left old or new, and so is each file's size.
+  void lose_power(Dice& dice);
+
+  // After so many more changes and syncs, every one fails. The first write to fail is applied in part.
+  std::optional<uint32_t> fails_after;
+
+ private:
+  struct File {
+    std::string bytes;
+    std::optional<std::string> synced;
+    std::set<size_t> dirty;  // Sectors.
+  };
+
+  void spend();
+
+  std::map<std::string, File> files_;
+};
+
+struct ArchivedKey {
+  bool absent = false;
+  std::string value;
+  int64_t expires_at_ms = 0;
+  size_t request_ids = 0;
+};
+using ArchivedKeys = std::map<std::string, ArchivedKey>;
+
+class ArchiverProcess final : public Process {
+ public:
+  using Process::Process;
+
+  // It falls silent, and its disk loses power too.
+  void cut_power();
+  // What a restore would find if the power failed now. It throws an archiver::Refusal if that is nothing.
+  ArchivedKeys after_power_cut(const View& view);
+
+  Disk disk;
+
+ private:
+  void build() override;
+  void destroy() override;
+
+  std::optional<archiver::Archiver> archiver_;
+};
+
+}  // namespace tessera::sim

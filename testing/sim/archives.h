@@ -1,0 +1,34 @@
+// Archives a run's keys, strikes the archivers, and checks what a power cut would leave after each sync.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace tessera::sim {
+
+// Starts two archivers, and has the cluster keep these keys.
+void start_archiving(Cluster& cluster, std::vector<std::string> prefixes = {""});
+
+// Syncs the key. If that succeeds, whatever each archiver has of the key's shard goes into the history, as
+// reads that last as long as the sync. Every key must be kept.
+void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string& key, Duration timeout,
+                     std::function<void(const Answer&)> done);
+
+class Archives {
+ public:
+  // It does nothing in most runs.
+  explicit Archives(Cluster& cluster);
+
+  // The faults stop, and every shard must then take a sync.
+  void heal();
+
+ private:
+  void keep_syncing();
+  void strike();
+  std::string key_of(ShardId shard) const;
+
+  Cluster& cluster_;
+  ClientProcess* client_ = nullptr;
+  bool storms_ = true;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,2 @@
+tessera_tests(archive tessera_backup tessera tessera_support PROCESSORS 2)
+target_compile_definitions(archive_test PRIVATE TESSERA_FORMAT_2_SAMPLE="${CMAKE_CURRENT_SOURCE_DIR}/format-2")

@@ -1,0 +1,111 @@
+// The archive, on real clusters.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "support/local_cluster.h"
+#include "tessera/tessera.hpp"
+
+namespace tessera {
+namespace {
+
+namespace fs = std::filesystem;
+using support::LocalCluster;
+using support::Ran;
+using testing::HasSubstr;
+
+MATCHER_P(exits_with, code, "") { return arg.code == code; }
+
+void kill_all_at_once(const LocalCluster& cluster) {
+  std::vector<std::string> nodes;
+  for (const fs::directory_entry& file : fs::directory_iterator(cluster.dir() / "pids"))
+    nodes.push_back(file.path().stem());
+  for (const std::string& node : nodes) ::kill(cluster.pid(node), SIGSTOP);
+  for (const std::string& node : nodes) cluster.kill(node);
+}
+
+std::string order(int64_t number) { return "order " + std::to_string(number); }
+
+TEST(Archive, BringsSyncedPurchasesAndTheirIdsBackAfterAllProcessesDie) {
+  const LocalCluster cluster({"--memory", "256MiB", "--archive"});
+  std::array<std::atomic<int64_t>, 3> synced{};
+  const auto key_of = [](size_t player) { return "items:" + std::to_string(player); };
+  ASSERT_THAT(cluster.tessera({"put", "refunded", "sword", "--request-id", "gift"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"del", "refunded", "--sync"}), exits_with(0));
+
+  for (int64_t cut = 1; cut <= 2; ++cut) {
+    std::vector<std::jthread> buyers(synced.size());
+    for (size_t player = 0; player < synced.size(); ++player) {
+      buyers[player] = std::jthread([&, player](const std::stop_token& stop) {
+        Client client(
+            {.config_path = cluster.config(), .timeout = std::chrono::seconds(1), .io_thread = player == 0});
+        while (!stop.stop_requested()) {
+          if (client.increment(key_of(player), 1, order(synced[player])).status == TESSERA_OK &&
+              client.sync(key_of(player)).status == TESSERA_OK)
+            ++synced[player];
+        }
+      });
+    }
+    const int64_t before = synced[0] + synced[1] + synced[2];
+    ASSERT_TRUE(support::eventually([&] { return synced[0] + synced[1] + synced[2] > before + 60; }));
+    kill_all_at_once(cluster);
+    for (std::jthread& buyer : buyers) buyer.request_stop();
+    buyers.clear();
+    ASSERT_THAT(support::run({support::program("tessera"), "up", "--dir", cluster.dir(), "--memory", "256MiB",
+                              "--archive"}),
+                exits_with(0));
+
+    Client client({cluster.config()});
+    for (size_t player = 0; player < synced.size(); ++player) {
+      // The order that was under way counts once, whether or not it had reached the disk.
+      const Answer repeat = client.increment(key_of(player), 1, order(synced[player]));
+      EXPECT_EQ(repeat.counter, ++synced[player]) << repeat.message;
+      ASSERT_EQ(client.sync(key_of(player)).status, TESSERA_OK);
+    }
+    EXPECT_THAT(cluster.tessera({"put", "refunded", "sword", "--request-id", "gift"}).err,
+                HasSubstr("applied before"));
+    EXPECT_TRUE(client.get("refunded").absent());
+  }
+}
+
+TEST(Archive, RestoresChosenKeysToAnotherClusterFromWhicheverCopyIsSound) {
+  const LocalCluster cluster;
+  ASSERT_THAT(cluster.tessera({"put", "item:old", "from before", "--ttl", "1h"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"sync", "item:old"}), exits_with(2));
+  for (const char* node : {"archiver-0", "archiver-1"}) cluster.start(node);
+  const std::string first = cluster.address("archiver-0");
+  EXPECT_THAT(cluster.tessera({"archive", "--to", first, "--to", first, "--all"}).err, HasSubstr("twice"));
+  ASSERT_THAT(
+      cluster.tessera({"archive", "--to", first, "--to", cluster.address("archiver-1"), "--prefix", "item:"}),
+      exits_with(0));
+  const std::string largest(TESSERA_MAX_VALUE_BYTES, 'x');
+  ASSERT_THAT(cluster.tessera({"put", "match:1", "state"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"put", "item:large", "-", "--sync"}, largest), exits_with(0));
+
+  cluster.kill("archiver-0");
+  EXPECT_THAT(cluster.tessera({"put", "item:new", "sword"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"sync", "item:new", "--timeout-ms", "300"}), exits_with(3));
+  EXPECT_TRUE(support::eventually([&] { return cluster.tessera({"archive"}).code == 1; }));
+  cluster.start("archiver-0");
+  ASSERT_THAT(cluster.tessera({"sync", "item:new"}), exits_with(0));
+  ASSERT_THAT(cluster.down(), exits_with(0));
+
+  const fs::path damaged = cluster.dir() / "archive" / "archiver-0";
+  for (const fs::directory_entry& file : fs::recursive_directory_iterator(damaged)) {
+    if (file.is_regular_file() && file.file_size() > largest.size()) fs::resize_file(file, largest.size());
+  }
+  const LocalCluster next;
+  EXPECT_THAT(next.tessera({"restore", damaged}), exits_with(2));
+  const Ran restored = next.tessera({"restore", damaged, cluster.dir() / "archive" / "archiver-1"});
+  EXPECT_THAT(restored.out, HasSubstr("restored 3 keys")) << restored;
+  Client client({next.config()});
+  EXPECT_TRUE(client.get("item:large").value == largest);
+  EXPECT_EQ(client.get("item:new").value, "sword");
+  EXPECT_GT(client.get("item:old").expires_at_ms, client.time_ms());
+  EXPECT_TRUE(client.get("match:1").absent());
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,135 @@
+// An archiver's files on a real disk.
+#include <gmock/gmock.h>
+
+#include "archive/contents.h"
+#include "archive/shard_files.h"
+#include "backup/folder_disk.h"
+#include "format/extensions.h"
+#include "support/process.h"
+
+namespace tessera::archiver {
+namespace {
+
+using backup::FolderDisk;
+using testing::HasSubstr, testing::ThrowsMessage;
+using Keys = std::map<std::string, std::string>;
+
+class ArchiveFiles : public testing::Test {
+ public:
+  void add(const std::vector<Entry>& entries, uint32_t mark = BatchHeader::kNone) {
+    std::string payload;
+    for (const Entry& entry : entries) encode_entry(entry, payload);
+    BatchHeader header{.previous = previous,
+                       .stream = stream,
+                       .author = {3, 1'800'000'000'000},
+                       .number = 1'800'000'000'010,
+                       .payload_checksum = checksum(payload),
+                       .payload_bytes = static_cast<uint32_t>(payload.size()),
+                       .mark = mark};
+    previous = header.checksum = checksum_of(header);
+    ShardFiles(disk, source, 0).append(source, std::string(bytes_of(header)) + payload);
+  }
+  void add_base(const std::vector<Entry>& entries) {
+    add({}, BatchHeader::kBeginsBase);
+    add(entries, BatchHeader::kEndsBase);
+  }
+  void begin_stream() {
+    previous = 0;
+    ++stream;
+  }
+  Keys keys() {
+    Contents contents(disk, source.cluster_id, 0);
+    contents.check();
+    Keys found;
+    std::vector<char> buffer;
+    std::vector<Entry> entries;
+    for (size_t batch = 0; batch < contents.batches(); ++batch) {
+      contents.read(batch, buffer, entries);
+      for (const Entry& entry : entries) EXPECT_TRUE(found.emplace(entry.key, entry.value).second);
+    }
+    return found;
+  }
+  std::filesystem::path path(uint64_t serial = 1) const {
+    return folder.path() / new_file(source, serial).name;
+  }
+  size_t count_files() { return disk.list(folder_of(source.cluster_id)).size(); }
+
+  support::TempDir folder;
+  FolderDisk disk{folder.path(), FolderDisk::Access::kWrite};
+  Source source{.cluster_id = 0xabc, .shards = 1};
+  uint64_t stream = 1;
+  uint64_t previous = 0;
+};
+
+TEST_F(ArchiveFiles, MatchTheSampleOfFormat2) {
+  const std::string type = extension(1, "hash");
+  add_base({{"plain", "value"}, {"typed", "value", 1'900'000'000'000, false, "0123456789abcdef", type}});
+  add({{.key = "plain", .absent = true}});
+  EXPECT_EQ(keys(), (Keys{{"typed", "value"}}));
+  EXPECT_TRUE(support::read_file(path()) ==
+              support::read_file(std::filesystem::path(TESSERA_FORMAT_2_SAMPLE) / new_file(source, 1).name));
+}
+
+TEST_F(ArchiveFiles, GoOnFromATailThatIsTornAnywhere) {
+  add_base({{"key", "synced"}});
+  const std::string synced = support::read_file(path());
+  const uint64_t last = previous;
+  add({{"key", "torn"}, {"other", "torn"}});
+  const std::string tail = support::read_file(path()).substr(synced.size());
+  for (size_t left = 0; left < tail.size(); left += 7) {
+    support::write_file(path(), synced + tail.substr(0, left));
+    ASSERT_EQ(keys(), (Keys{{"key", "synced"}}));
+    previous = last;
+    add({{"key", "next"}});
+    ASSERT_EQ(keys(), (Keys{{"key", "next"}}));
+  }
+}
+
+TEST_F(ArchiveFiles, AreNamedIfAnySyncedByteIsDamagedOrMissing) {
+  add_base({{"key", "old"}});
+  add({{"key", "new"}});
+  const std::string sound = support::read_file(path());
+  for (size_t at = 0; at < sound.size(); at = at + 1 == sizeof(FileHead) ? kFirstBatchAt : at + 1) {
+    std::string flipped = sound;
+    flipped[at] ^= 4;
+    for (const std::string& bytes : {flipped, sound.substr(0, std::max(at, kFirstBatchAt))}) {
+      support::write_file(path(), bytes);
+      ASSERT_THAT([&] { keys(); }, ThrowsMessage<Refusal>(HasSubstr("shard-0.1"))) << "byte " << at;
+    }
+  }
+}
+
+TEST_F(ArchiveFiles, AreRemovedOnlyOnceANewerBaseIsWhole) {
+  add_base({{"a", "1"}, {"b", "1"}});
+  add({{"a", "2"}}, BatchHeader::kBeginsBase);
+  EXPECT_EQ(keys(), (Keys{{"a", "2"}, {"b", "1"}}));
+  for (int tries = 0; tries < 3; ++tries) {
+    begin_stream();
+    add({{"a", "3"}}, BatchHeader::kBeginsBase);
+  }
+  EXPECT_EQ(keys(), (Keys{{"a", "2"}, {"b", "1"}}));
+  EXPECT_EQ(count_files(), 3);
+  add({}, BatchHeader::kEndsBase);
+  EXPECT_EQ(keys(), (Keys{{"a", "3"}}));
+  EXPECT_EQ(count_files(), 1);
+}
+
+TEST_F(ArchiveFiles, FromBeforeAnAcceptedLossStay) {
+  add_base({{"lost", "value"}});
+  begin_stream();
+  ++source.losses;
+  add_base({});
+  EXPECT_EQ(keys(), Keys{});
+  EXPECT_TRUE(exists(path(1)));
+}
+
+TEST_F(ArchiveFiles, TakeNoBatchOutOfOrder) {
+  add_base({{"key", "first"}});
+  ++previous;
+  EXPECT_THROW(add({{"key", "third"}}), Refusal);
+  EXPECT_THROW(add({{"key", "third"}}, BatchHeader::kBeginsBase), Refusal);
+  EXPECT_EQ(keys(), (Keys{{"key", "first"}}));
+}
+
+}  // namespace
+}  // namespace tessera::archiver
