@@ -11,8 +11,8 @@ import tessera
 
 
 @contextlib.contextmanager
-def _cluster_in(folder: Path) -> Iterator[Path]:
-    subprocess.run(["tessera", "up", "--dir", str(folder), "--memory", "256MiB"], check=True)
+def _cluster_in(folder: Path, *flags: str) -> Iterator[Path]:
+    subprocess.run(["tessera", "up", "--dir", str(folder), "--memory", "256MiB", *flags], check=True)
     try:
         yield folder
     finally:
@@ -29,6 +29,12 @@ def config(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
 def own_cluster(tmp_path: Path) -> Iterator[Path]:
     """The folder of a cluster that the test may harm."""
     with _cluster_in(tmp_path) as folder:
+        yield folder
+
+
+@pytest.fixture
+def archived_cluster(tmp_path: Path) -> Iterator[Path]:
+    with _cluster_in(tmp_path, "--archive") as folder:
         yield folder
 
 

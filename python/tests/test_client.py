@@ -424,3 +424,12 @@ def test_index_copy_bytes_is_still_accepted(config: Path) -> None:
             assert client.get("sized") == str(size).encode()
     with pytest.raises(Error, match="index_copy_bytes"):
         Client(config, index_copy_bytes=-1)
+
+
+def test_a_sync_puts_the_value_on_both_disks(client: Client, archived_cluster: Path) -> None:
+    assert status_of(lambda: client.sync("key")) == Status.INVALID
+    with Client(archived_cluster / "cluster.toml") as archived:
+        archived.put("key", "a synced sword")
+        archived.sync("key")
+    files = archived_cluster.glob("archive/archiver-*/*/shard-*")
+    assert sum(b"a synced sword" in file.read_bytes() for file in files) == 2

@@ -121,6 +121,11 @@ void Archives::heal() {
   ClientProcess& client = cluster_.add_client();
   client.start();
   cluster_.await("a client that syncs has opened", [&] { return client.is_open(); });
+  // A client may open with a view from before a loss, and must then fail each key's first sync.
+  for (const auto& [shard, view] : cluster_.views()) {
+    if (view.losses_accepted != 0) sync_and_record(cluster_, client, key_of(shard), 1s, [](const Answer&) {});
+  }
+  cluster_.await("the first syncs have ended", [&] { return client.in_flight() == 0; });
   for (const auto& [shard, view] : cluster_.views()) {
     sync_and_record(cluster_, client, key_of(shard), 40s, [this](const Answer& answer) {
       if (answer.status != TESSERA_OK) cluster_.world.fail("after healing, a sync fails: " + answer.message);
