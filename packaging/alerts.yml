@@ -132,6 +132,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.server }}{{ $labels.instance }} is off."}
 
+      - alert: TesseraArchiveBehind
+        expr: max by (job) (tessera_shard_archive_lacking) > 0 or max by (job) (tessera_shard_archive_lag_ms) > 1000
+        for: 20s
+        labels: {severity: page}
+        annotations: {summary: "An archiver is out or behind, so syncs wait."}
+
       - alert: TesseraGatewayDown
         expr: up{job=~"tessera.*", job=~".*gateway.*"} == 0
         for: 20s

@@ -28,6 +28,14 @@ tests:
       - {series: 'tessera_shard_lost_keys{job="tessera",shard="0"}', values: 1+0x5}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TesseraDamageBeyondRepair"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_shard_archive_lacking{job="tessera",shard="0"}', values: 0 0 1 1 0 0}
+      - {series: 'tessera_shard_archive_lag_ms{job="tessera",shard="0"}', values: 20 20 0 0 5000 5000}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TesseraArchiveBehind"}', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TesseraArchiveBehind"})', eval_time: 3m, exp_samples: [{labels: '{}', value: 1}]}
+      - {expr: 'count(ALERTS{alertname="TesseraArchiveBehind"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
   # A server is late only if every keeper finds it so, for a while, and by more than its distance explains.
   - interval: 15s
     input_series:

@@ -1,0 +1,69 @@
+# The archive
+
+## The problem
+
+In a trial of a studio's load, a power cut and the manual's restore lost 5,726 of 8,362 acknowledged purchases. The only way back was a backup, which is a scan. The plan was to let keepers write one stream of changes to processes with disks, so that clients and memory servers stay as they are.
+
+## Models
+
+`tests/model` searches three models exhaustively. Each fails without any one of its rules.
+
+| model | covers | states | rules |
+|---|---|---|---|
+| The pass and the sync | Deletes, a reused slot, moves of parts, expiry with no frame, replays and a deposed keeper. | 2,882,634 with one fault, in 4 s. 7,731,782 with two, which was run once. | 9 |
+| Gaps | Streams that end, new keepers, and disks that are empty or old. | 442,898 | 7 |
+| The cut at one number | Two transactions that share a key, on three shards with any clocks. Nothing implements it yet. | 253,871 | 4 |
+
+The first two were larger at first. With several chunks open at once, or with three writes and any snapshot, they had not ended after 30 and 60 s. The pass's model takes a lookup as one step, and the gaps' model takes a commit as one, so drafts and an old etcd are left to the simulator.
+
+## Decisions
+
+**The pass reads the home, and not a standby.** The home gets a frame and its fill ahead of the publish, on one connection, and a chunk that is closed there publishes nothing more. So one server's order proves everything. A standby would spare the busiest server, and was not tried.
+
+**A tombstone always needs a lookup.** A new keeper may read a tombstone whose key has been inserted again from a chunk that is already free.
+
+**Each archiver has its own stream.** With one stream for both, a dead disk would have let the good one go stale too. The pass and the entries are shared, and only headers and bases differ.
+
+**Two thresholds, where the plan had one.** The plan declared a gap when the log filled. But folding waits only so that the *next* keeper can go on. So a late stream is first taken off the view's list, and its batches wait in the keeper's memory. An archiver can then restart with no new base, unless the keeper changes meanwhile.
+
+The first rule took a stream off the list as soon as a quarter of the log waited for it. A story showed a stream that had to begin again after a failover and a new keeper. A new epoch reads the whole log again, which is often more than a quarter, so a healthy archiver could be unlisted at every failover or rehash. The quarter must now have waited for 100 ms.
+
+**The list is in the view, and not in a word on the copies.** A view has one history through an old etcd and lapses, and a draft can change it while etcd is down. A word would have needed all those arguments again. The price is that folding waits for a dead archiver while the view cannot change at all, as in `growth-waits-behind-a-failed-edit`.
+
+**A new base comes from the cluster, and not from merging files.** It reuses the scan that a first base needs anyway, within the same stream, so syncs go on. It costs the servers a read of the whole shard, kept or not, each time that the files double. Merging on the archiver would cost them nothing, and restores to a point in time will want it.
+
+**A sync is a request of its own.** A flag on writes would have grown `tessera_request`, and a reader must be able to sync too. The price is that a sync does not know its write, which an accepted loss may have undone. So each key's first sync after a loss fails, much as `fsync` reports an error once. A seed showed that this also strikes a client that opens after the loss, if its first view is an older one. It cannot tell, so that stays.
+
+**The head of a file records the synced length.** Without it, damage in the middle looks like a torn end, and a restore would silently give old values. It is written after the sync, and so costs no second one. Damage to the very last batches before a power cut still looks torn. A restore from both folders covers that.
+
+## Measurements
+
+These are first figures, from a build without link-time optimization, on 8 cores of a busy machine, over plain loopback. Each run is `tessera bench --keys 300000 --seconds 8` on eight servers at 6+1, from `tessera up` with or without `--archive`, in turns. Beside it, one Python client put and synced a key about 45 times a second. No answer was wrong and none failed.
+
+| | nothing archived | every key archived | one archiver stopped |
+|---|---|---|---|
+| CPU-seconds in all | 12.0, 14.3, 13.0 | 19.4, 18.3, 20.2 | 21.5 |
+| of the keepers | 0.7 in each | 4.0, 3.7, 4.0 | 4.3 |
+| of the archivers | | 2.2, 2.1, 2.3 | 1.9 |
+| p99 of the load, in ms | 1.7, 3.3, 2.2 | 3.6, 2.8, 4.2 | 6.9 |
+| its longest wait, in ms | 10, 28, 16 | 21, 36, 28 | 31 |
+| a put and its sync, in ms | | median 7; p99 of 19, 17, 20 | |
+
+So a sync meets its target of 25 ms. **Archiving every key adds 47% to the CPU time, and the target is 25%.** With nothing archived the keeper sends no further message, but that was not timed against the earlier build.
+
+In one run with encryption and a server killed under load, every process was then killed. `accept-loss` and a restore of 200,001 keys, which took 2.6 s, gave the same scan as before, and so did a later `up --archive`.
+
+## What is left
+
+These pieces share few files, so they can be taken at once.
+
+| piece | where | what |
+|---|---|---|
+| A backup at one instant | `src/backup` | Write batches, a file for each shard, from several machines and through pipes. Cut all shards at one number, which `Contents` can do by skipping later batches. A pass that is only a part (`LogTail::Result::kPart`) has a number but is no cut, and an empty pass sends nothing, so the headers need a mark for the last whole pass. A batch can also hold a write that was published during its pass, and a base's batch has the number of the pass before it. The model has neither, and both can put a write ahead of its number. |
+| Transactions | `src/client` | Sync before deciding, finishing and collecting, until all the transaction's shards have saved the highest number (`cut_test.cpp`). `Syncs` must return that number. Entries carry extensions, but `ArchiveSource` refuses them and `Store::restore` takes only request ids. |
+| `WAITAOF` | `src/gateway` | Sync each key that the connection has written. One for each shard would do, except that a loss is reported by key. A sync should also wait only for the writes that were submitted before it, and a `Store` that replaces another should inherit its count of losses. |
+| A cold start with no operator | `src/keeper`, `src/archive` | Archivers serve no reads, so a restore needs their folders on one machine. A restore after more than `m` losses should refill only the lost keys; today it also brings back keys whose deletes were not archived. It writes a base in the order of its buckets, which crowds an index with the same hash seed. `up --archive` serves absent keys while it restores. |
+| Merging, retention and one player's past | `src/archive` | Merge on the archiver, keep files for a set time, and restore a prefix as of a number. The files from before an accepted loss are never removed, and no command picks them. |
+| Scrubbing and repair | `src/archive` | An archiver never reads its old batches, and does not repair them from the other copy. Two addresses of one archiver are not recognized as one. It has no metrics of its own, such as free space. |
+| Speed | `src/keeper/stream`, `src/archive` | An archiver has one thread, which syncs the shards' files in turn. A pass reads the whole chunk table and every frame, kept or not, and folding reads them again. A new epoch sends the whole log again. A base reads values that are not kept. Passes pause while the keeper's other jobs wind down. |
+| The targets | `benchmarks`, `tests/faults` | A hundred power cuts under trades on real processes, with unsynced bytes dropped; only the simulator drops them today. A restore of 20 million keys. A full disk on a real file system. |
