@@ -133,7 +133,7 @@ groups:
         annotations: {summary: "The clock of {{ $labels.server }}{{ $labels.instance }} is off."}
 
       - alert: TesseraArchiveBehind
-        expr: max by (job) (tessera_shard_archive_lacking) > 0 or max by (job) (tessera_shard_archive_lag_ms) > 1000
+        expr: max by (job) (tessera_shard_archive_lacking) > 0 or max by (job) (tessera_shard_archive_lag_seconds) > 0
         for: 20s
         labels: {severity: page}
         annotations: {summary: "An archiver is out or behind, so syncs wait."}

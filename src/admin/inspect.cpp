@@ -580,7 +580,7 @@ class Inspection {
            {&Report::scrubs_done, &Report::scrub_percent, &Report::counted, &Report::archive_copies}) {
         total.*field = std::min(total.*field, shard.report.*field);
       }
-      for (const auto field : {&Report::archive_lacking, &Report::archive_lag_ms})
+      for (const auto field : {&Report::archive_lacking, &Report::archive_lag_seconds})
         total.*field = std::max(total.*field, shard.report.*field);
       total.written_at_ms = std::min(total.written_at_ms, shard.report.written_at_ms);
     }

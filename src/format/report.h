@@ -38,7 +38,7 @@ struct Report {
 
   uint64_t archive_copies = 0;   // Archivers that answer, and have all the kept keys.
   uint64_t archive_lacking = 0;  // The other archivers.
-  uint64_t archive_lag_ms = 0;
+  uint64_t archive_lag_seconds = 0;
 };
 
 }  // namespace tessera

@@ -42,7 +42,7 @@ inline constexpr auto kReportFields = std::to_array<ReportField>({
     {"failovers", &Report::failovers, "Failovers.", true},
     {"archive_copies", &Report::archive_copies, "Archivers that answer, and have all the kept keys."},
     {"archive_lacking", &Report::archive_lacking, "Archivers that are out or lack keys, so that syncs wait."},
-    {"archive_lag_ms", &Report::archive_lag_ms, "How far the slowest archiver's disk is behind."},
+    {"archive_lag_seconds", &Report::archive_lag_seconds, "How far the slowest archiver's disk is behind."},
 });
 // The time and the bookmark are not listed.
 static_assert((kReportFields.size() + 2) * sizeof(uint64_t) == sizeof(Report), "list every field above");

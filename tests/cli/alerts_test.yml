@@ -31,7 +31,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'tessera_shard_archive_lacking{job="tessera",shard="0"}', values: 0 0 1 1 0 0}
-      - {series: 'tessera_shard_archive_lag_ms{job="tessera",shard="0"}', values: 20 20 0 0 5000 5000}
+      - {series: 'tessera_shard_archive_lag_seconds{job="tessera",shard="0"}', values: 0 0 0 0 5 5}
     promql_expr_test:
       - {expr: 'ALERTS{alertname="TesseraArchiveBehind"}', eval_time: 1m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="TesseraArchiveBehind"})', eval_time: 3m, exp_samples: [{labels: '{}', value: 1}]}
