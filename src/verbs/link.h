@@ -331,6 +331,8 @@ class [[nodiscard]] Round {
   // For the link's escort, which gets the word. A round waits for it once in each message.
   void await_last_read(Link& link, RegionOffset offset) {
     if (link.unsent_last_reads_ != 0 && link.last_reads_.back().round == this) return;
+    // Rounds that shared one would end together, and a window of them would no longer slide.
+    link.queue_last_read();
     ++waiting_;
     link.last_reads_.emplace_back(this, nullptr, static_cast<uint32_t>(offset), uint16_t{kWordBytes});
     ++link.unsent_last_reads_;

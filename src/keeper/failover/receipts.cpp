@@ -92,6 +92,7 @@ Task<> Receipts::vet(Env& env, ProgressCheck& check) {
     } else if (check.is_current(i) && tables[i].count_of(name) < highest[name] &&
                is_legible(tables[i], name) && !TESSERA_MUTANT(no_receipts)) {
       TESSERA_PROBE("server behind its receipt");
+      TESSERA_PROBE("server went back");
       check.overrule(i, ProgressCheck::Finding::kWentBack);
     }
   }
