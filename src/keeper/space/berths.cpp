@@ -34,6 +34,9 @@ Servers seat(const Group& group, uint32_t m, uint32_t homes, ptrdiff_t ordinal, 
   // One home's shards have different standbys, so that no single server inherits them all.
   const auto standbys = std::span(seats).subspan(1);
   std::ranges::rotate(standbys, standbys.begin() + (ordinal / sharing % std::ssize(standbys)));
+  // The next seats inherit the homes of an empty one, so its copies are made up for from the other end.
+  const auto others = seats.begin() + std::min<ptrdiff_t>(m + 1, std::ssize(seats));
+  if (std::count(seats.begin(), others, nullptr) != 0) std::reverse(others, seats.end());
   std::erase(seats, nullptr);
   seats.insert(seats.end(), spares.begin(), spares.end());
   return seats;
@@ -125,6 +128,18 @@ std::vector<std::vector<uint32_t>> place_copies(const Geometry& geometry, const 
   }
   for (std::vector<uint32_t>& ranked : placement) ranked.resize(placed);
   return placement;
+}
+
+std::vector<uint32_t> overloaded_homes(const Geometry& geometry, const Group& group, uint32_t shards,
+                                       uint32_t homes) {
+  std::vector<uint32_t> heirs;
+  if (group.missing == 0 || group.servers.empty()) return heirs;
+  const uint64_t share = divide_up(shards, std::min<uint64_t>(homes, group.listed.size()));
+  std::map<uint32_t, uint32_t> held;
+  for (const std::vector<uint32_t>& copies : place_copies(geometry, group, shards, homes)) {
+    if (held[copies.front()]++ == share) heirs.push_back(copies.front());
+  }
+  return heirs;
 }
 
 uint32_t count_homes(const Geometry& geometry, const Group& group, uint32_t shards, uint32_t wanted) {

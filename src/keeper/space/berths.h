@@ -21,6 +21,10 @@ std::vector<uint32_t> rank_servers(const Group& group, uint32_t m, uint32_t home
 std::vector<std::vector<uint32_t>> place_copies(const Geometry& geometry, const Group& group, uint32_t shards,
                                                 uint32_t homes);
 
+// The members that have more homes than any would have if no server were missing.
+std::vector<uint32_t> overloaded_homes(const Geometry& geometry, const Group& group, uint32_t shards,
+                                       uint32_t homes);
+
 // How many servers share the homes: `wanted`, or more if the copies of an empty group would otherwise take
 // over a third of the memory of the servers that hold them.
 uint32_t count_homes(const Geometry& geometry, const Group& group, uint32_t shards, uint32_t wanted);

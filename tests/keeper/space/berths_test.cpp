@@ -107,6 +107,43 @@ TEST(Berths, AreFewInLargeGroups) {
   EXPECT_EQ(berths(view_of(4, 2, std::vector<uint64_t>(9, 200'000), "aaabbbccc", 4)), 2U);
 }
 
+// Ten servers that are all homes, of which the fourth is dead.
+View after_a_death(uint32_t shards) {
+  View view = without(view_of(8, 1, std::vector<uint64_t>(10, 4096), "", shards), 4);
+  view.spec.tuning.homes = 10;
+  return view;
+}
+
+TEST(Berths, EachShardOfADeadHomeHasAnotherHeir) {
+  const View view = after_a_death(40);
+  EXPECT_EQ(overloaded_homes(view.geometry(), group_of(view), 40, 10).size(), 4U);
+}
+
+TEST(Berths, AnHeirWithTwoHomesIsNoStandbyAndTakesNoNewData) {
+  View view = after_a_death(10);
+  const auto placement = place_copies(view.geometry(), group_of(view), 10, 10);
+  const uint32_t heir = placement[3].front();
+  for (; view.shard < placement.size(); ++view.shard) {
+    view.copies = {{.member = placement[view.shard][0]}, {.member = placement[view.shard][1]}};
+    EXPECT_NE(view.copies[1].member, heir);
+    std::map<uint32_t, uint64_t> free;
+    for (const Member& member : view.members) free[member.id] = 100;
+    EXPECT_EQ(place_segment(view, 8, free).value().columns.back().member, heir);
+  }
+}
+
+TEST(Berths, ADeathMovesNoCopyThatItHasSpared) {
+  const View before = view_of(8, 1, std::vector<uint64_t>(10, 4096), "", 10);
+  const auto was = place_copies(before.geometry(), group_of(before), 10, 10);
+  for (uint32_t dead = 1; dead <= 10; ++dead) {
+    const auto now = place_copies(before.geometry(), group_of(without(before, dead)), 10, 10);
+    for (size_t shard = 0; shard < was.size(); ++shard) {
+      for (const uint32_t member : was[shard])
+        EXPECT_EQ(std::ranges::count(now[shard], member), member == dead ? 0 : 1);
+    }
+  }
+}
+
 TEST(Berths, TheHomesDoNotDependOnTheSizeOfAnIndex) {
   for_many_groups(100, [](const View& view, std::mt19937&) {
     View grown = view;
