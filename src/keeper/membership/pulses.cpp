@@ -64,12 +64,25 @@ void Pulses::hurry(bool hurries) {
 Duration Pulses::interval() const {
   const bool settling =
       has_read_ ? !seat() && seated().size() < pulse_seats(geometry_.shards) : clock_.now() < lifetime();
-  return hurries_ || settling ? std::min(kInAHurry, usual_interval()) : usual_interval();
+  // Logs fill while a dead keeper counts as alive, so the last moments of a pulse are watched closely.
+  const bool one_fades = std::ranges::any_of(seated(), [&](const Other* other) {
+    return clock_.now() - other->heard_at > lifetime() - usual_interval();
+  });
+  return hurries_ || settling || one_fades ? std::min(kInAHurry, usual_interval()) : usual_interval();
+}
+
+// While no server answers, no pulse could be heard. Otherwise each keeper would come out of a pause of the
+// servers taking all shards from the others, whose failovers would begin again.
+void Pulses::tick() {
+  const Duration before = clock_.now();
+  clock_.tick(usual_interval());
+  if (!is_deaf()) return;
+  for (auto& [id, other] : others_) other.heard_at += clock_.now() - before;
 }
 
 Task<> Pulses::run() {
   for (;;) {
-    clock_.tick(usual_interval());
+    tick();
     if (has_read_) choose_seat();
     changed_();
     co_await sleep_for(env_, 0ns);  // The keeper may now have something else to tell.
@@ -101,6 +114,7 @@ Task<> Pulses::exchange(std::string address, size_t seats) {
     if (seat_) link->write(directory.pulse(*seat_), bytes_of(mine_));
     if (co_await round) {
       has_read_ = true;
+      read_at_ = clock_.now();
       for (uint32_t seat = 0; seat < pulses.size(); ++seat) hear(seat, pulses[seat]);
     }
   }
@@ -127,11 +141,12 @@ void Pulses::hear(uint32_t seat, const Pulse& pulse) {
   Other& other = entry->second;
   if (pulse.sent_at_ms <= other.pulse.sent_at_ms) return;
   const bool has_news = pulse.suspects != other.pulse.suspects || pulse.fitness != other.pulse.fitness;
-  // Clocks are compared only to tell that a pulse was left long ago. One that rises counts whatever it says.
+  // Clocks are compared only to tell that a pulse was left long ago. One that rises was sent since the last
+  // look, whatever it says.
   const Duration age = std::max<int64_t>(peers_.sender().cluster_ms(env_.now()) - pulse.sent_at_ms, 0) * 1ms;
   const bool beats = !is_new && clock_.now() > other.found_at;
-  other = {pulse, seat, beats ? clock_.now() : clock_.now() - age, is_new ? clock_.now() : other.found_at,
-           beats};
+  other = {pulse, seat, clock_.now() - (beats ? std::min(age, usual_interval()) : age),
+           is_new ? clock_.now() : other.found_at, beats};
   if (has_news) changed_();
 }
 
@@ -210,10 +225,10 @@ bool Pulses::can_judge(const Other& other) const {
 }
 
 bool Pulses::another_sees_more() const {
-  return others_can_take_all() && std::ranges::any_of(live(), [&](const Other* other) {
-           return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
-                  other->pulse.suspect_count < mine_.suspect_count;
-         });
+  return !is_deaf() && others_can_take_all() && std::ranges::any_of(live(), [&](const Other* other) {
+    return can_judge(*other) && other->pulse.fitness == Fitness::kFit &&
+           other->pulse.suspect_count < mine_.suspect_count;
+  });
 }
 
 bool Pulses::another_is_much_quicker(Duration lag) const {
@@ -226,8 +241,9 @@ bool Pulses::another_is_much_quicker(Duration lag) const {
 }
 
 bool Pulses::another_hears(const std::string& address) const {
-  return std::ranges::any_of(
-      live(), [&](const Other* other) { return can_judge(*other) && other->pulse.hears(address); });
+  return !is_deaf() && std::ranges::any_of(live(), [&](const Other* other) {
+    return can_judge(*other) && other->pulse.hears(address);
+  });
 }
 
 }  // namespace tessera

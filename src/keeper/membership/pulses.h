@@ -75,6 +75,7 @@ class Pulses {
     std::shared_ptr<Link> checked;  // On this link, the server has shown this cluster's header.
   };
 
+  void tick();
   Task<> run();
   Task<> exchange(std::string address, size_t seats);
   Task<bool> check_header(std::string address, std::shared_ptr<Link> link);
@@ -83,9 +84,10 @@ class Pulses {
   std::vector<const Other*> seated() const;
   // Those of them that can read the cluster's level. No other may get a shard or count as a witness.
   std::vector<const Other*> live() const;
+  bool is_deaf() const { return clock_.now() - read_at_ > usual_interval() * 3 / 2; }
   bool can_judge(const Other& other) const;
   Duration interval() const;
-  // A death is seen up to two intervals late, so they do not grow with a long patience.
+  // News is seen up to one interval late, so that does not grow with a long patience.
   Duration usual_interval() const { return std::min<Duration>(patience_ * 3 / 5, 300ms); }
   Duration lifetime() const { return (2 * patience_) + 200ms; }
 
@@ -100,6 +102,7 @@ class Pulses {
   uint32_t level_ = kOldestLevel;
   bool hurries_ = false;
   bool has_read_ = false;
+  Duration read_at_{0};
   Pulse mine_;
   std::optional<uint32_t> seat_;
   Duration seated_at_{0};

@@ -372,6 +372,32 @@ void a_keepers_link_slows_in_a_failover(Stage& stage) {
   slow.kill();
 }
 
+void add_a_second_keeper(Stage& stage) {
+  stage.put_some();
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = Tuning{}.silence_ms; });
+  stage.add_keeper();
+  stage.world.run_for(9s + (stage.world.dice.one_in(2) ? 130ms : 0ms));
+}
+
+void all_servers_pause_under_two_keepers(Stage& stage) {
+  add_a_second_keeper(stage);
+  const uint64_t term = stage.view().term;
+  for (ServerProcess& server : stage.servers) server.machine.pause();
+  expect(!stage.world.run_until([&] { return stage.keeper().health().shards > 0; }, 1800ms),
+         "the other keeper does not go for the shard");
+  for (ServerProcess& server : stage.servers) server.machine.resume();
+  stage.world.run_for(1s);
+  expect(stage.view().term == term, "the shard keeps its keeper");
+}
+
+void a_dead_keeper_is_replaced_in_a_second(Stage& stage) {
+  add_a_second_keeper(stage);
+  const uint64_t term = stage.view().term;
+  stage.keepers.front().lose_power();
+  expect(stage.world.run_until([&] { return stage.view().term > term; }, 1050ms),
+         "the other keeper has the shard");
+}
+
 void a_worker_computes_for_a_long_time(Stage& stage) {
   stage.put_some();
   KeeperProcess& busy = stage.keeper();
@@ -527,6 +553,8 @@ std::vector<Story> membership_stories() {
         .log_unit_bytes = 2048,
         .extent_bytes = 16 * kKiB},
        {"any_failover_excuses_lag"}},
+      {"AllServersPauseUnderTwoKeepers", all_servers_pause_under_two_keepers, {}, {}},
+      {"ADeadKeeperIsReplacedInASecond", a_dead_keeper_is_replaced_in_a_second, {}, {}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
       {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
       {"ManyWritersSpreadTheHomes",
