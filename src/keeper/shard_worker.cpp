@@ -149,8 +149,8 @@ class Worker final : public KeeperHost::Running {
     owner_.servers().stop_awaiting_copies();
     change->lapses = std::move(lapses);
     if (permit_) change->precondition = permit_->precondition();
-    const CommitResult result =
-        co_await reconfigure(owner_, scheduler_->segments(), scheduler_->extents(), std::move(next), *change);
+    const CommitResult result = co_await reconfigure(owner_, scheduler_->segments(), scheduler_->extents(),
+                                                     std::move(next), *change, headway_);
     if (result == CommitResult::kInterrupted) {
       scheduler_->segments().doubt_copies();
       next_try(*change) = env_.now() + (change->forced ? failover_retry_ : kBetweenMoves);
@@ -238,6 +238,7 @@ class Worker final : public KeeperHost::Running {
   Duration failover_retry_ = kRetry;
   uint64_t seen_takeovers_ = 0;
   std::optional<MovePermit> permit_;
+  Headway headway_;
 
   Scope tasks_;
 };

@@ -74,10 +74,13 @@ mutate(keeper/compaction/stripe_writer.cpp [[if (!live.full()) {]] [[
 mutate(keeper/failover/failover.cpp [[fence_result_ = co_await]] [[
   if (TESSERA_MUTANT(read_log_first) && change_.home && owner_.reaches(home())) {
     if (!co_await read_chunk_table(owner_, home(), table_)) co_return false;
-    if (!co_await transfer_log(owner_, home(), table_, {}, &found_)) co_return false;
+    headway_.log = {.found = ReplaySet{}};
+    if (!co_await transfer_log(owner_, home(), table_, {}, headway_.log, {}, {})) co_return false;
   }]])
-mutate(keeper/failover/failover.cpp [[if (!co_await transfer_log(owner_, log_holder(), table_, receivers]] [[
-  if (TESSERA_MUTANT(read_log_first)) found = nullptr;]])
+mutate(keeper/failover/failover.cpp [[Transferred& done = transferred_to(receivers);]] [[
+  const std::optional<ReplaySet> early = TESSERA_MUTANT(read_log_first) ? headway_.log.found : std::nullopt;]])
+mutate(keeper/failover/failover.cpp [[note_progress(1);]] [[
+  if (early) done.found = early;]])
 
 # New copies start with an empty log.
 mutate(keeper/failover/failover.cpp [[const std::vector<Copy> all = copies(true);]] [[

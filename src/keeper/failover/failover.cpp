@@ -33,11 +33,17 @@ Time start_of_outage(const ShardTerm& owner) {
 
 class Failover {
  public:
-  Failover(ShardTerm& owner, SegmentTable& segments, Extents& extents, Change change)
-      : owner_(owner), segments_(segments), extents_(extents), change_(std::move(change)) {}
+  Failover(ShardTerm& owner, SegmentTable& segments, Extents& extents, Change change, Headway& headway)
+      : owner_(owner),
+        segments_(segments),
+        extents_(extents),
+        change_(std::move(change)),
+        headway_(headway) {}
 
   // Each step yields false if a server or etcd interrupted it.
   Task<bool> run(View surveyed) {
+    // After a lapse the logs may have gone back.
+    if (surveyed.active || surveyed.epoch != headway_.epoch || follows_a_lapse()) headway_ = {};
     // A planned move that finds no room must disturb nobody. After a loss, the fence starts the lease's
     // clock.
     if (!change_.forced && !co_await allocate()) co_return false;
@@ -56,7 +62,7 @@ class Failover {
       next.must_replay = false;
       next.replayed_epoch = next.epoch;
       if (next.level() >= 4 && !TESSERA_MUTANT(replay_leaves_ids))
-        next.replayed_ids.note(found_.first_id_end_s, owner_.cluster_ms());
+        next.replayed_ids.note(found().first_id_end_s, owner_.cluster_ms());
     }
     settle_lapses(owner_, change_.lapses);
     co_return co_await activate(std::move(next));
@@ -67,12 +73,13 @@ class Failover {
   const std::string& timings() const { return timings_; }
   bool follows_a_lapse() const { return !change_.lapses.empty(); }
   Time paused_at() const { return paused_at_; }
-  size_t records_replayed() const { return found_.slots.size(); }
+  size_t records_replayed() const { return replays() ? found().slots.size() : 0; }
   // The view that the fence committed, which still has the old copies.
   const View& fenced() const { return fenced_; }
 
  private:
   const Copy& home() const { return *change_.home; }
+  const ReplaySet& found() const { return *headway_.log.found; }
   // A retired copy that becomes the home brings only its index. Its log and its tables are out of date.
   bool revives() const { return !is_among(fenced_.copies, home()); }
   const Copy& log_holder() const { return revives() ? change_.standbys.front() : home(); }
@@ -100,9 +107,9 @@ class Failover {
   }
 
   Task<bool> allocate() {
-    auto fresh = co_await allocate_copies(owner_, extents_, change_);
+    auto fresh = co_await allocate_copies(owner_, extents_, change_, headway_.fresh);
     if (!fresh || (!change_.forced && fresh->size() < change_.wanted)) co_return false;
-    fresh_ = std::move(*fresh);
+    headway_.fresh = fresh_ = std::move(*fresh);
     note_end_of("room");
     if (change_.survives_a_crash(fresh_.size())) co_return true;
     owner_.complain("it cannot serve until a second server with room for its index and log is up");
@@ -122,6 +129,7 @@ class Failover {
     fence_result_ = co_await owner_.commit(std::move(next), change_.precondition);
     if (fence_result_ != CommitResult::kDone) co_return false;
     fenced_ = owner_.view();
+    headway_.epoch = fenced_.epoch;
     fenced_at_ = owner_.env().now();
     note_end_of("fence");
     TESSERA_PROBE("fenced");
@@ -173,11 +181,13 @@ class Failover {
     for (const Copy& other : change_.lapses.empty() ? std::span<Copy>() : std::span(spare_logs)) {
       if (!co_await take_missing_chunks(owner_, log_holder(), table_, other)) co_return false;
     }
-    ReplaySet* found = replays() ? &found_ : nullptr;
+    Transferred& done = transferred_to(receivers);
     Schedule schedule(began_at_, began_at_ + kTimeAllowed);
     const auto note_progress = [&](double share) { *pace_ = schedule.note(owner_.env().now(), share); };
-    if (!co_await transfer_log(owner_, log_holder(), table_, receivers, found, spare_logs, note_progress)) {
-      if (found_.unreadable) co_await owner_.commit(with_unreadable_logs(owner_));
+    if (!co_await transfer_log(owner_, log_holder(), table_, receivers, done, spare_logs, note_progress)) {
+      if (!replays() || !found().unreadable) co_return false;
+      done = {};
+      co_await owner_.commit(with_unreadable_logs(owner_));
       co_return false;
     }
     note_progress(1);
@@ -185,6 +195,18 @@ class Failover {
     if (!co_await segments_.write_to(all) || !co_await carry_horizon()) co_return false;
     note_end_of("transfer");
     co_return true;
+  }
+
+  // What the last try has done of this transfer, if it had the same ends.
+  Transferred& transferred_to(std::span<const Copy> receivers) {
+    std::set<uint64_t> salts;
+    for (const Copy& copy : receivers) salts.insert(copy.salt);
+    if (headway_.source != log_holder().salt || headway_.receivers != salts ||
+        headway_.log.found.has_value() != replays())
+      headway_.log = {.found = replays() ? std::optional(ReplaySet{}) : std::nullopt};
+    headway_.source = log_holder().salt;
+    headway_.receivers = std::move(salts);
+    return headway_.log;
   }
 
   // A key that a client has reported as expired must stay so when the new copies are all that is left.
@@ -236,7 +258,7 @@ class Failover {
   Task<bool> replay_log() {
     TESSERA_INVARIANT(8, !owner_.view().active && owner_.home().salt == home().salt, owner_.shard(),
                       owner_.view().epoch);
-    if (!co_await replay(owner_, segments_, home(), found_.slots)) co_return false;
+    if (!co_await replay(owner_, segments_, home(), found().slots)) co_return false;
     note_end_of("replay");
     TESSERA_PROBE("replayed");
     co_return true;
@@ -286,6 +308,7 @@ class Failover {
   SegmentTable& segments_;
   Extents& extents_;
   const Change change_;
+  Headway& headway_;
   const Time began_at_ = start_of_outage(owner_);
   const std::shared_ptr<HealthBoard::Pace> pace_ = owner_.context().board.begin_failover(began_at_);
   CommitResult fence_result_ = CommitResult::kInterrupted;
@@ -295,7 +318,6 @@ class Failover {
   std::vector<Copy> fresh_;
   CopySet sealed_ = 0;  // Of the copies in `fenced_`.
   ChunkTable table_;
-  ReplaySet found_;
   Time step_began_;
   std::string timings_;
 };
@@ -322,12 +344,12 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
 }  // namespace
 
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,
-                               Change change) {
+                               Change change, Headway& headway) {
   // A new level ends the epoch as a loss does, but nothing has failed.
   const bool only_raises = next.level() > owner.view().level() && owner.view().active && change.wanted == 0;
   const bool forced = change.forced && !only_raises;
   const bool starts_empty = !change.home;
-  Failover failover(owner, segments, extents, std::move(change));
+  Failover failover(owner, segments, extents, std::move(change), headway);
   if (!co_await failover.run(std::move(next)))
     co_return failover.lost_permit() ? CommitResult::kLostPermit : CommitResult::kInterrupted;
   if (starts_empty) co_return CommitResult::kDone;
@@ -336,6 +358,7 @@ Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents
             describe_change(owner, forced, failover) + "; paused for " +
                 std::to_string((owner.env().now() - failover.paused_at()) / 1ms) + " ms (" +
                 failover.timings() + ")");
+  headway = {};
   co_return CommitResult::kDone;
 }
 

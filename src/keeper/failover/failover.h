@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "keeper/failover/lapse.h"
+#include "keeper/failover/log_transfer.h"
 #include "keeper/index/resizer.h"
 #include "keeper/shard_term.h"
 
@@ -29,6 +30,17 @@ struct Change {
   }
 };
 
+// What an interrupted failover leaves to the next try. The logs are sealed, so it holds for as long as the
+// shard stays in the epoch of that try's fence, which has never been active.
+struct Headway {
+  Epoch epoch{};
+  std::vector<Copy> fresh;  // Its new copies, which no view need name.
+  // The salts of the transfer's ends.
+  uint64_t source = 0;
+  std::set<uint64_t> receivers;
+  Transferred log;
+};
+
 // No copy that is up could become the home.
 bool is_stranded(const View& view);
 
@@ -38,6 +50,6 @@ std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_hom
 
 // `next` is the view with its members brought up to date.
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,
-                               Change change);
+                               Change change, Headway& headway);
 
 }  // namespace tessera

@@ -100,11 +100,25 @@ Signal::Wait HeldServers::await_disturbance() {
   return peers_.sender().failed.wait_at_most(std::min<Duration>(silence / 4, awaits_verdict ? 5ms : 100ms));
 }
 
+// No view can change while most voters are silent, so to give up a failover's work then would gain nothing.
+// The verdicts on servers that pause together neither come nor end in one instant.
+bool HeldServers::bears_silence(const ClusterHealth& health) {
+  if (view_.active || view_.copies.empty()) return false;
+  const auto is_heard = [&](uint32_t id) {
+    return view_.member(id) != nullptr && !health.dead.contains(view_.member(id)->address);
+  };
+  if (!Tally(view_.voters, is_heard).is_quorum()) bears_silence_until_ = env_.now() + health.patience;
+  return env_.now() < std::max(bears_silence_until_, health.last_death + (health.patience / 2));
+}
+
 bool HeldServers::disturbed() {
   const auto health = board_.read();
-  peers_.sender().silence = kPatienceInSilences * health->patience;
+  const bool bears = bears_silence(*health);
+  peers_.sender().silence =
+      std::max<Duration>(kPatienceInSilences * health->patience, bears ? kLongestStall : 0s);
+  const auto& hopeless = bears ? health->refusing : health->dead;
   peers_.for_each([&](Peer& peer) {
-    if (health->dead.contains(peer.address()) || shuns(peer.address(), health->spec)) peer.hang_up();
+    if (hopeless.contains(peer.address()) || shuns(peer.address(), health->spec)) peer.hang_up();
   });
   if (!surveyed_ || health->dead != surveyed_->dead || health->spec.serial != surveyed_->spec.serial)
     return true;
@@ -463,12 +477,13 @@ Task<> HeldServers::keep_raising_progress() {
   }
 }
 
-// A displaced member may be behind any address that does not answer now, so it is gone only once they all do.
+bool HeldServers::holds_every_address() const {
+  return std::ranges::all_of(contacts_, [](const auto& entry) { return entry.second.held(); });
+}
+
 // The view has room for one for each address, and the oldest are the likeliest to have been rebuilt.
 void HeldServers::forget_displaced(View& next) const {
-  const bool all_answer =
-      std::ranges::all_of(contacts_, [](const auto& entry) { return entry.second.held(); });
-  const size_t kept = all_answer || TESSERA_MUTANT(forget_displaced) ? 0 : contacts_.size();
+  const size_t kept = holds_every_address() || TESSERA_MUTANT(forget_displaced) ? 0 : contacts_.size();
   std::vector<uint32_t> gone;
   for (const Member& member : next.members) {
     if (is_replaced(member)) gone.push_back(member.id);

@@ -46,6 +46,8 @@ class HeldServers {
   Link* link_to(const Member& member) const;
   // Whether the member's address now leads to another server, and it was not last seen at another address.
   bool is_replaced(const Member& member) const;
+  // A displaced member may be behind any address that does not answer, so it is gone only once they all do.
+  bool holds_every_address() const;
   // For a member that is held, which of its two places for a view holds the last one that was sent there.
   uint16_t& side(const Member& member) { return contacts_.at(find(member)->first).side; }
   // For a member that is held, what its epoch word says of its lapses.
@@ -90,6 +92,7 @@ class HeldServers {
   const Contacts::value_type* find(const Member& member) const;
   std::optional<uint16_t> lapses(const Contacts::value_type& entry) const;
   bool holds_most_voters() const;
+  bool bears_silence(const ClusterHealth& health);
   bool needs_sweep(const std::string& address) const;
   bool can_fail_over_from(const std::string& address, const Spec& spec) const;
   bool shuns(const std::string& address, const Spec& spec);
@@ -129,6 +132,7 @@ class HeldServers {
   uint64_t takeovers_ = 0;
   std::shared_ptr<const ClusterHealth> surveyed_;
   Time survey_began_;
+  Time bears_silence_until_;
   Contacts contacts_;
   std::set<uint64_t> listed_lives_;  // Of the members of every view so far.
   // The incarnations and connections that this term has put in owner words, or tried to.

@@ -19,12 +19,12 @@ uint64_t bytes_arrived(std::span<const Frame> frames) {
 class LogTransfer {
  public:
   LogTransfer(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-              ReplaySet* found, std::vector<Copy> witnesses, TransferProgress progress)
+              Transferred& done, std::vector<Copy> witnesses, TransferProgress progress)
       : owner_(owner),
         source_(source),
         table_(std::move(table)),
         others_(std::move(others)),
-        found_(found),
+        done_(done),
         witnesses_(std::move(witnesses)),
         progress_(std::move(progress)) {
     for (const Word word : table_) units_ += ChunkEntry(word).units();
@@ -64,8 +64,14 @@ class LogTransfer {
       if (entry.unknown() && unit >= end_of_chunk_ && !may_do_without_names()) return false;
       if (entry.units() == 0) continue;
       table_[unit] = entry_of_chunk(table_, unit).word();
-      heads.push_back(unit);
       end_of_chunk_ = unit + entry.units();
+      if (const auto given = done_.chunks.find(unit);
+          given != done_.chunks.end() && given->second == table_[unit]) {
+        TESSERA_PROBE("chunk given by an earlier try");
+        share_done_ += 1.0 * entry.units() / units_;
+        continue;
+      }
+      heads.push_back(unit);
       bytes += entry.units() * geometry.log_unit_bytes;
     }
     return true;
@@ -98,8 +104,9 @@ class LogTransfer {
     for (const Copy& witness : witnesses_) {
       if (!co_await consult(witness, chunks, frames)) co_return false;
     }
-    for (size_t i = 0; i < chunks.size() && found_ != nullptr; ++i) {
-      if (!collect(chunks[i], frames[i])) co_return false;
+    ReplaySet found;
+    for (size_t i = 0; i < chunks.size() && done_.found; ++i) {
+      if (!collect(chunks[i], frames[i], found)) co_return false;
     }
     Round round;
     for (size_t i = 0; i < chunks.size(); ++i) {
@@ -108,8 +115,17 @@ class LogTransfer {
         write_fill(round, heads[i], {chunks[i].entry.nonce(), bytes_arrived(frames[i])});
     }
     if (!co_await round) co_return false;
+    if (!heads.empty()) TESSERA_PROBE("some of the log given");
+    note_given(heads, found);
     note_half_done(heads);
     co_return true;
+  }
+
+  void note_given(std::span<const uint32_t> heads, const ReplaySet& found) {
+    for (const uint32_t head : heads) done_.chunks[head] = table_[head];
+    if (!done_.found) return;
+    std::ranges::copy(found.slots, std::back_inserter(done_.found->slots));
+    done_.found->first_id_end_s = std::min(done_.found->first_id_end_s, found.first_id_end_s);
   }
 
   // Reading these chunks is one half of their work, and writing them the other.
@@ -175,28 +191,28 @@ class LogTransfer {
     if (changed) frames = chunk.examine(owner_.codec());
   }
 
-  bool collect(const ChunkBytes& chunk, std::span<const Frame> frames) {
+  bool collect(const ChunkBytes& chunk, std::span<const Frame> frames, ReplaySet& found) {
     for (const Frame& frame : frames) {
       if (frame.state == Frame::State::kUnreadable) {
         if (!may_do_without_names()) return false;
       } else if (frame.state == Frame::State::kTorn) {
         TESSERA_PROBE("torn record in a replay");
       } else if (is_fold_note(frame.record())) {
-        if (!collect_note(frame)) return false;
+        if (!collect_note(frame, found)) return false;
       } else if (const Record header = RecordCodec::peek_logged(frame.record().data());
                  names_a_slot(header.slot, header.epoch)) {
-        found_->slots.push_back({header.slot, slot_of(frame, chunk.address_of(frame))});
-        if (frame.good() && found_->slots.back().slot.annotated()) note_ids(frame);
+        found.slots.push_back({header.slot, slot_of(frame, chunk.address_of(frame))});
+        if (frame.good() && found.slots.back().slot.annotated()) note_ids(frame, found);
       }
     }
     return true;
   }
 
-  void note_ids(const Frame& frame) {
+  void note_ids(const Frame& frame, ReplaySet& found) {
     const auto record = owner_.codec().decode(frame.record(), RecordCodec::Place::kLog);
     // A copy, which keeps its version, brings no new id.
     if (!record || record->request_ids.empty() || record->kept_version != Word{}) return;
-    found_->first_id_end_s = std::min(found_->first_id_end_s, newest_id_end_s(*record));
+    found.first_id_end_s = std::min(found.first_id_end_s, newest_id_end_s(*record));
   }
 
   // An older frame names a slot of a table that has been moved. If it was published, every checkpoint has it.
@@ -207,7 +223,7 @@ class LogTransfer {
   }
 
   // A complete checkpoint has all that the notes say, unless it was retired and its replay was interrupted.
-  bool collect_note(const Frame& frame) {
+  bool collect_note(const Frame& frame, ReplaySet& found) {
     const bool needed = !source_.complete || (owner_.view().must_replay && !TESSERA_MUTANT(notes_only_once));
     if (!needed) return true;
     if (!frame.good()) return may_do_without_names();
@@ -215,7 +231,7 @@ class LogTransfer {
     std::vector<SlotAt> noted;
     read_fold_note(frame.record(), noted);
     const RecordEpoch epoch = RecordCodec::peek(frame.record().data()).epoch;
-    std::ranges::copy_if(noted, std::back_inserter(found_->slots),
+    std::ranges::copy_if(noted, std::back_inserter(found.slots),
                          [&](SlotAt seen) { return names_a_slot(seen.index, epoch); });
     return true;
   }
@@ -231,9 +247,9 @@ class LogTransfer {
 
   // Whether to go on although the log has lost records of unknown keys.
   bool may_do_without_names() {
-    if (found_ == nullptr) return true;  // The home stays, and its index knows them.
+    if (!done_.found) return true;  // The home stays, and its index knows them.
     TESSERA_PROBE("unreadable log in a replay");
-    found_->unreadable = true;
+    done_.found->unreadable = true;
     return false;
   }
 
@@ -241,7 +257,7 @@ class LogTransfer {
   const Copy& source_;
   ChunkTable table_;
   std::vector<Copy> others_;
-  ReplaySet* found_;
+  Transferred& done_;
   std::vector<Copy> witnesses_;
   TransferProgress progress_;
   uint32_t units_ = 0;  // In all chunks.
@@ -263,9 +279,9 @@ Task<bool> seal_log(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
 }
 
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-                        ReplaySet* found, std::vector<Copy> witnesses, TransferProgress progress) {
-  if (found == nullptr && others.empty()) co_return true;
-  LogTransfer giving(owner, source, std::move(table), std::move(others), found, std::move(witnesses),
+                        Transferred& done, std::vector<Copy> witnesses, TransferProgress progress) {
+  if (!done.found && others.empty()) co_return true;
+  LogTransfer giving(owner, source, std::move(table), std::move(others), done, std::move(witnesses),
                      std::move(progress));
   co_return co_await giving.run();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "keeper/log_io.h"
 
@@ -17,12 +18,18 @@ struct ReplaySet {
   bool unreadable = false;               // It has lost records, and nothing says of which keys.
 };
 
+// What a transfer has done. Another try goes on from it, if neither log has been in use since.
+struct Transferred {
+  std::map<uint32_t, Word> chunks;  // The entries of those that every receiver has, by their first units.
+  std::optional<ReplaySet> found;   // In those chunks. It is gathered only if this is set.
+};
+
 // Is told which share of a transfer is done.
 using TransferProgress = std::function<void(double share)>;
 
 // Repairs the source's log, and makes the logs of `others` the same. `witnesses` are sealed copies that may
-// have what the source has lost. It stops as soon as `found` is unreadable.
+// have what the source has lost. It stops as soon as `done.found` is unreadable.
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
-                        ReplaySet* found, std::vector<Copy> witnesses = {}, TransferProgress progress = {});
+                        Transferred& done, std::vector<Copy> witnesses, TransferProgress progress);
 
 }  // namespace tessera

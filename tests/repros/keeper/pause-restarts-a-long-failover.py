@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A failover of 8 s ends within 10 s although the servers pause for 1.5 s in its midst.
 
 It is busy-keeper-yields-in-a-failover with that pause, which the control leaves out.

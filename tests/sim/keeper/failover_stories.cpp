@@ -543,6 +543,31 @@ void too_many_are_lost_and_the_operator_accepts_it(Stage& stage) {
   await_rest(stage);
 }
 
+// The log is copied in about six batches, and a connection breaks after each.
+void a_long_failover_keeps_losing_its_connections(Stage& stage) {
+  stage.must_reach("chunk given by an earlier try");
+  stage.put_some(120, 590);
+  const ServerProcess& heir = stage.standby();
+  stage.network.weather.window_bytes = 256;
+  stage.keeper().machine.link_delay = 4ms;
+  stage.home().kill();
+  bool has_given = false;
+  const ProbeWatch watch(
+      [&](std::string_view probe) { has_given = has_given || probe == "some of the log given"; });
+  const auto has_ended = [&] { return stage.view().active && &stage.home() == &heir; };
+  for (int breaks = 0; !has_ended(); ++breaks) {
+    expect(breaks < 12, "no try repeats the work of another");
+    stage.world.run_until([&] { return has_given || has_ended(); }, 5s);
+    if (std::exchange(has_given, false))
+      stage.network.reset_connections(heir.machine, &stage.keeper().last_worker());
+  }
+  stage.network.weather.window_bytes = kMiB;
+  stage.keeper().machine.link_delay = {};
+  stage.await_whole();
+  stage.home().kill();
+  stage.until_failover();
+}
+
 // The published view has three voters, which are all up. But the next keeper will go by the one in etcd, and
 // the home and the dead newcomer are a quorum of its four.
 void a_voter_dies_as_it_joins(Stage& stage) {
@@ -571,6 +596,14 @@ std::vector<Story> failover_stories() {
   constexpr Stage::Cast kFolding{.fold_age_ms = 10};
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
   return {
+      {"ALongFailoverKeepsLosingItsConnections",
+       a_long_failover_keeps_losing_its_connections,
+       {.fold_age_ms = 60'000,
+        .slots = 512,
+        .log_bytes = 128 * kKiB,
+        .log_unit_bytes = 2048,
+        .extent_bytes = 16 * kKiB},
+       {}},
       {"AVoterDiesAsItJoins", a_voter_dies_as_it_joins, {.servers = 4}, {}},
       {"AProbeOfTheHomeIsHeldUp", a_probe_of_the_home_is_held_up, {}, {"one_probe"}},
       {"OneIsPausedWhileStripesAreWrittenAndAnotherCrashes",

@@ -160,10 +160,10 @@ TEST_F(Jobs, AReplayOfTheLogBringsACheckpointUpToTheLiveIndex) {
   ASSERT_NE(slots_of(standby()), slots_of(owner.home()));
 
   ChunkTable table;
-  ReplaySet found;
+  Transferred done{.found = ReplaySet{}};
   ASSERT_TRUE(cluster.run(seal_log(owner, standby(), table)));
-  ASSERT_TRUE(cluster.run(transfer_log(owner, standby(), table, {}, &found)));
-  ASSERT_TRUE(cluster.run(replay(owner, segments, standby(), found.slots)));
+  ASSERT_TRUE(cluster.run(transfer_log(owner, standby(), table, {}, done, {}, {})));
+  ASSERT_TRUE(cluster.run(replay(owner, segments, standby(), done.found->slots)));
   EXPECT_EQ(slots_of(standby()), slots_of(owner.home()));
 }
 
