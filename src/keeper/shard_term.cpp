@@ -239,6 +239,7 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
   if (needs_an_answer && !lacks_etcd() && holds_enough_for_draft(view_, view_) &&
       !co_await context_.coordinator.list(kDoubtKey))
     co_return CommitResult::kInterrupted;
+  if (needs_an_answer) TESSERA_PROBE("commit that no draft can replace");
   next.unproven = view_.unproven && !std::ranges::all_of(next.copies, [&](const Copy& copy) {
                     return next.member(copy.member) != nullptr && is_held(*next.member(copy.member));
                   });
@@ -265,7 +266,8 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   const bool was_sent = !lacks_etcd();
   if (was_sent) stored = co_await store(next, std::move(precondition));
   // etcd may have taken this view or not. Either way, it is the only one that this term lets follow.
-  if (stored != CommitResult::kDone && (needs_permit || !co_await draft(next))) {
+  if (stored != CommitResult::kDone &&
+      (needs_permit || !may_be_drafted(view_, next) || !co_await draft(next))) {
     if (was_sent && !certain_) after_failed_commit_ = draft_after(view_, std::move(next), env().random());
     co_return stored;
   }
@@ -283,8 +285,7 @@ Task<> ShardTerm::draft_past_failed_commit() {
 
 Task<bool> ShardTerm::draft(View next) {
   // Each server must have turned to the last draft, since this one takes the other side.
-  if (!may_be_drafted(view_, next) || !co_await publish() || !holds_enough_for_draft(next, view_))
-    co_return false;
+  if (!co_await publish() || !holds_enough_for_draft(next, view_)) co_return false;
   TESSERA_PROBE("view drafted");
   const auto generations = static_cast<uint32_t>(next.generation.number - view_.generation.number);
   next.revision += generations;
@@ -307,6 +308,21 @@ bool ShardTerm::holds_enough_for_draft(const View& draft, const View& before) {
          std::ranges::all_of(before.copies, is_held, &Copy::member);
 }
 
+// Whether displaced members could still prove the view from an address that has yet to answer. Once it is
+// marked as unproven they lose their votes, and only the operator can vouch for the copies that are left.
+bool ShardTerm::voters_may_turn_up(const View& view) const {
+  const auto is_left = [&](const Copy& copy) {
+    return view.member(copy.member) != nullptr && is_held(*view.member(copy.member));
+  };
+  const auto at_best = [this](const Member& member) {
+    return presence_of(member, is_held(member) || servers_.is_replaced(member));
+  };
+  return !servers_.holds_every_address() && std::ranges::any_of(view.copies, is_left) &&
+         !view.accepts_losses() &&
+         std::ranges::count(context_.board.read()->spec.losses, shard_, &Loss::shard) == 0 &&
+         !may_have_gone_on(view, at_best);
+}
+
 // Whether the servers show that the shard has never gone on from this view. If they cannot, it marks the view
 // as unproven.
 Task<bool> ShardTerm::prove() {
@@ -314,6 +330,13 @@ Task<bool> ShardTerm::prove() {
   if (outvoted_rivals_of_ == view.generation.promise()) view.former_voters.clear();
   if (!may_have_gone_on(view, [this](const Member& member) { return presence_of(member, is_held(member)); }))
     co_return true;
+  if (voters_may_turn_up(view)) {
+    TESSERA_PROBE("displaced voters awaited");
+    complain(
+        "most of its servers have restarted, or moved to addresses that do not answer; it waits for those, "
+        "or for `tessera recover-etcd --keep-survivors --force`");
+    co_return false;
+  }
   complain(
       "most of its servers have restarted or died, so its view may be out of date; see `tessera "
       "accept-loss`");

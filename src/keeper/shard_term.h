@@ -88,6 +88,7 @@ class ShardTerm final : public ShardOwner {
   bool is_held(const Member& member) const { return servers_.link_to(member) != nullptr; }
   bool holds_quorum(const View& view);
   Presence presence_of(const Member& member, bool counts) const;
+  bool voters_may_turn_up(const View& view) const;
   Task<bool> prove();
   Task<bool> announce();
   Task<bool> announce_draft();

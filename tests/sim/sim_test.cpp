@@ -65,13 +65,6 @@ std::optional<Violation> play(const Story& story, uint64_t seed, std::string_vie
   return failure;
 }
 
-// The README's `moved-server-counts-as-gone`.
-TEST(OpenBugs, AServerMovesUnseenAsTheHomeRestarts) {
-  const std::optional<Violation> failure = play(open_identity_story(), 1);
-  EXPECT_THAT(failure.value_or(Violation("it passes")).what(),
-              testing::HasSubstr("until a failover has ended"));
-}
-
 class Stories : public testing::TestWithParam<size_t> {};
 
 TEST_P(Stories, KeepsThePromises) {

@@ -73,8 +73,6 @@ std::vector<Story> command_stories();
 std::vector<Story> verdict_stories();
 // Servers, views and addresses that come back from the past.
 std::vector<Story> identity_stories();
-// It fails, for a known issue.
-Story open_identity_story();
 // Servers that go back, or only pause, while no keeper has them in view.
 std::vector<Story> lapse_stories();
 // Servers that go back by less than any count shows.

@@ -21,10 +21,21 @@ bool may_be_drafted(const View& before, const View& next) {
 
 // Whoever goes on from `sent` needs a quorum of the voters of `before` too, and so meets this draft.
 std::optional<View> draft_after(const View& before, View sent, uint64_t random) {
-  for (Member& member : sent.members) member.up = before.is_up(member.id);
+  // No draft could bring a member up again.
+  for (Member& member : sent.members) {
+    if (before.member(member.id) != nullptr &&
+        std::ranges::count(sent.members, member.address, &Member::address) == 1)
+      member.up = before.is_up(member.id);
+  }
   sent.voters = before.voters;
   sent.former_voters = before.former_voters;
-  if (!may_be_drafted(before, sent)) return std::nullopt;
+  const auto news = [](auto& view) {
+    return std::tie(view.spec, view.former_addresses, view.members, view.last_member, view.scrubs_done,
+                    view.scrubbed_at_ms);
+  };
+  View informed = before;
+  news(informed) = news(sent);
+  if (sent.level() != before.level() || !may_be_drafted(informed, sent)) return std::nullopt;
   sent.generation = sent.generation.next(random);
   ++sent.origin.revision;
   return sent;

@@ -18,9 +18,11 @@ namespace tessera {
 // member, and what is given up, is decided in etcd alone.
 bool may_be_drafted(const View& before, const View& next);
 
-// The draft that may follow a commit of `sent` which got no answer, whether or not etcd has taken that. It
-// has the members of `before`, so there is one only if `sent` did no more to them than to mark some as up or
-// down. A keeper may act on either opinion of a member, and so it does no harm if this draft is stored late.
+// The draft that may follow a commit of `sent` which got no answer, whether or not etcd has taken that. There
+// is none if `sent` raises the level or takes up a loss.
+//
+// It may be stored late, after another keeper has worked under either view. So it has the members of `sent`,
+// which include all that `before` may give data to: no commit drops such a member while its process lives.
 std::optional<View> draft_after(const View& before, View sent, uint64_t random);
 
 // Whether a draft of an earlier term may yet follow the view, and name extents that it does not.

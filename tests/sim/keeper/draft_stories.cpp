@@ -120,6 +120,34 @@ void a_server_pauses_and_etcd_fails_in_the_commit(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+// etcd answers the read that goes before the commit. Then it takes the commit and falls silent, or is full.
+template <bool kIsAnEdit>
+void etcd_fails_in_a_commit_of_news(Stage& stage) {
+  stage.must_reach("draft follows a failed commit");
+  stage.put_some();
+  const uint64_t revision = stage.view().revision;
+  ServerProcess& server = *stage.bystanders().back();
+  if (kIsAnEdit) {
+    stage.edit([&](Spec& spec) {
+      std::ranges::find(spec.servers, server.role.address, &ServerSpec::address)->draining = true;
+    });
+  } else {
+    server.kill();
+    server.start();
+  }
+  const bool is_taken = stage.world.dice.one_in(2);
+  stage.etcd.trouble.full = !is_taken;
+  stage.until_probe("commit that no draft can replace");
+  if (is_taken) stage.network.block(stage.etcd.machine(), stage.keeper().machine);
+  stage.world.run_for(8s);
+  expect(is_taken == (stage.view().revision > revision), "etcd has taken the commit unless it is full");
+  outgrow_the_index(stage);
+  if (is_taken) stage.network.unblock(stage.etcd.machine(), stage.keeper().machine);
+  stage.etcd.trouble.full = false;
+  if (stage.world.dice.one_in(2)) stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+}
+
 void the_home_and_the_keeper_die_after_the_index_grew_without_etcd(Stage& stage) {
   stage.put_some();
   lose_etcd(stage);
@@ -252,6 +280,8 @@ std::vector<Story> draft_stories() {
        a_server_pauses_and_etcd_fails_in_the_commit<false>,
        {},
        {}},
+      {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, {}, {}},
+      {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, {}, {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},

@@ -859,13 +859,6 @@ void a_server_returns_to_its_address_as_the_home_restarts(Stage& stage) {
 
 }  // namespace
 
-Story open_identity_story() {
-  return {"AServerMovesUnseenAsTheHomeRestarts",
-          a_server_returns_to_its_address_as_the_home_restarts<false>,
-          {.servers = 4},
-          {}};
-}
-
 std::vector<Story> identity_stories() {
   constexpr Stage::Cast kTwoInARack{.fold_age_ms = 10, .racks = "aabcd"};
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
@@ -903,6 +896,10 @@ std::vector<Story> identity_stories() {
       {"AGivenUpGroupReturnsToAnIdleClient", a_given_up_group_returns_to_an_idle_client, {.servers = 3}, {}},
       {"AServerReturnsToItsAddressAsTheHomeRestarts",
        a_server_returns_to_its_address_as_the_home_restarts<true>,
+       {.servers = 4},
+       {}},
+      {"AServerMovesUnseenAsTheHomeRestarts",
+       a_server_returns_to_its_address_as_the_home_restarts<false>,
        {.servers = 4},
        {}},
       {"GivenUpServersReturn", given_up_servers_return, {}, {}},
