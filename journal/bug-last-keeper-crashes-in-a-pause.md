@@ -13,3 +13,6 @@
 - It would still leave the second half of a move. Once the heir is committed, the view no longer has the old home as a copy, and the heir's index lacks its replay. Writes would wait throughout.
 
 **Test.** The script, which is expected to fail.
+
+**A second look.** The last obstacle can be met if the active view is published on the old home before any other server, since every member shows its epoch already. But a successor that cannot reach the old home would then have to fence again and wait out a lease, and clients need the second kind of route all the same.
+Writes stop 3 s after the last keeper in any case, so all that would save only the gets of one shard. It was not built.

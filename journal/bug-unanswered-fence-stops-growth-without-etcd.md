@@ -17,3 +17,8 @@ That spends a part of the 10 s after every crash to prevent a rare refusal of ne
 A commit that takes up an edit or a restarted server still cannot be followed, because a later keeper may have put data where the draft names no member.
 
 **Tests.** The script, and the stories `TheHomePausesAndEtcdFailsInTheFence` and `AHolderOfBlocksPausesAndEtcdFailsInTheCommit`.
+
+## `growth-waits-behind-a-failed-edit`
+
+That rest is fixed by giving the draft the members and the spec of the unanswered commit. If it is stored late, another keeper may have worked under either view. But commits were already built so that folding can go on while their outcome is unknown: none drops a member that the view before it may give data to.
+So the draft names every member that either view has used. A commit that raises the level or takes up a loss still cannot be followed, since neither may apply late. The stories are `EtcdFailsInTheCommitOfAnEdit` and `EtcdFailsInTheCommitOfARestart`.
