@@ -103,7 +103,7 @@ Signal::Wait HeldServers::await_disturbance() {
 // No view can change while most voters are silent, so to give up a failover's work then would gain nothing.
 // The verdicts on servers that pause together neither come nor end in one instant.
 bool HeldServers::bears_silence(const ClusterHealth& health) {
-  if (view_.active || view_.copies.empty()) return false;
+  if (view_.active || view_.copies.empty() || is_surveying_) return false;
   const auto is_heard = [&](uint32_t id) {
     return view_.member(id) != nullptr && !health.dead.contains(view_.member(id)->address);
   };
@@ -167,6 +167,8 @@ bool HeldServers::needs_sweep(const std::string& address) const {
 Task<> HeldServers::survey(View& next) {
   surveyed_ = board_.read();
   survey_began_ = env_.now();
+  is_surveying_ = true;
+  peers_.sender().silence = kPatienceInSilences * surveyed_->patience;
   const uint32_t stays_in = working_group(view_);
   for (const Member& member : view_.members) listed_lives_.insert(member.life);
   const auto matters = [&](const std::string& address) {
@@ -191,6 +193,7 @@ Task<> HeldServers::survey(View& next) {
   co_await visits.join();
   co_await vet();
   update_members(next);
+  is_surveying_ = false;
 }
 
 Task<> HeldServers::dial(std::string address) {

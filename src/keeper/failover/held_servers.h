@@ -132,6 +132,7 @@ class HeldServers {
   uint64_t takeovers_ = 0;
   std::shared_ptr<const ClusterHealth> surveyed_;
   Time survey_began_;
+  bool is_surveying_ = false;
   Time bears_silence_until_;
   Contacts contacts_;
   std::set<uint64_t> listed_lives_;  // Of the members of every view so far.
