@@ -9,7 +9,7 @@ Then the home died. With the newcomer that was a quorum of the view in etcd, so 
 | The keeper proves that the change never spread, by the views that the former voters show | It would help only once the home had restarted. Until then the new voters have no quorum. |
 | A change that never spread can be taken back | It needs a commit without a quorum of the new voters, and so a new proof of invariant 9. |
 
-**What is left.** Status cannot see a view that etcd has and no server has heard of. That lasts until the next keeper takes the shard.
+**That was not enough.** I took the time between a commit and its announcement for too short to matter, and another seed soon hit it. Status cannot see a view that only etcd has. So a server now gets its vote one commit after the view that has it as up, and its death always shows in the published view. The story is `AVoterAndTheKeeperDieAsItJoins`.
 
 ## `moved-server-counts-as-gone`
 

@@ -146,7 +146,12 @@ void pass_on_votes(const View& before, bool spread, const std::set<std::string>&
   next.voters = before.voters;
   next.former_voters = spread ? std::vector<Voter>() : before.former_voters;
   if (!next.former_voters.empty() || has_due_voters(next, contested)) return;
-  next.former_voters = std::exchange(next.voters, elect_voters(next, contested));
+  // Status goes by the published view, and misses a commit that only etcd has. It must know of each new voter
+  // as up, or it would take no notice of that one's death.
+  std::vector<Voter> elected = elect_voters(next, contested);
+  const auto is_news = [&](uint32_t id) { return next.is_up(id) && !before.is_up(id) && !votes(before, id); };
+  if (!before.voters.empty() && std::ranges::any_of(elected, is_news, &Voter::member)) return;
+  next.former_voters = std::exchange(next.voters, std::move(elected));
 }
 
 bool is_quorum(const View& view, const ClusterHealth& health,

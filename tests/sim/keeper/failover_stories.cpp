@@ -590,6 +590,24 @@ void a_voter_dies_as_it_joins(Stage& stage) {
   stage.until_failover();
 }
 
+// No server hears of the view in which it votes, so status cannot see that one.
+void a_voter_and_the_keeper_die_as_it_joins(Stage& stage) {
+  stage.put_some();
+  ServerProcess& newcomer = *stage.bystanders().back();
+  newcomer.kill();
+  stage.world.run_for(1s);
+  stage.await_whole();
+  newcomer.start();
+  expect(stage.world.run_until([&] { return stage.view().voters.size() == 4; }, 5s), "it gets a vote");
+  stage.keeper().lose_power();
+  newcomer.kill();
+  expect(!stage.run(stage.inspect()).whole, "status does not call the cluster whole");
+  stage.keeper().start();
+  stage.await_whole();
+  stage.home().kill();
+  stage.until_failover();
+}
+
 }  // namespace
 
 std::vector<Story> failover_stories() {
@@ -604,6 +622,7 @@ std::vector<Story> failover_stories() {
         .log_unit_bytes = 2048,
         .extent_bytes = 16 * kKiB},
        {}},
+      {"AVoterAndTheKeeperDieAsItJoins", a_voter_and_the_keeper_die_as_it_joins, {.servers = 4}, {}},
       {"AVoterDiesAsItJoins", a_voter_dies_as_it_joins, {.servers = 4}, {}},
       {"AProbeOfTheHomeIsHeldUp", a_probe_of_the_home_is_held_up, {}, {"one_probe"}},
       {"OneIsPausedWhileStripesAreWrittenAndAnotherCrashes",
