@@ -20,8 +20,7 @@ bool RequestWindow::has_limit(Time now) const {
 }
 
 bool RequestWindow::admits(Time now, size_t in_flight) {
-  is_draining_ = refuses(now, in_flight);
-  if (!is_draining_) return true;
+  if (!refuses(now, in_flight)) return true;
   refused_at_ = now;
   return false;
 }

@@ -16,7 +16,7 @@ class RequestWindow {
   // Whether it may refuse anything now. This is cheaper to ask than the next.
   bool is_wary() const { return limit_ != kNoLimit; }
   // Whether a client that has so many unfinished requests should refuse another.
-  bool refuses(Time now, size_t in_flight) const { return in_flight >= (is_draining_ ? limit_ / 2 : limit_) && has_limit(now); }
+  bool refuses(Time now, size_t in_flight) const { return in_flight >= limit_ && has_limit(now); }
   // The opposite, for a request that has really come.
   bool admits(Time now, size_t in_flight);
 
@@ -40,7 +40,6 @@ class RequestWindow {
   void note_delay(Time now, Duration delay);
 
   size_t limit_ = kNoLimit;
-  bool is_draining_ = false;  // Once full, it takes nothing until there is room for a batch worth its messages.
   bool is_behind_ = false;  // By the latest sign.
   Time narrowed_at_ = Time::min();
   Time widened_at_ = Time::min();
