@@ -48,7 +48,11 @@ except in the 10 s after a change of view, since a failover's backlog is promise
 | The new gap and window | 528, 514, 659 | 178 with four false failovers, 34, 89 |
 | **And no burst** | 919, 706, 968 | 1.4, 1.3, 0.5 |
 
-**The target that none fails is still missed.** A few of the first writes wait for the log until their deadline. How soon all is normal afterwards was not timed.
+**The target that none fails is still missed.** Some of the first writes wait for the log until their deadline. And the final build did worse in one run of 350 clients, which is five times the peak: 620,000 a second,
+88,000 failed, and four false failovers in the first seconds. Ten servers, the keepers and etcd shared that core. The likely cause is that a fleet which starts at once runs three batches before any client slows, and a failover then lifts the rule on bursts.
+The old throttle had a rule for a first reply that was 200 ms late, whose removal was not measured by itself.
+
+`benchmarks/overload.py` with the same core and clients, unencrypted, did 1.2 to 1.5 million a second with no failover, and 16,000 requests failed. The clients that remained were normal 3 s after the others had gone, against a target of 2.
 
 ## Clients that have no processor
 
