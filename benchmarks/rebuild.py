@@ -43,7 +43,7 @@ def main() -> int:
         cluster.load_and_limit(options.mbit, options.keeper_mbit)
         # It has no copy, so the time is the rebuild's alone.
         bystanders = (each for each in cluster.status()["servers"] if each["homes"] + each["standbys"] == 0)
-        victim = cluster.node_at(max(bystanders, key=lambda each: each["allocated_bytes"])["address"])
+        victim = cluster.node_at(max(bystanders, key=lambda each: int(each["allocated_bytes"]))["address"])
         survivors = [node for node in cluster.servers if node != victim]
         job = {"keys": options.keys, "clients": max(options.rate // OPS_PER_CLIENT, 1), "no_load": True}
         # Twice as long as the links allow.
