@@ -11,4 +11,4 @@ A home's shards already have different standbys, so with several shards to a hom
 | Move the heir's other standbys away | Not built. Each move pauses a shard for its log's transfer, which takes 1.4 to 3 s on those links. |
 | More shards than servers | It works today, and each shard costs every writer an open chunk. |
 
-The tests are in `berths_test.cpp`.
+The tests are in `berths_test.cpp`. The gain on real links has not been measured.

@@ -35,6 +35,8 @@ Neither is the main cause. An earlier death adds nothing on the keepers' side.
 
 **[A failover goes on](bug-pause-restarts-a-long-failover.md)** where its last try stopped.
 
+One later run at the same rate had these changes, and also cheaper encryption and a changed client, so it was further below its peak and shows no change's own gain. A keeper's death cost 164 ms, against 562 before. A killed home cost 413 ms and a silent one 1,712, so **both still miss their targets.**
+
 ## What was not built
 
 | idea | why not |
