@@ -178,9 +178,8 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   // Reserving only once this try has failed would go by a look that is twice as old.
   if (starves && is_large(needed) && misses_ > 1) reserve(needed, demand.waited, true);
   // A write keeps its chunk open for three round trips.
-  const Duration to_close = 4 * links_[0]->round_trip(shard_.cluster().env().now());
-  const Duration allowed = shard_.view().spec.tuning.open_chunk_ms * 1ms;
-  const bool slow = to_close > allowed;
+  const bool slow =
+      4 * links_[0]->round_trip(shard_.cluster().env().now()) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
   const auto taken = std::allocate_shared<Chunk>(
       pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
       run.units, shard_.geometry().log_unit_bytes, low_bits(random.next(), ChunkEntry::kNonceBits), slow);
@@ -206,7 +205,6 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   }
   chunk = taken;
   taken_at_ = shard_.cluster().env().now();
-  time_to_spare_ = slow ? (4 * allowed) - to_close : Duration::zero();
   taken_units_ = run.units;
   missed_ = false;
   withdraw();

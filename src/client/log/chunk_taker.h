@@ -28,9 +28,6 @@ class ChunkTaker {
   Task<bool> look(std::shared_ptr<Route> route, Demand demand);
   Task<Result> take(std::shared_ptr<Route> route, Demand demand, std::shared_ptr<Chunk>& chunk);
   Time taken_at() const { return taken_at_; }
-  // For how long that chunk could take frames and still be closed in time, if it is marked as slow. Else
-  // zero.
-  Duration time_to_spare() const { return time_to_spare_; }
   // Whether writers have had to go beyond the low part of a large log.
   bool log_holds_much() const;
   // Whether writes outrun folding. A line also stands for a failover, a slow link or one long run.
@@ -78,7 +75,6 @@ class ChunkTaker {
   uint32_t reach_ = 0;  // Small chunks are sought below this unit.
   Duration pace_{0};
   Time taken_at_;
-  Duration time_to_spare_{0};
   uint32_t taken_units_ = 0;
   uint32_t misses_ = 0;
   bool missed_ = false;  // At the last try, even if nothing was waiting for that.

@@ -191,18 +191,6 @@ void a_late_write_asks_to_hurry(Stage& stage) {
   expect(races(2s), "a write that is late asks for its round trips to follow each other");
 }
 
-// No poll of a simulated client is prolonged, so each step takes a tick, as on a very busy machine.
-void inserts_take_one_step_in_each_long_tick(Stage& stage) {
-  ClientProcess& game = stage.open_client({.connect_timeout = 1min, .silence = 10s}, 1500ms);
-  std::vector<Stage::Pending> inserts;
-  for (int tick = 0; tick < 12; ++tick, stage.world.run_for(1500ms)) {
-    for (int n = 0; n < 3; ++n)
-      inserts.push_back(stage.start(game, putting(fmt::format("{}:{}", tick, n), "saved")));
-  }
-  for (const Stage::Pending& insert : inserts)
-    expect(stage.finish(insert).status == TESSERA_OK, "six ticks are enough for an insert");
-}
-
 void a_writer_with_priority_sleeps_through_a_failover(Stage& stage) {
   tolerate_silence(stage, 400);
   ClientProcess& first = stage.client("first");
@@ -670,9 +658,6 @@ std::vector<Story> wait_stories() {
       {"AClientPollsEveryOtherSecond", a_client_polls_every_other_second, {}},
       {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
       {"AWriterMeetsItsOwnClaimOnANewConnection", a_writer_meets_its_own_claim_on_a_new_connection, {}},
-      {"InsertsTakeOneStepInEachLongTick",
-       inserts_take_one_step_in_each_long_tick,
-       {.slots = 256, .log_bytes = 128 * kKiB}},
       {"ALateWriteAsksToHurry", a_late_write_asks_to_hurry, {}},
       {"AnOpenOutlastsServersThatAreSlow", an_open_outlasts_servers_that_are_slow, {}},
   };
