@@ -22,6 +22,7 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
   const int64_t wall_ms = owner_.cluster_ms();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
+    prefetch_header(candidates, i);
     const auto& [bytes, address] = candidates[i];
     const auto [index, live] = slots[i];
     const Record header = RecordCodec::peek(bytes.data());
@@ -362,9 +363,8 @@ Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
     TESSERA_INVARIANT(7, move.bytes.empty() || is_written(move.new_address, move.bytes.size()),
                       owner_.shard(), move.index, move.new_address);
     if (TESSERA_MUTANT(ckpt_strictly_higher) && !move.from_log && !move.bytes.empty()) continue;
-    slots.push_back(
-        {move.index,
-         (move.bytes.empty() ? move.live : move.live.with_address(move.new_address)).with_claims(0)});
+    const Slot moved = move.bytes.empty() ? move.live : move.live.with_address(move.new_address);
+    slots.push_back({move.index, moved.full() && moved.claims() == 0 ? moved : moved.with_claims(0)});
   }
   const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots);
   if (!growth) co_return false;

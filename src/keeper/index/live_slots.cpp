@@ -12,6 +12,7 @@ struct Range {
   size_t candidate;
   SlotIndex first;
   uint32_t count;
+  uint32_t fingerprint = 0;  // Of the key, if there are several slots.
 };
 
 KeyHash hash_of_key(const ShardOwner& owner, Bytes record) {
@@ -31,7 +32,7 @@ void add_ranges(const ShardOwner& owner, size_t number, Candidate candidate, std
   const KeyHash hash = hash_of_key(owner, candidate.bytes);
   if ((!logged && layout.has_stayed(hash, header.epoch)) || TESSERA_MUTANT(slots_never_move))
     return ranges.push_back({number, layout.index().slot_at(hash, header.place), 1});
-  for (const SlotIndex first : layout.buckets(hash)) ranges.push_back({number, first, kBucketSlots});
+  for (const SlotIndex first : layout.buckets(hash)) ranges.push_back({number, first, kBucketSlots, hash.fingerprint()});
 }
 
 // A run of slots that do not show a candidate's version. It is dead unless damage to one of them hides that.
@@ -89,7 +90,13 @@ Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<
                            std::vector<SlotAt>& slots) {
   std::vector<Range> ranges;
   ranges.reserve(candidates.size());
-  for (size_t i = 0; i < candidates.size(); ++i) add_ranges(owner, i, candidates[i], ranges);
+  // The records have left the cache by the time that their slots arrive.
+  std::vector<SlotVersion> versions(candidates.size());
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    prefetch_header(candidates, i);
+    add_ranges(owner, i, candidates[i], ranges);
+    versions[i] = RecordCodec::peek(candidates[i].bytes.data()).version;
+  }
   size_t words = 0;
   for (const Range& range : ranges) words += range.count;
 
@@ -107,31 +114,37 @@ Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<
   if (!co_await round) co_return false;
 
   for (Word& word : stored) word = word ^ mask;
-  const auto version_of = [&](const Range& range) {
-    return RecordCodec::peek(candidates[range.candidate].bytes.data()).version;
-  };
   slots.assign(candidates.size(), {});
-  const Word* next = stored.data();
-  for (const Range& range : ranges) {
-    const SlotVersion version = version_of(range);
-    SlotAt& best = slots[range.candidate];
-    for (SlotIndex index = range.first; index < range.first + range.count; ++index) {
-      const Slot slot(*next++);
-      const bool found = best.slot.version() == version && best.slot.intact();
-      if (!found && (slot.version() == version || !slot.intact())) best = {index, slot};
+  std::vector<bool> found(candidates.size());
+  const auto for_each_unfound = [&](auto visit) {
+    const Word* next = stored.data();
+    for (const Range& range : ranges) {
+      const std::span run(std::exchange(next, next + range.count), range.count);
+      if (!found[range.candidate]) visit(range, run);
     }
+  };
+  const auto examine = [&](const Range& range, uint32_t place, Slot slot) {
+    const bool intact = slot.intact();
+    if (found[range.candidate] || (intact && slot.version() != versions[range.candidate])) return;
+    slots[range.candidate] = {range.first + place, slot};
+    found[range.candidate] = intact;
+  };
+  // Checking a slot costs far more than comparing its fingerprint, and most records are found by that.
+  for (const bool likely : {true, false}) {
+    for_each_unfound([&](const Range& range, std::span<const Word> run) {
+      for (uint32_t place = 0; place < run.size(); ++place) {
+        const Slot slot(run[place]);
+        if ((run.size() == 1 || slot.fingerprint() == range.fingerprint) == likely) examine(range, place, slot);
+      }
+    });
   }
 
   std::vector<Strangers> strangers;
-  next = stored.data();
-  for (const Range& range : ranges) {
-    const std::span run(std::exchange(next, next + range.count), range.count);
-    const SlotVersion version = version_of(range);
-    const Slot best = slots[range.candidate].slot;
-    if (best.version() == version || !best.intact() || TESSERA_MUTANT(fold_ignores_anchors)) continue;
-    if (!std::ranges::all_of(run, [&](Word word) { return Slot(word).fits(version); }))
+  for_each_unfound([&](const Range& range, std::span<const Word> run) {
+    if (!slots[range.candidate].slot.intact() || TESSERA_MUTANT(fold_ignores_anchors)) return;
+    if (!std::ranges::all_of(run, [&](Word word) { return Slot(word).fits(versions[range.candidate]); }))
       strangers.push_back({range, run, {}});
-  }
+  });
   co_return co_await check_strangers(owner, segments, strangers, slots);
 }
 

@@ -11,6 +11,12 @@ struct Candidate {
   RecordAddress address{};
 };
 
+// For a loop that has come to that candidate, and will need the start of each later one.
+inline void prefetch_header(std::span<const Candidate> candidates, size_t at) {
+  constexpr size_t kAhead = 12;
+  if (at + kAhead < candidates.size()) pool::prefetch(candidates[at + kAhead].bytes.data(), 128);
+}
+
 // Of a record in a frame whose header is good. If its slot has moved, only its key says where to, and that
 // may be damaged.
 bool leads_to_its_slot(const ShardOwner& owner, Bytes logged);

@@ -53,6 +53,7 @@ Task<bool> SegmentTable::load(std::vector<Copy> copies) {
   const uint32_t entries = owner_.geometry().max_segments;
   std::vector<std::optional<uint32_t>> in_use(entries);
   segments_.clear();
+  found_ = {};
   // An entry that only a later copy has is half added or half erased, and its extents are still held.
   // Keeping it is harmless, and covers damage to the first copy.
   for (const Copy& copy : copies) {
@@ -139,14 +140,17 @@ Task<bool> SegmentTable::save_home_last(uint32_t id) {
 
 Task<bool> SegmentTable::erase(uint32_t id) {
   segments_.erase(id);
+  found_[id % found_.size()] = nullptr;
   const bool saved = co_await save_home_last(id);
   entries_[id % entries_.size()].reset();
   co_return saved;
 }
 
 SegmentState* SegmentTable::find(uint32_t id) {
+  SegmentState*& cached = found_[id % found_.size()];
+  if (cached != nullptr && cached->segment.id == id) return cached;
   const auto found = segments_.find(id);
-  return found == segments_.end() ? nullptr : &found->second;
+  return cached = found == segments_.end() ? nullptr : &found->second;
 }
 
 SegmentState* SegmentTable::find_as_of(Time time, uint32_t id) {

@@ -1,0 +1,86 @@
+#!/usr/bin/env python3
+"""Fills one encrypted shard to 85%, and overwrites its keys uniformly at a fixed rate.
+
+It prints one line of JSON, about the time after the warm-up. The keeper has kept up if the rate was reached
+and the log stayed level. With --ttl-ms every put expires. Flags after -- go to `tessera up`. TESSERA names
+the program. The defaults need about 12 GB and 16 cores.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+from fleet import TESSERA, cpu_seconds, encrypt, local_cluster, status, tessera
+
+KEY_AND_VALUE_BYTES = 24 + 1200
+FULL = 0.85
+
+
+def load(keys: int) -> Any:
+    """Returns the status once those keys have been folded."""
+    tessera("bench", "--keys", keys, "--clients", 4, "--rate", 100, "--seconds", 0.05)
+    while (now := status())["log_bytes"] > 0 or now["keys"] < keys:
+        time.sleep(0.2)
+    return now
+
+
+def clocks(folder: Path) -> dict[str, float]:
+    return {
+        role: sum(cpu_seconds(int(file.read_text())) for file in (folder / "pids").glob(f"{role}-*"))
+        for role in ("keeper", "memd")
+    }
+
+
+def measure(folder: Path, options: argparse.Namespace) -> dict[str, Any]:
+    keys = int(FULL * load(100_000)["usable_bytes"] / KEY_AND_VALUE_BYTES)
+    filled = load(keys)
+    job = ["bench", "--json", "--no-load", "--keys", keys, "--reads", 0, "--zipf", 0, "--rate", options.rate]
+    job += ["--clients", options.clients, "--warmup", options.warmup, "--seconds", options.seconds]
+    if options.ttl_ms:
+        job += ["--expiring", 1, "--ttl-ms", options.ttl_ms]
+    with subprocess.Popen([TESSERA, *map(str, job)], stdout=subprocess.PIPE, text=True) as bench:
+        time.sleep(options.warmup)
+        began, before, seen = time.monotonic(), clocks(folder), [status()]
+        while time.monotonic() < began + options.seconds - 0.5:
+            time.sleep(0.5)
+            seen.append(status())
+        took, after = time.monotonic() - began, clocks(folder)
+        result = json.loads(bench.communicate()[0])
+    seconds = (seen[-1]["written_at_ms"] - seen[0]["written_at_ms"]) / 1000
+    counters = ("logged_writes", "expired_keys", "folded_bytes", "cleaned_bytes")
+    logs = [each["log_bytes"] / 1e6 for each in seen]
+    half = len(logs) // 2
+    return {
+        "keys": keys,
+        "full": [round(each["live_bytes"] / each["usable_bytes"], 2) for each in (filled, seen[-1])],
+        "a_second": {name: round((seen[-1][name] - seen[0][name]) / seconds) for name in counters},
+        "mean_log_mb_by_half": [round(sum(part) / len(part)) for part in (logs[:half], logs[half:])],
+        "garbage": [round(each["garbage_bytes"] / each["stored_bytes"], 2) for each in (seen[0], seen[-1])],
+        "cores": {role: round((after[role] - before[role]) / took, 2) for role in after},
+        **{name: result[name] for name in ("failed", "unknown", "wrong", "p50_us", "p99_us", "max_us")},
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=int, default=330_000)
+    parser.add_argument("--clients", type=int, default=16)
+    parser.add_argument("--ttl-ms", type=int, default=0)
+    parser.add_argument("--warmup", type=float, default=20)
+    parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("up_flags", nargs="*")
+    options = parser.parse_args()
+    flags = options.up_flags or ["--memory", "1GiB"]
+    with local_cluster("--servers", 10, "--code", "8+1", "--shards", 1, "--keepers", 1, *flags) as folder:
+        encrypt(folder)
+        result = measure(folder, options)
+    print(json.dumps(result))
+    sys.exit(1 if result["wrong"] else 0)
+
+
+if __name__ == "__main__":
+    main()
