@@ -32,6 +32,10 @@ class KeeperHost {
   // Null if the process lacks the means for another.
   virtual std::unique_ptr<Running> spawn(Start start) = 0;
 
+  // Notifies a signal of one of those threads, if it is still there. Any other of them may call this.
+  virtual void wake(Env& thread, std::weak_ptr<Signal> signal) = 0;
+  virtual Duration cpu_time_of_this_thread() = 0;
+
   // How many descriptors the process may have open.
   virtual uint64_t descriptor_limit() const { return ~uint64_t{0}; }
 

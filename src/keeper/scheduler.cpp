@@ -70,8 +70,13 @@ Task<Time> Scheduler::step() {
     owner_.link(owner_.home()).flush();
     co_return owner_.env().now() + kAfterInterruption;
   }
+  review_crew();
+  winds_down_ = false;
   const Time end = owner_.env().now() + kLongestStep;
-  const Time next = co_await lanes_.run([this, end] { return verdict(end); });
+  const Time next = co_await lanes_.run([this, end] {
+ const Lanes::Verdict found = verdict(end);
+ winds_down_ = winds_down_ || found != Lanes::Verdict::kGoOn;
+ return found; });
   co_return extents_.sweep_due() || !segments_.in_sync() ? std::min(next, owner_.env().now() + 1ms) : next;
 }
 
@@ -205,7 +210,7 @@ Task<bool> Scheduler::poll_or_fold() {
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();
   const uint64_t had = segments_.totals().keys;
-  const StripeWriter::Result result = co_await folder_.fold();
+  const StripeWriter::Result result = co_await folder_.fold(crew_.for_folding());
   if (result == StripeWriter::Result::kNoRoom) budget_.note_lack_of_room();
   if (!heed(result)) co_return false;
   budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
@@ -213,22 +218,60 @@ Task<bool> Scheduler::poll_or_fold() {
   co_return true;
 }
 
+void Scheduler::review_crew() {
+  crew_.review();
+  const size_t fellows = std::max<size_t>(crew_.for_cleaning().size(), 1) - 1;
+  if (fellows > 0 && cleaner_.has_room_for_fellows(fellows)) {
+    while (fellow_cleaners_.size() < fellows) fellow_cleaners_.emplace_back(cleaner_);
+  } else {
+    dismiss_fellow_cleaners();
+  }
+}
+
+void Scheduler::dismiss_fellow_cleaners() {
+  for (FellowCleaner& fellow : fellow_cleaners_) fellow.cleaner.drop_victim();
+  fellow_cleaners_.clear();
+}
+
+Cleaner::Mood Scheduler::cleaning_mood() const {
+  if (budget_.nearly_overdrawn() || budget_.lacks_room()) return Cleaner::Mood::kShortOfMemory;
+  const bool idle = owner_.env().now() - folder_.last_write() > 2 * owner_.tuning().fold_age_ms * 1ms &&
+                    folder_.log_bytes() == 0;
+  return idle ? Cleaner::Mood::kIdle : Cleaner::Mood::kBusy;
+}
+
 bool Scheduler::cleaning_due() {
   if (folder_.awaited() && !budget_.overdrawn() && !budget_.lacks_room() && !cleaner_.crossing().is_urgent())
     return false;
-  const bool idle = owner_.env().now() - folder_.last_write() > 2 * owner_.tuning().fold_age_ms * 1ms &&
-                    folder_.log_bytes() == 0;
-  const auto mood = budget_.nearly_overdrawn() || budget_.lacks_room() ? Cleaner::Mood::kShortOfMemory
-                    : idle                                             ? Cleaner::Mood::kIdle
-                                                                       : Cleaner::Mood::kBusy;
-  const bool due = may_move_records() && cleaner_.due(mood);
+  const bool due = may_move_records() && cleaner_.due(cleaning_mood());
+  const auto has_victim = [](const FellowCleaner& fellow) { return fellow.cleaner.has_victim(); };
+  if (may_move_records() && std::ranges::any_of(fellow_cleaners_, has_victim)) return true;
   if (!due) cleaning_frees_nothing_ = budget_.overdrawn();
   return due;
 }
 
 Task<bool> Scheduler::clean() {
-  const StripeWriter::Result result = co_await cleaner_.clean_more();
-  cleaning_frees_nothing_ = budget_.overdrawn() && result == StripeWriter::Result::kNoRoom;
+  const std::span hands = crew_.for_cleaning();
+  bool good = true;
+  TaskGroup cleaners(owner_.env());
+  if (cleaner_.has_victim()) cleaners.spawn(keep_cleaning(cleaner_, hands.empty() ? nullptr : hands.front()), good);
+  for (size_t i = 0; i < fellow_cleaners_.size(); ++i) {
+    Cleaner& fellow = fellow_cleaners_[i].cleaner;
+    if (fellow.due(cleaning_mood())) cleaners.spawn(keep_cleaning(fellow, hands[1 + i]), good);
+  }
+  co_await cleaners.join();
+  // Records may have to be taken back next, which one cleaner must do alone.
+  if (!good) dismiss_fellow_cleaners();
+  co_return good;
+}
+
+// A cleaner that has fellows goes on until all jobs pause, or each would wait for the slowest at every part.
+Task<bool> Scheduler::keep_cleaning(Cleaner& cleaner, Hand* hand) {
+  StripeWriter::Result result{};
+  do {
+    result = co_await cleaner.clean_more(hand);
+  } while (result == StripeWriter::Result::kMoved && !fellow_cleaners_.empty() && !winds_down_ && cleaner.due(cleaning_mood()));
+  if (&cleaner == &cleaner_) cleaning_frees_nothing_ = budget_.overdrawn() && result == StripeWriter::Result::kNoRoom;
   co_return heed(result);
 }
 

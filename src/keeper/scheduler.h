@@ -6,6 +6,7 @@
 #include "keeper/compaction/clean.h"
 #include "keeper/compaction/expiry.h"
 #include "keeper/compaction/fold.h"
+#include "keeper/crew.h"
 #include "keeper/failover/checkpoint.h"
 #include "keeper/index/resizer.h"
 #include "keeper/lanes.h"
@@ -54,7 +55,11 @@ class Scheduler {
   bool folding_due();
   Task<bool> poll_or_fold();
   bool cleaning_due();
+  Cleaner::Mood cleaning_mood() const;
   Task<bool> clean();
+  Task<bool> keep_cleaning(Cleaner& cleaner, Hand* hand);
+  void review_crew();
+  void dismiss_fellow_cleaners();
   Time rebuilding_due();
   Task<bool> rebuild();
   Task<bool> copy_index();
@@ -83,16 +88,24 @@ class Scheduler {
   LogFolder folder_;
   Spreader spreader_{owner_, budget_};
   Cleaner cleaner_;
+  struct FellowCleaner {
+    explicit FellowCleaner(const Cleaner& first) : cleaner(first, scratch) {}
+    Scratch scratch;
+    Cleaner cleaner;
+  };
+  std::deque<FellowCleaner> fellow_cleaners_;
   Rebuilder rebuilder_;
   ExpirySweeper expiry_sweeper_;
   Scrubber scrubber_;
   LossTaker loss_taker_;
   Streamer streamer_{owner_, segments_};
+  Crew crew_{owner_, owner_.context().host};
   Lanes lanes_;
 
   // As of the start of the step, when the voters had heard of the view. A commit within a step has yet to
   // reach them.
   bool has_retired_copies_ = false;
+  bool winds_down_ = false;
   bool move_waits_ = false;
   Epoch replayed_epoch_{};
   Time doubts_settled_at_;

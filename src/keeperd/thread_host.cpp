@@ -11,6 +11,12 @@
 namespace tessera::keeper {
 namespace {
 
+Duration read_clock(clockid_t clock) {
+  timespec shown{};
+  clock_gettime(clock, &shown);
+  return (shown.tv_sec * 1s) + (shown.tv_nsec * 1ns);
+}
+
 class WorkerThread final : public KeeperHost::Running {
  public:
   WorkerThread(const std::shared_ptr<etcd::Session>& session, KeeperHost::Start start)
@@ -23,9 +29,7 @@ class WorkerThread final : public KeeperHost::Running {
 
   Duration cpu_time() override {
     clockid_t clock{};
-    timespec used{};
-    if (pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) clock_gettime(clock, &used);
-    return (used.tv_sec * 1s) + (used.tv_nsec * 1ns);
+    return pthread_getcpuclockid(thread_.native_handle(), &clock) == 0 ? read_clock(clock) : 0s;
   }
 
  private:
@@ -82,6 +86,14 @@ std::unique_ptr<KeeperHost::Running> ThreadHost::spawn(Start start) {
     return nullptr;
   }
 }
+
+void ThreadHost::wake(Env& thread, std::weak_ptr<Signal> signal) {
+  dynamic_cast<net::Loop&>(thread).post([signal = std::move(signal)] {
+    if (const std::shared_ptr<Signal> alive = signal.lock()) alive->notify();
+  });
+}
+
+Duration ThreadHost::cpu_time_of_this_thread() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 uint64_t ThreadHost::descriptor_limit() const {
   rlimit limit{};

@@ -15,6 +15,8 @@ class ThreadHost final : public KeeperHost {
   ~ThreadHost() override;
 
   std::unique_ptr<Running> spawn(Start start) override;
+  void wake(Env& thread, std::weak_ptr<Signal> signal) override;
+  Duration cpu_time_of_this_thread() override;
   uint64_t descriptor_limit() const override;
   void log(Severity severity, const std::string& line) override;
 

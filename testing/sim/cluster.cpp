@@ -86,6 +86,7 @@ ServerProcess& Cluster::server(const std::string& address) {
 
 KeeperProcess& Cluster::add_keeper() {
   keepers.emplace_back(network.add_machine(fmt::format("k{}", keepers.size())), etcd).start();
+  keepers.back().is_busy = layout.busy_keepers;
   return keepers.back();
 }
 

@@ -14,6 +14,7 @@ struct Layout {
   size_t turn_bytes = 0;
   uint32_t interleave_odds = 0;  // Other connections run before a verb, as on a server with threads.
   uint32_t keepers = 0;
+  bool busy_keepers = false;
   Weather weather;
 };
 

@@ -128,6 +128,16 @@ std::unique_ptr<KeeperHost::Running> KeeperProcess::spawn(Start start) {
   return std::make_unique<Worker>(*this, start);
 }
 
+void KeeperProcess::wake(Env& thread, std::weak_ptr<Signal> signal) {
+  if (const std::shared_ptr<Signal> alive = signal.lock()) alive->notify();
+  dynamic_cast<Thread&>(thread).wake();
+}
+
+Duration KeeperProcess::cpu_time_of_this_thread() {
+  const Duration now = machine.world.now();
+  return is_busy ? (now / 20s * 16s) + std::min<Duration>(now % 20s, 16s) : 0s;
+}
+
 void KeeperProcess::log(Severity /*severity*/, const std::string& line) {
   machine.world.trace(Detail::kEvents, "{}: {}", machine.name, line);
   advises_recovery = advises_recovery || line.find("recover-etcd") != std::string::npos;

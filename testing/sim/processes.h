@@ -102,6 +102,7 @@ class KeeperProcess final : public Process, public KeeperHost {
   uint32_t writers_per_home = KeeperSettings{}.writers_per_home;  // From its next start.
   uint64_t descriptors = ~uint64_t{0};                            // The limit that it is told of.
   bool computes = false;          // Its workers use processor time, even while they are stalled.
+  bool is_busy = false;           // Its shards seem to need crews, but for a few seconds now and then.
   bool advises_recovery = false;  // Its log has said that etcd must be recovered.
 
  private:
@@ -110,6 +111,8 @@ class KeeperProcess final : public Process, public KeeperHost {
   void build() override;
   void destroy() override;
   std::unique_ptr<Running> spawn(Start start) override;
+  void wake(Env& thread, std::weak_ptr<Signal> signal) override;
+  Duration cpu_time_of_this_thread() override;
   uint64_t descriptor_limit() const override { return descriptors; }
   void log(Severity severity, const std::string& line) override;
 

@@ -18,6 +18,26 @@ uint64_t too_little(const Geometry& geometry, uint64_t live_bytes, bool idle) {
 
 }  // namespace
 
+Cleaner::Cleaner(const Cleaner& first, Scratch& scratch)
+    : owner_(first.owner_), segments_(first.segments_), extents_(first.extents_), scratch_(scratch),
+      stripe_writer_(first.stripe_writer_.fellow()), walk_(owner_, segments_, kPartBytes), crossing_(owner_, segments_), is_fellow_(true) {}
+
+bool Cleaner::has_room_for_fellows(size_t count) const {
+  if (!without_room_.empty() || !takers_.empty() || lacks_room() || (taking_back_ && walk_.current() != nullptr)) return false;
+  auto free = extents_.free_extents();
+  const uint32_t k = widest_k(owner_.view(), free);
+  const size_t wanted = count + 2;
+  for (size_t placed = 0; placed < wanted; ++placed) {
+    if (!place_segment(owner_.view(), k, free)) return false;
+  }
+  return segments_.all().size() + wanted <= owner_.geometry().max_segments;
+}
+
+void Cleaner::drop_victim() {
+  if (SegmentState* victim = walk_.current()) victim->doomed = false;
+  walk_.end();
+}
+
 // `k` is that of the segments that its survivors would go to.
 bool Cleaner::is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const {
   const Geometry& geometry = owner_.geometry();
@@ -61,6 +81,7 @@ bool Cleaner::due(Mood mood) {
   for (auto& [id, state] : segments_.all()) {
     const uint64_t dead = state.garbage_bytes(geometry);
     live += state.lasting_bytes(geometry);
+    if (state.doomed) continue;
     garbage += dead;
     if (without_room_.contains(id) || state.writer != nullptr || state.given_up) continue;
     if (state.segment.k < k && !state.segment.damaged && readable(state.segment)) narrow = &state;
@@ -85,10 +106,10 @@ bool Cleaner::due(Mood mood) {
   if (victim == nullptr || garbage <= allowed) victim = narrow;
   if (expired != nullptr) victim = expired;
   const auto can_clean = [&](const SegmentState& state) {
-    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged &&
+    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged && !state.doomed &&
            !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);
   };
-  const bool may_cross = !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
+  const bool may_cross = !is_fellow_ && !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
   if (SegmentState* left_behind = may_cross ? crossing_.next(can_clean) : nullptr) {
     begin(*left_behind, false);
     return crosses_ = true;
@@ -127,7 +148,7 @@ void Cleaner::choose_donor() {
   without_room_.clear();
 }
 
-Task<StripeWriter::Result> Cleaner::clean_more() {
+Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
   SegmentState& victim = *walk_.current();
   if (taking_back_) {
     co_await take_back_more(victim);
@@ -136,12 +157,12 @@ Task<StripeWriter::Result> Cleaner::clean_more() {
   std::vector<Candidate> records;
   auto result = StripeWriter::Result::kInterrupted;
   const Time began = owner_.env().now();
-  if (co_await walk_.read_more(victim, scratch_, records) == SegmentWalk::Result::kRead) {
+  if (co_await walk_.read_more(victim, scratch_, records, hand) == SegmentWalk::Result::kRead) {
     if (crosses_) crossing_.note_step(began, records);
-    result = co_await stripe_writer_.move_live(records);
+    result = co_await stripe_writer_.move_live(records, hand);
   }
   if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;
-  if (result == StripeWriter::Result::kNoRoom) without_room_.insert(victim.segment.id);
+  if (result == StripeWriter::Result::kNoRoom && !is_fellow_) without_room_.insert(victim.segment.id);
   walk_.end();
   victim.doomed = false;
   if (result != StripeWriter::Result::kMoved) co_return result;

@@ -32,7 +32,15 @@ class Cleaner {
 
   // Chooses a segment if it has none, and says whether it has one now.
   bool due(Mood mood);
-  Task<StripeWriter::Result> clean_more();
+  Task<StripeWriter::Result> clean_more(Hand* hand = nullptr);
+
+  // A fellow, which takes other victims at the same time, and fills the same segments. It leaves crossings and any
+  // lack of room to the first.
+  Cleaner(const Cleaner& first, Scratch& scratch);
+  // Several victims that are half moved need more room than the one segment that folding leaves.
+  bool has_room_for_fellows(size_t count) const;
+  bool has_victim() const { return walk_.current() != nullptr; }
+  void drop_victim();
   // Whether every victim has lacked room since a segment was last freed.
   bool lacks_room() const { return !donors_tried_.empty(); }
   const Crossing& crossing() const { return crossing_; }
@@ -58,6 +66,7 @@ class Cleaner {
   std::set<uint32_t> donors_tried_;  // Since a segment was last freed.
   uint32_t donor_ = 0;
   std::vector<uint32_t> takers_;  // That have yet to take their records back from it.
+  bool is_fellow_ = false;
   bool taking_back_ = false;
   bool crosses_ = false;  // The victim was chosen for lying in another group.
 };

@@ -59,7 +59,7 @@ Task<bool> ExpirySweeper::reap_more() {
   std::vector<Candidate> records;
   std::vector<SlotAt> slots;
   const bool read = co_await walk_.read_more(state, scratch_, records) == SegmentWalk::Result::kRead &&
-                    co_await read_live_slots(owner_, segments_, records, slots);
+                    co_await read_live_slots(owner_, &segments_, records, slots);
   const int64_t wall_ms = owner_.cluster_ms();
   std::vector<Reaper::Key> expired;
   for (size_t i = 0; read && i < records.size(); ++i) {

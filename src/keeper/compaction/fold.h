@@ -12,8 +12,7 @@ class LogFolder {
   LogFolder(ShardOwner& owner, SegmentTable& segments, Extents& extents, Reaper* reaper = nullptr)
       : owner_(owner),
         segments_(segments),
-        stripe_writer_(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave,
-                       reaper) {}
+        own_share_{StripeWriter(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave, reaper)} {}
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();
@@ -26,8 +25,9 @@ class LogFolder {
   bool due() const;
   // Whether a writer waits for a run of the log that it has reserved.
   bool awaited() const { return signs_.reservation.ticket != 0 && due(); }
-  Task<StripeWriter::Result> fold();
-  int64_t take_growth() { return stripe_writer_.take_growth(); }
+  // With hands, each takes a share of the chunks.
+  Task<StripeWriter::Result> fold(std::span<Hand* const> hands = {});
+  int64_t take_growth() { return std::exchange(growth_, 0); }
   // While this is set, records are not left to age, and the log is looked at often.
   void set_urgent(bool urgent) { urgent_ = urgent; }
   // While the log holds more than this, writers wait for folding.
@@ -49,12 +49,22 @@ class LogFolder {
     std::vector<Time> since;  // When each entry was first seen as it is.
   };
 
-  Task<> fetch();
+  // What it takes to fold some chunks beside others.
+  struct Share {
+    StripeWriter writer;
+    Scratch scratch;
+    std::vector<Candidate> records;
+    std::vector<RecordAddress> notes;
+    bool whole = true;  // No damage has been seen among the frames.
+  };
+
+  std::vector<uint32_t> choose_chunks();
   Task<bool> watch(const Copy& copy);
   void free_leftovers();
   void free_entry(const Copy& copy, uint32_t unit);
-  Task<StripeWriter::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads);
-  Task<StripeWriter::Result> move_records(bool repair);
+  Task<StripeWriter::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair, Share& share, Hand* hand = nullptr);
+  Task<StripeWriter::Result> fold_in_shares(std::span<const uint32_t> heads, std::span<Hand* const> hands);
+  Task<bool> read_records(ShardOwner& on, const Copy& copy, std::span<const uint32_t> heads, bool repair, Share& share) const;
   const Copy& source_of(std::span<const uint32_t> heads) const;
   void put_off(std::span<const uint32_t> heads, Time until);
   void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
@@ -68,8 +78,10 @@ class LogFolder {
 
   ShardOwner& owner_;
   SegmentTable& segments_;
-  StripeWriter stripe_writer_;
   std::function<bool(ChunkEntry)> may_fold_;
+  Share own_share_;
+  std::vector<Share> shares_of_hands_;
+  int64_t growth_ = 0;
   Epoch epoch_{};
   std::map<uint64_t, Watch> watches_;       // By the copy's salt.
   std::vector<uint32_t> closed_;            // The home's closed chunks, the oldest last.
@@ -82,6 +94,7 @@ class LogFolder {
   bool keeps_notes_ = false;
   std::vector<SlotAt> to_note_;           // What the fold under way has saved in the checkpoints.
   std::vector<RecordAddress> notes_met_;  // In its chunks.
+  std::vector<RecordAddress> left_in_log_;
   uint64_t taken_bytes_ = 0;              // Since the poll before.
   Time polled_at_;
   Time cut_at_;
@@ -93,10 +106,6 @@ class LogFolder {
   Word call_;
   Pacer pacer_;
   bool folded_ = false;          // Since the last poll.
-  std::vector<uint32_t> heads_;  // Of the chunks that the next fold takes.
-  std::vector<ChunkBytes> chunks_;
-  bool fetched_ = false;
-  Scratch scratch_;
 };
 
 }  // namespace tessera

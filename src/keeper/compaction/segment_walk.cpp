@@ -29,7 +29,16 @@ MutableBytes SegmentWalk::passed_stripes(const Segment& segment) const {
 }
 
 Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& scratch,
-                                                 std::vector<Candidate>& records) {
+                                                 std::vector<Candidate>& records, Hand* hand) {
+  if (hand != nullptr && !has_met_damage() && !state.segment.damaged) {
+    uint64_t next = next_;
+    if (co_await hand->run([&, segment = state.segment](ShardOwner& on) { return read_unharmed(on, segment, scratch, records, next); })) {
+      next_ = next;
+      checked_.clear();
+      co_return Result::kRead;
+    }
+    if (hand->failed()) co_return Result::kUnreadable;
+  }
   const Result result = co_await advance(state.segment, scratch, records, true);
   if (result == Result::kUnreadable) co_return result;
   const bool damaged = !unsound_.empty() || (state.segment.damaged && !finished(state));
@@ -41,6 +50,14 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
   // If this fails, the whole table is written again.
   co_await segments_.save(state.segment.id);
   co_return result;
+}
+
+Task<bool> SegmentWalk::read_unharmed(ShardOwner& on, Segment segment, Scratch& scratch, std::vector<Candidate>& records, uint64_t& next) {
+  SegmentWalk walk(on, segments_, part_bytes_);
+  walk.next_ = next;
+  const Result result = co_await walk.advance(std::move(segment), scratch, records, false);
+  next = walk.next_;
+  co_return result == Result::kRead && !walk.has_met_damage();
 }
 
 Task<SegmentWalk::Result> SegmentWalk::look_at_more(const Segment& segment, Scratch& scratch) {

@@ -6,20 +6,20 @@
 
 namespace tessera {
 
-Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> candidates) {
-  const Result result = co_await copy_and_publish(candidates);
-  for (const uint32_t id : std::exchange(written_, {})) segments_.find(id)->writer = nullptr;
+Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> candidates, Hand* hand) {
+  const Result result = co_await copy_and_publish(candidates, hand);
+  for (const SegmentTail::Run& run : std::exchange(runs_, {})) tail_->release(run);
   co_return result;
 }
 
 // Fills `moves_` with the candidates that are live.
-StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candidates,
+StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const Candidate> candidates,
                                                 std::span<const SlotAt> slots) {
   Result result = Result::kMoved;
   std::vector<Move>& moves = moves_;
   moves.clear();
   expired_.clear();
-  const int64_t wall_ms = owner_.cluster_ms();
+  const int64_t wall_ms = on.cluster_ms();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
     prefetch_header(candidates, i);
@@ -27,7 +27,7 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
     const auto [index, live] = slots[i];
     const Record header = RecordCodec::peek(bytes.data());
     if (!live.intact()) {
-      owner_.suspect_slots().insert(index);
+      on.suspect_slots().insert(index);
       return Result::kDamagedSlot;
     }
     // By version, wherever the slot points: a checkpoint may point here although the live slot does not.
@@ -68,17 +68,25 @@ StripeWriter::Result StripeWriter::choose_moves(std::span<const Candidate> candi
   return result;
 }
 
-Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candidate> candidates) {
-  const uint64_t releases = segments_.slot_lock().releases();
+Task<bool> StripeWriter::find_moves(ShardOwner& on, std::span<const Candidate> candidates, Result& result) {
   std::vector<SlotAt> slots;
-  if (!co_await read_live_slots(owner_, segments_, candidates, slots)) co_return Result::kInterrupted;
+  if (!co_await read_live_slots(on, &on == &owner_ ? &segments_ : nullptr, candidates, slots)) co_return false;
+  result = choose_moves(on, candidates, slots);
+  co_return true;
+}
 
-  const Result result = choose_moves(candidates, slots);
+Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candidate> candidates, Hand* hand) {
+  const uint64_t releases = segments_.slot_lock().releases();
+  Result result = Result::kInterrupted;
+  const Errand find = [&](ShardOwner& on) { return find_moves(on, candidates, result); };
+  if (!co_await run_on(hand, owner_, find)) co_return Result::kInterrupted;
+  // A hand can neither tell damage from drift, nor report it.
+  if (hand != nullptr && result == Result::kDamagedSlot && !co_await find(owner_)) co_return Result::kInterrupted;
   if (result == Result::kDamagedSlot) co_return result;
   std::vector<Move>& moves = moves_;
   co_await drop_expired();
   if (!co_await drop_unpublished_copies(moves)) co_return Result::kInterrupted;
-  if (const Result written = co_await write_stripes(moves); written != Result::kMoved) co_return written;
+  if (const Result written = co_await write_stripes(moves, hand); written != Result::kMoved) co_return written;
   std::erase_if(moves, [](const Move& move) { return move.dropped; });
   TESSERA_PROBE("stripes written");
   if (moves.empty()) co_return result;
@@ -158,7 +166,7 @@ Task<StripeWriter::Result> StripeWriter::read_slots_again(std::vector<Move>& mov
 Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32_t from) {
   const auto guard = co_await segments_.slot_lock().lock();
   std::vector<SlotAt> slots;
-  if (!co_await read_live_slots(owner_, segments_, candidates, slots)) co_return false;
+  if (!co_await read_live_slots(owner_, &segments_, candidates, slots)) co_return false;
   moves_.clear();
   for (size_t i = 0; i < candidates.size(); ++i) {
     const auto& [bytes, address] = candidates[i];
@@ -174,91 +182,20 @@ Task<bool> StripeWriter::take_back(std::span<const Candidate> candidates, uint32
   co_return co_await write_checkpoints(moves_) && co_await move_live_slots(moves_);
 }
 
-bool StripeWriter::can_append(const SegmentState& state) const {
-  return !state.doomed && !state.given_up && !state.segment.damaged && !state.moving &&
-         (state.writer == nullptr || state.writer == this) &&
-         std::ranges::all_of(state.segment.columns, [&](const Column& column) {
-           return owner_.if_up(column.member) != nullptr && is_eligible(owner_.view(), column.member);
-         });
-}
-
-std::optional<Segment> StripeWriter::plan_segment(uint64_t record_bytes) const {
-  const View& view = owner_.view();
-  const Geometry& geometry = owner_.geometry();
-  auto free = extents_.free_extents();
-  // A record that is too large for so few servers stays in the log, where it is safe. Two columns on one
-  // server would not be.
-  const uint32_t k = widest_k(view, free);
-  if (record_bytes > k * geometry.extent_bytes) return std::nullopt;
-  auto segment = place_segment(view, k, free);
-  size_t entries = segments_.all().size() + 1;
-  for (uint32_t spare_k = 0; segment && reserve_ == Reserve::kLeave && spare_k < geometry.k; ++entries) {
-    const auto spare = place_segment(view, widest_k(view, free), free);
-    if (!spare) return std::nullopt;
-    spare_k += spare->k;
-  }
-  return entries <= geometry.max_segments ? segment : std::nullopt;
-}
-
-// Each fault leaves a segment unfinished, which must not use up the reserve. Whoever wrote past its last
-// stripe has been cut since.
-SegmentState* StripeWriter::reopen_segment(uint64_t record_bytes) {
-  const Geometry& geometry = owner_.geometry();
-  // Only cleaning takes the table's last entry. If it was interrupted, it needs that room to free another.
-  if (reserve_ == Reserve::kLeave && segments_.all().size() >= geometry.max_segments) return nullptr;
-  SegmentState* best = nullptr;
-  uint64_t most_room = record_bytes - 1;
-  for (auto& [id, state] : segments_.all()) {
-    const uint64_t room = state.segment.capacity(geometry) - state.filled_bytes(geometry);
-    if (room <= most_room || !can_append(state)) continue;
-    best = &state;
-    most_room = room;
-  }
-  if (best != nullptr) TESSERA_PROBE("segment reopened");
-  return best;
-}
-
-SegmentState& StripeWriter::begin_writing(SegmentState& state) {
-  open_ = state.segment.id;
-  if (std::exchange(state.writer, this) == nullptr) written_.push_back(state.segment.id);
-  return state;
-}
-
-Task<SegmentState*> StripeWriter::open_segment(uint64_t record_bytes) {
-  if (SegmentState* state = open_ ? segments_.find(*open_) : nullptr; state != nullptr && state->open) {
-    if (can_append(*state)) co_return &begin_writing(*state);
-    state->open = false;
-  }
-  if (!extents_.plentiful()) co_await extents_.refresh();
-  auto planned = plan_segment(record_bytes);
-  if (!planned) {
-    SegmentState* state = reopen_segment(record_bytes);
-    co_return state != nullptr ? &begin_writing(*state) : nullptr;
-  }
-  Segment& segment = *planned;
-  if (segment.k < owner_.geometry().k) TESSERA_PROBE("narrow segment");
-  bool good = true;
-  TaskGroup takes(owner_.env());
-  for (Column& column : segment.columns) takes.spawn(extents_.take_block(column), good);
-  co_await takes.join();
-  SegmentState* state = good ? segments_.add(segment) : nullptr;
-  if (state == nullptr) {
-    extents_.ask_for_sweep();
-    co_return nullptr;
-  }
-  begin_writing(*state);
-  co_return co_await segments_.save(state->segment.id) ? state : nullptr;
-}
-
-Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves) {
+Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves, Hand* hand) {
   const Geometry& geometry = owner_.geometry();
   for (;;) {
     while (!moves.empty() && moves.front().bytes.empty()) moves = moves.subspan(1);
     if (moves.empty()) co_return Result::kMoved;
-    SegmentState* state = co_await open_segment(moves.front().bytes.size());
+    uint64_t size = 0;
+    size_t count = 0;
+    const auto run = co_await tail_->reserve(moves.front().bytes.size(), [&](uint64_t room) {
+      for (; count < moves.size() && size + moves[count].bytes.size() <= room; ++count) size += moves[count].bytes.size();
+      return std::pair(size, count < moves.size());
+    });
     // A server that has just failed takes its room with it, until the view has caught up.
-    if (state == nullptr && (!segments_.in_sync() || owner_.disturbed())) co_return Result::kInterrupted;
-    if (state == nullptr) {
+    if (!run && (!segments_.in_sync() || owner_.disturbed())) co_return Result::kInterrupted;
+    if (!run) {
       Move& move = moves.front();
       const uint32_t k = widest_k(owner_.view(), extents_.free_extents());
       if (!move.from_log || move.bytes.size() <= k * geometry.extent_bytes) co_return Result::kNoRoom;
@@ -269,40 +206,39 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves) {
       continue;
     }
 
-    const uint64_t start = state->filled_bytes(geometry);
-    const uint64_t capacity = state->segment.capacity(geometry);
-    const uint64_t stripe_bytes = state->segment.stripe_bytes(geometry);
-    uint64_t size = 0;
-    size_t count = 0;
-    for (; count < moves.size() && start + size + moves[count].bytes.size() <= capacity; ++count) {
-      size += moves[count].bytes.size();
-    }
-    const uint64_t stripes = divide_up(size, stripe_bytes);
-    pack(*state, moves.first(count), stripes);
-    if (!co_await send_stripes(state->segment, stripes)) {
-      // Some columns may hold part of these stripes. Nothing points at them, and nothing ever will.
-      state->open = false;
-      co_return Result::kInterrupted;
-    }
+    runs_.push_back(*run);
+    const std::span<Move> taken = moves.first(count);
+    give_addresses(*run, taken);
+    const Segment segment = run->state->segment;
+    const bool sent = co_await run_on(hand, owner_, [&](ShardOwner& on) {
+      pack(on, segment, *run, taken);
+      return send_stripes(on, segment, *run);
+    });
+    if (!co_await tail_->finish(*run, sent)) co_return Result::kInterrupted;
     owner_.count(moved_bytes_, size);
     moves = moves.subspan(count);
-    state->segment.stripes += static_cast<uint32_t>(stripes);
-    state->segment.packed = !moves.empty();
-    state->open = moves.empty();
-    if (!co_await segments_.save(state->segment.id)) co_return Result::kInterrupted;
+  }
+}
+
+void StripeWriter::give_addresses(const SegmentTail::Run& run, std::span<Move> moves) {
+  SegmentState& state = *run.state;
+  const int64_t wall_ms = owner_.cluster_ms();
+  RecordAddress next = segment_address(
+      owner_.geometry(), {state.segment.id, run.first * state.segment.stripe_bytes(owner_.geometry())});
+  for (Move& move : moves) {
+    if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
+    move.new_address = std::exchange(next, next + move.bytes.size());
   }
 }
 
 // A stripe's parity is computed as soon as it is full, while it is still cached.
-void StripeWriter::pack(SegmentState& state, std::span<Move> moves, uint64_t stripes) {
-  const Geometry& geometry = owner_.geometry();
-  const uint64_t start = state.filled_bytes(geometry);
-  const uint64_t stripe_bytes = state.segment.stripe_bytes(geometry);
+void StripeWriter::pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run, std::span<const Move> moves) {
+  const Geometry& geometry = on.geometry();
+  const uint64_t stripe_bytes = segment.stripe_bytes(geometry);
   const uint64_t parity_bytes = geometry.m * geometry.cell_bytes;
-  const int64_t wall_ms = owner_.cluster_ms();
-  data_ = data_room_.resize(stripes * stripe_bytes);
-  parity_ = parity_room_.resize(stripes * parity_bytes);
-  ErasureCode& code = owner_.reader().code(state.segment);
+  data_ = data_room_.resize(run.stripes * stripe_bytes);
+  parity_ = parity_room_.resize(run.stripes * parity_bytes);
+  ErasureCode& code = on.reader().code(segment);
   uint64_t encoded = 0;
   const auto encode_up_to = [&](uint64_t end) {
     for (; (encoded + 1) * stripe_bytes <= end; ++encoded)
@@ -311,36 +247,34 @@ void StripeWriter::pack(SegmentState& state, std::span<Move> moves, uint64_t str
   };
 
   uint64_t offset = 0;
-  for (Move& move : moves) {
+  for (const Move& move : moves) {
     if (move.bytes.empty()) continue;
     // No checksum covers the zeros behind a record, so they are not copied.
     const Bytes record = move.bytes.substr(0, RecordCodec::peek_size(move.bytes.data()));
     std::fill_n(append(&data_[offset], record), move.bytes.size() - record.size(), 0);
     if (move.from_log) RecordCodec::move_to_stripe(&data_[offset]);
-    if (move.expires_at_ms != 0) state.note_expiry(move.expires_at_ms, move.bytes.size(), wall_ms);
-    move.new_address = segment_address(geometry, {state.segment.id, start + offset});
     offset += move.bytes.size();
     encode_up_to(offset);
   }
   std::ranges::fill(data_.subspan(offset), 0);
-  if (offset < data_.size()) store(&data_[offset], owner_.codec().padding_mark(start + offset));
+  if (offset < data_.size()) store(&data_[offset], on.codec().padding_mark((run.first * stripe_bytes) + offset));
   encode_up_to(data_.size());
 }
 
-Task<bool> StripeWriter::send_stripes(const Segment& segment, uint64_t stripes) {
-  const Geometry& geometry = owner_.geometry();
+Task<bool> StripeWriter::send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run) {
+  const Geometry& geometry = on.geometry();
   std::vector<Link*> links;
-  for (const Column& column : segment.columns) links.push_back(owner_.if_up(column.member));
+  for (const Column& column : segment.columns) links.push_back(on.if_up(column.member));
   if (std::ranges::count(links, nullptr) != 0) co_return false;
 
   Round round;
-  for (uint64_t stripe = 0; stripe < stripes; ++stripe) {
+  for (uint64_t stripe = 0; stripe < run.stripes; ++stripe) {
     for (uint32_t column = 0; column < links.size(); ++column) {
       const char* cell = column < segment.k
                              ? &data_[((stripe * segment.k) + column) * geometry.cell_bytes]
                              : &parity_[((stripe * geometry.m) + column - segment.k) * geometry.cell_bytes];
-      const uint64_t offset = (segment.stripes + stripe) * geometry.cell_bytes;
-      round.write(*links[column], owner_.reader().address(segment.columns[column], offset),
+      const uint64_t offset = (run.first + stripe) * geometry.cell_bytes;
+      round.write(*links[column], on.reader().address(segment.columns[column], offset),
                   {cell, geometry.cell_bytes});
     }
   }

@@ -3,6 +3,8 @@
 #pragma once
 
 #include "keeper/compaction/reaper.h"
+#include "keeper/compaction/segment_tail.h"
+#include "keeper/hand.h"
 #include "keeper/index/live_slots.h"
 #include "keeper/space/extents.h"
 
@@ -18,21 +20,19 @@ class StripeWriter {
     kDamagedSlot,
   };
 
-  // Cleaning needs room for one segment to make any more, so folding must leave it that.
-  enum class Reserve : uint8_t { kUse, kLeave };
+  using Reserve = SegmentTail::Reserve;
 
   // Each stripe_writer fills segments of its own, which keeps records of different ages apart. With a
   // reaper, it deletes the keys that have expired instead of moving their records.
   StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
                Reserve reserve = Reserve::kUse, Reaper* reaper = nullptr)
-      : owner_(owner),
-        segments_(segments),
-        extents_(extents),
-        moved_bytes_(moved_bytes),
-        reserve_(reserve),
-        reaper_(reaper) {}
+      : StripeWriter(owner, segments, extents, moved_bytes,
+                     std::make_shared<SegmentTail>(owner, segments, extents, reserve), reaper) {}
+  // Another that fills the same segments, and may work at the same time.
+  StripeWriter fellow() const { return {owner_, segments_, extents_, moved_bytes_, tail_, reaper_}; }
 
-  Task<Result> move_live(std::span<const Candidate> candidates);
+  // A hand does all but change slots and tables.
+  Task<Result> move_live(std::span<const Candidate> candidates, Hand* hand = nullptr);
   // The addresses of live records that move_live() has left in the log since the last call. While servers are
   // missing, a segment can be too narrow for a large record. Its chunk must not be freed.
   std::vector<RecordAddress> take_left_in_log() { return std::exchange(left_in_log_, {}); }
@@ -56,19 +56,21 @@ class StripeWriter {
     bool dropped = false;  // It stays in the log, or its key has been deleted.
   };
 
-  Result choose_moves(std::span<const Candidate> candidates, std::span<const SlotAt> slots);
-  Task<Result> copy_and_publish(std::span<const Candidate> candidates);
+  StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
+               std::shared_ptr<SegmentTail> tail, Reaper* reaper)
+      : owner_(owner), segments_(segments), extents_(extents), moved_bytes_(moved_bytes), tail_(std::move(tail)), reaper_(reaper) {}
+
+  Result choose_moves(ShardOwner& on, std::span<const Candidate> candidates, std::span<const SlotAt> slots);
+  Task<Result> copy_and_publish(std::span<const Candidate> candidates, Hand* hand);
   Task<> drop_expired();
   Task<bool> drop_unpublished_copies(std::vector<Move>& moves);
   Task<Result> read_slots_again(std::vector<Move>& moves);
-  SegmentState& begin_writing(SegmentState& state);
-  Task<SegmentState*> open_segment(uint64_t record_bytes);
-  bool can_append(const SegmentState& state) const;
-  std::optional<Segment> plan_segment(uint64_t record_bytes) const;
-  SegmentState* reopen_segment(uint64_t record_bytes);
-  Task<Result> write_stripes(std::span<Move> moves);
-  void pack(SegmentState& state, std::span<Move> moves, uint64_t stripes);
-  Task<bool> send_stripes(const Segment& segment, uint64_t stripes);
+  Task<Result> write_stripes(std::span<Move> moves, Hand* hand);
+  void give_addresses(const SegmentTail::Run& run, std::span<Move> moves);
+  // These three may run on a hand's thread.
+  Task<bool> find_moves(ShardOwner& on, std::span<const Candidate> candidates, Result& result);
+  void pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run, std::span<const Move> moves);
+  Task<bool> send_stripes(ShardOwner& on, const Segment& segment, SegmentTail::Run run);
   bool is_written(RecordAddress address, uint64_t size) const;
   Task<bool> write_checkpoints(std::span<const Move> moves);
   Task<bool> move_live_slots(std::vector<Move>& moves);
@@ -77,10 +79,9 @@ class StripeWriter {
   SegmentTable& segments_;
   Extents& extents_;
   ShardOwner::Counter moved_bytes_;
-  Reserve reserve_;
+  std::shared_ptr<SegmentTail> tail_;
   Reaper* reaper_;
-  std::optional<uint32_t> open_;
-  std::vector<uint32_t> written_;  // The segments that name this as their writer.
+  std::vector<SegmentTail::Run> runs_;  // Whose records no slot points at yet.
   int64_t growth_ = 0;
   std::vector<SlotAt>* saved_slots_ = nullptr;
   std::vector<Move> moves_;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "format/vote_only.h"
+#include "keeper/crew_list.h"
 #include "keeper/failover/witnesses.h"
 #include "keeper/membership/claim.h"
 #include "keeper/membership/racks.h"
@@ -377,7 +378,10 @@ Task<bool> HeldServers::swap_owner(Link& link, Contact& contact) {
   swapping.cas(link, directory_.owner(shard), as_word(stored_owner), with_word_check(as_word(mine)), found);
   // The last owner may have announced another view just before the cut.
   read_words(swapping);
+  CrewList crew;
+  swapping.read(link, directory_.crew(shard), crew.bytes());
   if (!co_await swapping || found != as_word(stored_owner) || must_step_down()) co_return false;
+  if (!co_await crew.cut_all(link)) co_return false;
   published = corrected(published);
   contact.side = published.side;
   contact.settled = published.lapses;

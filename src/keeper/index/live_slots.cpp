@@ -52,7 +52,7 @@ Task<bool> is_sound(ShardOwner& owner, SegmentTable& segments, SlotAt seen) {
   co_return Slot(word).has_moved_on_from(seen.slot);
 }
 
-Task<bool> check_strangers(ShardOwner& owner, SegmentTable& segments, std::span<Strangers> all,
+Task<bool> check_strangers(ShardOwner& owner, SegmentTable* segments, std::span<Strangers> all,
                            std::span<SlotAt> slots) {
   Round round;
   for (Strangers& run : all) {
@@ -67,7 +67,7 @@ Task<bool> check_strangers(ShardOwner& owner, SegmentTable& segments, std::span<
       if (run.anchors[i].vouches_for(seen.slot)) continue;
       if (const auto known = sound.find(seen.index); known != sound.end() && seen.slot.fits(known->second))
         continue;
-      if (!co_await is_sound(owner, segments, seen)) {
+      if (segments == nullptr || !co_await is_sound(owner, *segments, seen)) {
         slots[run.range.candidate] = {seen.index, seen.slot.spoiled()};
         if (owner.disturbed()) co_return false;
         continue;
@@ -86,7 +86,7 @@ bool leads_to_its_slot(const ShardOwner& owner, Bytes logged) {
          hash_of_key(owner, logged).tag() == header.key_tag || TESSERA_MUTANT(fold_trusts_keys);
 }
 
-Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<const Candidate> candidates,
+Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<const Candidate> candidates,
                            std::vector<SlotAt>& slots) {
   std::vector<Range> ranges;
   ranges.reserve(candidates.size());

@@ -22,8 +22,9 @@ inline void prefetch_header(std::span<const Candidate> candidates, size_t at) {
 bool leads_to_its_slot(const ShardOwner& owner, Bytes logged);
 
 // Reads a slot of the live index for each record, in order. The record is live if that slot has its version.
-// If a slot that may be the record's is damaged, it gives one that is not intact.
-Task<bool> read_live_slots(ShardOwner& owner, SegmentTable& segments, std::span<const Candidate> candidates,
+// If a slot that may be the record's is damaged, it gives one that is not intact. Without the
+// segments it does so too for a slot that only its record could vouch for.
+Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<const Candidate> candidates,
                            std::vector<SlotAt>& slots);
 
 }  // namespace tessera
