@@ -16,7 +16,6 @@ from typing import Any
 
 from fleet import TESSERA, cpu_seconds, encrypt, local_cluster, status, tessera
 
-KEY_AND_VALUE_BYTES = 24 + 1200
 FULL = 0.85
 
 
@@ -36,8 +35,9 @@ def clocks(folder: Path) -> dict[str, float]:
 
 
 def measure(folder: Path, options: argparse.Namespace) -> dict[str, Any]:
-    keys = int(FULL * load(100_000)["usable_bytes"] / KEY_AND_VALUE_BYTES)
-    filled = load(keys)
+    filled = load(keys := 100_000)
+    for share in (0.7, FULL):  # The room is known better once the index has grown.
+        filled = load(keys := int(share * filled["usable_bytes"] / filled["live_bytes"] * keys))
     job = ["bench", "--json", "--no-load", "--keys", keys, "--reads", 0, "--zipf", 0, "--rate", options.rate]
     job += ["--clients", options.clients, "--warmup", options.warmup, "--seconds", options.seconds]
     if options.ttl_ms:

@@ -200,7 +200,7 @@ class Directory {
   RegionOffset owner(ShardId shard) const { return call(shard) + kWordBytes; }
   RegionOffset report(ShardId shard) const { return owner(shard) + kWordBytes; }
   // See keeper/crew_list.h.
-  static constexpr uint32_t kCrewWords = 4;
+  static constexpr uint32_t kCrewWords = 5;
   RegionOffset crew(ShardId shard) const { return promise(shard) + kCrewAt; }
   RegionOffset draft(ShardId shard) const { return log_signs(shard) - kWordBytes; }
   RegionOffset log_signs(ShardId shard) const { return priorities(shard) - sizeof(LogSigns); }
@@ -228,7 +228,7 @@ class Directory {
 
  private:
   static constexpr uint64_t kPrioritiesAt = 512;
-  static constexpr uint64_t kCrewAt = 336;
+  static constexpr uint64_t kCrewAt = 320;
   static_assert((3 * kWordBytes) + sizeof(Report) <= kCrewAt);
   static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
   // Before the draft word, for the numbers of the archive's passes: begun, saved and shipped.

@@ -4,8 +4,8 @@ namespace tessera {
 namespace {
 
 // Under uniform writes, cleaning moves twice as much as folding.
-constexpr size_t kForFolding = 3;
-constexpr size_t kForCleaning = 5;
+constexpr size_t kForFolding = 4;
+constexpr size_t kForCleaning = 6;
 static_assert(kForFolding + kForCleaning <= CrewList::kPlaces);
 
 // A thread that also waits for servers falls behind well before it uses a whole core.

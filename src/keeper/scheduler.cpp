@@ -293,9 +293,10 @@ Task<bool> Scheduler::copy_index() {
   co_return co_await checkpointer_.copy_more();
 }
 
-// Under the lock, no chunk is freed and no slot is moved between a scrub's reading and its repair.
+// Under the locks, no chunk is freed and no slot is moved between a scrub's reading and its repair.
 Task<bool> Scheduler::scrub() {
   const auto guard = co_await segments_.slot_lock().lock();
+  const auto other_guard = co_await folder_.freeing().lock();
   const bool finished = co_await scrubber_.scrub_more();
   if (scrubber_.take_need_for_new_home()) ask_for_new_home();
   co_return finished;

@@ -38,6 +38,8 @@ class LogFolder {
   void set_keeps_notes(bool keeps);
   // A chunk that is closed on the home is folded only once this allows it. Each poll asks again.
   void set_gate(std::function<bool(ChunkEntry)> may_fold) { may_fold_ = std::move(may_fold); }
+  // No chunk is freed while somebody else holds this.
+  AsyncMutex& freeing() { return freeing_; }
   // In chunks, open or closed, on one copy.
   uint64_t log_bytes() const { return log_bytes_; }
   Time last_write() const { return last_write_; }
@@ -58,7 +60,7 @@ class LogFolder {
     bool whole = true;  // No damage has been seen among the frames.
   };
 
-  std::vector<uint32_t> choose_chunks();
+  std::vector<uint32_t> choose_chunks(bool has_hands);
   Task<bool> watch(const Copy& copy);
   void free_leftovers();
   void free_entry(const Copy& copy, uint32_t unit);
@@ -79,6 +81,7 @@ class LogFolder {
   ShardOwner& owner_;
   SegmentTable& segments_;
   std::function<bool(ChunkEntry)> may_fold_;
+  AsyncMutex freeing_{owner_.env()};
   Share own_share_;
   std::vector<Share> shares_of_hands_;
   int64_t growth_ = 0;

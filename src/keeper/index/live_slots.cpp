@@ -35,6 +35,27 @@ void add_ranges(const ShardOwner& owner, size_t number, Candidate candidate, std
   for (const SlotIndex first : layout.buckets(hash)) ranges.push_back({number, first, kBucketSlots, hash.fingerprint()});
 }
 
+// The slot that has this version, or else one that is damaged. The ranges are one candidate's.
+std::optional<SlotAt> pick_slot(std::span<const Range> ranges, std::span<const Word> words, SlotVersion version) {
+  const auto at = [&](size_t i) {
+    return SlotAt{ranges[i / kBucketSlots].first + static_cast<uint32_t>(i % kBucketSlots), Slot(words[i])};
+  };
+  // Checking a slot costs far more than comparing its fingerprint, and most records are found by that.
+  for (size_t i = 0; i < words.size() && words.size() > 1; ++i) {
+    const Slot slot(words[i]);
+    if (slot.fingerprint() == ranges.front().fingerprint && slot.version() == version && slot.intact()) return at(i);
+  }
+  std::optional<SlotAt> damaged;
+  for (size_t i = 0; i < words.size(); ++i) {
+    if (!Slot(words[i]).intact()) {
+      damaged = at(i);
+    } else if (Slot(words[i]).version() == version) {
+      return at(i);
+    }
+  }
+  return damaged;
+}
+
 // A run of slots that do not show a candidate's version. It is dead unless damage to one of them hides that.
 struct Strangers {
   Range range;
@@ -113,38 +134,24 @@ Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<
   }
   if (!co_await round) co_return false;
 
-  for (Word& word : stored) word = word ^ mask;
   slots.assign(candidates.size(), {});
-  std::vector<bool> found(candidates.size());
-  const auto for_each_unfound = [&](auto visit) {
-    const Word* next = stored.data();
-    for (const Range& range : ranges) {
-      const std::span run(std::exchange(next, next + range.count), range.count);
-      if (!found[range.candidate]) visit(range, run);
-    }
-  };
-  const auto examine = [&](const Range& range, uint32_t place, Slot slot) {
-    const bool intact = slot.intact();
-    if (found[range.candidate] || (intact && slot.version() != versions[range.candidate])) return;
-    slots[range.candidate] = {range.first + place, slot};
-    found[range.candidate] = intact;
-  };
-  // Checking a slot costs far more than comparing its fingerprint, and most records are found by that.
-  for (const bool likely : {true, false}) {
-    for_each_unfound([&](const Range& range, std::span<const Word> run) {
-      for (uint32_t place = 0; place < run.size(); ++place) {
-        const Slot slot(run[place]);
-        if ((run.size() == 1 || slot.fingerprint() == range.fingerprint) == likely) examine(range, place, slot);
-      }
-    });
-  }
-
   std::vector<Strangers> strangers;
-  for_each_unfound([&](const Range& range, std::span<const Word> run) {
-    if (!slots[range.candidate].slot.intact() || TESSERA_MUTANT(fold_ignores_anchors)) return;
-    if (!std::ranges::all_of(run, [&](Word word) { return Slot(word).fits(versions[range.candidate]); }))
-      strangers.push_back({range, run, {}});
-  });
+  rest = stored;
+  for (std::span left(ranges); !left.empty();) {
+    const size_t number = left.front().candidate;
+    const size_t width = left.front().count;
+    const size_t count = width == 1 ? 1 : kKeyBuckets;
+    const std::span its_ranges = std::exchange(left, left.subspan(count)).first(count);
+    const std::span its_words = std::exchange(rest, rest.subspan(count * width)).first(count * width);
+    for (Word& word : its_words) word = word ^ mask;
+    const std::optional<SlotAt> found = pick_slot(its_ranges, its_words, versions[number]);
+    slots[number] = found.value_or(SlotAt{});
+    for (size_t i = 0; i < count && !found && !TESSERA_MUTANT(fold_ignores_anchors); ++i) {
+      const std::span run = its_words.subspan(i * width, width);
+      if (!std::ranges::all_of(run, [&](Word word) { return Slot(word).fits(versions[number]); }))
+        strangers.push_back({its_ranges[i], run, {}});
+    }
+  }
   co_return co_await check_strangers(owner, segments, strangers, slots);
 }
 
