@@ -183,7 +183,7 @@ Task<> Hand::cut_connections() {
   Round round;
   for (const Server& server : std::exchange(servers_, {})) {
     Link* link = owners_link(server);
-    if (link != nullptr && server.connection != 0 && !TESSERA_MUTANT(failed_hand_not_cut)) round.cut(*link, server.connection);
+    if (link != nullptr && server.connection != 0) round.cut(*link, server.connection);
   }
   co_await round;
 }

@@ -55,6 +55,8 @@ std::vector<Story> scheduler_stories();
 std::vector<Story> expiry_stories();
 // Rebuilds on limited links, and keepers that help with them.
 std::vector<Story> rebuild_stories();
+// A busy shard whose records other threads move.
+std::vector<Story> crew_stories();
 // A segment table that is full.
 std::vector<Story> segment_table_stories();
 // An etcd that goes back, and an operator who goes by status.

@@ -11,6 +11,9 @@ namespace {
 
 // Takes the place of the shard's keeper, so that a story can run its jobs one by one.
 class StandIn final : KeeperHost {
+  void wake(Env& /*thread*/, std::weak_ptr<Signal> /*signal*/) override {}
+  Duration cpu_time_of_this_thread() override { return 0s; }
+
  public:
   explicit StandIn(Stage& stage)
       : owner({stage.operator_thread, *stage.coordinator, *this, board_, settings_}, ShardId{0},
