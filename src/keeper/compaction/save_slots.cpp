@@ -3,7 +3,7 @@
 namespace tessera {
 
 Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segments,
-                                        std::span<const SlotAt> slots, Sending sending) {
+                                        std::span<const SlotAt> slots) {
   const Copy* counted = segments.counted_copy();
   const auto mask = counted != nullptr ? std::optional(counted->mask()) : std::nullopt;
   segments.unseal_census();
@@ -14,7 +14,6 @@ Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segment
     for (size_t i = 0; i < slots.size(); ++i) {
       if (&standby == counted) read_slot(round, owner, link, standby, slots[i].index, replaced[i]);
       write_slot(round, owner, link, standby, slots[i].index, slots[i].slot);
-      if (ends_batch(sending, i)) co_await sleep_for(owner.env(), 1ns);
     }
   }
   if (!co_await round) {

@@ -1,12 +1,12 @@
 #include "keeper/compaction/stripe_writer.h"
 
 #include "base/invariant.h"
+#include "keeper/compaction/save_slots.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
 
 Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> candidates, Hand* hand) {
-  sending_ = hand != nullptr ? Sending::kInBatches : Sending::kAtOnce;
   const Result result = co_await copy_and_publish(candidates, hand);
   for (const SegmentTail::Run& run : std::exchange(runs_, {})) tail_->release(run);
   co_return result;
@@ -147,10 +147,7 @@ Task<StripeWriter::Result> StripeWriter::read_slots_again(std::vector<Move>& mov
   const Word mask = home.mask();
   std::vector<Word> stored(moves.size());
   Round round;
-  for (size_t i = 0; i < moves.size(); ++i) {
- read_slot(round, owner_, link, home, moves[i].index, stored[i]);
- if (ends_batch(sending_, i)) co_await sleep_for(owner_.env(), 1ns);
-}
+  for (size_t i = 0; i < moves.size(); ++i) read_slot(round, owner_, link, home, moves[i].index, stored[i]);
   if (!co_await round) co_return Result::kInterrupted;
   size_t left = 0;
   for (size_t i = 0; i < moves.size(); ++i) {
@@ -303,7 +300,7 @@ Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
     const Slot moved = move.bytes.empty() ? move.live : move.live.with_address(move.new_address);
     slots.push_back({move.index, moved.full() && moved.claims() == 0 ? moved : moved.with_claims(0)});
   }
-  const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots, sending_);
+  const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots);
   if (!growth) co_return false;
   growth_ += *growth;
   if (saved_slots_ != nullptr) saved_slots_->insert(saved_slots_->end(), slots.begin(), slots.end());
@@ -322,7 +319,6 @@ Task<bool> StripeWriter::move_live_slots(std::vector<Move>& moves) {
       const Move& move = moves[i];
       round.cas(link, owner_.layout().locate(home, owner_.layout().slot(move.index)), move.live.word() ^ mask,
                 move.live.with_address(move.new_address).word() ^ mask, before[i]);
-      if (ends_batch(sending_, i)) co_await sleep_for(owner_.env(), 1ns);
     }
     if (!co_await round) co_return false;
     // A claim does not end a version, so such a slot must still be moved.

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "keeper/compaction/reaper.h"
-#include "keeper/compaction/save_slots.h"
 #include "keeper/compaction/segment_tail.h"
 #include "keeper/hand.h"
 #include "keeper/index/live_slots.h"
@@ -83,7 +82,6 @@ class StripeWriter {
   std::shared_ptr<SegmentTail> tail_;
   Reaper* reaper_;
   std::vector<SegmentTail::Run> runs_;  // Whose records no slot points at yet.
-  Sending sending_ = Sending::kAtOnce;
   int64_t growth_ = 0;
   std::vector<SlotAt>* saved_slots_ = nullptr;
   std::vector<Move> moves_;
