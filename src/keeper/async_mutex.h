@@ -9,17 +9,19 @@ class AsyncMutex {
  public:
   class [[nodiscard]] Guard {
    public:
-    explicit Guard(AsyncMutex* mutex = nullptr) : mutex_(mutex) {}
-    Guard(Guard&& other) noexcept : mutex_(std::exchange(other.mutex_, nullptr)) {}
+    explicit Guard(AsyncMutex* mutex = nullptr, bool shared = false) : mutex_(mutex), shared_(shared) {}
+    Guard(Guard&& other) noexcept : mutex_(std::exchange(other.mutex_, nullptr)), shared_(other.shared_) {}
     Guard& operator=(Guard&&) = delete;
     ~Guard() {
       if (mutex_ == nullptr) return;
       ++mutex_->releases_;
+      if (!shared_) ++mutex_->sharers_turn_;
       mutex_->released_.notify();
     }
 
    private:
     AsyncMutex* mutex_;
+    bool shared_;
   };
 
   explicit AsyncMutex(Env& env) : released_(env) {}
@@ -30,13 +32,21 @@ class AsyncMutex {
     for (const uint64_t turn = asked_++; releases_ != turn;) co_await released_.wait();
     co_return Guard(this);
   }
-  // If this is the same when a coroutine gets the lock as it was earlier, nobody has held it in between.
+  // Those who ask for this one after another hold it together.
+  Task<Guard> lock_shared() {
+    for (const uint64_t turn = asked_++; sharers_turn_ != turn;) co_await released_.wait();
+    ++sharers_turn_;
+    released_.notify();
+    co_return Guard(this, true);
+  }
+  // If this is the same when a coroutine gets the lock alone as it was earlier, nobody has held it in between.
   uint64_t releases() const { return releases_; }
 
  private:
   Signal released_;
   uint64_t asked_ = 0;
   uint64_t releases_ = 0;
+  uint64_t sharers_turn_ = 0;
 };
 
 }  // namespace tessera

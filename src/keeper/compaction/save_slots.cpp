@@ -6,7 +6,7 @@ Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segment
                                         std::span<const SlotAt> slots) {
   const Copy* counted = segments.counted_copy();
   const auto mask = counted != nullptr ? std::optional(counted->mask()) : std::nullopt;
-  segments.unseal_census();
+  segments.begin_change();
   std::vector<Word> replaced(slots.size());
   Round round;
   for (const Copy& standby : owner.standbys()) {
@@ -18,6 +18,7 @@ Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segment
   }
   if (!co_await round) {
     segments.recount();
+    segments.end_change();
     co_return std::nullopt;
   }
   const auto length = [](Slot slot) { return static_cast<int64_t>(slot.full() ? slot.length() : 0); };
@@ -28,7 +29,7 @@ Task<std::optional<int64_t>> save_slots(ShardOwner& owner, SegmentTable& segment
     segments.replace(index, before, slot);
     growth += length(slot) - length(before.value_or(slot));
   }
-  segments.save_census();
+  segments.end_change();
   co_return growth;
 }
 

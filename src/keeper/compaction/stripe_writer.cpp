@@ -90,10 +90,19 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   std::erase_if(moves, [](const Move& move) { return move.dropped; });
   TESSERA_PROBE("stripes written");
   if (moves.empty()) co_return result;
-  const auto guard = co_await segments_.slot_lock().lock();
-  if (segments_.slot_lock().releases() != releases && !TESSERA_MUTANT(publish_stale_slots)) {
+  // Writers with hands share the lock, unless a record is in two places. Each then reads its slots again on the
+  // one connection to the home, and queues its checkpoints as soon as that is answered. So the checkpoints get
+  // a slot's versions in the order in which the home showed them.
+  const auto is_in_one_place = [](const Move& move) {
+    return move.bytes.empty() ? !move.live.full() : move.live.address() == move.old_address;
+  };
+  const bool shares = hand != nullptr && std::ranges::all_of(moves, is_in_one_place);
+  AsyncMutex& lock = segments_.slot_lock();
+  const auto guard = co_await (shares ? lock.lock_shared() : lock.lock());
+  if ((shares || lock.releases() != releases) && !TESSERA_MUTANT(publish_stale_slots)) {
     if (const Result read = co_await read_slots_again(moves); read != Result::kMoved) co_return read;
   }
+  if (shares && !std::ranges::all_of(moves, is_in_one_place)) co_return Result::kInterrupted;
   if (!TESSERA_MUTANT(free_before_ckpt) && !co_await write_checkpoints(moves)) co_return Result::kInterrupted;
   TESSERA_PROBE("checkpoints written");
   co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;

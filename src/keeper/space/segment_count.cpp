@@ -76,6 +76,15 @@ void SegmentTable::write_census(const Copy& copy, uint64_t offset, Bytes bytes) 
   link->flush_within(kCensusMayWait);
 }
 
+void SegmentTable::begin_change() {
+  ++changes_under_way_;
+  unseal_census();
+}
+
+void SegmentTable::end_change() {
+  if (--changes_under_way_ == 0) save_census();
+}
+
 void SegmentTable::unseal_census() {
   sealed_in_epoch_ = Epoch{};
   for (const Copy& standby : owner_.standbys()) write_census(standby, 0, bytes_of(Word{}));

@@ -98,6 +98,9 @@ class SegmentTable {
   void unseal_census();
   void replace(SlotIndex index, std::optional<Slot> before, Slot after);
   void save_census();
+  // In place of the first and the last, for changes that may overlap.
+  void begin_change();
+  void end_change();
 
   const Census::Totals& totals() const { return totals_; }
   // The estimate may be too high by this much: these records replaced others that could not be counted off.
@@ -125,6 +128,7 @@ class SegmentTable {
   IndexPoint counted_up_to_;
   uint64_t doubtful_bytes_ = 0;
   Epoch sealed_in_epoch_{};  // 0 while the saved census is not sealed.
+  uint32_t changes_under_way_ = 0;
   bool resumed_ = false;
   bool estimated_ = false;
   Time next_count_;
