@@ -10,7 +10,7 @@ static_assert(kForFolding + kForCleaning <= CrewList::kPlaces);
 
 // A thread that also waits for servers falls behind well before it uses a whole core.
 constexpr double kCoresToHire = 0.45;
-constexpr double kCoresToKeep = 0.3;
+constexpr double kCoresToKeep = 0.25;  // Or to hire, once writers wait.
 constexpr Duration kTimeToHire = 200ms;
 constexpr Duration kTimeToDismiss = 2s;
 constexpr Duration kAfterFailure = 3s;
@@ -39,18 +39,20 @@ void Crew::dismiss() {
   lists_.clear();
 }
 
-void Crew::review() {
+void Crew::review(bool writers_wait) {
   const Time now = owner_.env().now();
   const Duration span = now - measured_at_;
+  const bool has_new_members = members_ != owner_.view().members;
+  if (has_new_members) next_hiring_ = {};
   bool is_needed = true;
-  if (!hands_.empty() && members_ != owner_.view().members) {
+  if (!hands_.empty() && has_new_members) {
     dismiss();
   } else if (std::ranges::any_of(hands_, &Hand::failed)) {
     // No server has come or gone, so the trouble may be the hands' alone.
     next_hiring_ = now + kAfterFailure;
     is_needed = false;
   } else if (span >= (hands_.empty() ? kTimeToHire : kTimeToDismiss)) {
-    is_needed = cpu_time() - cpu_time_ > span * (hands_.empty() ? kCoresToHire : kCoresToKeep);
+    is_needed = cpu_time() - cpu_time_ > span * (hands_.empty() && !writers_wait ? kCoresToHire : kCoresToKeep);
   } else {
     return;
   }

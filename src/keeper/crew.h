@@ -13,7 +13,7 @@ class Crew {
   Crew(ShardOwner& owner, KeeperHost& host) : owner_(owner), host_(host) {}
 
   // Hires or dismisses the hands. No errand may be under way.
-  void review();
+  void review(bool writers_wait);
   std::span<Hand* const> for_folding() const { return for_folding_; }
   std::span<Hand* const> for_cleaning() const { return for_cleaning_; }
 

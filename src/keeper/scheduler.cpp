@@ -219,7 +219,7 @@ Task<bool> Scheduler::poll_or_fold() {
 }
 
 void Scheduler::review_crew() {
-  crew_.review();
+  crew_.review(folder_.paces_writers());
   const size_t fellows = std::max<size_t>(crew_.for_cleaning().size(), 1) - 1;
   if (fellows > 0 && cleaner_.has_room_for_fellows(fellows)) {
     while (fellow_cleaners_.size() < fellows) fellow_cleaners_.emplace_back(cleaner_);

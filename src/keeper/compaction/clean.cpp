@@ -34,7 +34,7 @@ bool Cleaner::has_room_for_fellows(size_t count) const {
 }
 
 void Cleaner::drop_victim() {
-  if (SegmentState* victim = walk_.current()) victim->doomed = false;
+  if (SegmentState* victim = walk_.current()) victim->doomed = victim->is_victim = false;
   walk_.end();
 }
 
@@ -81,7 +81,7 @@ bool Cleaner::due(Mood mood) {
   for (auto& [id, state] : segments_.all()) {
     const uint64_t dead = state.garbage_bytes(geometry);
     live += state.lasting_bytes(geometry);
-    if (state.doomed) continue;
+    if (state.is_victim) continue;
     garbage += dead;
     if (without_room_.contains(id) || state.writer != nullptr || state.given_up) continue;
     if (state.segment.k < k && !state.segment.damaged && readable(state.segment)) narrow = &state;
@@ -106,7 +106,7 @@ bool Cleaner::due(Mood mood) {
   if (victim == nullptr || garbage <= allowed) victim = narrow;
   if (expired != nullptr) victim = expired;
   const auto can_clean = [&](const SegmentState& state) {
-    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged && !state.doomed &&
+    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged && !state.is_victim &&
            !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);
   };
   const bool may_cross = !is_fellow_ && !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
@@ -127,7 +127,7 @@ void Cleaner::begin(SegmentState& state, bool takes_back) {
   taking_back_ = takes_back;
   crosses_ = false;
   state.open = false;
-  state.doomed = true;
+  state.doomed = state.is_victim = true;
   walk_.begin(state.segment.id);
 }
 
@@ -164,7 +164,7 @@ Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
   if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;
   if (result == StripeWriter::Result::kNoRoom && !is_fellow_) without_room_.insert(victim.segment.id);
   walk_.end();
-  victim.doomed = false;
+  victim.doomed = victim.is_victim = false;
   if (result != StripeWriter::Result::kMoved) co_return result;
 
   TESSERA_PROBE("segment cleaned");
@@ -186,7 +186,7 @@ Task<> Cleaner::take_back_more(SegmentState& victim) {
       co_await stripe_writer_.take_back(records, donor_) && !walk_.finished(victim))
     co_return;
   walk_.end();
-  victim.doomed = false;
+  victim.doomed = victim.is_victim = false;
 }
 
 }  // namespace tessera

@@ -33,7 +33,7 @@ bool ExpirySweeper::due() {
   SegmentState* chosen = nullptr;
   for (auto& [id, state] : segments_.all()) {
     const uint64_t expired = state.unswept_bytes(now_ms);
-    if (expired == 0 || state.segment.damaged || state.doomed) continue;
+    if (expired == 0 || state.segment.damaged || state.is_victim) continue;
     const int64_t first_ms = state.expiring.begin()->first;
     const uint64_t soon = state.swept_bytes + state.unswept_bytes(first_ms + kLeftToCleanerMs);
     if (!state.open && now_ms < first_ms + kLeftToCleanerMs && state.is_nearly_all(soon, owner_.geometry()))

@@ -40,6 +40,7 @@ class LogFolder {
   void set_gate(std::function<bool(ChunkEntry)> may_fold) { may_fold_ = std::move(may_fold); }
   // No chunk is freed while somebody else holds this.
   AsyncMutex& freeing() { return freeing_; }
+  bool paces_writers() const { return signs_.pace_us > 0; }
   // In chunks, open or closed, on one copy.
   uint64_t log_bytes() const { return log_bytes_; }
   Time last_write() const { return last_write_; }

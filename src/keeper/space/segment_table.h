@@ -14,6 +14,7 @@ struct SegmentState {
   Time born;
   bool open = false;          // Stripes are still being added.
   bool doomed = false;        // Its records are being moved out, so none may be added.
+  bool is_victim = false;     // A Cleaner has it.
   bool given_up = false;      // The LossTaker is emptying it, and no other job may do so or free it.
   bool searched_for = false;  // It was unreadable, and the indexes have been searched for it.
   bool moving = false;        // Its blocks are being copied, so no stripe may be added.

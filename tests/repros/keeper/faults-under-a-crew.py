@@ -19,7 +19,7 @@ with Cluster(memory="512MiB", shards=1, servers=8, keepers=2) as cluster:
         keepers = (name for name in cluster.pids if name.startswith("keeper"))
         return {name: len(list(Path(f"/proc/{cluster.pids[name]}/task").iterdir())) for name in keepers}
 
-    at_rest = max(threads().values())
+    at_rest = min(threads().values())
 
     def keeper_with_a_crew() -> str:
         time.sleep(2)
