@@ -39,7 +39,8 @@ class AsyncMutex {
     released_.notify();
     co_return Guard(this, true);
   }
-  // If this is the same when a coroutine gets the lock alone as it was earlier, nobody has held it in between.
+  // If this is the same when a coroutine gets the lock alone as it was earlier, nobody has held it in
+  // between.
   uint64_t releases() const { return releases_; }
 
  private:

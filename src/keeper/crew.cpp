@@ -52,7 +52,8 @@ void Crew::review(bool writers_wait) {
     next_hiring_ = now + kAfterFailure;
     is_needed = false;
   } else if (span >= (hands_.empty() ? kTimeToHire : kTimeToDismiss)) {
-    is_needed = cpu_time() - cpu_time_ > span * (hands_.empty() && !writers_wait ? kCoresToHire : kCoresToKeep);
+    is_needed =
+        cpu_time() - cpu_time_ > span * (hands_.empty() && !writers_wait ? kCoresToHire : kCoresToKeep);
   } else {
     return;
   }
@@ -60,7 +61,8 @@ void Crew::review(bool writers_wait) {
   if (is_needed && hands_.empty() && can_hire()) {
     members_ = owner_.view().members;
     for (size_t place = 0; place < kForFolding + kForCleaning; ++place)
-      (place < kForFolding ? for_folding_ : for_cleaning_).push_back(&hands_.emplace_back(owner_, host_, lists_, place));
+      (place < kForFolding ? for_folding_ : for_cleaning_)
+          .push_back(&hands_.emplace_back(owner_, host_, lists_, place));
   }
   measured_at_ = now;
   cpu_time_ = cpu_time();

@@ -36,7 +36,10 @@ struct Hand::Desk {
 class Hand::StandIn final : public ShardOwner, public KeeperHost::Running {
  public:
   StandIn(Env& env, KeeperHost& host, Desk& desk, View view, const Secret& secret)
-      : ShardOwner(env, view.shard, view.geometry()), host_(host), desk_(desk), sender_(env, secret, kSilence) {
+      : ShardOwner(env, view.shard, view.geometry()),
+        host_(host),
+        desk_(desk),
+        sender_(env, secret, kSilence) {
     replace_view(std::move(view));
     {
       const std::scoped_lock lock(desk.mutex);
@@ -89,16 +92,18 @@ class Hand::StandIn final : public ShardOwner, public KeeperHost::Running {
   SendScheduler sender_;
   Link no_link_{sender_};
   std::map<uint32_t, Link> links_;
-  bool is_enlisted_ = false;  // Only the first errand dials, and the servers are told of just those connections.
+  bool is_enlisted_ =
+      false;  // Only the first errand dials, and the servers are told of just those connections.
   Scope tasks_;
 };
 
 Hand::Hand(ShardOwner& owner, KeeperHost& host, std::map<uint32_t, CrewList>& lists, size_t place)
     : owner_(owner), host_(host), lists_(lists), place_(place), desk_(std::make_unique<Desk>(owner.env())) {
   desk_->revision = owner.view().revision;
-  thread_ = host.spawn([&host, &desk = *desk_, view = owner.view(), secret = owner.secret()](Env& env, Coordinator&) {
-    return std::make_unique<StandIn>(env, host, desk, view, secret);
-  });
+  thread_ = host.spawn(
+      [&host, &desk = *desk_, view = owner.view(), secret = owner.secret()](Env& env, Coordinator&) {
+        return std::make_unique<StandIn>(env, host, desk, view, secret);
+      });
 }
 
 Hand::~Hand() = default;
@@ -106,7 +111,8 @@ Hand::~Hand() = default;
 // A connection that has lasted shows that the server has not gone back, and that nobody has taken it over.
 Link* Hand::owners_link(const Server& server) {
   Link* link = owner_.if_up(server.member);
-  return link != nullptr && link->open() && link->welcome().connection == server.owners_connection ? link : nullptr;
+  return link != nullptr && link->open() && link->welcome().connection == server.owners_connection ? link
+                                                                                                   : nullptr;
 }
 
 Task<bool> Hand::hand_over(Errand errand) {
@@ -116,7 +122,8 @@ Task<bool> Hand::hand_over(Errand errand) {
   const auto may_go_on = [&] {
     owner_.disturbed();  // It hangs up on dead servers.
     return owner_.env().now() < deadline &&
-           std::ranges::all_of(servers_, [this](const Server& server) { return owners_link(server) != nullptr; });
+           std::ranges::all_of(
+               servers_, [this](const Server& server) { return owners_link(server) != nullptr; });
   };
   if (!thread || !may_go_on()) co_return false;
   if (std::exchange(desk_->revision, owner_.view().revision) != owner_.view().revision)
@@ -139,7 +146,8 @@ Task<bool> Hand::hand_over(Errand errand) {
 
 Task<bool> Hand::enlist() {
   for (const Member& member : owner_.view().members) {
-    if (const Link* link = owner_.if_up(member.id)) servers_.push_back({member.id, link->welcome().connection});
+    if (const Link* link = owner_.if_up(member.id))
+      servers_.push_back({member.id, link->welcome().connection});
   }
   static constexpr auto kDial = [](ShardOwner& hand, std::span<Server> servers) -> Task<bool> {
     Round round;
@@ -152,7 +160,8 @@ Task<bool> Hand::enlist() {
   for (const Server& server : servers_) {
     CrewList& list = lists_[server.member];
     list.set(place_, server.connection);
-    if (Link* link = owners_link(server)) link->write(owner_.directory().crew(owner_.shard()), bytes_in(list.bytes()));
+    if (Link* link = owners_link(server))
+      link->write(owner_.directory().crew(owner_.shard()), bytes_in(list.bytes()));
   }
   TESSERA_PROBE("hand enlisted");
   co_return co_await follow_up();

@@ -8,8 +8,9 @@
 
 namespace tessera {
 
-// On a hand it gets a stand-in for the shard's owner, which has the view and the servers, and on which commits,
-// counts and notes have no effect. It may use whatever else its caller does not share with other jobs.
+// On a hand it gets a stand-in for the shard's owner, which has the view and the servers, and on which
+// commits, counts and notes have no effect. It may use whatever else its caller does not share with other
+// jobs.
 using Errand = std::function<Task<bool>(ShardOwner&)>;
 
 class Hand {

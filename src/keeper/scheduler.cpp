@@ -74,9 +74,10 @@ Task<Time> Scheduler::step() {
   winds_down_ = false;
   const Time end = owner_.env().now() + kLongestStep;
   const Time next = co_await lanes_.run([this, end] {
- const Lanes::Verdict found = verdict(end);
- winds_down_ = winds_down_ || found != Lanes::Verdict::kGoOn;
- return found; });
+    const Lanes::Verdict found = verdict(end);
+    winds_down_ = winds_down_ || found != Lanes::Verdict::kGoOn;
+    return found;
+  });
   co_return extents_.sweep_due() || !segments_.in_sync() ? std::min(next, owner_.env().now() + 1ms) : next;
 }
 
@@ -254,7 +255,8 @@ Task<bool> Scheduler::clean() {
   const std::span hands = crew_.for_cleaning();
   bool good = true;
   TaskGroup cleaners(owner_.env());
-  if (cleaner_.has_victim()) cleaners.spawn(keep_cleaning(cleaner_, hands.empty() ? nullptr : hands.front()), good);
+  if (cleaner_.has_victim())
+    cleaners.spawn(keep_cleaning(cleaner_, hands.empty() ? nullptr : hands.front()), good);
   for (size_t i = 0; i < fellow_cleaners_.size(); ++i) {
     Cleaner& fellow = fellow_cleaners_[i].cleaner;
     if (fellow.due(cleaning_mood())) cleaners.spawn(keep_cleaning(fellow, hands[1 + i]), good);
@@ -270,8 +272,10 @@ Task<bool> Scheduler::keep_cleaning(Cleaner& cleaner, Hand* hand) {
   StripeWriter::Result result{};
   do {
     result = co_await cleaner.clean_more(hand);
-  } while (result == StripeWriter::Result::kMoved && !fellow_cleaners_.empty() && !winds_down_ && cleaner.due(cleaning_mood()));
-  if (&cleaner == &cleaner_) cleaning_frees_nothing_ = budget_.overdrawn() && result == StripeWriter::Result::kNoRoom;
+  } while (result == StripeWriter::Result::kMoved && !fellow_cleaners_.empty() && !winds_down_ &&
+           cleaner.due(cleaning_mood()));
+  if (&cleaner == &cleaner_)
+    cleaning_frees_nothing_ = budget_.overdrawn() && result == StripeWriter::Result::kNoRoom;
   co_return heed(result);
 }
 

@@ -19,11 +19,19 @@ uint64_t too_little(const Geometry& geometry, uint64_t live_bytes, bool idle) {
 }  // namespace
 
 Cleaner::Cleaner(const Cleaner& first, Scratch& scratch)
-    : owner_(first.owner_), segments_(first.segments_), extents_(first.extents_), scratch_(scratch),
-      stripe_writer_(first.stripe_writer_.fellow()), walk_(owner_, segments_, kPartBytes), crossing_(owner_, segments_), is_fellow_(true) {}
+    : owner_(first.owner_),
+      segments_(first.segments_),
+      extents_(first.extents_),
+      scratch_(scratch),
+      stripe_writer_(first.stripe_writer_.fellow()),
+      walk_(owner_, segments_, kPartBytes),
+      crossing_(owner_, segments_),
+      is_fellow_(true) {}
 
 bool Cleaner::has_room_for_fellows(size_t count) const {
-  if (!without_room_.empty() || !takers_.empty() || lacks_room() || (taking_back_ && walk_.current() != nullptr)) return false;
+  if (!without_room_.empty() || !takers_.empty() || lacks_room() ||
+      (taking_back_ && walk_.current() != nullptr))
+    return false;
   auto free = extents_.free_extents();
   const uint32_t k = widest_k(owner_.view(), free);
   const size_t wanted = count + 2;
@@ -106,10 +114,11 @@ bool Cleaner::due(Mood mood) {
   if (victim == nullptr || garbage <= allowed) victim = narrow;
   if (expired != nullptr) victim = expired;
   const auto can_clean = [&](const SegmentState& state) {
-    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged && !state.is_victim &&
-           !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);
+    return !without_room_.contains(state.segment.id) && state.writer == nullptr && !state.segment.damaged &&
+           !state.is_victim && !state.given_up && readable(state.segment) && has_room_to_narrow(state, k);
   };
-  const bool may_cross = !is_fellow_ && !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
+  const bool may_cross =
+      !is_fellow_ && !crossing_.rests() && (victim == nullptr || mood != Mood::kShortOfMemory);
   if (SegmentState* left_behind = may_cross ? crossing_.next(can_clean) : nullptr) {
     begin(*left_behind, false);
     return crosses_ = true;

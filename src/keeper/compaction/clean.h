@@ -34,8 +34,8 @@ class Cleaner {
   bool due(Mood mood);
   Task<StripeWriter::Result> clean_more(Hand* hand = nullptr);
 
-  // A fellow, which takes other victims at the same time, and fills the same segments. It leaves crossings and any
-  // lack of room to the first.
+  // A fellow, which takes other victims at the same time, and fills the same segments. It leaves crossings
+  // and any lack of room to the first.
   Cleaner(const Cleaner& first, Scratch& scratch);
   // Several victims that are half moved need more room than the one segment that folding leaves.
   bool has_room_for_fellows(size_t count) const;

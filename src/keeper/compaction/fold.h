@@ -12,7 +12,8 @@ class LogFolder {
   LogFolder(ShardOwner& owner, SegmentTable& segments, Extents& extents, Reaper* reaper = nullptr)
       : owner_(owner),
         segments_(segments),
-        own_share_{StripeWriter(owner, segments, extents, &Report::folded_bytes, StripeWriter::Reserve::kLeave, reaper)} {}
+        own_share_{StripeWriter(owner, segments, extents, &Report::folded_bytes,
+                                StripeWriter::Reserve::kLeave, reaper)} {}
 
   // Reads the chunk tables, cuts stale owners, and frees what needs no folding.
   Task<bool> poll();
@@ -65,9 +66,11 @@ class LogFolder {
   Task<bool> watch(const Copy& copy);
   void free_leftovers();
   void free_entry(const Copy& copy, uint32_t unit);
-  Task<StripeWriter::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair, Share& share, Hand* hand = nullptr);
+  Task<StripeWriter::Result> fold_from(const Copy& copy, std::span<const uint32_t> heads, bool repair,
+                                       Share& share, Hand* hand = nullptr);
   Task<StripeWriter::Result> fold_in_shares(std::span<const uint32_t> heads, std::span<Hand* const> hands);
-  Task<bool> read_records(ShardOwner& on, const Copy& copy, std::span<const uint32_t> heads, bool repair, Share& share) const;
+  Task<bool> read_records(ShardOwner& on, const Copy& copy, std::span<const uint32_t> heads, bool repair,
+                          Share& share) const;
   const Copy& source_of(std::span<const uint32_t> heads) const;
   void put_off(std::span<const uint32_t> heads, Time until);
   void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
@@ -99,7 +102,7 @@ class LogFolder {
   std::vector<SlotAt> to_note_;           // What the fold under way has saved in the checkpoints.
   std::vector<RecordAddress> notes_met_;  // In its chunks.
   std::vector<RecordAddress> left_in_log_;
-  uint64_t taken_bytes_ = 0;              // Since the poll before.
+  uint64_t taken_bytes_ = 0;  // Since the poll before.
   Time polled_at_;
   Time cut_at_;
   int cuts_in_a_row_ = 0;
@@ -109,7 +112,7 @@ class LogFolder {
   LogSigns signs_;
   Word call_;
   Pacer pacer_;
-  bool folded_ = false;          // Since the last poll.
+  bool folded_ = false;  // Since the last poll.
 };
 
 }  // namespace tessera

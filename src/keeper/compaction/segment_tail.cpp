@@ -14,8 +14,10 @@ bool SegmentTail::can_append(const SegmentState& state) const {
 }
 
 uint64_t SegmentTail::room_in(const SegmentState& state) const {
-  const uint64_t stripes = state.writer == this ? uses_.at(state.segment.id).next_stripe : state.segment.stripes;
-  return state.segment.capacity(owner_.geometry()) - (stripes * state.segment.stripe_bytes(owner_.geometry()));
+  const uint64_t stripes =
+      state.writer == this ? uses_.at(state.segment.id).next_stripe : state.segment.stripes;
+  return state.segment.capacity(owner_.geometry()) -
+         (stripes * state.segment.stripe_bytes(owner_.geometry()));
 }
 
 std::optional<Segment> SegmentTail::plan_segment(uint64_t record_bytes) const {
@@ -94,7 +96,8 @@ Task<std::optional<SegmentTail::Run>> SegmentTail::reserve(uint64_t record_bytes
   SegmentState* state = co_await open_segment(record_bytes);
   if (state == nullptr) co_return std::nullopt;
   const auto [bytes, is_last] = fit(room_in(*state));
-  const auto stripes = static_cast<uint32_t>(divide_up(bytes, state->segment.stripe_bytes(owner_.geometry())));
+  const auto stripes =
+      static_cast<uint32_t>(divide_up(bytes, state->segment.stripe_bytes(owner_.geometry())));
   if (is_last) open_.reset();
   uint32_t& next = uses_.at(state->segment.id).next_stripe;
   co_return Run{state, std::exchange(next, next + stripes), stripes, is_last};

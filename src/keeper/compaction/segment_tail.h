@@ -23,8 +23,8 @@ class SegmentTail {
   SegmentTail(ShardOwner& owner, SegmentTable& segments, Extents& extents, Reserve reserve)
       : owner_(owner), segments_(segments), extents_(extents), reserve_(reserve) {}
 
-  // Yields nothing if there is no room for the first record, or it was interrupted. Each run must be finished,
-  // and then released once slots point at its records.
+  // Yields nothing if there is no room for the first record, or it was interrupted. Each run must be
+  // finished, and then released once slots point at its records.
   Task<std::optional<Run>> reserve(uint64_t record_bytes, Fit fit);
   Task<bool> finish(Run run, bool was_sent);
   void release(const Run& run);

@@ -32,7 +32,9 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
                                                  std::vector<Candidate>& records, Hand* hand) {
   if (hand != nullptr && !has_met_damage() && !state.segment.damaged) {
     uint64_t next = next_;
-    if (co_await hand->run([&, segment = state.segment](ShardOwner& on) { return read_unharmed(on, segment, scratch, records, next); })) {
+    if (co_await hand->run([&, segment = state.segment](ShardOwner& on) {
+          return read_unharmed(on, segment, scratch, records, next);
+        })) {
       next_ = next;
       checked_.clear();
       co_return Result::kRead;
@@ -52,7 +54,8 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
   co_return result;
 }
 
-Task<bool> SegmentWalk::read_unharmed(ShardOwner& on, Segment segment, Scratch& scratch, std::vector<Candidate>& records, uint64_t& next) {
+Task<bool> SegmentWalk::read_unharmed(ShardOwner& on, Segment segment, Scratch& scratch,
+                                      std::vector<Candidate>& records, uint64_t& next) {
   SegmentWalk walk(on, segments_, part_bytes_);
   walk.next_ = next;
   const Result result = co_await walk.advance(std::move(segment), scratch, records, false);

@@ -70,7 +70,8 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
 
 Task<bool> StripeWriter::find_moves(ShardOwner& on, std::span<const Candidate> candidates, Result& result) {
   std::vector<SlotAt> slots;
-  if (!co_await read_live_slots(on, &on == &owner_ ? &segments_ : nullptr, candidates, slots)) co_return false;
+  if (!co_await read_live_slots(on, &on == &owner_ ? &segments_ : nullptr, candidates, slots))
+    co_return false;
   result = choose_moves(on, candidates, slots);
   co_return true;
 }
@@ -81,18 +82,20 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   const Errand find = [&](ShardOwner& on) { return find_moves(on, candidates, result); };
   if (!co_await run_on(hand, owner_, find)) co_return Result::kInterrupted;
   // A hand can neither tell damage from drift, nor report it.
-  if (hand != nullptr && result == Result::kDamagedSlot && !co_await find(owner_)) co_return Result::kInterrupted;
+  if (hand != nullptr && result == Result::kDamagedSlot && !co_await find(owner_))
+    co_return Result::kInterrupted;
   if (result == Result::kDamagedSlot) co_return result;
   std::vector<Move>& moves = moves_;
   co_await drop_expired();
   if (!co_await drop_unpublished_copies(moves)) co_return Result::kInterrupted;
-  if (const Result written = co_await write_stripes(moves, hand); written != Result::kMoved) co_return written;
+  if (const Result written = co_await write_stripes(moves, hand); written != Result::kMoved)
+    co_return written;
   std::erase_if(moves, [](const Move& move) { return move.dropped; });
   TESSERA_PROBE("stripes written");
   if (moves.empty()) co_return result;
-  // Writers with hands share the lock, unless a record is in two places. Each then reads its slots again on the
-  // one connection to the home, and queues its checkpoints as soon as that is answered. So the checkpoints get
-  // a slot's versions in the order in which the home showed them.
+  // Writers with hands share the lock, unless a record is in two places. Each then reads its slots again on
+  // the one connection to the home, and queues its checkpoints as soon as that is answered. So the
+  // checkpoints get a slot's versions in the order in which the home showed them.
   const auto is_in_one_place = [](const Move& move) {
     return move.bytes.empty() ? !move.live.full() : move.live.address() == move.old_address;
   };
@@ -199,7 +202,8 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves, Ha
     uint64_t size = 0;
     size_t count = 0;
     const auto run = co_await tail_->reserve(moves.front().bytes.size(), [&](uint64_t room) {
-      for (; count < moves.size() && size + moves[count].bytes.size() <= room; ++count) size += moves[count].bytes.size();
+      for (; count < moves.size() && size + moves[count].bytes.size() <= room; ++count)
+        size += moves[count].bytes.size();
       return std::pair(size, count < moves.size());
     });
     // A server that has just failed takes its room with it, until the view has caught up.
@@ -241,7 +245,8 @@ void StripeWriter::give_addresses(const SegmentTail::Run& run, std::span<Move> m
 }
 
 // A stripe's parity is computed as soon as it is full, while it is still cached.
-void StripeWriter::pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run, std::span<const Move> moves) {
+void StripeWriter::pack(ShardOwner& on, const Segment& segment, SegmentTail::Run run,
+                        std::span<const Move> moves) {
   const Geometry& geometry = on.geometry();
   const uint64_t stripe_bytes = segment.stripe_bytes(geometry);
   const uint64_t parity_bytes = geometry.m * geometry.cell_bytes;
@@ -266,7 +271,8 @@ void StripeWriter::pack(ShardOwner& on, const Segment& segment, SegmentTail::Run
     encode_up_to(offset);
   }
   std::ranges::fill(data_.subspan(offset), 0);
-  if (offset < data_.size()) store(&data_[offset], on.codec().padding_mark((run.first * stripe_bytes) + offset));
+  if (offset < data_.size())
+    store(&data_[offset], on.codec().padding_mark((run.first * stripe_bytes) + offset));
   encode_up_to(data_.size());
 }
 

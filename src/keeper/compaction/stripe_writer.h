@@ -58,7 +58,12 @@ class StripeWriter {
 
   StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
                std::shared_ptr<SegmentTail> tail, Reaper* reaper)
-      : owner_(owner), segments_(segments), extents_(extents), moved_bytes_(moved_bytes), tail_(std::move(tail)), reaper_(reaper) {}
+      : owner_(owner),
+        segments_(segments),
+        extents_(extents),
+        moved_bytes_(moved_bytes),
+        tail_(std::move(tail)),
+        reaper_(reaper) {}
 
   Result choose_moves(ShardOwner& on, std::span<const Candidate> candidates, std::span<const SlotAt> slots);
   Task<Result> copy_and_publish(std::span<const Candidate> candidates, Hand* hand);

@@ -32,18 +32,21 @@ void add_ranges(const ShardOwner& owner, size_t number, Candidate candidate, std
   const KeyHash hash = hash_of_key(owner, candidate.bytes);
   if ((!logged && layout.has_stayed(hash, header.epoch)) || TESSERA_MUTANT(slots_never_move))
     return ranges.push_back({number, layout.index().slot_at(hash, header.place), 1});
-  for (const SlotIndex first : layout.buckets(hash)) ranges.push_back({number, first, kBucketSlots, hash.fingerprint()});
+  for (const SlotIndex first : layout.buckets(hash))
+    ranges.push_back({number, first, kBucketSlots, hash.fingerprint()});
 }
 
 // The slot that has this version, or else one that is damaged. The ranges are one candidate's.
-std::optional<SlotAt> pick_slot(std::span<const Range> ranges, std::span<const Word> words, SlotVersion version) {
+std::optional<SlotAt> pick_slot(std::span<const Range> ranges, std::span<const Word> words,
+                                SlotVersion version) {
   const auto at = [&](size_t i) {
     return SlotAt{ranges[i / kBucketSlots].first + static_cast<uint32_t>(i % kBucketSlots), Slot(words[i])};
   };
   // Checking a slot costs far more than comparing its fingerprint, and most records are found by that.
   for (size_t i = 0; i < words.size() && words.size() > 1; ++i) {
     const Slot slot(words[i]);
-    if (slot.fingerprint() == ranges.front().fingerprint && slot.version() == version && slot.intact()) return at(i);
+    if (slot.fingerprint() == ranges.front().fingerprint && slot.version() == version && slot.intact())
+      return at(i);
   }
   std::optional<SlotAt> damaged;
   for (size_t i = 0; i < words.size(); ++i) {

@@ -119,7 +119,7 @@ class SegmentTable {
   AsyncMutex slot_lock_;
   std::map<uint32_t, SegmentState> segments_;
   std::vector<std::optional<uint32_t>> entries_;  // The id that has each, until its erasure has ended.
-  std::array<SegmentState*, 4096> found_{};        // A cache for find(), by the low bits of the id.
+  std::array<SegmentState*, 4096> found_{};       // A cache for find(), by the low bits of the id.
   uint32_t next_id_ = 0;
   bool in_sync_ = false;
 

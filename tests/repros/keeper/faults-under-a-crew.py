@@ -23,9 +23,13 @@ with Cluster(memory="512MiB", shards=1, servers=8, keepers=2) as cluster:
 
     def keeper_with_a_crew() -> str:
         time.sleep(2)
-        return str(until(lambda: [n for n, t in threads().items() if t > at_rest + 5], 20, "a crew is hired")[0])
+        return str(
+            until(lambda: [n for n, t in threads().items() if t > at_rest + 5], 20, "a crew is hired")[0]
+        )
 
-    load = cluster.start_bench(keys=400_000, reads=0.1, zipf=0, clients=4, shape="closed", in_flight=512, seconds=30)
+    load = cluster.start_bench(
+        keys=400_000, reads=0.1, zipf=0, clients=4, shape="closed", in_flight=512, seconds=30
+    )
     until(lambda: cluster.status()["cleaned_bytes"], 60, "cleaning begins")
     paused = cluster.pids[keeper_with_a_crew()]
     os.kill(paused, signal.SIGSTOP)
@@ -36,4 +40,7 @@ with Cluster(memory="512MiB", shards=1, servers=8, keepers=2) as cluster:
         cluster.signal(cluster.node_at(cluster.by_duty()[duty]))
         cluster.wait_whole(60)
     result = cluster.finish(load)
-verdict(not result["wrong"], f"{result['wrong']} of {result['ops']} answers were wrong, and {result['failed']} failed")
+verdict(
+    not result["wrong"],
+    f"{result['wrong']} of {result['ops']} answers were wrong, and {result['failed']} failed",
+)

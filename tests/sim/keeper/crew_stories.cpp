@@ -72,9 +72,15 @@ void hands_leave_when_the_load_has_passed(Stage& stage) {
 std::vector<Story> crew_stories() {
   constexpr Stage::Cast kQuick{.fold_age_ms = 10, .open_chunk_ms = 300, .slots = 512};
   return {
-      {"StripesOfADeadKeepersHandArriveLate", stripes_of_a_dead_keepers_hand_arrive_late, kQuick, {"no_crew_cut"}},
+      {"StripesOfADeadKeepersHandArriveLate",
+       stripes_of_a_dead_keepers_hand_arrive_late,
+       kQuick,
+       {"no_crew_cut"}},
       {"AHolderIsLostWhileHandsWrite", a_holder_is_lost_while_hands_write, kQuick, {}},
-      {"NoHandsAreHiredBeforeAnUpgrade", no_hands_are_hired_before_an_upgrade, {.slots = 512, .level = kOldestLevel}, {}},
+      {"NoHandsAreHiredBeforeAnUpgrade",
+       no_hands_are_hired_before_an_upgrade,
+       {.slots = 512, .level = kOldestLevel},
+       {}},
       {"HandsLeaveWhenTheLoadHasPassed", hands_leave_when_the_load_has_passed, kQuick, {}},
   };
 }
