@@ -32,9 +32,9 @@ Task<SegmentWalk::Result> SegmentWalk::read_more(SegmentState& state, Scratch& s
                                                  std::vector<Candidate>& records, Hand* hand) {
   if (hand != nullptr && !has_met_damage() && !state.segment.damaged) {
     uint64_t next = next_;
-    if (co_await hand->run([&, segment = state.segment](ShardOwner& on) {
-          return read_unharmed(on, segment, scratch, records, next);
-        })) {
+    const Segment segment = state.segment;  // A rebuild may change the original meanwhile.
+    if (co_await hand->run(
+            [&](ShardOwner& on) { return read_unharmed(on, segment, scratch, records, next); })) {
       next_ = next;
       checked_.clear();
       co_return Result::kRead;
