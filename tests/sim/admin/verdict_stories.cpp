@@ -101,8 +101,11 @@ void a_restart_follows_one_that_took_an_unrecorded_block(Stage& stage) {
   stage.await_whole();
 }
 
+// A server that returns gets its vote in a later view, by which time the table has been written in any case.
+template <bool kReturns>
 void a_view_has_the_loss_of_an_unrecorded_block(Stage& stage) {
   const Holders holders = lose_a_block_that_only_the_keeper_knows_of(stage);
+  if (!kReturns) holders.spare->kill();
   const uint32_t lost = stage.view().member_at(holders.spare->role.address)->id;
   stage.world.run_for(300ms);
   stage.network.reset_connections(stage.standby().machine);
@@ -189,7 +192,11 @@ std::vector<Story> verdict_stories() {
        {.servers = 6, .fold_age_ms = 10},
        {"stop_while_unsettled"}},
       {"AViewHasTheLossOfAnUnrecordedBlock",
-       a_view_has_the_loss_of_an_unrecorded_block,
+       a_view_has_the_loss_of_an_unrecorded_block<true>,
+       {.servers = 6, .fold_age_ms = 10},
+       {}},
+      {"AViewHasTheDeathOfAnUnrecordedBlocksServer",
+       a_view_has_the_loss_of_an_unrecorded_block<false>,
        {.servers = 6, .fold_age_ms = 10},
        {"view_before_table"}},
       {"AnEmptyServerIsToStopWhileABlockIsMissing",
