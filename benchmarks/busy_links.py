@@ -17,8 +17,8 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests/repros"))
 
-from lib.harness import isolate, leave  # type: ignore[import]  # noqa: E402
-from lib.narrow import Narrow  # type: ignore[import]  # noqa: E402
+from lib.harness import isolate, leave  # noqa: E402
+from lib.narrow import Narrow  # noqa: E402
 
 Flows = Counter[tuple[str, str]]  # By sender and receiver.
 

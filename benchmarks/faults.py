@@ -5,8 +5,8 @@ Memory servers take memory only as it is written. So ten that are declared large
 fleet's extents, logs and indexes on one machine. That needs about 24 idle cores and 75 GB. Flags after --
 replace those that go to `tessera up`. TESSERA names the program.
 
-The script loads the keys, runs the main job over all of them, and causes one event in each run. All traffic is
-encrypted. It prints a line of JSON for the load and one for each event, with the target for the longest
+The script loads the keys, runs the main job over all of them, and causes one event in each run. All traffic
+is encrypted. It prints a line of JSON for the load and one for each event, with the target for the longest
 wait. The events are:
 
   home     The home is killed.

@@ -16,8 +16,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "tests/repros"))
 
-from lib.harness import isolate, leave, until  # type: ignore[import]  # noqa: E402
-from lib.narrow import OPS_PER_CLIENT, Narrow  # type: ignore[import]  # noqa: E402
+from lib.harness import isolate, leave, until  # noqa: E402
+from lib.narrow import OPS_PER_CLIENT, Narrow  # noqa: E402
 
 K = 8
 
