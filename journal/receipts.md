@@ -23,8 +23,16 @@ A shard has one writer on each server, whose predecessor is cut, so plain WRITEs
 A keeper of release 0.3.1 that is left running after `tessera upgrade` gets no shard, and so raises no count, but it went on stamping. With every other keeper dead, its stamps hid a restore.
 It cannot be fenced by the region's header, which has to keep its 3. So from level 4 on the stamp has another place. A reader reads both and needs no level: the old word counts only while the new one is zero.
 
+## What is still open
+
+`restore-of-a-server-with-the-last-keeper`, which a review found by reading. A worker that is restored together with a server keeps its connection there, and goes on numbering. So the server catches up before the others' receipts are read. The counts have a rule against that, but they miss the last quarter of a second.
+
+To empty every server whose connection outlives a keeper's restore would be worse than the bug, since idle connections to healthy servers outlive it too. An exact test exists. Let each message's number come with a nonce from the kernel, and let the worker remember those that it has sent since each other server last answered.
+A receipt for a living connection that the worker never sent then comes from a future that was undone. The simulator must first learn to restore a keeper, since today's story only sets the number that such a keeper would leave.
+
 ## Wrong guesses
 
+- All rounds of one message shared one receipt at first, and so ended together. That made a log's transfer half duplex: 14.8 s in place of 7.7.
 - I compared a server's table with the latest receipt in memory. But the READ of that table is a numbered message too, so every healthy server was behind, and the first return of a paused server emptied the whole group.
 
 ## Cost

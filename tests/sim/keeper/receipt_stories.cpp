@@ -72,7 +72,31 @@ void a_home_goes_back_under_a_stray_keeper(Stage& stage) {
   expect(answer.status == TESSERA_UNAVAILABLE, "nobody is answered");
 }
 
+// A keeper on the home's machine goes back with it, and its routine messages carry the home past its
+// receipts. The simulator cannot restore a keeper, so the story gives the home the number that those would
+// leave.
+void a_home_and_its_keeper_go_back_into_the_last_fold(Stage& stage) {
+  const Directory directory(stage.view().geometry());
+  char* const receipts = &stage.home().region()[directory.receipt(ShardId{0}, 0)];
+  std::string snapshot = stage.home().snapshot();
+  stage.put_some();
+  stage.until_folded();
+  stage.keeper().kill();
+  stage.world.run_for(3s);
+  std::copy_n(receipts, directory.receipt_words() * kWordBytes, &snapshot[directory.receipt(ShardId{0}, 0)]);
+  stage.home().go_back(snapshot);
+  stage.add_keeper();
+  stage.await_whole();
+}
+
 }  // namespace
+
+Story open_receipt_story() {
+  return {"AHomeAndItsKeeperGoBackIntoTheLastFold",
+          a_home_and_its_keeper_go_back_into_the_last_fold,
+          {.fold_age_ms = 10},
+          {}};
+}
 
 std::vector<Story> receipt_stories() {
   return {
