@@ -36,7 +36,7 @@ class Store {
   // Learns the cluster from its servers. Submit only after this has succeeded. It may be tried again.
   Task<Verdict> open();
 
-  // The request starts in the Env's next run_timers().
+  // The request starts in the Env's next run_timers(). Until then nothing is sent, dialled or drawn for it.
   tessera_status submit(const tessera_request& request) { return submit(request, request.tag); }
   // The same, with another tag for its result.
   // `waited` is for how long the library has already held the request.

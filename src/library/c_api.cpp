@@ -7,6 +7,7 @@
 
 #include "config/config.h"
 #include "format/known_answers.h"
+#include "library/no_cancellation.h"
 #include "library/polled_client.h"
 #include "library/threaded_client.h"
 
@@ -21,19 +22,6 @@ uint64_t forks = 0;
 // A forked child shares the sockets. Whatever it sent or read there would pair the parent's verbs with the
 // wrong replies.
 bool inherited(const tessera_client* client) { return client->forks_at_open != forks; }
-
-// A cancelled thread is unwound from its next system call that can wait. No request would survive that, so
-// each call that makes one puts the cancellation off until it has returned.
-class NoCancellation {
- public:
-  NoCancellation() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
-  NoCancellation(const NoCancellation&) = delete;
-  NoCancellation& operator=(const NoCancellation&) = delete;
-  ~NoCancellation() { pthread_setcancelstate(before_, &before_); }
-
- private:
-  int before_ = PTHREAD_CANCEL_ENABLE;
-};
 
 // Between two calls a thread can be unwound, unless an update's function may still need its stack.
 void act_on_cancellation(tessera_client* client) {
@@ -113,7 +101,6 @@ void tessera_close(tessera_client* client) {
 
 tessera_status tessera_submit(tessera_client* client, const tessera_request* request) {
   library::act_on_cancellation(client);
-  const library::NoCancellation whole;
   if (inherited(client)) return TESSERA_INVALID;
   if (client->cancelled)
     return client->error.set({TESSERA_INVALID, "a thread was cancelled inside this client: open another"});
