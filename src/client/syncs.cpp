@@ -95,8 +95,10 @@ std::optional<Cause> Syncs::judge(Line& line, Waiter& waiter, const View& view, 
 }
 
 void Syncs::finish(const Request& request, Cause cause) {
-  results_.add({.status = cause.status, .message = cause.message}, request.tag, request.submitted, {},
-               static_cast<uint32_t>(request.key.size()));
+  tessera_result& result =
+      results_.add(request.tag, request.submitted, {}, {}, static_cast<uint32_t>(request.key.size()));
+  result.status = cause.status;
+  result.message = cause.message;
 }
 
 void Syncs::keep_deadlines() {

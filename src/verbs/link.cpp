@@ -91,6 +91,7 @@ void Link::cas(RegionOffset offset, Word expected, Word desired) {
 void Link::flush_after(Duration patience) { patience == Duration::zero() ? flush() : flush_within(patience); }
 
 void SendScheduler::add(Link& link) {
+  if (link.replies_.capacity() > 0) pool::prefetch(link.replies_.data() + link.replies_.size(), 256);
   link.flush_timer_.cancel();
   link.unlink();
   link.due_ = true;
@@ -308,6 +309,7 @@ void Link::prefetch_rounds() {
       std::max<uint64_t>(prefetched_until_, verbs_forgotten_ + next_reply_) - verbs_forgotten_;
   const std::span owed = std::span(replies_).subspan(first, std::min(replies_owed_ - first, kMostAtOnce));
   prefetched_until_ = verbs_forgotten_ + first + owed.size();
+  pool::prefetch(last_reads_.data(), std::min(last_reads_.size(), kMostAtOnce) * sizeof(LastRead));
   for (const Reply& reply : owed) {
     if (reply.round == nullptr) continue;
     pool::prefetch(reply.round, 192);

@@ -225,8 +225,10 @@ class Link final : StreamEvents, public ListHook {
   // Field by field. A copy of a struct that was just built would wait for every earlier store to reach
   // memory.
   [[gnu::always_inline]] void queue(wire::Verb verb, uint64_t offset, uint32_t length, Reply reply) {
-    wire::write_header(out_.extend(sizeof(wire::VerbHeader)), verb, offset, length);
-    replies_.emplace_back(reply.round, reply.into, reply.length, reply.kind);
+    char* const header = out_.extend(sizeof(wire::VerbHeader));
+    prefetch_beyond(header);
+    wire::write_header(header, verb, offset, length);
+    prefetch_beyond(&replies_.emplace_back(reply.round, reply.into, reply.length, reply.kind));
   }
   [[gnu::always_inline]] void queue_cas(RegionOffset offset, Word expected, Word desired, Reply reply) {
     queue(wire::Verb::kCas, offset, kWordBytes, reply);
@@ -341,7 +343,8 @@ class [[nodiscard]] Round {
   void fence(Link& link, RegionOffset offset, uint16_t length) {
     passed_fence_ = false;
     if (!admit(link)) return;
-    link.last_reads_.emplace_back(this, nullptr, static_cast<uint32_t>(offset), length, true);
+    prefetch_beyond(
+        &link.last_reads_.emplace_back(this, nullptr, static_cast<uint32_t>(offset), length, true));
     ++link.unsent_last_reads_;
   }
   bool passed_fence() const { return passed_fence_; }

@@ -8,6 +8,9 @@
 
 namespace tessera {
 
+// For an array that is being appended to. A store that misses the cache holds up all that follow it.
+inline void prefetch_beyond(const void* end) { __builtin_prefetch(static_cast<const char*>(end) + 256, 1); }
+
 class Outbox {
  public:
   bool empty() const { return copied_.size() == 0; }

@@ -30,8 +30,8 @@ void Get::next_candidate() {
 void Get::read_overflow_bucket() {
   look_ = Look::kOverflow;
   Round& round = new_round();
-  round.read_in_place(home(), route().slot_address(route().layout.buckets(hash_).back()),
-                      kBucketSlots * kWordBytes, slots_[0]);
+  candidate_.index = route().layout.buckets(hash_).back();
+  round.read_in_place(home(), route().slot_address(candidate_.index), kBucketSlots * kWordBytes, slots_[0]);
   extras_->anchors.read(round, home(), route(), hash_);
   await_home<&Get::after_slots>();
 }

@@ -13,12 +13,14 @@ namespace tessera {
 
 class Get final : public Row {
  public:
-  Get(Party& party, KeyHash hash, Slice key, size_t key_size, uint64_t tag)
+  // The key lies in the first 64 KiB of `keys`.
+  Get(Party& party, KeyHash hash, const Buffer& keys, Bytes key, uint64_t tag)
       : Row(party),
         hash_(hash),
-        key_(std::move(key)),
+        keys_(keys),
         tag_(tag),
-        key_size_(static_cast<uint16_t>(key_size)) {}
+        key_at_(static_cast<uint16_t>(key.data() - keys.data())),
+        key_size_(static_cast<uint16_t>(key.size())) {}
 
   // Call these two only before the get has started. A twin is another request that gets the same answer.
   void add_twin(uint64_t tag) {
@@ -31,7 +33,7 @@ class Get final : public Row {
   void end(Cause cause) override;
 
   KeyHash hash() const { return hash_; }
-  Bytes key() const { return {key_.data, key_size_}; }
+  Bytes key() const { return {keys_.data() + key_at_, key_size_}; }
   // While it waits for memory.
   uint64_t awaited_bytes() const { return extras_->awaited_bytes; }
   Get* next_in_table = nullptr;
@@ -91,8 +93,10 @@ class Get final : public Row {
   void judge_kept_record() { judge(extras_->found.record, extras_->found.bytes); }
   bool awaits_proof_of_life(const Record& record, const Buffer& bytes);
   void after_expiry(Fetch fetch);
-  void answer(const tessera_result& result, const Buffer& bytes = {});
-  void report(const tessera_result& result, const Buffer& bytes);
+  void answer(const tessera_result& result);
+  // `fill` completes each result.
+  void report(const Buffer& bytes, Bytes value, auto fill);
+  void retire();
   // Returns false if the get must wait until results have been taken. It then starts afresh.
   bool reserve_memory(uint64_t bytes);
   void release_memory();
@@ -109,14 +113,16 @@ class Get final : public Row {
   void after_strays(Fetch fetch);
 
   KeyHash hash_;
-  Slice key_;
+  Buffer keys_;
   uint64_t tag_;
   std::unique_ptr<Twins> twins_;
   std::unique_ptr<Extras> extras_;
   SlotAt candidate_;  // A slot with the key's fingerprint. It is empty if there is none.
   std::array<Slice, kUsualBuckets> slots_;
   [[no_unique_address]] RecordRead read_;
+  uint16_t key_at_;
   uint16_t key_size_;
+  SlotIndex second_bucket_{};  // Until the slots have come, `candidate_` has the index of the first.
   Look look_ = Look::kBuckets;
 };
 static_assert(sizeof(Get) <= 192, "a get should take three cache lines");
