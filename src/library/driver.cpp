@@ -21,7 +21,7 @@ Driver::~Driver() {
   opening_.reset();
   if (!usable() || open_state_.status != TESSERA_OK) return;
   // Any further work might call an update's function, whose context may have gone.
-  if (std::ranges::any_of(running_, &Ticket::calls_back)) return;
+  if (std::ranges::any_of(running_, &Ticket::calls_back) || stubs_.any_calls_back()) return;
   guarded([&] {
     store_->leave();
     loop_.run_timers();
@@ -44,6 +44,7 @@ void Driver::discard_store() noexcept {
   broken_ = false;
   for (Ticket& ticket : running_) ticket.lose(kNoMemory);
   ended_.move_here(running_);
+  stubs_.lose_all();
   reopen_timer_.after(kReopenPause);
 }
 
@@ -60,13 +61,19 @@ Task<> Driver::open() {
   feed_timer_.after(0ns);
 }
 
-Cause Driver::submit(const tessera_request& request, std::unique_ptr<Ticket>& ticket) noexcept {
+Cause Driver::submit(const tessera_request& request) noexcept {
+  uint64_t tag = 0;
+  try {
+    tag = stubs_.add(request);
+  } catch (const std::bad_alloc&) {
+    return kNoMemory;
+  }
   Cause cause = kNoMemory;
   guarded([&] {
-    const tessera_status status = store_->submit(request, ticket->store_tag());
+    const tessera_status status = store_->submit(request, tag);
     cause = {status, status == TESSERA_OK ? "" : store_->last_error()};
   });
-  if (cause.status == TESSERA_OK) running_.push_back(*ticket.release());
+  if (cause.status != TESSERA_OK) stubs_.remove(tag);
   return cause;
 }
 
@@ -129,7 +136,7 @@ void Driver::hear(Time until) noexcept {
 bool Driver::turn(Limit limit) noexcept {
   if (broken_) discard_store();
   bool heard = false;
-  guarded([&] { heard = loop_.turn(ended_.empty() ? limit : 0ns); });
+  guarded([&] { heard = loop_.turn(holds_results() ? 0ns : limit); });
   if (broken_ || holds_requests()) run_timers();
   return heard;
 }
@@ -141,17 +148,24 @@ Driver::Limit Driver::until_due() {
 }
 
 size_t Driver::take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept {
-  if (!ended_.empty() || !usable()) {
+  if (!ended_.empty()) {
     const size_t count = ended_.lend(results, lent);
     for (const Ticket& ticket : lent) intake.remove(ticket);
     return count;
   }
-  const size_t count = store_->take(results);
-  for (const tessera_result& result : results.first(count)) __builtin_prefetch(&Ticket::of(result), 1);
+  size_t count = 0;
+  while (count < results.size() && stubs_.has_lost()) results[count++] = stubs_.take_lost();
+  if (count == 0 && usable()) count = store_->take(results);
   for (tessera_result& result : results.first(count)) {
-    const std::unique_ptr<Ticket> ticket(&Ticket::of(result));
-    result.tag = ticket->tag();
-    intake.remove(*ticket);
+    if (Stubs::names_one(result.tag)) {
+      const Stubs::Stub& stub = stubs_.remove(result.tag);
+      result.tag = stub.tag;
+      intake.remove(stub.calls_back);
+    } else {
+      const std::unique_ptr<Ticket> ticket(&Ticket::of(result));
+      result.tag = ticket->tag();
+      intake.remove(*ticket);
+    }
   }
   return count;
 }

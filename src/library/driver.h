@@ -9,6 +9,7 @@
 #include "client/store.h"
 #include "client/write/abandoned.h"
 #include "library/intake.h"
+#include "library/stubs.h"
 #include "net/loop.h"
 
 namespace tessera::library {
@@ -50,8 +51,8 @@ class Driver {
   // Where the store has refused an adopted write, which now waits for it.
   BusyShards holds_back_writes() const { return waiting_writes_.empty() ? BusyShards() : busy_with_writes_; }
 
-  // Passes the request straight to the store, and takes the ticket if that accepts it.
-  Cause submit(const tessera_request& request, std::unique_ptr<Ticket>& ticket) noexcept;
+  // Passes the request straight to the store.
+  Cause submit(const tessera_request& request) noexcept;
   // Takes tickets that hold their requests. Each is given to the store as soon as it can be.
   void adopt(Tickets& tickets) noexcept;
 
@@ -67,7 +68,7 @@ class Driver {
   int fd() const { return loop_.fd(); }
 
   bool is_racing() const { return usable() && store_->is_racing(); }
-  bool has_results() const { return !ended_.empty() || (usable() && store_->has_results()); }
+  bool has_results() const { return holds_results() || (usable() && store_->has_results()); }
   // Returns results, which last until release_results(), and takes their requests off `intake`. Tickets that
   // hold their results move to `lent`, which must be empty.
   size_t take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept;
@@ -75,7 +76,8 @@ class Driver {
   // Hands over what the results that the store has lent point at. Throws std::bad_alloc.
   std::shared_ptr<void> detach_results() { return store_ ? store_->detach_results() : nullptr; }
   // Copies results into their tickets, until they take `room` bytes or more, and returns all that have ended.
-  // The others stay in the store, where they count against its limit.
+  // The others stay in the store, where they count against its limit. It is for an owner that never calls
+  // submit().
   Tickets& keep_results(uint64_t room) noexcept;
 
   tessera_stats stats() const;
@@ -87,6 +89,7 @@ class Driver {
  private:
   bool usable() const { return store_.has_value() && !broken_; }
   bool holds_requests() const { return !waiting_reads_.empty() || !waiting_writes_.empty(); }
+  bool holds_results() const { return !ended_.empty() || stubs_.has_lost(); }
   template <class Work>
   void guarded(Work work) noexcept;
   void discard_store() noexcept;
@@ -104,6 +107,7 @@ class Driver {
   Tickets waiting_reads_;
   Tickets waiting_writes_;  // Those of one shard reach the store in this order.
   BusyShards busy_with_writes_;
+  Stubs stubs_;
   Tickets running_;
   Tickets ended_;
   // Requests that failed before they reached the store, which counts the others.

@@ -21,14 +21,21 @@ class Intake {
 
   // Every ticket counts from its making until the caller has its result.
   void add(const Ticket& ticket) {
-    ++in_flight_;
-    updates_ += ticket.calls_back() ? 1 : 0;
+    add(ticket.calls_back());
     bytes_ += ticket.request_bytes();
   }
   void remove(const Ticket& ticket) {
-    --in_flight_;
-    updates_ -= ticket.calls_back() ? 1 : 0;
+    remove(ticket.calls_back());
     bytes_ -= ticket.request_bytes();
+  }
+  // The same for a request that went straight to the store, which counts its bytes.
+  void add(bool calls_back) {
+    ++in_flight_;
+    updates_ += calls_back ? 1 : 0;
+  }
+  void remove(bool calls_back) {
+    --in_flight_;
+    updates_ -= calls_back ? 1 : 0;
   }
   size_t in_flight() const { return in_flight_; }
   bool has_updates() const { return updates_ > 0; }

@@ -1,5 +1,5 @@
-// The library's own note of each request in flight. It outlives a store that had to be discarded, so every
-// accepted request still gets its one result.
+// The library's own note of each request that it has held. It outlives a store that had to be discarded, so
+// every accepted request still gets its one result.
 #pragma once
 
 #include <memory>
@@ -10,6 +10,11 @@
 namespace tessera::library {
 
 constexpr Cause kNoMemory{TESSERA_BUSY, "this process could not allocate memory or another resource"};
+
+// Of a request that the store may have begun to carry out.
+constexpr tessera_status status_of_lost(bool writes) {
+  return writes ? TESSERA_UNKNOWN : TESSERA_UNAVAILABLE;
+}
 
 // A request or a result, with copies of all that it points at.
 struct Parcel {
@@ -49,8 +54,7 @@ class Ticket : public ListHook, public Pooled {
   // For a result that must outlive the store's next poll.
   void keep_result(const tessera_result& result) noexcept;
   void fail(Cause cause) noexcept;
-  // Ends a request that the store may have begun to carry out.
-  void lose(Cause cause) noexcept { fail({writes_ ? TESSERA_UNKNOWN : TESSERA_UNAVAILABLE, cause.message}); }
+  void lose(Cause cause) noexcept { fail({status_of_lost(writes_), cause.message}); }
   tessera_result result() const;
   uint64_t result_bytes() const { return parcel_ ? parcel_->bytes.size() : 0; }
 
