@@ -23,18 +23,19 @@ Link::Link(SendScheduler& sender, uint64_t incarnation)
     : sender_(sender),
       fault_(Fault::kBroken),
       flush_timer_(sender.env, [this] { on_flush_timer(); }),
-      silence_timer_(sender.env, [this] { on_silence(); }),
       handshake_(sender.env, sender.secret, incarnation, sender.is_application) {}
 
 Link::Link(SendScheduler& sender, const std::string& address, uint64_t incarnation)
     : Link(sender, incarnation) {
   fault_ = Fault::kNone;
   address_ = address;
+  sender.links_.push_back(this);
   stream_ = sender.env.connect(address, *this);
   watch_silence();
 }
 
 Link::~Link() {
+  if (!failed()) std::erase(sender_.links_, this);
   if (open()) leave_sender();
 }
 
@@ -155,12 +156,13 @@ void Link::flush_within(Duration delay) {
 void Link::close(Fault fault) {
   if (failed()) return;
   if (welcomed_) leave_sender();
+  std::erase(sender_.links_, this);
   fault_ = fault;
   if (is_local(fault)) sender_.local_fault_ = fault;
   verbs_answered_ = verbs_forgotten_ + next_reply_;
   sender_.answered(*this);
   stream_.reset();
-  silence_timer_.cancel();
+  silent_at_ = Time::max();
   flush_timer_.soon();
   sender_.failed.notify();
 }
@@ -215,7 +217,20 @@ void Link::share_last_read(Bytes body) {
 
 void Link::watch_silence() {
   heard_at_ = sender_.env.now();
-  silence_timer_.at(heard_at_ + sender_.silence);
+  silent_at_ = heard_at_ + sender_.silence;
+  if (!sender_.silence_timer_.armed() || silent_at_ < sender_.silence_check_at_)
+    sender_.silence_timer_.at(sender_.silence_check_at_ = silent_at_);
+}
+
+void SendScheduler::check_silence() {
+  const auto first = std::ranges::min_element(links_, {}, &Link::silent_at_);
+  if (first == links_.end() || !(*first)->is_awaited()) return;
+  Link& link = **first;
+  silence_check_at_ = link.silent_at_;
+  if (env.now() < link.silent_at_) return silence_timer_.at(link.silent_at_);
+  silence_timer_.soon();
+  link.silent_at_ = Time::max();
+  link.on_silence();
 }
 
 // The owner may have been paused or busy itself, and not have looked at its sockets since the reply came.
@@ -241,7 +256,7 @@ void Link::send() {
   if (out_.empty()) return;
   replies_owed_ = replies_.size();
   if (std::exchange(clock_unsent_, false)) clock_asked_at_ = sender_.env.now();
-  if (!silence_timer_.armed()) {
+  if (!is_awaited()) {
     watch_silence();
     owed_since_ = heard_at_;
   }
@@ -258,6 +273,7 @@ void Link::send() {
 }
 
 void Link::on_readable() {
+  pool::prefetch(this, reinterpret_cast<char*>(&handshake_) - reinterpret_cast<char*>(this));
   if (!welcomed_) return shake_hands();
 
   if (prefetched_until_ < verbs_forgotten_ + replies_owed_) prefetch_rounds();
@@ -284,7 +300,7 @@ void Link::on_readable() {
     longest_quiet_ = std::max(longest_quiet_, heard_at_ - heard_before);
   } else {
     note_reply_time();
-    silence_timer_.cancel();
+    silent_at_ = Time::max();
     sender_.answered(*this);
   }
   if (next_reply_ * 2 >= replies_.size()) {
@@ -310,8 +326,9 @@ void Link::prefetch_rounds() {
   const std::span owed = std::span(replies_).subspan(first, std::min(replies_owed_ - first, kMostAtOnce));
   prefetched_until_ = verbs_forgotten_ + first + owed.size();
   pool::prefetch(last_reads_.data(), std::min(last_reads_.size(), kMostAtOnce) * sizeof(LastRead));
-  for (const Reply& reply : owed) {
-    if (reply.round == nullptr) continue;
+  pool::prefetch(owed.data(), owed.size_bytes());
+  for (const Round* last = nullptr; const Reply& reply : owed) {
+    if (reply.round == nullptr || std::exchange(last, reply.round) == reply.round) continue;
     pool::prefetch(reply.round, 192);
     __builtin_prefetch(reply.into, 1);
   }
@@ -389,7 +406,7 @@ void Link::shake_hands() {
   sender_.env.connections.push_back({welcome().incarnation, welcome().connection});
   clock_asked_at_ = handshake_.asked_at();
   sender_.clock_.note(address_, clock_asked_at_, welcome().wall_ms);
-  silence_timer_.cancel();
+  silent_at_ = Time::max();
   flush();
 }
 

@@ -95,6 +95,7 @@ class SendScheduler {
   void take_step();
   MutableBytes room_for_replies();
   void check_clocks();
+  void check_silence();
 
   List<Link> due_;
   List<StepHook> hooks_;
@@ -117,6 +118,10 @@ class SendScheduler {
   ClusterClock clock_{env};
   Time next_clock_check_ = env.now() + kBetweenClockChecks;
   std::vector<Link*> open_links_;
+  // One timer serves all that have not failed. It is left to run out, so that a message need not move it.
+  std::vector<Link*> links_;
+  Time silence_check_at_;
+  Timer silence_timer_{env, [this] { check_silence(); }};
 };
 
 // A link never reconnects, because memory is owned in the name of one connection. Verbs that are queued
@@ -153,18 +158,16 @@ class Link final : StreamEvents, public ListHook {
   // Valid once a round has succeeded.
   const wire::Welcome& welcome() const { return handshake_.welcome(); }
   // Whether the server has owed a reply, and said nothing, since before `time`.
-  bool quiet_since(Time time) const { return silence_timer_.armed() && heard_at_ < time; }
+  bool quiet_since(Time time) const { return is_awaited() && heard_at_ < time; }
   // For how long it has been so quiet, but no longer than it was for the exchange before. A queue delays
   // every reply, and a lost packet only one.
   Duration queued_for(Time now) const {
-    return silence_timer_.armed() ? std::min(now - heard_at_, std::max(longest_quiet_, quiet_before_)) : 0ns;
+    return is_awaited() ? std::min(now - heard_at_, std::max(longest_quiet_, quiet_before_)) : 0ns;
   }
 
   // How long the latest exchange took, or the present one if that is longer. It includes the owner's own
   // delay.
-  Duration round_trip(Time now) const {
-    return std::max(round_trip_, silence_timer_.armed() ? now - heard_at_ : 0ns);
-  }
+  Duration round_trip(Time now) const { return std::max(round_trip_, is_awaited() ? now - heard_at_ : 0ns); }
   // The quickest that the server has lately answered a message.
   Duration quickest_reply() const { return quickest_reply_.get(); }
   // A place in the sequence of this link's verbs, for the two questions below.
@@ -251,6 +254,7 @@ class Link final : StreamEvents, public ListHook {
   void finish_reply(const Buffer& buffer, Bytes body);
   void send();
   void on_flush_timer();
+  bool is_awaited() const { return silent_at_ != Time::max(); }
   void watch_silence();
   void on_silence();
 
@@ -294,6 +298,7 @@ class Link final : StreamEvents, public ListHook {
   bool clock_unanswered_ = false;
 
   Time heard_at_;
+  Time silent_at_ = Time::max();  // While it owes a reply: when it is given up, unless it is heard.
   Time owed_since_;
   Duration round_trip_{0};
   Duration longest_quiet_{0};  // Since it last owed nothing.
@@ -302,7 +307,6 @@ class Link final : StreamEvents, public ListHook {
   RecentMinimum quickest_reply_{15s};
   Time flush_at_;
   Timer flush_timer_;
-  Timer silence_timer_;
   Handshake handshake_;
   std::unique_ptr<Stream> stream_;
 };
@@ -340,7 +344,7 @@ class [[nodiscard]] Round {
     ++link.unsent_last_reads_;
   }
   // The same kind of READ, whose bytes go to SendScheduler::passes_fence.
-  void fence(Link& link, RegionOffset offset, uint16_t length) {
+  [[gnu::always_inline]] void fence(Link& link, RegionOffset offset, uint16_t length) {
     passed_fence_ = false;
     if (!admit(link)) return;
     prefetch_beyond(
@@ -349,7 +353,7 @@ class [[nodiscard]] Round {
   }
   bool passed_fence() const { return passed_fence_; }
   // The bytes stay where they arrive. `into` is left alone if they do not.
-  void read_in_place(Link& link, RegionOffset offset, uint32_t length, Slice& into) {
+  [[gnu::always_inline]] void read_in_place(Link& link, RegionOffset offset, uint32_t length, Slice& into) {
     if (admit(link))
       link.queue(wire::Verb::kRead, offset, length, {this, &into, length, Link::Kind::kInPlace});
   }
@@ -404,7 +408,7 @@ class [[nodiscard]] Round {
     if (!link.due_) link.flush_after(patience_);
     return true;
   }
-  void answered() {
+  [[gnu::always_inline]] void answered() {
     if (--waiting_ != 0) return;
     const Follows follows = std::exchange(follows_, Follows::kNothing);
     if (follows == Follows::kFunction) return follower_.next(*this);

@@ -25,6 +25,17 @@ void Outbox::clear() {
 }
 
 Transfer Outbox::send_some(Stream& stream, bool& blocked) {
+  if (!borrowed_.empty()) return send_pieces(stream, blocked);
+  const Bytes rest(copied_.data() + sent_, copied_.size() - sent_);
+  const Transfer sent = stream.send({&rest, 1});
+  sent_ += sent.bytes;
+  blocked = sent.bytes < rest.size();
+  if (!blocked) clear();
+  return sent;
+}
+
+// Apart, because its list takes two pages of the stack.
+[[gnu::noinline]] Transfer Outbox::send_pieces(Stream& stream, bool& blocked) {
   const auto copied_up_to = [&](size_t next) {
     return next < borrowed_.size() ? borrowed_[next].position : copied_.size();
   };

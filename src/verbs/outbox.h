@@ -36,6 +36,8 @@ class Outbox {
     Buffer owner;
   };
 
+  Transfer send_pieces(Stream& stream, bool& blocked);
+
   ByteRun copied_;
   size_t sent_ = 0;
   PooledVector<Borrowed> borrowed_;
