@@ -86,6 +86,7 @@ class Get final : public Row {
   bool answers_without_reading();
   void read_record();
   void read_horizon(Round& round);
+  void after_record();
   void check_record();
   void fetch_record();
   void after_fetch(Fetch fetch);
