@@ -56,6 +56,7 @@ class IndexMap {
   IndexMap(const Geometry& geometry, std::span<const IndexPart> parts);
 
   std::span<const Part> parts() const { return parts_; }
+  std::span<const uint16_t> parts_by_stride() const { return by_stride_; }
   uint64_t slots() const { return slots_; }
   uint64_t extents() const { return extents_; }
   // Above the number of every slot.

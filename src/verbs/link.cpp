@@ -39,6 +39,13 @@ Link::~Link() {
   if (open()) leave_sender();
 }
 
+void Link::list_memory(WorkingSet& set) const {
+  set.add(this, reinterpret_cast<const char*>(&handshake_) - reinterpret_cast<const char*>(this));
+  set.add(&stream_);
+  set.add(stream_.get(), 128);
+  set.add(replies_.data(), 128);
+}
+
 void Link::leave_sender() {
   std::erase(sender_.open_links_, this);
   sender_.clock_.disconnect(address_);
@@ -273,7 +280,8 @@ void Link::send() {
 }
 
 void Link::on_readable() {
-  pool::prefetch(this, reinterpret_cast<char*>(&handshake_) - reinterpret_cast<char*>(this));
+  if (sender_.lockstep > 0ns && std::exchange(sender_.prefetched_step_, sender_.step_) != sender_.step_)
+    sender_.working_set.prefetch();
   if (!welcomed_) return shake_hands();
 
   if (prefetched_until_ < verbs_forgotten_ + replies_owed_) prefetch_rounds();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/working_set.h"
 #include "verbs/cluster_clock.h"
 #include "verbs/env.h"
 #include "verbs/handshake.h"
@@ -53,6 +54,8 @@ class SendScheduler {
   Duration lockstep{0};
   bool is_application = false;  // See wire::Proof.
   Traffic traffic;
+  // In lockstep, this is fetched as the first replies to each step arrive.
+  WorkingSet working_set;
   // Judges the bytes that a round has asked for with Round::fence(). No two messages have the same number.
   bool (*passes_fence)(Round& round, Bytes bytes, uint64_t message) = nullptr;
 
@@ -101,6 +104,7 @@ class SendScheduler {
   List<StepHook> hooks_;
   Time heard_at_;
   uint64_t messages_heard_ = 0;
+  uint64_t prefetched_step_ = 0;
   Timer* follower_ = nullptr;
   LinkFault local_fault_ = LinkFault::kNone;
   uint64_t step_ = 1;
@@ -177,6 +181,7 @@ class Link final : StreamEvents, public ListHook {
   // Whether the server has also said that it applied none of them.
   bool cut_before(uint64_t place) const { return failed() && refused_from_ <= place; }
 
+  void list_memory(WorkingSet& set) const;
   void set_escort(Escort* escort) { escort_ = escort; }
 
   // Verbs that nobody waits for. They leave with the next message. Bytes that lie in no `owner` are copied.

@@ -15,7 +15,7 @@ constexpr size_t kKeptBytes = 512 * kKiB;
 
 void Outbox::copy_or_borrow(Bytes bytes, const Buffer& owner) {
   if (bytes.size() < kBorrowBytes) return copy(bytes);
-  borrowed_.emplace_back(copied_.size(), bytes, owner);
+  prefetch_beyond(&borrowed_.emplace_back(copied_.size(), bytes, owner));
 }
 
 void Outbox::clear() {

@@ -64,6 +64,28 @@ void Engine::close_ranks() {
   for (uint32_t number = 0; number < rows_.size(); ++number) rows_[number]->number_ = number;
 }
 
+void Engine::warm_up() {
+  // To make the list costs as much as to use it once saves. One that is out of date merely saves less.
+  constexpr uint32_t kUsesOfAList = 32;
+  is_cold_ = false;
+  WorkingSet& set = cluster_.peers().sender().working_set;
+  set.prefetch();
+  if (warm_ups_++ % kUsesOfAList != 0) return;
+  set.clear();
+  set.add(this);
+  set.add(&cluster_);
+  set.add(&budget_);
+  set.add(&results_);
+  for (ShardId number{}; number < cluster_.geometry().shards && !set.is_too_large(); ++number) {
+    if (const Shard* shard = cluster_.shard(number)) shard->list_memory(set);
+  }
+  cluster_.peers().for_each([&](const Peer& peer) {
+    if (peer.current() == nullptr || !peer.current()->open()) return;
+    set.add(&peer);
+    peer.current()->list_memory(set);
+  });
+}
+
 void Engine::note_request(Time submitted, Time deadline) {
   note_deadline(deadline);
   // A request keeps at least half of its time for itself.
@@ -218,6 +240,7 @@ void Engine::expire_rows(Time now) {
 }
 
 void Engine::rest() {
+  is_cold_ = true;
   rows_.clear();
   budget_.note_idle();
   watch_timer_.cancel();

@@ -75,6 +75,7 @@ class Shard final : SegmentReader::Members {
   // asks again in the background.
   bool hears_a_dropped_copy();
 
+  void list_memory(WorkingSet& set) const;
   Cluster& cluster() { return cluster_; }
   const RecordCodec& codec() const { return codec_; }
   KnownSegments& known_segments() { return known_segments_; }
