@@ -206,6 +206,7 @@ Task<bool> Scheduler::poll_or_fold() {
     polled_at_ms_ = began_at_ms;
     queue_report();
     answer_call(folder_.call());
+    spreader_.count_writers(folder_.chunk_table());
   }
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();

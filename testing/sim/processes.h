@@ -65,7 +65,6 @@ class ServerProcess final : public Process {
   bool is(const Member& member, const View& view) const;
 
   ServerSpec role;
-  Duration busy{0};  // The processor time that it reports.
 
  private:
   void build() override;
@@ -100,6 +99,7 @@ class KeeperProcess final : public Process, public KeeperHost {
   Keeper::Health health() const { return keeper_->health(); }
 
   std::vector<std::string> listed_servers;                        // In its configuration file.
+  uint32_t writers_per_home = KeeperSettings{}.writers_per_home;  // From its next start.
   uint64_t descriptors = ~uint64_t{0};                            // The limit that it is told of.
   bool computes = false;          // Its workers use processor time, even while they are stalled.
   bool is_busy = false;           // Its shards seem to need crews, but for a few seconds now and then.
