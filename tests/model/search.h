@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory_resource>
 #include <type_traits>
 #include <unordered_set>
 #include <vector>
@@ -34,7 +35,9 @@ Finding search(const Model& model) {
   static_assert(std::has_unique_object_representations_v<State>);
   using Hash = decltype([](const State& state) { return std::hash<Bytes>()(bytes_of(state)); });
   using Equal = decltype([](const State& a, const State& b) { return bytes_of(a) == bytes_of(b); });
-  std::unordered_set<State, Hash, Equal> seen{State{}};
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_set<State, Hash, Equal> seen(&memory);
+  seen.insert(State{});
   for (std::vector<State> open{State{}}; !open.empty();) {
     const State state = open.back();
     open.pop_back();
@@ -42,7 +45,7 @@ Finding search(const Model& model) {
     Successors<State> next{state, {}};
     model.steps(state, next);
     for (const State& each : next.all) {
-      if (seen.insert(each).second) open.push_back(each);
+      if (!Equal()(each, state) && seen.insert(each).second) open.push_back(each);
     }
   }
   return {true, seen.size()};
