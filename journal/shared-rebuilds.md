@@ -38,7 +38,7 @@ A helper reports no progress. The shard's keeper takes a loan back after four ti
 
 With `--rebuild-mib-per-s` set, nothing is lent, since whole blocks are too coarse for a limit that acts at once.
 
-At first a shard kept four offers open, and more as more were under way. But helpers that finish within one step are never seen at work, so `EveryKeeperHelps` failed. It now offers twice as many as were taken since its last look.
+At first a shard kept four offers open, and more as more were under way. But helpers that finish within one step are never seen at work, so `EveryKeeperHelps` failed. It now offers twice as many as were taken since its last look. That still failed 4 seeds of 80, because a keeper on a slow link looks seldom. With sixteen offers to begin with, none of 80 failed. The results below are from before that change.
 
 ## Results
 

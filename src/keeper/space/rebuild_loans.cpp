@@ -6,8 +6,9 @@
 namespace tessera {
 namespace {
 
-// The next step takes two of them back.
-constexpr ptrdiff_t kLeastOffers = 4;
+// The next step takes two of them back, and each helper takes two. No more are made until that step ends,
+// which is slow just when help is needed most.
+constexpr ptrdiff_t kLeastOffers = 16;
 constexpr size_t kMostLoans = 64;
 
 }  // namespace
