@@ -46,6 +46,9 @@ with Cluster(servers=12, groups=2, memory="256MiB") as cluster:
     )
     keys = [f"gold:{n}" for n in range(100)]
     prober.all(("SET", key, 0) for key in keys)
+    # Until a connection has seen how small its values are it makes two reads at once, and two lost keys
+    # would then make all the others look lost.
+    assert set(prober.all(("GET", key) for key in keys)) == {b"0"}
     shard = cluster.status()["shards"][0]
     if CONTROL:
         for keeper in [name for name in cluster.pids if name.startswith("keeper")]:
