@@ -151,6 +151,14 @@ void pass_on_votes(const View& before, bool spread, const std::set<std::string>&
   std::vector<Voter> elected = elect_voters(next, contested);
   const auto is_news = [&](uint32_t id) { return next.is_up(id) && !before.is_up(id) && !votes(before, id); };
   if (!before.voters.empty() && std::ranges::any_of(elected, is_news, &Voter::member)) return;
+  // A rack that gains weight by another's fall may become a quorum, and it may have died unnoticed before. So
+  // the voters as they are must first hear of that fall.
+  const auto falls = [&](const Member& member) { return member.up && !next.is_up(member.id); };
+  const auto gains = [&](const Voter& voter) {
+    const auto old = std::ranges::find(before.voters, voter.member, &Voter::member);
+    return old != before.voters.end() && voter.weight > old->weight + kCastingVote;
+  };
+  if (std::ranges::any_of(before.members, falls) && std::ranges::any_of(elected, gains)) return;
   next.former_voters = std::exchange(next.voters, std::move(elected));
 }
 

@@ -608,6 +608,21 @@ void a_voter_and_the_keeper_die_as_it_joins(Stage& stage) {
   stage.until_failover();
 }
 
+// The keeper drops the silent server before it misses the rack, whose servers would then get a vote each.
+void a_rack_dies_just_before_a_server_is_dropped(Stage& stage) {
+  stage.put_some();
+  stage.await_whole();
+  ServerProcess& silent = stage.servers[2];
+  const uint32_t member = stage.view().member_at(silent.role.address)->id;
+  stage.hold(stage.keeper(), silent);
+  stage.world.run_for(stage.view().spec.tuning.silence_ms * 1ms * 3 / 4);
+  for (const size_t i : {0, 1}) stage.servers[i].lose_power();
+  expect(stage.world.run_until([&] { return !stage.view().is_up(member); }, 5s), "the silent one is dropped");
+  stage.release(stage.keeper(), silent);
+  for (const size_t i : {0, 1}) stage.servers[i].start();
+  stage.await_whole();
+}
+
 }  // namespace
 
 std::vector<Story> failover_stories() {
@@ -623,6 +638,10 @@ std::vector<Story> failover_stories() {
         .extent_bytes = 16 * kKiB},
        {}},
       {"AVoterAndTheKeeperDieAsItJoins", a_voter_and_the_keeper_die_as_it_joins, {.servers = 4}, {}},
+      {"ARackDiesJustBeforeAServerIsDropped",
+       a_rack_dies_just_before_a_server_is_dropped,
+       {.servers = 4, .racks = "aabc"},
+       {}},
       {"AVoterDiesAsItJoins", a_voter_dies_as_it_joins, {.servers = 4}, {}},
       {"AProbeOfTheHomeIsHeldUp", a_probe_of_the_home_is_held_up, {}, {"one_probe"}},
       {"OneIsPausedWhileStripesAreWrittenAndAnotherCrashes",
