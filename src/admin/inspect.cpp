@@ -482,6 +482,11 @@ class Inspection {
       server.objection = "shard " + std::to_string(view.shard) +
                          (unseen ? " has too few servers in reach to show what it needs" : " is changing");
     }
+    // Whoever stops what answers here stops it under its other addresses too.
+    for (const Member& other : view.members) {
+      if (server.reachable && other.up && other.address != spec.address && servers_.at(spec.address).is(other))
+        server.objection = "shard " + std::to_string(view.shard) + " knows that server as " + other.address;
+    }
     if (member == nullptr) return;
     if (member->up) server.rack = member->rack;
     for (const Copy& copy : view.copies) {

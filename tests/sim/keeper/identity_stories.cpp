@@ -857,12 +857,37 @@ void a_server_returns_to_its_address_as_the_home_restarts(Stage& stage) {
   stage.until_failover();
 }
 
+// The view then has no member at the home's own address, although it answers there too.
+void the_home_is_known_by_a_dead_servers_address(Stage& stage) {
+  stage.put_some();
+  ServerProcess& home = stage.home();
+  ServerProcess& dead = stage.standby();
+  dead.kill();
+  stage.network.redirect(dead.role.address, &home.machine);
+  stage.network.redirect(home.role.address, &dead.machine);
+  stage.replace_keeper();
+  stage.await("the home is found at the other address",
+              [&] { return stage.view().member_at(home.role.address) == nullptr; });
+  stage.network.redirect(home.role.address, nullptr);
+  stage.world.run_for(3s);
+  expect(stage.run(stage.inspect()).find(home.role.address)->objection.has_value(),
+         "the home may not be stopped, whichever address names it");
+  stage.network.redirect(dead.role.address, nullptr);
+  dead.start();
+  stage.replace_keeper();
+  stage.await_whole();
+}
+
 }  // namespace
 
 std::vector<Story> identity_stories() {
   constexpr Stage::Cast kTwoInARack{.fold_age_ms = 10, .racks = "aabcd"};
   constexpr Stage::Cast kNoSpare{.servers = 3, .fold_age_ms = 10};
   return {
+      {"TheHomeIsKnownByADeadServersAddress",
+       the_home_is_known_by_a_dead_servers_address,
+       {.k = 1, .servers = 3},
+       {}},
       {"AHomeGoesBackToASnapshot", a_home_goes_back_to_a_snapshot, {}, {"no_progress_check"}},
       {"AServerGoesBackWhileEtcdAndAnotherServerAreOut",
        a_server_goes_back_while_etcd_and_another_server_are_out,
