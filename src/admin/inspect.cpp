@@ -484,7 +484,8 @@ class Inspection {
     }
     // Whoever stops what answers here stops it under its other addresses too.
     for (const Member& other : view.members) {
-      if (server.reachable && other.up && other.address != spec.address && servers_.at(spec.address).is(other))
+      if (server.reachable && other.up && other.address != spec.address &&
+          servers_.at(spec.address).is(other))
         server.objection = "shard " + std::to_string(view.shard) + " knows that server as " + other.address;
     }
     if (member == nullptr) return;

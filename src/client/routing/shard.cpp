@@ -148,7 +148,8 @@ bool Shard::shows_epoch(const Route& route, const Signs& signs) {
 bool Shard::is_settled(const Replica& replica, const Signs& signs) {
   if (signs.epoch.lapses == replica.stamps->lapses() || TESSERA_MUTANT(unsettled_copy_serves)) return true;
   TESSERA_PROBE("copy awaits a replay");
-  replica.stamps->ask(cluster_.moment(), {}, {});
+  // Any READ that is under way will do. Its answer wakes every waiter, so one for each would multiply.
+  replica.stamps->ask(Moment{}, {}, {});
   return false;
 }
 

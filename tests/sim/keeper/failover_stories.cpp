@@ -667,7 +667,7 @@ std::vector<Story> failover_stories() {
        {}},
       {"AFailoverLosesTouchWithTheOnlyOtherRack",
        a_failover_loses_touch_with_the_only_other_rack,
-       {.k = 1, .servers = 4, .racks = "aabc"},
+       {.k = 1, .servers = 4, .racks = "aabc", .spare_voters = 2},
        {"settle_for_rack"}},
       {"AFailoverIsInterruptedAgainAndAgain", a_failover_is_interrupted_again_and_again, {.servers = 3}, {}},
       {"ASegmentThatWasNeverUsedLosesItsServers",

@@ -1,4 +1,5 @@
 // Servers that go back to a snapshot, or only pause, while no keeper has them in view.
+#include "remote/attendance.h"
 #include "keeper/membership/progress_record.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
@@ -109,6 +110,35 @@ void an_heir_goes_back_and_the_home_dies(Stage& stage) {
   stage.add_keeper();
   stage.until_failover();
   stage.expect_value("gold", "new");
+}
+
+// A keeper has stamped one standby after a lapse, and died before the replay. Each answer to a reading of that
+// stamp wakes all the gets that wait for the other standby.
+void gets_wait_for_one_standby_while_another_awaits_a_replay(Stage& stage) {
+  stage.must_reach("copy awaits a replay");
+  ClientProcess& reader = stage.client("gold");
+  stage.keeper().kill();
+  stage.world.run_for(20ms);
+  ServerProcess& stamped = stage.standby(0);
+  char* stamp = &stamped.region()[place_of_stamp(stamped.region().data())];
+  store(stamp, stamp_at(stamped.machine.wall_ms(), next_lapse(load<StampWord>(stamp).lapses)));
+  for (const Duration end = stage.world.now() + kViewLease; stage.world.now() < end; stage.world.run_for(50ms)) {
+    stage.renew_stamps();
+    try_get(stage, reader, 50ms);
+  }
+  stage.world.run_for(stage.view().geometry().lease_ms * 1ms);
+  stage.standby(1).machine.pause();
+  size_t longest = 0;
+  stage.network.on_send = [&](const Machine& from, const Machine& to, Bytes bytes) {
+    if (&from == &reader.machine && &to == &stamped.machine) longest = std::max(longest, bytes.size());
+  };
+  for (int i = 0; i < 64; ++i) stage.start(reader, {.key = fmt::format("item{}", i), .timeout = 200ms});
+  const bool floods = stage.world.run_until([&] { return longest > 2 * kKiB; }, 100ms);
+  stage.network.on_send = nullptr;
+  expect(longest > 0 && !floods, "the readings of the stamp do not multiply");
+  stage.standby(1).machine.resume();
+  stage.add_keeper();
+  stage.await_whole();
 }
 
 void an_idle_connection_outlives_a_restore(Stage& stage) {
@@ -411,6 +441,10 @@ void every_copy_goes_back_while_no_keeper_runs(Stage& stage) {
 std::vector<Story> lapse_stories() {
   constexpr Stage::Cast kThreeCopies{.m = 2};
   return {
+      {"GetsWaitForOneStandbyWhileAnotherAwaitsAReplay",
+       gets_wait_for_one_standby_while_another_awaits_a_replay,
+       {.m = 2},
+       {}},
       {"AHomeGoesBackBehindACrashedWriter",
        a_home_goes_back_behind_a_crashed_writer,
        {},
