@@ -1,6 +1,6 @@
 // Servers that go back to a snapshot, or only pause, while no keeper has them in view.
-#include "remote/attendance.h"
 #include "keeper/membership/progress_record.h"
+#include "remote/attendance.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
 
@@ -112,8 +112,8 @@ void an_heir_goes_back_and_the_home_dies(Stage& stage) {
   stage.expect_value("gold", "new");
 }
 
-// A keeper has stamped one standby after a lapse, and died before the replay. Each answer to a reading of that
-// stamp wakes all the gets that wait for the other standby.
+// A keeper has stamped one standby after a lapse, and died before the replay. Each answer to a reading of
+// that stamp wakes all the gets that wait for the other standby.
 void gets_wait_for_one_standby_while_another_awaits_a_replay(Stage& stage) {
   stage.must_reach("copy awaits a replay");
   ClientProcess& reader = stage.client("gold");
@@ -122,7 +122,8 @@ void gets_wait_for_one_standby_while_another_awaits_a_replay(Stage& stage) {
   ServerProcess& stamped = stage.standby(0);
   char* stamp = &stamped.region()[place_of_stamp(stamped.region().data())];
   store(stamp, stamp_at(stamped.machine.wall_ms(), next_lapse(load<StampWord>(stamp).lapses)));
-  for (const Duration end = stage.world.now() + kViewLease; stage.world.now() < end; stage.world.run_for(50ms)) {
+  for (const Duration end = stage.world.now() + kViewLease; stage.world.now() < end;
+       stage.world.run_for(50ms)) {
     stage.renew_stamps();
     try_get(stage, reader, 50ms);
   }
