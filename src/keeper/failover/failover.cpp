@@ -352,12 +352,13 @@ Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents
   Failover failover(owner, segments, extents, std::move(change), headway);
   if (!co_await failover.run(std::move(next)))
     co_return failover.lost_permit() ? CommitResult::kLostPermit : CommitResult::kInterrupted;
-  if (starts_empty) co_return CommitResult::kDone;
-  owner.count(&Report::failovers, forced ? 1 : 0);
-  owner.log(forced ? Severity::kWarning : Severity::kInfo,
-            describe_change(owner, forced, failover) + "; paused for " +
-                std::to_string((owner.env().now() - failover.paused_at()) / 1ms) + " ms (" +
-                failover.timings() + ")");
+  if (!starts_empty) {
+    owner.count(&Report::failovers, forced ? 1 : 0);
+    owner.log(forced ? Severity::kWarning : Severity::kInfo,
+              describe_change(owner, forced, failover) + "; paused for " +
+                  std::to_string((owner.env().now() - failover.paused_at()) / 1ms) + " ms (" +
+                  failover.timings() + ")");
+  }
   headway = {};
   co_return CommitResult::kDone;
 }
