@@ -89,6 +89,7 @@ Task<> ProgressCheck::compare() {
           TESSERA_MUTANT(no_progress_check)) {
         server.finding = Finding::kCurrent;
       } else if (proves || server.progress.count < seen) {
+        TESSERA_PROBE("server behind its count");
         TESSERA_PROBE("server went back");
         server.finding = Finding::kWentBack;
       } else {

@@ -18,7 +18,7 @@ void put_all(Stage& stage, ClientProcess& client, const std::string& value) {
 }
 
 void a_home_goes_back_to_a_snapshot(Stage& stage) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   ClientProcess& client = stage.client();
   put_all(stage, client, "old");
   ServerProcess& home = stage.home();
@@ -34,7 +34,7 @@ void a_home_goes_back_to_a_snapshot(Stage& stage) {
 }
 
 void a_server_goes_back_while_etcd_and_another_server_are_out(Stage& stage) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   ServerProcess& paused = *stage.bystanders()[0];
   ServerProcess& reverted = *stage.bystanders()[1];
   stage.etcd.machine().pause();
@@ -51,7 +51,7 @@ void a_server_goes_back_while_etcd_and_another_server_are_out(Stage& stage) {
 }
 
 void a_home_goes_back_while_no_keeper_runs(Stage& stage) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   stage.put_some();
   ClientProcess& idle = stage.client();
   stage.get(idle, "item0");
@@ -108,7 +108,7 @@ void all_go_back_under_a_live_keeper(Stage& stage) {
 }
 
 void a_holder_of_blocks_goes_back_under_a_new_keeper(Stage& stage) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   ServerProcess& holder = *stage.bystanders().front();
   const std::string snapshot = holder.snapshot();
   stage.put_some();
@@ -541,7 +541,7 @@ void a_drained_server_answers_at_a_dead_servers_address(Stage& stage) {
 }
 
 void a_snapshot_has_extents_of_a_shard_that_has_left(Stage& stage) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   stage.put_some();
   stage.until_folded();
   ServerProcess& home = stage.home();
@@ -561,12 +561,14 @@ void a_snapshot_has_extents_of_a_shard_that_has_left(Stage& stage) {
 
 // While no keeper can reach the server, the others take new places in the spec, and a shard spans two groups.
 void the_group_changes_while_a_restored_server_is_out_of_reach(Stage& stage) {
-  stage.must_reach("server went back");
+  // Only its receipts may give a recent snapshot away.
+  const bool is_recent = stage.world.dice.one_in(2);
+  stage.must_reach(is_recent ? "server went back" : "server behind its count");
   ServerProcess& restored = stage.servers[1];
   const std::string snapshot = restored.snapshot();
   stage.put_some();
   stage.until_folded();
-  stage.world.run_for(600ms);
+  stage.world.run_for(is_recent ? 600ms : 2600ms);
   const uint32_t member = stage.view().member_at(restored.role.address)->id;
   restored.machine.pause();
   stage.await("it is down", [&] { return !stage.view().is_up(member) && stage.view().active; });

@@ -153,7 +153,7 @@ void an_idle_connection_outlives_a_restore(Stage& stage) {
 // A keeper on the home's machine goes back with it, clocks and connection too, and so goes on stamping it.
 // One that stands still from the snapshot to the restore plays that part. It reaches nobody else for a while.
 void go_back_with_a_keeper(Stage& stage, Duration apart) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   KeeperProcess& undone = stage.keeper();
   Machine& restored = stage.add_keeper().machine;
   stage.world.run_for(3s);
@@ -340,7 +340,7 @@ void all_pause_while_etcd_is_down(Stage& stage) {
 // ---- Whole groups ----
 
 Snapshots snapshots_before_a_recorded_write(Stage& stage) {
-  stage.must_reach("server went back");
+  stage.must_reach("server behind its count");
   stage.client("gold").leave();
   stage.world.run_for(1s);
   Snapshots snapshots = snapshots_of_all(stage);
