@@ -32,9 +32,22 @@ The first rule took a stream off the list as soon as a quarter of the log waited
 
 **A new base comes from the cluster, and not from merging files.** It reuses the scan that a first base needs anyway, within the same stream, so syncs go on. It costs the servers a read of the whole shard, kept or not, each time that the files double. Merging on the archiver would cost them nothing, and restores to a point in time will want it.
 
-**A sync is a request of its own.** A flag on writes would have grown `tessera_request`, and a reader must be able to sync too. The price is that a sync does not know its write, which an accepted loss may have undone. So each key's first sync after a loss fails, much as `fsync` reports an error once. A seed showed that this also strikes a client that opens after the loss, if its first view is an older one. It cannot tell, so that stays.
+**A sync is a request of its own.** A flag on writes would have grown `tessera_request`, and a reader must be able to sync too. The price is that a sync does not know its write, which an accepted loss may have undone. At first only each key's first sync after a loss failed, much as `fsync` reports an error once. But of two threads that had written one key, the second was then told that its lost write was saved. Counting the writes would not help, since a retry can use up another thread's failure. So every sync of that shard now fails until the client is replaced, and a store that replaces another inherits the count of losses. A sync that named its write's request id would spare the new client. A seed showed that this also strikes a client that opens after the loss, if its first view is an older one. It cannot tell, so that stays.
 
 **The head of a file records the synced length.** Without it, damage in the middle looks like a torn end, and a restore would silently give old values. It is written after the sync, and so costs no second one. Damage to the very last batches before a power cut still looks torn. A restore from both folders covers that.
+
+## What a review found
+
+Reading the code showed four more ways for a sync to succeed while a restore lacked the write.
+
+| flaw | fix |
+|---|---|
+| `last_batch` rose only while all archivers answered, so a disk that went back while the other was dead was resumed with a gap. | It is now the last pass whose changes may be folded, and every copy has it first. That holds for every stream, so one word is enough. A fold waits up to a pass and a round trip longer. |
+| The batches of one pass shared a number, so a disk with only the first seemed to have all. | Only the last bears it. |
+| A draft that was stored late could list a stream that folding had left behind. | It keeps only the streams that the stored view lists too. The others get a new base. The test calls `with_draft`, and does not stage the race. |
+| A failover could apply an abandoned record after its sync. | The sync first has the key tidied. |
+
+The model of gaps has not been changed to match. A new copy gets `last_batch` at the streamer's first step in its epoch, and not from the failover. So the word would be lost if every copy and the keeper were replaced before that step, which matters only if a disk goes back too.
 
 ## Measurements
 
@@ -61,7 +74,7 @@ These pieces share few files, so they can be taken at once.
 |---|---|---|
 | A backup at one instant | `src/backup` | Write batches, a file for each shard, from several machines and through pipes. Cut all shards at one number, which `Contents` can do by skipping later batches. A pass that is only a part (`LogTail::Result::kPart`) has a number but is no cut, and an empty pass sends nothing, so the headers need a mark for the last whole pass. A batch can also hold a write that was published during its pass, and a base's batch has the number of the pass before it. The model has neither, and both can put a write ahead of its number. |
 | Transactions | `src/client` | Sync before deciding, finishing and collecting, until all the transaction's shards have saved the highest number (`cut_test.cpp`). `Syncs` must return that number. Entries carry extensions, but `ArchiveSource` refuses them and `Store::restore` takes only request ids. |
-| `WAITAOF` | `src/gateway` | Sync each key that the connection has written. One for each shard would do, except that a loss is reported by key. A sync should also wait only for the writes that were submitted before it, and a `Store` that replaces another should inherit its count of losses. |
+| `WAITAOF` | `src/gateway` | Sync each key that the connection has written. One for each shard would do, except for keys with abandoned records. A sync should also wait only for the writes that were submitted before it. |
 | A cold start with no operator | `src/keeper`, `src/archive` | Archivers serve no reads, so a restore needs their folders on one machine. A restore after more than `m` losses should refill only the lost keys; today it also brings back keys whose deletes were not archived. It writes a base in the order of its buckets, which crowds an index with the same hash seed. `up --archive` serves absent keys while it restores. |
 | Merging, retention and one player's past | `src/archive` | Merge on the archiver, keep files for a set time, and restore a prefix as of a number. The files from before an accepted loss are never removed, and no command picks them. |
 | Scrubbing and repair | `src/archive` | An archiver never reads its old batches, and does not repair them from the other copy. Two addresses of one archiver are not recognized as one. It has no metrics of its own, such as free space. |

@@ -1,6 +1,7 @@
 #include "client/syncs.h"
 
 #include "client/routing/home_round.h"
+#include "client/write/abandoned.h"
 #include "format/pass_words.h"
 
 namespace tessera {
@@ -8,22 +9,24 @@ namespace {
 
 constexpr Duration kBetweenPolls = 2ms;
 constexpr Duration kBetweenLooks = 25ms;
-constexpr size_t kMostTold = 65536;
 
 constexpr Cause kNotKept{TESSERA_INVALID,
                          "the key is not archived; `tessera archive` lists the prefixes that are"};
 constexpr Cause kNotSaved{TESSERA_UNKNOWN, "not every archiver had confirmed the key by the deadline"};
-constexpr Cause kMayBeLost{
-    TESSERA_UNKNOWN, "a loss has been accepted since this client opened, and may have undone its write"};
+constexpr Cause kMayBeLost{TESSERA_UNKNOWN,
+                           "a loss has been accepted since this client opened, and may have undone its "
+                           "write; open a new client and repeat the write"};
 
 uint64_t losses_of(const View& view) { return std::max(view.losses_accepted, view.loss.number); }
 
 }  // namespace
 
 void Syncs::note_losses() {
+  if (!at_open_.by_shard.empty() && !TESSERA_MUTANT(new_store_forgets_losses)) return;
+  at_open_ = {cluster_.geometry().cluster_id, std::vector<uint64_t>(cluster_.geometry().shards)};
   for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
     const Shard* shard = cluster_.shard(number);
-    if (shard != nullptr && losses_of(shard->view()) != 0) lines_[number].losses = losses_of(shard->view());
+    if (shard != nullptr) at_open_.by_shard[static_cast<size_t>(number)] = losses_of(shard->view());
   }
 }
 
@@ -46,8 +49,8 @@ Task<> Syncs::watch(Line& line, ShardId number) {
       continue;
     }
     for (Waiter& waiter : line.waiters) {
-      waiter.ready = waiter.ready || !is_writing_(waiter.hash, waiter.request.key) ||
-                     TESSERA_MUTANT(sync_overtakes_writes);
+      waiter.ready =
+          waiter.ready || settle_(waiter.hash, waiter.request.key) || TESSERA_MUTANT(sync_overtakes_writes);
     }
     const Moment asked = cluster_.moment();
     cluster_.call_every_roll(asked.time);
@@ -66,7 +69,7 @@ Task<> Syncs::watch(Line& line, ShardId number) {
     }
     setbacks = 0;
     line.waiters.remove_if([&](Waiter& waiter) {
-      const auto end = waiter.ready ? judge(line, waiter, shard->view(), words) : std::nullopt;
+      const auto end = waiter.ready ? judge(waiter, shard->view(), words) : std::nullopt;
       if (end) finish(waiter.request, *end);
       return end.has_value();
     });
@@ -75,13 +78,12 @@ Task<> Syncs::watch(Line& line, ShardId number) {
   line.watched = false;
 }
 
-std::optional<Cause> Syncs::judge(Line& line, Waiter& waiter, const View& view, const PassWords& words) {
+std::optional<Cause> Syncs::judge(Waiter& waiter, const View& view, const PassWords& words) const {
   if (!view.spec.archiving.keeps(waiter.request.key)) return kNotKept;
-  if (std::exchange(line.losses, losses_of(view)) != losses_of(view) ||
-      (line.told && line.told->size() > kMostTold))
-    line.told.emplace();
-  if (line.told && line.told->insert(waiter.hash.low).second && !TESSERA_MUTANT(sync_ignores_losses))
-    return kMayBeLost;
+  // A sync does not know its write, which may be from before the loss however many syncs have failed since.
+  const bool same_history = view.geometry().cluster_id == at_open_.cluster_id &&
+                            losses_of(view) == at_open_.by_shard[static_cast<size_t>(view.shard)];
+  if (!same_history && !TESSERA_MUTANT(sync_ignores_losses)) return kMayBeLost;
   if (std::exchange(waiter.epoch, view.epoch) != view.epoch) waiter.begun.reset();
   // The words of one READ have no order, so `saved` counts only against the `begun` of an earlier one.
   const std::optional<PassWord> saved = checked(words.saved);

@@ -8,6 +8,7 @@
 
 namespace tessera {
 
+struct LossesAtOpen;
 struct PassWords;
 
 class Syncs {
@@ -18,11 +19,12 @@ class Syncs {
     Time submitted;
     Time deadline;
   };
-  using IsWriting = std::function<bool(KeyHash, Bytes key)>;
+  // Returns true if no write of that key by this client can still be applied, and otherwise works towards
+  // that.
+  using Settle = std::function<bool(KeyHash, Bytes key)>;
 
-  // A sync begins only once the client has no write of its key in flight.
-  Syncs(Cluster& cluster, Results& results, IsWriting is_writing)
-      : cluster_(cluster), results_(results), is_writing_(std::move(is_writing)) {}
+  Syncs(Cluster& cluster, Results& results, LossesAtOpen& at_open, Settle settle)
+      : cluster_(cluster), results_(results), at_open_(at_open), settle_(std::move(settle)) {}
 
   // Call it when the cluster has opened. Earlier losses cannot have taken a write of this client's.
   void note_losses();
@@ -39,19 +41,17 @@ class Syncs {
   struct Line {
     std::list<Waiter> waiters;
     bool watched = false;
-    uint64_t losses = 0;
-    // After a loss, each key's first sync fails. These keys have had theirs.
-    std::optional<std::set<uint64_t>> told;
   };
 
   Task<> watch(Line& line, ShardId number);
-  static std::optional<Cause> judge(Line& line, Waiter& waiter, const View& view, const PassWords& words);
+  std::optional<Cause> judge(Waiter& waiter, const View& view, const PassWords& words) const;
   void keep_deadlines();
   void finish(const Request& request, Cause cause);
 
   Cluster& cluster_;
   Results& results_;
-  IsWriting is_writing_;
+  LossesAtOpen& at_open_;
+  Settle settle_;
   std::map<ShardId, Line> lines_;
   Time next_look_;
   Timer timer_{cluster_.env(), [this] { keep_deadlines(); }};

@@ -7,8 +7,8 @@ namespace tessera {
 
 struct PassWord {
   uint64_t number = 0;
-  // Only in `saved`, and on the standbys too: every archiver has had a batch with this number or a higher
-  // one.
+  // Only in `saved`, and on the standbys too: a disk whose last batch has a lower number may lack changes
+  // that have left the log.
   uint64_t last_batch : 48 = 0;
   uint64_t check : kWordCheckBits = 0;
 

@@ -115,17 +115,34 @@ void Archives::strike() {
   });
 }
 
+// A client may open with a view from before a loss. Its syncs then tell the user to open another.
+ClientProcess& Archives::open_after_the_losses() {
+  for (int tries = 0; tries < 20; ++tries) {
+    ClientProcess& client = cluster_.add_client();
+    client.start();
+    cluster_.await("a client that syncs has opened", [&] { return client.is_open(); });
+    bool is_too_old = false;
+    for (const auto& [shard, view] : cluster_.views()) {
+      if (view.losses_accepted == 0) continue;
+      sync_and_record(cluster_, client, key_of(shard), 40s, [&](const Answer& answer) {
+        if (answer.status == TESSERA_UNKNOWN && answer.message.starts_with("a loss has been accepted")) {
+          is_too_old = true;
+        } else if (answer.status != TESSERA_OK) {
+          cluster_.world.fail("after healing, a first sync fails: " + answer.message);
+        }
+      });
+    }
+    cluster_.await("the first syncs have ended", [&] { return client.in_flight() == 0; });
+    if (!is_too_old) return client;
+    client.leave();
+  }
+  throw Violation("after healing, new clients keep opening with views from before a loss");
+}
+
 void Archives::heal() {
   storms_ = false;
   if (client_ == nullptr) return;
-  ClientProcess& client = cluster_.add_client();
-  client.start();
-  cluster_.await("a client that syncs has opened", [&] { return client.is_open(); });
-  // A client may open with a view from before a loss, and must then fail each key's first sync.
-  for (const auto& [shard, view] : cluster_.views()) {
-    if (view.losses_accepted != 0) sync_and_record(cluster_, client, key_of(shard), 1s, [](const Answer&) {});
-  }
-  cluster_.await("the first syncs have ended", [&] { return client.in_flight() == 0; });
+  ClientProcess& client = open_after_the_losses();
   for (const auto& [shard, view] : cluster_.views()) {
     sync_and_record(cluster_, client, key_of(shard), 40s, [this](const Answer& answer) {
       if (answer.status != TESSERA_OK) cluster_.world.fail("after healing, a sync fails: " + answer.message);

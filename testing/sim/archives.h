@@ -24,6 +24,7 @@ class Archives {
  private:
   void keep_syncing();
   void strike();
+  ClientProcess& open_after_the_losses();
   std::string key_of(ShardId shard) const;
 
   Cluster& cluster_;

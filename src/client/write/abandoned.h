@@ -6,6 +6,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/task.h"
@@ -21,7 +22,14 @@ struct LoggedAt {
   Epoch epoch;
 };
 
-// They outlast a store that is discarded after a failed allocation, and pass to the next one.
+// What a client found when it opened. Any later loss may have undone a write that it has seen succeed.
+struct LossesAtOpen {
+  uint64_t cluster_id = 0;
+  std::vector<uint64_t> by_shard;  // Empty until then.
+};
+
+// They outlast a store that is discarded after a failed allocation, and pass to the next one, with the
+// LossesAtOpen.
 class AbandonedRecords {
   struct Note : ListHook, Pooled {
     Buffer data;  // It holds the key.
@@ -65,6 +73,7 @@ class AbandonedRecords {
     for (List<Note>* notes : {&notes_, &blank_notes_}) notes->clear_and_dispose(std::default_delete<Note>());
   }
 
+  LossesAtOpen& losses_at_open() { return losses_at_open_; }
   bool empty() const { return records_.empty(); }
   void take_in_notes() {
     for (; !notes_.empty(); notes_.pop_front_and_dispose(std::default_delete<Note>()))
@@ -96,6 +105,7 @@ class AbandonedRecords {
   List<Note> blank_notes_;
   List<Note> notes_;
   std::string last_surplus_;
+  LossesAtOpen losses_at_open_;
 };
 
 }  // namespace tessera

@@ -64,6 +64,10 @@ View with_draft(View stored, const std::optional<View>& draft) {
     return stored;
   View view = *draft;
   view.drafts = 0;
+  // A keeper may have folded under the stored view since, and waited only for the streams that it lists.
+  std::erase_if(view.streams, [&](const ListedStream& stream) {
+    return std::ranges::count(stored.streams, stream) == 0 && !TESSERA_MUTANT(late_draft_lists_streams);
+  });
   view.revision = std::max(view.revision, stored.revision);
   view.term = std::max(view.term, stored.term);
   return view;

@@ -32,15 +32,16 @@ Feed::Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<v
 
 void Feed::queue(Payload payload, uint32_t mark) {
   queued_bytes_ += bytes_of_batch(payload);
-  queue_.push_back({std::move(payload), mark, passes_.begun, passes_.whole, owner_.env().now()});
+  queue_.push_back({std::move(payload), mark, passes_.queued, passes_.whole, owner_.env().now()});
   queued_.notify();
 }
 
 void Feed::add(std::span<const Payload> payloads) {
   if (queued_bytes_ > std::min(4 * owner_.geometry().log_bytes, kMostQueuedBytes))
     break_off("too much waits for it", kBetweenDials);
-  if (!flows()) return;
+  if (!flows() || payloads.empty()) return;
   for (const Payload& payload : payloads) queue(payload, BatchHeader::kNone);
+  queue_.back().number = passes_.begun;
 }
 
 void Feed::begin_base() {
@@ -155,7 +156,6 @@ bool Feed::can_go_on_from(const Receipt& receipt) {
 void Feed::take(const Receipt& receipt) {
   if (flows() && can_go_on_from(receipt) && (scan_ || receipt.has_base != 0)) {
     has_base_ = receipt.last.stream == stream().id && receipt.has_base != 0;
-    if (has_base_) start_.last_batch = receipt.last.number;
     if (receipt.wants_base != 0 && !scan_) begin_base();
   } else {
     drop_stream("its disk does not have what was sent to it");

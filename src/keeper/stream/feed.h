@@ -18,9 +18,11 @@ class Feed {
     archiver::Author author;
     uint64_t last_batch = 0;  // See PassWord.
   };
-  // The numbers of the shard's last pass, and of the last that covered the whole log.
+  // The numbers of the shard's last pass, of the last whose batches are queued, and of the last that covered
+  // the whole log.
   struct Passes {
     uint64_t begun = 0;
+    uint64_t queued = 0;
     uint64_t whole = 0;
   };
 
@@ -35,11 +37,10 @@ class Feed {
   bool is_sound() const { return connected_ && has_base_; }
   // A whole pass, up to which the archiver has synced every batch.
   uint64_t synced_pass() const { return queue_.empty() ? passes_.whole : queue_.front().after; }
-  // The number of the last batch that it has synced.
-  uint64_t last_batch() const { return start_.last_batch; }
   // For how long the oldest batch has waited.
   Duration delay() const { return queue_.empty() ? 0ns : owner_.env().now() - queue_.front().since; }
 
+  // Only the last batch bears the pass's number, so a disk that shows a number has all of that pass.
   void add(std::span<const Payload> payloads);
   bool scan_due() const;
   Task<bool> scan_more(SegmentTable& segments);

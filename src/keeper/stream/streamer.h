@@ -9,6 +9,8 @@
 
 namespace tessera {
 
+struct PassWords;
+
 class Streamer {
  public:
   Streamer(ShardOwner& owner, SegmentTable& segments)
@@ -26,7 +28,10 @@ class Streamer {
   void describe(Report& report) const;
 
  private:
-  Task<bool> read_words();
+  Task<bool> read_words(std::vector<PassWords>& all);
+  Task<bool> take_over();
+  bool awaits_last_batch(uint64_t pass) const { return !sent_.empty() && sent_.front() <= pass; }
+  Task<bool> store_last_batch();
   void follow_view();
   Task<> pass();
   void note_failure();
@@ -45,8 +50,9 @@ class Streamer {
   Feed::Passes passes_;
   uint64_t before_epoch_ = 0;  // The last pass of earlier epochs.
   uint64_t saved_ = 0;
-  uint64_t last_batch_ = 0;  // See PassWord.
-  uint64_t released_ = 0;    // The last pass whose chunks folding has been allowed to take.
+  uint64_t last_batch_ = 0;    // See PassWord.
+  uint64_t released_ = 0;      // The last pass whose chunks no stream has kept from being folded.
+  std::deque<uint64_t> sent_;  // The passes that had batches, after the `last_batch` that every copy holds.
   // Of a commit that is under way or has failed. They bind as those of the view do.
   std::optional<std::vector<ListedStream>> proposed_;
   bool lists_others_ = false;
