@@ -82,3 +82,33 @@ so the better figures are probably the spread of the machine.
 
 The longest wait at the kill is worse in each pair, by 20, 43 and 53 ms, and the rebuild takes a third longer. The host held the later commit's runs up for 37, 32 and 14 CPU-seconds, and the earlier one's for under 1.
 No fix was timed by itself.
+
+## The figures that 0.3.1 published
+
+**The main job does 167,000 operations for each CPU-second, and a killed home holds requests up for about 240 ms.** Those are medians. The first is within the spread of 0.1.0, but was a tenth below it in
+[runs of 0.3.0](cost-of-the-fixes.md#all-fixes-up-to-030). These are the runs, in order, of
+`tessera compare --cases main --only tessera --warmup 20 --seconds 15` and `tessera measure failover --keys 6000000 --memory 3GiB -- --prefault`. No operation failed.
+
+| build | operations per CPU-second | p99, ms | resident bytes for each stored | longest wait at the kill, ms | seconds until whole |
+|---|---|---|---|---|---|
+| 0.1.0 | 175,345 | 2.3, 3.7 | 1.86 | 179 | 1.9 |
+| `bbf6fee` | 161,545 | 2.7, 4.2 | 2.00 | 199 | 2.5 |
+| 0.1.0 | 169,355 | 2.5, 3.9 | 1.88 | 194 | 1.7 |
+| `bbf6fee` | 167,178 | 2.8, 4.1 | 1.98 | 237 | 2.3 |
+| 0.1.0 | 162,444 | 2.7, 4.0 | 1.88 | 195 | 1.8 |
+| `bbf6fee` | 176,030 | 2.5, 3.8 | 1.99 | 248 | 2.5 |
+
+**At `8cbd892` the main job did 173,000 operations for each CPU-second, which was 1.38 times Valkey.** Those are medians. The target of 2 times is missed, and so are those for the p99, of 1 and 2 ms.
+Release 0.1.0 (`7f6d071`) did 166,000, and the difference of 4% is within the spread of its runs. These are the runs, in order, of `tessera compare --cases main --warmup 20 --seconds 15`.
+The **probe** is a separate program that sends the same messages and bytes with no store behind them. Tessera costs 1.8 to 2.1 times as much, against a target of 1.35.
+
+| commit | operations per CPU-second | Valkey | ratio | p99, ms | Valkey's | the probe |
+|---|---|---|---|---|---|---|
+| `7f6d071` | 154,606 | 123,584 | 1.25 | 2.7, 4.0 | 1.9, 4.1 | 336,000 |
+| `8cbd892` | 172,951 | 125,544 | 1.38 | 2.5, 3.7 | 2.0, 3.5 | 359,000 |
+| `7f6d071` | 165,642 | 121,703 | 1.36 | 2.3, 3.7 | 2.0, 3.3 | 332,000 |
+| `8cbd892` | 169,549 | 134,114 | 1.26 | 2.8, 4.1 | 2.5, 4.1 | 344,000 |
+| `7f6d071` | 170,596 | 124,396 | 1.37 | 2.7, 4.0 | 2.8, 4.4 | 343,000 |
+| `8cbd892` | 180,932 | 129,326 | 1.40 | 2.5, 3.7 | 1.6, 2.9 | 321,000 |
+
+In the median run, an operation costs 3.1 µs in clients, 2.3 in servers, and 0.4 in keepers and etcd. Valkey's costs 2.1 in clients and 5.9 in servers.
