@@ -72,7 +72,7 @@ A get of an absent key costs about twice as much. It no longer has a copy of the
 
 ## All fixes up to 0.3.1
 
-[The benchmarks](../docs/benchmarks.md#this-release) have the runs of `7f6d071` against `bbf6fee`. It does 8% fewer, 1% fewer and 8% more operations per CPU-second. No change since 0.3.0 was meant to save CPU time,
+[The figures below](#the-figures-that-031-published) have the runs of `7f6d071` against `bbf6fee`. It does 8% fewer, 1% fewer and 8% more operations per CPU-second. No change since 0.3.0 was meant to save CPU time,
 so the better figures are probably the spread of the machine.
 
 | measure | `7f6d071` | `bbf6fee` |

@@ -59,6 +59,11 @@ void ShardFiles::begin_file(const Source& source, const BatchHeader& first) {
            (last.head.synced_bytes == kFirstBatchAt || (first.previous == 0 && last.serial > last_needed));
   };
   for (; !files_.empty() && is_useless(files_.back()); files_.pop_back()) disk_.remove(files_.back().name);
+  // A failed save may have left a whole batch there, which the new file does not follow.
+  if (!files_.empty() && !files_.back().damaged) {
+    disk_.truncate(files_.back().name, files_.back().head.synced_bytes);
+    disk_.sync(files_.back().name);
+  }
   write_head(file);
   disk_.sync(file.name);
   files_.push_back(std::move(file));

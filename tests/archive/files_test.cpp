@@ -16,7 +16,7 @@ using Keys = std::map<std::string, std::string>;
 
 class ArchiveFiles : public testing::Test {
  public:
-  void add(const std::vector<Entry>& entries, uint32_t mark = BatchHeader::kNone) {
+  std::string next_batch(const std::vector<Entry>& entries, uint32_t mark = BatchHeader::kNone) {
     std::string payload;
     for (const Entry& entry : entries) encode_entry(entry, payload);
     BatchHeader header{.previous = previous,
@@ -27,7 +27,10 @@ class ArchiveFiles : public testing::Test {
                        .payload_bytes = static_cast<uint32_t>(payload.size()),
                        .mark = mark};
     previous = header.checksum = checksum_of(header);
-    ShardFiles(disk, source, 0).append(source, std::string(bytes_of(header)) + payload);
+    return std::string(bytes_of(header)) + payload;
+  }
+  void add(const std::vector<Entry>& entries, uint32_t mark = BatchHeader::kNone) {
+    ShardFiles(disk, source, 0).append(source, next_batch(entries, mark));
   }
   void add_base(const std::vector<Entry>& entries) {
     add({}, BatchHeader::kBeginsBase);
@@ -68,6 +71,16 @@ TEST_F(ArchiveFiles, MatchTheSampleOfFormat2) {
   EXPECT_EQ(keys(), (Keys{{"typed", "value"}}));
   EXPECT_TRUE(support::read_file(path()) ==
               support::read_file(std::filesystem::path(TESSERA_FORMAT_2_SAMPLE) / new_file(source, 1).name));
+}
+
+TEST_F(ArchiveFiles, DropABatchThatAFailedSaveLeftBeforeTheNextBase) {
+  add_base({{"key", "synced"}});
+  ShardFiles files(disk, source, 0);
+  const uint64_t last_saved = previous;
+  disk.write(new_file(source, 1).name, file_size(path()), next_batch({{"key", "left behind"}}));
+  previous = last_saved;
+  files.append(source, next_batch({}, BatchHeader::kBeginsBase));
+  EXPECT_EQ(keys(), (Keys{{"key", "synced"}}));
 }
 
 TEST_F(ArchiveFiles, GoOnFromATailThatIsTornAnywhere) {
