@@ -31,6 +31,8 @@ every failover from a silent home. A put needs at least four. So the polls were 
 | Close a connection once its clock is read | A reading counts only while its connection lasts, which is how a restored client is found out. |
 | **Hang up on unused groups when a request lacks a descriptor, and leave them alone for a minute** | Chosen. No rule of safety changes. In that minute such a client needs a keeper to turn to another group. |
 
+The cure is not complete, so the bug stays open. On a busy machine 6 of 80 clients were not served in 4 s, and the others within about 120 ms. The cause is not traced. Such a client may never have had a view of the key's shard, and so counts none of its servers as in use.
+
 A request that needs the time still needs descriptors for most servers. And only the client's own shortage frees any, not the application's.
 
 ## Spinning
