@@ -93,6 +93,18 @@ struct PriorityWord {
 };
 constexpr uint32_t kPriorityWords = 32;  // Of a shard.
 
+// A request that transactions keep waiting asks younger ones to keep off a key. Only progress rests on it.
+// See client/transaction/wait_list.h.
+struct WaiterWord {
+  static constexpr int kKeyBits = 47;
+
+  uint64_t priority = 0;
+  uint64_t key : kKeyBits = 0;
+  uint64_t asleep : 1 = 0;  // Its client is between two polls, so nobody waits for it.
+  uint64_t beats : 16 = 0;  // Its owner raises this to show that it is alive.
+};
+constexpr uint64_t kMostWaiterWords = 64;  // Of a shard.
+
 // What a client reads behind its other verbs.
 struct Signs {
   EpochWord epoch;
@@ -215,6 +227,11 @@ class Directory {
   }
   RegionOffset receipt(ShardId shard, uint32_t place) const {
     return view(shard, 1) + room_for_view() + (place * kWordBytes);
+  }
+  // The wait list lies at the end of the other side, behind the place of the stamp.
+  uint64_t waiter_words() const { return std::min(receipt_words() - 1, kMostWaiterWords); }
+  RegionOffset waiters(ShardId shard) const {
+    return view(shard, 0) + (view_bytes_ - (waiter_words() * kWordBytes));
   }
   RegionOffset pulse(uint32_t seat) const { return promise(ShardId{shards_}) + (seat * sizeof(Pulse)); }
   RegionOffset extent_entry(uint64_t extent) const {
