@@ -47,7 +47,8 @@ Reading the code showed four more ways for a sync to succeed while a restore lac
 | A draft that was stored late could list a stream that folding had left behind. | It keeps only the streams that the stored view lists too. The others get a new base. The test calls `with_draft`, and does not stage the race. |
 | A failover could apply an abandoned record after its sync. | The sync first has the key tidied. |
 
-The model of gaps has not been changed to match. A new copy gets `last_batch` at the streamer's first step in its epoch, and not from the failover. So the word would be lost if every copy and the keeper were replaced before that step, which matters only if a disk goes back too.
+The model of gaps has not been changed to match. A new copy at first got `last_batch` at the streamer's first step in its epoch, and now gets it in the failover. That step nearly always came before the copy was complete, so the story checks the word itself in every view.
+Looking for that gap showed two wider ones. A damaged word counted as zero. And only the home knew `begun`, so a keeper with a slower clock could go on with lower numbers, and an old disk then passed for a new one. Both now lead to a new base.
 
 ## Measurements
 

@@ -10,6 +10,7 @@
 #include "keeper/failover/replay.h"
 #include "keeper/failover/schedule.h"
 #include "keeper/repair/losses.h"
+#include "keeper/stream/pass_record.h"
 #include "remote/expiry_horizon.h"
 
 namespace tessera {
@@ -193,6 +194,7 @@ class Failover {
     note_progress(1);
     const std::vector<Copy> all = copies(true);
     if (!co_await segments_.write_to(all) || !co_await carry_horizon()) co_return false;
+    if (!co_await carry_pass_record(owner_, copies(false), all)) co_return false;
     note_end_of("transfer");
     co_return true;
   }

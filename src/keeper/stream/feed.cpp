@@ -142,6 +142,8 @@ bool Feed::can_go_on_from(const Receipt& receipt) {
   if (!previous_) {
     previous_ = receipt.last.checksum;
     TESSERA_PROBE("stream taken over");
+    // If numbers fell within a stream, an old disk could pass for a newer one.
+    if (receipt.last.number >= start_.author.since && !TESSERA_MUTANT(numbers_go_back)) return false;
     return is_ours && (receipt.last.number >= start_.last_batch || TESSERA_MUTANT(old_disk_goes_on));
   }
   for (const uint64_t last = is_ours ? receipt.last.checksum : 0; previous_ != last; queue_.pop_front()) {

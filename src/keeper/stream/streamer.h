@@ -9,8 +9,6 @@
 
 namespace tessera {
 
-struct PassWords;
-
 class Streamer {
  public:
   Streamer(ShardOwner& owner, SegmentTable& segments)
@@ -28,7 +26,6 @@ class Streamer {
   void describe(Report& report) const;
 
  private:
-  Task<bool> read_words(std::vector<PassWords>& all);
   Task<bool> take_over();
   bool awaits_last_batch(uint64_t pass) const { return !sent_.empty() && sent_.front() <= pass; }
   Task<bool> store_last_batch();

@@ -1,0 +1,35 @@
+#include "keeper/stream/pass_record.h"
+
+namespace tessera {
+
+Task<std::optional<PassWords>> read_pass_record(ShardOwner& owner, std::vector<Copy> copies) {
+  std::vector<PassWords> all(copies.size());
+  Round round;
+  for (size_t i = 0; i < all.size(); ++i)
+    round.read(owner.link(copies[i]), PassWords::at(owner.directory(), owner.shard()),
+               mutable_bytes_of(all[i]));
+  if (!co_await round) co_return std::nullopt;
+  PassWords highest;
+  // In place of a damaged word. No disk reaches it, so each gets a new base.
+  const PassWord unknown{.last_batch = static_cast<uint64_t>(owner.cluster_ms())};
+  for (const PassWords& words : all) {
+    highest.saved.last_batch =
+        std::max<uint64_t>(highest.saved.last_batch, checked(words.saved).value_or(unknown).last_batch);
+    highest.begun.number = std::max(highest.begun.number, checked(words.begun).value_or(PassWord{}).number);
+  }
+  co_return highest;
+}
+
+Task<bool> carry_pass_record(ShardOwner& owner, std::vector<Copy> from, std::vector<Copy> to) {
+  if (owner.view().spec.archiving.archivers.empty() || TESSERA_MUTANT(failover_drops_last_batch))
+    co_return true;
+  const std::optional<PassWords> record = co_await read_pass_record(owner, std::move(from));
+  if (!record) co_return false;
+  const std::array words{record->begun.word(), record->saved.word()};
+  Round round;
+  for (const Copy& copy : to)
+    round.write(owner.link(copy), PassWords::at(owner.directory(), owner.shard()), bytes_of(words));
+  co_return co_await round;
+}
+
+}  // namespace tessera
