@@ -247,7 +247,7 @@ class Inspection {
   // Without a keeper the report stands still, while the log goes on filling.
   Task<> measure_log(Link& home, const View& view) {
     const Copy& copy = view.copies.front();
-    std::vector<Word> table(status_.geometry.log_units());
+    std::vector<Word> table(CopyLayout(view).log_units());
     Round round;
     const MutableBytes into = mutable_bytes_in(table);
     CopyLayout(view).for_each_part(copy, CopyLayout::chunk_entry(0), into.size(),

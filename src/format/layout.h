@@ -2,7 +2,8 @@
 //
 //   chunk table | fill table | segment table | census | log | the parts of the index
 //
-// Each part starts with an extent, so that another can take its place.
+// Each part starts with an extent, so that another can take its place. The first two tables have room for
+// the largest log, and their entries beyond the present one mean nothing.
 #pragma once
 
 #include <algorithm>
@@ -17,10 +18,11 @@ namespace tessera {
 
 class CopyLayout {
  public:
-  explicit CopyLayout(const View& view) : CopyLayout(view.geometry(), view.parts(), view.epoch) {}
-  // With an index of one table.
+  explicit CopyLayout(const View& view)
+      : CopyLayout(view.geometry(), view.log_bytes(), view.parts(), view.epoch) {}
+  // With the smallest log, and an index of one table.
   CopyLayout(const Geometry& geometry, uint64_t slots)
-      : CopyLayout(geometry, {{.table_slots = static_cast<uint32_t>(slots)}}, Epoch{}) {}
+      : CopyLayout(geometry, geometry.log_bytes, {{.table_slots = static_cast<uint32_t>(slots)}}, Epoch{}) {}
 
   static CopyOffset chunk_entry(uint64_t unit) { return CopyOffset{unit * kWordBytes}; }
   // Of the chunk that starts at that unit.
@@ -29,14 +31,23 @@ class CopyLayout {
   uint64_t segment_table_bytes() const { return max_segments_ * entry_bytes_; }
   CopyOffset census() const { return segments_at_ + segment_table_bytes(); }
   uint64_t census_bytes() const { return Census::bytes_for(max_segments_); }
-  CopyOffset log(RecordAddress address) const { return log_at_ + uint64_t{address}; }
+  uint64_t log_bytes() const { return log_end_ - log_at_; }
+  uint32_t log_units() const { return log_units_; }
+  // An address that is damaged, or from before the log shrank, may lie beyond it. It then stands for the last
+  // few bytes, which hold no record.
+  uint64_t log_bytes_from(RecordAddress address) const {
+    return address < log_bytes() ? log_bytes() - address : sizeof(uint64_t);
+  }
+  CopyOffset log(RecordAddress address) const { return log_at_ + (log_bytes() - log_bytes_from(address)); }
   CopyOffset slot(SlotIndex index) const { return index_at_ + index_.slot_offset(index); }
   CopyOffset anchor(SlotIndex index) const { return index_at_ + index_.anchor_offset(index); }
 
   const IndexMap& index() const { return index_; }
   uint64_t slots() const { return index_.slots(); }
-  // Without the gaps before the parts, which are never touched.
-  uint64_t bytes() const { return log_end_ + (slots() * kIndexBytesPerSlot); }
+  // Without the gaps behind the log's tables and before the parts, which are never touched.
+  uint64_t bytes() const {
+    return log_end_ - (2 * (fills_at_ - chunk_entry(log_units_))) + (slots() * kIndexBytesPerSlot);
+  }
   uint64_t extents() const { return extents_before_index() + index_.extents(); }
   uint64_t extents_before_index() const { return index_at_ >> extent_shift_; }
 
@@ -74,20 +85,22 @@ class CopyLayout {
  private:
   static constexpr uint64_t kBucketBytes = kBucketSlots * kWordBytes;
 
-  CopyLayout(const Geometry& geometry, const std::vector<IndexPart>& parts, Epoch epoch)
+  CopyLayout(const Geometry& geometry, uint64_t log_bytes, const std::vector<IndexPart>& parts, Epoch epoch)
       : extent_shift_(std::countr_zero(geometry.extent_bytes)),
         max_segments_(geometry.max_segments),
+        log_units_(static_cast<uint32_t>(log_bytes / geometry.log_unit_bytes)),
         entry_bytes_(segment_entry_bytes(geometry)),
-        fills_at_{geometry.log_units() * kWordBytes},
-        segments_at_{2 * geometry.log_units() * kWordBytes},
+        fills_at_{geometry.most_log_units() * kWordBytes},
+        segments_at_{2 * geometry.most_log_units() * kWordBytes},
         log_at_{round_up(census() + census_bytes(), kBucketBytes)},
-        log_end_(log_at_ + geometry.log_bytes),
+        log_end_(log_at_ + log_bytes),
         index_at_{round_up(log_end_, geometry.extent_bytes)},
         epoch_(epoch),
         index_(geometry, parts) {}
 
   int extent_shift_;
   uint32_t max_segments_;
+  uint32_t log_units_;
   uint64_t entry_bytes_;
   CopyOffset fills_at_;
   CopyOffset segments_at_;

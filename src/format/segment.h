@@ -3,7 +3,7 @@
 //
 // While a group is short of servers, new segments get a smaller k, so that they still survive m losses.
 //
-// A shard's addresses start with its log, and go on with one segment for each id.
+// A shard's addresses start with those of its largest log, and go on with one segment for each id.
 #pragma once
 
 #include <algorithm>
@@ -57,10 +57,12 @@ struct SegmentPlace {
   uint64_t offset;
 };
 
-inline bool in_log(const Geometry& geometry, RecordAddress address) { return address < geometry.log_bytes; }
+inline bool in_log(const Geometry& geometry, RecordAddress address) {
+  return address < geometry.most_log_bytes();
+}
 
 inline SegmentPlace segment_place(const Geometry& geometry, RecordAddress address) {
-  const uint64_t past_log = address - geometry.log_bytes;
+  const uint64_t past_log = address - geometry.most_log_bytes();
   return {static_cast<uint32_t>(past_log / geometry.segment_bytes()), past_log % geometry.segment_bytes()};
 }
 
@@ -71,12 +73,12 @@ inline std::optional<uint32_t> segment_of(const Geometry& geometry, Slot slot) {
 }
 
 inline RecordAddress segment_address(const Geometry& geometry, SegmentPlace place) {
-  return RecordAddress{geometry.log_bytes} + (place.id * geometry.segment_bytes()) + place.offset;
+  return RecordAddress{geometry.most_log_bytes()} + (place.id * geometry.segment_bytes()) + place.offset;
 }
 
 inline uint32_t segment_ids(const Geometry& geometry) {
   return static_cast<uint32_t>(
-      std::min<uint64_t>((kAddressSpace - geometry.log_bytes) / geometry.segment_bytes(), 1U << 30));
+      std::min<uint64_t>((kAddressSpace - geometry.most_log_bytes()) / geometry.segment_bytes(), 1U << 30));
 }
 
 // The part of a range of a segment that lies in one cell.

@@ -54,9 +54,10 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
     return "a segment must hold the largest record";
   if (frame > g.log_bytes / 4)
     return "the log must be at least " + std::to_string(std::bit_ceil(4 * frame)) + " bytes";
-  if (g.log_bytes > kAddressSpace / 16) return "the log is too large";
-  if (g.log_units() < 16 || g.log_units() > ChunkEntry::kMaxUnits ||
-      g.log_units() * kWordBytes > g.extent_bytes) {
+  if (g.most_log_doublings > 12 || g.log_bytes > kAddressSpace / 16 >> g.most_log_doublings)
+    return "the log is too large";
+  if (g.log_units() < 16 || g.most_log_units() > ChunkEntry::kMaxUnits + 1 ||
+      g.most_log_units() * kWordBytes > g.extent_bytes) {
     return "the log's chunk table must have at least 16 entries, and fit one extent";
   }
   if (g.first_index_slots == 0 || g.first_index_slots % kBucketSlots != 0 || g.part_slots % kBucketSlots != 0)

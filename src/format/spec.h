@@ -32,12 +32,13 @@ struct Geometry {
   uint32_t max_segments = 0;       // Of one shard. Any number.
   uint64_t extent_bytes = 0;       // The unit in which a server's memory is handed out.
   uint64_t cell_bytes = 0;         // One server's part of a stripe.
-  uint64_t log_bytes = 0;          // Of one shard.
+  uint64_t log_bytes = 0;          // Of one shard, at first and at least. See View::log_bytes().
   uint64_t log_unit_bytes = 0;     // A chunk is a run of these. Their table, a word each, fits one extent.
   uint64_t first_index_slots = 0;  // Of one shard's index, which never gets smaller. A multiple of 8.
   // The slots of a usual part of an index. 0 is as many as fit an extent, and only tests want fewer.
   // Their rehashes then make no more than two parts each.
   uint32_t part_slots = 0;
+  uint32_t most_log_doublings = 0;  // Addresses and the log's tables leave room for so many.
 
   uint32_t columns() const { return k + m; }
   // So many votes leave a majority after m losses. See format/voters.h.
@@ -45,12 +46,15 @@ struct Geometry {
   uint32_t least_servers() const { return std::max(columns(), m + 2); }
   uint64_t stripe_bytes() const { return k * cell_bytes; }
   uint64_t segment_bytes() const { return k * extent_bytes; }
+  uint64_t most_log_bytes() const { return log_bytes << most_log_doublings; }
+  uint32_t most_log_units() const { return static_cast<uint32_t>(most_log_bytes() / log_unit_bytes); }
   uint32_t log_units() const { return static_cast<uint32_t>(log_bytes / log_unit_bytes); }
 
   void fields(auto& io) {
     io(cluster_id, hash_seed, k, m, shards, lease_ms, max_value_bytes, max_request_ids, view_bytes,
        max_segments, extent_bytes, cell_bytes, log_bytes, log_unit_bytes, first_index_slots);
     io.tagged(1, part_slots);
+    io.tagged(120, most_log_doublings);
   }
 };
 

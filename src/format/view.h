@@ -93,7 +93,9 @@ struct View {
   // It is empty while the index is one table, as in format 3. See parts().
   std::vector<IndexPart> index_parts;
   uint32_t rehashes_of_parts = 0;  // Those of the rehashes that found the index in parts.
-  bool index_churns = false;  // Deletes and inserts have crowded its buckets before, so it is kept emptier.
+  bool index_churns = false;   // Deletes and inserts have crowded its buckets before, so it is kept emptier.
+  uint32_t log_doublings = 0;  // They change only with the epoch.
+  bool log_shrinks = false;    // Writers keep to its lower half, so that the upper one can go.
   // Where a slot starts again if its version is unknown. It rises each time, so that no version repeats.
   SlotVersion restart_version{uint64_t{1} << 47};
   Loss loss;                           // The accepted one that it has yet to finish giving up, if any.
@@ -131,6 +133,8 @@ struct View {
   const Geometry& geometry() const { return spec.geometry; }
   uint64_t stored_generation() const { return generation.number - drafts; }
   uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }
+  uint64_t log_bytes() const { return geometry().log_bytes << log_doublings; }
+  uint64_t writable_log_bytes() const { return log_bytes() / (log_shrinks ? 2 : 1); }
   std::vector<IndexPart> parts() const {
     if (!index_parts.empty()) return index_parts;
     return {{.table_slots = static_cast<uint32_t>(slots()), .epoch = index_epoch}};
@@ -171,6 +175,8 @@ struct View {
     io.tagged(40, replayed_ids.from_s);
     io.tagged(41, replayed_ids.until_s);
     io.tagged(90, streams);
+    io.tagged(120, log_doublings);
+    io.tagged(121, log_shrinks);
   }
 };
 

@@ -53,7 +53,7 @@ Task<bool> repair_entry(ShardOwner& owner, const Copy& copy, uint32_t unit, Word
 }  // namespace
 
 Task<bool> read_chunk_table(ShardOwner& owner, const Copy& copy, ChunkTable& table) {
-  table.resize(owner.geometry().log_units());
+  table.resize(owner.layout().log_units());
   if (!co_await read_words(owner, copy, CopyLayout::chunk_entry(0), table)) co_return false;
   Word checked;
   for (uint32_t unit = 0; unit < table.size(); ++unit) {
@@ -111,7 +111,7 @@ Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& ta
   const Geometry& geometry = owner.geometry();
   const auto size_of = [&](uint32_t head) {
     const ChunkEntry entry = entry_of_chunk(table, head);
-    const uint64_t all = std::min(entry.units(), geometry.log_units() - head) * geometry.log_unit_bytes;
+    const uint64_t all = std::min(entry.units(), owner.layout().log_units() - head) * geometry.log_unit_bytes;
     return whole ? all : std::min(all, entry.used().value_or(all));
   };
   uint64_t total = 0;

@@ -59,11 +59,11 @@ std::vector<Segment> ShardImage::segments(const Copy& copy) const {
 }
 
 std::vector<std::string> ShardImage::logged(const Copy& copy) const {
-  const std::string table = read(copy, CopyOffset{0}, geometry.log_units() * kWordBytes);
+  const std::string table = read(copy, CopyOffset{0}, layout.log_units() * kWordBytes);
   std::vector<std::string> records;
-  for (uint32_t unit = 0; unit < geometry.log_units(); ++unit) {
+  for (uint32_t unit = 0; unit < layout.log_units(); ++unit) {
     const ChunkEntry entry(load<Word>(&table[unit * kWordBytes]) ^ copy.mask());
-    if (entry.units() == 0 || unit + entry.units() > geometry.log_units()) continue;
+    if (entry.units() == 0 || unit + entry.units() > layout.log_units()) continue;
     const std::string chunk = read(copy, layout.log(RecordAddress{unit * geometry.log_unit_bytes}),
                                    entry.units() * geometry.log_unit_bytes);
     for (uint64_t at = 0; const auto size = RecordCodec::frame_size(chunk, entry.nonce(), at); at += *size) {
@@ -84,7 +84,7 @@ MutableBytes ShardImage::column(const Segment& segment, uint32_t index) const {
 std::optional<std::string> ShardImage::target(const Copy& copy, Slot slot) const {
   if (in_log(geometry, slot.address())) {
     return read(copy, layout.log(slot.address()),
-                std::min(slot.length(), geometry.log_bytes - slot.address()));
+                std::min(slot.length(), layout.log_bytes_from(slot.address())));
   }
   const SegmentPlace place = segment_place(geometry, slot.address());
   const auto segment =

@@ -27,7 +27,8 @@ Layout layout_of(const Stage::Cast& cast) {
                           .log_bytes = cast.log_bytes,
                           .log_unit_bytes = cast.log_unit_bytes,
                           .first_index_slots = cast.slots,
-                          .part_slots = cast.part_slots};
+                          .part_slots = cast.part_slots,
+                          .most_log_doublings = cast.most_log_doublings};
   layout.spec.tuning = {
       .silence_ms = 100, .open_chunk_ms = cast.open_chunk_ms, .fold_age_ms = cast.fold_age_ms};
   layout.spec.servers.resize(cast.servers);

@@ -12,8 +12,9 @@ using Place = RecordCodec::Place;
 // A lone get that meets an unknown segment learns its neighbours too. Each would cost another a round trip.
 constexpr uint32_t kEntriesAtOnce = 16;
 
-uint64_t readable_length(const Geometry& geometry, Slot slot) {
-  if (in_log(geometry, slot.address())) return std::min(slot.length(), geometry.log_bytes - slot.address());
+uint64_t readable_length(const Geometry& geometry, const Route& route, Slot slot) {
+  if (in_log(geometry, slot.address()))
+    return std::min(slot.length(), route.layout.log_bytes_from(slot.address()));
   return std::min(slot.length(), geometry.segment_bytes() - segment_place(geometry, slot.address()).offset);
 }
 
@@ -91,7 +92,7 @@ enum class Search : uint8_t { kFound, kUnreadable, kWrongBytes };
 // Tries the usual source, and with `thorough` the others too.
 Task<Search> search(Shard& shard, const Route& route, SlotAt seen, bool thorough, Fetched& fetched) {
   const Geometry& geometry = shard.geometry();
-  const Buffer bytes(readable_length(geometry, seen.slot));
+  const Buffer bytes(readable_length(geometry, route, seen.slot));
   if (in_log(geometry, seen.slot.address())) {
     for (const Replica& replica : thorough ? route.standbys() : std::span(route.replicas).first(1)) {
       Round round;
@@ -145,16 +146,16 @@ bool BucketAnchors::vouch_for(SlotAt seen) const {
          TESSERA_MUTANT(client_ignores_anchors);
 }
 
-inline void RecordRead::aim(const Geometry& geometry, Slot slot, uint64_t limit) {
+inline void RecordRead::aim(const Geometry& geometry, const Route& route, Slot slot, uint64_t limit) {
   bytes_ = {};
   version_ = slot.version();
   place_ = place_of(geometry, slot);
-  length_ = static_cast<uint32_t>(std::min(limit, readable_length(geometry, slot)));
+  length_ = static_cast<uint32_t>(std::min(limit, readable_length(geometry, route, slot)));
 }
 
 bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
   const Geometry& geometry = shard.geometry();
-  aim(geometry, slot, limit);
+  aim(geometry, route, slot, limit);
   const Buffer copy(length_);
   if (place_ == Place::kLog) {
     route.read(round, route.home(), route.layout.log(slot.address()), copy.writable());
@@ -169,7 +170,7 @@ bool RecordRead::start(Round& round, Shard& shard, const Route& route, Slot slot
 }
 
 bool RecordRead::start_in_place(Round& round, Shard& shard, const Route& route, Slot slot, uint64_t limit) {
-  aim(shard.geometry(), slot, limit);
+  aim(shard.geometry(), route, slot, limit);
   // The cache must not keep a record that lies in a buffer which other replies share.
   const Spot spot = shard.cluster().hints().keeps_values() ? Spot{} : spot_of(shard, route, slot, length_);
   if (spot.link == nullptr) [[unlikely]]

@@ -63,7 +63,7 @@ class RecordRead {
   const Buffer& buffer() const { return bytes_.owner; }
 
  private:
-  void aim(const Geometry& geometry, Slot slot, uint64_t limit);
+  void aim(const Geometry& geometry, const Route& route, Slot slot, uint64_t limit);
 
   Slice bytes_;
   uint64_t version_ : 56 = 0;  // Of the slot whose address was read.

@@ -51,7 +51,7 @@ class TagReader {
       const MutableBytes into(&starts[n * stride], std::min(stride, slot.length()));
       if (in_log(geometry, slot.address())) {
         read_range(round, owner_, owner_.home(), owner_.layout().log(slot.address()),
-                   into.first(std::min(into.size(), geometry.log_bytes - slot.address())));
+                   into.first(std::min(into.size(), owner_.layout().log_bytes_from(slot.address()))));
       } else if (const Segment* segment = find_segment(slot)) {
         const uint64_t offset = segment_place(geometry, slot.address()).offset;
         if (!owner_.reader().start(round, *segment, offset, into))

@@ -94,7 +94,7 @@ uint64_t Scrubber::bookmark() const {
     return std::bit_cast<uint64_t>(Bookmark{offset, position, stretch});
   };
   if (pass_->next_slot < kEndOfIndex) return at(kInIndex, pass_->next_slot.position, pass_->next_slot.offset);
-  if (pass_->next_log_unit < owner_.geometry().log_units()) return at(kInLog, 0, pass_->next_log_unit);
+  if (pass_->next_log_unit < owner_.layout().log_units()) return at(kInLog, 0, pass_->next_log_unit);
   uint32_t highest = walk_.current() != nullptr ? walk_.current()->segment.id : 0;
   for (const uint32_t id : pass_->segments) highest = std::max(highest, id);
   return at(kInSegments, 0, highest);
@@ -106,7 +106,7 @@ void Scrubber::skip_to(uint64_t bookmark) {
   pass_->next_slot = at.stretch == kInIndex ? IndexPoint{at.position, at.offset} : kEndOfIndex;
   if (at.stretch == kInLog) pass_->next_log_unit = at.offset;
   if (at.stretch != kInSegments) return;
-  pass_->next_log_unit = owner_.geometry().log_units();
+  pass_->next_log_unit = owner_.layout().log_units();
   std::erase_if(pass_->segments, [&](uint32_t id) { return id > at.offset; });
 }
 
@@ -153,7 +153,7 @@ Task<bool> Scrubber::scrub_more() {
     pass_->next_slot = walk.advance();
     co_return true;
   }
-  if (pass_->next_log_unit < owner_.geometry().log_units()) co_return co_await scrub_logs();
+  if (pass_->next_log_unit < owner_.layout().log_units()) co_return co_await scrub_logs();
   // Alarms may take a tenth of the time.
   if (const auto began = std::exchange(pass_->alarm, std::nullopt))
     next_alarm_ = *began + std::max(kBetweenAlarms, 10 * (now - *began));
@@ -316,8 +316,9 @@ Task<bool> Scrubber::scrub_slots(IndexWalk index) {
 // sent.
 Task<bool> Scrubber::scrub_logs() {
   const Geometry& geometry = owner_.geometry();
-  const auto end = static_cast<uint32_t>(std::min<uint64_t>(
-      geometry.log_units(), pass_->next_log_unit + divide_up(kLogBytesPerStep, geometry.log_unit_bytes)));
+  const auto end = static_cast<uint32_t>(
+      std::min<uint64_t>(owner_.layout().log_units(),
+                         pass_->next_log_unit + divide_up(kLogBytesPerStep, geometry.log_unit_bytes)));
   ChunkTable table;
   std::vector<ChunkBytes> chunks;
   std::vector<Frame> frames;

@@ -20,7 +20,7 @@ Task<bool> matches_its_record(ShardOwner& owner, SegmentTable& segments, const C
   std::string bytes;
   if (seen.slot.lost()) co_return false;
   if (in_log(geometry, address)) {
-    bytes.resize(std::min(seen.slot.length(), geometry.log_bytes - address));
+    bytes.resize(std::min(seen.slot.length(), owner.layout().log_bytes_from(address)));
     Round round;
     read_range(round, owner, copy, owner.layout().log(address), bytes);
     if (!co_await round) co_return false;

@@ -51,7 +51,7 @@ class Records {
   void start(Round& round, TaskGroup& decodings, Slot slot, std::string& into) {
     const Geometry& geometry = owner_.geometry();
     if (in_log(geometry, slot.address())) {
-      into.resize(std::min(slot.length(), geometry.log_bytes - slot.address()));
+      into.resize(std::min(slot.length(), owner_.layout().log_bytes_from(slot.address())));
       read_range(round, owner_, owner_.home(), owner_.layout().log(slot.address()), into);
     } else if (const std::optional<Segment> segment = find_segment(slot)) {
       const uint64_t offset = segment_place(geometry, slot.address()).offset;
