@@ -25,6 +25,9 @@ class Item(ctypes.Structure):
         ("number", c_uint64),
         ("earliest_ms", c_int64),
         ("latest_ms", c_int64),
+        ("key", c_void_p),
+        ("key_size", c_size_t),
+        ("action", c_uint32),
     ]
 
 
@@ -55,6 +58,9 @@ class Request(ctypes.Structure):
         ("with_values", c_uint32),
         ("timeout_ms", c_uint32),
         ("if_changed", c_uint32),
+        ("steps", c_void_p),
+        ("step_count", c_size_t),
+        ("transaction", c_void_p),
     ]
 
 

@@ -37,6 +37,15 @@ tessera_client::Limit limit_of(int64_t microseconds) {
   return std::min<int64_t>(microseconds, int64_t{3} << 50) * 1us;
 }
 
+// The fields that an older header lacks are zero. A size that no header has had becomes 0, which is refused.
+[[gnu::cold]] tessera_request widen(const tessera_request& given) {
+  tessera_request request{};
+  if (given.size != offsetof(tessera_request, steps)) return request;
+  std::memcpy(&request, &given, offsetof(tessera_request, steps));
+  request.size = sizeof request;
+  return request;
+}
+
 void apply(const tessera_options& given, ClientSettings& settings) {
   settings.is_application = true;
   if (given.timeout_ms != 0) settings.timeout = given.timeout_ms * 1ms;
@@ -105,7 +114,8 @@ tessera_status tessera_submit(tessera_client* client, const tessera_request* req
   if (client->cancelled)
     return client->error.set({TESSERA_INVALID, "a thread was cancelled inside this client: open another"});
   try {
-    return client->submit(*request);
+    if (request->size >= sizeof *request) return client->submit(*request);
+    return client->submit(library::widen(*request));
   } catch (const std::bad_alloc&) {
     return client->error.set(library::kNoMemory);
   }
