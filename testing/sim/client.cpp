@@ -36,7 +36,9 @@ int64_t Ledger::latest_clock_ms() const {
 std::vector<std::string> Ledger::keys() const {
   std::vector<std::string> keys;
   keys.reserve(history.size());
-  for (const auto& [key, operations] : history) keys.push_back(key);
+  for (const auto& [key, operations] : history) {
+    if (!traded_keys.contains(key)) keys.push_back(key);
+  }
   return keys;
 }
 
@@ -57,6 +59,7 @@ void ClientProcess::destroy() {
     if (recorded && flight.clock_gain != machine.clock_gain()) allow_for_gain(flight, operation_of(flight));
   }
   flights_.clear();
+  raw_flights_.clear();
   told_to_wait_.clear();
 }
 
@@ -122,11 +125,19 @@ void ClientProcess::submit(Request request, Done done) {
   send(raw);
 }
 
+void ClientProcess::submit_raw(tessera_request request, RawDone done) {
+  request.tag = ++last_tag_;
+  raw_flights_.emplace(request.tag, std::move(done));
+  send(request);
+}
+
 void ClientProcess::send(const tessera_request& raw) {
   const bool writes = raw.op != TESSERA_GET && raw.op != TESSERA_SCAN;
   const tessera_status status = writes && !told_to_wait_.empty() ? TESSERA_BUSY : store_->submit(raw);
   if (status == TESSERA_BUSY && (writes || store_->is_throttled())) {
     told_to_wait_.push_back(raw);
+  } else if (status != TESSERA_OK && raw_flights_.contains(raw.tag)) {
+    finish({.tag = raw.tag, .status = status, .message = std::string(store_->last_error()).c_str()});
   } else if (status != TESSERA_OK) {
     machine.world.fail(fmt::format("{} refused a request: {}", machine.name, store_->last_error()));
   }
@@ -168,10 +179,13 @@ bool ClientProcess::scan_goes_on(Flight& flight, const tessera_result& page) {
   if (page.status != TESSERA_OK) return false;
   flight.scan->add_page(page);
   if (page.cursor == 0) {
-    checker::History reads = flight.scan->finish(ledger_.keys(), ledger_.tick(), ledger_.latest_clock_ms());
+    std::vector<std::string> keys = ledger_.keys();
+    keys.insert(keys.end(), ledger_.traded_keys.begin(), ledger_.traded_keys.end());
+    checker::History reads = flight.scan->finish(keys, ledger_.tick(), ledger_.latest_clock_ms());
     for (auto& [key, operations] : reads) {
       for (checker::Operation& read : operations) allow_for_gain(flight, read);
     }
+    if (ledger_.on_scan) ledger_.on_scan(reads);
     merge(ledger_.history, std::move(reads));
     return false;
   }
@@ -182,6 +196,7 @@ bool ClientProcess::scan_goes_on(Flight& flight, const tessera_result& page) {
 }
 
 void ClientProcess::finish(tessera_result result) {
+  if (const auto raw = raw_flights_.extract(result.tag)) return raw.mapped()(result);
   World& world = machine.world;
   const auto found = flights_.find(result.tag);
   if (found == flights_.end()) return world.fail(machine.name + " gave a second result for one request");

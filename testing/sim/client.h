@@ -1,6 +1,8 @@
 // The shipping client on a simulated machine. It records all that it sends and gets back.
 #pragma once
 
+#include <set>
+
 #include "checker/history.h"
 #include "client/store.h"
 #include "sim/polls.h"
@@ -48,6 +50,9 @@ class Ledger {
   std::vector<std::string> keys() const;
 
   checker::History history;
+  // Transactions use these keys, so whatever `history` has of them is left out of keys() and of its check.
+  std::set<std::string> traded_keys;
+  std::function<void(const checker::History& reads)> on_scan;
   Polls polls;
   std::array<uint64_t, TESSERA_DENIED + 1> answers{};  // By status.
   int64_t most_wall_error_ms = 0;                      // That any machine may get.
@@ -62,6 +67,7 @@ class Ledger {
 class ClientProcess final : public Process {
  public:
   using Done = std::function<void(const Request&, const Answer&)>;
+  using RawDone = std::function<void(const tessera_result&)>;
 
   ClientProcess(Machine& its_machine, Ledger& ledger, ClientSettings settings)
       : Process(its_machine), ledger_(ledger), settings_(std::move(settings)) {}
@@ -69,7 +75,9 @@ class ClientProcess final : public Process {
   bool is_open() const { return open_; }
   // Only while it is open. A scan goes on to its last page. `done` is not called if the client is killed.
   void submit(Request request, Done done);
-  size_t in_flight() const { return flights_.size(); }
+  // The same for a request that its caller records, and keeps until it ends. A refusal is a result too.
+  void submit_raw(tessera_request request, RawDone done);
+  size_t in_flight() const { return flights_.size() + raw_flights_.size(); }
   tessera_stats stats() const { return store_.value().stats(); }
   int64_t time_ms() { return store_.value().latest_time_ms(); }
   bool is_racing() const { return store_.value().is_racing(); }
@@ -111,6 +119,7 @@ class ClientProcess final : public Process {
   uint64_t last_tag_ = 0;
   bool open_ = false;
   std::map<uint64_t, Flight> flights_;
+  std::map<uint64_t, RawDone> raw_flights_;
   std::vector<tessera_request> told_to_wait_;  // Writes that were refused as busy, and those behind them.
   std::optional<Store> store_;
   std::optional<Scope> scope_;

@@ -130,7 +130,8 @@ ClusterStatus Cluster::await_whole() {
   });
 }
 
-void Cluster::check_history() const {
+void Cluster::check_history() {
+  for (const std::string& key : ledger.traded_keys) ledger.history.erase(key);
   const std::vector<checker::Violation> violations =
       checker::check(ledger.history, {.steps = 20'000'000, .violations = 1});
   if (!violations.empty())

@@ -61,7 +61,7 @@ class Cluster {
   uint64_t failovers() const { return failovers_; }
 
   // Throws a Violation unless the history so far is linearizable.
-  void check_history() const;
+  void check_history();
 
   const Layout layout;
   World world;

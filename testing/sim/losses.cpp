@@ -139,12 +139,15 @@ void Losses::end() {
   cluster_.await_status("every loss is settled", [&](const ClusterStatus&) { return !watching_; }, 120s);
 }
 
-void Losses::excuse() {
+void Losses::excuse(Trades& trades) {
   const Geometry& geometry = cluster_.views().at(ShardId{0}).geometry();
   for (const auto& [shard, time] : std::exchange(accepted_, {})) {
     for (auto& [key, operations] : cluster_.ledger.history) {
       if (KeyHash(key, geometry.hash_seed).shard(geometry.shards) == shard)
         operations.push_back({.start = time, .op = TESSERA_DELETE});
+    }
+    for (const std::string& key : cluster_.ledger.traded_keys) {
+      if (KeyHash(key, geometry.hash_seed).shard(geometry.shards) == shard) trades.excuse(key, time);
     }
   }
 }

@@ -3,6 +3,7 @@
 
 #include "sim/cluster.h"
 #include "sim/probes.h"
+#include "sim/trades.h"
 
 namespace tessera::sim {
 
@@ -14,7 +15,7 @@ class Losses {
   void end();
   // Tells the checker that each key of a shard that was listed may have become absent, once for each
   // acceptance. No key may go back to an older value.
-  void excuse();
+  void excuse(Trades& trades);
 
  private:
   Task<> strike(uint32_t disasters);

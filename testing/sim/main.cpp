@@ -69,9 +69,9 @@ int run(int argc, char** argv) {
   if (counts_probes || totals.runs >= 1000) print_probes(findings, counts_probes);
   fmt::print(
       "{} seeds passed and {} failed in {:.1f} s: {} operations ({} not applied for a fault, {} unknown), "
-      "{} faults, {} failovers, {} simulated seconds, fingerprint {:016x}\n",
+      "{} commits, {} faults, {} failovers, {} simulated seconds, fingerprint {:016x}\n",
       totals.runs, findings.failures.size(), seconds(std::chrono::steady_clock::now() - start),
-      totals.operations, totals.failed, totals.unknown, totals.faults, totals.failovers,
+      totals.operations, totals.failed, totals.unknown, totals.commits, totals.faults, totals.failovers,
       totals.simulated_ms / 1000, totals.fingerprint);
   return findings.failures.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
 }

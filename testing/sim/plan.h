@@ -33,6 +33,15 @@ struct WorkloadPlan {
   bool may_fill = false;
 };
 
+struct TradePlan {
+  static constexpr uint32_t kMostGroups = 20;
+
+  uint32_t odds = 0;         // That some trades follow one of the workload's requests.
+  uint32_t keys = 0;         // In each group.
+  uint32_t value_bytes = 0;  // At most.
+  uint32_t longest_life_ms = 0;
+};
+
 enum Fault : uint8_t {
   kCrashServer,
   kCrashKeeper,
@@ -91,6 +100,7 @@ struct Plan {
   Layout layout;
   WorkloadPlan workload;
   FaultPlan faults;
+  TradePlan trades;
 };
 
 // A profile bends a seed's plan towards one kind of trouble.

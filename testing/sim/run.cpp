@@ -7,6 +7,7 @@
 #include "sim/losses.h"
 #include "sim/nemesis.h"
 #include "sim/probes.h"
+#include "sim/trades.h"
 #include "sim/workload.h"
 
 namespace tessera::sim {
@@ -44,12 +45,10 @@ class Run {
       nemesis.disable_a_keeper();
       crash_what_it_can_lose(nemesis);
     } catch (const Violation&) {
-      losses.excuse();
-      cluster_.check_history();  // A wrong answer says more than whatever followed from it.
+      check_history(losses);  // A wrong answer says more than whatever followed from it.
       throw;
     }
-    losses.excuse();
-    cluster_.check_history();
+    check_history(losses);
     return count(nemesis);
   }
 
@@ -59,9 +58,23 @@ class Run {
     cluster_.world.after(1s, [this, &each_second] { repeat(each_second); });
   }
 
+  void check_history(Losses& losses) {
+    losses.excuse(trades_);
+    cluster_.check_history();
+    trades_.check_history();
+  }
+
+  void expect_answers(Workload& workload) {
+    workload.expect_answers();
+    trades_.expect_answers();
+  }
+
   void storm(Workload& workload, Nemesis& nemesis) {
-    workload.on_request = [&](ClientProcess& client) { nemesis.saw_request(client.machine); };
-    if (plan_.faults.none()) workload.expect_answers();
+    workload.on_request = [&](ClientProcess& client) {
+      trades_.act(client);
+      nemesis.saw_request(client.machine);
+    };
+    if (plan_.faults.none()) expect_answers(workload);
     workload.allow(plan_.workload.operations);
     const Duration end = cluster_.world.now() + kLongestStorm;
     while (!workload.all_sent() && cluster_.world.now() < end) {
@@ -79,7 +92,7 @@ class Run {
     if (plan_.faults.weights[kFlipBits] > 0) scrub();
     archives.heal();
     cluster_.await("every request has ended", all_answered, 300s);
-    workload.expect_answers();
+    expect_answers(workload);
     workload.allow(kRequestsAfterHealing);
     cluster_.await("every request after healing has ended", all_answered);
     audit_copies(cluster_);
@@ -130,6 +143,7 @@ class Run {
                                       static_cast<int>(answer.status), answer.message));
     };
     for (const std::string& key : cluster_.ledger.keys()) reader.submit({.key = key}, expect_answer);
+    trades_.read_every_key(reader);
     reader.submit({.op = TESSERA_PUT, .key = "last", .value = "word"}, expect_answer);
     cluster_.await("every key is read", [&] { return reader.in_flight() == 0; });
   }
@@ -138,6 +152,7 @@ class Run {
     const auto& answers = cluster_.ledger.answers;
     return {.runs = 1,
             .operations = plan_.workload.operations + kRequestsAfterHealing + cluster_.ledger.history.size(),
+            .commits = trades_.commits(),
             .unknown = answers[TESSERA_UNKNOWN],
             .failed = answers[TESSERA_UNAVAILABLE] + answers[TESSERA_LOST],
             .faults = nemesis.strikes(),
@@ -148,6 +163,7 @@ class Run {
 
   Plan plan_;
   Cluster cluster_;
+  Trades trades_{cluster_, plan_};
 };
 
 }  // namespace
@@ -155,6 +171,7 @@ class Run {
 void Totals::add(const Totals& more) {
   runs += more.runs;
   operations += more.operations;
+  commits += more.commits;
   unknown += more.unknown;
   failed += more.failed;
   faults += more.faults;

@@ -8,6 +8,7 @@ namespace tessera::sim {
 struct Totals {
   uint64_t runs = 0;
   uint64_t operations = 0;
+  uint64_t commits = 0;  // Of transactions.
   uint64_t unknown = 0;
   uint64_t failed = 0;
   uint64_t faults = 0;
