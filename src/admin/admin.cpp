@@ -97,7 +97,8 @@ Task<Verdict> measure_servers(Env& env, std::vector<std::string> addresses, Secr
 Task<Failure> create_cluster(Env& env, Coordinator& coordinator, Spec spec, Secret secret) {
   Geometry& geometry = spec.geometry;
   geometry.cluster_id = env.random() | 1;
-  geometry.hash_seed = env.random();
+  geometry.hash_seed.value = env.random();
+  geometry.hash_seed.places = spec.level > kOldestLevel ? static_cast<uint16_t>(geometry.most_shards()) : 0;
   if (Failure fault = find_fault(spec)) co_return fault;
   if (Failure clash = find_clash_of_racks({}, spec.servers)) co_return clash;
   spec.serial = 0;

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "client/settings.h"
+#include "format/hash.h"
 #include "format/record.h"
 #include "tessera/tessera.h"
 
@@ -20,7 +21,7 @@ struct Verdict {
 
 // Says which shard has a key. Any thread may use a copy.
 struct Sharding {
-  uint64_t hash_seed = 0;
+  HashSeed hash_seed;
   uint32_t shards = 1;
 
   size_t shard_of(tessera_bytes key) const;

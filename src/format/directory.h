@@ -26,7 +26,8 @@ struct RegionHeader {
   uint64_t cluster_id = 0;
 
   static RegionHeader of(const Geometry& geometry) {
-    return {kFormatVersion, static_cast<uint16_t>(geometry.shards), geometry.view_bytes, geometry.cluster_id};
+    return {kFormatVersion, static_cast<uint16_t>(geometry.most_shards()), geometry.view_bytes,
+            geometry.cluster_id};
   }
   // Whether a server's header is this one, but for at most one flipped bit.
   bool may_be(Word found) const {
@@ -74,7 +75,8 @@ constexpr uint16_t next_lapse(uint16_t lapses) { return (lapses % ((1 << kLapseB
 
 struct EpochWord {
   Epoch epoch{};
-  uint16_t full = 0;      // Clients refuse writes that store a value.
+  uint8_t full = 0;       // Clients refuse writes that store a value.
+  uint8_t paused = 0;     // The view has View::read_from.
   uint16_t side : 1 = 0;  // Where the view is. The next goes to the other side, so a torn one harms nothing.
   // The shard's copy on this server counts only while the stamp has the same. See failover/lapse.h.
   uint16_t lapses : kLapseBits = 0;
@@ -173,8 +175,8 @@ class ExtentEntry {
   enum class Use : uint8_t { kBlock = 1, kCopy = 2, kFirstOfCopy = 3 };
 
   ExtentEntry() = default;
-  ExtentEntry(ShardId shard, Use use, uint64_t salt)
-      : word_{shard | (uint64_t{static_cast<uint8_t>(use)} << 16), salt} {
+  ExtentEntry(ShardId shard, Use use, uint64_t salt, bool gift = false)
+      : word_{shard | (uint64_t{static_cast<uint8_t>(use)} << 16) | (uint64_t{gift} << 24), salt} {
     word_.low |= check() << 32;
   }
 
@@ -186,6 +188,8 @@ class ExtentEntry {
   ShardId shard() const { return static_cast<ShardId>(low_bits(word_.low, 16)); }
   Use use() const { return static_cast<Use>(low_bits(word_.low >> 16, 8)); }
   uint64_t salt() const { return word_.high; }
+  // It is from the shard's parent, to which it still belongs until their split has been committed.
+  bool is_gift() const { return (word_.low >> 24 & 1) != 0; }
 
  private:
   uint64_t check() const { return mix(mix(low_bits(word_.low, 32)) + word_.high) >> 32; }
@@ -197,7 +201,7 @@ class Directory {
  public:
   Directory(uint32_t shards, uint32_t view_bytes)
       : shards_(shards), view_bytes_(view_bytes), stride_(kViewAt + (2 * uint64_t{view_bytes})) {}
-  explicit Directory(const Geometry& geometry) : Directory(geometry.shards, geometry.view_bytes) {}
+  explicit Directory(const Geometry& geometry) : Directory(geometry.most_shards(), geometry.view_bytes) {}
 
   static RegionOffset signs(ShardId shard) { return kProgressAt + kWordBytes + (shard * sizeof(Signs)); }
   RegionOffset witness(uint32_t place) const { return signs(ShardId{shards_}) + (place * kWordBytes); }

@@ -2,8 +2,9 @@
 
 namespace tessera {
 
-IndexMap::IndexMap(const Geometry& geometry, std::span<const IndexPart> parts)
-    : shards_(geometry.shards), stride_shift_(std::countr_zero(geometry.extent_bytes / kWordBytes)) {
+IndexMap::IndexMap(const Geometry& geometry, std::span<const IndexPart> parts, uint32_t splits)
+    : shards_(geometry.shards << splits),
+      stride_shift_(std::countr_zero(geometry.extent_bytes / kWordBytes)) {
   parts_.reserve(parts.size());
   for (size_t i = 0; i < parts.size(); ++i) {
     const IndexPart& part = parts[i];

@@ -53,7 +53,7 @@ class IndexMap {
     }
   };
 
-  IndexMap(const Geometry& geometry, std::span<const IndexPart> parts);
+  IndexMap(const Geometry& geometry, std::span<const IndexPart> parts, uint32_t splits = 0);
 
   std::span<const Part> parts() const { return parts_; }
   std::span<const uint16_t> parts_by_stride() const { return by_stride_; }

@@ -19,10 +19,11 @@ namespace tessera {
 class CopyLayout {
  public:
   explicit CopyLayout(const View& view)
-      : CopyLayout(view.geometry(), view.log_bytes(), view.parts(), view.epoch) {}
+      : CopyLayout(view.geometry(), view.log_bytes(), view.parts(), view.epoch, view.splits) {}
   // With the smallest log, and an index of one table.
   CopyLayout(const Geometry& geometry, uint64_t slots)
-      : CopyLayout(geometry, geometry.log_bytes, {{.table_slots = static_cast<uint32_t>(slots)}}, Epoch{}) {}
+      : CopyLayout(geometry, geometry.log_bytes, {{.table_slots = static_cast<uint32_t>(slots)}}, Epoch{},
+                   0) {}
 
   static CopyOffset chunk_entry(uint64_t unit) { return CopyOffset{unit * kWordBytes}; }
   // Of the chunk that starts at that unit.
@@ -85,7 +86,8 @@ class CopyLayout {
  private:
   static constexpr uint64_t kBucketBytes = kBucketSlots * kWordBytes;
 
-  CopyLayout(const Geometry& geometry, uint64_t log_bytes, const std::vector<IndexPart>& parts, Epoch epoch)
+  CopyLayout(const Geometry& geometry, uint64_t log_bytes, const std::vector<IndexPart>& parts, Epoch epoch,
+             uint32_t splits)
       : extent_shift_(std::countr_zero(geometry.extent_bytes)),
         max_segments_(geometry.max_segments),
         log_units_(static_cast<uint32_t>(log_bytes / geometry.log_unit_bytes)),
@@ -96,7 +98,7 @@ class CopyLayout {
         log_end_(log_at_ + log_bytes),
         index_at_{round_up(log_end_, geometry.extent_bytes)},
         epoch_(epoch),
-        index_(geometry, parts) {}
+        index_(geometry, parts, splits) {}
 
   int extent_shift_;
   uint32_t max_segments_;

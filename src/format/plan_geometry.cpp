@@ -26,6 +26,11 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
 
   g.view_bytes = 64 * kKiB;
   g.cell_bytes = 16 * kKiB;
+  // Each shard that a split may make needs two views' room on every server. And the keys of one place crowd
+  // into a part of their shard's index that is as much smaller.
+  while (g.hash_seed.most_splits < 3 && 2 * g.most_shards() <= kMaxShards &&
+         ((2 * uint64_t{g.most_shards()}) - g.shards) * 2 * g.view_bytes <= region_bytes / 256)
+    ++g.hash_seed.most_splits;
   // The largest record should also fit the narrower segments of a group that has lost m servers. Small
   // servers cannot afford that, and there it would wait in the log.
   const auto narrowest =

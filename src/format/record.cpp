@@ -241,7 +241,7 @@ Bytes RecordCodec::peek_key(Bytes start) {
   return start.substr(kRecordHeaderBytes, load<Header>(start.data()).fields.key_length);
 }
 
-bool RecordCodec::may_start(Bytes start, uint64_t hash_seed) {
+bool RecordCodec::may_start(Bytes start, HashSeed hash_seed) {
   if (start.size() < kRecordHeaderBytes) return false;
   const Fields fields = load<Header>(start.data()).fields;
   return fields.key_length <= kMaxKeyBytes && fields.size >= kRecordHeaderBytes + fields.key_length &&
@@ -255,7 +255,7 @@ bool RecordCodec::starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash 
 
 // Damage to the key would have to spare its fingerprint, its bucket and the byte in the header's check.
 std::optional<KeyHash> RecordCodec::key_hash_of(Bytes start, SlotAt sighting, const IndexMap& index,
-                                                uint64_t hash_seed) {
+                                                HashSeed hash_seed) {
   const KeyHash hash(peek_key(start), hash_seed);
   const bool fits = starts_well(start, sighting.slot, hash.tag()) &&
                     hash.fingerprint() == sighting.slot.fingerprint() &&

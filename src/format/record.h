@@ -118,7 +118,7 @@ class RecordCodec {
  public:
   enum class Place : uint8_t { kLog, kStripe };
 
-  RecordCodec(uint64_t hash_seed, ShardId shard) : seed_(mix(hash_seed + shard)) {}
+  RecordCodec(HashSeed hash_seed, ShardId shard) : seed_(hash_seed.for_records(shard)) {}
 
   // The room for a record's frame, with only its key and its value in place. They start at kFrameKeyAt.
   static Buffer draft_frame(const Record& record);
@@ -143,13 +143,13 @@ class RecordCodec {
   // As much of the key as these first bytes hold, unchecked.
   static Bytes peek_key(Bytes start);
   // Whether these bytes start with a header and a key that agree. One in some thousands of others pass too.
-  static bool may_start(Bytes start, uint64_t hash_seed);
+  static bool may_start(Bytes start, HashSeed hash_seed);
   // Whether these first bytes of a record show `key` at the sighted version, and it is not annotated.
   static bool starts_plain(Bytes start, SlotAt sighting, Bytes key, KeyHash hash);
   // The hash of the key in these first bytes of a record, if they are the sighted version's and show no
   // damage.
   static std::optional<KeyHash> key_hash_of(Bytes start, SlotAt sighting, const IndexMap& index,
-                                            uint64_t hash_seed);
+                                            HashSeed hash_seed);
   static void move_to_stripe(char* record);
 
   // Says that the rest of a stripe is empty.

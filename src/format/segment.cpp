@@ -35,8 +35,9 @@ void correct_segment_header(char* entry) {
 uint64_t segment_entry_bytes(const Geometry& geometry) { return entry_bytes(geometry.columns()); }
 
 std::string encode_segment(const Segment& segment) {
-  const uint64_t fields = segment.id | (uint64_t{segment.stripes} << 32) | (uint64_t{segment.damaged} << 57) |
-                          (uint64_t{segment.k} << 58) | (uint64_t{segment.packed} << 63);
+  const uint64_t fields = segment.id | (uint64_t{segment.stripes} << 32) | (uint64_t{segment.slice} << 49) |
+                          (uint64_t{segment.damaged} << 57) | (uint64_t{segment.k} << 58) |
+                          (uint64_t{segment.packed} << 63);
   std::string entry(bytes_of(Word{fields, mix(~fields)}));
   for (const Column& column : segment.columns) {
     const uint64_t bits = column.member | (uint64_t{column.extent} << 24);
@@ -51,9 +52,10 @@ std::optional<Segment> decode_segment(const Geometry& geometry, Bytes entry) {
   if (!is_header(header)) return std::nullopt;
   Segment segment{.id = static_cast<uint32_t>(header.low),
                   .k = static_cast<uint32_t>(low_bits(header.low >> 58, 5)),
-                  .stripes = static_cast<uint32_t>(low_bits(header.low >> 32, 25)),
+                  .stripes = static_cast<uint32_t>(low_bits(header.low >> 32, 17)),
                   .packed = (header.low >> 63) != 0,
-                  .damaged = (header.low >> 57 & 1) != 0};
+                  .damaged = (header.low >> 57 & 1) != 0,
+                  .slice = static_cast<uint8_t>(header.low >> 49)};
   if (segment.k == 0 || segment.k > geometry.k) return std::nullopt;
   segment.columns.resize(segment.k + geometry.m);
   for (size_t column = 0; column < segment.columns.size(); ++column) {

@@ -30,6 +30,7 @@ struct Segment {
   uint32_t stripes = 0;  // That are written in full.
   bool packed = false;   // It ended because the next record did not fit, so its tail is not worth cleaning.
   bool damaged = false;  // When it was last read through, a record was beyond repair. It cannot be cleaned.
+  uint8_t slice = 0;     // The HashSlice::label() of a slice that has the keys of all its records.
   boost::container::small_vector<Column, 10> columns;
 
   uint64_t stripe_bytes(const Geometry& geometry) const { return k * geometry.cell_bytes; }

@@ -42,6 +42,9 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
     return "a code k+m needs k and m of at least 1, and at most " + std::to_string(kMaxColumns) + " together";
   }
   if (g.shards < 1 || g.shards > kMaxShards) return "shards must be from 1 to " + std::to_string(kMaxShards);
+  if (g.hash_seed.most_splits > kMostSplits || g.most_shards() > kMaxShards)
+    return "splits can make at most " + std::to_string(1 << kMostSplits) + " times as many shards, and " +
+           std::to_string(kMaxShards) + " in all";
   for (const uint64_t size :
        {g.extent_bytes, g.cell_bytes, g.log_bytes, g.log_unit_bytes, uint64_t{g.view_bytes}}) {
     if (!std::has_single_bit(size) || size < 64)
@@ -52,6 +55,7 @@ std::optional<std::string> find_geometry_fault(const Geometry& g) {
     return "the largest record is too large";
   if (g.cell_bytes > g.extent_bytes || frame > g.segment_bytes())
     return "a segment must hold the largest record";
+  if (g.extent_bytes / g.cell_bytes >= 1 << 17) return "a segment has too many stripes for its entry";
   if (frame > g.log_bytes / 4)
     return "the log must be at least " + std::to_string(std::bit_ceil(4 * frame)) + " bytes";
   if (g.most_log_doublings > 12 || g.log_bytes > kAddressSpace / 16 >> g.most_log_doublings)

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "format/archive.h"
 #include "format/archiving.h"
+#include "format/hash.h"
 #include "format/loss.h"
 
 namespace tessera {
@@ -20,10 +21,10 @@ constexpr uint32_t kMaxGroupServers = 64;
 // Fixed when the cluster is created. Sizes in bytes are powers of two, except where noted.
 struct Geometry {
   uint64_t cluster_id = 0;
-  uint64_t hash_seed = 0;
+  HashSeed hash_seed;
   uint32_t k = 0;
   uint32_t m = 0;
-  uint32_t shards = 0;
+  uint32_t shards = 0;  // That it was created with. See Spec::shards().
   uint32_t lease_ms = 0;
   uint32_t max_value_bytes =
       0;  // Any number. The largest record must fit a segment and a quarter of the log.
@@ -40,6 +41,8 @@ struct Geometry {
   uint32_t part_slots = 0;
   uint32_t most_log_doublings = 0;  // Addresses and the log's tables leave room for so many.
 
+  // The servers' directories have room for so many.
+  uint32_t most_shards() const { return shards << hash_seed.most_splits; }
   uint32_t columns() const { return k + m; }
   // So many votes leave a majority after m losses. See format/voters.h.
   uint32_t least_votes() const { return (2 * m) + 1; }
@@ -51,9 +54,11 @@ struct Geometry {
   uint32_t log_units() const { return static_cast<uint32_t>(log_bytes / log_unit_bytes); }
 
   void fields(auto& io) {
-    io(cluster_id, hash_seed, k, m, shards, lease_ms, max_value_bytes, max_request_ids, view_bytes,
+    io(cluster_id, hash_seed.value, k, m, shards, lease_ms, max_value_bytes, max_request_ids, view_bytes,
        max_segments, extent_bytes, cell_bytes, log_bytes, log_unit_bytes, first_index_slots);
     io.tagged(1, part_slots);
+    io.tagged(110, hash_seed.places);
+    io.tagged(111, hash_seed.most_splits);
     io.tagged(120, most_log_doublings);
   }
 };
@@ -113,7 +118,12 @@ struct Spec {
   std::vector<Loss> losses;
   int64_t losses_lapse_at_ms = 0;
   Archiving archiving;
+  // How many shards there were before the split that is under way, or 0. See assign_shards().
+  uint32_t splits_from = 0;
 
+  // With those that a split has yet to make.
+  uint32_t shards() const { return std::max(geometry.shards, static_cast<uint32_t>(shard_groups.size())); }
+  uint32_t splits() const { return std::countr_zero(shards() / geometry.shards); }
   const ServerSpec* find(const std::string& address) const;
   // The entry of a server that answers at one of the listed addresses. That is the address's own, unless the
   // server's host was added under another address, and so has only borrowed this one.
@@ -123,6 +133,7 @@ struct Spec {
     io(serial, geometry, tuning, servers, shard_groups, scrubs_requested, losses_accepted, losses_settled,
        losses, losses_lapse_at_ms);
     io.tagged(90, archiving);
+    io.tagged(110, splits_from);
   }
 };
 
@@ -132,7 +143,7 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
                        uint32_t shards = 0, uint64_t log_bytes = 0);
 
 // Spreads the shards over the groups that are not wholly draining, in proportion to their memory,
-// moving as few as it can.
+// moving as few as it can. While a split is under way, each new shard goes with the one that it comes from.
 void assign_shards(Spec& spec);
 
 // Why no cluster can follow this spec, if there is a reason.

@@ -69,6 +69,8 @@ struct Ending {
 
 struct View {
   ShardId shard{};
+  uint8_t splits = 0;     // See slice().
+  std::string offspring;  // The first view of its last child, until that has served. See format/offspring.h.
   uint64_t revision = 0;  // Rises with every commit.
   uint64_t term = 0;      // Rises whenever a keeper takes the shard.
   std::string keeper;
@@ -124,6 +126,8 @@ struct View {
   std::vector<Copy> copies;  // The home, then the standbys.
   // Complete copies that were dropped since the last fold. With any current log, each still holds everything.
   std::vector<Copy> retired;
+  // During a planned pause, the home of `fenced_epoch`, from which gets go on reading. Otherwise it is empty.
+  std::vector<Copy> read_from;
   std::vector<Ending> endings;  // The last few. They let a write that is in doubt tell what came after it.
   std::vector<ListedStream> streams;
   Spec spec;
@@ -131,6 +135,8 @@ struct View {
   // A shard takes up a spec of a higher level only with a new epoch, so each epoch's records have one level.
   uint32_t level() const { return spec.level; }
   const Geometry& geometry() const { return spec.geometry; }
+  HashSlice slice() const { return {geometry().shards, splits, shard}; }
+  bool is_to_split() const { return slice().child() < spec.shards(); }
   uint64_t stored_generation() const { return generation.number - drafts; }
   uint64_t slots() const { return index_slots != 0 ? index_slots : geometry().first_index_slots; }
   uint64_t log_bytes() const { return geometry().log_bytes << log_doublings; }
@@ -175,6 +181,9 @@ struct View {
     io.tagged(40, replayed_ids.from_s);
     io.tagged(41, replayed_ids.until_s);
     io.tagged(90, streams);
+    io.tagged(110, splits);
+    io.tagged(111, offspring);
+    io.tagged(125, read_from);
     io.tagged(120, log_doublings);
     io.tagged(121, log_shrinks);
   }

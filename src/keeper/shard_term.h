@@ -100,8 +100,9 @@ class ShardTerm final : public ShardOwner {
   Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
   Task<bool> lost_permit(MovePermit::Precondition precondition);
   Word epoch_word(const Member& member) {
-    return with_word_check(as_word(EpochWord{view_.epoch, static_cast<uint16_t>(full_), servers_.side(member),
-                                             servers_.settled(member), view_.revision}));
+    return with_word_check(
+        as_word(EpochWord{view_.epoch, static_cast<uint8_t>(full_), 0, servers_.side(member),
+                          servers_.settled(member), view_.revision}));
   }
 
   KeeperContext context_;

@@ -13,8 +13,8 @@ struct Stage {
   Stage(const Job& chosen_job, Connect chosen_connect)
       : job(chosen_job),
         connect(std::move(chosen_connect)),
-        zipf(job.keys, job.zipf),
-        content(job.key_prefix, job.key_size),
+        zipf(job.keys_of_a_client(), job.zipf),
+        content(job.key_prefix, job.key_size, job.places, job.first_place),
         ledger(job.keys, job.clients, !job.load),
         board(job) {}
 

@@ -97,8 +97,11 @@ struct Bench {
 
 void run_bench(const Bench& bench) {
   const Job& job = bench.job;
-  if (job.key_prefix.size() + kKeyDigits > job.key_size) {
-    throw Failure(fmt::format("--key-size must leave {} bytes after --key-prefix", kKeyDigits), kExitUsage);
+  if (job.places > job.keys || job.first_place + job.places > kMostPlaces)
+    throw Failure(fmt::format("each place needs a key, and a number below {}", kMostPlaces), kExitUsage);
+  if (const uint32_t rest = kKeyDigits + (job.places != 0 ? kPlaceBytes : 0);
+      job.key_prefix.size() + rest > job.key_size) {
+    throw Failure(fmt::format("--key-size must leave {} bytes after --key-prefix", rest), kExitUsage);
   }
   const Result result = Run(job, tessera_driver(bench.client)).finish();
   if (bench.json) {
@@ -135,6 +138,9 @@ void add_bench(CLI::App& app) {
   command.add_flag("--drop-refused", job.drop_refused,
                    "Drop an operation that is refused as busy, and do not retry it");
   command.add_flag("--sweep", job.sweep, "Take the keys in turn, so that none has been seen lately");
+  add_number(command, "--places", job.places, 0, kMostPlaces,
+             "Deal the keys to so many places, and keep each client to one; 0 places no key");
+  add_number(command, "--first-place", job.first_place, 0, kMostPlaces, "The number of the first of them");
   add_number(command, "--deletes", job.deletes, 0, 1, "The share of writes that are deletes");
   add_number(command, "--expiring", job.expiring, 0, 1, "The share of puts that expire");
   add_number(command, "--ttl-ms", job.ttl_ms, 1, 4e9, "How long those live");

@@ -1,5 +1,6 @@
 #include "bench/content.h"
 
+#include <fmt/format.h>
 #include <tessera/tessera.h>
 #include <xxhash.h>
 
@@ -24,11 +25,13 @@ Word header_of(uint64_t salt, Stamp stamp) {
 
 }  // namespace
 
-Content::Content(const std::string& key_prefix, uint32_t key_bytes)
+Content::Content(const std::string& key_prefix, uint32_t key_bytes, uint32_t places, uint32_t first_place)
     : key_(key_prefix),
       prefix_hash_(XXH3_64bits_withSeed(key_prefix.data(), key_prefix.size(), key_bytes)),
       pool_(kWindows + TESSERA_MAX_VALUE_BYTES, '\0') {
   key_.resize(key_bytes, '0');
+  for (uint32_t place = 0; place < places; ++place)
+    places_.push_back(fmt::format("{{@{:04}}}", first_place + place));
   Random random(0);  // The same in every run, so that one run can check what another loaded.
   for (size_t at = 0; at < pool_.size(); at += sizeof(uint64_t)) store(&pool_[at], random.next());
 }
@@ -41,7 +44,9 @@ Bytes Content::key(uint32_t number) {
   digits = (digits | (digits << 4)) & 0x0f0f0f0f0f0f0f0f;
   const uint64_t letters = ((digits + 0x0606060606060606) >> 4) & 0x0101010101010101;
   digits += 0x3030303030303030 + (letters * ('a' - '0' - 10));
-  store(&key_[key_.size() - kKeyDigits], __builtin_bswap64(digits));
+  char* end = key_.data() + key_.size();
+  if (!places_.empty()) std::memcpy(end -= kPlaceBytes, places_[number % places_.size()].data(), kPlaceBytes);
+  store(end - kKeyDigits, __builtin_bswap64(digits));
   return key_;
 }
 

@@ -12,10 +12,12 @@ Generator::Generator(const Job& job, const Zipf& zipf, uint32_t client)
     : job_(job),
       zipf_(zipf),
       dice_(mix(mix(job.seed) + client)),
-      sweep_key_(static_cast<uint32_t>(uint64_t{job.keys} * client / job.clients)) {}
+      sweep_key_(static_cast<uint32_t>(uint64_t{job.keys} * client / job.clients)),
+      client_(client) {}
 
 Operation Generator::draw(Nanos elapsed) {
-  const uint32_t key = job_.sweep ? sweep_key_++ % job_.keys : zipf_.draw(dice_);
+  uint32_t key = job_.sweep ? sweep_key_++ % job_.keys_of_a_client() : zipf_.draw(dice_);
+  if (job_.places != 0) key = (key * job_.places) + (client_ % job_.places);
   return dice_.fraction() < job_.reads ? Operation{key, TESSERA_GET} : draw_write(key, elapsed);
 }
 

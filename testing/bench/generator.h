@@ -31,6 +31,7 @@ class Generator {
   const Zipf& zipf_;
   Dice dice_;
   uint32_t sweep_key_;
+  uint32_t client_;
 };
 
 // The timetable of a paced shape. It never looks at the clock, so a slow store cannot slow it down.

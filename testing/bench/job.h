@@ -29,6 +29,9 @@ struct Job {
   uint32_t ttl_ms = 2000;
   double zipf = 0.99;
   bool sweep = false;  // Each client takes its share of the keys in turn, instead of drawing them.
+  // With places, key n lies in place first_place + n % places, and each client keeps to one of them.
+  uint32_t places = 0;
+  uint32_t first_place = 0;
   uint32_t clients = 64;
   Shape shape = Shape::kTick;
   double rate = 310'000;
@@ -41,6 +44,7 @@ struct Job {
   // dropped operations are not timed. Turn it on to measure overload. See journal/overload.md.
   bool drop_refused = false;
 
+  uint32_t keys_of_a_client() const { return places == 0 ? keys : keys / places; }
   bool paced() const { return shape == Shape::kTick || shape == Shape::kPoisson; }
   uint64_t live_bytes() const { return uint64_t{keys} * (key_size + value_size); }
 };

@@ -13,6 +13,12 @@ TEST(Content, NamesKeysInHexadecimal) {
   EXPECT_EQ(content.key(0x9af01b2c), "bench:00000000009af01b2c");
 }
 
+TEST(Content, DealsKeysToPlaces) {
+  Content content("bench:", 24, 16, 100);
+  EXPECT_EQ(content.key(0x9af01b2c), "bench:0009af01b2c{@0112}");
+  EXPECT_EQ(content.key(0), "bench:00000000000{@0100}");
+}
+
 TEST(Content, NoticesAnyChangedBit) {
   Content content("bench:", 24);
   for (const uint32_t size : {8U, 9U, 15U, 16U, 17U, 1200U}) {

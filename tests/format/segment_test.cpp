@@ -12,9 +12,10 @@ namespace {
 Segment random_segment(Random& random, const Geometry& geometry) {
   Segment segment{.id = static_cast<uint32_t>(random_bits(random, 30)),
                   .k = 1 + static_cast<uint32_t>(random.below(geometry.k)),
-                  .stripes = static_cast<uint32_t>(random_bits(random, 25)),
+                  .stripes = static_cast<uint32_t>(random_bits(random, 17)),
                   .packed = random.below(2) == 0,
-                  .damaged = random.below(2) == 0};
+                  .damaged = random.below(2) == 0,
+                  .slice = static_cast<uint8_t>(random.next())};
   while (segment.columns.size() < segment.k + geometry.m) {
     segment.columns.push_back(
         {static_cast<uint32_t>(random_bits(random, 24)), static_cast<uint32_t>(random_bits(random, 24))});
@@ -34,8 +35,9 @@ TEST(SegmentEntry, DecodesToWhatWasEncoded) {
     geometry.m = 1 + static_cast<uint32_t>(random.below(kMaxColumns - geometry.k));
     const Segment segment = random_segment(random, geometry);
     const Segment read = through_table(geometry, encode_segment(segment)).value_or(Segment{});
-    ASSERT_EQ(std::tuple(read.id, read.k, read.stripes, read.packed, read.damaged),
-              std::tuple(segment.id, segment.k, segment.stripes, segment.packed, segment.damaged));
+    ASSERT_EQ(
+        std::tuple(read.id, read.k, read.stripes, read.packed, read.damaged, read.slice),
+        std::tuple(segment.id, segment.k, segment.stripes, segment.packed, segment.damaged, segment.slice));
     ASSERT_TRUE(read.columns == segment.columns);
   }
   EXPECT_FALSE(through_table({.k = 4, .m = 1}, ""));

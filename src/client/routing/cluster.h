@@ -49,6 +49,9 @@ class Cluster {
   void spawn(Task<> task) { tasks_.spawn(std::move(task)); }
 
   const ClientSettings& settings() const { return settings_; }
+  // Both change when a shard splits.
+  uint32_t shards() const { return static_cast<uint32_t>(shards_.size()); }
+  ShardId shard_of(KeyHash hash) const { return hash.shard(shards()); }
   // Null if none of its servers has answered.
   Shard* shard(ShardId number) { return shards_[number].get(); }
   Task<> await_missing_shard();
