@@ -10,7 +10,7 @@ namespace tessera {
 
 inline Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
 
-constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT; }
+constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT || op == TESSERA_LEASE; }
 
 constexpr Cause kTooMuchInFlight{TESSERA_BUSY,
                                  "too much is in flight; poll for results before submitting more"};

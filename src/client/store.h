@@ -58,8 +58,15 @@ class Store {
   // Whether the homes are so overloaded that even gets are refused.
   bool is_throttled() const;
   // Whether a get keeps finding its record replaced and gone, or a write that is late or has long been losing
-  // can go on. Either needs its next round trips to follow each other closely.
+  // can go on, or a transaction competes for its keys. Each needs its next round trips to follow each other
+  // closely.
   bool is_racing() const;
+  // Says whether the owner will probably leave its loop alone for some milliseconds. Transactions then begin
+  // no turn on a busy key, and others do not wait for them. Those that have begun go on racing. Call
+  // run_timers() afterwards.
+  void set_dozing(bool dozing);
+  // False while the intents of transactions that have been answered are being finished or undone.
+  bool is_tidy() const;
   size_t in_flight() const;
 
   // Closes the client's chunks, so that no keeper has to cut it. Call run_timers() afterwards.

@@ -58,6 +58,14 @@ mutate(client/write/in_doubt.cpp [[const bool own_record_settled]] [[
   if (TESSERA_MUTANT(ow_after_log))
     return logged_ && seen_.slot.version() > first_.seen.slot.version() && seen_.slot.blind();]])
 
+# ---- Transactions ----
+
+# A write that should carry a guard along drops it.
+mutate(client/write/plan.cpp [[remember_id(request);]] [[
+  if (TESSERA_MUTANT(write_drops_decisions)) guard_.decisions.clear();]])
+mutate(client/write/outbid.cpp [[record.blind = false;]] [[
+  if (TESSERA_MUTANT(outbid_drops_guard)) record.extensions = {};]])
+
 # ---- Folding and cleaning ----
 
 # A chunk is folded once it is closed on a standby, although the home may still publish from it.

@@ -14,11 +14,11 @@ std::pair<uint32_t, uint64_t> when_full(tessera_op op, const Fetched* current, b
   request.has_id = has_id;
   List<Submission> requests;
   requests.push_back(request);
-  const auto [plan, outcomes] = make_plan(requests, {.current = current,
-                                                     .version = {1, 7},
-                                                     .time = ClusterTime{},
-                                                     .memory_full = true,
-                                                     .max_request_ids = 1});
+  const auto [plan, outcomes, findings] = make_plan(requests, {.current = current,
+                                                               .version = {1, 7},
+                                                               .time = ClusterTime{},
+                                                               .memory_full = true,
+                                                               .max_request_ids = 1});
   EXPECT_EQ(plan.kind != Plan::Kind::kNothing, outcomes[0].cause.status == TESSERA_OK && op != TESSERA_MARK);
   return {outcomes[0].cause.status, outcomes[0].version.number};
 }

@@ -26,6 +26,9 @@ std::vector<Story> stories() {
   std::ranges::move(doubt_stories(), std::back_inserter(all));
   std::ranges::move(time_stories(), std::back_inserter(all));
   std::ranges::move(request_id_stories(), std::back_inserter(all));
+  std::ranges::move(transaction_stories(), std::back_inserter(all));
+  std::ranges::move(transaction_fault_stories(), std::back_inserter(all));
+  std::ranges::move(transaction_turn_stories(), std::back_inserter(all));
   std::ranges::move(index_stories(), std::back_inserter(all));
   std::ranges::move(part_stories(), std::back_inserter(all));
   std::ranges::move(overload_stories(), std::back_inserter(all));

@@ -37,6 +37,10 @@ std::vector<Story> wait_stories();
 // Wrong clocks, keys that expire, and requests that are repeated.
 std::vector<Story> time_stories();
 std::vector<Story> request_id_stories();
+// Transactions: their protocol, the faults that they meet, and their turns.
+std::vector<Story> transaction_stories();
+std::vector<Story> transaction_fault_stories();
+std::vector<Story> transaction_turn_stories();
 // An index that is resized while it is in use.
 std::vector<Story> index_stories();
 // An index of several parts, of which only some move.

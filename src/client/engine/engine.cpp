@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "client/read/outage.h"
+#include "client/transaction/transactions.h"
 
 namespace tessera {
 namespace {
@@ -27,9 +28,15 @@ Engine::Engine(Cluster& cluster, Results& results, RequestBudget& budget, Abando
 
 Engine::~Engine() {
   tasks_.reset();
+  transactions_.reset();
   rows_.clear();
   // Any that is left was made for a row that could not be allocated.
   fresh_parties_.clear_and_dispose(std::default_delete<Party>());
+}
+
+Transactions& Engine::transactions() {
+  if (!transactions_) transactions_ = std::make_unique<Transactions>(*this, cluster_);
+  return *transactions_;
 }
 
 // ---- Starting ----

@@ -65,8 +65,10 @@ void Get::conclude_absent() {
   const Epoch since = route().layout.index().part_for(hash_).epoch;
   const uint64_t origin = mix(shard().geometry().cluster_id + shard().view().losses_accepted + mix(since))
                           << 33;
+  const tessera_version stamp{.number = origin + findings.version_sum + 1};
+  if (is_for_transaction()) return end_sight({}, stamp);
   answer({.status = kAbsent.status,
-          .version = {.number = extras_->known_version ? origin + findings.version_sum + 1 : 0},
+          .version = extras_->known_version ? stamp : tessera_version{},
           .message = kAbsent.message});
 }
 

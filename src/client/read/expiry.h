@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/read/lookup.h"
+#include "format/guard.h"
 
 namespace tessera {
 
@@ -21,7 +22,9 @@ class HorizonRead {
 };
 
 // A ghost is absent to a reader whatever the time.
-inline bool may_expire(const Record& record) { return record.expires_at_ms != 0 && !record.ghost; }
+inline bool may_expire(const Record& record) {
+  return record.expires_at_ms != 0 && record.expires_at_ms != kPendingExpiry && !record.ghost;
+}
 
 // Makes the expiry of the sighted record final. Fetch::kFound means that the key may be reported as absent,
 // and Fetch::kChanged that its slot must be read again.

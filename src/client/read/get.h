@@ -1,5 +1,6 @@
 // A get reads the key's slot on the home, and then the record that the slot points at. get.cpp has those
-// steps, and absence.cpp has what follows if no slot holds the key.
+// steps, absence.cpp has what follows if no slot holds the key, and pending.cpp has its dealings with
+// transactions.
 //
 // A game's tick finds its caches cold, so a get's cost is mostly the memory and the code that it touches.
 // Buckets and records are therefore examined where they arrive, values are left there, and whatever few gets
@@ -10,6 +11,8 @@
 #include "client/read/expiry.h"
 
 namespace tessera {
+
+struct Sight;
 
 class Get final : public Row {
  public:
@@ -22,12 +25,13 @@ class Get final : public Row {
         key_at_(static_cast<uint16_t>(key.data() - keys.data())),
         key_size_(static_cast<uint16_t>(key.size())) {}
 
-  // Call these two only before the get has started. A twin is another request that gets the same answer.
+  // Call these only before the get has started. A twin is another request that gets the same answer.
   void add_twin(uint64_t tag) {
     if (!twins_) twins_ = std::make_unique<Twins>();
     twins_->tags.push_back(tag);
   }
   void set_known_version(tessera_version version) { extras().known_version = version; }
+  void set_sight(Sight& sight) { extras().sight = &sight; }
 
   Time expire(Time now) override;
   void end(Cause cause) override;
@@ -64,6 +68,7 @@ class Get final : public Row {
   // What only some gets need.
   struct Extras : Pooled {
     std::optional<tessera_version> known_version;  // Of a get with `if_changed`.
+    Sight* sight = nullptr;                        // It gets the answer, in place of a user.
     bool thorough = false;  // Every slot is checked for damage and loss, even when there is a candidate.
     uint32_t times_overtaken = 0;  // Its slot had changed, and its record gone, before it could read that.
     uint64_t admitted_bytes = 0;
@@ -94,7 +99,8 @@ class Get final : public Row {
   void judge_kept_record() { judge(extras_->found.record, extras_->found.bytes); }
   bool awaits_proof_of_life(const Record& record, const Buffer& bytes);
   void after_expiry(Fetch fetch);
-  void answer(const tessera_result& result);
+  // Its value, if it has one, lies in `bytes`.
+  void answer(const tessera_result& result, const Buffer& bytes = {});
   // `fill` completes each result.
   void report(const Buffer& bytes, Bytes value, auto fill);
   void retire();
@@ -102,6 +108,13 @@ class Get final : public Row {
   bool reserve_memory(uint64_t bytes);
   void release_memory();
   Extras& extras();
+
+  // pending.cpp
+  bool is_for_transaction() const { return extras_ && extras_->sight != nullptr; }
+  bool hands_over(const Record& record, const Buffer& bytes);
+  Sight sight_of(const Record& record, const Buffer& bytes) const;
+  void end_sight(Cause cause, tessera_version stamp = {});
+  Task<> read_past_guard(Sight seen);
 
   // absence.cpp
   void check_bucket(SlotIndex first_index, const char* words);

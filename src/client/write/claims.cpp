@@ -61,11 +61,16 @@ void Write::after_current(Identity identity, const Fetched& current) {
   identity == Identity::kTrouble || identity == Identity::kLost ? retry() : resume();
 }
 
-// The results rest on the home's bytes alone, like a get's.
+// The results rest on the home's bytes alone, like a get's. But a transaction goes on to write other keys
+// because of them, and no write may rest on a clock.
 void Write::finish_unchanged() {
   job().needs_time = plan_.lacks_time;
   if (job().needs_time) return resume();
-  if (awaits_standbys(State::kStandbys, Trust::kLease)) return;
+  const bool resolves = std::ranges::any_of(requests_, [](const Submission& request) {
+    return request.part != nullptr &&
+           (request.part->role == Role::kFinish || request.part->role == Role::kFence);
+  });
+  if (awaits_standbys(State::kStandbys, resolves ? Trust::kExact : Trust::kLease)) return;
   lost_a_request() ? resume() : applied({});
 }
 

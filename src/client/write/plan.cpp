@@ -4,16 +4,14 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "client/write/lease.h"
+#include "client/write/planner.h"
 
 namespace tessera {
 namespace {
 
-constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
-constexpr Cause kOutlastedId{TESSERA_UNKNOWN,
-                             "it waited for so long that the key may have forgotten an earlier attempt"};
-
+constexpr Cause kTooManyIds{TESSERA_BUSY, "the key already remembers as many request ids as it can"};
 constexpr Cause kKept{TESSERA_CONFLICT, "the update function changed nothing"};
-constexpr Cause kDeclined{TESSERA_CONFLICT, "an earlier attempt with this request id was declined"};
 
 // What a key remembers in place of the id of a request that was declined.
 RequestId declined(RequestId id) {
@@ -36,78 +34,42 @@ std::optional<int64_t> parse_counter(Bytes text) {
   return number;
 }
 
-// A key's state, as the requests so far have left it.
-class Planner {
- public:
-  Planner(const PlanInput& input, Planned& planned);
+tessera_op op_of(const Submission& request) {
+  return request.part != nullptr ? request.part->step_op : request.op;
+}
 
-  void apply(const Submission& request);
-  // Whether the key now has a value or a mark that expires.
-  bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
-  void finish();
-
- private:
-  struct State {
-    bool present = false;
-    int64_t expires_at_ms = 0;
-    Bytes value;
-    Buffer owner;           // Of the value.
-    bool declined = false;  // By the update function that was to work it out.
-  };
-
-  // Of the request that is being applied.
-  Outcome& outcome() { return outcomes_.back(); }
-  const RequestId* remembered(RequestId id) const;
-  Cause repeat(const Submission& request);
-  Cause attempt(const Submission& request);
-  Cause decline(const Submission& request);
-  Cause mark(const Submission& request);
-  Cause check_condition(const Submission& request) const;
-  Cause evaluate(const Submission& request, State& next);
-  Cause change(const Submission& request, State& next);
-  Cause find_room_for_id(const Submission& request) const;
-  void remember_id(const Submission& request);
-  void add_id(RequestId id, bool wrote_value);
-  void replace(State next);
-
-  const PlanInput& given_;
-  const ClusterTime time_;  // If it is unknown, nothing has run out by it.
-  Plan& plan_;
-  decltype(Planned::outcomes)& outcomes_;
-  State state_;
-  // It is zero if there is none yet, and the planned record's own will serve.
-  tessera_version version_{};
-  int64_t marked_until_ms_ = 0;  // An absent key keeps that version until then.
-  bool changed_ = false;
-  bool has_declined_ = false;
-  std::optional<size_t> last_writer_;  // Among the outcomes.
-};
+}  // namespace
 
 Planner::Planner(const PlanInput& input, Planned& planned)
     : given_(input),
       time_(input.time.value_or(
           ClusterTime{TESSERA_MUTANT(estimate_drops_ids) ? input.estimate_ms : 0, input.estimate_ms})),
       plan_(planned.plan),
-      outcomes_(planned.outcomes) {
+      outcomes_(planned.outcomes),
+      findings_(planned.findings) {
   if (given_.current == nullptr) return;
   const Record& record = given_.current->record;
   given_.replayed_ids.for_each_living_id(record, time_.earliest_ms,
                                          [this](RequestId id) { plan_.ids.push_back(id); });
-  if (record.ghost) {
-    if (record.value.size() == sizeof marked_until_ms_) marked_until_ms_ = load<int64_t>(record.value.data());
-  } else {
-    state_ = {true, record.expires_at_ms, record.value, given_.current->bytes};
+  if (!record.extensions.empty()) [[unlikely]] {
+    guard_ = guard_of(record);
+    intent_owner_ = given_.current->bytes;
   }
+  const int64_t expires_at_ms = guard_.pending() ? guard_.expires_at_ms : record.expires_at_ms;
+  marked_until_ms_ = marked_until_ms(record);
+  if (!record.ghost) state_ = {true, expires_at_ms, record.value, given_.current->bytes};
   if (state_.present || marked_until_ms_ != 0) version_ = given_.version;
   // An expired key is deleted before anyone is told that it is absent, or a slower clock could bring it back.
-  const int64_t ends_at_ms = marked_until_ms_ != 0 ? marked_until_ms_ : record.expires_at_ms;
-  if (ends_at_ms != 0 && ends_at_ms <= given_.expired_through_ms) replace({});
+  // But a transaction has tested the value under its intent.
+  const int64_t ends_at_ms = marked_until_ms_ != 0 ? marked_until_ms_ : expires_at_ms;
+  if (ends_at_ms != 0 && ends_at_ms <= given_.expired_through_ms && !guard_.intent) replace({});
 }
 
 void Planner::replace(State next) {
   state_ = next.present ? std::move(next) : State{};
   version_ = {};
   marked_until_ms_ = 0;
+  guard_.fenced = false;
   if (!plan_.ids.empty()) plan_.ids.back().wrote_value = false;
   changed_ = true;
   for (Outcome& earlier : std::span(outcomes_.data(), outcomes_.size()).subspan(last_writer_.value_or(0)))
@@ -116,6 +78,16 @@ void Planner::replace(State next) {
 
 void Planner::apply(const Submission& request) {
   outcomes_.emplace_back();
+  if (request.part != nullptr) [[unlikely]] {
+    outcome().cause = apply_role(request);
+    return;
+  }
+  outcome().cause = held_up_ == TESSERA_OK && guard_.intent ? pass_intent(request) : held_up_;
+  if (outcome().cause.status == TESSERA_OK) apply_plain(request);
+  if (outcome().cause.status >= kCrowded) held_up_ = outcome().cause.status;
+}
+
+inline void Planner::apply_plain(const Submission& request) {
   const bool marks = request.op == TESSERA_MARK;
   const RequestId* earlier = request.has_id ? remembered(request.id) : nullptr;
   // The version of a later value would let a writer that has been replaced write again.
@@ -125,7 +97,7 @@ void Planner::apply(const Submission& request) {
   if ((state_.present || marks) && cause.status != TESSERA_FULL && cause.status != TESSERA_UNKNOWN &&
       !replaced)
     outcome().version = version_;
-  outcome().expires_at_ms = state_.expires_at_ms;
+  outcome().expires_at_ms = request.op == TESSERA_LEASE ? lapse_of(state_.contents()) : state_.expires_at_ms;
   outcome().cause = cause;
 }
 
@@ -133,36 +105,43 @@ Cause Planner::attempt(const Submission& request) {
   if (request.outlasted_id) return kOutlastedId;
   State next;
   const Cause verdict = evaluate(request, next);
-  const bool was_declined = request.has_id && remembered(declined(request.id)) != nullptr;
-  if (next.declined && request.has_id && !was_declined && !TESSERA_MUTANT(decline_is_not_stored))
+  if (next.declined && request.has_id && !was_declined(request) && !TESSERA_MUTANT(decline_is_not_stored))
     return decline(request);
   if (verdict.status != TESSERA_OK) return verdict;
-  if (was_declined && !TESSERA_MUTANT(declined_id_applies)) return kDeclined;
+  if (was_declined(request) && !TESSERA_MUTANT(declined_id_applies)) return kDeclined;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
+  if (guard_.pending() && find_room(next.value.size(), given_.max_request_ids).status != TESSERA_OK)
+    return kCrowded;
   replace(std::move(next));
   remember_id(request);
-  // A request that changed nothing would run again on top of this later one.
-  for (size_t i = last_writer_ ? *last_writer_ + 1 : 0; i < outcomes_.size(); ++i)
-    outcomes_[i].repeatable = outcomes_[i].repeated || TESSERA_MUTANT(replan_refusals);
-  last_writer_ = outcomes_.size() - 1;
+  take_last_place();
   outcome().wrote_last = state_.present;
   outcome().repeatable = request.has_id || request.forgets_ids;
   return {};
+}
+
+// An earlier request that changed nothing would run again on top of this one.
+void Planner::take_last_place() {
+  for (size_t i = last_writer_ ? *last_writer_ + 1 : 0; i < outcomes_.size(); ++i)
+    outcomes_[i].repeatable = outcomes_[i].repeated || TESSERA_MUTANT(replan_refusals);
+  last_writer_ = outcomes_.size() - 1;
 }
 
 // The answer stands only once the key remembers it, or a late attempt could still overturn it.
 Cause Planner::decline(const Submission& request) {
   if (given_.memory_full) return kFull;
   if (const Cause refusal = find_room_for_id(request); refusal.status != TESSERA_OK) return refusal;
+  if (guard_.pending() && find_room(state_.value.size(), plan_.ids.size() + 1).status != TESSERA_OK)
+    return kTooManyIds;
   add_id(declined(request.id), false);
-  changed_ = has_declined_ = true;
+  changed_ = true;
   return kKept;
 }
 
 void Planner::finish() {
   if (!changed_) return;
   plan_.kind = Plan::Kind::kRecord;
-  if (has_declined_) plan_.kept_version = version_;
+  plan_.kept_version = version_;
   if (state_.present) {
     plan_.value = state_.value;
     plan_.value_owner = std::move(state_.owner);
@@ -177,9 +156,10 @@ void Planner::finish() {
     }
     for (const RequestId& id : plan_.ids)
       plan_.expires_at_ms = std::max(plan_.expires_at_ms, int64_t{id.forget_at_s} * 1000);
-    if (plan_.expires_at_ms == 0)
+    if (plan_.expires_at_ms == 0 && guard_.empty())
       plan_ = {.kind = given_.current != nullptr ? Plan::Kind::kTombstone : Plan::Kind::kNothing};
   }
+  if (!guard_.empty()) add_guard();
 }
 
 // Returns the key's memory of that id, or null.
@@ -189,9 +169,13 @@ const RequestId* Planner::remembered(RequestId id) const {
   return found != plan_.ids.end() ? &*found : nullptr;
 }
 
+bool Planner::was_declined(const Submission& request) const {
+  return request.has_id && remembered(declined(request.id)) != nullptr;
+}
+
 Cause Planner::find_room_for_id(const Submission& request) const {
   if (!request.has_id || plan_.ids.size() < given_.max_request_ids) return {};
-  return {TESSERA_BUSY, "the key already remembers as many request ids as it can"};
+  return kTooManyIds;
 }
 
 void Planner::remember_id(const Submission& request) {
@@ -230,16 +214,6 @@ Cause Planner::mark(const Submission& request) {
   return {};
 }
 
-Cause Planner::check_condition(const Submission& request) const {
-  if (request.condition == TESSERA_IF_ABSENT && state_.present)
-    return {TESSERA_CONFLICT, "the key has a value"};
-  if (request.condition == TESSERA_IF_PRESENT && !state_.present)
-    return {TESSERA_CONFLICT, "the key has no value"};
-  if (request.condition == TESSERA_IF_VERSION && !same_version(request.version, version_))
-    return {TESSERA_CONFLICT, "the key is not at that version"};
-  return {};
-}
-
 // Works out the state that the request would leave.
 Cause Planner::evaluate(const Submission& request, State& next) {
   if (const Cause refusal = check_condition(request); refusal.status != TESSERA_OK) return refusal;
@@ -250,7 +224,7 @@ Cause Planner::evaluate(const Submission& request, State& next) {
   // A change of the expiry alone is how an operator makes room, whichever call it comes through. Each request
   // id would grow the record, though.
   if (next.present && given_.memory_full &&
-      (!state_.present || request.op == TESSERA_PUT || request.has_id || next.value != state_.value))
+      (!state_.present || op_of(request) == TESSERA_PUT || request.has_id || next.value != state_.value))
     return kFull;
   // A value that has already expired stores nothing but its request id, which would still take a record.
   if (!state_.present && given_.memory_full && request.has_id) return kFull;
@@ -266,7 +240,7 @@ Cause Planner::change(const Submission& request, State& next) {
     const Buffer copy = copy_of(value);
     return set(copy, copy.bytes());
   };
-  switch (request.op) {
+  switch (op_of(request)) {
     case TESSERA_PUT:
       return set(request.data, request.value());
     case TESSERA_DELETE:
@@ -282,13 +256,14 @@ Cause Planner::change(const Submission& request, State& next) {
       }
       return set_copy(std::to_string(outcome().counter));
     }
+    case TESSERA_LEASE: {
+      const LeasePlan lease = plan_lease(request, state_.contents(), time_);
+      outcome().counter = lease.token;
+      next.expires_at_ms = lease.expires_at_ms;
+      return lease.cause.status == TESSERA_OK ? set_copy(lease.value) : lease.cause;
+    }
     default: {
-      tessera_item item{.present = state_.present ? 1 : 0,
-                        .value = {state_.value.data(), state_.value.size()},
-                        .expires_at_ms = state_.expires_at_ms,
-                        .version = version_,
-                        .earliest_ms = time_.earliest_ms,
-                        .latest_ms = time_.latest_ms};
+      tessera_item item = item_of(state_.contents(), version_, time_);
       const tessera_action action = request.update(request.update_context, &item);
       if (action == TESSERA_REMOVE) {
         next.present = false;
@@ -296,17 +271,38 @@ Cause Planner::change(const Submission& request, State& next) {
       }
       next.declined = action == TESSERA_DECLINE;
       if (action != TESSERA_WRITE) return kKept;
-      if (item.value.size > given_.max_value_bytes)
-        return {TESSERA_INVALID, "the new value is over the limit of 4194304 bytes"};
-      if (item.value.size != 0 && item.value.data == nullptr)
-        return {TESSERA_INVALID, "the new value has a size but no data"};
+      if (const Cause misuse = check_item(item, given_.max_value_bytes); misuse.status != TESSERA_OK)
+        return misuse;
       if (request.keeps_expiry) next.expires_at_ms = item.expires_at_ms;
       return set_copy({item.value.data, item.value.size});
     }
   }
 }
 
-}  // namespace
+Cause check_condition(const Submission& request, bool present, tessera_version version) {
+  if (request.condition == TESSERA_IF_ABSENT && present) return {TESSERA_CONFLICT, "the key has a value"};
+  if (request.condition == TESSERA_IF_PRESENT && !present) return {TESSERA_CONFLICT, "the key has no value"};
+  if (request.condition == TESSERA_IF_VERSION && !same_version(request.version, version))
+    return {TESSERA_CONFLICT, "the key is not at that version"};
+  return {};
+}
+
+tessera_item item_of(const KeyContents& contents, tessera_version version, ClusterTime time) {
+  return {.present = contents.present ? 1 : 0,
+          .value = {contents.value.data(), contents.value.size()},
+          .expires_at_ms = contents.expires_at_ms,
+          .version = version,
+          .earliest_ms = time.earliest_ms,
+          .latest_ms = time.latest_ms};
+}
+
+Cause check_item(const tessera_item& item, uint64_t max_value_bytes) {
+  if (item.value.size > max_value_bytes)
+    return {TESSERA_INVALID, "the new value is over the limit of 4194304 bytes"};
+  if (item.value.size != 0 && item.value.data == nullptr)
+    return {TESSERA_INVALID, "the new value has a size but no data"};
+  return {};
+}
 
 void Plan::renew_ids(int64_t from_ms) {
   for (RequestId& id : std::span(ids).last(new_ids)) {
@@ -341,7 +337,7 @@ Planned make_plan(const List<Submission>& requests, const PlanInput& input) {
   }
   planner.finish();
   // With full memory some are refused, so what is written may be only the old record's expiry.
-  planned.plan.blind = ignores_past;
+  planned.plan.blind = ignores_past && !planned.plan.extensions;
   planned.plan.memory_full = input.memory_full;
   planned.plan.requests = static_cast<uint32_t>(planned.outcomes.size());
   return planned;

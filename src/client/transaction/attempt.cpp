@@ -1,0 +1,318 @@
+// One attempt to commit a transaction. It has four phases:
+//
+//   1. The anchor gets a ticket. That is the version which the user's condition names, or else an intent.
+//   2. Every other key gets an intent, unless it is only checked for its version. Those are read afterwards.
+//   3. One write of the anchor commits, if the ticket still holds.
+//   4. In the background the intents are finished or undone, and then the decision is collected.
+#include <numeric>
+
+#include "base/check.h"
+#include "client/transaction/transaction.h"
+
+namespace tessera {
+namespace {
+
+constexpr Cause kInterrupted{kAborted, "a fault interrupted the transaction"};
+constexpr Cause kUnknownCommit{TESSERA_UNKNOWN,
+                               "a fault interrupted the commit, and it may have been applied"};
+constexpr Cause kPartlyArchived{
+    TESSERA_INVALID,
+    "a transaction may not change both archived keys and others, since a restore would tear it"};
+
+bool is_check(const Step& step) { return step.reads() && step.request->condition == TESSERA_IF_VERSION; }
+
+// A ticket must end with the commit, so the step must be sure to change the version.
+bool gives_ticket(const Step& step) {
+  const Submission& request = *step.request;
+  return request.condition == TESSERA_IF_VERSION && request.version.slot != 0 &&
+         (request.op == TESSERA_PUT || request.op == TESSERA_INCREMENT);
+}
+
+}  // namespace
+
+Task<Cause> Transaction::attempt_steps() {
+  // A retry must look for its request id where the first try left it.
+  auto chosen = steps_.begin();
+  if (!request_->has_id) {
+    chosen = std::ranges::find_if(steps_, gives_ticket);
+    if (chosen == steps_.end()) chosen = std::ranges::find(steps_, false, &Step::reads);
+  }
+  const size_t anchor = chosen - steps_.begin();
+  if (steps_.size() == 1) {
+    begin_attempt(anchor, {}, false);
+    co_return co_await commit(Role::kAlone);
+  }
+  if (!may_anchor(anchor) && !co_await await_anchor(anchor)) co_return refuse(anchor, kNoAnswer);
+  Indexes intents;
+  Indexes checks;
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    if (index != anchor) (is_check(steps_[index]) ? checks : intents).push_back(index);
+  }
+  // The keys are checked before the commit, and nobody may read the others in between.
+  const bool hides = !checks.empty() && !TESSERA_MUTANT(checks_hide_nothing);
+  // A ticket that has been fenced stays so. Below level 4 it could not be fenced, and a lock is refused.
+  const bool has_ticket =
+      gives_ticket(*chosen) && !hides && endings_ == 0 && host_.shard_of(chosen->hash())->view().level() >= 4;
+  begin_attempt(anchor, has_ticket ? word_of(chosen->request->version) : Word{}, hides);
+
+  Cause cause;
+  const auto goes_on = [&] { return cause.status == TESSERA_OK && !repeated_; };
+  if (!has_ticket) cause = co_await send(Role::kLock, Indexes(1, anchor));
+  if (goes_on()) cause = co_await send(Role::kIntent, std::move(intents));
+  if (goes_on() && !checks.empty() && !TESSERA_MUTANT(commit_unchecked))
+    cause = co_await check(std::move(checks), holder());
+  if (goes_on()) cause = co_await commit(Role::kCommit);
+  co_return cause;
+}
+
+// For keys that change too often to be read and then tested. It locks them all, and reads each as it does so.
+Task<Cause> Transaction::attempt_under_locks() {
+  TESSERA_PROBE("transaction read under locks");
+  std::optional<ClusterTime> time;
+  if (function_ != nullptr) {
+    reset_steps();
+    time = co_await resolver_.await_time(deadline_);
+    if (!time) co_return kNoTime;
+  }
+  if (!co_await await_anchor(0)) co_return refuse(0, kNoAnswer);
+  begin_attempt(0, {}, false);
+  Indexes others(steps_.size() - 1);
+  std::iota(others.begin(), others.end(), 1);
+  Cause cause = co_await send(Role::kLock, Indexes(1, 0));
+  if (cause.status == TESSERA_OK && !repeated_) cause = co_await send(Role::kLock, others);
+  if (cause.status != TESSERA_OK || repeated_) co_return cause;
+  if (time) {
+    cause = call_function(*time, true);
+    others.erase(std::ranges::remove_if(others, [&](size_t index) { return steps_[index].reads(); }).begin(),
+                 others.end());
+    if (cause.status == TESSERA_OK) cause = co_await send(Role::kRewrite, std::move(others));
+  }
+  if (cause.status != TESSERA_OK) co_return cause;
+  // Even with nothing to write, only the commit shows that no lock was taken away.
+  co_return co_await commit(Role::kCommit);
+}
+
+// An intent counts the losses of its anchor's shard. One that is under way would hide the intent's fate.
+bool Transaction::may_anchor(size_t index) const {
+  const Shard* shard = host_.shard_of(steps_[index].hash());
+  return shard != nullptr && !shard->view().accepts_losses();
+}
+
+Task<bool> Transaction::await_anchor(size_t index) {
+  while (!may_anchor(index) && host_.env.now() < deadline_) co_await host_.await_view(steps_[index].hash());
+  co_return may_anchor(index);
+}
+
+void Transaction::begin_attempt(size_t anchor, Word ticket, bool hides) {
+  const Shard* shard = host_.shard_of(steps_[anchor].hash());
+  const auto stores_nothing = [](const Step& step) {
+    return step.reads() || step.request->op == TESSERA_DELETE;
+  };
+  current_ = {.attempt = {.terms = {.id = resolver_.new_id(),
+                                    .ticket = ticket,
+                                    .priority = standing_.priority(),
+                                    .began_ms = host_.time_ms(host_.env.now()),
+                                    .losses = shard != nullptr ? shard->view().losses_accepted : 0,
+                                    .hides = hides,
+                                    .anchor = steps_[anchor].key()},
+                          .only_deletes = !only_reads() && std::ranges::all_of(steps_, stores_nothing),
+                          .precedence = &standing_},
+              .anchor_owner = steps_[anchor].request->data,
+              .anchor = anchor};
+  obstacle_.reset();
+}
+
+std::unique_ptr<Submission> Transaction::write_of_key(size_t index) const {
+  return std::make_unique<Submission>(TESSERA_TRANSACTION, *steps_[index].request);
+}
+
+std::unique_ptr<Submission> Transaction::write_of_step(size_t index) const {
+  const Submission& step = *steps_[index].request;
+  std::unique_ptr<Submission> write = write_of_key(index);
+  write->condition = step.condition;
+  write->version = step.version;
+  write->keeps_expiry = step.keeps_expiry;
+  write->expires_at_ms = step.expires_at_ms;
+  write->expiry_is_relative = step.expiry_is_relative;
+  write->delta = step.delta;
+  if (!request_->has_id || index != 0) return write;
+  write->has_id = true;
+  write->id = request_->id;
+  // The key may have forgotten the id since the transaction began, however young this write is.
+  write->asked_at = TESSERA_MUTANT(each_write_is_young) ? host_.env.now() : request_->asked_at;
+  write->asked_ms = TESSERA_MUTANT(each_write_is_young) ? 0 : request_->asked_ms;
+  return write;
+}
+
+// Sends one write for each of the steps, and again for those that had to wait for another transaction.
+Task<Cause> Transaction::send(Role role, Indexes indexes) {
+  while (!indexes.empty()) {
+    WriteBatch writes(host_, deadline_, indexes.size());
+    if (writes.began() >= deadline_) co_return kOutrun;
+    for (const size_t index : indexes)
+      writes.add(write_of_step(index), role, current_.attempt, steps_[index].request->op);
+    co_await writes.join();
+    if (writes.all_succeeded()) host_.patience.note_write(writes.began(), host_.env.now());
+    Cause failure;
+    Indexes waiting;
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      Part& part = writes[i];
+      Cause cause = part.cause;
+      if (part.finding.step) steps_[indexes[i]].outcome = std::move(*part.finding.step);
+      if (part.finding.met_leftovers) resolver_.start_sweep(steps_[indexes[i]].key());
+      repeated_ = repeated_ || part.repeated;
+      outlasted_id_ = outlasted_id_ || (part.outlasted_id && cause.status == TESSERA_UNKNOWN);
+      const bool may_be_applied = cause.status == TESSERA_OK || cause.status == TESSERA_UNKNOWN;
+      if (may_be_applied && !repeated_ && (role == Role::kLock || role == Role::kIntent))
+        current_.held.push_back(indexes[i]);
+      // An intent that lands late is harmless, but only because its attempt never commits.
+      if (cause.status == TESSERA_UNKNOWN && !is_commit(role))
+        cause = TESSERA_MUTANT(commit_unsure) ? Cause{} : kInterrupted;
+      if (cause.status == kMetIntent) {
+        waiting.push_back(indexes[i]);
+      } else if (cause.status != TESSERA_OK &&
+                 (failure.status == TESSERA_OK || cause.status < failure.status)) {
+        failure = refuse(indexes[i], cause);
+      }
+    }
+    if (failure.status == TESSERA_OK && !waiting.empty()) failure = co_await wait_for(waiting);
+    if (failure.status != TESSERA_OK) co_return failure;
+    indexes = std::move(waiting);
+  }
+  co_return Cause{};
+}
+
+Cause Transaction::refuse(size_t index, Cause cause) {
+  obstacle_ = index;
+  return cause;
+}
+
+// Each version was current before the transaction began. So if it still is, it was when all the intents
+// stood.
+Task<Cause> Transaction::check(Indexes indexes, Waiter waiter) {
+  PooledVector<Bytes> keys;
+  keys.reserve(indexes.size());
+  for (const size_t index : indexes) keys.push_back(steps_[index].key());
+  Readings readings;
+  co_await resolver_.read_all(keys, waiter, readings);
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    if (const Cause refusal = steps_[indexes[i]].accept(readings[i]); refusal.status != TESSERA_OK)
+      co_return refuse(indexes[i], refusal);
+  }
+  co_return Cause{};
+}
+
+Task<Cause> Transaction::commit(Role role) {
+  Attempt& attempt = current_.attempt;
+  const Shard* shard = host_.shard_of(steps_[current_.anchor].hash());
+  std::optional<bool> archived;
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    if (steps_[index].reads()) continue;
+    const bool kept = shard != nullptr && shard->view().spec.archiving.keeps(steps_[index].key());
+    if (std::exchange(archived, kept) == !kept) co_return refuse(index, kPartlyArchived);
+    attempt.writes = true;
+    if (index != current_.anchor) append_key(attempt.decided_keys, steps_[index].key());
+  }
+  attempt.decided_ms = host_.time_ms(host_.env.now());
+  const Cause cause = co_await send(role, Indexes(1, current_.anchor));
+  if (cause.status == TESSERA_UNKNOWN && role == Role::kCommit) co_return co_await end_doubt();
+  current_.committed = cause.status == TESSERA_OK && !repeated_;
+  co_return cause;
+}
+
+// The commit may have been applied, or may still be. A fence rules out the second, and shows the decision.
+Task<Cause> Transaction::end_doubt() {
+  TESSERA_PROBE("commit in doubt");
+  const Attempt& attempt = current_.attempt;
+  if (!attempt.writes) co_return kInterrupted;
+  current_.committed.reset();
+  Fate fate = Fate::kGone;
+  // A fence that ends as unknown may have worked, so that the next one proves less.
+  for (bool fenced = false; !fenced;) {
+    if (host_.env.now() >= deadline_) co_return kUnknownCommit;
+    WriteBatch fence(host_, deadline_);
+    fence.add(write_of_step(current_.anchor), Role::kFence, attempt);
+    co_await fence.join();
+    fenced = fence.all_succeeded();
+    if (!fenced && fence[0].cause.status != TESSERA_UNKNOWN) co_return kUnknownCommit;
+    fate = fence[0].finding.fate;
+    repeated_ = fence[0].repeated && fate != Fate::kCommitted;
+    outlasted_id_ = fence[0].outlasted_id && !repeated_ && fate != Fate::kCommitted;
+  }
+  if (fate == Fate::kGone &&
+      ((co_await resolver_.judge_absence(attempt.terms, deadline_, fate)).status != TESSERA_OK ||
+       fate == Fate::kLost))
+    co_return kUnknownCommit;
+  current_.committed = fate == Fate::kCommitted;
+  if (fate == Fate::kCommitted || repeated_) co_return Cause{};
+  if (fate != Fate::kGone || request_->has_id || TESSERA_MUTANT(missing_is_abort)) co_return kInterrupted;
+  // The decision may have been collected, but not while one of the keys that it lists had its intent.
+  WriteBatch undoing(host_, deadline_, steps_.size());
+  for (const Bytes key : split_keys(attempt.decided_keys)) undoing.add(key, Role::kUndo, attempt);
+  co_await undoing.join();
+  const bool aborted = std::ranges::any_of(undoing.all(), [](const Part& undo) {
+    return undo.cause.status == TESSERA_OK && undo.finding.met_own_intent;
+  });
+  co_return aborted ? kInterrupted : kUnknownCommit;
+}
+
+// ---- Tidying up ----
+
+void Transaction::end_attempt() {
+  if (!current_.held.empty()) tidying_.spawn(tidy_up(current_));
+  current_.held.clear();
+}
+
+Task<> Transaction::tidy_up(Try left) {
+  ++untidy_;
+  Fate fate = left.committed == true ? Fate::kCommitted : Fate::kGone;
+  if (!left.committed) {
+    if (!TESSERA_MUTANT(undo_in_doubt)) fate = co_await learn_fate(left);
+    place_.leave();
+  }
+  if (fate == Fate::kCommitted) {
+    left.held.erase(std::ranges::remove(left.held, left.anchor).begin(), left.held.end());
+    const bool finished = co_await send_to_tidy(Role::kFinish, left.held, left.attempt);
+    if ((finished || TESSERA_MUTANT(owner_collects_early)) && !left.attempt.decided_keys.empty())
+      co_await send_to_tidy(Role::kCollect, Indexes(1, left.anchor), left.attempt);
+  } else if (fate != Fate::kLost) {
+    co_await send_to_tidy(Role::kUndo, left.held, left.attempt);
+  }
+  --untidy_;
+  tidied_.notify();
+}
+
+// Yields whether all the writes succeeded.
+Task<bool> Transaction::send_to_tidy(Role role, Indexes indexes, const Attempt& attempt) {
+  const Time deadline = host_.env.now() + kTidyUpLimit;
+  // A decision is in nobody's way, but the claim of the write that collects it would be.
+  if (role == Role::kCollect && host_.pace.is_dozing()) {
+    const Pace::Tally wanting(host_.pace.wanting);
+    co_await host_.pace.await_waking(deadline);
+  }
+  const Pace::Tally holding(host_.pace.holding);
+  const Duration dozed = host_.pace.dozed();
+  WriteBatch writes(host_, deadline, indexes.size());
+  for (const size_t index : indexes) writes.add(write_of_key(index), role, attempt);
+  co_await writes.join();
+  pay_for_dozing(dozed);
+  co_return writes.all_succeeded();
+}
+
+// For a commit that was still in doubt at the deadline. It goes on for as long as the anchor may come back.
+Task<Fate> Transaction::learn_fate(const Try& left) {
+  for (;;) {
+    const Time deadline = host_.env.now() + kTidyUpLimit;
+    WriteBatch fence(host_, deadline);
+    fence.add(write_of_key(left.anchor), Role::kFence, left.attempt);
+    co_await fence.join();
+    Cause cause = fence[0].cause;
+    Fate fate = fence[0].finding.fate;
+    if (cause.status == TESSERA_OK && fate == Fate::kGone)
+      cause = co_await resolver_.judge_absence(left.attempt.terms, deadline, fate);
+    if (cause.status == TESSERA_OK) co_return fate;
+    if (cause.status != TESSERA_UNAVAILABLE && cause.status != TESSERA_UNKNOWN) co_return Fate::kLost;
+  }
+}
+
+}  // namespace tessera

@@ -1,0 +1,302 @@
+#include "client/transaction/transaction.h"
+
+#include <ranges>
+
+#include "base/check.h"
+#include "client/request.h"
+#include "client/step_report.h"
+
+namespace tessera {
+namespace {
+
+// How often a transaction reads its keys without locks, and finds them changed, before it locks them.
+constexpr int kUnlockedTries = 2;
+
+constexpr Cause kRefused{TESSERA_CONFLICT, "the transaction's function refused"};
+
+// Results would otherwise count them as a large value.
+static_assert(TESSERA_MAX_TRANSACTION_KEYS * sizeof(StepReport) < kLargeAnswerBytes);
+
+}  // namespace
+
+Cause Step::accept(const Reading& reading) {
+  if (reading.cause.status != TESSERA_OK) return reading.cause;
+  outcome = {.contents = reading.contents,
+             .owner = reading.owner,
+             .version = reading.version,
+             .found = reading.contents.present};
+  return check_condition(*request, reading.contents.present, reading.version);
+}
+
+Transaction::Transaction(Host& host, Resolver& resolver, TransactionQueue& queue,
+                         std::unique_ptr<Submission> request, Steps steps, tessera_transaction_fn function)
+    : host_(host),
+      resolver_(resolver),
+      request_(std::move(request)),
+      deadline_(request_->deadline),
+      steps_(std::move(steps)),
+      function_(function),
+      place_(queue, host.env),
+      standing_(resolver.wait_list()),
+      tidied_(host.env) {
+  if (function_ != nullptr || !only_reads()) place_.enter(steps_ | std::views::transform(&Step::hash));
+}
+
+Task<> Transaction::run() {
+  standing_.count_age_from(request_->submitted);
+  Cause cause = co_await decide();
+  const bool in_doubt = !current_.committed;
+  const bool committed = current_.committed == true;
+  end_turn();
+  standing_.leave();
+  watching_.reset();
+  // While the commit may still be applied, no later transaction may be refused by what the keys hold.
+  if (!in_doubt || TESSERA_MUTANT(refusal_overtakes_doubt)) place_.leave();
+
+  if (request_->has_id && !repeated_ && !(committed && current_.attempt.writes))
+    cause = co_await look_for_id(cause);
+  // The caller may stop polling once it has the answer, and others cannot tell that these intents are void.
+  if (untidy_ > 0 && !committed && !in_doubt) {
+    const Time now = host_.env.now();
+    co_await await_tidiness(std::min(deadline_, now + host_.patience.limit(now)));
+  }
+  report(repeated_ ? Cause{} : cause);
+}
+
+Task<> Transaction::await_tidiness(Time deadline) {
+  while (untidy_ > 0 && deadline == Time::max()) co_await tidied_.wait();
+  while (untidy_ > 0 && host_.env.now() < deadline) co_await tidied_.wait_at_most(deadline - host_.env.now());
+}
+
+Task<Cause> Transaction::decide() {
+  if (!place_.is_first() && !co_await place_.await_turn(deadline_)) co_return kOutrun;
+  if (host_.pace.dozed() > 0ns && !co_await stand_back()) co_return kOutrun;
+  const Pace::Tally wanting(host_.pace.wanting);
+  Cause cause;
+  if (!host_.engine.abandoned().empty()) cause = co_await settle_abandoned_records();
+  if (cause.status != TESSERA_OK) co_return cause;
+
+  for (bool waits = has_rival();; waits = true) {
+    cause = waits ? co_await await_turn() : Cause{};
+    if (cause.status == TESSERA_OK) {
+      begin_turn();
+      cause = co_await attempt();
+      end_attempt();
+    }
+    if (outlasted_id_) co_return kOutlastedId;
+    if (cause.status == kCrowded) {
+      TESSERA_PROBE("transaction made room among decisions");
+      cause = co_await resolver_.sweep(steps_[obstacle_.value_or(0)].key(), deadline_, 0ms);
+      if (cause.status == TESSERA_OK) continue;
+    }
+    if (cause.status == TESSERA_OK && verdict_ != TESSERA_WRITE) co_return kRefused;
+    if (cause.status != kMetIntent && cause.status != kAborted) co_return cause;
+    if (host_.env.now() >= deadline_) co_return kOutrun;
+    if (obstacle_) standing_.ask_for(steps_[*obstacle_].hash());
+    if (cause.status == kAborted) {
+      ++endings_;
+      // That is where others look for signs that it is alive.
+      standing_.ask_for(steps_[current_.anchor].hash());
+    }
+  }
+}
+
+// A transaction may be refused by what it reads. An earlier write of this client must not be applied then.
+Task<Cause> Transaction::settle_abandoned_records() {
+  if ((function_ == nullptr && only_reads()) || TESSERA_MUTANT(refusal_overtakes_abandoned))
+    co_return Cause{};
+  WriteBatch looks(host_, deadline_, steps_.size());
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    if (host_.engine.abandoned().find(steps_[index].key()) != nullptr)
+      looks.add(write_of_key(index), Role::kLook, current_.attempt);
+  }
+  co_await looks.join();
+  for (const Part& look : looks.all()) {
+    if (look.cause.status != TESSERA_OK && look.cause.status != TESSERA_UNKNOWN) co_return look.cause;
+  }
+  co_return Cause{};
+}
+
+// A refusal may be the work of an earlier try with the same id. That id was stored before the refusal.
+Task<Cause> Transaction::look_for_id(Cause cause) {
+  if (cause.status >= TESSERA_UNAVAILABLE || TESSERA_MUTANT(refusal_hides_id)) co_return cause;
+  const Role role = verdict_ == TESSERA_DECLINE ? Role::kDecline : Role::kLook;
+  WriteBatch look(host_, deadline_);
+  look.add(write_of_step(0), role, current_.attempt);
+  co_await look.join();
+  repeated_ = look[0].repeated;
+  co_return look[0].cause.status > TESSERA_CONFLICT ? look[0].cause : cause;
+}
+
+Task<Cause> Transaction::attempt() {
+  verdict_ = TESSERA_WRITE;
+  // A full cluster takes no locks, and must still serve snapshots and deletes.
+  const auto is_full = [this](const Step& step) {
+    const Shard* shard = host_.shard_of(step.hash());
+    return shard != nullptr && shard->full();
+  };
+  if (lost_races_ >= kUnlockedTries && std::ranges::none_of(steps_, is_full)) return attempt_under_locks();
+  if (function_ != nullptr) return attempt_function();
+  return only_reads() ? attempt_snapshot() : attempt_steps();
+}
+
+// The key of `obstacle_` has changed since it was read.
+Cause Transaction::lose_race() {
+  ++lost_races_;
+  return {kMetIntent};
+}
+
+// Reads every key, and tests the steps' conditions.
+Task<Cause> Transaction::read_keys(Readings& readings) {
+  PooledVector<Bytes> keys;
+  keys.reserve(steps_.size());
+  for (const Step& step : steps_) keys.push_back(step.key());
+  co_await resolver_.read_all(keys, {deadline_}, readings);
+  obstacle_.reset();
+  repeated_ = request_->has_id && has_request_id(readings.front());
+  for (size_t index = 0; index < steps_.size() && !repeated_; ++index) {
+    if (const Cause refusal = steps_[index].accept(readings[index]); refusal.status != TESSERA_OK)
+      co_return refuse(index, refusal);
+    if (const Shard* shard = host_.shard_of(steps_[index].hash());
+        shard != nullptr && shard->view().level() < 4)
+      co_return kLevelTooLow;
+  }
+  co_return Cause{};
+}
+
+// Reads the keys again. If none has changed, all were like that at the instant between the two rounds.
+Task<Cause> Transaction::confirm(Readings& readings, bool& unchanged) {
+  unchanged = steps_.size() <= 1 || TESSERA_MUTANT(no_second_read);
+  if (unchanged) co_return Cause{};
+  const Readings earlier = std::exchange(readings, {});
+  const Cause cause = co_await read_keys(readings);
+  const auto changed = std::ranges::mismatch(earlier, readings, [](const Reading& one, const Reading& other) {
+    if (TESSERA_MUTANT(absent_by_value) && !one.contents.present) return !other.contents.present;
+    return one.stamp == other.stamp && one.contents.present == other.contents.present;
+  });
+  unchanged = changed.in1 == earlier.end();
+  if (cause.status == TESSERA_OK && !unchanged) obstacle_ = changed.in1 - earlier.begin();
+  co_return cause;
+}
+
+Task<Cause> Transaction::attempt_snapshot() {
+  Readings readings;
+  Cause cause = co_await read_keys(readings);
+  // A version that a condition names was current before the transaction began, as if read in a round before.
+  bool unchanged = std::ranges::all_of(
+      steps_, [](const Step& step) { return step.request->condition == TESSERA_IF_VERSION; });
+  for (int tries = 0; cause.status == TESSERA_OK && !repeated_ && !unchanged; ++tries) {
+    if (tries > (lost_races_ > 0 ? 0 : kUnlockedTries)) co_return lose_race();
+    cause = co_await confirm(readings, unchanged);
+  }
+  co_return cause;
+}
+
+Task<Cause> Transaction::attempt_function() {
+  reset_steps();
+  const std::optional<ClusterTime> time = co_await resolver_.await_time(deadline_);
+  if (!time) co_return kNoTime;
+  Readings readings;
+  Cause cause = co_await read_keys(readings);
+  if (cause.status == TESSERA_OK && !repeated_) cause = call_function(*time, false);
+  if (cause.status != TESSERA_OK || repeated_) co_return cause;
+  bool unchanged = true;
+  cause = co_await (only_reads() ? confirm(readings, unchanged) : attempt_steps());
+  const bool changed = cause.status == TESSERA_CONFLICT || (cause.status == TESSERA_OK && !unchanged);
+  co_return changed && !repeated_ ? lose_race() : cause;
+}
+
+// Makes each step a plain get again.
+void Transaction::reset_steps() {
+  for (Step& step : steps_) {
+    if (!step.reads()) step.request = host_.make_write(step.key(), TESSERA_GET);
+    step.request->condition = TESSERA_ALWAYS;
+  }
+}
+
+// Shows the function what the steps have read, and turns them into its changes. Unless the keys are locked,
+// each gets the condition that it is still as it was read.
+Cause Transaction::call_function(ClusterTime time, bool locked) {
+  PooledVector<tessera_item> items;
+  PooledVector<tessera_item*> pointers;
+  items.reserve(steps_.size());
+  pointers.reserve(steps_.size());
+  for (const Step& step : steps_) {
+    pointers.push_back(&items.emplace_back(item_of(step.outcome.contents, step.outcome.version, time)));
+    items.back().key = {step.key().data(), step.key().size()};
+  }
+  verdict_ = function_(request_->update_context, pointers.data(), pointers.size());
+  // The function may have given one key another's name as its value, so the old requests last until the end.
+  PooledVector<std::unique_ptr<Submission>> replaced;
+  replaced.reserve(steps_.size());
+  for (size_t index = 0; index < steps_.size(); ++index) {
+    Step& step = steps_[index];
+    const tessera_item& item = items[index];
+    if (verdict_ == TESSERA_WRITE && item.action == TESSERA_WRITE) {
+      if (const Cause misuse = check_item(item, host_.cluster.geometry().max_value_bytes);
+          misuse.status != TESSERA_OK)
+        return refuse(index, misuse);
+      replaced.push_back(
+          std::exchange(step.request, host_.make_write(step.key(), TESSERA_PUT, bytes(item.value))));
+      step.request->expires_at_ms = item.expires_at_ms;
+    } else if (verdict_ == TESSERA_WRITE && item.action == TESSERA_REMOVE) {
+      replaced.push_back(std::exchange(step.request, host_.make_write(step.key(), TESSERA_DELETE)));
+    }
+    if (locked) continue;
+    step.request->version = step.outcome.version;
+    step.request->condition = step.outcome.version.slot != 0 ? TESSERA_IF_VERSION : TESSERA_IF_ABSENT;
+  }
+  return {};
+}
+
+// This only spares a repeat its work. The commit, or look_for_id(), has the last word.
+bool Transaction::has_request_id(const Reading& first) const {
+  for (size_t at = 0; at < first.request_ids.size(); at += sizeof(RequestId)) {
+    const auto id = load<RequestId>(first.request_ids.data() + at);
+    if (!same_id(id, request_->id)) continue;
+    const Time now = host_.env.now();
+    const std::optional<ClusterTime> time = host_.cluster.time().at(now, now);
+    return time && int64_t{id.forget_at_s} * 1000 > time->latest_ms;
+  }
+  return false;
+}
+
+void Transaction::report(Cause cause) {
+  Submission& request = *request_;
+  request.end(cause);
+  request.result.repeated = repeated_ ? 1 : 0;
+  if (obstacle_) request.hash = steps_[*obstacle_].hash();
+  const bool applied = cause.status == TESSERA_OK;
+  const bool names_step = obstacle_ && verdict_ == TESSERA_WRITE && cause.status != TESSERA_UNKNOWN;
+  if (!repeated_ && (applied || names_step)) {
+    request.page = std::make_unique<ScanPage>();
+    ScanPage& page = *request.page;
+    page.entries.reserve(steps_.size());
+    page.records.reserve((2 * steps_.size()) + 1);
+    const Buffer reports = page.records.emplace_back(steps_.size() * sizeof(StepReport));
+    for (size_t index = 0; index < steps_.size(); ++index) {
+      const auto& [step, outcome, dozers] = steps_[index];
+      tessera_entry entry{.key = {step->key().data(), step->key().size()}};
+      StepReport report{.status = index == obstacle_ ? cause.status : TESSERA_OK};
+      page.records.push_back(step->data);
+      if (applied) {
+        entry.expires_at_ms = outcome.contents.expires_at_ms;
+        report = {outcome.found ? TESSERA_OK : TESSERA_ABSENT,
+                  outcome.contents.present ? outcome.version : tessera_version{}, outcome.counter};
+      }
+      if (applied && step->op == TESSERA_GET && step->condition == TESSERA_ALWAYS && function_ == nullptr) {
+        entry.value = {outcome.contents.value.data(), outcome.contents.value.size()};
+        page.records.push_back(outcome.owner);
+      }
+      page.entries.push_back(entry);
+      store(reports.data() + (index * sizeof report), report);
+    }
+    request.result.value = {reports.data(), reports.size()};
+    request.result.entries = page.entries.data();
+    request.result.entry_count = page.entries.size();
+  }
+  // The engine names the servers that did not answer.
+  host_.engine.finish(*request_.release(), cause.kind == Cause::Kind::kNoAnswer ? cause : Cause{}, false);
+}
+
+}  // namespace tessera

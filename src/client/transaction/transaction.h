@@ -1,0 +1,119 @@
+// Carries one user's transaction through to an outcome, over as many attempts as that takes.
+#pragma once
+
+#include "client/transaction/queue.h"
+#include "client/transaction/resolver.h"
+#include "client/write/plan.h"
+
+namespace tessera {
+
+struct Step {
+  std::unique_ptr<Submission> request;  // Never started. Each of the step's writes is made from it.
+  StepOutcome outcome;
+  int64_t dozers = 0;  // For Pace::charge, if others wanted the key during its last turn.
+
+  Bytes key() const { return request->key(); }
+  KeyHash hash() const { return request->hash; }
+  bool reads() const { return request->op == TESSERA_GET; }
+  // Makes the reading the step's outcome, and tests the step's condition on it.
+  Cause accept(const Reading& reading);
+};
+
+using Steps = PooledVector<Step>;
+
+class Transaction : public Pooled {
+ public:
+  // `request` has the tag, the deadline and the request id.
+  Transaction(Host& host, Resolver& resolver, TransactionQueue& queue, std::unique_ptr<Submission> request,
+              Steps steps, tessera_transaction_fn function);
+
+  // Gives the user the result.
+  Task<> run();
+  // Await this afterwards. It ends when the intents have been finished or undone, or are left to others.
+  Task<> await_tidiness(Time deadline = Time::max());
+
+ private:
+  using Indexes = boost::container::small_vector<uint8_t, 16>;
+  static_assert(TESSERA_MAX_TRANSACTION_KEYS <= 256);
+
+  // An attempt, as its owner knows it.
+  struct Try {
+    Attempt attempt;
+    Buffer anchor_owner;
+    size_t anchor = 0;
+    Indexes held;                           // The steps whose keys may have its intent.
+    std::optional<bool> committed = false;  // Empty while that is unknown.
+  };
+
+  // transaction.cpp: what to try, and what to answer.
+  Task<Cause> decide();
+  Task<Cause> settle_abandoned_records();
+  Task<Cause> look_for_id(Cause cause);
+  Task<Cause> attempt();
+  Task<Cause> attempt_snapshot();
+  Task<Cause> attempt_function();
+  Cause lose_race();
+  Task<Cause> read_keys(Readings& readings);
+  Task<Cause> confirm(Readings& readings, bool& unchanged);
+  bool has_request_id(const Reading& first) const;
+  Cause call_function(ClusterTime time, bool locked);
+  void reset_steps();
+  bool only_reads() const { return std::ranges::all_of(steps_, &Step::reads); }
+  void report(Cause cause);
+
+  // turns.cpp: when to try.
+  Task<bool> stand_back();
+  bool has_rival();
+  Task<Cause> await_turn();
+  Task<Cause> wait_for(const Indexes& indexes);
+  void begin_turn();
+  void end_turn();
+  void pay_for_dozing(Duration since);
+  void use_standing();
+  Task<> watch_wait_lists();
+  Task<> clear_for(size_t index, Waiter waiter, Cause& failure);
+  Waiter holder() const { return {deadline_, standing_.priority()}; }
+
+  // attempt.cpp: one attempt to commit.
+  Task<Cause> attempt_steps();
+  Task<Cause> attempt_under_locks();
+  bool may_anchor(size_t index) const;
+  Task<bool> await_anchor(size_t index);
+  void begin_attempt(size_t anchor, Word ticket, bool hides);
+  std::unique_ptr<Submission> write_of_key(size_t index) const;
+  std::unique_ptr<Submission> write_of_step(size_t index) const;
+  Task<Cause> send(Role role, Indexes indexes);
+  Task<Cause> check(Indexes indexes, Waiter waiter);
+  Task<Cause> commit(Role role);
+  Task<Cause> end_doubt();
+  void end_attempt();
+  Task<> tidy_up(Try left);
+  Task<bool> send_to_tidy(Role role, Indexes indexes, const Attempt& attempt);
+  Task<Fate> learn_fate(const Try& left);
+  Cause refuse(size_t index, Cause cause);
+
+  Host& host_;
+  Resolver& resolver_;
+  std::unique_ptr<Submission> request_;  // Null once it has been answered.
+  Time deadline_;
+  Steps steps_;
+  tessera_transaction_fn function_;
+  TransactionQueue::Place place_;
+  Standing standing_;  // Its priority is kept over the attempts, so that the oldest transaction wins.
+  std::optional<Pace::Tally> turn_;
+  Duration dozed_before_turn_{0};
+  bool repeated_ = false;
+  bool outlasted_id_ = false;
+  tessera_action verdict_ = TESSERA_WRITE;  // Of the function's last run.
+  int lost_races_ = 0;                      // How often keys that it had read without locks have changed.
+  int endings_ = 0;                         // How often another client or a fault has ended an attempt.
+  std::optional<size_t> obstacle_;          // The step that stopped the latest attempt.
+
+  Try current_;
+  int untidy_ = 0;  // How many attempts are being tidied up.
+  Signal tidied_;
+  std::optional<Scope> watching_;
+  Scope tidying_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,79 @@
+#include "client/transaction/transactions.h"
+
+#include <ranges>
+
+#include "base/check.h"
+#include "client/request.h"
+
+namespace tessera {
+
+bool Transactions::submit(const tessera_request& given, std::unique_ptr<Submission> request,
+                          std::string& error) {
+  Steps steps;
+  steps.reserve(given.step_count);
+  const int64_t now_ms = host_.cluster.peers().sender().clock().unix_ms(request->submitted);
+  for (const tessera_request& step : std::span(given.steps, given.step_count)) {
+    steps.emplace_back(make_request(step, host_.hash_of(bytes(step.key)), now_ms, error));
+    if (!steps.back().request) return false;
+  }
+  tasks_.spawn(run(std::make_unique<Transaction>(host_, resolver_, queue_, std::move(request),
+                                                 std::move(steps), given.transaction)));
+  return true;
+}
+
+Task<> Transactions::run(std::unique_ptr<Transaction> transaction) {
+  // Nothing may be sent, drawn or called inside the submit.
+  co_await sleep_for(host_.env, 0ns);
+  co_await transaction->run();
+  const Pace::Tally tidying(tidying_);
+  co_await transaction->await_tidiness();
+}
+
+void Transactions::hold(std::unique_ptr<Submission> write) {
+  TESSERA_PROBE("write waited for a transaction");
+  const auto [key, first] = held_.try_emplace(std::string(write->key()));
+  key->second.push_back(std::move(write));
+  if (first) tasks_.spawn(release_when_free(key));
+}
+
+// Gives the key's writes back to the engine, in their order, once its intent has gone.
+Task<> Transactions::release_when_free(Held::iterator key) {
+  // The engine is in the middle of ending their row.
+  co_await sleep_for(host_.env, 0ns);
+  auto& writes = key->second;
+  // They go as soon as the key is free, ahead of any transaction. They ask only so that it stays free for
+  // them.
+  Standing standing(resolver_.wait_list());
+  standing.count_age_from(writes.front()->submitted);
+  standing.use_for(kTidyUpLimit);
+  standing.ask_for(writes.front()->hash);
+  const Pace::Tally holding(host_.pace.holding);
+  const bool crowded = writes.front()->result.status == kCrowded;
+  std::optional<TransactionId> lost;
+  while (!writes.empty()) {
+    const Time deadline =
+        std::ranges::min(writes | std::views::transform([](const auto& write) { return write->deadline; }));
+    const Cause cause = co_await (crowded ? resolver_.sweep(key->first, deadline, 0ms)
+                                          : resolver_.clear(key->first, {deadline}, lost));
+    if (cause.status == TESSERA_OK || lost) break;
+    // The others may have more time, unless it was not time that was lacking.
+    const Time now = host_.env.now();
+    for (std::unique_ptr<Submission>& write : writes) {
+      if (write->deadline <= now || now < deadline) host_.engine.finish(*write.release(), cause, false);
+    }
+    std::erase(writes, nullptr);
+  }
+  const auto entry = held_.extract(key);
+  if (!entry.mapped().empty()) {
+    standing.use_for(host_.patience.limit(host_.env.now()));
+    // The engine plans this write together with theirs, so it also shows when those have ended.
+    const Attempt attempt{.terms = {.id = lost.value_or(TransactionId{})}};
+    WriteBatch companion(host_, entry.mapped().back()->deadline);
+    companion.add(entry.key(), lost ? Role::kGiveUp : Role::kLook, attempt);
+    for (std::unique_ptr<Submission>& write : entry.mapped()) host_.engine.start(std::move(write));
+    co_await companion.join();
+  }
+  standing.leave();
+}
+
+}  // namespace tessera

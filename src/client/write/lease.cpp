@@ -1,0 +1,58 @@
+#include "client/write/lease.h"
+
+#include <charconv>
+
+namespace tessera {
+namespace {
+
+constexpr int64_t kRememberedMs = int64_t{24} * 3600 * 1000;
+
+struct Lease {
+  int64_t token = 0;
+  int64_t lapses_at_ms = 0;  // These two are empty if it is released.
+  Bytes owner;
+};
+
+std::optional<Lease> parse(const KeyContents& contents) {
+  Lease lease;
+  if (!contents.present) return lease;
+  const char* const last = contents.value.data() + contents.value.size();
+  const auto [end, error] = std::from_chars(contents.value.data(), last, lease.token);
+  if (error != std::errc() || lease.token <= 0 || lease.token == INT64_MAX || contents.expires_at_ms <= 0 ||
+      (end != last && *end != ' ')) {
+    return std::nullopt;
+  }
+  if (end != last) lease = {lease.token, contents.expires_at_ms - kRememberedMs, {end + 1, last}};
+  return lease;
+}
+
+}  // namespace
+
+// A term counts from the latest that the time may be, and has passed only by the earliest.
+LeasePlan plan_lease(const Submission& request, const KeyContents& current, ClusterTime time) {
+  const std::optional<Lease> old = parse(current);
+  if (!old) return {{TESSERA_INVALID, "the key's value is not a lease"}};
+  const int64_t term_ms = request.expires_at_ms;
+  Lease lease = *old;
+  if (request.delta != 0) {
+    if (request.delta != old->token || (old->owner.empty() && term_ms != 0))
+      return {{TESSERA_CONFLICT, "the lease has been released, or has a later token"}, old->token};
+  } else if (old->lapses_at_ms <= time.earliest_ms) {
+    lease = {std::max(old->token + 1, time.earliest_ms * 1000), 0, request.value()};
+  } else if (old->owner != request.value()) {
+    return {{TESSERA_CONFLICT, "another owner holds the lease"}, old->token};
+  }
+  LeasePlan plan{
+      .token = lease.token, .value = std::to_string(lease.token), .expires_at_ms = time.latest_ms + term_ms};
+  if (term_ms != 0) {
+    plan.value.append(" ").append(lease.owner);
+    // The holder of a renewal that ends as unknown goes on trusting the earlier term.
+    plan.expires_at_ms = std::max(plan.expires_at_ms, lease.lapses_at_ms);
+  }
+  plan.expires_at_ms += kRememberedMs;
+  return plan;
+}
+
+int64_t lapse_of(const KeyContents& contents) { return parse(contents).value_or(Lease{}).lapses_at_ms; }
+
+}  // namespace tessera

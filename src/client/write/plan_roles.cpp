@@ -1,0 +1,241 @@
+// What each of a transaction's writes does to its key. The engine applies each plan atomically.
+#include "base/check.h"
+#include "client/write/lease.h"
+#include "client/write/planner.h"
+
+namespace tessera {
+namespace {
+
+constexpr Cause kMet{kMetIntent, "a transaction holds the key"};
+constexpr Cause kEnded{kAborted, "another client took the transaction for dead, and ended it"};
+constexpr Cause kTooLarge{TESSERA_INVALID,
+                          "a key's old and new values, or its value and the names of the other keys, are "
+                          "over the limit of 4194304 bytes together"};
+
+// Whether the key ends up the same, whatever it held.
+bool replaces_anything(const Submission& request) {
+  return request.forgets_ids ||
+         (request.condition == TESSERA_ALWAYS &&
+          (request.op == TESSERA_DELETE || (request.op == TESSERA_PUT && !request.keeps_expiry)));
+}
+
+}  // namespace
+
+// ---- Users' writes ----
+
+// Whether a user's write may go ahead on a key that has an intent.
+Cause Planner::pass_intent(const Submission& request) {
+  if (TESSERA_MUTANT(put_over_intent)) return {};
+  if (!intent_is_lost_) return kMet;
+  if (!replaces_anything(request)) return kFateLost;
+  if (given_.memory_full && request.op == TESSERA_PUT) return kFull;
+  guard_.intent.reset();
+  replace({});
+  return {};
+}
+
+// ---- Roles ----
+
+Cause Planner::apply_role(const Submission& request) {
+  findings_.emplace_back();
+  const Role role = request.part->role;
+  const Intent& terms = request.part->attempt->terms;
+  switch (role) {
+    case Role::kLock:
+    case Role::kIntent:
+    case Role::kRewrite:
+      return place_intent(request);
+    case Role::kCommit:
+    case Role::kAlone:
+      return commit(request);
+    case Role::kFinish:
+    case Role::kUndo:
+      finding().met_own_intent = resolve(terms.id, role == Role::kFinish);
+      break;
+    case Role::kFence:
+      finding().fate = fence(terms);
+      has_spent_id(request);
+      break;
+    case Role::kCollect:
+      if (std::erase_if(guard_.decisions, [&](const Decision& made) { return made.id == terms.id; }) > 0)
+        changed_ = true;
+      break;
+    case Role::kGiveUp:
+      intent_is_lost_ = guard_.has_intent_of(terms.id);
+      break;
+    case Role::kDecline:
+    case Role::kLook:
+      if (has_spent_id(request)) break;
+      if (request.outlasted_id) return kOutlastedId;
+      if (role == Role::kDecline && !was_declined(request)) return decline(request);
+  }
+  return {};
+}
+
+bool Planner::has_spent_id(const Submission& request) {
+  outcome().repeated = request.has_id && remembered(request.id) != nullptr;
+  return outcome().repeated;
+}
+
+// For a step whose request id, if it has one, has not been spent.
+Cause Planner::admit_step(const Submission& request) const {
+  if (given_.level < 4) return kLevelTooLow;
+  if (request.outlasted_id) return kOutlastedId;
+  return was_declined(request) ? kDeclined : Cause{};
+}
+
+// Sets the step's outcome, and sets `next` if the step changes the key.
+Cause Planner::evaluate_step(const Submission& request, bool only_reads, std::optional<State>& next) {
+  const Part& part = *request.part;
+  StepOutcome& step = finding().step.emplace(StepOutcome{
+      .contents = state_.contents(), .owner = state_.owner, .version = version_, .found = state_.present});
+  outcome().wrote_last = state_.present && version_.slot == 0;
+  if (only_reads || part.step_op == TESSERA_GET) return check_condition(request);
+  State changed;
+  const Cause cause = evaluate(request, changed);
+  if (cause.status != TESSERA_OK) return cause.status == TESSERA_ABSENT ? Cause{} : cause;
+  step = {.contents = {changed.present,
+                       part.step_op == TESSERA_LEASE ? lapse_of(changed.contents()) : changed.expires_at_ms},
+          .version = changed.present ? version_from(part.attempt->terms.id.word) : tessera_version{},
+          .counter = outcome().counter,
+          .found = true};
+  outcome().wrote_last = false;
+  next = std::move(changed);
+  return {};
+}
+
+// Whether a record with the present guard would be within the limit that logs and segments are made for.
+Cause Planner::find_room(uint64_t value_bytes, uint64_t id_count) const {
+  const Record options{.expires_at_ms = 1, .kept_version = {1, 1}};
+  const uint64_t lists = (id_count * sizeof(RequestId)) + guard_.size() + (2 * sizeof(uint32_t));
+  if (frame_bytes(options.size() + given_.key_bytes + value_bytes + lists) <=
+      largest_frame(given_.max_value_bytes, given_.max_request_ids))
+    return {};
+  return guard_.decisions.empty() ? kTooLarge : Cause{kCrowded};
+}
+
+Cause Planner::place_intent(const Submission& request) {
+  const Role role = request.part->role;
+  const Attempt& attempt = *request.part->attempt;
+  if (has_spent_id(request)) return {};
+  if (const Cause refusal = admit_step(request); refusal.status != TESSERA_OK) return refusal;
+  if (role == Role::kRewrite) {
+    // Once a lock has been taken away, the key may have changed.
+    if (!guard_.has_intent_of(attempt.terms.id) && !TESSERA_MUTANT(rewrite_lost_lock)) return kEnded;
+  } else if ((guard_.intent && !TESSERA_MUTANT(intent_over_intent)) || (value_is_final_ && is_due()) ||
+             (attempt.precedence != nullptr && attempt.precedence->is_behind(request.hash))) {
+    return kMet;
+  }
+  std::optional<State> next;
+  if (const Cause refusal = evaluate_step(request, role == Role::kLock, next); refusal.status != TESSERA_OK)
+    return refusal;
+  if (given_.memory_full && !attempt.only_deletes) return kFull;
+
+  Intent intent = attempt.terms;
+  intent.changes = next.has_value();
+  if (next) intent.next = next->contents();
+  const std::optional<Intent> earlier = std::exchange(guard_.intent, intent);
+  if (const Cause refusal = find_room(state_.value.size(), plan_.ids.size()); refusal.status != TESSERA_OK) {
+    guard_.intent = earlier;
+    return refusal;
+  }
+  if (next) intent_owner_ = next->owner;
+  changed_ = true;
+  intent_is_lost_ = false;
+  // A second run could bring back a ticket that has been fenced.
+  outcome().repeatable = false;
+  return {};
+}
+
+Cause Planner::commit(const Submission& request) {
+  const Attempt& attempt = *request.part->attempt;
+  const TransactionId id = attempt.terms.id;
+  if (guard_.has_decision_of(id) || has_spent_id(request)) return {};
+  if (const Cause refusal = admit_step(request); refusal.status != TESSERA_OK) return refusal;
+  if (request.part->role == Role::kCommit &&
+      fate_of(attempt.terms, guard_, word_of(version_), 0) == Fate::kGone && !TESSERA_MUTANT(blind_commit)) {
+    const Cause refusal = guard_.intent ? Cause{} : check_condition(request);
+    return refusal.status != TESSERA_OK ? refusal : kEnded;
+  }
+  if ((guard_.intent && guard_.intent->id != id) || value_is_final_) return kMet;
+
+  std::optional<State> next;
+  if (const Cause refusal = evaluate_step(request, false, next); refusal.status != TESSERA_OK) return refusal;
+  const bool spends_id = request.has_id && attempt.writes;
+  if (const Cause refusal = find_room_for_id(request); spends_id && refusal.status != TESSERA_OK)
+    return refusal;
+  if (spends_id && given_.memory_full && given_.current == nullptr) return kFull;
+  const bool decides = !attempt.decided_keys.empty();
+  const std::optional<Intent> lock = std::exchange(guard_.intent, std::nullopt);
+  if (decides) guard_.decisions.push_back({id, attempt.decided_ms, attempt.decided_keys});
+  if (guard_.pending() &&
+      find_room((next ? *next : state_).value.size(), plan_.ids.size() + 1).status != TESSERA_OK) {
+    if (decides) guard_.decisions.pop_back();
+    guard_.intent = lock;
+    return guard_.decisions.empty() ? kTooLarge : Cause{kCrowded};
+  }
+
+  finding().met_leftovers =
+      guard_.pending() &&
+      std::abs(attempt.decided_ms - guard_.decisions.front().made_ms) >= kAbandonedAfterMs;
+  changed_ = changed_ || lock || spends_id || decides;
+  if (next || is_due()) write_for(id, std::move(next).value_or(State{}));
+  if (spends_id) add_id(request.id, false);
+  take_last_place();
+  outcome().repeatable = spends_id;
+  return {};
+}
+
+// Returns whether the intent was there.
+bool Planner::resolve(TransactionId id, bool committed) {
+  if (!guard_.intent || (guard_.intent->id != id && !TESSERA_MUTANT(blind_resolve))) return false;
+  const Intent intent = *guard_.intent;
+  guard_.intent.reset();
+  if (committed && intent.changes) {
+    write_for(id, {intent.next.present, intent.next.expires_at_ms, intent.next.value, intent_owner_});
+    guard_.fenced = intent.fenced && !TESSERA_MUTANT(finish_drops_fence);
+  }
+  changed_ = true;
+  // A restore from the archive tells a finish from an undo by the value that it leaves.
+  value_is_final_ = value_is_final_ || (intent.changes && given_.is_archived);
+  if (value_is_final_) held_up_ = kMetIntent;
+  if (!value_is_final_ && is_due()) replace({});
+  return true;
+}
+
+// Returns the attempt's fate before the fence.
+Fate Planner::fence(const Intent& terms) {
+  const Fate fate = fate_of(terms, guard_, word_of(version_), 0);
+  if (fate >= Fate::kCommitted || TESSERA_MUTANT(fence_does_nothing) || resolve(terms.id, false)) return fate;
+  // This stops every attempt with that ticket, but only one of them could have committed.
+  (guard_.intent && guard_.intent->id.word == terms.ticket ? guard_.intent->fenced : guard_.fenced) = true;
+  changed_ = true;
+  return fate;
+}
+
+void Planner::write_for(TransactionId id, State next) {
+  replace(std::move(next));
+  if (state_.present) version_ = version_from(id.word);
+}
+
+// For a value that has stayed because it was under an intent.
+bool Planner::is_due() const {
+  const int64_t ends_at_ms = state_.present ? state_.expires_at_ms : marked_until_ms_;
+  return ends_at_ms != 0 && ends_at_ms <= given_.expired_through_ms;
+}
+
+// The rest of the plan is complete.
+void Planner::add_guard() {
+  if (guard_.pending()) {
+    guard_.expires_at_ms = std::exchange(plan_.expires_at_ms, kPendingExpiry);
+  } else if (find_room(plan_.value.size(), plan_.ids.size()).status == TESSERA_OK) {
+    guard_.expires_at_ms = plan_.expires_at_ms;
+  } else {
+    // The very largest record has no room for a fence. A new version ends the ticket too.
+    plan_.kept_version = {};
+    return;
+  }
+  plan_.extensions = guard_.encode();
+}
+
+}  // namespace tessera

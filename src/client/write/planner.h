@@ -1,0 +1,88 @@
+// A key's state, as the requests so far have left it. Only make_plan uses this. plan.cpp defines what users'
+// writes do to it, and plan_roles.cpp what a transaction's do.
+#pragma once
+
+#include "client/write/plan.h"
+
+namespace tessera {
+
+class Planner {
+ public:
+  Planner(const PlanInput& input, Planned& planned);
+
+  void apply(const Submission& request);
+  // Whether the key now has a value or a mark that expires.
+  bool expires() const { return state_.expires_at_ms != 0 || marked_until_ms_ != 0; }
+  void finish();
+
+ private:
+  static constexpr Cause kFull{TESSERA_FULL, "the cluster's memory is full; delete keys or add servers"};
+  static constexpr Cause kDeclined{TESSERA_CONFLICT, "an earlier attempt with this request id was declined"};
+
+  struct State {
+    bool present = false;
+    int64_t expires_at_ms = 0;
+    Bytes value;
+    Buffer owner;           // Of the value.
+    bool declined = false;  // By the update function that was to work it out.
+
+    KeyContents contents() const { return {present, expires_at_ms, value}; }
+  };
+
+  // Of the request that is being applied.
+  Outcome& outcome() { return outcomes_.back(); }
+  Finding& finding() { return findings_.back(); }
+
+  // plan.cpp
+  void apply_plain(const Submission& request);
+  const RequestId* remembered(RequestId id) const;
+  bool was_declined(const Submission& request) const;
+  Cause repeat(const Submission& request);
+  Cause attempt(const Submission& request);
+  Cause decline(const Submission& request);
+  Cause mark(const Submission& request);
+  Cause check_condition(const Submission& request) const {
+    return tessera::check_condition(request, state_.present, version_);
+  }
+  Cause evaluate(const Submission& request, State& next);
+  Cause change(const Submission& request, State& next);
+  Cause find_room_for_id(const Submission& request) const;
+  void remember_id(const Submission& request);
+  void add_id(RequestId id, bool wrote_value);
+  void replace(State next);
+  void take_last_place();
+
+  // plan_roles.cpp
+  Cause pass_intent(const Submission& request);
+  Cause apply_role(const Submission& request);
+  bool has_spent_id(const Submission& request);
+  Cause admit_step(const Submission& request) const;
+  Cause evaluate_step(const Submission& request, bool only_reads, std::optional<State>& next);
+  Cause place_intent(const Submission& request);
+  Cause commit(const Submission& request);
+  bool resolve(TransactionId id, bool committed);
+  Fate fence(const Intent& terms);
+  void write_for(TransactionId id, State next);
+  bool is_due() const;
+  Cause find_room(uint64_t value_bytes, uint64_t id_count) const;
+  void add_guard();
+
+  const PlanInput& given_;
+  const ClusterTime time_;  // If it is unknown, nothing has run out by it.
+  Plan& plan_;
+  decltype(Planned::outcomes)& outcomes_;
+  decltype(Planned::findings)& findings_;
+  State state_;
+  // It is zero if there is none yet, and the planned record's own will serve.
+  tessera_version version_{};
+  int64_t marked_until_ms_ = 0;  // An absent key keeps that version until then.
+  bool changed_ = false;
+  bool intent_is_lost_ = false;
+  bool value_is_final_ = false;          // Any further change of it must wait for the next record.
+  tessera_status held_up_ = TESSERA_OK;  // Why a user's write must wait, and so all that follow it.
+  std::optional<size_t> last_writer_;    // Among the outcomes.
+  Guard guard_;
+  Buffer intent_owner_;  // Of the intent's new value.
+};
+
+}  // namespace tessera

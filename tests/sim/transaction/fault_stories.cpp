@@ -1,0 +1,245 @@
+// Transactions whose writes are in doubt or are repeated, and whose keys are lost.
+#include "sim/transaction/market.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr tessera_request kWithId{.request_id = {"order", 5}, .timeout_ms = 3'600'000};
+constexpr tessera_request kHasty{.timeout_ms = 300};
+
+// Later writes hide from the owner that its intent lost.
+void an_intent_ends_as_unknown(Stage& stage) {
+  stage.must_reach("doubt hidden by later writes");
+  Trader rival(stage);
+  Trader owner(stage);
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    const Steps steps = rival.prepare();
+    const auto answer = owner.submit(steps);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.freeze();
+    const bool taken = rival.call(step(TESSERA_PUT, "other", "mine", steps[1].version)).status == TESSERA_OK;
+    rival.call(step(TESSERA_PUT, "other", "mine again"));
+    stage.network.break_connection(owner.machine, 0ms);
+    owner.thaw();
+    stage.finish(answer);
+    expect(taken != (rival.get("anchor") == "new"), "one of two writers of a version wins");
+    stage.world.run_for(50ms);
+  }
+}
+
+// Runs until the commit has been applied, and keeps the home's answer from the owner.
+void hide_commit(Stage& stage, Trader& owner) {
+  stage.await("the anchor has a decision", [&] {
+    return has_guard(stage, 0, [](const Guard& guard) { return !guard.decisions.empty(); });
+  });
+  stage.hold(stage.home(), owner);
+}
+
+void a_commit_is_unanswered_until_its_deadline(Stage& stage) {
+  stage.must_reach("commit in doubt");
+  Trader owner(stage);
+  const auto answer = owner.submit(count_both(), kHasty);
+  hide_commit(stage, owner);
+  expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the owner cannot tell");
+  stage.release(stage.home(), owner);
+  stage.await("the owner has tidied up", [&] { return owner.store().is_tidy(); });
+  expect(owner.get("other") == "1" && !has_guard(stage), "it finishes the transaction all the same");
+}
+
+void a_decision_is_collected_before_its_owner_hears_of_it(Stage& stage) {
+  stage.must_reach("commit in doubt");
+  Trader rival(stage);
+  Trader owner(stage, {.silence = 1s});
+  for (const bool with_id : {false, true}) {
+    const auto answer = owner.submit(count_both(), with_id ? kWithId : tessera_request{});
+    hide_commit(stage, owner);
+    stage.world.run_for(4s);
+    rival.get("anchor");
+    stage.await("the rival has swept the anchor", [&] { return !has_guard(stage); });
+    rival.call(step(TESSERA_INCREMENT, "anchor"));
+    stage.release(stage.home(), owner);
+    expect(stage.finish(answer).status == (with_id ? TESSERA_OK : TESSERA_UNKNOWN), "only an id can tell");
+    expect(rival.get("other") == (with_id ? "2" : "1"), "the transaction is applied once");
+  }
+}
+
+// Its function changes nothing, if the key is still "old".
+Answer refuse_by_reading(Trader& trader, Bytes key) {
+  const auto function = [](void* /*context*/, tessera_item* const* items, size_t /*count*/) {
+    return Bytes(items[0]->value.data, items[0]->value.size) == "old" ? TESSERA_KEEP : TESSERA_WRITE;
+  };
+  return trader.call({step(TESSERA_GET, key)}, {.timeout_ms = 300, .transaction = function});
+}
+
+// The commit is in the standby's log, for a failover to find.
+void a_refusal_follows_an_unknown_commit(Stage& stage) {
+  Trader owner(stage, {.silence = 1s});
+  const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
+  const auto answer = owner.submit(owner.prepare({keys[0], keys[1]}), kHasty);
+  stage.await("the other key has an intent", [&] { return has_guard(stage, 1); });
+  stage.hold(stage.standby(), owner);
+  expect(stage.finish(answer).status == TESSERA_UNKNOWN, "the story's commit ends as unknown");
+  const bool heals = stage.world.dice.one_in(2);
+  if (heals) {
+    stage.world.run_for(1s);
+    stage.release(stage.standby(), owner);
+  }
+  const bool refused = refuse_by_reading(owner, keys[1]).status == TESSERA_CONFLICT;
+  owner.kill();
+  stage.home().kill();
+  stage.until_failover();
+  expect(!refused || Trader(stage).get(keys[1]) == "old", "the commit does not run after the refusal");
+  expect(refused == heals, "the next transaction waits only while the doubt lasts");
+}
+
+// The write, or a finish that it needs, is logged and never published.
+void abandon(Stage& stage, Trader& trader, Bytes key) {
+  tessera_request put = step(TESSERA_PUT, key, "abandoned");
+  put.timeout_ms = 300;
+  // It needs a chunk of the log, and must know the key's present version.
+  trader.call(step(TESSERA_PUT, "warm", "up"));
+  trader.get(key);
+  stage.hold(stage.standby(), trader);
+  expect(trader.call(put).status >= TESSERA_UNAVAILABLE, "the story's write does not end in time");
+  stage.world.run_for(1s);
+  stage.release(stage.standby(), trader);
+}
+
+void a_transaction_refuses_after_an_unknown_put(Stage& stage) {
+  Trader owner(stage, {.silence = 1s});
+  owner.prepare();
+  abandon(stage, owner, "other");
+  expect(refuse_by_reading(owner, "other").status == TESSERA_CONFLICT, "the function finds the old value");
+  stage.home().kill();
+  stage.until_failover();
+  expect(owner.get("other") == "old", "the put does not run after the refusal");
+}
+
+void outbid(Stage& stage, Trader& trader, Bytes key) {
+  abandon(stage, trader, key);
+  const auto answer = trader.submit(refused_put(key));
+  stage.until_probe("abandoned record outbid");
+  stage.finish(answer);
+}
+
+void an_outbid_keeps_a_guard(Stage& stage) {
+  Trader rival(stage, {.silence = 1s});
+  Trader owner(stage);
+  for (const Bytes key : {"other", "anchor"}) {
+    owner.commit_and_die(rival.prepare());
+    outbid(stage, rival, key);
+    expect(rival.get("other") == "new", "an outbid keeps an intent, and a decision");
+  }
+
+  const auto answer = owner.submit(rival.prepare({"first", "second"}));
+  stage.await("the key has an intent", [&] {
+    return has_guard(stage, 0,
+                     [](const Guard& guard) { return guard.intent && guard.intent->anchor == "first"; });
+  });
+  owner.freeze();
+  rival.call(step(TESSERA_PUT, "second", "mine"));
+  outbid(stage, rival, "first");
+  owner.thaw();
+  expect(stage.finish(answer).status == TESSERA_CONFLICT, "an outbid keeps a fence");
+}
+
+void a_repeat_finds_its_conditions_false(Stage& stage) {
+  Trader owner(stage);
+  const Steps steps = owner.prepare();
+  expect(!owner.call(steps, kWithId).repeated, "the first try is applied");
+  const Answer again = Trader(stage).call(steps, kWithId);
+  expect(again.status == TESSERA_OK && again.repeated, "a repeat is told that it was applied");
+}
+
+void a_frozen_trade_outlasts_its_id(Stage& stage) {
+  Trader bo(stage);
+  bo.call(count_both(), kWithId);
+  stage.world.run_for(10ms);
+  const auto repeat = bo.submit(count_both(), kWithId);
+  // The keeper pauses too, so that the time passes quickly.
+  for (Machine* machine : {&bo.machine, &stage.keeper().machine}) machine->pause();
+  stage.world.run_for(16min);
+  stage.renew_stamps();
+  for (Machine* machine : {&bo.machine, &stage.keeper().machine}) machine->resume();
+  expect(stage.finish(repeat).status == TESSERA_UNKNOWN, "the repeat cannot tell that it is one");
+  expect(bo.get("other") == "1", "it is not applied again");
+}
+
+// Each of many trades loses its owner at another step, and has one key resolved. Then their anchors are lost.
+void an_anchor_is_given_up_after_each_message(Stage& stage) {
+  Trader rival(stage);
+  Trader owner(stage);
+  std::map<std::string, std::string> truth;  // Of each trade's third key.
+  for (int messages = 1, died_early = 1; died_early != 0; ++messages) {
+    const auto key = [&](uint32_t shard, char letter) {
+      return key_in(stage, shard, fmt::format("{}{}.", letter, messages));
+    };
+    const std::array keys{key(0, 'a'), key(1, 'b'), key(1, 'c')};
+    owner.submit(rival.prepare({keys[0], keys[1], keys[2]}));
+    died_early = owner.until_messages(messages) ? 1 : 0;
+    owner.kill();
+    owner.reopen();
+    rival.call(refused_put(keys[1]));
+    truth[keys[2]] = rival.get(keys[1]);
+  }
+  const auto lost_keys = [&] {
+    std::map<std::string, Stage::Pending> gets;
+    for (const auto& [key, value] : truth) gets[key] = rival.submit(step(TESSERA_GET, key));
+    std::vector<std::string> lost;
+    for (const auto& [key, get] : gets) {
+      const Answer answer = stage.finish(get);
+      if (answer.status == TESSERA_LOST) lost.push_back(key);
+      expect(answer.status == TESSERA_LOST || answer.value == truth[key],
+             "no key shows the wrong side of a transaction: " + answer.message);
+    }
+    return lost;
+  };
+
+  const std::array copies{&stage.home(), &stage.standby()};
+  for (ServerProcess* server : copies) server->kill();
+  for (ServerProcess* server : copies) server->start();
+  stage.world.run_for(2s);
+  expect(!lost_keys().empty(), "some intents depend on the lost shard");
+  stage.give_up_what_is_lost();
+  for (const std::string& key : lost_keys()) {
+    expect(rival.call(refused_put(key)).status == TESSERA_LOST, "a condition cannot be tested");
+    expect(rival.call(step(TESSERA_PUT, key, truth[key] = "again")).status == TESSERA_OK,
+           "a put replaces it");
+  }
+  expect(lost_keys().empty(), "no key stays lost");
+}
+
+}  // namespace
+
+std::vector<Story> transaction_fault_stories() {
+  // A chunk then has room for the record that is to be abandoned.
+  constexpr Stage::Cast kLargeChunks{.log_bytes = 128 * kKiB, .log_unit_bytes = 4 * kKiB};
+  return {
+      {"AnIntentEndsAsUnknown", an_intent_ends_as_unknown, kLongLog, {"commit_unsure"}},
+      {"ACommitIsUnansweredUntilItsDeadline",
+       a_commit_is_unanswered_until_its_deadline,
+       {},
+       {"undo_in_doubt"}},
+      {"ADecisionIsCollectedBeforeItsOwnerHearsOfIt",
+       a_decision_is_collected_before_its_owner_hears_of_it,
+       {},
+       {"missing_is_abort"}},
+      {"ARefusalFollowsAnUnknownCommit",
+       a_refusal_follows_an_unknown_commit,
+       {.servers = 10, .log_bytes = 64 * kKiB, .log_unit_bytes = 2 * kKiB, .groups = 2, .shards = 2},
+       {"refusal_overtakes_doubt"}},
+      {"ATransactionRefusesAfterAnUnknownPut",
+       a_transaction_refuses_after_an_unknown_put,
+       kLargeChunks,
+       {"refusal_overtakes_abandoned"}},
+      {"AnOutbidKeepsAGuard", an_outbid_keeps_a_guard, kLargeChunks, {"outbid_drops_guard"}},
+      {"ARepeatFindsItsConditionsFalse", a_repeat_finds_its_conditions_false, {}, {"refusal_hides_id"}},
+      {"AFrozenTradeOutlastsItsId", a_frozen_trade_outlasts_its_id, {}, {"each_write_is_young"}},
+      {"AnAnchorIsGivenUpAfterEachMessage",
+       an_anchor_is_given_up_after_each_message,
+       {.servers = 10, .slots = 256, .log_bytes = 64 * kKiB, .groups = 2, .shards = 2},
+       {"lost_anchor_is_abort", "intent_ignores_losses"}},
+  };
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,370 @@
+// Owners that die or freeze at each step, and what others make of the intents and decisions that they leave.
+#include "sim/transaction/market.h"
+
+namespace tessera::sim {
+namespace {
+
+// The third key is only checked.
+Steps prepare_with_check(Trader& trader) {
+  Steps steps = trader.prepare({"anchor", "other", "checked"});
+  steps.back().op = TESSERA_GET;
+  return steps;
+}
+
+void an_owner_dies_after_each_message(Stage& stage) {
+  stage.must_reach("decision collected for its owner");
+  Trader rival(stage);
+  Trader owner(stage);
+  std::set<std::string> endings;
+  for (const bool with_check : {false, true}) {
+    for (int messages = 1, died_early = 1; died_early != 0; ++messages) {
+      const auto answer = owner.submit(with_check ? prepare_with_check(rival) : rival.prepare());
+      died_early = owner.until_messages(messages) ? 1 : 0;
+      owner.kill();
+      stage.world.run_for(1ms);
+
+      const Duration start = stage.world.now();
+      expect(rival.call(refused_put("other")).status == TESSERA_CONFLICT, "the key keeps a value");
+      const std::string other = rival.get("other");
+      expect(other == rival.get("anchor"), "a transaction is whole");
+      expect(rival.call(rival.prepare()).status == TESSERA_OK, "the rival commits");
+      expect(stage.world.now() - start < 250ms, "a dead client holds nobody up for 250 ms");
+      expect(!answer->has_value() || other == "new", "an answered transaction stays");
+      endings.insert(other);
+      owner.reopen();
+    }
+  }
+  expect(endings.size() == 2, "the owner died both before and after its commit");
+  stage.world.run_for(kAbandonedAfterMs * 1ms);
+  rival.call(rival.prepare());
+  stage.await("the rival has removed what was left", [&] { return !has_guard(stage); });
+}
+
+void an_owner_freezes_after_each_message(Stage& stage) {
+  stage.must_reach("get met a committed intent");
+  Trader rival(stage);
+  Trader owner(stage);
+  for (const bool trades : {false, true}) {
+    for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+      const auto answer = owner.submit(rival.prepare());
+      froze_early = owner.until_messages(messages) ? 1 : 0;
+      owner.freeze();
+      const Duration start = stage.world.now();
+      const Answer before = rival.call(step(TESSERA_GET, "other"));
+      expect(before.value == rival.get("anchor"), "a transaction is whole");
+      const tessera_request take = step(TESSERA_PUT, "other", "mine", before.version);
+      if (trades) {
+        rival.commit_and_die({rival.prepare({"third"}).front(), take});
+      } else {
+        expect(rival.call(take).status == TESSERA_OK, "the rival gets the key");
+      }
+      expect(stage.world.now() - start < 250ms, "a frozen client holds nobody up for 250 ms");
+      owner.thaw();
+      const bool applied = stage.finish(answer).status == TESSERA_OK;
+      stage.world.run_for(50ms);
+      expect(applied == (before.value == "new"), "one of two writers of a version wins");
+      expect(rival.get("anchor") == before.value, "the owner is told what happened");
+      expect(rival.get("other") == "mine", "a late finish or undo replaces nothing");
+    }
+  }
+}
+
+// The transaction comes before the rival's put, which comes before the get.
+void an_owner_reads_its_anchor_as_it_commits(Stage& stage) {
+  stage.must_reach("get waited for a transaction");
+  Trader rival(stage);
+  Trader owner(stage);
+  // Such a get reads the record a round after the slot, and the commit can end in between.
+  tessera_request get = step(TESSERA_GET, "anchor");
+  get.if_changed = 1;
+  int commits = 0;
+  for (int held_after = 1; held_after <= 16; ++held_after) {
+    for (int get_after = 0; get_after <= 4; ++get_after) {
+      const auto answer = owner.submit(prepare_with_check(rival));
+      owner.until_messages(held_after);
+      owner.freeze();
+      rival.call(step(TESSERA_PUT, "checked", "mine"));
+      owner.thaw();
+      owner.until_messages(get_after);
+      const std::string anchor = owner.call(get).value;
+      const bool applied = stage.finish(answer).status == TESSERA_OK;
+      expect(!applied || held_after > 1, "a key that changed first stops the transaction");
+      expect(anchor == (applied ? "new" : "old"), "a get sees a transaction whose checks came before it");
+      commits += applied ? 1 : 0;
+      stage.world.run_for(20ms);
+    }
+  }
+  expect(commits > 0, "some checks came before the rival's put");
+}
+
+// The ticket is the version of a value that is still in another transaction's intent.
+void a_fenced_ticket_outlasts_a_finish(Stage& stage) {
+  Trader rival(stage);
+  Trader owner(stage);
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    const tessera_version unsold = rival.call(step(TESSERA_PUT, "sword", "unsold")).version;
+    rival.commit_and_die({step(TESSERA_PUT, "first", "new"), step(TESSERA_PUT, "anchor", "old")});
+    const tessera_version ticket = rival.call(step(TESSERA_GET, "anchor")).version;
+    const auto answer = owner.submit(
+        {step(TESSERA_PUT, "anchor", "new", ticket), step(TESSERA_PUT, "sword", "owner", unsold)});
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.freeze();
+    const bool taken = rival.call(step(TESSERA_PUT, "sword", "rival", unsold)).status == TESSERA_OK;
+    rival.call(refused_put("anchor"));
+    owner.thaw();
+    expect(taken != (stage.finish(answer).status == TESSERA_OK), "the sword is sold once");
+    stage.world.run_for(50ms);
+  }
+}
+
+// The owner loses two races, and so takes locks. It then freezes, and a rival commits over one of them.
+void a_lock_is_lost_before_its_rewrite(Stage& stage) {
+  stage.must_reach("transaction read under locks");
+  Trader rival(stage);
+  rival.prepare();
+  struct Game {
+    Trader owner;
+    int runs = 0;
+  } game{Trader(stage)};
+  // Each of the first three runs leaves the owner frozen. The fourth gives up.
+  const auto function = [](void* context, tessera_item* const* items, size_t count) {
+    Game& played = *static_cast<Game*>(context);
+    if (++played.runs > 3) return TESSERA_KEEP;
+    played.owner.freeze();
+    for (tessera_item* item : std::span(items, count)) {
+      item->action = TESSERA_WRITE;
+      item->value = {"owner", 5};
+    }
+    return TESSERA_WRITE;
+  };
+  const auto answer = game.owner.submit({step(TESSERA_GET, "anchor"), step(TESSERA_GET, "other")},
+                                        {.update_context = &game, .transaction = function});
+  for (int run = 1; run <= 3; ++run) {
+    stage.await("the function has run", [&] { return game.runs == run; });
+    if (run < 3) {
+      rival.call(step(TESSERA_PUT, "other", "changed"));
+    } else {
+      rival.commit_and_die({step(TESSERA_PUT, "first", "new"), step(TESSERA_PUT, "other", "new")});
+    }
+    game.owner.thaw();
+  }
+  expect(stage.finish(answer).status == TESSERA_CONFLICT, "the owner does not commit");
+  expect(rival.get("other") == "new", "the rival's transaction stays whole");
+}
+
+// A sword goes from one key to another and back, and is always in one of them. Each of the reader's reads
+// comes just when its key is empty.
+void a_snapshot_keeps_missing_a_moving_value(Stage& stage) {
+  Trader mover(stage);
+  Trader reader(stage);
+  const std::array keys{key_in(stage, 0, "bag"), key_in(stage, 1, "bag")};
+  const auto move_to = [&](uint32_t shard) {
+    mover.call(step(TESSERA_PUT, keys.at(shard), "sword"));
+    mover.call(step(TESSERA_DELETE, keys.at(1 - shard)));
+  };
+  move_to(1);
+  for (const std::string& key : keys) reader.get(key);
+  stage.hold(reader, copy_of(stage, 1));
+  const auto answer = reader.submit({step(TESSERA_GET, keys[0]), step(TESSERA_GET, keys[1])});
+  for (const uint32_t shard : {0, 1}) {
+    stage.world.run_for(25ms);
+    move_to(shard);
+    if (shard == 0) stage.hold(reader, copy_of(stage, 0));
+    stage.release(reader, copy_of(stage, 1 - shard));
+  }
+  expect(stage.finish(answer).value == "sword", "a snapshot finds the sword once");
+}
+
+void a_decision_is_collected_before_a_get_reads_it(Stage& stage) {
+  stage.must_reach("get met the intent of an ended attempt");
+  Trader owner(stage);
+  Trader reader(stage);
+  const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
+  owner.call(reader.prepare({keys[0], keys[1]}));
+  owner.freeze();
+  stage.hold(reader, copy_of(stage, 0));
+  const auto answer = reader.submit(step(TESSERA_GET, keys[1]));
+  stage.world.run_for(5ms);
+  owner.thaw();
+  stage.await("the decision is collected", [&] { return !has_guard(stage); });
+  stage.release(reader, copy_of(stage, 0));
+  expect(stage.finish(answer).value == "new", "a get sees a transaction that was answered before it");
+}
+
+// First its owner cannot reach the other key. Then that key seems lost to a client that sweeps the anchor.
+void a_decision_stays_while_an_intent_is_out_of_reach(Stage& stage) {
+  Trader owner(stage);
+  const std::array keys{key_in(stage, 0, "anchor"), key_in(stage, 1, "other")};
+  owner.call(owner.prepare({keys[0], keys[1]}));
+  stage.hold(owner, copy_of(stage, 1));
+  stage.world.run_for(11s);
+  owner.kill();
+  Trader sweeper(stage);
+  const std::array copies{&copy_of(stage, 1), &copy_of(stage, 1, 1)};
+  for (ServerProcess* server : copies) server->machine.pause();
+  sweeper.get(keys[0]);
+  stage.world.run_for(8s);
+  for (ServerProcess* server : copies) server->machine.resume();
+  stage.await_whole();
+  expect(sweeper.get(keys[1]) == "new", "an answered transaction stays");
+}
+
+// Each round trip begins with messages that leave at one instant.
+void a_lone_trade_takes_six_round_trips(Stage& stage) {
+  Trader owner(stage);
+  const Steps steps = Trader(stage).prepare();
+  owner.call({step(TESSERA_GET, "anchor"), step(TESSERA_GET, "other")});
+  std::set<Duration> instants;
+  stage.network.on_send = [&](const Machine& from, const Machine&, Bytes) {
+    if (&from == &owner.machine) instants.insert(stage.world.now());
+  };
+  const Answer answer = owner.call(steps);
+  stage.network.on_send = nullptr;
+  instants.erase(stage.world.now());
+  expect(answer.status == TESSERA_OK && instants.size() <= 6,
+         fmt::format("a trade takes six round trips, and not {}", instants.size()));
+}
+
+void a_value_expires_under_an_intent(Stage& stage) {
+  stage.must_reach("get waited for a transaction");
+  Steps steps{step(TESSERA_PUT, "anchor", "new"), step(TESSERA_PUT, "other", "new"),
+              step(TESSERA_PUT, "lasting", "new")};
+  for (const size_t brief : {0, 1}) {
+    steps[brief].expiry = TESSERA_EXPIRY_AFTER;
+    steps[brief].expiry_ms = 100;
+  }
+  Trader reader(stage);
+  reader.commit_and_die(steps);
+  expect(reader.get("anchor") == "new" && reader.get("other") == "new", "the values last for a while");
+  stage.world.run_for(200ms);
+  stage.until_folded();
+  expect(reader.get("anchor").empty() && reader.get("other").empty(), "values expire in pending records");
+  expect(reader.get("lasting") == "new", "the decision outlasts the anchor's value");
+}
+
+void an_inserts_intent_is_read(Stage& stage) {
+  Trader reader(stage);
+  reader.commit_and_die({step(TESSERA_PUT, "anchor", "new"), step(TESSERA_PUT, "other", "new")});
+  expect(reader.get("other") == "new" && reader.scan("other") == "new", "a committed intent is seen");
+  expect(has_guard(stage, 0, [](const Guard& guard) { return guard.intent.has_value(); }),
+         "it was unfinished");
+}
+
+void a_get_if_changed_meets_an_intent(Stage& stage) {
+  Trader reader(stage);
+  const Steps steps = reader.prepare();
+  Trader(stage).commit_and_die(steps);
+  tessera_request poll = step(TESSERA_GET, "other");
+  poll.if_changed = 1;
+  poll.version = steps[1].version;
+  expect(reader.call(poll).value == "new", "a poll sees a committed intent");
+}
+
+// The second put could go without reading the record, since the first has just written it.
+void a_held_number_meets_a_decision(Stage& stage) {
+  Trader rival(stage);
+  Trader(stage).commit_and_die(rival.prepare());
+  for (const tessera_op op : {TESSERA_PUT, TESSERA_PUT, TESSERA_DELETE})
+    rival.call(step(op, "anchor", "mine"));
+  expect(rival.get("other") == "new", "writes of the anchor carry its decision along");
+}
+
+// The second is submitted at each step of the first's way to the intent.
+void writes_that_wait_keep_their_order(Stage& stage) {
+  stage.must_reach("write waited for a transaction");
+  Trader writer(stage);
+  Trader owner(stage);
+  for (int messages = 1; messages <= 6; ++messages) {
+    // The writer's own finish then lies between the two.
+    const auto trade = writer.submit(owner.prepare());
+    stage.await("the key has an intent", [&] { return has_guard(stage); });
+    writer.until_messages(messages);
+    const auto first = writer.submit(step(TESSERA_PUT, "other", "first"));
+    stage.finish(trade);
+    writer.call(step(TESSERA_PUT, "other", "second"));
+    stage.finish(first);
+    expect(owner.get("other") == "second", "one client's writes of a key keep their order");
+    stage.await("all is tidy", [&] { return !has_guard(stage); });
+  }
+}
+
+void decisions_fill_an_anchor(Stage& stage) {
+  stage.must_reach("transaction made room among decisions");
+  Trader owner(stage);
+  std::deque<std::string> keys;
+  for (char letter = 'a'; letter < 'g'; ++letter) {
+    keys.emplace_back(400, letter);
+    owner.commit_and_die({step(TESSERA_PUT, "anchor", "new"), step(TESSERA_PUT, keys.back(), "new")});
+  }
+  expect(owner.call(step(TESSERA_PUT, "anchor", std::string(600, 'v'))).status == TESSERA_OK,
+         "decisions keep no value out");
+  for (const std::string& key : keys) expect(owner.get(key) == "new", "each transaction stays whole");
+}
+
+void trades_fill_a_cluster(Stage& stage) {
+  Trader owner(stage);
+  const std::string value(550, 'v');
+  const auto call = [&](tessera_op op, int pair) {
+    return owner.call({step(op, fmt::format("a{}", pair), value), step(op, fmt::format("b{}", pair), value)});
+  };
+  int pairs = 0;
+  Answer answer;
+  while ((answer = call(TESSERA_PUT, pairs)).status == TESSERA_OK) ++pairs;
+  expect(answer.status == TESSERA_FULL, "a transaction is stored or refused as full: " + answer.message);
+  expect(call(TESSERA_GET, pairs).value.empty() && call(TESSERA_GET, pairs - 1).value == value + value,
+         "each is whole");
+  expect(call(TESSERA_DELETE, 0).status == TESSERA_OK, "a full cluster takes one that only deletes");
+  stage.await("the client is tidy", [&] { return owner.store().is_tidy(); });
+  expect(!has_guard(stage), "no key stays locked");
+}
+
+void level_3_refuses_transactions(Stage& stage) {
+  Trader owner(stage);
+  for (const Steps& steps : {owner.prepare(), count_both("a", "b"), Steps{step(TESSERA_GET, "anchor")}})
+    expect(owner.call(steps).status == TESSERA_INVALID && !has_guard(stage), "format 3 has no guards");
+}
+
+}  // namespace
+
+std::vector<Story> transaction_stories() {
+  return {
+      {"AnOwnerDiesAfterEachMessage", an_owner_dies_after_each_message, kQuickFolding},
+      {"AnOwnerFreezesAfterEachMessage",
+       an_owner_freezes_after_each_message,
+       kLongLog,
+       {"put_over_intent", "intent_over_intent", "blind_commit", "blind_resolve", "fence_does_nothing",
+        "get_ignores_decision"}},
+      {"AnOwnerReadsItsAnchorAsItCommits",
+       an_owner_reads_its_anchor_as_it_commits,
+       kLongLog,
+       {"commit_past_lock", "get_past_check", "checks_hide_nothing", "commit_unchecked"}},
+      {"AFencedTicketOutlastsAFinish",
+       a_fenced_ticket_outlasts_a_finish,
+       kQuickFolding,
+       {"finish_drops_fence", "ticket_of_intent"}},
+      {"ALockIsLostBeforeItsRewrite", a_lock_is_lost_before_its_rewrite, {}, {"rewrite_lost_lock"}},
+      {"ASnapshotKeepsMissingAMovingValue",
+       a_snapshot_keeps_missing_a_moving_value,
+       kTwoGroups,
+       {"absent_by_value", "no_second_read"}},
+      {"ADecisionIsCollectedBeforeAGetReadsIt",
+       a_decision_is_collected_before_a_get_reads_it,
+       kTwoGroups,
+       {"get_trusts_abort"}},
+      {"ADecisionStaysWhileAnIntentIsOutOfReach",
+       a_decision_stays_while_an_intent_is_out_of_reach,
+       kTwoGroups,
+       {"owner_collects_early", "sweep_collects_early"}},
+      {"ALoneTradeTakesSixRoundTrips", a_lone_trade_takes_six_round_trips, {.log_unit_bytes = 1024}},
+      {"AValueExpiresUnderAnIntent", a_value_expires_under_an_intent, kQuickFolding},
+      {"AnInsertsIntentIsRead", an_inserts_intent_is_read, {}, {"ghost_is_absent"}},
+      {"AGetIfChangedMeetsAnIntent", a_get_if_changed_meets_an_intent, {}},
+      {"AHeldNumberMeetsADecision", a_held_number_meets_a_decision, {}, {"write_drops_decisions"}},
+      {"WritesThatWaitKeepTheirOrder", writes_that_wait_keep_their_order, {}, {"write_overtakes_held"}},
+      {"DecisionsFillAnAnchor", decisions_fill_an_anchor, {.k = 1, .log_bytes = 128 * kKiB}},
+      {"TradesFillACluster", trades_fill_a_cluster, {.fold_age_ms = 200, .max_segments = 16}},
+      {"Level3RefusesTransactions", level_3_refuses_transactions, {.level = 3}},
+  };
+}
+
+}  // namespace tessera::sim

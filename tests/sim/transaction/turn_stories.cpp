@@ -1,0 +1,173 @@
+// Who waits for whom, among transactions that want the same keys.
+#include "sim/transaction/market.h"
+
+namespace tessera::sim {
+namespace {
+
+// Leaves the owner frozen with an intent on the anchor.
+void freeze_with_intent(Stage& stage, Trader& owner) {
+  owner.submit(count_both());
+  stage.await("the anchor has an intent", [&] { return has_guard(stage); });
+  owner.freeze();
+}
+
+void waiters_go_in_order(Stage& stage) {
+  stage.must_reach("transaction fenced");
+  std::deque<Trader> waiters;
+  while (waiters.size() < 6) waiters.emplace_back(stage);
+  Trader owner(stage);
+  freeze_with_intent(stage, owner);
+  std::vector<Stage::Pending> answers;
+  for (Trader& waiter : waiters) {
+    answers.push_back(waiter.submit(count_both()));
+    stage.world.run_for(10ms);
+  }
+  for (size_t i = 0; i < answers.size(); ++i)
+    expect(stage.finish(answers[i]).value == std::to_string(i + 1), "the oldest goes first");
+}
+
+void waiters_die_after_each_message(Stage& stage) {
+  stage.must_reach("dead waiter cleared");
+  Trader rival(stage);
+  for (const int messages : {2, 4, 8, 16}) {
+    Trader owner(stage);
+    std::array waiters{Trader(stage), Trader(stage)};
+    freeze_with_intent(stage, owner);
+    owner.kill();
+    for (Trader& waiter : waiters) {
+      waiter.submit(count_both());
+      waiter.until_messages(messages);
+      waiter.kill();
+    }
+    const Duration start = stage.world.now();
+    expect(rival.call(count_both()).status == TESSERA_OK, "the rival commits");
+    expect(stage.world.now() - start < 250ms, "dead clients together hold nobody up for 250 ms");
+    stage.await("the rival has tidied up", [&] { return !has_guard(stage); });
+  }
+}
+
+// The rival names the keys in the other order, so it meets the waiter's words one shard after another.
+void a_waiter_dies_with_words_on_several_shards(Stage& stage) {
+  stage.must_reach("dead waiter cleared");
+  Trader rival(stage);
+  Steps steps;
+  for (const char* key : {"a", "b", "c", "d", "e"}) steps.push_back(step(TESSERA_PUT, key, "new"));
+  for (int head_start = 1; head_start <= 24; head_start += 2) {
+    Trader owner(stage);
+    Trader waiter(stage);
+    for (Trader* trader : {&owner, &waiter}) trader->call(steps);
+    stage.world.run_for(20ms);
+    owner.submit(Steps(steps.begin() + 1, steps.end()));
+    owner.until_messages(12);
+    owner.kill();
+    waiter.submit(steps);
+    waiter.until_messages(head_start);
+    const auto answer = rival.submit(Steps(steps.rbegin(), steps.rend()));
+    stage.world.run_for(60ms);
+    waiter.kill();
+    const Duration start = stage.world.now();
+    expect(stage.finish(answer).status == TESSERA_OK, "the rival commits");
+    expect(stage.world.now() - start < 250ms, "the waits for a dead client do not add up");
+    stage.world.run_for(500ms);
+  }
+}
+
+// Quick clients that keep two keys busy, and never pause.
+class Crowd {
+ public:
+  Crowd(Stage& stage, size_t size) {
+    while (traders_.size() < size) traders_.emplace_back(stage);
+    for (Trader& trader : traders_) {
+      trader.on_answer = [this, &trader, &stage](const Answer& answer) {
+        if (answer.status != TESSERA_OK) stage.world.fail("a quick trade failed: " + answer.message);
+        ++trades;
+        trader.submit(count_both());
+      };
+      trader.submit(count_both());
+    }
+  }
+
+  int trades = 0;
+
+ private:
+  std::deque<Trader> traders_;
+};
+
+// It never races, as on a machine that is starved.
+void a_slow_client_gets_its_turn(Stage& stage) {
+  stage.must_reach("transaction waited for its turn");
+  stage.network.weather.latency = 200us;
+  Trader slow(stage);
+  slow.machine.link_delay = 8ms;
+  const Crowd crowd(stage, 2);
+  const Duration start = stage.world.now();
+  expect(slow.call(count_both()).status == TESSERA_OK &&
+             slow.call(step(TESSERA_PUT, "other", "0")).status == TESSERA_OK &&
+             stage.world.now() - start < 2s,
+         "a slow client is not starved");
+}
+
+// One tick of a game, with the poll that PolledClient makes.
+void tick(Stage& stage, Trader& slow) {
+  const Duration end = stage.world.now() + 16ms;
+  slow.machine.resume();
+  for (const bool dozing : {false, true}) {
+    slow.set_dozing(dozing);
+    stage.world.run_for(30us);
+    stage.world.run_until([&] { return !slow.store().is_racing(); }, 2ms);
+  }
+  slow.machine.pause();
+  stage.world.run_for(end - stage.world.now());
+}
+
+// With the longer latency, none of the slow client's turns fits in a poll.
+template <int kLatencyUs, int kTicks>
+void a_slow_client_slows_nobody(Stage& stage) {
+  stage.network.weather.latency = kLatencyUs * 1us;
+  Trader slow(stage);
+  Crowd crowd(stage, 4);
+  // It learns here that the keys are busy.
+  Stage::Pending answer = slow.submit(count_both());
+  stage.finish(answer);
+  crowd.trades = 0;
+  stage.world.run_for(kTicks * 16ms);
+  const int alone = std::exchange(crowd.trades, 0);
+
+  int slow_trades = -1;
+  slow.machine.pause();
+  for (int ticks = 0; ticks < kTicks; ++ticks) {
+    if (answer->has_value()) {
+      expect(answer->value().status == TESSERA_OK, "the slow client's trade commits");
+      ++slow_trades;
+      answer = slow.submit(count_both());
+    }
+    tick(stage, slow);
+  }
+  slow.machine.resume();
+  stage.world.trace(Detail::kEvents, "{} trades alone, {} beside {} slow ones", alone, crowd.trades,
+                    slow_trades);
+  expect(slow_trades >= 2, "the slow client is not starved");
+  // The keys serve one at a time, so its own trades are at the others' cost.
+  expect((crowd.trades + slow_trades) * 100 >= alone * 80,
+         fmt::format("a slow client cuts {} trades to {}", alone, crowd.trades));
+}
+
+}  // namespace
+
+std::vector<Story> transaction_turn_stories() {
+  constexpr Stage::Cast kBusy{
+      .fold_age_ms = 100, .log_bytes = 512 * kKiB, .log_unit_bytes = 4 * kKiB, .region_bytes = 2 * kMiB};
+  return {
+      {"WaitersGoInOrder", waiters_go_in_order, kLongLog, {"no_wait_list"}},
+      {"WaitersDieAfterEachMessage", waiters_die_after_each_message, kQuickFolding},
+      {"AWaiterDiesWithWordsOnSeveralShards",
+       a_waiter_dies_with_words_on_several_shards,
+       {.fold_age_ms = 100, .open_chunk_ms = 300, .log_bytes = 64 * kKiB, .shards = 4},
+       {"one_wait_list_at_a_time"}},
+      {"ASlowClientGetsItsTurn", a_slow_client_gets_its_turn, kBusy},
+      {"ASlowClientSlowsNobody", a_slow_client_slows_nobody<50, 30>, kBusy, {"never_dozes"}},
+      {"ASlowClientFarAwaySlowsNobody", a_slow_client_slows_nobody<330, 160>, kBusy, {"long_turns_are_free"}},
+  };
+}
+
+}  // namespace tessera::sim
