@@ -35,6 +35,24 @@ each new holder chose another run for the keeper to clear. The table gives the m
 
 The wrong guess was that stricter turns would help. Forbidding takes without a reservation cut the large writes from 258 to 148.
 
+The story still failed in about one seed of 300. Traces showed that the slow half of the writers lose nearly every race for a run that they saw free two ticks ago. So they all depend on the one reservation, whose turn takes them some 400 ms.
+Most of the variants below tried to hand that round better, and hardly moved the result. Each was a few lines, and only the last was committed.
+
+| variant | seeds | mean | worst |
+|---|---|---|---|
+| As before | 48 | 2.28 s | 2.65 s |
+| The holder races for no other run | 48 | 2.26 s | 2.74 s |
+| It tries its own run unseen | 48 | 2.22 s | 2.75 s |
+| The next look rides on the take | 40 | 2.26 s | 2.85 s |
+| Younger writers stand back for longer | 40 | 2.46 s | 2.83 s |
+| An older writer takes the reservation over sooner | 40 | 2.19 s | 3.42 s |
+| A waiting writer closes its small chunks | 40 | 2.23 s | 2.63 s |
+| An old writer overwrites a free word | 64 | 2.22 s | 3.81 s |
+| The reserved run is always the log's end | 48 | 2.29 s | 2.91 s |
+| **While a long run is reserved, small chunks keep to the lower half, and large ones lie end to end in the upper** | 400 | 1.68 s | 2.32 s |
+
+That serves several slow writers at once. The twelve large writers now make 389 puts where they made 265, and the three small ones 9,600 where they made 15,000. Each small one still gets seven times the log's units that a large one gets.
+
 ## Pushing back
 
 A tick costs the servers nearly the same number of messages however many requests it holds. That decides between the options.

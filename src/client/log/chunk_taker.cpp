@@ -1,5 +1,7 @@
 #include "client/log/chunk_taker.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "client/routing/cluster.h"
 
@@ -12,6 +14,8 @@ constexpr uint32_t kWindowUnitsAfterAMiss = 512;
 constexpr uint64_t kLeastReachBytes = 32 * kMiB;
 constexpr Duration kRideOfALook = 50ms;
 constexpr Duration kBeforeReserving = 10ms;
+// The upper half may have the only room, if no keeper is folding.
+constexpr Duration kInTheLowerHalf = 100ms;
 // Its holder changes the word at every try, so one that stays the same has been left behind.
 constexpr Duration kReservationLapses = 1s;
 // With many clients, an equal share would hold up the writes behind a large one until their deadlines.
@@ -55,6 +59,13 @@ void ChunkTaker::choose_window(const Demand& demand) {
   if (!is_large(needed) && needed > 1 && misses_ % 3 == 2) {
     begin = units / 4 * 3;
     end = units;
+  }
+  // While one waits all the same, they leave it the upper half. A slow writer acts on an old look, and could
+  // otherwise get only the reserved run, which serves one of them at a time.
+  if (!is_large(needed) && another_holds_reservation() && is_large(reservation_.units) &&
+      demand.waited < kInTheLowerHalf) {
+    begin = 0;
+    end = std::min(reach_, units / 2);
   }
   const uint32_t least = missed_ && !overloaded() ? kWindowUnitsAfterAMiss : kWindowUnits;
   const uint32_t span =
@@ -142,6 +153,24 @@ uint32_t ChunkTaker::random_free_place() const {
   return static_cast<uint32_t>(place - window_.begin());
 }
 
+// Two takes that overlap in part can both fail. So large frames lie end to end, counted from the end of the
+// log. This is how many do.
+uint32_t ChunkTaker::upper_places(uint32_t units) const {
+  return std::min<uint32_t>(std::max(shard_.geometry().log_units() / 2, units), window_.size()) / units;
+}
+
+std::optional<ChunkTaker::Run> ChunkTaker::free_run_in_upper_half(uint32_t units) const {
+  const uint32_t places = upper_places(units);
+  const uint64_t any = shard_.cluster().random().below(places + 1);
+  for (uint32_t i = 0; i < places; ++i) {
+    const auto start = static_cast<uint32_t>(window_.size() - ((((any + i) % places) + 1) * units));
+    if (std::ranges::all_of(std::views::iota(start, start + units),
+                            [&](uint32_t at) { return may_take(at); }))
+      return Run{start, units};
+  }
+  return std::nullopt;
+}
+
 Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand demand,
                                           std::shared_ptr<Chunk>& chunk) {
   if (pace_ > 0ns && shard_.cluster().env().now() < next_turn()) {
@@ -164,6 +193,7 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   const bool anywhere = std::exchange(missed_, true) || is_large(needed);
   Run run = find_free_run(anywhere ? random_free_place() : 0, needed, wanted);
   if (run.units < needed && anywhere) run = find_free_run(0, needed, wanted);
+  if (is_large(needed) && reservation_.ticket != 0) run = free_run_in_upper_half(needed).value_or(run);
   if (holds_reservation() && reservation_.first >= first_) {
     const Run reserved = find_free_run(reservation_.first - first_, needed, needed);
     if (reserved.start == reservation_.first - first_ && reserved.units == needed) run = reserved;
@@ -252,7 +282,9 @@ uint32_t ChunkTaker::soonest_free(uint32_t units) const {
   uint64_t sum = 0;
   for (uint32_t i = 0; i < window_.size(); ++i) {
     sum += weight(i) - (i >= units ? weight(i - units) : 0);
-    if (i + 1 >= units) best = std::min(best, std::pair(sum, i + 1 - units));
+    const size_t behind = window_.size() - (i + 1);
+    const bool suits = !is_large(units) || (behind % units == 0 && behind / units < upper_places(units));
+    if (i + 1 >= units && suits) best = std::min(best, std::pair(sum, i + 1 - units));
   }
   return best.second;
 }

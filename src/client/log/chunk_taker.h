@@ -58,6 +58,8 @@ class ChunkTaker {
   uint32_t wanted_units(const Demand& demand) const;
   Run find_free_run(uint32_t from, uint32_t needed, uint32_t wanted) const;
   uint32_t random_free_place() const;
+  uint32_t upper_places(uint32_t units) const;
+  std::optional<Run> free_run_in_upper_half(uint32_t units) const;
   bool may_take(uint32_t place) const;
   bool is_clearly_older(Duration waited) const;
   void reserve(uint32_t units, Duration waited, bool same_run);
