@@ -69,17 +69,6 @@ std::optional<Violation> play(const Story& story, uint64_t seed, std::string_vie
   return failure;
 }
 
-// The README's `restore-of-a-server-with-the-last-keeper`.
-TEST(OpenBugs, AHomeAndItsKeeperGoBackIntoTheLastFold) {
-  bool fails = false;
-  for (uint64_t seed = 1; seed <= kStorySeeds && !fails; ++seed) {
-    const std::optional<Violation> failure = play(open_receipt_story(), seed);
-    if (failure) fmt::print("seed {}: {}\n", seed, failure->what());
-    fails = failure && failure->harm != Harm::kUnproven;
-  }
-  EXPECT_TRUE(fails);
-}
-
 class Stories : public testing::TestWithParam<size_t> {};
 
 TEST_P(Stories, KeepsThePromises) {

@@ -54,7 +54,7 @@ Failure switch_every_server_off(Spec& spec) {
 // NOLINTNEXTLINE(concurrency-mt-unsafe)
 Stage::Stage(uint64_t seed, Cast cast)
     : Cluster(seed, layout_of(cast),
-              std::getenv("TESSERA_STORY_TRACE") != nullptr ? Detail::kEvents : Detail::kNothing) {
+              std::getenv("TESSERA_STORY_TRACE") != nullptr ? Detail::kEvents : Detail::kNothing), seed_(seed), cast_(cast) {
   create();
 }
 

@@ -35,6 +35,8 @@ class Stage : public Cluster {
   using Pending = std::shared_ptr<std::optional<Answer>>;
 
   Stage(uint64_t seed, Cast cast);
+  // A stage on which the same calls have the same effects.
+  Stage twin() const { return {seed_, cast_}; }
 
   const View& view() const { return views().at(ShardId{0}); }
   ShardImage image() { return {*this, view()}; }
@@ -98,6 +100,8 @@ class Stage : public Cluster {
   Task<> vouch_for_survivors();
   Answer definite(ClientProcess& client, Request request);
 
+  uint64_t seed_;
+  Cast cast_;
   std::set<std::string_view> unreached_;
   ProbeWatch watch_{[this](std::string_view probe) { unreached_.erase(probe); }};
 };

@@ -83,8 +83,6 @@ std::vector<Story> identity_stories();
 std::vector<Story> lapse_stories();
 // Servers that go back by less than any count shows.
 std::vector<Story> receipt_stories();
-// It fails, for a known issue.
-Story open_receipt_story();
 // Keepers that watch the servers and each other, and share the shards.
 std::vector<Story> membership_stories();
 

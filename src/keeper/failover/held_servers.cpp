@@ -83,6 +83,14 @@ bool HeldServers::holds_most_voters() const {
   return Tally(view_.voters, is_held).is_quorum();
 }
 
+// Without etcd the view cannot drop a member that stays away, and folding goes on.
+bool HeldServers::counts_on(const Member& member) const {
+  const auto contact = contacts_.find(member.address);
+  const bool would_be_dropped =
+      contact != contacts_.end() && (contact->second.down || is_replaced(member)) && holds_most_voters();
+  return member.up && !would_be_dropped;
+}
+
 bool HeldServers::is_replaced(const Member& member) const {
   const auto contact = contacts_.find(member.address);
   const auto leads_to_it = [&](const auto& entry) { return entry.second.refused == member.incarnation; };
@@ -422,7 +430,7 @@ Task<> HeldServers::vet() {
   if (std::ranges::none_of(contacts_, is_new)) co_return;
   ProgressCheck check = check_of_all(true);
   co_await check.compare();
-  co_await receipts_.vet(env_, check);
+  co_await receipts_.vet(check);
   const auto is_held = [this](const Copy& copy) {
     return view_.member(copy.member) != nullptr && link_to(*view_.member(copy.member)) != nullptr;
   };
@@ -467,13 +475,8 @@ Task<> HeldServers::keep_raising_progress() {
         server.link->close();
     }
     // A member that is out of reach may be the only witness against another, which must not catch up
-    // meanwhile. But without etcd the view cannot drop one that stays away, and folding goes on.
-    const auto is_awaited = [&](const Member& member) {
-      const auto contact = contacts_.find(member.address);
-      const bool would_be_dropped =
-          contact != contacts_.end() && (contact->second.down || is_replaced(member)) && holds_most_voters();
-      return member.up && link_to(member) == nullptr && !would_be_dropped;
-    };
+    // meanwhile.
+    const auto is_awaited = [&](const Member& member) { return link_to(member) == nullptr && counts_on(member); };
     if (std::ranges::none_of(view_.members, is_awaited) && !deposed_)
       co_await check.advance(members_to_witness(view_));
     for (const ProgressCheck::Server& server : check.servers()) {

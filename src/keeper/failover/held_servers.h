@@ -92,6 +92,7 @@ class HeldServers {
   const Contacts::value_type* find(const Member& member) const;
   std::optional<uint16_t> lapses(const Contacts::value_type& entry) const;
   bool holds_most_voters() const;
+  bool counts_on(const Member& member) const;
   bool bears_silence(const ClusterHealth& health);
   bool needs_sweep(const std::string& address) const;
   bool can_fail_over_from(const std::string& address, const Spec& spec) const;
@@ -123,7 +124,7 @@ class HeldServers {
   Directory directory_;
   Complain complain_;
   Peers peers_;
-  Receipts receipts_{directory_, view_};
+  Receipts receipts_{env_, directory_, view_, std::bind_front(&HeldServers::counts_on, this)};
 
   uint64_t inherited_revision_ = 0;
   bool deposed_ = false;

@@ -1,116 +1,218 @@
 #include "keeper/failover/receipts.h"
 
-#include <map>
-
 #include "base/check.h"
 
 namespace tessera {
 namespace {
 
-// A keeper of release 0.3.1 may have written a very large view over the table.
-bool is_legible(const WitnessTable& table, uint64_t server) {
-  return table.count_of(server) != 0 || std::ranges::all_of(table.words, [](Word word) {
-           return nearest_intact(word, passes_word_check).has_value();
-         });
+// What the ring keeps of a receipt. Its place says the rest.
+struct Mark {
+  uint16_t mark = 0;
+  uint16_t check = 0;
+
+  friend bool operator==(Mark, Mark) = default;
+};
+
+// The ring takes the end of a view's first place, but for the word of the stamp.
+size_t ring_size(const Directory& directory) {
+  return (directory.receipt_words() - 1) * kWordBytes / sizeof(Mark);
+}
+
+RegionOffset ring_at(const Directory& directory, ShardId shard, size_t place) {
+  return directory.view(shard, 0) + directory.room_for_view() + kWordBytes + (place * sizeof(Mark));
+}
+
+Mark mark_of(ReceiptWord receipt) {
+  return {static_cast<uint16_t>(receipt.mark),
+          static_cast<uint16_t>(std::bit_cast<ReceiptWord>(with_word_check(as_word(receipt))).check)};
+}
+
+uint64_t short_name(uint64_t name) { return name & ((uint64_t{1} << 48) - 1); }
+
+const Member* member_named(const View& view, uint64_t name) {
+  const auto found = std::ranges::find(
+      view.members, name, [](const Member& member) { return short_name(member.incarnation + member.life); });
+  return found == view.members.end() ? nullptr : &*found;
+}
+
+// A damaged word names no server.
+ReceiptWord decode(Word word) {
+  return std::bit_cast<ReceiptWord>(nearest_intact(word, passes_word_check).value_or(Word{}));
+}
+
+ReceiptWord latest_of(std::span<const ReceiptWord> receipts, uint64_t server) {
+  ReceiptWord latest;
+  latest.server = server;
+  for (const ReceiptWord receipt : receipts) {
+    if (receipt.server == server && receipt.count > latest.count) latest = receipt;
+  }
+  return latest;
+}
+
+// What one server stores for one shard.
+struct Reading {
+  std::vector<Mark> ring;
+  std::vector<Word> words;
+
+  std::vector<ReceiptWord> table() const {
+    std::vector<ReceiptWord> receipts(words.size());
+    std::ranges::transform(words, receipts.begin(), decode);
+    return receipts;
+  }
+
+  // A keeper of release 0.3.1 may have written a very large view over the table or the ring, and then they
+  // contradict nothing.
+  bool contradicts(ReceiptWord own, ReceiptWord receipt) const {
+    if (own.count < receipt.count) {
+      return own.count != 0 || std::ranges::all_of(words, [](Word word) {
+               return nearest_intact(word, passes_word_check).has_value();
+             });
+    }
+    // A mark is written just before its number.
+    if (own.count + 1U >= receipt.count + ring.size() || TESSERA_MUTANT(receipts_without_marks)) return false;
+    const Mark stored = ring[receipt.count % ring.size()];
+    ReceiptWord other = receipt;
+    other.mark = stored.mark;
+    return stored.mark != receipt.mark && stored == mark_of(other);
+  }
+};
+
+template <class T>
+MutableBytes room_in(std::vector<T>& items) {
+  return {reinterpret_cast<char*>(items.data()), items.size() * sizeof(T)};
 }
 
 }  // namespace
 
-Receipts::Server::Server(Receipts& of, std::shared_ptr<Link> on, uint64_t name, WitnessTable stored)
+Receipts::Server::Server(Receipts& of, std::shared_ptr<Link> on, ReceiptWord latest, Table stored)
     : all(of),
       link(std::move(on)),
       table(std::move(stored)),
-      own_place(table.place_of(name, members_to_witness(all.view_)).value_or(0)),
-      sent{.server = name, .count = table.count_of(name)},
-      answered(sent.count) {
-  table.words[own_place] = with_word_check(as_word(sent));
+      own_place(place_of(latest.server).value_or(0)),
+      sent(latest),
+      answered(latest_of(table, latest.server)),
+      numbered_at(ring_size(all.directory_)) {
+  table[own_place] = answered;
   link->set_escort(this);
 }
 
 Receipts::Server::~Server() { link->set_escort(nullptr); }
 
-void Receipts::Server::record(WitnessWord word) {
-  const auto known = std::ranges::find(table.words, word.server, &Word::low);
-  if (known != table.words.end() && passes_word_check(*known) &&
-      std::bit_cast<WitnessWord>(*known).count > word.count)
-    return;
-  const std::optional<uint32_t> place = known != table.words.end()
-                                            ? static_cast<uint32_t>(known - table.words.begin())
-                                            : table.place_of(word.server, members_to_witness(all.view_));
+// The server's own word is best, then one that is empty or damaged, and then that of a server which has left.
+std::optional<uint32_t> Receipts::Server::place_of(uint64_t server) const {
+  auto found = std::ranges::find_if(table, [&](ReceiptWord word) { return word.server == server; });
+  if (found == table.end()) found = std::ranges::find_if(table, [](ReceiptWord word) { return word.server == 0; });
+  if (found == table.end()) {
+    found = std::ranges::find_if(table,
+                                 [&](ReceiptWord word) { return member_named(all.view_, word.server) == nullptr; });
+  }
+  return found == table.end() ? std::nullopt : std::optional(static_cast<uint32_t>(found - table.begin()));
+}
+
+void Receipts::Server::record(ReceiptWord word) {
+  const std::optional<uint32_t> place = word.server == sent.server ? own_place : place_of(word.server);
   if (!place || (*place == own_place && word.server != sent.server)) return;
-  table.words[*place] = with_word_check(as_word(word));
-  link->write(all.directory_.receipt(all.view_.shard, *place), bytes_of(table.words[*place]));
+  if (*place != own_place && table[*place].server == word.server && table[*place].count >= word.count) return;
+  table[*place] = word;
+  link->write(all.directory_.receipt(all.view_.shard, *place), bytes_of(with_word_check(as_word(word))));
+}
+
+bool Receipts::Server::has_outrun(const Server& other, size_t numbers) const {
+  const size_t ring = numbered_at.size();
+  if (&other == this || other.answered_at > numbered_at[(sent.count + ring - numbers) % ring]) return false;
+  const Member* member = member_named(all.view_, other.sent.server);
+  return member != nullptr && all.counts_on_(*member) && !TESSERA_MUTANT(marks_are_overwritten);
 }
 
 void Receipts::Server::before_verb(Round* round) {
   if (const uint64_t since = std::exchange(told_at, all.arrivals_); since != told_at) {
     for (const Server& other : all.servers_) {
-      if (&other != this && other.answered_at > since) record({other.sent.server, other.answered});
+      if (&other != this && other.answered_at > since) record(other.answered);
     }
   }
-  if (round != nullptr) round->await_last_read(*link, all.directory_.receipt(all.view_.shard, own_place));
+  if (round == nullptr) return;
+  round->await_last_read(*link, all.directory_.receipt(all.view_.shard, own_place));
+  if (!std::exchange(begins_round, false)) return;
+  // So the work waits before the numbers have to stand still. A link that has failed stops it in any case.
+  for (const Server& other : all.servers_) {
+    if (!other.link->failed() && has_outrun(other, numbered_at.size() / 2)) round->ping(*other.link);
+  }
 }
 
 void Receipts::Server::before_last_read() {
-  sent.count = sent.count + (all.counting_ ? 1U : 0U);
+  begins_round = true;
+  // The rest of the ring is for answers that were on their way when the snapshot was taken.
+  const auto holds_it_up = [this](const Server& other) { return has_outrun(other, numbered_at.size() * 7 / 8); };
+  if (all.counting_ && std::ranges::none_of(all.servers_, holds_it_up)) {
+    sent.count = sent.count + 1U;
+    // A kernel that is not told of its restore repeats its random numbers, but hardly its timing.
+    sent.mark = static_cast<uint16_t>(all.env_.random() + all.env_.now().time_since_epoch().count());
+    const size_t place = sent.count % numbered_at.size();
+    numbered_at[place] = all.arrivals_;
+    link->write(ring_at(all.directory_, all.view_.shard, place), bytes_of(mark_of(sent)));
+  }
   record(sent);
 }
 
-// The count is only a floor, so a damaged word is passed over.
 void Receipts::Server::on_last_read(Bytes bytes) {
-  const auto word = nearest_intact(load<Word>(bytes.data()), passes_word_check);
-  const auto receipt = std::bit_cast<WitnessWord>(word.value_or(Word{}));
-  if (receipt.server != sent.server || receipt.count <= answered) return;
-  answered = receipt.count;
+  const ReceiptWord receipt = decode(load<Word>(bytes.data()));
+  // The count is only a floor, so a damaged word is passed over.
+  if (receipt.server == sent.server && receipt.count > answered.count) answered = receipt;
   answered_at = ++all.arrivals_;
 }
 
-Task<> Receipts::vet(Env& env, ProgressCheck& check) {
+Task<> Receipts::vet(ProgressCheck& check) {
   const std::span servers = check.servers();
-  std::vector<WitnessTable> tables(servers.size(), {std::vector<Word>(directory_.receipt_words())});
-  const auto read_tables = [&](Round& round) {
-    for (size_t i = 0; i < servers.size(); ++i)
-      round.read(*servers[i].link, directory_.receipt(view_.shard, 0), tables[i].bytes());
-  };
+  std::vector readings(servers.size(), Reading{std::vector<Mark>(ring_size(directory_)),
+                                               std::vector<Word>(directory_.receipt_words())});
   Round witnesses;
-  read_tables(witnesses);
+  for (size_t i = 0; i < servers.size(); ++i)
+    witnesses.read(*servers[i].link, directory_.receipt(view_.shard, 0), room_in(readings[i].words));
   co_await witnesses;
-  std::map<uint64_t, uint64_t> highest;
-  for (const Server& known : servers_) highest[known.sent.server] = known.answered;
-  for (size_t i = 0; i < servers.size(); ++i) {
-    const uint64_t name = check.witness_of(i).server;
-    for (const WitnessTable& table : tables) highest[name] = std::max(highest[name], table.count_of(name));
+  std::vector<ReceiptWord> held;
+  for (const Reading& reading : readings) {
+    std::ranges::copy_if(reading.table(), std::back_inserter(held),
+                         [](ReceiptWord receipt) { return receipt.count != 0; });
   }
-  // A number that is too low proves something only when it is read after the witnesses have answered.
+  for (const Server& known : servers_) {
+    if (known.answered.count != 0) held.push_back(known.answered);
+  }
+  // A number that is too low proves something only when it is read after the witnesses have answered. It
+  // also says which marks had been overwritten, so it is read after them.
   Round again;
-  read_tables(again);
+  for (size_t i = 0; i < servers.size(); ++i) {
+    again.read(*servers[i].link, ring_at(directory_, view_.shard, 0), room_in(readings[i].ring));
+    again.read(*servers[i].link, directory_.receipt(view_.shard, 0), room_in(readings[i].words));
+  }
   co_await again;
   for (size_t i = 0; i < servers.size(); ++i) {
-    const uint64_t name = check.witness_of(i).server;
+    const ReceiptWord own = latest_of(readings[i].table(), short_name(check.witness_of(i).server));
+    const auto is_contradicted = [&](ReceiptWord receipt) {
+      return receipt.server == own.server && readings[i].contradicts(own, receipt);
+    };
     if (servers[i].link->failed()) {
       check.overrule(i, ProgressCheck::Finding::kUnheard);
-    } else if (check.is_current(i) && tables[i].count_of(name) < highest[name] &&
-               is_legible(tables[i], name) && !TESSERA_MUTANT(no_receipts)) {
+    } else if (check.is_current(i) && std::ranges::any_of(held, is_contradicted) && !TESSERA_MUTANT(no_receipts)) {
       TESSERA_PROBE("server behind its receipt");
       TESSERA_PROBE("server went back");
       check.overrule(i, ProgressCheck::Finding::kWentBack);
     }
   }
-  co_await check.start_new_lives(env);
+  co_await check.start_new_lives(env_);
 
-  const WitnessedServers members = members_to_witness(view_);
   servers_.remove_if([&](const Server& known) {
-    return known.link->failed() && std::ranges::count(members, known.sent.server) == 0;
+    return known.link->failed() && member_named(view_, known.sent.server) == nullptr;
   });
   for (size_t i = 0; i < servers.size(); ++i) {
-    const uint64_t name = check.witness_of(i).server;
+    const uint64_t name = short_name(check.witness_of(i).server);
     const auto is_on_it = [&](const Server& known) { return known.link == servers[i].link; };
     const auto is_it = [&](const Server& known) { return known.sent.server == name; };
     const auto escort = std::ranges::find_if(servers_, is_on_it);
     if (!check.is_current(i) || (escort != servers_.end() && is_it(*escort))) continue;
     servers_.remove_if([&](const Server& known) { return is_on_it(known) || is_it(known); });
-    Server& server = servers_.emplace_back(*this, servers[i].link, name, std::move(tables[i]));
-    server.sent.count = std::max(server.answered, highest[name]);
+    Table table = readings[i].table();
+    const ReceiptWord latest = latest_of(std::array{latest_of(table, name), latest_of(held, name)}, name);
+    servers_.emplace_back(*this, servers[i].link, latest, std::move(table));
   }
 }
 

@@ -5,28 +5,47 @@
 // it back, which is its receipt. Every verb to another server is preceded by the receipts that have come in.
 // If no server is behind a receipt that another holds, they are as a crash of the keeper could have left
 // them.
+//
+// A worker that goes back together with a server keeps its connection there, and uses the same numbers again.
+// So each number has a random mark, and the server keeps the latest marks in a ring. Such a worker hears no
+// more from a server that holds a receipt of the undone time, and no worker goes round the ring unless it
+// hears from every other server.
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "remote/progress.h"
 
 namespace tessera {
 
+struct ReceiptWord {
+  uint64_t server : 48 = 0;  // The low bits of WitnessWord::server.
+  uint64_t mark : 16 = 0;
+  uint64_t count : 48 = 0;
+  uint64_t check : kWordCheckBits = 0;
+};
+
 class Receipts {
  public:
-  // `view` is the keeper's latest, and must outlive this.
-  Receipts(const Directory& directory, const View& view) : directory_(directory), view_(view) {}
+  // Whether the shard still counts on that member.
+  using CountsOn = std::function<bool(const Member&)>;
 
-  // Call it once `check` has compared the servers, which must have been taken over. It adds those that are
-  // behind a receipt to the ones that went back, gives all of these new lives, and escorts every link.
-  Task<> vet(Env& env, ProgressCheck& check);
+  // `view` is the keeper's latest, and must outlive this.
+  Receipts(Env& env, const Directory& directory, const View& view, CountsOn counts_on)
+      : env_(env), directory_(directory), view_(view), counts_on_(std::move(counts_on)) {}
+
+  // Call it once `check` has compared the servers, which must have been taken over. It adds those that
+  // contradict a receipt to the ones that went back, gives all of these new lives, and escorts every link.
+  Task<> vet(ProgressCheck& check);
   // Numbers stand still while a server that is awaited may hold a receipt, or its subject would catch up.
   void set_counting(bool counting) { counting_ = counting; }
 
  private:
+  using Table = std::vector<ReceiptWord>;
+
   struct Server final : Link::Escort {
-    Server(Receipts& of, std::shared_ptr<Link> on, uint64_t name, WitnessTable stored);
+    Server(Receipts& of, std::shared_ptr<Link> on, ReceiptWord latest, Table stored);
     Server(const Server&) = delete;
     Server& operator=(const Server&) = delete;
     ~Server();
@@ -34,20 +53,27 @@ class Receipts {
     void before_verb(Round* round) override;
     void before_last_read() override;
     void on_last_read(Bytes bytes) override;
-    void record(WitnessWord word);
+    std::optional<uint32_t> place_of(uint64_t server) const;
+    void record(ReceiptWord word);
+    // Whether it has had that many numbers since a server that counts last answered.
+    bool has_outrun(const Server& other, size_t numbers) const;
 
     Receipts& all;
     std::shared_ptr<Link> link;
-    WitnessTable table;
+    Table table;
     uint32_t own_place;
-    WitnessWord sent;
-    uint64_t answered;
+    ReceiptWord sent;
+    ReceiptWord answered;
     uint64_t answered_at = ++all.arrivals_;
-    uint64_t told_at = 0;  // Its table has the receipts that had arrived by then.
+    uint64_t told_at = 0;                // Its table has the receipts that had arrived by then.
+    std::vector<uint64_t> numbered_at;  // For each place in the ring.
+    bool begins_round = true;
   };
 
+  Env& env_;
   const Directory directory_;
   const View& view_;
+  const CountsOn counts_on_;
   uint64_t arrivals_ = 0;
   bool counting_ = false;
   std::list<Server> servers_;

@@ -72,31 +72,45 @@ void a_home_goes_back_under_a_stray_keeper(Stage& stage) {
   expect(answer.status == TESSERA_UNAVAILABLE, "nobody is answered");
 }
 
-// A keeper on the home's machine goes back with it, and its routine messages carry the home past its
-// receipts. The simulator cannot restore a keeper, so the story gives the home the number that those would
-// leave.
-void a_home_and_its_keeper_go_back_into_the_last_fold(Stage& stage) {
-  const Directory directory(stage.view().geometry());
-  char* const receipts = &stage.home().region()[directory.receipt(ShardId{0}, 0)];
-  std::string snapshot = stage.home().snapshot();
+// A keeper on the home's machine goes back with it, and its routine messages carry the home past its receipts.
+// What follows the restore is played on a twin of the stage, and the home then gets its twin's memory. That
+// keeper never reaches another server, so the next one has to find out.
+void go_back_into_the_last_fold_with_the_keeper(Stage& stage, Duration alone) {
+  const auto until_snapshot = [](Stage& each) { each.world.run_for(1s); };
+  std::string memory;
+  {
+    Stage restored = stage.twin();
+    until_snapshot(restored);
+    Machine& machine = restored.keeper().machine;
+    restored.network.block(machine, restored.etcd.machine());
+    for (ServerProcess& server : restored.servers) {
+      if (&server != &restored.home()) restored.network.block(machine, server.machine);
+    }
+    restored.world.dice.one_in(2);
+    restored.world.run_for(alone);
+    memory = restored.home().snapshot();
+  }
+  until_snapshot(stage);
   stage.put_some();
   stage.until_folded();
+  stage.world.run_for(1ms);
   stage.keeper().kill();
-  stage.world.run_for(3s);
-  std::copy_n(receipts, directory.receipt_words() * kWordBytes, &snapshot[directory.receipt(ShardId{0}, 0)]);
-  stage.home().go_back(snapshot);
+  stage.world.run_for(3s + alone);
+  stage.home().go_back(memory);
   stage.add_keeper();
   stage.await_whole();
 }
 
-}  // namespace
-
-Story open_receipt_story() {
-  return {"AHomeAndItsKeeperGoBackIntoTheLastFold",
-          a_home_and_its_keeper_go_back_into_the_last_fold,
-          {.fold_age_ms = 10},
-          {}};
+void a_home_and_its_keeper_go_back_into_the_last_fold(Stage& stage) {
+  go_back_into_the_last_fold_with_the_keeper(stage, 5s);
 }
+
+// That is time enough to go round the ring of marks.
+void a_home_and_its_keeper_go_back_and_stay_alone(Stage& stage) {
+  go_back_into_the_last_fold_with_the_keeper(stage, 60s);
+}
+
+}  // namespace
 
 std::vector<Story> receipt_stories() {
   return {
@@ -112,6 +126,14 @@ std::vector<Story> receipt_stories() {
        a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
        {.fold_age_ms = 10},
        {"receipts_catch_up"}},
+      {"AHomeAndItsKeeperGoBackIntoTheLastFold",
+       a_home_and_its_keeper_go_back_into_the_last_fold,
+       {.fold_age_ms = 10},
+       {"receipts_without_marks"}},
+      {"AHomeAndItsKeeperGoBackAndStayAlone",
+       a_home_and_its_keeper_go_back_and_stay_alone,
+       {.fold_age_ms = 10},
+       {"marks_are_overwritten"}},
       {"AHomeGoesBackUnderAStrayKeeper",
        a_home_goes_back_under_a_stray_keeper,
        {},
