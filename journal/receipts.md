@@ -23,12 +23,22 @@ A shard has one writer on each server, whose predecessor is cut, so plain WRITEs
 A keeper of release 0.3.1 that is left running after `tessera upgrade` gets no shard, and so raises no count, but it went on stamping. With every other keeper dead, its stamps hid a restore.
 It cannot be fenced by the region's header, which has to keep its 3. So from level 4 on the stamp has another place. A reader reads both and needs no level: the old word counts only while the new one is zero.
 
-## What is still open
+## A keeper that goes back too
 
-`restore-of-a-server-with-the-last-keeper`, which a review found by reading. A worker that is restored together with a server keeps its connection there, and goes on numbering. So the server catches up before the others' receipts are read. The counts have a rule against that, but they miss the last quarter of a second.
+A review found this by reading. A worker that is restored together with a server keeps its connection there, and goes on numbering. So the server caught up before the others' receipts were read.
 
-To empty every server whose connection outlives a keeper's restore would be worse than the bug, since idle connections to healthy servers outlive it too. An exact test exists. Let each message's number come with a nonce from the kernel, and let the worker remember those that it has sent since each other server last answered.
-A receipt for a living connection that the worker never sent then comes from a future that was undone. The simulator must first learn to restore a keeper, since today's story only sets the number that such a keeper would leave.
+| option | verdict |
+|---|---|
+| Empty every server whose connection outlives a keeper's restore | Worse than the bug, since idle connections to healthy servers outlive it too. |
+| A nonce with each number, which the worker remembers | My first design. But the likeliest reader of the receipts is another keeper, which the operator has started meanwhile, and which remembers nothing. |
+| Compare a receipt with what the worker knows it has told that witness | An answer that arrived just before the snapshot, and was told just after it, would condemn a healthy server. |
+| **A random mark with each number, kept in a ring on the server itself** | Chosen. Any keeper can check it, and a healthy server can never fail. |
+
+The ring is small, so a restored worker must not go round it. A server that holds a receipt of the undone time has carried bytes since the snapshot, and that connection is dead. So each worker must hear from every member within one turn of the ring. After half a turn its rounds ping whoever has not answered, and so wait. After seven eighths the numbers stand still. They do that while a link is broken, when no job runs.
+
+Two things are left to chance or to size. A mark has 16 bits, so one such restore in 65,536 passes. And if more than 94 rounds to one server were begun at once while another member was late, the last ones would share a number.
+
+The simulator cannot restore a keeper. But it is deterministic, so the story plays what follows the restore on a second stage with the same seed, and gives the first stage that home's memory.
 
 ## Wrong guesses
 
@@ -37,6 +47,6 @@ A receipt for a living connection that the worker never sent then comes from a f
 
 ## Cost
 
-Each message of a shard's worker has one WRITE and one READ of 16 bytes more, and one WRITE for each server that has answered since the last. Its CPU time was not measured apart. A client's check of a server has one more READ.
+Each message of a shard's worker has two small WRITEs and one READ more, and one WRITE for each server that has answered since the last. Its CPU time was not measured apart. A client's check of a server has one more READ.
 
 **Tests.** `tests/sim/keeper/receipt_stories.cpp` and its mutants.

@@ -32,7 +32,7 @@ Leases make no revisions, but hold only their id, and belong to no prefix.
 
 **A silent copy is awaited after a lapse.** Take a standby that has lost power beside a good home, and a standby that is paused beside a home that went back. A keeper that has been away sees the same in both. Going on serves the first and loses
 writes in the second, so it waits, and `accept-loss --switched-off` is the operator's word. At first a drain was that word. But it is refused in a group with no spare, and seed 94 of `changes` lost a write when the silent home was merely being drained. This is the largest price: four stories expected a failover with no command after the only keeper and a server had gone together. I first meant to go on, and to count the silent server among the `m`.
-But waiting does close this case, so it may not be a limit. A server that refuses connections still counts as dead, as it does for a rebuild and for `accept-loss`, although a firewall can fake that. So does one whose proxy ends each new connection.
+But waiting does close this case, so it may not be a limit. A server that refuses connections still counts as dead, as it does for a rebuild and for `accept-loss`, although a firewall can fake that. At first so did one whose new connections ended at once, as they do at a proxy whose server has gone. A seed then broke one call to a standby that was merely cut off, and the keeper went on with a restored copy alone. That rule is gone (`AHomeGoesBackWhileCallsToItsStandbyBreak`).
 
 ## What waiting cannot close
 

@@ -232,8 +232,10 @@ class Directory {
   RegionOffset receipt(ShardId shard, uint32_t place) const {
     return view(shard, 1) + room_for_view() + (place * kWordBytes);
   }
-  // The wait list lies at the end of the other side, behind the place of the stamp.
-  uint64_t waiter_words() const { return std::min(receipt_words() - 1, kMostWaiterWords); }
+  // The end of the other side has the place of the stamp, the receipts' marks, and the wait list.
+  RegionOffset marks(ShardId shard) const { return view(shard, 0) + room_for_view() + kWordBytes; }
+  uint64_t mark_words() const { return receipt_words() - 1 - waiter_words(); }
+  uint64_t waiter_words() const { return std::min(receipt_words() / 2, kMostWaiterWords); }
   RegionOffset waiters(ShardId shard) const {
     return view(shard, 0) + (view_bytes_ - (waiter_words() * kWordBytes));
   }

@@ -303,7 +303,6 @@ class Keeper::Impl {
         cluster_health.dead.insert(address);
       if (pulses_->another_hears(address)) cluster_health.contested.insert(address);
       if (suspicion.refused) cluster_health.refusing.insert(address);
-      if (suspicion.refused || suspicion.hangs_up) cluster_health.ended.insert(address);
     }
     const auto before = board_.read();
     const bool no_more_dead = before && std::ranges::includes(before->dead, cluster_health.dead);

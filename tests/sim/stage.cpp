@@ -20,7 +20,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .lease_ms = 100,
                           .max_value_bytes = 600,
                           .max_request_ids = 4,
-                          .view_bytes = 4 * kKiB,
+                          .view_bytes = cast.view_bytes,
                           .max_segments = cast.max_segments,
                           .extent_bytes = cast.extent_bytes,
                           .cell_bytes = 64,
@@ -54,7 +54,9 @@ Failure switch_every_server_off(Spec& spec) {
 // NOLINTNEXTLINE(concurrency-mt-unsafe)
 Stage::Stage(uint64_t seed, Cast cast)
     : Cluster(seed, layout_of(cast),
-              std::getenv("TESSERA_STORY_TRACE") != nullptr ? Detail::kEvents : Detail::kNothing), seed_(seed), cast_(cast) {
+              std::getenv("TESSERA_STORY_TRACE") != nullptr ? Detail::kEvents : Detail::kNothing),
+      seed_(seed),
+      cast_(cast) {
   create();
 }
 

@@ -476,7 +476,9 @@ Task<> HeldServers::keep_raising_progress() {
     }
     // A member that is out of reach may be the only witness against another, which must not catch up
     // meanwhile.
-    const auto is_awaited = [&](const Member& member) { return link_to(member) == nullptr && counts_on(member); };
+    const auto is_awaited = [&](const Member& member) {
+      return link_to(member) == nullptr && counts_on(member);
+    };
     if (std::ranges::none_of(view_.members, is_awaited) && !deposed_)
       co_await check.advance(members_to_witness(view_));
     for (const ProgressCheck::Server& server : check.servers()) {

@@ -17,7 +17,7 @@ bool is_awaited(ShardTerm& owner, const View& view, uint32_t id) {
   const auto health = owner.context().board.read();
   const auto loss = std::ranges::find(health->spec.losses, view.shard, &Loss::shard);
   if (loss != health->spec.losses.end() && loss->switched_off && loss->lists_member(id)) return false;
-  return !health->ended.contains(member->address);
+  return !health->refusing.contains(member->address);
 }
 
 // The slots that its records would publish.

@@ -13,13 +13,10 @@ struct Mark {
   friend bool operator==(Mark, Mark) = default;
 };
 
-// The ring takes the end of a view's first place, but for the word of the stamp.
-size_t ring_size(const Directory& directory) {
-  return (directory.receipt_words() - 1) * kWordBytes / sizeof(Mark);
-}
+size_t ring_size(const Directory& directory) { return directory.mark_words() * kWordBytes / sizeof(Mark); }
 
 RegionOffset ring_at(const Directory& directory, ShardId shard, size_t place) {
-  return directory.view(shard, 0) + directory.room_for_view() + kWordBytes + (place * sizeof(Mark));
+  return directory.marks(shard) + (place * sizeof(Mark));
 }
 
 Mark mark_of(ReceiptWord receipt) {
@@ -101,10 +98,11 @@ Receipts::Server::~Server() { link->set_escort(nullptr); }
 // The server's own word is best, then one that is empty or damaged, and then that of a server which has left.
 std::optional<uint32_t> Receipts::Server::place_of(uint64_t server) const {
   auto found = std::ranges::find_if(table, [&](ReceiptWord word) { return word.server == server; });
-  if (found == table.end()) found = std::ranges::find_if(table, [](ReceiptWord word) { return word.server == 0; });
+  if (found == table.end())
+    found = std::ranges::find_if(table, [](ReceiptWord word) { return word.server == 0; });
   if (found == table.end()) {
-    found = std::ranges::find_if(table,
-                                 [&](ReceiptWord word) { return member_named(all.view_, word.server) == nullptr; });
+    found = std::ranges::find_if(
+        table, [&](ReceiptWord word) { return member_named(all.view_, word.server) == nullptr; });
   }
   return found == table.end() ? std::nullopt : std::optional(static_cast<uint32_t>(found - table.begin()));
 }
@@ -142,7 +140,9 @@ void Receipts::Server::before_verb(Round* round) {
 void Receipts::Server::before_last_read() {
   begins_round = true;
   // The rest of the ring is for answers that were on their way when the snapshot was taken.
-  const auto holds_it_up = [this](const Server& other) { return has_outrun(other, numbered_at.size() * 7 / 8); };
+  const auto holds_it_up = [this](const Server& other) {
+    return has_outrun(other, numbered_at.size() * 7 / 8);
+  };
   if (all.counting_ && std::ranges::none_of(all.servers_, holds_it_up)) {
     sent.count = sent.count + 1U;
     // A kernel that is not told of its restore repeats its random numbers, but hardly its timing.
@@ -192,7 +192,8 @@ Task<> Receipts::vet(ProgressCheck& check) {
     };
     if (servers[i].link->failed()) {
       check.overrule(i, ProgressCheck::Finding::kUnheard);
-    } else if (check.is_current(i) && std::ranges::any_of(held, is_contradicted) && !TESSERA_MUTANT(no_receipts)) {
+    } else if (check.is_current(i) && std::ranges::any_of(held, is_contradicted) &&
+               !TESSERA_MUTANT(no_receipts)) {
       TESSERA_PROBE("server behind its receipt");
       TESSERA_PROBE("server went back");
       check.overrule(i, ProgressCheck::Finding::kWentBack);

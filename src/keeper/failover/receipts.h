@@ -65,7 +65,7 @@ class Receipts {
     ReceiptWord sent;
     ReceiptWord answered;
     uint64_t answered_at = ++all.arrivals_;
-    uint64_t told_at = 0;                // Its table has the receipts that had arrived by then.
+    uint64_t told_at = 0;               // Its table has the receipts that had arrived by then.
     std::vector<uint64_t> numbered_at;  // For each place in the ring.
     bool begins_round = true;
   };

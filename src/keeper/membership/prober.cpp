@@ -107,9 +107,10 @@ Task<> Prober::probe(std::string address, std::shared_ptr<Link> link) {
     co_return;
   }
   watch.fault = link->fault();
-  watch.hangs_up = !was_open && link->fault() == Link::Fault::kBroken;
   if (size_ == Size::kLarge) co_return;
-  if (link->fault() == Link::Fault::kRefused && !std::exchange(watch.refused, true)) judge();
+  const bool refused = link->fault() == Link::Fault::kRefused ||
+                       (link->fault() == Link::Fault::kBroken && TESSERA_MUTANT(broken_call_is_death));
+  if (refused && !std::exchange(watch.refused, true)) judge();
   // Only a new connection can tell whether the process has gone.
   if (was_open && link->fault() == Link::Fault::kBroken) dial(address, watch);
 }
@@ -125,7 +126,7 @@ void Prober::note_answer(Watch& watch, const std::shared_ptr<Link>& link) {
     if (other != link) other->close();
   }
   watch.incarnation = link->welcome().incarnation;
-  watch.awaits_answer = watch.refused = watch.hangs_up = false;
+  watch.awaits_answer = watch.refused = false;
   watch.fault = LinkFault::kNone;
   watch.silent_for = 0s;
 }
@@ -164,7 +165,7 @@ void Prober::judge() {
   for (const auto& [address, watch] : watches_) {
     if (watch.refused || watch.silent_for >= patience ||
         (watch.silent_for > 0s && suspects_.contains(address)))
-      suspects[address] = {watch.refused, watch.silent_for >= 2 * patience, watch.hangs_up};
+      suspects[address] = {watch.refused, watch.silent_for >= 2 * patience};
   }
   if (suspects == suspects_ && patience == patience_) return;
   suspects_ = std::move(suspects);

@@ -17,9 +17,8 @@ namespace tessera {
 class Prober {
  public:
   struct Suspicion {
-    bool refused = false;   // Its host says that nothing listens. Otherwise it is only silent.
-    bool lasting = false;   // It has been silent for twice as long as makes a suspect.
-    bool hangs_up = false;  // New connections end at once, as they do at a proxy whose server has gone.
+    bool refused = false;  // Its host says that nothing listens. Otherwise it is only silent.
+    bool lasting = false;  // It has been silent for twice as long as makes a suspect.
 
     friend bool operator==(const Suspicion&, const Suspicion&) = default;
   };
@@ -52,7 +51,6 @@ class Prober {
     uint64_t incarnation = 0;                  // Of the server that last answered.
     bool awaits_answer = false;
     bool refused = false;
-    bool hangs_up = false;
     LinkFault fault = LinkFault::kNone;  // Why the last probe failed.
     Duration silent_for{0};
     Duration dialed_at{0};

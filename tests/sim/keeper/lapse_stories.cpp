@@ -112,6 +112,22 @@ void an_heir_goes_back_and_the_home_dies(Stage& stage) {
   stage.expect_value("gold", "new");
 }
 
+// A connection that ends before it has opened says nothing about the server, which alone has the write.
+void a_home_goes_back_while_calls_to_its_standby_break(Stage& stage) {
+  stage.must_reach("silent copy awaited after a lapse");
+  const Snapshots snapshots = snapshots_before_a_last_write(stage);
+  ServerProcess& standby = stage.standby();
+  stage.home().go_back(snapshots.at(&stage.home()));
+  const KeeperProcess& keeper = stage.add_keeper();
+  stage.hold(keeper, standby);
+  for (int i = 0; i < 300; ++i) {
+    stage.world.run_for(20ms);
+    stage.network.break_connection(standby.machine, 0s);
+  }
+  stage.release(keeper, standby);
+  stage.await_whole();
+}
+
 // A keeper has stamped one standby after a lapse, and died before the replay. Each answer to a reading of
 // that stamp wakes all the gets that wait for the other standby.
 void gets_wait_for_one_standby_while_another_awaits_a_replay(Stage& stage) {
@@ -480,6 +496,10 @@ std::vector<Story> lapse_stories() {
        a_home_goes_back_while_its_standby_is_out_of_reach,
        {},
        {"lapsed_copy_alone"}},
+      {"AHomeGoesBackWhileCallsToItsStandbyBreak",
+       a_home_goes_back_while_calls_to_its_standby_break,
+       {},
+       {"broken_call_is_death"}},
       {"AStandbyLosesPowerWhileNoKeeperRuns", a_standby_loses_power_while_no_keeper_runs, {.servers = 3}, {}},
       {"AllPauseWhileNoKeeperRuns", all_pause_while_no_keeper_runs, {}, {"writes_without_keeper"}},
       {"AHomeGoesBackUnderAWatchingClient",

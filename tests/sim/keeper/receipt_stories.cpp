@@ -42,7 +42,7 @@ void a_home_goes_back_into_the_last_fold_beside_a_silent_standby(Stage& stage) {
   ServerProcess& standby = stage.standby();
   standby.machine.pause();
   stage.add_keeper();
-  stage.world.run_for(20s);
+  stage.world.run_for(100s);
   standby.machine.resume();
   stage.await_whole();
 }
@@ -72,11 +72,15 @@ void a_home_goes_back_under_a_stray_keeper(Stage& stage) {
   expect(answer.status == TESSERA_UNAVAILABLE, "nobody is answered");
 }
 
-// A keeper on the home's machine goes back with it, and its routine messages carry the home past its receipts.
-// What follows the restore is played on a twin of the stage, and the home then gets its twin's memory. That
-// keeper never reaches another server, so the next one has to find out.
+// A keeper on the home's machine goes back with it, and its routine messages carry the home past its
+// receipts. What follows the restore is played on a twin of the stage, and the home then gets its twin's
+// memory. That keeper never reaches another server, so the next one has to find out.
 void go_back_into_the_last_fold_with_the_keeper(Stage& stage, Duration alone) {
-  const auto until_snapshot = [](Stage& each) { each.world.run_for(1s); };
+  const auto until_snapshot = [](Stage& each) {
+    ClientProcess* writer = &each.client("gold");
+    each.world.run_for(1s);
+    return writer;
+  };
   std::string memory;
   {
     Stage restored = stage.twin();
@@ -90,8 +94,9 @@ void go_back_into_the_last_fold_with_the_keeper(Stage& stage, Duration alone) {
     restored.world.run_for(alone);
     memory = restored.home().snapshot();
   }
-  until_snapshot(stage);
-  stage.put_some();
+  ClientProcess& writer = *until_snapshot(stage);
+  stage.put(writer, "gold", "new");
+  writer.leave();
   stage.until_folded();
   stage.world.run_for(1ms);
   stage.keeper().kill();
@@ -102,17 +107,19 @@ void go_back_into_the_last_fold_with_the_keeper(Stage& stage, Duration alone) {
 }
 
 void a_home_and_its_keeper_go_back_into_the_last_fold(Stage& stage) {
-  go_back_into_the_last_fold_with_the_keeper(stage, 5s);
+  go_back_into_the_last_fold_with_the_keeper(stage, 40s);
 }
 
 // That is time enough to go round the ring of marks.
 void a_home_and_its_keeper_go_back_and_stay_alone(Stage& stage) {
-  go_back_into_the_last_fold_with_the_keeper(stage, 60s);
+  go_back_into_the_last_fold_with_the_keeper(stage, 200s);
 }
 
 }  // namespace
 
 std::vector<Story> receipt_stories() {
+  // Its ring of marks has room for a whole fold, as a real one has.
+  constexpr Stage::Cast kRoomy{.fold_age_ms = 10, .view_bytes = 16 * kKiB};
   return {
       {"AHomeGoesBackIntoTheLastFold",
        a_home_goes_back_into_the_last_fold,
@@ -124,15 +131,15 @@ std::vector<Story> receipt_stories() {
        {"no_receipts"}},
       {"AHomeGoesBackIntoTheLastFoldBesideASilentStandby",
        a_home_goes_back_into_the_last_fold_beside_a_silent_standby,
-       {.fold_age_ms = 10},
+       kRoomy,
        {"receipts_catch_up"}},
       {"AHomeAndItsKeeperGoBackIntoTheLastFold",
        a_home_and_its_keeper_go_back_into_the_last_fold,
-       {.fold_age_ms = 10},
+       kRoomy,
        {"receipts_without_marks"}},
       {"AHomeAndItsKeeperGoBackAndStayAlone",
        a_home_and_its_keeper_go_back_and_stay_alone,
-       {.fold_age_ms = 10},
+       kRoomy,
        {"marks_are_overwritten"}},
       {"AHomeGoesBackUnderAStrayKeeper",
        a_home_goes_back_under_a_stray_keeper,
