@@ -103,6 +103,7 @@ class Options(ctypes.Structure):
         ("spin", c_uint32),
         ("index_copy_bytes", c_int64),
         ("max_in_flight_mib", c_uint32),
+        ("open_in_background", c_uint64),
     ]
 
 

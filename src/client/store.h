@@ -55,6 +55,8 @@ class Store {
   // Hands over the memory that they point at, which then lasts as long as the returned owner.
   std::shared_ptr<void> detach_results();
   bool has_results() const;
+  // Requests that have no result yet.
+  size_t unfinished() const;
   // Whether the homes are so overloaded that even gets are refused.
   bool is_throttled() const;
   // Whether a get keeps finding its record replaced and gone, or a write that is late or has long been losing

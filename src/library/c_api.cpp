@@ -62,9 +62,11 @@ Verdict open(const tessera_options& given, tessera_client*& client) {
   if (!config) return {TESSERA_INVALID, problem};
   apply(given, config->client);
   auto driver = std::make_unique<Driver>(config->client);
-  while (driver->open_state().status == Driver::kConnecting.status) driver->turn(std::nullopt);
-  const Cause state = driver->open_state();
-  if (state.status != TESSERA_OK) return {state.status, state.message};
+  if (given.open_in_background == 0) {
+    while (driver->open_state().status == Driver::kConnecting.status) driver->turn(std::nullopt);
+    const Cause state = driver->open_state();
+    if (state.status != TESSERA_OK) return {state.status, state.message};
+  }
   if (given.io_thread != 0) {
     client = new ThreadedClient(std::move(driver), config->client, given.spin != 0);
   } else {
@@ -101,6 +103,15 @@ tessera_status tessera_open(const tessera_options* options, tessera_client** cli
   } catch (const std::exception& exception) {
     return end(TESSERA_UNAVAILABLE, exception.what());
   }
+}
+
+tessera_status tessera_open_status(tessera_client* client) {
+  return inherited(client) ? TESSERA_INVALID : client->open_status();
+}
+
+size_t tessera_flush(tessera_client* client, int64_t timeout_us) {
+  const library::NoCancellation whole;
+  return inherited(client) ? 0 : client->flush(library::limit_of(timeout_us));
 }
 
 void tessera_close(tessera_client* client) {

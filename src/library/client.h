@@ -36,6 +36,8 @@ struct tessera_client {
   // It must reach no point at which a thread can be cancelled, unless it puts that off.
   virtual tessera_status submit(const tessera_request& request) = 0;
   virtual size_t poll(std::span<tessera_result> results, Limit wait) = 0;
+  virtual size_t flush(Limit wait) = 0;
+  virtual tessera_status open_status() = 0;
   virtual void pin_results() = 0;
   virtual void unpin_results() = 0;
   // Whether an update is in flight.

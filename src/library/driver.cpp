@@ -91,7 +91,7 @@ BusyShards Driver::feed(Tickets& waiting) {
     Ticket& ticket = *next++;
     Cause refusal = open_state_;
     if (ticket.deadline() <= now) {
-      refusal = kNeverStarted;
+      if (refusal.status != TESSERA_UNAVAILABLE) refusal = kNeverStarted;
     } else if (is_open && !busy.has(ticket.key())) {
       const tessera_status status =
           store_->submit(ticket.request(now), ticket.store_tag(), now - ticket.kept_at());
@@ -134,9 +134,12 @@ void Driver::hear(Time until) noexcept {
 }
 
 bool Driver::turn(Limit limit) noexcept {
-  if (broken_) discard_store();
+  if (broken_) {
+    discard_store();
+    limit = 0ns;
+  }
   bool heard = false;
-  guarded([&] { heard = loop_.turn(holds_results() ? 0ns : limit); });
+  guarded([&] { heard = loop_.turn(limit); });
   if (broken_ || holds_requests()) run_timers();
   return heard;
 }
@@ -145,6 +148,10 @@ Driver::Limit Driver::until_due() {
   if (broken_) return 0ns;
   const std::optional<Time> next = loop_.next_timer();
   return next ? Limit(std::max(*next - loop_.now(), 0ns)) : std::nullopt;
+}
+
+size_t Driver::unfinished() const {
+  return waiting_reads_.size() + waiting_writes_.size() + (store_ ? store_->unfinished() : 0);
 }
 
 size_t Driver::take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept {

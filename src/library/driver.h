@@ -60,7 +60,7 @@ class Driver {
   void run_timers() noexcept;
   // Reads the sockets until they are empty or `until` has passed, but at least once. It runs no timer.
   void hear(Time until) noexcept;
-  // Waits for an event, a timer or the limit, and does all the work that there is.
+  // Waits for an event, a timer or the limit, even if there are results, and does all the work that there is.
   // Returns whether a socket was ready.
   bool turn(Limit limit) noexcept;
   Limit until_due();
@@ -69,6 +69,9 @@ class Driver {
 
   bool is_racing() const { return usable() && store_->is_racing(); }
   bool has_results() const { return holds_results() || (usable() && store_->has_results()); }
+  // Requests that have no result yet.
+  size_t unfinished() const;
+  bool is_idle() const { return !holds_requests() && unfinished() == 0; }
   // Returns results, which last until release_results(), and takes their requests off `intake`. Tickets that
   // hold their results move to `lent`, which must be empty.
   size_t take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept;

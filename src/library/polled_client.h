@@ -14,6 +14,8 @@ class PolledClient final : public tessera_client {
 
   tessera_status submit(const tessera_request& request) override;
   size_t poll(std::span<tessera_result> results, Limit wait) override;
+  size_t flush(Limit wait) override;
+  tessera_status open_status() override { return error.set(driver_->open_state()); }
   void pin_results() override;
   void unpin_results() override;
   bool may_call_back() const override { return intake_.has_updates(); }

@@ -88,6 +88,9 @@ void ThreadedClient::publish(uint64_t room) {
   if (room_for_results() > 0 && has_more_to_copy_) has_work_.set(true);
   has_results_.set(!ended_.empty());
   holds_back_writes_ = driver_->holds_back_writes();
+  open_status_ = open_error_.set(driver_->open_state());
+  is_idle_ = submitted_.empty() && driver_->is_idle();
+  if (is_idle_) became_idle_.notify_one();
   stats_ = stats;
   cluster_time_ahead_ = ahead;
 }
@@ -102,6 +105,7 @@ tessera_status ThreadedClient::submit(const tessera_request& request) {
     return error.set(kWritesWait);
   }
   submitted_.move_here(accepted);
+  is_idle_ = false;
   has_work_.set(true);
   return TESSERA_OK;
 }
@@ -129,6 +133,18 @@ size_t ThreadedClient::poll(std::span<tessera_result> results, Limit wait) {
     lock.unlock();
     await_readable(has_results_.fd(), -1, spins_ ? 0ns : left);
   }
+}
+
+size_t ThreadedClient::flush(Limit wait) {
+  std::unique_lock lock(mutex_);
+  const auto is_idle = [this] { return is_idle_; };
+  wait ? static_cast<void>(became_idle_.wait_for(lock, *wait, is_idle)) : became_idle_.wait(lock, is_idle);
+  return is_idle_ ? 0 : intake_.in_flight() - ended_.size();
+}
+
+tessera_status ThreadedClient::open_status() {
+  const std::scoped_lock lock(mutex_);
+  return error.set({open_status_, open_error_.text()});
 }
 
 void ThreadedClient::pin_results() {

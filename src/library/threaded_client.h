@@ -1,8 +1,9 @@
 // A client whose store runs on a thread of its own. The two threads only pass lists of tickets to each other,
-// so no call waits for the other thread's work, not even for a slow update function. The one exception is a
-// poll, which waits briefly for answers that have arrived but did not fit the limit on memory.
+// so no call waits for the other thread's work, not even for a slow update function. The exceptions are a
+// flush and a poll, which waits briefly for answers that have arrived but did not fit the limit on memory.
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -21,6 +22,8 @@ class ThreadedClient final : public tessera_client {
 
   tessera_status submit(const tessera_request& request) override;
   size_t poll(std::span<tessera_result> results, Limit wait) override;
+  size_t flush(Limit wait) override;
+  tessera_status open_status() override;
   void pin_results() override;
   void unpin_results() override;
   bool may_call_back() const override { return intake_.has_updates(); }
@@ -64,7 +67,11 @@ class ThreadedClient final : public tessera_client {
   Tickets ended_;
   Flag has_work_;
   Flag has_results_;
+  std::condition_variable became_idle_;
+  bool is_idle_ = true;
   bool stopping_ = false;
+  tessera_status open_status_ = TESSERA_BUSY;
+  LastError open_error_;
   uint64_t ended_bytes_ = 0;
   bool has_more_to_copy_ = false;
   BusyShards holds_back_writes_;

@@ -152,6 +152,52 @@ TEST_P(Driving, ABlockingCallThatIsHeldBackEndsByItsOwnTimeout) {
   EXPECT_TRUE(client.get("late").absent());
 }
 
+TEST_P(Driving, AnOpenInTheBackgroundHoldsRequestsUntilTheServersAnswer) {
+  on_each_server(&support::LocalCluster::stop);
+  client = open({.timeout = 60s, .io_thread = GetParam(), .open_in_background = true});
+  ASSERT_TRUE(client.is_open());
+  EXPECT_NE(client.open_status(), TESSERA_OK);
+  for (uint64_t tag = 1; tag <= 3; ++tag)
+    ASSERT_EQ(client.submit(Request::increment("n").tag(tag)), TESSERA_OK);
+  EXPECT_THAT(client.call(Request::put("late", "v").timeout(20ms)), ended(TESSERA_UNAVAILABLE));
+  EXPECT_EQ(client.flush(10ms), 3);
+
+  on_each_server(&support::LocalCluster::cont);
+  for (int64_t answered = 0; answered < 3; std::this_thread::sleep_for(50ms)) {
+    for (const tessera_result& result : client.poll()) {
+      EXPECT_EQ(result.counter, result.tag) << result.message;
+      ++answered;
+    }
+  }
+  EXPECT_EQ(client.open_status(), TESSERA_OK);
+  EXPECT_THAT(client.get("late"), ended(TESSERA_ABSENT));
+}
+
+TEST_P(Driving, AnOpenInTheBackgroundNamesAWrongSecret) {
+  const support::TempDir dir;
+  std::filesystem::copy(cluster.config(), dir.path());
+  support::write_file(dir.path() / "secret", std::string(64, 'x'));
+  Client denied(
+      {.config_path = dir.path() / "cluster.toml", .io_thread = GetParam(), .open_in_background = true});
+  EXPECT_THAT(denied.get("k"), ended(TESSERA_DENIED));
+  EXPECT_EQ(denied.open_status(), TESSERA_DENIED);
+  EXPECT_THAT(denied.last_error(), HasSubstr("secret"));
+}
+
+TEST_P(Driving, AFlushEndsEveryRequestAndKeepsAllResults) {
+  ASSERT_THAT(client.put("k", "lent"), is_ok());
+  ASSERT_EQ(client.submit(Request::get("k")), TESSERA_OK);
+  const Results lent = client.poll(Client::kWhileInFlight);
+  for (uint64_t tag = 0; tag < 200; ++tag)
+    ASSERT_EQ(client.submit(Request::increment(std::to_string(tag % 50)).tag(tag)), TESSERA_OK);
+  EXPECT_EQ(client.flush(), 0);
+  EXPECT_EQ(view_of(lent[0].value), "lent");
+  Client other = open();
+  for (int key = 0; key < 50; ++key) EXPECT_EQ(other.get(std::to_string(key)).value, "4");
+  EXPECT_EQ(client.poll().size(), 200);
+  EXPECT_EQ(client.flush(), 0);
+}
+
 TEST_P(Driving, ACallersEventLoopIsWokenWhenItShouldBe) {
   for (int i = 0; i < 100; ++i) {
     if (i == 50) cluster.kill("memd-0");
