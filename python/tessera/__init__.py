@@ -1,6 +1,24 @@
-"""A blocking client for the Tessera key-value store, on libtessera.so."""
+"""Clients for the Tessera key-value store, on libtessera.so."""
 
+from ._asyncio import AsyncClient
 from ._client import Client
-from ._results import Action, Entry, Error, Item, OutcomeUnknown, Status, Version, Write
+from ._polled import PolledClient
+from ._pump import Pending
+from ._results import Action, Change, Entry, Error, Expiring, Item, OutcomeUnknown, Status, Version, Write
 
-__all__ = ["Action", "Client", "Entry", "Error", "Item", "OutcomeUnknown", "Status", "Version", "Write"]
+__all__ = [
+    "Action",
+    "AsyncClient",
+    "Change",
+    "Client",
+    "Entry",
+    "Error",
+    "Expiring",
+    "Item",
+    "OutcomeUnknown",
+    "Pending",
+    "PolledClient",
+    "Status",
+    "Version",
+    "Write",
+]

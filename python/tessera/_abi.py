@@ -7,8 +7,8 @@ from pathlib import Path
 
 _LIBRARY = "libtessera.so.0"
 
-GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN = range(7)
-SYNC = 8
+GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN, MARK, SYNC = range(9)
+READS = (GET, SCAN)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
 WRITE = 1
@@ -149,7 +149,9 @@ def library() -> ctypes.CDLL:
     loaded.tessera_last_error.restype = c_char_p
     loaded.tessera_poll.argtypes = [c_void_p, POINTER(Result), c_size_t, c_int64]
     loaded.tessera_poll.restype = c_size_t
-    loaded.tessera_time_ms.argtypes = [c_void_p]
+    for name in ("open_status", "fd", "poll_due_us", "time_ms"):
+        getattr(loaded, f"tessera_{name}").argtypes = [c_void_p]
+    loaded.tessera_poll_due_us.restype = c_int64
     loaded.tessera_time_ms.restype = c_int64
     loaded.tessera_get_stats.argtypes = [c_void_p, POINTER(Stats)]
     loaded.tessera_get_stats.restype = None

@@ -1,5 +1,6 @@
 """Owns one tessera_client, and turns its submit and poll into a blocking call."""
 
+import abc
 import ctypes
 import math
 import os
@@ -14,17 +15,17 @@ from ._results import Error, OutcomeUnknown, Status
 
 T = TypeVar("T")
 
-_BATCH_RESULTS = 256
+BATCH_RESULTS = 256
 # A write's deadline runs from its submit, and only a poll sends it.
 _SUBMITS_BETWEEN_POLLS = 1024
 # Python handles signals only between calls, so a wait is cut into slices that Ctrl-C can end.
-_SLICE_US = 100_000
+SLICE_US = 100_000
 _LONGEST_BUSY_WITH_ID_S = 60
-_RETRY_US = 5_000
+RETRY_US = 5_000
 _NEVER_STARTED = b"the deadline passed before the client could start the request"
 
 
-def _error(status: int, message: bytes) -> Error:
+def error_of(status: int, message: bytes) -> Error:
     kind = OutcomeUnknown if status == Status.UNKNOWN else Error
     return kind(Status(status), message.decode(errors="replace"))
 
@@ -41,16 +42,14 @@ class Connection:
         cause = ctypes.create_string_buffer(1024)
         status = self._library.tessera_open(options, self._handle, cause, len(cause))
         if status != Status.OK:
-            raise _error(status, cause.value)
+            raise error_of(status, cause.value)
         self.close = weakref.finalize(self, _close, self._handle, os.getpid())
         self.close.atexit = False  # A daemon thread may still be inside a call.
-        self._results = (_abi.Result * _BATCH_RESULTS)()
+        self.results = (_abi.Result * BATCH_RESULTS)()
         self._next_tag = 0
         self._in_use = threading.RLock()
         self.waiting: set[object] = set()  # One token for each call that waits for its turn.
-        stats = _abi.Stats(ctypes.sizeof(_abi.Stats))
-        self._library.tessera_get_stats(self._handle, stats)
-        self.timeout: float = stats.timeout_ms / 1000
+        self.timeout: float = self.stats().timeout_ms / 1000
 
     def use(self, action: Callable[["Connection"], T]) -> T:
         """Runs the action once the connection is free."""
@@ -65,6 +64,22 @@ class Connection:
 
     def time(self) -> float:
         return float(self._library.tessera_time_ms(self._handle) / 1000)
+
+    def stats(self) -> _abi.Stats:
+        stats = _abi.Stats(ctypes.sizeof(_abi.Stats))
+        self._library.tessera_get_stats(self._handle, stats)
+        return stats
+
+    def open_error(self) -> Error | None:
+        status = self._library.tessera_open_status(self._handle)
+        return error_of(status, self._library.tessera_last_error(self._handle)) if status else None
+
+    def fd(self) -> int:
+        return int(self._library.tessera_fd(self._handle))
+
+    def poll_due(self) -> float | None:
+        due_us = self._library.tessera_poll_due_us(self._handle)
+        return None if due_us < 0 else float(due_us / 1e6)
 
     def run(
         self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T], timeout: float
@@ -84,39 +99,60 @@ class Connection:
             wait_us, pause_at = 0, min(submitted + _SUBMITS_BETWEEN_POLLS, count)
             while submitted < pause_at:
                 requests[submitted].tag = first_tag + submitted
-                left = progress_at + timeout - time.monotonic() if held_back else timeout
-                # The library counts the age of a request with an id only from when it takes it.
-                if (
-                    requests[submitted].request_id_size
-                    and time.monotonic() - progress_at > _LONGEST_BUSY_WITH_ID_S
-                ):
-                    left = 0
-                refusal = self._submit(requests[submitted], left)
+                waited = time.monotonic() - progress_at
+                refusal = self.submit(requests[submitted], timeout - waited if held_back else timeout, waited)
                 if refusal and refusal.status == Status.BUSY:
-                    held_back, wait_us = True, _RETRY_US
+                    held_back, wait_us = True, RETRY_US
                     break
                 submitted += 1
                 if refusal:
                     failures.append(refusal)
             if submitted == count > len(answers) + len(failures):
-                wait_us = _SLICE_US
+                wait_us = SLICE_US
             answered = len(answers)
-            for i in range(self._library.tessera_poll(self._handle, self._results, _BATCH_RESULTS, wait_us)):
-                result = self._results[i]
+            for i in range(self.poll(wait_us)):
+                result = self.results[i]
                 index = result.tag - first_tag
                 if index < 0:
                     continue
                 if result.status <= Status.CONFLICT:
                     answers[index] = decode(result)
                 else:
-                    failures.append(_error(result.status, result.message))
+                    failures.append(error_of(result.status, result.message))
             if len(answers) > answered:
                 progress_at = time.monotonic()
         return answers, failures
 
-    def _submit(self, request: _abi.Request, seconds_left: float) -> Error | None:
-        if seconds_left <= 0:
-            return _error(Status.UNAVAILABLE, _NEVER_STARTED)
+    def poll(self, wait_us: int) -> int:
+        """Returns how many of `results` it has filled."""
+        return int(self._library.tessera_poll(self._handle, self.results, BATCH_RESULTS, wait_us))
+
+    def submit(self, request: _abi.Request, seconds_left: float, waited: float) -> Error | None:
+        # The library counts the age of a request with an id only from when it takes it.
+        if seconds_left <= 0 or (waited > _LONGEST_BUSY_WITH_ID_S and request.request_id_size):
+            return error_of(Status.UNAVAILABLE, _NEVER_STARTED)
         request.timeout_ms = min(math.ceil(seconds_left * 1000), 2**32 - 1)
         status = self._library.tessera_submit(self._handle, request)
-        return _error(status, self._library.tessera_last_error(self._handle)) if status else None
+        return error_of(status, self._library.tessera_last_error(self._handle)) if status else None
+
+
+class Inspectable(abc.ABC):
+    """What every kind of client tells about itself."""
+
+    @abc.abstractmethod
+    def _use(self, action: Callable[[Connection], T]) -> T:
+        """Runs the action once the connection is free."""
+
+    def time(self) -> float:
+        """The cluster's Unix time, by which keys expire."""
+        return self._use(Connection.time)
+
+    def open_error(self) -> Error | None:
+        """After an open in the background, this says why the client has not connected yet."""
+        return self._use(Connection.open_error)
+
+    def stats(self) -> dict[str, int | list[int]]:
+        """The fields of tessera_stats."""
+        raw = self._use(Connection.stats)
+        fields = {name: getattr(raw, name) for name, *_ in raw._fields_ if name != "size"}
+        return {name: value if isinstance(value, int) else list(value) for name, value in fields.items()}

@@ -12,19 +12,22 @@ A signal's exception can strike the caller's thread between any two steps, and w
 import _thread
 import atexit
 import contextlib
-import ctypes
 import functools
 import os
 import queue
 import time
 from collections.abc import Callable
+from typing import Any, Generic, TypeVar
 
 from . import _abi
 from ._connection import Connection
-from ._results import Action, Error, OutcomeUnknown, Status, Write
+from ._functions import Callback, Decide, Items, Verdict
+from ._results import Action, Error, OutcomeUnknown, Status
 from ._session import Session
 
-_running: set["UpdateInLine"] = set()
+T = TypeVar("T")
+
+_running: set["UpdateInLine[Any]"] = set()
 _exiting = False
 
 
@@ -40,27 +43,20 @@ def _end_all() -> None:
 os.register_at_fork(after_in_child=_running.clear)
 
 
-def _address_of(data: bytes) -> ctypes.c_void_p:
-    return ctypes.cast(ctypes.c_char_p(data), ctypes.c_void_p)
-
-
-class UpdateInLine:
+class UpdateInLine(Generic[T]):
     def __init__(self, session: Session, request: _abi.Request, timeout: float, patience: float) -> None:
         """`patience` is for how long the function may hold up another thread's call."""
         self._session, self._request = session, request
         self._number, self._lend = session.lender(request)
         self._order = session.order()
         self._timeout, self._patience = timeout, patience
-        self._items: queue.SimpleQueue[_abi.Item | None] = queue.SimpleQueue()  # None follows the last.
-        self._changes: queue.SimpleQueue[bytes | Action] = queue.SimpleQueue()
-        self._value = b""  # The library reads it after the callback has returned.
+        self._items: queue.SimpleQueue[Items | None] = queue.SimpleQueue()  # None follows the last.
+        self._changes: queue.SimpleQueue[Verdict] = queue.SimpleQueue()
         self._ends: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._given_up = self._too_slow = self._has_let_go = False
-        self._outcome: Write | Error | None = None
+        self._outcome: T | Error | None = None
 
-    def run(
-        self, function: Callable[[_abi.Item], bytes | Action], decode: Callable[[_abi.Result], Write]
-    ) -> tuple[Write, Exception | None] | None:
+    def run(self, function: Decide, decode: Callable[[_abi.Result], T]) -> tuple[T, Exception | None] | None:
         """Returns the answer and what the function raised, or None if the update has to start again."""
         raised, started = None, False
         try:
@@ -113,7 +109,7 @@ class UpdateInLine:
         self._has_let_go = True
         self._changes.put(Action.KEEP)
 
-    def _work(self, decode: Callable[[_abi.Result], Write]) -> None:
+    def _work(self, decode: Callable[[_abi.Result], T]) -> None:
         try:
             self._lend(lambda connection: self._make_request(connection, decode))
         except Error as refusal:
@@ -121,40 +117,29 @@ class UpdateInLine:
         finally:
             self._end()
 
-    def _make_request(self, connection: Connection, decode: Callable[[_abi.Result], Write]) -> None:
+    def _make_request(self, connection: Connection, decode: Callable[[_abi.Result], T]) -> None:
         if _exiting or self._given_up:
             return
-        callback = _abi.UpdateFunction(lambda _, item: self._ask(connection, item.contents))
-        self._request.update = ctypes.cast(callback, ctypes.c_void_p)
+        callback = Callback(self._request, functools.partial(self._ask, connection))
         self._outcome = OutcomeUnknown(Status.UNKNOWN, "the update's thread failed")
         answers, failures, elsewhere = self._order.run(connection, {0: self._request}, decode, self._timeout)
         if elsewhere:
             self._outcome = None
             return
-        if not failures and not answers[0] and (self._too_slow or self._given_up):
+        if not failures and not answers[0] and (self._too_slow or self._given_up or callback.raised):
             failures = [Error(Status.UNAVAILABLE, "the update function did not answer in time")]
         self._outcome = failures[0] if failures else answers[0]
 
-    def _ask(self, connection: Connection, item: _abi.Item) -> int:
-        """Nothing may leave this by an exception, after which ctypes would return any action."""
-        try:
-            if self._given_up or self._too_slow or self._has_let_go:
-                return Action.KEEP.value
-            # The caller may still be reading its copy when this has given up on it.
-            copy, shown = _abi.Item.from_buffer_copy(item), ctypes.string_at(item.value, item.value_size)
-            copy.owner, copy.value = shown, _address_of(shown)
-            self._items.put(copy)
-            change = self._await_change(connection)
-            if isinstance(change, Action):
-                return change.value
-            self._value = change
-            item.value, item.value_size = _address_of(change), len(change)
-            return _abi.WRITE
-        except (queue.Empty, MemoryError):
-            self._too_slow = True
-            return Action.KEEP.value
+    def _ask(self, connection: Connection, items: Items) -> Verdict:
+        if self._given_up or self._too_slow or self._has_let_go:
+            return Action.KEEP
+        self._too_slow = True  # It stays so if the wait fails.
+        self._items.put(items)
+        verdict = self._await_change(connection)
+        self._too_slow = False
+        return verdict
 
-    def _await_change(self, connection: Connection) -> bytes | Action:
+    def _await_change(self, connection: Connection) -> Verdict:
         deadline = time.monotonic() + self._timeout
         while True:
             try:

@@ -68,8 +68,26 @@ class Write(NamedTuple):
         return self.applied
 
 
+class Change(NamedTuple):
+    """What get_if_changed returns for a key that is no longer at the given version."""
+
+    item: Item | None
+    version: Version
+    """Pass this to the next call. An absent key may have one too."""
+
+
+class Expiring(NamedTuple):
+    """What a function returns to set a key's expiry too. A plain value keeps it."""
+
+    value: bytes | bytearray | memoryview | str
+    expires_at: float | None
+    """Unix time in seconds, or None for never."""
+
+
 class Action(Enum):
-    """What an update function may return in place of a new value."""
+    """What a function may return in place of a new value."""
 
     KEEP = 0
     REMOVE = 2
+    DECLINE = 3
+    """As KEEP, and no other attempt with this request id may change the key either."""

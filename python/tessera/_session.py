@@ -58,13 +58,14 @@ class Session:
             for connection in list(self._connections.values()):
                 connection.use(lambda free: free.close())
 
-    def time(self) -> float:
-        """The cluster's Unix time."""
-        return self._use(Connection.time, self._thread.depth, self._choose())
+    def use(self, action: Callable[[Connection], T]) -> T:
+        return self._use(action, self._thread.depth, self._choose())
 
-    def call(self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T]) -> list[T]:
+    def call(
+        self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T], timeout: float | None
+    ) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
-        begun, writes = False, any(request.op not in (_abi.GET, _abi.SCAN) for request in requests)
+        begun, writes = False, any(request.op not in _abi.READS for request in requests)
 
         depth, number, order = self._thread.depth, self._choose(), self.order()
         answers: dict[int, T] = {}
@@ -74,8 +75,8 @@ class Session:
             nonlocal begun
             begun = True
             if writes:
-                return order.run(connection, left, decode, self.timeout)
-            return *connection.run(requests, decode, self.timeout), {}
+                return order.run(connection, left, decode, timeout or self.timeout)
+            return *connection.run(requests, decode, timeout or self.timeout), {}
 
         try:
             left: Numbered = dict(enumerate(requests))

@@ -13,7 +13,7 @@ from typing import Any
 
 import pytest
 
-from tessera import Action, Client, Error, Item, OutcomeUnknown, Status, _abi, _in_line
+from tessera import Action, Client, Error, Expiring, Item, OutcomeUnknown, Status, _abi, _in_line
 from tessera._connection import Connection
 
 
@@ -92,6 +92,28 @@ def test_conditions(client: Client) -> None:
     assert second and not client.put("épée", "bo", if_version=first.version)
     assert not client.delete("épée", if_version=first.version)
     assert client.delete("épée", if_version=second.version)
+
+
+def test_marks_polls_and_the_options_of_any_write(client: Client) -> None:
+    mark = client.mark("plot", 60)
+    assert not client.put("plot", "0", if_present=True)
+    built = client.put("plot", "1", if_version=mark, expires_at=client.time() + 1000)
+    assert built and client.get_if_changed("plot", built.version) is None
+    assert status_of(lambda: client.increment("plot", if_absent=True)) == Status.CONFLICT
+    assert client.put("plot", "2", keep_ttl=True) and 900 < (client.ttl("plot") or 0) <= 1001
+    change = client.get_if_changed("plot", built.version)
+    assert change and change.item and change.item.value == b"2"
+    assert not client.expire("plot", 5, if_version=built.version)
+    assert client.update("plot", lambda _: Expiring("3", None)) and client.ttl("plot") == math.inf
+    assert status_of(lambda: client.put("plot", "4", ttl=1, keep_ttl=True)) == Status.INVALID
+    assert status_of(lambda: client.get("plot", timeout=0)) == Status.INVALID
+    pytest.raises(TypeError, client.put, "plot", "4", tll=1)
+
+
+def test_a_declined_request_id_stays_declined(client: Client) -> None:
+    assert not client.update("declined", lambda _: Action.DECLINE, request_id="order")
+    assert not client.put("declined", "v", request_id="order")
+    assert not client.update("declined", lambda _: "v", request_id="order") and client.get("declined") is None
 
 
 def test_batches_longer_than_the_limit_in_flight(client: Client) -> None:

@@ -1,0 +1,127 @@
+"""The client for asyncio."""
+
+import asyncio
+import functools
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
+
+from . import _operations
+from ._connection import Connection, Inspectable
+from ._operations import Call
+from ._options import ClientOptions, Config, options_of
+from ._pump import Pump
+from ._requests import Data
+from ._results import Entry, Error, Status
+
+T = TypeVar("T")
+P = ParamSpec("P")
+
+
+def _awaited(
+    operation: Callable[P, Call[T]]
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    @functools.wraps(operation)
+    async def method(self: "AsyncClient", /, *arguments: P.args, **keywords: P.kwargs) -> T:
+        if asyncio.get_running_loop() is not self._loop:
+            raise Error(Status.INVALID, "the client belongs to another event loop")
+        pending = self._pump.start(operation(*arguments, **keywords))
+        pending.tag = asyncio.Event()
+        if not self._polls_soon:
+            self._poll_after(0)
+        await pending.tag.wait()
+        return pending.result()
+
+    return method
+
+
+class AsyncClient(Inspectable):
+    """Has the operations of Client, as coroutines. It belongs to the event loop in which it was made.
+
+    Requests that start in one turn of the loop share their messages. A write whose task is cancelled may
+    still be applied.
+    """
+
+    def __init__(self, config: Config = None, **options: Unpack[ClientOptions]) -> None:
+        """Connects in the background. Requests wait for that until their deadlines."""
+        options.setdefault("open_in_background", True)
+        self._loop = asyncio.get_running_loop()
+        self._pump = Pump(options_of(config, options))
+        self._next_poll: asyncio.Handle | None = None
+        self._polls_soon = False
+        self._fd: int | None = self._use(Connection.fd)
+        self._loop.add_reader(self._fd, self._poll)
+        self._poll_after(0)
+
+    def close(self) -> None:
+        """What has not ended becomes unknown, so flush first."""
+        if self._fd is not None:
+            self._loop.remove_reader(self._fd)
+        self._fd = None
+        self._poll_after(None)
+        self._pump.close()
+        self._wake_tasks()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    get = _awaited(_operations.get)
+    get_item = _awaited(_operations.get_item)
+    get_if_changed = _awaited(_operations.get_if_changed)
+    multi_get = _awaited(_operations.multi_get)
+    put = _awaited(_operations.put)
+    multi_put = _awaited(_operations.multi_put)
+    create = _awaited(_operations.create)
+    delete = _awaited(_operations.delete)
+    increment = _awaited(_operations.increment)
+    sync = _awaited(_operations.sync)
+    expire = _awaited(_operations.expire)
+    persist = _awaited(_operations.persist)
+    ttl = _awaited(_operations.ttl)
+    mark = _awaited(_operations.mark)
+    scan_page = _awaited(_operations.scan_page)
+    update = _awaited(_operations.update)
+
+    async def scan(self, prefix: Data = b"", *, values: bool = False) -> AsyncIterator[Entry]:
+        """The keys that start with `prefix`, in no order. One that is always there comes at least once."""
+        cursor = None
+        while cursor != 0:
+            entries, cursor = await self.scan_page(prefix, cursor or 0, values=values)
+            for entry in entries:
+                yield entry
+
+    async def flush(self, timeout: float | None = None) -> int:
+        """Waits for the operations that have begun, cancelled ones too. Returns how many are left."""
+        await asyncio.sleep(0)  # Tasks that have only been created begin now.
+        begun = list(self._pump.unfinished)
+        try:
+            async with asyncio.timeout(timeout):
+                for pending in begun:
+                    await pending.tag.wait()
+        except TimeoutError:
+            return sum(not pending.done() for pending in begun)
+        return 0
+
+    def _use(self, action: Callable[[Connection], T]) -> T:
+        return self._pump.use(action)
+
+    def _poll(self) -> None:
+        self._pump.poll(0)
+        self._wake_tasks()
+        self._poll_after(self._pump.poll_due())
+
+    def _wake_tasks(self) -> None:
+        for pending in self._pump.ended:
+            pending.tag.set()
+        self._pump.ended.clear()
+
+    def _poll_after(self, delay: float | None) -> None:
+        if self._next_poll is not None:
+            self._next_poll.cancel()
+        self._polls_soon = delay == 0
+        if delay is not None:
+            self._next_poll = (
+                self._loop.call_later(delay, self._poll) if delay else self._loop.call_soon(self._poll)
+            )

@@ -1,0 +1,176 @@
+"""The operations of the store, written once for the blocking, polled and asyncio clients."""
+
+import math
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar, Unpack
+
+from . import _abi, _functions, _requests
+from ._requests import NO_VERSION, Data, WriteOptions, request
+from ._results import Change, Entry, Error, Item, Status, Version, Write
+
+T = TypeVar("T")
+Clock = Callable[[], float]
+
+
+@dataclass(slots=True)
+class Call(Generic[T]):
+    """Requests that run side by side."""
+
+    requests: list[_abi.Request]
+    decode: Callable[[_abi.Result], Any]
+    finish: Callable[[list[Any], Clock], T]
+    """Makes the call's result from those of its requests, and the cluster's time."""
+    timeout: float | None
+    callback: _functions.Callback | None = None
+
+    def __post_init__(self) -> None:
+        if self.timeout is not None:
+            _requests.milliseconds("timeout", self.timeout, 2**32)
+
+
+def _first(answers: list[T], _: Clock) -> T:
+    return answers[0]
+
+
+def one(raw: _abi.Request, decode: Callable[[_abi.Result], T], timeout: float | None) -> Call[T]:
+    return Call([raw], decode, _first, timeout)
+
+
+def get(key: Data, *, timeout: float | None = None) -> Call[bytes | None]:
+    return one(request(_abi.GET, key), _requests.as_value, timeout)
+
+
+def get_item(key: Data, *, timeout: float | None = None) -> Call[Item | None]:
+    """The value with its version and expiry."""
+    return one(request(_abi.GET, key), _requests.as_item, timeout)
+
+
+def get_if_changed(key: Data, version: Version, *, timeout: float | None = None) -> Call[Change | None]:
+    """None if the key is still at that version. The value is then usually not fetched."""
+
+    def decode(result: _abi.Result) -> Change | None:
+        now = _requests.as_version(result)
+        return None if now == version != NO_VERSION else Change(_requests.as_item(result), now)
+
+    raw = request(_abi.GET, key)
+    raw.if_changed = True
+    _requests.set_version(raw, version)
+    return one(raw, decode, timeout)
+
+
+def multi_get(keys: Iterable[Data], *, timeout: float | None = None) -> Call[list[bytes | None]]:
+    """Reads the keys side by side, each at a moment of its own."""
+    return Call([request(_abi.GET, key) for key in keys], _requests.as_value, lambda all, _: all, timeout)
+
+
+def put(
+    key: Data, value: Data, *, timeout: float | None = None, **options: Unpack[WriteOptions]
+) -> Call[Write]:
+    """Without `ttl`, `expires_at` or `keep_ttl`, this removes the key's expiry."""
+    return one(_requests.put(key, value, options), _requests.as_write, timeout)
+
+
+def multi_put(
+    pairs: Mapping[Any, Data] | Iterable[tuple[Data, Data]],
+    *,
+    ttl: float | None = None,
+    timeout: float | None = None,
+) -> Call[None]:
+    """Writes the keys side by side. It is no transaction: if it raises, others may have been applied."""
+    items = pairs.items() if isinstance(pairs, Mapping) else pairs
+    options: WriteOptions = {} if ttl is None else {"ttl": ttl}
+    return Call(
+        [_requests.put(key, value, options) for key, value in items], lambda _: None, lambda *_: None, timeout
+    )
+
+
+def create(
+    key: Data, value: Data, *, timeout: float | None = None, **options: Unpack[WriteOptions]
+) -> Call[Write]:
+    """Puts only if the key is absent."""
+    options["if_absent"] = True
+    return put(key, value, timeout=timeout, **options)
+
+
+def delete(key: Data, *, timeout: float | None = None, **options: Unpack[WriteOptions]) -> Call[Write]:
+    return one(request(_abi.DELETE, key, options), _requests.as_write, timeout)
+
+
+def _sum(answers: list[int | None], _: Clock) -> int:
+    if answers[0] is None:
+        raise Error(Status.CONFLICT, "the condition was false")
+    return answers[0]
+
+
+def increment(
+    key: Data, delta: int = 1, *, timeout: float | None = None, **options: Unpack[WriteOptions]
+) -> Call[int]:
+    """Adds to a decimal 64-bit integer, and returns the sum. An absent key counts as 0.
+
+    There is no sum if a condition is false, so that raises Error.
+    """
+    raw = request(_abi.INCREMENT, key, options, delta)
+    return Call([raw], lambda result: None if result.status else result.counter, _sum, timeout)
+
+
+def sync(key: Data, *, timeout: float | None = None) -> Call[None]:
+    """Waits until the archivers have the key's earlier writes on disk."""
+    return one(request(_abi.SYNC, key), lambda _: None, timeout)
+
+
+def expire(
+    key: Data, ttl: float | None = None, *, timeout: float | None = None, **options: Any
+) -> Call[Write]:
+    """Sets the expiry, from `ttl` or `expires_at`. It takes the other options of any write too."""
+    given: Any = {"ttl": ttl, **options}
+    return one(request(_abi.EXPIRE, key, given), _requests.as_write, timeout)
+
+
+def persist(key: Data, *, timeout: float | None = None, **options: Unpack[WriteOptions]) -> Call[Write]:
+    return one(_requests.expire(key, options), _requests.as_write, timeout)
+
+
+def _time_left(answers: list[Item | None], now: Clock) -> float | None:
+    if (item := answers[0]) is None:
+        return None
+    return math.inf if item.expires_at is None else max(item.expires_at - now(), 0.0)
+
+
+def ttl(key: Data, *, timeout: float | None = None) -> Call[float | None]:
+    """The time left: math.inf without an expiry, None for an absent key."""
+    return Call([request(_abi.GET, key)], _requests.as_item, _time_left, timeout)
+
+
+def mark(key: Data, ttl: float, *, timeout: float | None = None) -> Call[Version]:
+    """The key's version. An absent key is given one, which lasts for `ttl` or until the key is written."""
+    return one(request(_abi.MARK, key, WriteOptions(ttl=ttl)), _requests.as_version, timeout)
+
+
+def scan_page(
+    prefix: Data = b"", cursor: int = 0, *, values: bool = False, count: int = 0, timeout: float | None = None
+) -> Call[tuple[list[Entry], int]]:
+    """One page of a scan, which may be empty, and the cursor of the next. That is 0 after the last."""
+    raw = request(_abi.SCAN, prefix)
+    raw.with_values = bool(values)
+    raw.cursor = _requests.in_range("cursor", cursor, 0, 2**64)
+    raw.count = _requests.in_range("count", count, 0, 2**32)
+    return one(raw, _requests.as_page, timeout)
+
+
+def update(
+    key: Data,
+    function: _functions.UpdateFunction,
+    *,
+    request_id: Data | None = None,
+    timeout: float | None = None,
+) -> Call[Write]:
+    """Reads, calls `function` for the new value, and writes, atomically.
+
+    The function runs again after each conflict, on another thread, and must not use the client. If it raises,
+    nothing is written.
+    """
+    raw = request(_abi.UPDATE, key, WriteOptions(request_id=request_id))
+    return Call(
+        [raw], _requests.as_write, _first, timeout, _functions.Callback(raw, _functions.of_update(function))
+    )

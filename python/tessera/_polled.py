@@ -1,0 +1,88 @@
+"""The client for a loop that must not block."""
+
+import functools
+import math
+import time
+from collections.abc import Callable
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
+
+from . import _operations
+from ._connection import Connection, Inspectable
+from ._operations import Call
+from ._options import ClientOptions, Config, options_of
+from ._pump import Pending, Pump
+
+T = TypeVar("T")
+P = ParamSpec("P")
+
+
+def _started(operation: Callable[P, Call[T]]) -> Callable[Concatenate["PolledClient", P], Pending[T]]:
+    @functools.wraps(operation)
+    def method(self: "PolledClient", /, *arguments: P.args, **keywords: P.kwargs) -> Pending[T]:
+        return self._pump.start(operation(*arguments, **keywords))
+
+    return method
+
+
+class PolledClient(Inspectable):
+    """Has the operations of Client. Each returns a Pending at once, which poll returns when it has ended."""
+
+    def __init__(self, config: Config = None, **options: Unpack[ClientOptions]) -> None:
+        self._pump = Pump(options_of(config, options))
+
+    def close(self) -> None:
+        """What has not ended becomes unknown, so flush first."""
+        self._pump.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    get = _started(_operations.get)
+    get_item = _started(_operations.get_item)
+    get_if_changed = _started(_operations.get_if_changed)
+    multi_get = _started(_operations.multi_get)
+    put = _started(_operations.put)
+    multi_put = _started(_operations.multi_put)
+    create = _started(_operations.create)
+    delete = _started(_operations.delete)
+    increment = _started(_operations.increment)
+    sync = _started(_operations.sync)
+    expire = _started(_operations.expire)
+    persist = _started(_operations.persist)
+    ttl = _started(_operations.ttl)
+    mark = _started(_operations.mark)
+    scan_page = _started(_operations.scan_page)
+    update = _started(_operations.update)
+
+    def poll(self, wait: float | None = 0) -> list[Pending[Any]]:
+        """Sends, receives, and returns the operations that have ended.
+
+        It waits up to `wait` for the first, and with None for as long as any is in flight.
+        """
+        self._poll_until(lambda: bool(self._pump.ended) or (wait is None and not self._pump.unfinished), wait)
+        ended, self._pump.ended = list(self._pump.ended), {}
+        return ended
+
+    def flush(self, timeout: float | None = None) -> int:
+        """Waits for every operation to end, and returns how many have not. The next poll returns the rest."""
+        self._poll_until(lambda: not self._pump.unfinished, timeout)
+        return len(self._pump.unfinished)
+
+    def fileno(self) -> int:
+        """For an event loop: poll when this is readable, after starting, and when poll_due has passed."""
+        return self._use(Connection.fd)
+
+    def poll_due(self) -> float | None:
+        return self._pump.poll_due()
+
+    def _use(self, action: Callable[[Connection], T]) -> T:
+        return self._pump.use(action)
+
+    def _poll_until(self, done: Callable[[], bool], timeout: float | None) -> None:
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        self._pump.poll(0)
+        while not done() and (left := deadline - time.monotonic()) > 0:
+            self._pump.poll(left)

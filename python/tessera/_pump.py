@@ -1,0 +1,218 @@
+"""Runs calls on one connection without blocking, for the polled and the asyncio client.
+
+A signal's exception may strike between any two steps. So each step can be done again, and the next use of the
+pump first finishes the last.
+"""
+
+import atexit
+import os
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Generic, TypeVar
+
+from . import _abi, _functions
+from ._connection import BATCH_RESULTS, RETRY_US, SLICE_US, Connection, error_of
+from ._operations import Call
+from ._results import Error, OutcomeUnknown, Status
+
+T = TypeVar("T")
+
+# An I/O thread may call the functions of these, so they must be closed before the interpreter ends.
+_calling_back: set["Pump"] = set()
+
+
+@atexit.register
+def _close_all() -> None:
+    for pump in list(_calling_back):
+        if pump._has_io_thread:
+            pump.close()
+
+
+class Pending(Generic[T]):
+    """An operation that has been started."""
+
+    def __init__(self, call: Call[T]) -> None:
+        self.tag: Any = None
+        """The caller's to set."""
+        self._call = call
+        self._began = time.monotonic()
+        self._ends: dict[int, Any] = {}  # An answer or an Error, by the index of its request.
+        self._outcome: tuple[T] | BaseException | None = None
+
+    def done(self) -> bool:
+        return self._outcome is not None
+
+    def result(self) -> T:
+        """Returns or raises what the blocking call would have."""
+        if self._outcome is None:
+            raise RuntimeError("the operation has not ended; poll the client")
+        if isinstance(self._outcome, BaseException):
+            raise self._outcome
+        return self._outcome[0]
+
+    def _conclude(self, connection: Connection) -> tuple[T] | BaseException:
+        ends = [self._ends[index] for index in range(len(self._ends))]
+        if failures := [end for end in ends if isinstance(end, Error)]:
+            return max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
+        if (callback := self._call.callback) and callback.raised and not ends[0]:
+            return callback.raised
+        try:
+            return (self._call.finish(ends, connection.time),)
+        except Error as refusal:
+            return refusal
+
+
+_Flight = tuple[Pending[Any], int]
+
+
+class Pump:
+    def __init__(self, options: _abi.Options) -> None:
+        self._connection = Connection(options)
+        self._has_io_thread = bool(options.io_thread)
+        self._pid = os.getpid()
+        self._turn = threading.RLock()
+        self._in_use = False
+        self._last_tag = 0
+        self._flights: dict[int, _Flight] = {}
+        self._callbacks: dict[int, _functions.Callback] = {}
+        # What the library has refused as busy, and all behind that: the reads, and the writes.
+        self._held: tuple[deque[_Flight], deque[_Flight]] = (deque(), deque())
+        self._unread = 0  # No more than so many of the connection's results are new.
+        self._helper = ThreadPoolExecutor(1, "tessera-functions")
+        self._helper_may_poll = False
+        self.unfinished: set[Pending[Any]] = set()
+        self.ended: dict[Pending[Any], None] = {}  # In order. Its owner empties it.
+
+    def use(self, action: Callable[[Connection], T]) -> T:
+        if os.getpid() != self._pid:
+            raise Error(Status.INVALID, "a client cannot be used after fork: open another")
+        if _functions.thread.is_called_back:
+            raise Error(
+                Status.INVALID, "a function that this kind of client runs may use only a blocking Client"
+            )
+        with self._turn:
+            if self._in_use:
+                raise Error(
+                    Status.INVALID, "a signal handler cannot use a client whose call it has interrupted"
+                )
+            if not self._connection.close.alive:
+                raise Error(Status.INVALID, "the client is closed")
+            try:
+                self._in_use = True
+                if self._helper_may_poll:
+                    self._helper.submit(int).result()
+                    self._helper_may_poll = False
+                if self._unread:
+                    self._take_results()
+                return action(self._connection)
+            finally:
+                self._in_use = False
+
+    def start(self, call: Call[T]) -> Pending[T]:
+        pending = Pending(call)
+        self.use(lambda _: self._start(pending))
+        return pending
+
+    def poll(self, wait: float) -> None:
+        """It may return early."""
+        self.use(lambda _: self._poll(int(min(wait * 1e6, RETRY_US if any(self._held) else SLICE_US))))
+
+    def poll_due(self) -> float | None:
+        due = 0.0 if self.ended else self.use(Connection.poll_due)
+        return RETRY_US / 1e6 if any(self._held) and (due is None or due * 1e6 > RETRY_US) else due
+
+    def close(self) -> None:
+        def close(connection: Connection) -> None:
+            # A finalizer does nothing once the interpreter has begun to exit.
+            if finalizer := connection.close.detach():
+                finalizer[1](*finalizer[2])
+            _calling_back.discard(self)
+            for pending in list(self.unfinished):
+                self._end(pending, OutcomeUnknown(Status.UNKNOWN, "the client was closed"))
+
+        if os.getpid() == self._pid and self._connection.close.alive:
+            self.use(close)
+
+    def _start(self, pending: Pending[Any]) -> None:
+        try:
+            self.unfinished.add(pending)
+            for index, request in enumerate(pending._call.requests):
+                held = self._held[request.op not in _abi.READS]
+                if held or not self._submit((pending, index)):
+                    held.append((pending, index))
+            self._end_if_answered(pending)
+        except BaseException:
+            self.unfinished.discard(pending)
+            raise
+
+    def _submit(self, flight: _Flight) -> bool:
+        """False if the library is busy."""
+        pending, index = flight
+        request = pending._call.requests[index]
+        if request.tag:
+            self._settle(flight, OutcomeUnknown(Status.UNKNOWN, "a signal interrupted the request's start"))
+            return True
+        request.tag = self._last_tag = tag = self._last_tag + 1
+        self._flights[tag] = flight
+        if pending._call.callback:
+            self._callbacks[tag] = pending._call.callback
+            _calling_back.add(self)
+        waited = time.monotonic() - pending._began
+        refusal = self._connection.submit(
+            request, (pending._call.timeout or self._connection.timeout) - waited, waited
+        )
+        if refusal:
+            self._forget(tag)
+            if refusal.status == Status.BUSY:
+                request.tag = 0
+                return False
+            self._settle(flight, refusal)
+        return True
+
+    def _poll(self, wait_us: int) -> None:
+        for held in self._held:
+            while held and self._submit(held[0]):
+                held.popleft()
+        count = BATCH_RESULTS
+        while count == BATCH_RESULTS:
+            self._unread = BATCH_RESULTS
+            if self._callbacks and not self._has_io_thread:
+                self._helper_may_poll = True
+                count = self._helper.submit(self._connection.poll, wait_us).result()
+                self._helper_may_poll = False
+            else:
+                count = self._connection.poll(wait_us)
+            self._unread, wait_us = count, 0
+            self._take_results()
+
+    def _take_results(self) -> None:
+        for result in self._connection.results[: self._unread]:
+            if flight := self._flights.get(result.tag):
+                failed = result.status > Status.CONFLICT
+                self._settle(
+                    flight,
+                    error_of(result.status, result.message) if failed else flight[0]._call.decode(result),
+                )
+                self._forget(result.tag)
+        self._unread = 0
+
+    def _forget(self, tag: int) -> None:
+        if self._callbacks.pop(tag, None) and not self._callbacks:
+            _calling_back.discard(self)
+        del self._flights[tag]
+
+    def _settle(self, flight: _Flight, end: object) -> None:
+        flight[0]._ends.setdefault(flight[1], end)
+        self._end_if_answered(flight[0])
+
+    def _end_if_answered(self, pending: Pending[Any]) -> None:
+        if len(pending._ends) == len(pending._call.requests) and pending in self.unfinished:
+            self._end(pending, pending._conclude(self._connection))
+
+    def _end(self, pending: Pending[T], outcome: tuple[T] | BaseException) -> None:
+        pending._outcome = outcome
+        self.ended[pending] = None
+        self.unfinished.discard(pending)
