@@ -183,9 +183,9 @@ struct View {
     io.tagged(90, streams);
     io.tagged(110, splits);
     io.tagged(111, offspring);
-    io.tagged(125, read_from);
     io.tagged(120, log_doublings);
     io.tagged(121, log_shrinks);
+    io.tagged(125, read_from);
   }
 };
 
