@@ -49,10 +49,22 @@ Task<> Attendant::attend(std::string address) {
     co_await sleep_for(env_, std::exchange(known.is_pending, false)
                                  ? until_next(env_, kWhilePending)
                                  : std::max<Duration>(next - env_.now(), 1ms));
+    // Only a new connection can show that the address has a server of its own again.
+    if (is_borrowed(address) && !TESSERA_MUTANT(attend_one_server_twice)) peer.hang_up();
   }
   peers_.at(address).hang_up();
   wanted_.erase(address);
   vouched_at_.erase(address);
+}
+
+// Whether it leads to a server that is also in view under its own address.
+bool Attendant::is_borrowed(const std::string& address) {
+  const Link* link = peers_.at(address).current();
+  const auto health = board_.read();
+  if (link == nullptr || !link->open() || !health || health->spec.find(address) == nullptr) return false;
+  const Link* own = peers_.at(health->spec.entry_of(address, link->welcome().load.host).address).current();
+  return own != nullptr && own != link && own->open() &&
+         own->welcome().incarnation == link->welcome().incarnation;
 }
 
 void Attendant::follow(const std::string& address, const std::shared_ptr<Link>& link, ProgressWord progress,

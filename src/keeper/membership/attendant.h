@@ -40,6 +40,7 @@ class Attendant {
   };
 
   Task<> attend(std::string address);
+  bool is_borrowed(const std::string& address);
   Task<> visit(std::string address, std::shared_ptr<Link> link, Known& known);
   void follow(const std::string& address, const std::shared_ptr<Link>& link, ProgressWord progress,
               Known& known);

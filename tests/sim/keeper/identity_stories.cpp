@@ -880,6 +880,29 @@ void the_home_is_known_by_a_dead_servers_address(Stage& stage) {
   stage.await_whole();
 }
 
+// That keeper has no worker which could tell it of the new server.
+void a_keeper_without_shards_follows_an_address_to_another_server(Stage& stage) {
+  stage.add_keeper();
+  stage.world.run_for(3s);
+  ServerProcess& restarted = *stage.bystanders().front();
+  restarted.kill();
+  stage.network.redirect(restarted.role.address, &stage.home().machine);
+  stage.world.run_for(2s);
+  stage.network.redirect(restarted.role.address, nullptr);
+  restarted.start();
+  stage.await_whole();
+  stage.world.run_for(3s);
+  const ProbeWatch watch([&](std::string_view name) {
+    if (name == "lapse ended")
+      stage.world.fail("a server has lapsed although a keeper runs", Harm::kBrokenRule);
+  });
+  stage.keepers[stage.view().keeper.starts_with("k0") ? 0 : 1].kill();
+  stage.etcd.machine().pause();
+  stage.world.run_for(3s);
+  stage.etcd.machine().resume();
+  stage.world.run_for(5s);
+}
+
 }  // namespace
 
 std::vector<Story> identity_stories() {
@@ -890,6 +913,10 @@ std::vector<Story> identity_stories() {
        the_home_is_known_by_a_dead_servers_address,
        {.k = 1, .servers = 3},
        {}},
+      {"AKeeperWithoutShardsFollowsAnAddressToAnotherServer",
+       a_keeper_without_shards_follows_an_address_to_another_server,
+       {},
+       {"attend_one_server_twice"}},
       {"AHomeGoesBackToASnapshot", a_home_goes_back_to_a_snapshot, {}, {"no_progress_check"}},
       {"AServerGoesBackWhileEtcdAndAnotherServerAreOut",
        a_server_goes_back_while_etcd_and_another_server_are_out,
