@@ -64,6 +64,21 @@ TEST(Size, PlansForTheLossOfAZoneOrNamesACodeThatSurvivesIt) {
   EXPECT_LT(plan->usable_keys * 10, count_usable_keys(plan->spec, load.pair_bytes) * 9);
 }
 
+// A zone has two blocks of every stripe. So one that lacks a server holds as few stripes as two zones do.
+TEST(Size, CountsOnSixOfNineServersInThreeZones) {
+  const FleetLoad load{.keys = 300'000'000, .pair_bytes = 1000};
+  const auto plan = plan_fleet(load, {.k = 4, .m = 2, .server_bytes = 64 * kGiB, .zones = 3});
+  ASSERT_TRUE(plan);
+  ASSERT_EQ(plan->spec.servers.size(), plan->groups * 9);
+  EXPECT_EQ(find_missed_goal({}, plan->spec), std::nullopt);
+  EXPECT_LT(load.keys * 4, plan->usable_keys * 3);
+  EXPECT_LE(plan->usable_keys, count_usable_keys(plan->spec, load.pair_bytes));
+  // Without zones, the capacity counts on eight.
+  Spec without_zones = plan->spec;
+  for (ServerSpec& server : without_zones.servers) server.rack.clear();
+  EXPECT_LE(plan->usable_keys * 4, count_usable_keys(without_zones, load.pair_bytes) * 3);
+}
+
 // benchmarks/capacity.py fills such a cluster.
 TEST(Size, TheSmallestServersAreFilledToNearlyHalf) {
   const auto plan = plan_fleet({.keys = 1, .pair_bytes = 8000}, {.server_bytes = 256 * kMiB});

@@ -667,6 +667,11 @@ std::vector<Story> failover_stories() {
        {}},
       {"AFailoverLosesTouchWithTheOnlyOtherRack",
        a_failover_loses_touch_with_the_only_other_rack,
+       {.k = 1, .servers = 4, .racks = "aabc"},
+       {}},
+      // Only with these voters is there a quorum for a view that has both copies in one rack.
+      {"AFailoverLosesTouchWithTheOnlyOtherRackAndKeepsItsQuorum",
+       a_failover_loses_touch_with_the_only_other_rack,
        {.k = 1, .servers = 4, .racks = "aabc", .spare_voters = 2},
        {"settle_for_rack"}},
       {"AFailoverIsInterruptedAgainAndAgain", a_failover_is_interrupted_again_and_again, {.servers = 3}, {}},
