@@ -86,7 +86,7 @@ groups:
         annotations: {summary: "No keeper can commit to etcd, so no server can be failed over."}
 
       - alert: TesseraLogBacklog
-        expr: max by (job) (tessera_shard_log_bytes) / max by (job) (tessera_log_capacity_bytes) > 0.6
+        expr: max by (job) (tessera_shard_log_bytes / tessera_shard_log_capacity_bytes) > 0.6
         for: 20s
         labels: {severity: page}
         annotations: {summary: "Folding is behind, so puts wait or are refused."}

@@ -390,6 +390,7 @@ class Inspection {
     shard.shard = view.shard;
     shard.group = spec_.shard_groups[view.shard];
     shard.epoch = view.epoch;
+    shard.log_capacity_bytes = view.log_bytes();
     shard.keeper = view.keeper;
     shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, serves) < 0;
     shard.serving = view.active && !shard.lacks_quorum;

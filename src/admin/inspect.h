@@ -56,7 +56,8 @@ struct ShardStatus {
   bool unvouched = false;
   std::string awaited_copy;  // A silent server whose log the keeper needs for that, if there is one.
   bool whole = false;
-  bool moving = false;          // A planned move is under way.
+  bool moving = false;  // A planned move is under way.
+  uint64_t log_capacity_bytes = 0;
   int can_lose = 0;             // -1 if something is unreadable now.
   int can_lose_servers = 0;     // The same, as if no racks were named.
   bool unproven = false;        // See View.

@@ -52,6 +52,7 @@ Json shard_json(const ShardStatus& shard) {
                       {"unvouched", shard.unvouched},
                       {"whole", shard.whole},
                       {"moving", shard.moving},
+                      {"log_capacity_bytes", shard.log_capacity_bytes},
                       {"can_lose", shard.can_lose},
                       {"index_lost", shard.index_lost},
                       {"lacks_quorum", shard.lacks_quorum},

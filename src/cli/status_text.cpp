@@ -96,11 +96,11 @@ std::string memory_text(const ClusterStatus& status) {
 }
 
 std::string log_text(const ClusterStatus& status) {
-  uint64_t fullest = 0;
-  for (const ShardStatus& shard : status.shards) fullest = std::max(fullest, shard.report.log_bytes);
+  double fullest = 0;
+  for (const ShardStatus& shard : status.shards)
+    fullest = std::max(fullest, ratio(shard.report.log_bytes, shard.log_capacity_bytes));
   return fmt::format("{} to fold; the fullest log is at {:.0f}%{}", size_text(status.total.log_bytes),
-                     100 * ratio(fullest, status.geometry.log_bytes),
-                     status.tuning.fold_paused != 0 ? "; FOLDING IS PAUSED" : "");
+                     100 * fullest, status.tuning.fold_paused != 0 ? "; FOLDING IS PAUSED" : "");
 }
 
 std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras) {

@@ -54,6 +54,8 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kIndex, [this] { return if_so(streamer_.listing_due()); },
        [this] { return streamer_.list_streams(); }},
       {kIndex, [this] { return if_so(spreader_.due()); }, [this] { return spreader_.spread(); }},
+      {kIndex, [this] { return if_so(log_sizer_.should_shrink()); },
+       [this] { return log_sizer_.begin_to_shrink(); }},
       {kIndex, [this] { return segments_.count_due(); }, [this] { return segments_.count_more(); }},
       {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},
       {kSegments, [this] { return if_so(expiry_sweeper_.due()); },
@@ -165,7 +167,7 @@ void Scheduler::steer_folding() {
   folder_.set_urgent(owner_.full() || hurries_move || folder_.log_bytes() > budget_.spare_bytes());
   if (!budget_.knows_room()) return;
   // Deletes, which are all that a full shard takes, must not wait.
-  folder_.set_room(owner_.full() ? owner_.geometry().log_bytes : budget_.log_room());
+  folder_.set_room(owner_.full() ? owner_.view().log_bytes() : budget_.log_room());
   awaits_growth_ = is_out_of_room() && !owner_.full() && may_await_growth();
 }
 
@@ -207,12 +209,12 @@ Task<bool> Scheduler::poll_or_fold() {
     queue_report();
     answer_call(folder_.call());
     spreader_.count_writers(folder_.chunk_table());
+    log_sizer_.observe(folder_.chunk_table(), folder_.taken_in_all(), folder_.paces_writers());
   }
   if (!folding_due()) co_return true;
   const uint64_t log_before = folder_.log_bytes();
   const uint64_t had = segments_.totals().keys;
   const StripeWriter::Result result = co_await folder_.fold(crew_.for_folding());
-  if (result == StripeWriter::Result::kNoRoom) budget_.note_lack_of_room();
   if (!heed(result)) co_return false;
   budget_.note_fold(log_before - folder_.log_bytes(), folder_.take_growth());
   resizer_.note_fold(log_before - folder_.log_bytes(), std::max(segments_.totals().keys, had) - had);
@@ -331,7 +333,10 @@ void Scheduler::answer_call(Word call) {
 
 bool Scheduler::heed(StripeWriter::Result result) {
   if (result == StripeWriter::Result::kDamagedSlot) scrubber_.hurry();
-  if (result == StripeWriter::Result::kNoRoom) owner_.complain("there is no room for another segment");
+  if (result == StripeWriter::Result::kNoRoom) {
+    budget_.note_lack_of_room();
+    owner_.complain("there is no room for another segment");
+  }
   return result == StripeWriter::Result::kMoved;
 }
 
@@ -353,7 +358,7 @@ void Scheduler::write_report() {
   streamer_.describe(report);
   const uint64_t copies = view.copies.size() + view.retired.size();
   report.log_bytes = folder_.log_bytes();
-  report.used_bytes += copies * (owner_.layout().bytes() - geometry.log_bytes + report.log_bytes);
+  report.used_bytes += copies * (owner_.layout().bytes() - view.log_bytes() + report.log_bytes);
   report.allocated_bytes += copies * owner_.layout().extents() * geometry.extent_bytes;
   report.to_move_bytes = rebuilder_.bytes_to_move() + cleaner_.crossing().bytes_to_move() +
                          (move_waits_ ? owner_.layout().bytes() : 0);

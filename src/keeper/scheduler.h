@@ -14,6 +14,7 @@
 #include "keeper/repair/scrub.h"
 #include "keeper/shard_term.h"
 #include "keeper/space/budget.h"
+#include "keeper/space/log_sizer.h"
 #include "keeper/space/rebuild.h"
 #include "keeper/space/spreader.h"
 #include "keeper/stream/streamer.h"
@@ -39,6 +40,7 @@ class Scheduler {
   SegmentTable& segments() { return segments_; }
   Extents& extents() { return extents_; }
   Resizer& resizer() { return resizer_; }
+  LogSizer& log_sizer() { return log_sizer_; }
 
  private:
   std::vector<Lanes::Job> list_jobs();
@@ -87,6 +89,7 @@ class Scheduler {
   Reaper reaper_{owner_, segments_};
   LogFolder folder_;
   Spreader spreader_{owner_, budget_};
+  LogSizer log_sizer_{owner_, extents_, budget_};
   Cleaner cleaner_;
   struct FellowCleaner {
     explicit FellowCleaner(const Cleaner& first) : cleaner(first, scratch) {}

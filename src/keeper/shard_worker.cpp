@@ -5,6 +5,7 @@
 #include "keeper/failover/drafts.h"
 #include "keeper/failover/election.h"
 #include "keeper/failover/failover.h"
+#include "keeper/membership/follow_spec.h"
 #include "keeper/repair/losses.h"
 #include "keeper/scheduler.h"
 #include "keeper/space/placement.h"
@@ -121,8 +122,9 @@ class Worker final : public KeeperHost::Running {
                          next.spec.servers.size() != view.spec.servers.size() ||
                          next.stranded != view.stranded;
     std::vector<Lapse> lapses = find_lapses(owner_, next);
-    auto change = plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home(),
-                              !lapses.empty());
+    auto change =
+        plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home(),
+                    !lapses.empty(), std::bind_front(&Extents::has_room_for_a_copy, &scheduler_->extents()));
     if (lacks_etcd && change && !change->forced) change.reset();
     if (lacks_etcd && change) change->wanted = 0;
     // Inserts may be waiting for it, so it goes before a move that can wait.
@@ -132,6 +134,11 @@ class Worker final : public KeeperHost::Running {
       change = Change{.home = next.copies.front(),
                       .standbys = {next.copies.begin() + 1, next.copies.end()},
                       .resizer = &resizer};
+    }
+    if (!change && scheduler_->log_sizer().ready() && !next.stranded) {
+      change = Change{.home = next.copies.front(),
+                      .standbys = {next.copies.begin() + 1, next.copies.end()},
+                      .log_sizer = &scheduler_->log_sizer()};
     }
     const bool feasible =
         change && may_trust_copies(owner_, next, lapses, change->can_wait) && co_await is_feasible(*change);
@@ -198,6 +205,14 @@ class Worker final : public KeeperHost::Running {
       if (server.group == next.spec.shard_groups[next.shard] && !draining) return false;
       // If this commit's outcome is unknown, folding goes on under the present view, which must not use it.
       if (is_eligible(owner_.view(), member.id)) return false;
+      // A member may turn up at another address of its group, and a survey dials only those that are listed.
+      const auto has_data_nearby = [&](const Member& other) {
+        return group_of_member(listed, other.id) == server.group && scheduler_->may_be_on(other.id);
+      };
+      if (may_return_to(listed, member.address) ||
+          (!draining && member.up && std::ranges::any_of(listed.members, has_data_nearby) &&
+           !TESSERA_MUTANT(release_neighbours)))
+        return false;
       // A survey lists whoever answers at a displaced member's address, so that member has to go first.
       const bool shares_address = std::ranges::count(listed.members, member.address, &Member::address) > 1;
       if (shares_address && member.up) return false;

@@ -56,6 +56,7 @@ void add_shard(metrics::Page& page, const ShardStatus& shard, int64_t now_ms) {
         shard.awaits_restore || shard.losses_accepted > shard.losses_settled, labels);
   gauge(page, "shard_lost_segments", "Its segments with too many blocks missing.", shard.lost_segments,
         labels);
+  gauge(page, "shard_log_capacity_bytes", "The present size of its log.", shard.log_capacity_bytes, labels);
   // The report is on the home. Zeros in place of one that cannot be read would look like data.
   if (shard.report.written_at_ms == 0) return;
   gauge(page, "shard_report_age_seconds", "Time since its keeper last reported.",
@@ -90,7 +91,7 @@ void add_cluster_metrics(metrics::Page& page, const ClusterStatus& status, const
     }
     return;
   }
-  gauge(page, "log_capacity_bytes", "The size of one shard's log.", status.geometry.log_bytes);
+  gauge(page, "log_capacity_bytes", "The least size of a shard's log.", status.geometry.log_bytes);
   for (const ServerStatus& server : status.servers) add_server(page, server);
   for (const ShardStatus& shard : status.shards) add_shard(page, shard, status.now_ms);
 }

@@ -10,7 +10,7 @@ tests:
       - {series: 'tessera_serving{job="tessera"}', values: 1+0x60 0+0x30}
       - {series: 'tessera_server_reachable{job="tessera",server="s"}', values: 1+0x60 0+0x30}
       - {series: 'tessera_keeper_in_touch{job="tessera"}', values: 1+0x60 0+0x30}
-      - {series: 'tessera_log_capacity_bytes{job="tessera"}', values: 100+0x91}
+      - {series: 'tessera_shard_log_capacity_bytes{job="tessera",shard="0"}', values: 100+0x91}
       - {series: 'tessera_shard_log_bytes{job="tessera",shard="0"}', values: 50+0x60 95+0x30}
       - {series: 'tessera_shard_usable_bytes{job="tessera",shard="0"}', values: 100+0x91}
       - {series: 'tessera_shard_live_bytes{job="tessera",shard="0"}', values: 70+0x60 80+0x30}

@@ -68,6 +68,7 @@ bool Chunk::was_free(const PooledVector<Word>& before) const {
 
 RecordAddress Chunk::append(Round& round, const Buffer& frame) {
   TESSERA_INVARIANT(6, !closed_ && frame.size() <= room(), closed_, frame.size(), room());
+  TESSERA_INVARIANT(6, first_unit_ + units_ <= route_->layout.log_units(), first_unit_, units_);
   RecordCodec::mark_frame(frame.writable(), nonce_, used_);
   const RecordAddress address = RecordAddress{first_unit_ * unit_bytes_} + used_;
   used_ += frame.size();

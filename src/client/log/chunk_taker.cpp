@@ -23,6 +23,10 @@ constexpr Duration kLongestTurn = 1s;
 
 Word looks_taken() { return ChunkEntry::opened(0, 0, 0).word(); }
 
+uint32_t writable_units(const Shard& shard) {
+  return static_cast<uint32_t>(shard.view().writable_log_bytes() / shard.geometry().log_unit_bytes);
+}
+
 }  // namespace
 
 uint32_t ChunkTaker::units_for(uint64_t bytes) const {
@@ -30,17 +34,17 @@ uint32_t ChunkTaker::units_for(uint64_t bytes) const {
 }
 
 bool ChunkTaker::is_large(uint32_t units) const {
-  return units > units_for(std::min(shard_.geometry().log_bytes / 64, shard_.geometry().extent_bytes));
+  return units > units_for(std::min(shard_.view().writable_log_bytes() / 64, shard_.geometry().extent_bytes));
 }
 
 // A frame that is longer than an extent may be impossible to fold while servers are missing. Those keep out
 // of the first quarter, so that they never stop other writes.
 uint32_t ChunkTaker::lowest_start(uint32_t units) const {
-  return units > units_for(shard_.geometry().extent_bytes) ? shard_.geometry().log_units() / 4 : 0;
+  return units > units_for(shard_.geometry().extent_bytes) ? writable_units(shard_) / 4 : 0;
 }
 
 void ChunkTaker::choose_window(const Demand& demand) {
-  const uint32_t units = shard_.geometry().log_units();
+  const uint32_t units = writable_units(shard_);
   const uint32_t needed = units_for(demand.frame_bytes);
   // Only a keeper clears a reserved run, and none may be folding. So now and then its holder looks elsewhere.
   // The window of a large frame is all that it may use.
@@ -48,7 +52,7 @@ void ChunkTaker::choose_window(const Demand& demand) {
     first_ = window->start;
     window_.resize(window->units);
   }
-  if (holds_reservation() && reservation_.units == needed) {
+  if (holds_reservation() && reservation_.units == needed && first_ + window_.size() <= units) {
     if (is_large(needed) || misses_ % 4 != 3) return;
     reserved_window_ = Run{first_, static_cast<uint32_t>(window_.size())};
   }
@@ -102,7 +106,7 @@ Task<bool> ChunkTaker::look(std::shared_ptr<Route> route, Demand demand) {
   shard_.log().inserts().note(shown);
   pace_ = std::min(shown.pace_us, LogSigns::kLongestPaceUs) * 1us;
   const auto free = static_cast<size_t>(std::ranges::count(window_, Word{}));
-  const bool reaches_all = reach_ == shard_.geometry().log_units() / 4 * 3;
+  const bool reaches_all = reach_ == writable_units(shard_) / 4 * 3;
   crowded_ = pace_ > 0ns || (reaches_all && free * 3 < window_.size());
   full_looks_ = reaches_all && free * 8 < window_.size() ? full_looks_ + 1 : 0;
   adjust_reach(free);
@@ -121,13 +125,13 @@ bool ChunkTaker::log_holds_much() const { return reach_ > units_for(kLeastReachB
 
 // The pace is for a chunk of the usual size, and others count by their bytes.
 Time ChunkTaker::next_turn() const {
-  const int64_t usual = units_for(shard_.geometry().log_bytes / 256);
+  const int64_t usual = units_for(shard_.view().writable_log_bytes() / 256);
   return taken_at_ + std::min(pace_ * taken_units_ / usual, kLongestTurn);
 }
 
 // Room that is taken for later is kept from others, which matters when the log is crowded.
 uint32_t ChunkTaker::wanted_units(const Demand& demand) const {
-  const uint64_t log_bytes = shard_.geometry().log_bytes;
+  const uint64_t log_bytes = shard_.view().writable_log_bytes();
   const uint64_t later = std::min(demand.usual_bytes, log_bytes / (crowded_ ? 4096 : 256));
   const uint64_t due = std::min(demand.due_bytes, log_bytes / (crowded_ ? 256 : 64));
   return units_for(std::max({demand.frame_bytes, later, due}));
@@ -156,7 +160,7 @@ uint32_t ChunkTaker::random_free_place() const {
 // Two takes that overlap in part can both fail. So large frames lie end to end, counted from the end of the
 // log. This is how many do.
 uint32_t ChunkTaker::upper_places(uint32_t units) const {
-  return std::min<uint32_t>(std::max(shard_.geometry().log_units() / 2, units), window_.size()) / units;
+  return std::min<uint32_t>(std::max(writable_units(shard_) / 2, units), window_.size()) / units;
 }
 
 std::optional<ChunkTaker::Run> ChunkTaker::free_run_in_upper_half(uint32_t units) const {
@@ -242,7 +246,8 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
 }
 
 bool ChunkTaker::may_take(uint32_t place) const {
-  return ChunkEntry(window_[place]).free() &&
+  // The log may have shrunk since the window was chosen.
+  return ChunkEntry(window_[place]).free() && first_ + place < writable_units(shard_) &&
          !(another_holds_reservation() && first_ + place - reservation_.first < reservation_.units);
 }
 

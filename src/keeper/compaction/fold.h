@@ -44,6 +44,8 @@ class LogFolder {
   bool paces_writers() const { return signs_.pace_us > 0; }
   // In chunks, open or closed, on one copy.
   uint64_t log_bytes() const { return log_bytes_; }
+  // The bytes of all chunks that it has seen taken. Those that outlast an epoch count again.
+  uint64_t taken_in_all() const { return taken_in_all_; }
   Time last_write() const { return last_write_; }
 
  private:
@@ -103,6 +105,7 @@ class LogFolder {
   std::vector<RecordAddress> notes_met_;  // In its chunks.
   std::vector<RecordAddress> left_in_log_;
   uint64_t taken_bytes_ = 0;  // Since the poll before.
+  uint64_t taken_in_all_ = 0;
   Time polled_at_;
   Time cut_at_;
   int cuts_in_a_row_ = 0;

@@ -13,6 +13,7 @@ OwnChunk::OwnChunk(ShardOwner& owner)
 Task<bool> OwnChunk::take(uint64_t least, uint64_t most) {
   ChunkTable table;
   if (!co_await read_chunk_table(owner_, owner_.home(), table)) co_return false;
+  table.resize(owner_.view().writable_log_bytes() / owner_.geometry().log_unit_bytes);
   // From the end of the log, because most writers keep out of that.
   uint32_t run = 0;
   for (auto unit = static_cast<uint32_t>(table.size()); unit-- > 0 && capacity() < most;) {

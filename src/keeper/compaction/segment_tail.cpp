@@ -30,10 +30,10 @@ std::optional<Segment> SegmentTail::plan_segment(uint64_t record_bytes) const {
   if (record_bytes > k * geometry.extent_bytes) return std::nullopt;
   auto segment = place_segment(view, k, free);
   size_t entries = segments_.all().size() + 1;
-  for (uint32_t spare_k = 0; segment && reserve_ == Reserve::kLeave && spare_k < geometry.k; ++entries) {
-    const auto spare = place_segment(view, widest_k(view, free), free);
-    if (!spare) return std::nullopt;
-    spare_k += spare->k;
+  if (segment && reserve_ == Reserve::kLeave) {
+    const size_t spares = place_room_to_clean(view, free);
+    if (spares == 0) return std::nullopt;
+    entries += spares;
   }
   return entries <= geometry.max_segments ? segment : std::nullopt;
 }

@@ -10,7 +10,8 @@ bool may_be_drafted(const View& before, const View& next) {
     return std::tie(view.generation, view.origin, view.epoch, view.active, view.must_replay,
                     view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
                     view.index_slots, view.rehashes, view.index_epoch, view.index_parts,
-                    view.rehashes_of_parts, view.index_churns, view.voters, view.former_voters, view.streams);
+                    view.rehashes_of_parts, view.index_churns, view.log_doublings, view.log_shrinks,
+                    view.voters, view.former_voters, view.streams);
   };
   View same = before;
   changeable(same) = changeable(next);

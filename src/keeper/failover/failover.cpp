@@ -56,6 +56,7 @@ class Failover {
     if (!co_await seal_logs() || !co_await transfer_logs()) co_return false;
     View next = view_with_new_copies();
     if (change_.resizer != nullptr) co_await change_.resizer->finish(table_, next);
+    if (change_.log_sizer != nullptr) co_await change_.log_sizer->resize(table_, next);
     if (replays()) {
       if (!co_await commit_heir(next) || !co_await replay_log()) co_return false;
       if (old_home_may_serve() && !TESSERA_MUTANT(no_lease_wait))
@@ -288,7 +289,7 @@ class Failover {
     View next = fenced_;
     co_await segments_.load({});
     const uint64_t seed = owner_.env().random();
-    const ChunkTable no_chunks(owner_.geometry().log_units());
+    const ChunkTable no_chunks(owner_.layout().log_units());
     for (Copy& copy : fresh_) {
       if (!co_await write_words(owner_, copy, CopyLayout::chunk_entry(0), no_chunks)) co_return false;
       if (!co_await clear_slots(owner_, copy, seed)) co_return false;
@@ -332,6 +333,9 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
   if (next.rehashes != before.rehashes)
     return story + "index resized from " + std::to_string(before.slots()) + " to " +
            std::to_string(next.slots()) + " slots";
+  if (next.log_doublings != before.log_doublings)
+    return story + "log resized from " + std::to_string(before.log_bytes() / kKiB) + " to " +
+           std::to_string(next.log_bytes() / kKiB) + " KiB";
   if (failover.follows_a_lapse()) story += "no keeper had its servers in view for a while; ";
   for (const Copy& copy : before.copies) {
     if (before.is_up(copy.member)) continue;

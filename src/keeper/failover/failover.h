@@ -6,6 +6,7 @@
 #include "keeper/failover/log_transfer.h"
 #include "keeper/index/resizer.h"
 #include "keeper/shard_term.h"
+#include "keeper/space/log_sizer.h"
 
 namespace tessera {
 
@@ -19,6 +20,7 @@ struct Change {
   MovePermit::Precondition precondition;  // and begins only if this still holds.
   std::vector<Lapse> lapses;              // Of the copies that are kept.
   Resizer* resizer = nullptr;             // It has a new index ready for the copies, which all stay.
+  LogSizer* log_sizer = nullptr;          // It gives their logs another size.
 
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
   // beside the home, where it protects nothing.
@@ -45,8 +47,11 @@ struct Headway {
 bool is_stranded(const View& view);
 
 // The next change that the view calls for, if any. With `new_home`, a standby is to replace the home. With
-// `has_lapsed`, the shard must be fenced even if its copies stay.
-std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed = false);
+// `has_lapsed`, the shard must be fenced even if its copies stay. A planned move does without the members
+// that have no room for a new copy.
+using HasRoom = std::function<bool(uint32_t member)>;
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed,
+                                  const HasRoom& has_room);
 
 // `next` is the view with its members brought up to date.
 Task<CommitResult> reconfigure(ShardTerm& owner, SegmentTable& segments, Extents& extents, View next,

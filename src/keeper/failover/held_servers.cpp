@@ -5,6 +5,7 @@
 #include "keeper/crew_list.h"
 #include "keeper/failover/witnesses.h"
 #include "keeper/membership/claim.h"
+#include "keeper/membership/follow_spec.h"
 #include "keeper/membership/racks.h"
 #include "keeper/space/group.h"
 #include "keeper/space/placement.h"
@@ -184,7 +185,8 @@ Task<> HeldServers::survey(View& next) {
     const ServerSpec* server = next.spec.find(address);
     if (server == nullptr) return false;
     const bool is_ours = server->group == next.spec.shard_groups[next.shard] || server->group == stays_in;
-    return next.member_at(address) != nullptr || ((is_ours || needs_sweep(address)) && !is_leaving(*server));
+    return next.member_at(address) != nullptr || may_return_to(next, address) ||
+           ((is_ours || needs_sweep(address)) && !is_leaving(*server));
   };
   std::erase_if(next.members, [&](const Member& member) { return !matters(member.address); });
   std::erase_if(contacts_, [&](const auto& entry) { return !matters(entry.first); });

@@ -101,6 +101,51 @@ std::optional<Change> plan_move(const View& view, std::vector<uint32_t> replicas
   return change;
 }
 
+// A better rack may only be down or full. A move then waits for it.
+bool keep_protection(const View& view, std::span<const uint32_t> sites) {
+  const int now = index_can_lose(view, [&](uint32_t member) { return view.is_up(member); });
+  const int after = static_cast<int>(count_domains(view, sites)) - 1;
+  return after >= std::min(static_cast<int>(view.geometry().m), now) || after >= planned_can_lose(view);
+}
+
+// The best `count` sites that a move can reach with the room that there is, or none. A move towards others
+// would stop half-way. So a home that is to be a standby, and has no room for a second copy, lets another
+// server stand in until its first one has gone.
+std::vector<uint32_t> sites_in_reach(const View& view, std::vector<uint32_t> ranked, size_t count,
+                                     const HasRoom& has_room) {
+  const uint32_t home = view.copies.front().member;
+  const auto is_standby = [&](uint32_t member) {
+    return has_copy_on(std::span(view.copies).subspan(1), member);
+  };
+  const auto can_stand_by = [&](uint32_t member) {
+    return is_standby(member) || has_room(member) || TESSERA_MUTANT(move_without_room);
+  };
+  const auto can_be_home = [&](uint32_t member) { return member == home || can_stand_by(member); };
+  const auto best = std::span(ranked).first(count);
+  if (can_be_home(best.front()) && std::ranges::all_of(best.subspan(1), can_stand_by))
+    return keep_protection(view, best) ? std::vector(best.begin(), best.end()) : std::vector<uint32_t>();
+
+  // Nothing moves to a second choice if it can stay.
+  for (const Copy& standby : std::span(view.copies).subspan(1))
+    ranked.insert(ranked.begin() + static_cast<ptrdiff_t>(count), standby.member);
+  std::erase_if(ranked, [&](uint32_t member) { return !is_eligible(view, member); });
+  std::vector<uint32_t> homes = ranked;
+  if (is_eligible(view, home)) homes.insert(homes.begin() + 1, home);
+  for (const uint32_t first : homes) {
+    std::vector<uint32_t> sites{first};
+    for (const bool apart : {true, false}) {
+      for (const uint32_t member : ranked) {
+        if (sites.size() == count || !can_stand_by(member) || std::ranges::count(sites, member) != 0)
+          continue;
+        sites.push_back(member);
+        if (apart && count_domains(view, sites) < sites.size()) sites.pop_back();
+      }
+    }
+    if (can_be_home(first) && sites.size() == count && keep_protection(view, sites)) return sites;
+  }
+  return {};
+}
+
 }  // namespace
 
 bool is_stranded(const View& view) {
@@ -109,7 +154,8 @@ bool is_stranded(const View& view) {
          index_can_lose(view, [&](uint32_t member) { return view.is_up(member); }) < 0;
 }
 
-std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed) {
+std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_home, bool has_lapsed,
+                                  const HasRoom& has_room) {
   if (is_stranded(view)) return std::nullopt;
   std::vector<uint32_t> ranked = rank_sites(view, view.shard, homes);
   if (auto change = plan_recovery(view, ranked, has_lapsed)) return change;
@@ -123,18 +169,12 @@ std::optional<Change> plan_change(const View& view, uint32_t homes, bool new_hom
         .value_or(
             Change{.home = rest.copies.front(), .standbys = {rest.copies.begin() + 1, rest.copies.end()}});
   }
-  ranked.resize(std::min<size_t>(ranked.size(), view.geometry().m + 1));
-  const bool placeable = ranked.size() >= 2 && std::ranges::all_of(ranked, [&](uint32_t member) {
-                           return is_eligible(view, member);
-                         });
-  // A better rack may only be down. The move then waits for it.
-  const int after = static_cast<int>(count_domains(view, ranked)) - 1;
-  if (after < std::min(static_cast<int>(view.geometry().m),
-                       index_can_lose(
-                           view, [&](uint32_t member) { return view.is_up(member); })) &&
-      after < planned_can_lose(view))
+  const size_t count = std::min<size_t>(ranked.size(), view.geometry().m + 1);
+  const auto takes_data = [&](uint32_t member) { return is_eligible(view, member); };
+  if (!settled || count < 2 || !std::ranges::all_of(std::span(ranked).first(count), takes_data))
     return std::nullopt;
-  return settled && placeable ? plan_move(view, std::move(ranked)) : std::nullopt;
+  std::vector<uint32_t> sites = sites_in_reach(view, std::move(ranked), count, has_room);
+  return sites.empty() ? std::nullopt : plan_move(view, std::move(sites));
 }
 
 }  // namespace tessera

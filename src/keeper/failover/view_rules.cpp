@@ -18,7 +18,8 @@ void check_succession(const View& before, const View& next) {
   }
   if (next.active && before.active) {
     const bool same_copies = std::ranges::equal(before.copies, next.copies, {}, &Copy::salt, &Copy::salt);
-    TESSERA_INVARIANT(8, same_copies, next.shard, before.epoch, next.epoch);
+    TESSERA_INVARIANT(8, same_copies && next.log_doublings == before.log_doublings, next.shard, before.epoch,
+                      next.epoch);
   }
   TESSERA_INVARIANT(9, next.generation.number == before.generation.number + 1, next.shard,
                     before.generation.number, next.generation.number);

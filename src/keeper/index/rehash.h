@@ -40,6 +40,7 @@ class Rehash {
   ~Rehash();
 
   const RehashPlan& plan() const { return plan_; }
+  uint64_t extents_of_a_copy() const { return layout_.extents(); }  // Once it has ended.
   // The copies have changed since it began.
   bool outdated() const { return owner_.view().epoch != epoch_; }
   // Steps 1 and 2, a few MiB at a time.

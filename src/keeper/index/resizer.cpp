@@ -187,9 +187,11 @@ Task<bool> Resizer::begin() {
 }
 
 Task<bool> Resizer::step() {
-  if (!rehash_ && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
+  const bool begins = !rehash_;
+  if (begins && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
   restore_waits_ = false;
-  const Progress progress = co_await rehash_->step();
+  const bool fits = !begins || budget_.leaves_room_to_clean(rehash_->extents_of_a_copy());
+  const Progress progress = fits ? co_await rehash_->step() : Progress::kNoMemory;
   // Nothing says where such a key belongs in the new index, but a lost slot can stand for it there.
   if (progress == Progress::kUnreadable)
     co_await write_off_records(owner_, segments_, rehash_->unidentified());

@@ -26,4 +26,12 @@ Spec spec_to_follow(const View& view, const Spec& wanted, const std::function<bo
   return next;
 }
 
+bool may_return_to(const View& view, const std::string& address) {
+  const auto has_left_it = [&](const Member& member) {
+    return member.address != address && view.spec.find(member.address) != nullptr && member.host != 0 &&
+           view.spec.entry_of(member.address, member.host).address == address;
+  };
+  return std::ranges::any_of(view.members, has_left_it) && !TESSERA_MUTANT(forget_own_address);
+}
+
 }  // namespace tessera

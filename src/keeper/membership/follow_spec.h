@@ -15,4 +15,7 @@ namespace tessera {
 // member of the view may have a copy or a block of the shard.
 Spec spec_to_follow(const View& view, const Spec& wanted, const std::function<bool(uint32_t member)>& holds);
 
+// Whether a member that the view knows by another address was added under this one, and so may return to it.
+bool may_return_to(const View& view, const std::string& address);
+
 }  // namespace tessera

@@ -7,9 +7,13 @@
 
 namespace tessera {
 
+uint64_t Budget::lent_extents(uint64_t log_bytes) const {
+  return divide_up(log_bytes - owner_.geometry().log_bytes, owner_.geometry().extent_bytes);
+}
+
 CopySize Budget::size_with(uint64_t keys, uint64_t extents) const {
   CopySize size = copy_size_for(owner_.view(), keys);
-  size.extents = std::max(size.extents, extents);
+  size.extents = std::max(size.extents + lent_extents(owner_.view().log_bytes()), extents);
   return size;
 }
 
@@ -28,13 +32,27 @@ bool Budget::has_room_for(uint64_t bytes, uint64_t index_slots) {
 
 int64_t Budget::gain_by(uint64_t index_slots) {
   if (!room_) return 0;
-  const CopySize size = size_with(contents_.keys, CopyLayout(owner_.geometry(), index_slots).extents());
+  const CopySize size = size_with(contents_.keys, CopyLayout(owner_.geometry(), index_slots).extents() +
+                                                      lent_extents(owner_.view().log_bytes()));
   return static_cast<int64_t>(quota_with(size).columns) - static_cast<int64_t>(quota_);
 }
 
-bool Budget::allows_copy(uint64_t extents) {
-  return extents <= size_with(contents_.keys, 0).extents ||
-         (room_ && with_margin(contents_.stored_bytes) < storable_with(size_with(contents_.keys, extents)));
+bool Budget::leaves_room_to_clean(uint64_t extents) const {
+  if (!room_ || extents <= owner_.layout().extents()) return true;
+  auto free = extents_.free_extents_beside(room_->plan({extents}, homes_for(owner_.view()), 0).kept);
+  return place_room_to_clean(owner_.view(), free) != 0;
+}
+
+bool Budget::has_room_for_log(uint64_t log_bytes, uint64_t percent) {
+  const View& view = owner_.view();
+  CopySize size = copy_size_for(view, contents_.keys * percent / 100);
+  size.extents = std::max(size.extents + lent_extents(view.log_bytes()), owner_.layout().extents()) -
+                 lent_extents(view.log_bytes()) + lent_extents(log_bytes);
+  const Quota quota = std::min(quota_with(size), room_->with_homes(size, view.spec.tuning.homes));
+  // Blocks go first to the servers with the most room, but they fill small ones early.
+  return (contents_.stored_bytes * percent / 100) + log_bytes <=
+             storable_bytes(view.geometry(), quota.columns) &&
+         !extents_.would_crowd(room_->plan(size, homes_for(view), 0).kept);
 }
 
 bool Budget::has_room_with_homes(uint32_t homes) {
@@ -59,6 +77,7 @@ void Budget::plan() {
     planned_size_ = {};
     k_ = k_for(view.geometry(), group_of(view).servers.size());
   }
+  largest_copy_ = extents_.largest_copy();
   weigh();
 }
 
@@ -89,8 +108,12 @@ void Budget::weigh() {
 }
 
 // A home that is to become a standby needs a second copy beside its live one, for a while. Blocks make way
-// for that as long as they have other room.
+// for that as long as they have other room. The same goes for the growth of the index, which would otherwise
+// take the room to clean and to rebuild when a log's worth of new keys is folded. Only a failover cannot
+// wait.
 void Budget::keep_room_for_copies(CopySize size) {
+  if ((owner_.full() || lacks_room()) && !TESSERA_MUTANT(growth_before_cleaning))
+    size = {std::clamp(largest_copy_, owner_.layout().extents(), size.extents)};
   if (std::exchange(planned_size_, size) != size) {
     bare_ = room_->plan(size, homes_for(owner_.view()), 0);
     for_a_move_ = room_->plan(size, homes_for(owner_.view()), 1);
@@ -118,7 +141,7 @@ void Budget::note_fold(uint64_t log_bytes, int64_t grown_bytes) {
 }
 
 uint64_t Budget::log_room() {
-  const uint64_t log_bytes = owner_.geometry().log_bytes;
+  const uint64_t log_bytes = owner_.view().log_bytes();
   // New keys need a larger index, which takes room from their records.
   const auto fits = [&](uint64_t more) {
     const auto keys = contents_.keys + static_cast<uint64_t>(static_cast<double>(more) * keys_of_a_byte_);
@@ -126,7 +149,7 @@ uint64_t Budget::log_room() {
   };
   const uint64_t spare = most_that(fits, std::min(spare_bytes(), log_bytes));
   // The estimate holds writers back only when it is well over the room.
-  const auto room = static_cast<double>(spare + std::min(storable_ / 10, log_bytes / 4));
+  const auto room = static_cast<double>(spare + std::min(storable_ / 10, owner_.geometry().log_bytes / 4));
   return room >= growth_ * static_cast<double>(log_bytes) ? log_bytes : static_cast<uint64_t>(room / growth_);
 }
 
@@ -146,8 +169,8 @@ bool Budget::full(uint64_t log_bytes, bool cleaning_is_stuck) {
 void Budget::describe(Report& report) {
   if (!room_) return;
   report.stored_bytes = contents_.stored_bytes;
-  report.usable_bytes =
-      usable_bytes(contents_, [this](uint64_t keys) { return storable_with(size_with(keys, 0)); });
+  report.usable_bytes = usable_bytes(
+      contents_, [this](uint64_t keys) { return storable_with(copy_size_for(owner_.view(), keys)); });
 }
 
 }  // namespace tessera

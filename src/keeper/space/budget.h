@@ -28,9 +28,10 @@ class Budget {
   bool has_room_for(uint64_t bytes, uint64_t index_slots);
   // The data columns that an index of that size would add to its quota.
   int64_t gain_by(uint64_t index_slots);
-  // Whether a copy may be that large. Up to copy_size_for() its keys it always may. Beyond that it must leave
-  // room for the records, and some to spare.
-  bool allows_copy(uint64_t extents);
+  // Whether a segment could still be cleaned if the copies had so many extents.
+  bool leaves_room_to_clean(uint64_t extents) const;
+  // Whether the blocks could spare the room for a log of that size, with so many percent of the present data.
+  bool has_room_for_log(uint64_t log_bytes, uint64_t percent);
   // Whether that setting of `homes` leaves the shard room to grow.
   bool has_room_with_homes(uint32_t homes);
   // A fold has taken so much of the log, and added so much to the live records.
@@ -40,7 +41,8 @@ class Budget {
   // Takes a little more for a few seconds. The cluster that was backed up may have overshot its room, and its
   // keys fell to other shards.
   void lend_to_restore() { lends_until_ = owner_.env().now() + 3s; }
-  // A fold has found no room. For a while cleaning goes first, and no room is kept for a planned move.
+  // A fold or a cleaning has found no room. For a while cleaning goes first, and no room is kept for a
+  // planned move or a larger index.
   void note_lack_of_room();
   bool lacks_room() const { return owner_.env().now() < lacks_room_until_; }
   bool knows_room() const { return room_ && segments_.estimated(); }
@@ -53,6 +55,8 @@ class Budget {
  private:
   // For so many keys, or the size that the copies have if that is larger.
   CopySize size_with(uint64_t keys, uint64_t extents) const;
+  // What a log of that size takes beyond the smallest, for which alone the capacity allows.
+  uint64_t lent_extents(uint64_t log_bytes) const;
   Quota quota_with(CopySize size);
   uint64_t storable_with(CopySize size) {
     return storable_bytes(owner_.geometry(), quota_with(size).columns);
@@ -72,6 +76,7 @@ class Budget {
   CopySize planned_size_;
   Room::Plan bare_;
   Room::Plan for_a_move_;
+  uint64_t largest_copy_ = 0;         // In the group.
   uint32_t k_ = owner_.geometry().k;  // Of a new segment.
 
   // In data columns.

@@ -62,29 +62,42 @@ void Extents::repair(Link& link, Table& table) {
   }
 }
 
-int64_t Extents::over_its_share(uint32_t member, const Table& table) const {
-  const auto kept = kept_.find(member);
-  const uint64_t for_copies = std::min(kept == kept_.end() ? 0 : kept->second, table.handed_out().size());
-  return static_cast<int64_t>(table.blocks - spares_.count(member) + for_copies - table.handed_out().size());
+int64_t Extents::over_its_share(uint32_t member, const Table& table, const Counts& for_copies) const {
+  const auto found = for_copies.find(member);
+  const uint64_t kept = std::min(found == for_copies.end() ? 0 : found->second, table.handed_out().size());
+  return static_cast<int64_t>(table.blocks - spares_.count(member) + kept - table.handed_out().size());
 }
 
-std::map<uint32_t, uint64_t> Extents::free_extents() const {
-  std::map<uint32_t, uint64_t> free;
+Extents::Counts Extents::free_extents_beside(const Counts& for_copies) const {
+  Counts free;
   for (const auto& [member, table] : tables_) {
     if (owner_.if_up(member) == nullptr) continue;
     free[member] = std::min<uint64_t>(table.free + spares_.count(member),
-                                      std::max<int64_t>(-over_its_share(member, table), 0));
+                                      std::max<int64_t>(-over_its_share(member, table, for_copies), 0));
   }
   return free;
 }
 
 uint64_t Extents::excess_blocks(uint32_t member) const {
   const auto table = tables_.find(member);
-  return table == tables_.end() ? 0 : std::max<int64_t>(over_its_share(member, table->second), 0);
+  return table == tables_.end() ? 0 : std::max<int64_t>(over_its_share(member, table->second, kept_), 0);
 }
 
-bool Extents::crowds_copies() const {
-  return std::ranges::any_of(tables_, [&](const auto& table) { return excess_blocks(table.first) > 0; });
+bool Extents::would_crowd(const Counts& for_copies) const {
+  return std::ranges::any_of(
+      tables_, [&](const auto& table) { return over_its_share(table.first, table.second, for_copies) > 0; });
+}
+
+uint64_t Extents::largest_copy() const {
+  uint64_t most = 0;
+  std::map<uint64_t, uint64_t> by_salt;
+  for (const auto& [member, table] : tables_) {
+    if (table.free + table.blocks == table.handed_out().size()) continue;
+    for (const ExtentEntry& entry : table.handed_out()) {
+      if (!entry.free() && !is_block(entry)) most = std::max(most, ++by_salt[entry.salt()]);
+    }
+  }
+  return most;
 }
 
 std::set<ShardId> Extents::shards_present() const {
@@ -255,8 +268,14 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
   for (const uint32_t extent : orphans) {
     if (!first_of_copy(extent)) continue;
     const Copy dropped{.member = member, .salt = table.entries[extent].salt(), .extents = {extent}};
-    ChunkTable chunks(owner_.geometry().log_units());
+    ChunkTable chunks(owner_.geometry().most_log_units());
     if (!co_await read_words(owner_, dropped, CopyLayout::chunk_entry(0), chunks)) co_return false;
+    // Nothing says how large its log was, but entries that were never laid out fail their checks.
+    const auto is_intact = [](Word word) { return ChunkEntry(word).intact(); };
+    while (chunks.size() > owner_.geometry().log_units() &&
+           std::ranges::count_if(std::span(chunks).last(chunks.size() / 2), is_intact) <=
+               std::ssize(chunks) / 64)
+      chunks.resize(chunks.size() / 2);
     Round cuts;
     for (const Word word : chunks) {
       // A copy that was never laid out has no good entry at all.
@@ -279,11 +298,13 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
   co_return (co_await round) && found == expected;
 }
 
+bool Extents::has_room_for_a_copy(uint32_t member) const {
+  return !tables_.contains(member) || tables_.at(member).free >= owner_.layout().extents();
+}
+
 Task<bool> Extents::has_room_for_copies(std::vector<uint32_t> members, size_t count) {
   const auto enough = [&] {
-    const auto has_room = [&](uint32_t member) {
-      return !tables_.contains(member) || tables_.at(member).free >= owner_.layout().extents();
-    };
+    const auto has_room = [&](uint32_t member) { return has_room_for_a_copy(member); };
     return std::cmp_greater_equal(std::ranges::count_if(members, has_room), count);
   };
   if (enough() || owner_.env().now() < next_look_for_room_) co_return enough();

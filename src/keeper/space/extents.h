@@ -7,24 +7,33 @@ namespace tessera {
 
 class Extents {
  public:
+  using Counts = std::map<uint32_t, uint64_t>;  // By member.
+
   explicit Extents(ShardOwner& owner) : owner_(owner) {}
 
   // Reads the tables of the members that are up. Other shards change them too, so they are soon stale.
   Task<> refresh();
   // From now on blocks leave so many extents of each member to copies, whether or not those exist yet.
-  void keep_free(const std::map<uint32_t, uint64_t>& for_copies) { kept_ = for_copies; }
+  void keep_free(const Counts& for_copies) { kept_ = for_copies; }
   // How many more blocks each member may take,
-  std::map<uint32_t, uint64_t> free_extents() const;
+  Counts free_extents() const { return free_extents_beside(kept_); }
   // and how many must leave one to make way for copies.
   uint64_t excess_blocks(uint32_t member) const;
-  bool crowds_copies() const;
+  bool crowds_copies() const { return would_crowd(kept_); }
+  // The same, if other room were kept.
+  Counts free_extents_beside(const Counts& for_copies) const;
+  bool would_crowd(const Counts& for_copies) const;
   // The shards that have extents on the eligible members.
   std::set<ShardId> shards_present() const;
   uint64_t extents_of(uint32_t member) const;
+  // The extents of the largest copy that any shard has on a member.
+  uint64_t largest_copy() const;
 
   // Whatever is taken and then not put in a view or a segment is freed by a sweep.
   Task<std::optional<Copy>> new_copy(uint32_t member, uint64_t extents);
-  // Adds extents to each of these copies until it has so many. Sweeps spare them until they are released.
+  // Adds extents to the copy until it has so many.
+  Task<bool> extend(Copy& copy, uint64_t extents);
+  // The same for each of these. Sweeps spare them until they are released.
   Task<bool> take_second_index(std::vector<Copy>& copies, uint64_t extents);
   void release_second_index();
   Task<bool> take_block(Column& column);
@@ -46,7 +55,9 @@ class Extents {
   void ask_for_sweep() { sweep_due_ = true; }
   bool has_extents_on(uint32_t member) const;
 
-  // Whether so many of these members could each take a new copy. One whose table is unread counts as able.
+  // A member whose table is unread counts as able.
+  bool has_room_for_a_copy(uint32_t member) const;
+  // Whether so many of these members could each take a new copy.
   Task<bool> has_room_for_copies(std::vector<uint32_t> members, size_t count);
 
  private:
@@ -62,9 +73,8 @@ class Extents {
   };
 
   Task<bool> read_table(uint32_t member);
-  Task<bool> extend(Copy& copy, uint64_t extents);
   // The blocks that a member has, less those that it may have.
-  int64_t over_its_share(uint32_t member, const Table& table) const;
+  int64_t over_its_share(uint32_t member, const Table& table, const Counts& for_copies) const;
   void repair(Link& link, Table& table);
   Task<bool> take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken);
   using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
@@ -73,7 +83,7 @@ class Extents {
 
   ShardOwner& owner_;
   std::map<uint32_t, Table> tables_;
-  std::map<uint32_t, uint64_t> kept_;
+  Counts kept_;
   Time next_look_for_room_;
   std::multimap<uint32_t, uint32_t> spares_;  // By member.
   Places held_;

@@ -32,6 +32,7 @@ void Spreader::count_writers(const ChunkTable& table) {
     writers_ = count_.connections.size();
     count_ = {.since = now, .table = table, .newest_connection = newest_connection_};
   }
+  count_.table.resize(table.size());
   for (size_t unit = 0; unit < table.size(); ++unit) {
     const ChunkEntry entry(table[unit]);
     if (!entry.open() || entry.units() == 0) continue;

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "admin/servers.h"
+#include "keeper/space/group.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -47,6 +48,68 @@ void expect_a_rack_for_each_block(Stage& stage, const std::string& promise) {
     for (const Column& column : segment.columns) racks.insert(view.member(column.member)->rack);
     expect(racks.size() == segment.columns.size(), promise);
   }
+}
+
+void expect_a_few_segments(Stage& stage) {
+  ClientProcess& reader = stage.client();
+  for (const std::string& key : stage.ledger.keys()) stage.get(reader, key);
+}
+
+// The view has no member at that server's own address, and the shard has no other business there.
+void a_server_is_known_by_a_dead_ones_address_as_its_shard_leaves(Stage& stage) {
+  store_a_few_segments(stage);
+  ServerProcess& alive = stage.standby();
+  ServerProcess& dead = *stage.bystanders().front();
+  dead.kill();
+  stage.network.redirect(dead.role.address, &alive.machine);
+  stage.network.redirect(alive.role.address, &dead.machine);
+  stage.replace_keeper();
+  stage.await("it is found at the other address",
+              [&] { return stage.view().member_at(alive.role.address) == nullptr; });
+  stage.world.run_for(1s);
+  move_to_a_new_group(stage);
+  stage.await("the shard begins to leave", [&] { return working_group(stage.view()) == 1; });
+  stage.replace_keeper();
+  for (const ServerProcess* server : {&alive, &dead}) stage.network.redirect(server->role.address, nullptr);
+  dead.start();
+  stage.world.run_for(3s);
+  expect_a_few_segments(stage);
+  stage.await_whole();
+}
+
+// Two silent servers keep a segment in the old group. They return under the addresses of two that are empty.
+void addresses_change_hands_in_a_group_that_a_shard_has_left(Stage& stage) {
+  stage.put_some();
+  stage.until_folded();
+  const Segment segment = stage.image().segments(stage.view().copies.front()).at(0);
+  std::vector<ServerProcess*> empty = stage.bystanders();
+  std::vector<ServerProcess*> silent;
+  for (const Column& column : segment.columns) {
+    ServerProcess* holder = stage.image().server(column.member);
+    std::erase(empty, holder);
+    if (holder != &stage.home() && silent.size() < 2) silent.push_back(holder);
+  }
+  for (ServerProcess* server : silent) server->machine.pause();
+  stage.world.run_for(1s);
+  std::vector<ServerSpec> added(3);
+  for (ServerSpec& role : added) role = stage.add_server({.group = 1}).role;
+  stage.edit([&](Spec& spec) {
+    for (ServerSpec& role : added)
+      role.memory_bytes = 2 * std::max<uint64_t>(spec.servers.front().memory_bytes, 1);
+    spec.servers.insert(spec.servers.end(), added.begin(), added.end());
+    spec.shard_groups.front() = 1;
+  });
+  stage.await("the home has moved", [&] { return stage.home().role.group == 1; });
+  stage.world.run_for(2s);
+  stage.replace_keeper();
+  for (size_t i = 0; i < silent.size(); ++i) {
+    stage.network.redirect(silent[i]->role.address, &empty.at(i)->machine);
+    stage.network.redirect(empty[i]->role.address, &silent[i]->machine);
+    silent[i]->machine.resume();
+  }
+  stage.world.run_for(3s);
+  expect_a_few_segments(stage);
+  stage.await_whole();
 }
 
 void a_server_of_each_group_crashes_while_segments_cross(Stage& stage) {
@@ -247,6 +310,14 @@ std::vector<Story> protection_stories() {
        a_rack_is_removed_while_a_server_is_drained,
        {.fold_age_ms = 10, .racks = "aabcd"},
        {}},
+      {"AServerIsKnownByADeadOnesAddressAsItsShardLeaves",
+       a_server_is_known_by_a_dead_ones_address_as_its_shard_leaves,
+       {.servers = 3, .fold_age_ms = 10},
+       {"forget_own_address"}},
+      {"AddressesChangeHandsInAGroupThatAShardHasLeft",
+       addresses_change_hands_in_a_group_that_a_shard_has_left,
+       {.servers = 7, .fold_age_ms = 200, .shards = 2},
+       {"release_neighbours"}},
       {"EachOfThreeZonesDiesInTurn",
        each_of_three_zones_dies_in_turn,
        {.k = 4, .m = 2, .servers = 9, .fold_age_ms = 200, .racks = "abcabcabc"},

@@ -1,3 +1,4 @@
+#include "keeper/space/placement.h"
 #include "sim/stories.h"
 
 namespace tessera::sim {
@@ -152,6 +153,59 @@ void only_the_room_for_a_move_is_left(Stage& stage) {
         stage.finish(stage.start(client, putting(item(write % 4), std::string(500, 'v') + item(write))));
     expect(answer.status == TESSERA_OK, "folds take that room, so the log does not fill");
   }
+}
+
+void a_home_is_to_be_a_standby_and_has_no_room_for_a_second_copy(Stage& stage) {
+  stage.put_some();
+  const Geometry& geometry = stage.view().geometry();
+  const Directory directory(geometry);
+  ServerProcess& full = stage.home();
+  const uint64_t bytes = full.region().size();
+  for (uint64_t extent = directory.first_extent(geometry.extent_bytes, bytes);
+       extent < bytes / geometry.extent_bytes; ++extent) {
+    char* entry = &full.region()[directory.extent_entry(extent)];
+    if (load<Word>(entry) == Word{})
+      store(entry, ExtentEntry(ShardId{7}, ExtentEntry::Use::kCopy, extent).word());
+  }
+  stage.edit([](Spec& spec) { spec.tuning.homes = 2; });
+  stage.on_view = [](const View& view) {
+    expect(index_can_lose(view, [](uint32_t) { return true; }) >= 1, "the move costs no protection");
+  };
+  expect(stage.world.run_until([&] { return stage.count_homes() == 2; }, 20s), "the home moves all the same");
+  stage.await("it has become the standby", [&] {
+    return stage.copy_servers(ShardId{1}) == std::vector{stage.standby().role.address, full.role.address};
+  });
+  stage.await_whole();
+}
+
+// The room that is kept for the index rises with each key, also with those that wait in the log.
+void small_keys_flood_a_nearly_full_shard(Stage& stage) {
+  stage.bystanders().front()->kill();
+  stage.world.run_for(2s);
+  ClientProcess& client = stage.client();
+  uint64_t keys = fill_until_refused(stage, client);
+  while (stage.finish(stage.start(client, putting("new", "x"))).status == TESSERA_FULL) {
+    stage.remove(client, item(--keys));
+    stage.world.run_for(300ms);
+  }
+  stage.until_folded();
+  stage.keeper().machine.pause();
+  std::vector<Stage::Pending> flood(280);
+  const uint64_t large = keys;
+  for (auto& put : flood) put = stage.start(client, putting(item(keys++), "x"));
+  stage.world.run_for(300ms);
+  stage.keeper().machine.resume();
+  for (const auto& put : flood) stage.finish(put);
+  stage.until_folded();
+
+  const uint64_t cleaned_before = stage.run(stage.inspect()).total.cleaned_bytes;
+  for (uint64_t key = 0; key < large; key += 4) stage.remove(client, item(key));
+  stage.world.run_for(10s);
+  const Report total = stage.run(stage.inspect()).total;
+  expect(total.cleaned_bytes - cleaned_before > total.live_bytes / 2, "the shard cleans");
+  for (uint64_t key = 0; key < keys; ++key) stage.remove(client, item(key));
+  stage.world.run_for(5s);
+  stage.put(client, "new", "x");
 }
 
 void a_failover_finds_no_room(Stage& stage) {
@@ -351,6 +405,20 @@ std::vector<Story> room_stories() {
        groups_have_unequal_shares_of_the_shards,
        {.servers = 8, .fold_age_ms = 200, .groups = 2, .shards = 3, .max_segments = 512},
        {}},
+      {"AHomeIsToBeAStandbyAndHasNoRoomForASecondCopy",
+       a_home_is_to_be_a_standby_and_has_no_room_for_a_second_copy,
+       {.shards = 2},
+       {"move_without_room"}},
+      {"SmallKeysFloodANearlyFullShard",
+       small_keys_flood_a_nearly_full_shard,
+       {.servers = 4,
+        .fold_age_ms = 200,
+        .open_chunk_ms = 600,
+        .log_bytes = 32 * kKiB,
+        .extent_bytes = 16 * kKiB,
+        .part_slots = 32,
+        .region_bytes = 640 * kKiB},
+       {"growth_before_cleaning"}},
       {"AFailoverFindsNoRoom", a_failover_finds_no_room, {}, {}},
       {"ARestoreMayGoALittlePastFull",
        a_restore_may_go_a_little_past_full,

@@ -146,6 +146,68 @@ void keys_of_an_earlier_keeper_expire_beside_a_stream_of_others(Stage& stage) {
   expect(stage.run(stage.inspect()).total.keys < kInherited / 4, "the inherited keys have been freed");
 }
 
+// ---- Logs that change size ----
+
+// Each writer puts one of its keys, and then reads another.
+void write_a_round(Stage& stage, std::span<ClientProcess* const> writers, size_t bytes) {
+  const auto key_of = [&](const ClientProcess* writer) {
+    return fmt::format("{}:{}", writer->machine.name, stage.world.dice.below(4));
+  };
+  for (ClientProcess* writer : writers) {
+    stage.put(*writer, key_of(writer), fmt::format("{:.<{}}", stage.world.now() / 1us, bytes));
+    stage.get(*writer, key_of(writer));
+  }
+}
+
+void write_until_the_log_has_grown(Stage& stage, std::span<ClientProcess* const> writers, size_t bytes,
+                                   Duration gap) {
+  for (const Duration end = stage.world.now() + 10s; stage.view().log_doublings == 0;
+       stage.world.run_for(gap)) {
+    expect(stage.world.now() < end, "the log grows");
+    write_a_round(stage, writers, bytes);
+  }
+}
+
+void writes_outgrow_the_log(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  write_until_the_log_has_grown(stage, writers, 400, 30ms);
+  // The first log would be full in half of this time.
+  stage.keeper().machine.pause();
+  const Duration began = stage.world.now();
+  for (int round = 0; round < 30; ++round, stage.world.run_for(30ms)) write_a_round(stage, writers, 400);
+  expect(stage.world.now() < began + 1500ms, "writers do not wait while folding stops");
+  stage.home().kill();
+  stage.keeper().machine.resume();
+  stage.until_failover();
+  write_a_round(stage, writers, 400);
+}
+
+void writers_outgrow_the_log_and_leave(Stage& stage) {
+  std::vector<ClientProcess*> writers(16);
+  for (ClientProcess*& writer : writers) writer = &stage.client();
+  write_until_the_log_has_grown(stage, writers, 12, 20ms);
+  write_a_round(stage, writers, 12);
+  stage.world.run_for(10s);
+  expect(stage.view().log_doublings == 1 && !stage.view().log_shrinks, "a lull leaves the log as it is");
+  stage.await("the log has shrunk", [&] { return stage.view().log_doublings == 0; }, 90s);
+  write_a_round(stage, writers, 12);
+  await_rest(stage);
+}
+
+void data_needs_the_room_of_a_grown_log(Stage& stage) {
+  const std::array writers{&stage.client(), &stage.client()};
+  write_until_the_log_has_grown(stage, writers, 400, 30ms);
+  const std::string value(550, 'v');
+  for (int key = 0;
+       stage.finish(stage.start(*writers[0], putting(std::to_string(key), value))).status != TESSERA_FULL;
+       ++key)
+    stage.world.run_for(15ms);
+  stage.world.run_for(5s);
+  const Report total = stage.await_whole().total;
+  expect(stage.view().log_doublings == 0 && total.live_bytes * 100 >= total.usable_bytes * 97,
+         "the log has given its room back before puts are refused");
+}
+
 }  // namespace
 
 std::vector<Story> scheduler_stories() {
@@ -178,6 +240,23 @@ std::vector<Story> scheduler_stories() {
        folding_goes_on_beside_a_slow_rebuild,
        {.fold_age_ms = 1, .slots = 2048, .max_segments = 256},
        {}},
+      {"WritesOutgrowTheLog",
+       writes_outgrow_the_log,
+       {.fold_age_ms = 100, .open_chunk_ms = 600, .most_log_doublings = 3},
+       {}},
+      {"WritersOutgrowTheLogAndLeave",
+       writers_outgrow_the_log_and_leave,
+       {.fold_age_ms = 100, .open_chunk_ms = 150, .most_log_doublings = 1},
+       {}},
+      {"DataNeedsTheRoomOfAGrownLog",
+       data_needs_the_room_of_a_grown_log,
+       {.servers = 4,
+        .fold_age_ms = 100,
+        .open_chunk_ms = 600,
+        .max_segments = 256,
+        .region_bytes = 320 * kKiB,
+        .most_log_doublings = 2},
+       {"shrink_over_chunks"}},
   };
 }
 

@@ -1,0 +1,59 @@
+// Keeps a shard's log at the size that its writers call for.
+//
+// A log must hold every writer's open chunk, and the writes of the seconds for which folding can stop.
+// Capacity counts only its first size. The rest is a loan from the blocks, which goes back before they need
+// it.
+//
+// The size changes in a pause, by extents that are added behind the log or taken from there, so no record
+// moves. Before it shrinks, writers are told to leave the upper half, and folding empties that.
+#pragma once
+
+#include "keeper/log_io.h"
+#include "keeper/space/budget.h"
+
+namespace tessera {
+
+class LogSizer {
+ public:
+  LogSizer(ShardOwner& owner, Extents& extents, Budget& budget)
+      : owner_(owner), extents_(extents), budget_(budget) {}
+
+  // Is shown each reading of the home's chunk table, with the bytes of all chunks that were ever taken.
+  void observe(const ChunkTable& table, uint64_t taken_in_all, bool paces_writers);
+
+  bool should_shrink() const {
+    return is_settled() && !owner_.view().log_shrinks && wanted_ && *wanted_ < owner_.view().log_doublings;
+  }
+  Task<bool> begin_to_shrink();
+
+  // Whether it waits for a pause of the shard, in which reconfigure() calls resize().
+  bool ready() const;
+  // If it cannot, it leaves `next` as it is.
+  Task<> resize(const ChunkTable& sealed, View& next);
+
+ private:
+  bool is_settled() const;
+  uint32_t doublings_for(uint64_t needed_bytes) const;
+  void decide(uint64_t needed_bytes);
+  Task<bool> grow(View& next, uint32_t doublings);
+  bool shrink(const ChunkTable& sealed, View& next) const;
+
+  ShardOwner& owner_;
+  Extents& extents_;
+  Budget& budget_;
+  std::optional<uint32_t> wanted_;  // Doublings, if not the present ones.
+  bool upper_half_is_free_ = false;
+  Time retry_at_;
+
+  // Of the sample under way.
+  Time began_ = owner_.env().now();
+  uint64_t taken_before_ = 0;
+  bool was_paced_ = false;
+
+  // Samples in a row.
+  int too_small_for_ = 0;
+  int too_large_for_ = 0;
+  uint32_t least_called_for_ = 0;  // By the former.
+};
+
+}  // namespace tessera
