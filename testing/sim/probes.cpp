@@ -18,16 +18,16 @@ std::vector<ProbeWatch*>& watches() {
 }  // namespace
 
 std::span<const std::string_view> probe_names() {
-  static constexpr std::array kNames{
+  static constexpr auto kNames = std::to_array({
 #include "TESSERA_PROBE.inc"
-  };
+  });
   return kNames;
 }
 
 std::span<const std::string_view> mutant_names() {
-  static constexpr std::array kNames{
+  static constexpr auto kNames = std::to_array({
 #include "TESSERA_MUTANT.inc"
-  };
+  });
   return kNames;
 }
 
