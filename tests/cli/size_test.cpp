@@ -5,6 +5,7 @@
 #include "admin/rack_goal.h"
 #include "admin/room_check.h"
 #include "cli/helpers.h"
+#include "keeper/space/room.h"
 
 namespace tessera::cli {
 namespace {
@@ -76,7 +77,9 @@ TEST(Size, CountsOnSixOfNineServersInThreeZones) {
   // Without zones, the capacity counts on eight.
   Spec without_zones = plan->spec;
   for (ServerSpec& server : without_zones.servers) server.rack.clear();
-  EXPECT_LE(plan->usable_keys * 4, count_usable_keys(without_zones, load.pair_bytes) * 3);
+  const CopySize size = copy_size_for({.spec = plan->spec}, plan->usable_keys / plan->spec.geometry.shards);
+  const auto columns_of = [&](const Spec& spec) { return Room({.spec = spec}).capacity(size).columns; };
+  EXPECT_LE(columns_of(plan->spec) * 4, columns_of(without_zones) * 3);
 }
 
 // benchmarks/capacity.py fills such a cluster.
