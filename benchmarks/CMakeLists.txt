@@ -6,3 +6,6 @@ target_link_libraries(server_load PRIVATE tessera_net)
 
 add_executable(index_load index_load.cpp)
 target_link_libraries(index_load PRIVATE Tessera::tessera)
+
+add_executable(transaction_speed transaction_speed.cpp)
+target_link_libraries(transaction_speed PRIVATE Tessera::tessera)

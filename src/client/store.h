@@ -64,9 +64,9 @@ class Store {
   // closely.
   bool is_racing() const;
   // Says whether the owner will probably leave its loop alone for some milliseconds. Transactions then begin
-  // no turn on a busy key, and others do not wait for them. Those that have begun go on racing. Call
-  // run_timers() afterwards.
-  void set_dozing(bool dozing);
+  // no turn on a busy key, and others do not wait for them. Those that have begun go on racing. It returns
+  // whether the store now dozes, which it does only if it has met rivals lately. Call run_timers() then.
+  bool set_dozing(bool dozing);
   // False while the intents of transactions that have been answered are being finished or undone.
   bool is_tidy() const;
   size_t in_flight() const;

@@ -144,6 +144,12 @@ bool Driver::turn(Limit limit) noexcept {
   return heard;
 }
 
+bool Driver::set_dozing(bool dozing) noexcept {
+  bool dozes = false;
+  if (usable()) guarded([&] { dozes = store_->set_dozing(dozing); });
+  return dozes;
+}
+
 Driver::Limit Driver::until_due() {
   if (broken_) return 0ns;
   const std::optional<Time> next = loop_.next_timer();

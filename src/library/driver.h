@@ -68,6 +68,7 @@ class Driver {
   int fd() const { return loop_.fd(); }
 
   bool is_racing() const { return usable() && store_->is_racing(); }
+  bool set_dozing(bool dozing) noexcept;
   bool has_results() const { return holds_results() || (usable() && store_->has_results()); }
   // Requests that have no result yet.
   size_t unfinished() const;

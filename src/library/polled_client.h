@@ -26,8 +26,11 @@ class PolledClient final : public tessera_client {
 
  private:
   void release_results();
-  void start_submitted();
+  void start_submitted(Limit wait);
   void race();
+  // A program may poll several times in one tick.
+  bool polls_seldom() const { return polled_at_ < came_back_at_ + (3 * budget_); }
+  void doze();
 
   std::unique_ptr<Driver> driver_;
   Intake intake_;
@@ -37,7 +40,9 @@ class PolledClient final : public tessera_client {
   Duration budget_;
   bool spins_;
   Time polled_at_;
-  Time raced_at_;
+  Time next_race_;
+  Time came_back_at_;         // From the last gap that was longer than the budget.
+  Duration grace_{0};         // What is left of this tick's time for ending turns on busy keys.
   Time heard_at_;             // When the sockets were last read.
   Duration share_of_gap_{0};  // What this poll may spend, of the time for which they had not been.
 };

@@ -30,8 +30,9 @@ class Transactions {
   // See the functions of Store that have these names.
   bool is_tidy() const { return tidying_ == 0; }
   bool is_racing() const { return host_.pace.is_racing(); }
-  void set_dozing(bool dozing) {
+  bool set_dozing(bool dozing) {
     if (host_.pace.set_dozing(dozing)) resolver_.wait_list().show_all();
+    return host_.pace.is_dozing();
   }
 
  private:

@@ -60,12 +60,15 @@ int64_t Standing::count_sleeping_rivals(KeyHash key) const {
 
 Task<bool> Standing::await(Time deadline, bool& followed) {
   Host& host = list_.host_;
-  alive_until_ = Time::max();
   const auto must_wait = [this](Wanted wanted) { return is_behind(wanted.key); };
-  while (host.env.now() < deadline && co_await host.pace.await_waking(deadline)) {
-    const bool waits = std::ranges::any_of(keys_, must_wait);
-    if (unseen_ == 0 && !waits) co_return true;
-    followed = followed || waits;
+  // It keeps its turn until an older request comes. Otherwise a rival could slip in whenever it slept.
+  while (host.env.now() < deadline && (has_turn() || co_await host.pace.await_waking(deadline))) {
+    if (std::ranges::any_of(keys_, must_wait)) {
+      followed = true;
+      alive_until_ = Time::max();
+    } else if (unseen_ == 0) {
+      co_return true;
+    }
     co_await looked_.wait_at_most(deadline - host.env.now());
   }
   co_return false;
