@@ -69,9 +69,10 @@ struct StepOutcome {
 // What a plan tells a write that has a role.
 struct Finding {
   std::optional<StepOutcome> step;  // Empty if the plan did not get so far, or found it done already.
-  Fate fate = Fate::kGone;          // Before a fence. It takes no account of losses.
-  bool met_own_intent = false;      // Of a finish or an undo.
-  bool met_leftovers = false;       // A commit has found decisions that are due to be swept.
+  // What a fence found, without regard to losses. A look sets kChecking if any intent there is so.
+  Fate fate = Fate::kGone;
+  bool met_own_intent = false;  // Of a finish or an undo.
+  bool met_leftovers = false;   // A commit has found decisions that are due to be swept.
 };
 
 // Wakes whoever waits for some requests, when the last has ended.

@@ -121,11 +121,19 @@ Task<Cause> Transaction::settle_abandoned_records() {
 Task<Cause> Transaction::look_for_id(Cause cause) {
   if (cause.status >= TESSERA_UNAVAILABLE || TESSERA_MUTANT(refusal_hides_id)) co_return cause;
   const Role role = verdict_ == TESSERA_DECLINE ? Role::kDecline : Role::kLook;
-  WriteBatch look(host_, deadline_);
-  look.add(write_of_step(0), role, current_.attempt);
-  co_await look.join();
-  repeated_ = look[0].repeated;
-  co_return look[0].cause.status > TESSERA_CONFLICT ? look[0].cause : cause;
+  for (bool has_waited = TESSERA_MUTANT(look_past_check);; has_waited = true) {
+    WriteBatch look(host_, deadline_);
+    look.add(write_of_step(0), role, current_.attempt);
+    co_await look.join();
+    repeated_ = look[0].repeated;
+    if (look[0].cause.status > TESSERA_CONFLICT) co_return look[0].cause;
+    if (has_waited || look[0].finding.fate != Fate::kChecking) co_return cause;
+    // That may be a try which has taken effect, and has yet to store the id. A get waits for it.
+    const std::array first{steps_.front().key()};
+    Readings readings;
+    co_await resolver_.read_all(first, {deadline_}, readings);
+    if (readings.front().cause.status != TESSERA_OK) co_return readings.front().cause;
+  }
 }
 
 Task<Cause> Transaction::attempt() {

@@ -67,6 +67,7 @@ Cause Planner::apply_role(const Submission& request) {
     case Role::kLook:
       if (has_spent_id(request)) break;
       if (request.outlasted_id) return kOutlastedId;
+      if (guard_.intent && guard_.intent->hides) finding().fate = Fate::kChecking;
       if (role == Role::kDecline && !was_declined(request)) return decline(request);
   }
   return {};

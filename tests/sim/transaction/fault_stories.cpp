@@ -151,6 +151,27 @@ void a_repeat_finds_its_conditions_false(Stage& stage) {
   expect(again.status == TESSERA_OK && again.repeated, "a repeat is told that it was applied");
 }
 
+// The first try has checked a key, and so has taken effect, before the put that makes the repeat's check
+// fail.
+void a_repeat_overtakes_the_commit_of_its_first_try(Stage& stage) {
+  Trader owner(stage);
+  Trader rival(stage);
+  for (int messages = 1, froze_early = 1; froze_early != 0; ++messages) {
+    const std::string anchor = fmt::format("anchor{}", messages);
+    Steps steps = rival.prepare({anchor, "checked"});
+    steps.front().condition = TESSERA_ALWAYS;
+    steps.back().op = TESSERA_GET;
+    const auto first = owner.submit(steps, kWithId);
+    froze_early = owner.until_messages(messages) ? 1 : 0;
+    owner.freeze();
+    rival.call(step(TESSERA_PUT, "checked", "mine"));
+    const auto repeat = rival.submit(steps, kWithId);
+    stage.world.run_for(5ms);
+    owner.thaw();
+    expect(stage.finish(first).status == stage.finish(repeat).status, "a repeat agrees with its first try");
+  }
+}
+
 void a_frozen_trade_outlasts_its_id(Stage& stage) {
   Trader bo(stage);
   bo.call(count_both(), kWithId);
@@ -234,6 +255,10 @@ std::vector<Story> transaction_fault_stories() {
        {"refusal_overtakes_abandoned"}},
       {"AnOutbidKeepsAGuard", an_outbid_keeps_a_guard, kLargeChunks, {"outbid_drops_guard"}},
       {"ARepeatFindsItsConditionsFalse", a_repeat_finds_its_conditions_false, {}, {"refusal_hides_id"}},
+      {"ARepeatOvertakesTheCommitOfItsFirstTry",
+       a_repeat_overtakes_the_commit_of_its_first_try,
+       kLongLog,
+       {"look_past_check"}},
       {"AFrozenTradeOutlastsItsId", a_frozen_trade_outlasts_its_id, {}, {"each_write_is_young"}},
       {"AnAnchorIsGivenUpAfterEachMessage",
        an_anchor_is_given_up_after_each_message,
