@@ -45,20 +45,24 @@ struct Rules {
   bool keeps_turn = true;
 };
 
+// The oldest has just taken a step.
+void wake_or_sleep(State state, Rules rules, auto&& emit) {
+  const Client& oldest = state.clients[0];
+  state.has_turn =
+      oldest.asked != 0 && (oldest.has_looked || oldest.holds != 0 || (state.has_turn && rules.keeps_turn));
+  for (const bool asleep : {false, !state.has_turn}) {
+    state.asleep = asleep;
+    emit(state);
+  }
+}
+
 void steps(const State& state, int self, Rules rules, auto&& emit) {
   const Client& client = state.clients[self];
   const auto become = [&](Client changed, bool is_new = false) {
     State next = state;
     next.clients[self] = changed;
     if (is_new) next.youngest = self;
-    if (self == 0) {
-      next.has_turn = changed.has_looked || changed.holds != 0 || (state.has_turn && rules.keeps_turn);
-      next.has_turn = next.has_turn && changed.asked != 0;
-      next.asleep = false;
-    }
-    emit(next);
-    next.asleep = true;
-    if (self == 0 && !next.has_turn) emit(next);
+    self == 0 ? wake_or_sleep(next, rules, emit) : emit(next);
   };
   if (client.wants == 0) {
     for (uint8_t keys = 1; keys <= kAllKeys; ++keys) become({.wants = keys}, true);

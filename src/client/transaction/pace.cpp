@@ -20,12 +20,12 @@ Task<bool> Pace::await_waking(Time deadline) {
   co_return !is_dozing();
 }
 
-// All such turns together then take a tenth of the key's time.
+// All such turns together then take a twentieth of the key's time.
 void Pace::charge(KeyHash key, Duration excess, int64_t dozers) {
   if (TESSERA_MUTANT(long_turns_are_free)) return;
   const Time now = env_.now();
   std::erase_if(standing_back_, [now](const auto& each) { return each.second <= now; });
-  standing_back_.try_emplace(key.high, now).first->second += 9 * excess * dozers;
+  standing_back_.try_emplace(key.high, now).first->second += 19 * excess * dozers;
 }
 
 Time Pace::stands_back_until(KeyHash key) const {
