@@ -291,7 +291,7 @@ std::vector<Story> part_stories() {
        {"fold_trusts_keys"}},
       {"AFoldMovesSlotsAfterTheLastLap",
        a_fold_moves_slots_after_the_last_lap,
-       {.k = 3, .fold_age_ms = 50, .slots = 2048},
+       {.k = 3, .fold_age_ms = 50, .slots = 2048, .view_bytes = 16 * kKiB},
        {"rehash_misses_moves"}},
       {"InsertsThatWaitGetNoSaveRefused",
        inserts_that_wait_get_no_save_refused,
