@@ -48,6 +48,11 @@ Geometry plan_geometry(uint32_t k, uint32_t m, uint32_t servers, uint32_t groups
                                            std::min(for_a_log / 2, kGiB)});
   // Each open chunk takes at least a unit, and the keeper reads a word for each unit at every poll.
   g.log_unit_bytes = std::max(std::clamp(g.log_bytes / 16384, 8 * kKiB, 16 * kKiB), g.log_bytes / 32768);
+  // They may grow to half of a home, while their two tables stay within half of an extent.
+  const uint64_t most_units = std::min<uint64_t>(ChunkEntry::kMaxUnits + 1, g.extent_bytes / 4 / kWordBytes);
+  while (2 * g.most_log_bytes() <=
+         std::min({4 * for_a_log, most_units * g.log_unit_bytes, kAddressSpace / 128}))
+    ++g.most_log_doublings;
   // About one slot for every 4 KiB of the cluster's memory. That costs under 1% of it, and the index grows as
   // it must.
   g.first_index_slots = round_up(
