@@ -227,8 +227,8 @@ Each ran on a commit that was later rebased, so the stories stand for them.
 | 87 of several profiles | At 2+1 in racks `aabc`, rack a died. Before the keeper missed it, it dropped the silent b, and in the same commit gave each server of a a whole vote. No server heard of that view, but its quorum had restarted, so it was marked as unproven. | No voter gains weight in a commit that drops a member. The next commit follows an announcement to the voters as they were. | `ARackDiesJustBeforeAServerIsDropped` |
 | 80 of `pipelines` | A dead server's address led to the home, and the view came to know the home by it. `ok-to-stop` found no member at the home's own address and cleared it, which stranded the shard. | It refuses an address whose server is up in a view under another. | `TheHomeIsKnownByADeadServersAddress` |
 | 3 of `failovers` | While one standby awaited a replay and another was silent, each waiting get read the stamp again whenever any reading was answered. The backlog on that connection lasted for over 30 s. The first guess, a shrunken index, was wrong. | A reading that is under way serves them all. | `GetsWaitForOneStandbyWhileAnotherAwaitsAReplay` |
-| 72 of `full` | **Open, as `move-finds-no-room`.** The move did not wait behind the shrinking index: it went on failing to allocate its copy after the last resize. The simulator's tiny parts take an extent each, so a copy filled over half of a server. | | |
-| 91 of `full` | **Open, as `full-shard-cannot-clean`.** Only one narrow segment could be placed. The trace suggests that the cleaner filled it with half of a wide victim, found no more room, freed it, and began again, 630 times. Why the reserve was gone is not known. | | |
+| 72 of `full` | **`move-finds-no-room`, [since fixed](bug-full-shards-and-moves.md).** The move did not wait behind the shrinking index: it went on failing to allocate its copy after the last resize. The simulator's tiny parts take an extent each, so a copy filled over half of a server. | | |
+| 91 of `full` | **`full-shard-cannot-clean`, [since fixed](bug-full-shards-and-moves.md).** Only one narrow segment could be placed. The trace suggests that the cleaner filled it with half of a wide victim, found no more room, freed it, and began again, 630 times. Why the reserve was gone is not known. | | |
 
 For seed 87 the keeper could have pinged the voters before each change of votes. That leaves the time of one commit open. The chosen rule costs one more commit, during which the racks keep their old weights.
 `AFailoverLosesTouchWithTheOnlyOtherRack` loses a second rack just then, so its mutant lacked a quorum to do harm with. The story now has two voters more.

@@ -33,13 +33,13 @@ bool LogSizer::is_settled() const {
 void LogSizer::observe(const ChunkTable& table, uint64_t taken_in_all, bool paces_writers) {
   if (owner_.geometry().most_log_doublings == 0) return;
   upper_half_is_free_ = owner_.view().log_shrinks && is_upper_half_free(table);
-  was_paced_ = was_paced_ || paces_writers;
+  was_paced_ = was_paced_ && paces_writers;
   const Duration span = owner_.env().now() - began_;
   if (span < owner_.tuning().open_chunk_ms * 1ms / 3 || !budget_.knows_room()) return;
   began_ += span;
   const uint64_t taken = taken_in_all - std::exchange(taken_before_, taken_in_all);
   // Where writers outrun folding, a larger log would only hold more for a failover to copy.
-  const uint64_t for_a_stop = std::exchange(was_paced_, false) ? 0 : taken * (kLogLasts / 1ms) / (span / 1ms);
+  const uint64_t for_a_stop = std::exchange(was_paced_, true) ? 0 : taken * (kLogLasts / 1ms) / (span / 1ms);
   const uint64_t open = std::ranges::count_if(table, [](Word word) { return ChunkEntry(word).open(); });
   decide((2 * open * owner_.geometry().log_unit_bytes) + for_a_stop);
 }

@@ -48,7 +48,7 @@ class LogSizer {
   // Of the sample under way.
   Time began_ = owner_.env().now();
   uint64_t taken_before_ = 0;
-  bool was_paced_ = false;
+  bool was_paced_ = true;  // Throughout.
 
   // Samples in a row.
   int too_small_for_ = 0;
