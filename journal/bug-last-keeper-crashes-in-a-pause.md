@@ -1,6 +1,6 @@
 # `last-keeper-crashes-in-a-pause`
 
-**Found by** an independent test of the keeper, as a part of [`move-without-etcd-stops-gets`](bug-move-without-etcd-stops-gets.md). It is still open.
+**Found by** an independent test of the keeper, as a part of [`move-without-etcd-stops-gets`](bug-move-without-etcd-stops-gets.md). It is [fixed](gets-in-a-pause.md), and what follows is from before that.
 
 **How it shows.** If the last keeper crashes between the fence of a planned change and its end, that shard answers nothing until a keeper has taken it. Nothing is lost. A keeper that is told to stop ends its pauses first.
 

@@ -1,6 +1,6 @@
 # `slow-etcd-disk-stops-a-small-group`
 
-[Every group now has its own votes](votes-of-a-small-group.md), which ends the reads that made a small group slower than a large one. A group of any size still needs over 10 s now and then, so the README lists it. What follows is from before that.
+[Every group now has its own votes](votes-of-a-small-group.md), which ends the reads that made a small group slower than a large one. The rest ended when [failovers ceased to wait for etcd](failovers-without-etcd.md). What follows is from before that.
 
 **Found by** a measurement for [`etcd-snapshot-that-keeps-time`](bug-etcd-snapshot-that-keeps-time.md). 0.3.0 has it too.
 

@@ -83,7 +83,7 @@ groups:
         expr: max by (job) (tessera_keeper_in_touch) == 0
         for: 20s
         labels: {severity: page}
-        annotations: {summary: "No keeper can commit to etcd, so no server can be failed over."}
+        annotations: {summary: "No keeper can commit to etcd, so none can replace another."}
 
       - alert: TesseraLogBacklog
         expr: max by (job) (tessera_shard_log_bytes / tessera_shard_log_capacity_bytes) > 0.6

@@ -20,7 +20,7 @@ bool lacks_a_view(const std::vector<Coordinator::Entry>& stored, const ClusterSt
 }  // namespace
 
 std::optional<std::string> ControlStatus::obstacle() const {
-  if (etcd_error) return "a failover needs etcd (" + *etcd_error + ")";
+  if (etcd_error) return "a change of keepers needs etcd (" + *etcd_error + ")";
   if (doubted) return "etcd has lost data; run `tessera recover-etcd`";
   if (keepers.empty()) return "no keeper is running";
   return std::nullopt;

@@ -109,7 +109,7 @@ std::string keepers_text(const ClusterStatus& status, const StatusExtras& extras
                                         : "NO RECENT REPORT for " + count_text(unattended, "shard");
   if (!extras.control) return reports;
   const ControlStatus& control = *extras.control;
-  if (control.etcd_error) return "NO FAILOVER IS POSSIBLE (" + *control.etcd_error + "); " + reports;
+  if (control.etcd_error) return "A FAILOVER MAY WAIT (" + *control.etcd_error + "); " + reports;
   if (control.doubted)
     return "A FAILOVER MAY WAIT (etcd has lost data; run `tessera recover-etcd`); " + reports;
   if (control.keepers.empty()) return "NONE IS RUNNING; " + reports;

@@ -15,11 +15,19 @@ namespace tessera {
 namespace {
 
 constexpr Duration kBetweenComparisons = 5s;
+// A sound etcd answers sooner. Its answer spares a keeper that is taking the shard a second claim.
+constexpr Duration kWaitForEtcd = 25ms;
 
 bool is_given_up(const View& view) { return view.copies.empty() && view.replayed_epoch != 0; }
 
 bool has_every_copy(const View& view) {
   return std::ranges::all_of(view.copies, [&](const Copy& copy) { return view.is_up(copy.member); });
+}
+
+// Any fault turns a planned pause into a failover.
+bool may_be_read_in_its_pause(const View& view) {
+  return !view.read_from.empty() && !view.active && !view.stranded && !view.copies.empty() &&
+         has_every_copy(view) && view.is_up(view.read_from.front().member);
 }
 
 std::string lack_of_votes_text(const View& view) {
@@ -32,6 +40,7 @@ std::string lack_of_votes_text(const View& view) {
 ShardTerm::ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry)
     : ShardOwner(context.env, shard, geometry),
       context_(context),
+      store_(context.env, context.coordinator, shard),
       servers_(context.env, context.coordinator, context.settings.secret, context.board, view_, geometry_,
                [this](const std::string& line) { complain(line); }) {
   tasks_.spawn(keep_comparing_with_etcd());
@@ -55,13 +64,12 @@ Task<bool> ShardTerm::claim() {
     complain("its view in etcd has another format version, or belongs to another cluster");
     co_return false;
   }
-  const std::vector<uint32_t> paused_in =
-      view->active || view->copies.empty() ? std::vector<uint32_t>() : groups_of(*view);
   if (!co_await servers_allow(*view)) co_return false;
+  std::string spec;
   if (entries->empty()) {
     const auto stored = co_await context_.coordinator.list(kSpecKey);
-    stored_spec_ = stored ? value_of(*stored) : "";
-    if (archive::decode<Spec>(stored_spec_).value_or(Spec{}).geometry.cluster_id != geometry_.cluster_id)
+    spec = stored ? value_of(*stored) : "";
+    if (archive::decode<Spec>(spec).value_or(Spec{}).geometry.cluster_id != geometry_.cluster_id)
       co_return false;
   }
 
@@ -69,21 +77,20 @@ Task<bool> ShardTerm::claim() {
   if (is_given_up(*view)) begin_era(*view, cluster_ms(), env().random());
   ++view->term;
   view->keeper = context_.settings.name;
-  // The new term also voids any earlier commit that is still on its way to etcd.
-  stored_ = value_of(*entries);
-  pause_.reset();
-  // A draft has ended the pause, and the groups' next move must keep its distance.
-  if (view->active && !paused_in.empty()) pause_ = Pause{.groups = paused_in};
+  ++view->revision;
+  if (!fits(*view)) co_return false;
   // A recovery's view has a later origin, and would not be followed by this term's drafts.
   if (after_failed_commit_ && view->origin >= after_failed_commit_->origin) after_failed_commit_.reset();
   const bool may_draft_on = certain_ && view_.drafts != 0 && view->origin <= view_.origin;
-  if (co_await store(std::move(*view)) != CommitResult::kDone) {
-    certain_ = certain_ || may_draft_on;  // A claim makes no generation that a draft could contradict.
+  certain_ = false;
+  if (!co_await store_.begin_term(value_of(*entries), std::move(spec), *view)) {
+    certain_ = may_draft_on;  // A claim makes no generation that a draft could contradict.
     co_return false;
   }
+  go_on_to(std::move(*view));
   after_failed_commit_.reset();
   servers_.start_term(inherited);
-  announced_ = spread_ = false;
+  may_show_a_pause_ = true;
   co_return true;
 }
 
@@ -91,7 +98,7 @@ Task<bool> ShardTerm::claim() {
 Task<> ShardTerm::keep_comparing_with_etcd() {
   for (;;) {
     co_await sleep_for(env(), kBetweenComparisons);
-    if (!certain_ || lacks_etcd()) continue;
+    if (!certain_ || lacks_etcd() || view_.drafts != 0) continue;
     const uint64_t committed = view_.revision;
     const auto entries = co_await context_.coordinator.list(view_key(shard_));
     if (!entries || view_.drafts != 0) continue;
@@ -160,45 +167,16 @@ Task<> ShardTerm::raise_doubt(std::string newer, Coordinator::Pair mark) {
   if (mark.value != kDoubted) co_await context_.coordinator.commit(mark.key, kDoubted, mark.value);
 }
 
-Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
-  ++next.revision;
-  if (publishable(next).size() > directory().room_for_view()) {
-    complain("its view no longer fits the servers' directories");
-    co_return CommitResult::kInterrupted;
-  }
-  certain_ = false;
-  std::string encoded = archive::encode(next);
-  Coordinator::Transaction commit{.expects = {{view_key(shard_), stored_}},
-                                  .puts = {{view_key(shard_), encoded}}};
-  // A first view of a cluster that etcd no longer holds would stand in the way of the next one that is
-  // created.
-  if (stored_.empty()) commit.expects.push_back({kSpecKey, stored_spec_});
-  if (!TESSERA_MUTANT(permit_unchecked))
-    commit.expects.insert(commit.expects.end(), precondition.begin(), precondition.end());
-  // A move that meets a fault goes on as a failover, which may have to wait for a server for good.
-  const bool move_goes_on = pause_ && pause_->has_permit && !view_.active && next.epoch == view_.epoch &&
-                            next.members == view_.members && !next.stranded;
-  Pause pause = record_pause(next, !precondition.empty() || move_goes_on, pause_, commit);
-  if (!co_await context_.coordinator.transact(std::move(commit))) {
-    TESSERA_PROBE("commit failed");
-    if (!precondition.empty()) certain_ = co_await lost_permit(std::move(precondition));
-    co_return certain_ ? CommitResult::kLostPermit : CommitResult::kInterrupted;
-  }
-  certain_ = true;
-  pause_ = std::move(pause);
-  stored_ = std::move(encoded);
-  superseded_.push_back(replace_view(std::move(next)));
-  published_ = false;
-  co_return CommitResult::kDone;
+bool ShardTerm::fits(const View& view) {
+  if (publishable(view).size() <= directory().room_for_view()) return true;
+  complain("its view no longer fits the servers' directories");
+  return false;
 }
 
-// Whether the commit that has failed can never apply, because another shard took the permit first. The view
-// is then still certain, and the shard needs no new term. The permit is read before the view, because
-// otherwise a delayed commit could apply between the two reads and be missed.
-Task<bool> ShardTerm::lost_permit(MovePermit::Precondition precondition) {
-  if (!co_await MovePermit::has_lapsed(context_.coordinator, std::move(precondition))) co_return false;
-  const auto entries = co_await context_.coordinator.list(view_key(shard_));
-  co_return (entries && value_of(*entries) == stored_);
+void ShardTerm::go_on_to(View next) {
+  superseded_.push_back(replace_view(std::move(next)));
+  certain_ = true;
+  announced_ = spread_ = published_ = false;
 }
 
 bool ShardTerm::has_quorum(const View& view, const std::function<bool(const Member&)>& counts) const {
@@ -248,7 +226,8 @@ Task<CommitResult> ShardTerm::commit(View next, MovePermit::Precondition precond
 
 Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Precondition precondition) {
   next.generation = view_.generation.next(env().random());
-  next.origin = {view_.term, next.revision + 1};
+  next.origin = {view_.term, ++next.revision};
+  if (!may_be_read_in_its_pause(next)) next.read_from.clear();
   pass_on_votes(view_, spread_, context_.board.read()->contested, next);
   if (lacks_etcd() && !holds_enough_for_draft(next, view_)) co_return CommitResult::kInterrupted;
   // A view that cannot be announced would only hold up the next.
@@ -258,54 +237,69 @@ Task<CommitResult> ShardTerm::commit_as_it_is(View next, MovePermit::Preconditio
   if (view_.active && !next.active && !next.stranded && !next.copies.empty() && has_every_copy(next)) {
     planned_pause_ = context_.board.begin_pause();
     if (!planned_pause_) co_return CommitResult::kInterrupted;
+    TESSERA_PROBE("planned pause begins");
   }
   check_succession(view_, next);
   const bool gives_up = is_given_up(next) && !is_given_up(view_);
-  const bool needs_permit = !precondition.empty();
-  CommitResult stored = CommitResult::kInterrupted;
-  const bool was_sent = !lacks_etcd();
-  if (was_sent) stored = co_await store(next, std::move(precondition));
-  // etcd may have taken this view or not. Either way, it is the only one that this term lets follow.
-  if (stored != CommitResult::kDone &&
-      (needs_permit || !may_be_drafted(view_, next) || !co_await draft(next))) {
-    if (was_sent && !certain_) after_failed_commit_ = draft_after(view_, std::move(next), env().random());
+  if (publishable(next).size() > directory().room_for_view()) next.read_from.clear();
+  if (!fits(next)) co_return CommitResult::kInterrupted;
+  if (precondition.empty() && may_be_drafted(view_, next) && holds_enough_for_draft(next, view_)) {
+    co_await store_or_draft(std::move(next));
+  } else if (const CommitResult stored = co_await store(std::move(next), std::move(precondition));
+             stored != CommitResult::kDone) {
     co_return stored;
   }
   if (gives_up) certain_ = false;  // The new era takes a new term.
-  announced_ = spread_ = false;
   co_return co_await publish() ? CommitResult::kDone : CommitResult::kInterrupted;
 }
 
+// etcd may take this view or not. Either way, it is the only one that this term lets follow.
+Task<> ShardTerm::store_or_draft(View next) {
+  const Duration patience = store_.is_level() && !lacks_etcd() ? kWaitForEtcd : 0s;
+  certain_ = false;
+  store_.send(next);
+  if (!co_await store_.catch_up(env().now() + patience)) co_return co_await draft(std::move(next));
+  next.drafts = 0;
+  go_on_to(std::move(next));
+}
+
+Task<CommitResult> ShardTerm::store(View next, MovePermit::Precondition precondition) {
+  if (lacks_etcd() || !co_await store_.catch_up()) co_return CommitResult::kInterrupted;
+  certain_ = false;
+  const CommitResult result = co_await store_.commit(next, std::move(precondition));
+  certain_ = result != CommitResult::kInterrupted;
+  if (!certain_) after_failed_commit_ = draft_after(view_, next, env().random());
+  next.drafts = 0;
+  if (result == CommitResult::kDone) go_on_to(std::move(next));
+  co_return result;
+}
+
 Task<> ShardTerm::draft_past_failed_commit() {
-  if (!after_failed_commit_ || !co_await draft(*after_failed_commit_)) co_return;
+  if (!after_failed_commit_ || !co_await announce() || !holds_enough_for_draft(*after_failed_commit_, view_))
+    co_return;
   TESSERA_PROBE("draft follows a failed commit");
-  after_failed_commit_.reset();
-  announced_ = spread_ = false;
+  co_await draft(*std::exchange(after_failed_commit_, std::nullopt));
 }
 
-Task<bool> ShardTerm::draft(View next) {
-  // Each server must have turned to the last draft, since this one takes the other side.
-  if (!co_await publish() || !holds_enough_for_draft(next, view_)) co_return false;
+Task<> ShardTerm::draft(View next) {
+  // Each server that is held must have turned to the last draft, since this one takes the other side.
+  co_await publish();
   TESSERA_PROBE("view drafted");
-  const auto generations = static_cast<uint32_t>(next.generation.number - view_.generation.number);
-  next.revision += generations;
-  next.drafts += generations;
+  next.drafts = static_cast<uint32_t>(next.generation.number - store_.generation());
   before_draft_ = view_;
-  superseded_.push_back(replace_view(std::move(next)));
-  certain_ = true;
-  published_ = false;
-  co_return true;
+  go_on_to(std::move(next));
 }
 
-// The copies count too, so that none outlives the voters and passes for current.
+// A keeper of release 0.3.1 lets etcd vouch for a copy that has outlived the voters. So at its level the
+// copies must all take the draft too.
 bool ShardTerm::holds_enough_for_draft(const View& draft, const View& before) {
-  const auto is_held = [this](uint32_t member) { return if_up(member) != nullptr; };
+  const auto takes_it = [&](uint32_t id) { return draft.is_up(id) && is_held(*draft.member(id)); };
   const auto are_most = [&](const std::vector<Voter>& voters) {
-    return Tally(voters, is_held).is_quorum() || TESSERA_MUTANT(draft_without_quorum);
+    return Tally(voters, takes_it).is_quorum() || TESSERA_MUTANT(draft_without_quorum);
   };
   return are_most(draft.voters) && (draft.former_voters.empty() || are_most(draft.former_voters)) &&
-         std::ranges::all_of(draft.copies, is_held, &Copy::member) &&
-         std::ranges::all_of(before.copies, is_held, &Copy::member);
+         (draft.level() > kOldestLevel || (std::ranges::all_of(draft.copies, takes_it, &Copy::member) &&
+                                           std::ranges::all_of(before.copies, takes_it, &Copy::member)));
 }
 
 // Whether displaced members could still prove the view from an address that has yet to answer. Once it is
@@ -349,7 +343,11 @@ Task<bool> ShardTerm::prove() {
 // Whoever takes over a quorum later finds this generation on one of them.
 Task<bool> ShardTerm::announce() {
   if (announced_) co_return true;
-  if (view_.drafts != 0) co_return announced_ = co_await announce_draft();
+  if (view_.drafts != 0) {
+    announced_ = co_await announce_draft();
+    if (announced_) outvoted_rivals_of_ = view_.generation.promise();
+    co_return announced_;
+  }
   if (deposed() || !holds_quorum(view_)) co_return false;
   const Word promise = view_.generation.promise();
   Round round;
@@ -379,6 +377,7 @@ Task<bool> ShardTerm::announce_draft() {
     }
   }
   co_await round;
+  TESSERA_PROBE("draft announced");
   co_return holds_enough_for_draft(view_, before_draft_);
 }
 
@@ -411,17 +410,24 @@ Task<bool> ShardTerm::publish() {
   if (!co_await announce()) co_return false;
   const auto [at, word] = announcement();
   const std::string blob = publishable(view_);
-  Round round;
-  for (const Member& member : view_.members) {
-    if (Link* link = if_up(member.id)) {
-      uint16_t& side = servers_.side(member);
-      side = side == 0 && !TESSERA_MUTANT(one_view) ? 1 : 0;
-      round.write(*link, directory_.view(shard_, side), blob);
-      round.write(*link, at, bytes_of(word));
-      round.write(*link, Directory::signs(shard_), bytes_of(epoch_word(member)));
+  TESSERA_PROBE("view published");
+  // A client that learnt of a pause's end from another server could use neither view, should this keeper die.
+  const uint32_t first = view_.active && may_show_a_pause_ ? home().member : 0;
+  may_show_a_pause_ = may_show_a_pause_ || !view_.read_from.empty();
+  for (const bool is_first : {true, false}) {
+    Round round;
+    for (const Member& member : view_.members) {
+      if (Link* link = if_up(member.id); link != nullptr && is_first == (member.id == first)) {
+        uint16_t& side = servers_.side(member);
+        side = side == 0 && !TESSERA_MUTANT(one_view) ? 1 : 0;
+        round.write(*link, directory_.view(shard_, side), blob);
+        round.write(*link, at, bytes_of(word));
+        round.write(*link, Directory::signs(shard_), bytes_of(epoch_word(member)));
+      }
     }
+    co_await round;
   }
-  co_await round;
+  if (first != 0 && if_up(first) != nullptr) may_show_a_pause_ = false;
   spread_ =
       spread_ || has_quorum(view_, [this](const Member& member) { return if_up(member.id) != nullptr; });
   // Any other member is told when it is next taken over.
@@ -449,6 +455,11 @@ Link& ShardTerm::link(const Copy& copy) {
 Task<View> ShardTerm::survey(Holds holds) {
   const auto health = context_.board.read();
   superseded_.clear();
+  if (view_.drafts != 0 && store_.is_level()) {
+    TESSERA_PROBE("draft stored in its own term");
+    view_.drafts = 0;
+    published_ = false;
+  }
   if ((view_.active && published_) || !has_every_copy(view_)) planned_pause_ = nullptr;
   View next = view_;
   next.follow(spec_to_follow(view_, health->spec, holds));

@@ -3,7 +3,7 @@
 
 #include "keeper/failover/election.h"
 #include "keeper/failover/held_servers.h"
-#include "keeper/failover/move_permit.h"
+#include "keeper/failover/view_store.h"
 #include "keeper/keeper.h"
 #include "keeper/membership/cluster_health.h"
 #include "keeper/shard_owner.h"
@@ -18,13 +18,6 @@ struct KeeperContext {
   const KeeperSettings& settings;
 };
 
-enum class CommitResult : uint8_t {
-  kDone,
-  kInterrupted,
-  kLostPermit,  // Another shard's planned move began first. Nothing has changed, and the view is still
-                // certain.
-};
-
 class ShardTerm final : public ShardOwner {
  public:
   ShardTerm(KeeperContext context, ShardId shard, const Geometry& geometry);
@@ -32,8 +25,10 @@ class ShardTerm final : public ShardOwner {
   // Reads the view from etcd, and commits it under a new term.
   Task<bool> claim();
   bool certain() const override { return certain_; }
-  // Whether only drafts can follow the view, until it has claimed the shard again. See failover/drafts.h.
-  bool lacks_etcd() const { return view_.drafts != 0 || !context_.board.read()->in_touch; }
+  // Whether etcd takes no more views until it has claimed the shard again.
+  bool must_claim() const { return !certain_ || store_.needs_term(); }
+  // Whether only drafts can follow the view for now. See failover/drafts.h.
+  bool lacks_etcd() const { return store_.is_failing() || !context_.board.read()->in_touch; }
   // After a commit that got no answer and could not be drafted, it lets drafts go on if that is safe.
   Task<> draft_past_failed_commit();
   // Whether a newer term has shown on a server.
@@ -93,24 +88,24 @@ class ShardTerm final : public ShardOwner {
   Task<bool> announce();
   Task<bool> announce_draft();
   bool holds_enough_for_draft(const View& draft, const View& before);
-  Task<bool> draft(View next);
+  Task<> draft(View next);
+  void go_on_to(View next);
   // The word that tells a server of the view, and its place.
   std::pair<RegionOffset, Word> announcement() const;
   Task<CommitResult> commit_as_it_is(View next, MovePermit::Precondition precondition);
-  Task<CommitResult> store(View next, MovePermit::Precondition precondition = {});
-  Task<bool> lost_permit(MovePermit::Precondition precondition);
+  Task<> store_or_draft(View next);
+  Task<CommitResult> store(View next, MovePermit::Precondition precondition);
+  bool fits(const View& view);
   Word epoch_word(const Member& member) {
-    return with_word_check(
-        as_word(EpochWord{view_.epoch, static_cast<uint8_t>(full_), 0, servers_.side(member),
-                          servers_.settled(member), view_.revision}));
+    return with_word_check(as_word(
+        EpochWord{view_.epoch, static_cast<uint8_t>(full_), static_cast<uint8_t>(!view_.read_from.empty()),
+                  servers_.side(member), servers_.settled(member), view_.revision}));
   }
 
   KeeperContext context_;
   // Jobs that run beside one that commits may still refer to the copies of these. None runs at a survey.
   std::vector<View> superseded_;
-  std::string stored_;                   // As etcd has it.
-  std::string stored_spec_;              // Likewise, while it has no view of the shard.
-  std::optional<Pause> pause_;           // Likewise, once this term has written it.
+  ViewStore store_;
   std::shared_ptr<void> planned_pause_;  // See HealthBoard::begin_pause().
   Word outvoted_rivals_of_;  // A generation that a quorum of its former voters has heard of, so it has no
                              // rival.
@@ -120,6 +115,7 @@ class ShardTerm final : public ShardOwner {
   bool announced_ = false;  // In this term, a quorum of the voters has heard of the view's generation.
   bool spread_ = false;
   bool published_ = false;
+  bool may_show_a_pause_ = true;  // Of the servers, and one in which gets go on.
   uint64_t told_takeovers_ = 0;
   bool full_ = false;
   bool full_is_judged_ = false;  // By this keeper.

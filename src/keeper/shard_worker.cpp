@@ -53,7 +53,7 @@ class Worker final : public KeeperHost::Running {
       next_claim_ = env_.now() + kAfterDeposal;
     }
     // After a commit that failed, folding goes on under the old view until etcd is back.
-    if ((!scheduler_ || !owner_.certain() || owner_.view().drafts != 0) && env_.now() >= next_claim_) {
+    if ((!scheduler_ || owner_.must_claim()) && env_.now() >= next_claim_) {
       if (co_await owner_.claim()) scheduler_.emplace(owner_);
       next_claim_ = env_.now() + kBetweenClaims;
     }
@@ -107,17 +107,11 @@ class Worker final : public KeeperHost::Running {
     if (next.stranded) owner_.complain("no server with its index is up; it waits for one to return");
 
     const View& view = owner_.view();
-    // While the view cannot change, every step finds the same news.
-    const bool members_are_news = std::exchange(told_members_, next.members) != next.members;
-    if (members_are_news) tell_of_members(next);
-    // Each try at a failover costs an epoch, so tries slow down until something has changed.
-    if (std::exchange(seen_takeovers_, owner_.takeovers()) != owner_.takeovers() || members_are_news) {
-      failover_retry_ = kRetry;
-      next_failover_ = std::min(next_failover_, env_.now() + kRetry);
-    }
-    // The servers alone can end a pause and resize the index, with the members and copies as they are.
+    heed_news(next);
+    // See failover/drafts.h for what the servers can decide alone.
     const bool lacks_etcd = owner_.lacks_etcd();
-    if (lacks_etcd) next = view;
+    const bool keeps_copies = lacks_etcd && (view.level() == kOldestLevel || !may_be_drafted(view, next));
+    if (keeps_copies) next = view;
     const bool changed = next.members != view.members || next.spec.serial != view.spec.serial ||
                          next.spec.servers.size() != view.spec.servers.size() ||
                          next.stranded != view.stranded;
@@ -125,8 +119,8 @@ class Worker final : public KeeperHost::Running {
     auto change =
         plan_change(next, homes_for(next), !next.copies.empty() && scheduler_->wants_new_home(),
                     !lapses.empty(), std::bind_front(&Extents::has_room_for_a_copy, &scheduler_->extents()));
-    if (lacks_etcd && change && !change->forced) change.reset();
-    if (lacks_etcd && change) change->wanted = 0;
+    if (lacks_etcd && change && (keeps_copies ? !change->forced : change->can_wait)) change.reset();
+    if (keeps_copies && change) change->wanted = 0;
     // Inserts may be waiting for it, so it goes before a move that can wait.
     Resizer& resizer = scheduler_->resizer();
     const bool puts_off_a_move = resizer.ready() && change && change->can_wait;
@@ -170,6 +164,17 @@ class Worker final : public KeeperHost::Running {
     }
     failover_retry_ = kRetry;
     permit_.reset();
+  }
+
+  void heed_news(const View& next) {
+    // While the view cannot change, every step finds the same news.
+    const bool members_are_news = std::exchange(told_members_, next.members) != next.members;
+    if (members_are_news) tell_of_members(next);
+    // Each try at a failover costs an epoch, so tries slow down until something has changed.
+    if (std::exchange(seen_takeovers_, owner_.takeovers()) != owner_.takeovers() || members_are_news) {
+      failover_retry_ = kRetry;
+      next_failover_ = std::min(next_failover_, env_.now() + kRetry);
+    }
   }
 
   // A failover that could find no room must not begin. Its fence would stop gets too, and at every try.

@@ -139,7 +139,7 @@ bool counts_every_key(Cluster& cluster, const ClusterStatus& status) {
 }  // namespace
 
 void audit_copies(Cluster& cluster) {
-  for (const auto& [shard, stored] : cluster.views()) {
+  for (const auto& [shard, stored] : cluster.views_in_force()) {
     const ShardImage by_etcd(cluster, stored);
     if (!by_etcd.is_working()) continue;
     // A keeper may publish a commit that etcd has lost, or a draft. That view is then the one in force.

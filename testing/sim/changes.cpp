@@ -124,7 +124,7 @@ Task<> Changes::drain() {
     if (!removed) removed = co_await are_gone(leaving);
   }
   for (const std::string& address : leaving) {
-    for (const auto& [shard, view] : cluster_.views()) {
+    for (const auto& [shard, view] : cluster_.views_in_force()) {
       if (view.member_at(address) != nullptr)
         throw Violation(fmt::format("{} was removed, but shard {} still lists it", address, shard));
     }

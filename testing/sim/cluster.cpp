@@ -6,6 +6,7 @@
 #include "format/hash.h"
 #include "format/vote_only.h"
 #include "sim/audit.h"
+#include "sim/shard_image.h"
 
 namespace tessera::sim {
 namespace {
@@ -35,15 +36,44 @@ void Cluster::note_commit(const std::string& key, const std::string& value) {
   std::optional<View> view = key.starts_with(kViewPrefix) ? archive::decode<View>(value) : std::nullopt;
   if (!view) return;
   if (world.shows(Detail::kEvents)) world.trace(Detail::kEvents, "etcd: {}", describe(*view));
-  View& last = views_[view->shard];
-  if (!last.copies.empty() && !view->copies.empty() &&
-      last.copies.front().member != view->copies.front().member) {
-    ++failovers_;
-  }
-  if (last.must_replay || view->must_replay) last_replays_[view->shard] = world.now();
-  was_crippled_ = was_crippled_ || std::ranges::count(view->members, false, &Member::up) > view->geometry().m;
-  last = std::move(*view);
+  const View& in_force = views_in_force_[view->shard];
+  if (in_force.drafts == 0 || view->origin >= in_force.origin) put_in_force(*view);
+  const View& last = views_[view->shard] = *view;
   if (on_view) on_view(last);
+}
+
+void Cluster::note_drafts() {
+  for (const auto& [shard, last] : views_in_force_) {
+    const Directory directory(last.geometry());
+    const auto origin_on = [&](ServerProcess& server) {
+      return server.running() ? origin_in(load<DraftWord>(&server.region()[directory.draft(last.shard)]))
+                              : Origin{};
+    };
+    for (ServerProcess& server : servers) {
+      for (uint16_t side = 0; side < 2 && origin_on(server) > last.origin; ++side) {
+        const auto draft = parse_published(bytes_in(server.region()).substr(directory.view(shard, side)));
+        const auto has_it = [&](uint32_t member) {
+          ServerProcess* voter = ShardImage(*this, *draft).server(member);
+          return voter == nullptr || origin_on(*voter) == draft->origin;
+        };
+        if (!draft || draft->origin != origin_on(server) || !Tally(draft->voters, has_it).is_quorum())
+          continue;
+        if (world.shows(Detail::kEvents)) world.trace(Detail::kEvents, "draft: {}", describe(*draft));
+        put_in_force(*draft);
+        if (on_draft) on_draft(*draft);
+      }
+    }
+  }
+}
+
+void Cluster::put_in_force(const View& view) {
+  View& last = views_in_force_[view.shard];
+  if (!last.copies.empty() && !view.copies.empty() &&
+      last.copies.front().member != view.copies.front().member)
+    ++failovers_;
+  if (last.must_replay || view.must_replay) last_replays_[view.shard] = world.now();
+  was_crippled_ = was_crippled_ || std::ranges::count(view.members, false, &Member::up) > view.geometry().m;
+  last = view;
 }
 
 Duration Cluster::last_replay(const std::string& key) const {

@@ -5,6 +5,7 @@
 #include "format/view.h"
 #include "sim/archiver.h"
 #include "sim/client.h"
+#include "sim/probes.h"
 
 namespace tessera::sim {
 
@@ -52,6 +53,8 @@ class Cluster {
 
   // The last that was committed for each shard.
   const std::map<ShardId, View>& views() const { return views_; }
+  // The same, or a later draft that a keeper has published.
+  const std::map<ShardId, View>& views_in_force() const { return views_in_force_; }
   // The home, then the standbys.
   std::vector<std::string> copy_servers(ShardId shard) const;
   // When the home of the key's shard last changed, or ended its replay.
@@ -75,6 +78,7 @@ class Cluster {
   std::deque<ClientProcess> clients;
   std::deque<ArchiverProcess> archivers;
   std::function<void(const View&)> on_view;
+  std::function<void(const View&)> on_draft;
 
  private:
   template <class T>
@@ -83,11 +87,17 @@ class Cluster {
   }
 
   void note_commit(const std::string& key, const std::string& value);
+  void note_drafts();
+  void put_in_force(const View& view);
 
   std::map<ShardId, View> views_;
+  std::map<ShardId, View> views_in_force_;
   uint64_t failovers_ = 0;
   bool was_crippled_ = false;
   std::vector<Duration> last_replays_ = std::vector<Duration>(layout.spec.geometry.shards, Duration::min());
+  ProbeWatch draft_watch_{[this](std::string_view probe) {
+    if (probe == "draft announced") note_drafts();
+  }};
   Scope scope_;
 };
 

@@ -7,7 +7,7 @@ namespace tessera::sim {
 
 std::vector<ShardId> CrashBudget::shards_hurt_by(const std::vector<ServerProcess*>& victims) const {
   std::vector<ShardId> hurt;
-  for (const auto& [shard, view] : cluster_.views()) {
+  for (const auto& [shard, view] : cluster_.views_in_force()) {
     // The shard may be about to move to a server that its view has yet to hear of.
     const auto matters = [&](const ServerProcess* server) {
       return view.spec.shard_groups[shard] == server->role.group ||
@@ -103,7 +103,7 @@ Task<> CrashBudget::renew_if_whole() {
   if (!(co_await cluster_.inspect()).whole || changes != changes_) co_return;
   cluster_.world.trace(Detail::kEvents, "the cluster is whole again");
   debts_.clear();
-  for (const auto& [shard, view] : cluster_.views()) note(view);
+  for (const auto& [shard, view] : cluster_.views_in_force()) note(view);
 }
 
 }  // namespace tessera::sim

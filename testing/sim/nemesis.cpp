@@ -24,7 +24,7 @@ Nemesis::Nemesis(Cluster& cluster, FaultPlan plan)
   cluster.etcd.trouble = plan_.etcd;
   cluster.ledger.most_wall_error_ms = plan_.weights[kWallJump] > 0 ? plan_.wall_error_ms : 0;
   cluster.ledger.clocks_drift = plan_.weights[kDrift] > 0;
-  cluster.on_view = [this](const View& view) {
+  cluster.on_view = cluster.on_draft = [this](const View& view) {
     budget_.note(view);
     maybe_strike(plan_.commit_odds, nullptr);
   };
@@ -39,7 +39,7 @@ Nemesis::Nemesis(Cluster& cluster, FaultPlan plan)
 }
 
 Nemesis::~Nemesis() {
-  cluster_.on_view = nullptr;
+  cluster_.on_view = cluster_.on_draft = nullptr;
   cluster_.network.on_send = nullptr;
 }
 
@@ -425,7 +425,7 @@ Nemesis::Undo Nemesis::partition() {
 
 // Always in the same column of a segment, so that they are one loss wherever its blocks move.
 void Nemesis::flip_bits() {
-  const View& view = cluster_.views().at(static_cast<ShardId>(dice_.below(cluster_.views().size())));
+  const View& view = cluster_.views_in_force().at(static_cast<ShardId>(dice_.below(cluster_.views().size())));
   const ShardImage image(cluster_, view);
   if (!image.is_working()) return;
   for (const Segment& segment : image.segments(view.copies.front())) {

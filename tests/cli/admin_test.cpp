@@ -107,7 +107,7 @@ TEST(Admin, StatusAndMetricsFollowARebuild) {
 
   cluster.kill("etcd");
   EXPECT_TRUE(eventually([&] { return fetch(keeper, "/health").starts_with("503"); }));
-  EXPECT_THAT(cluster.tessera({"status"}), ends_with(0, "NO FAILOVER IS POSSIBLE"));
+  EXPECT_THAT(cluster.tessera({"status"}), ends_with(0, "A FAILOVER MAY WAIT"));
 }
 
 TEST(Admin, EachAlertHasARunbookSectionAndTheMetricsAreWellFormed) {

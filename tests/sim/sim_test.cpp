@@ -36,6 +36,7 @@ std::vector<Story> stories() {
   std::ranges::move(lapse_stories(), std::back_inserter(all));
   std::ranges::move(receipt_stories(), std::back_inserter(all));
   std::ranges::move(move_stories(), std::back_inserter(all));
+  std::ranges::move(pause_stories(), std::back_inserter(all));
   std::ranges::move(protection_stories(), std::back_inserter(all));
   std::ranges::move(rebuild_stories(), std::back_inserter(all));
   std::ranges::move(room_stories(), std::back_inserter(all));

@@ -49,6 +49,8 @@ std::vector<Story> part_stories();
 std::vector<Story> overload_stories();
 // Planned moves, which pause one shard of a group at a time.
 std::vector<Story> move_stories();
+// Gets during a planned pause.
+std::vector<Story> pause_stories();
 // Protection by groups and by racks, while data moves.
 std::vector<Story> protection_stories();
 // Clusters that are full, or short of servers.

@@ -55,7 +55,7 @@ Task<Fetch> finalize_expiry(Engine& engine, Shard& shard, std::shared_ptr<Route>
     TESSERA_PROBE("expired key deleted");
     engine.tidy(expired.record.key);
     co_await sleep_for(shard.cluster().env(), pause);
-    if (route != shard.latest_route()) break;
+    if (route != shard.latest_read_route()) break;
   }
   co_return Fetch::kTrouble;
 }

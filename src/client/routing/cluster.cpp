@@ -235,8 +235,8 @@ std::shared_ptr<EpochPoll> Cluster::poll_of(const Member& member) {
 
 std::shared_ptr<ReplicaSet> Cluster::replica_set_of(const View& view) {
   for (const auto& shard : shards_) {
-    if (shard && shard->latest_route() && shard->latest_route()->servers->suits(view))
-      return shard->latest_route()->servers;
+    if (shard && shard->latest_read_route() && shard->latest_read_route()->servers->suits(view))
+      return shard->latest_read_route()->servers;
   }
   return std::make_shared<ReplicaSet>(*this, view);
 }

@@ -1,4 +1,4 @@
-// One active epoch of a shard, as a client uses it.
+// One active epoch of a shard, as a client uses it. Gets also use one during the planned pause that ends it.
 #pragma once
 
 #include "client/routing/replica_set.h"
@@ -46,6 +46,7 @@ struct Route {
   Slot loaded(Word word) const { return Slot(word ^ home().mask); }
 
   Epoch epoch;
+  Epoch pause{};  // Set in a route that is only for gets: the epoch of the pause.
   Epoch replayed_epoch;
   bool index_in_parts;
   uint32_t whole_rehashes;  // Those that found it as one table.

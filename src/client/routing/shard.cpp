@@ -49,33 +49,47 @@ void Shard::adopt(View view) {
   if (!usable || !route_ || route_->epoch != view_.epoch || !route_->servers->suits(view_)) {
     log_.leave_chunks();
     route_ = usable ? std::make_shared<Route>(view_, cluster_.replica_set_of(view_)) : nullptr;
+    read_route_ = route_ || gated ? route_ : route_through_pause();
     check_at_.fill(Time::min());
   }
   view_changed_.notify();
   cluster_.heard().notify();
 }
 
+// Its home is the old one. Its standbys are all the other copies, one of which may be the next home.
+std::shared_ptr<Route> Shard::route_through_pause() {
+  if (view_.read_from.empty()) return nullptr;
+  View before = view_;
+  before.epoch = view_.fenced_epoch;
+  if (before.copies.front().salt != view_.read_from.front().salt)
+    before.copies.insert(before.copies.begin(), view_.read_from.front());
+  auto route = std::make_shared<Route>(before, cluster_.replica_set_of(before));
+  route->pause = view_.epoch;
+  return route;
+}
+
 const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   // A destructor would need a guard, which a forked child could inherit as held.
   [[clang::no_destroy]] static constinit const std::shared_ptr<Route> kNone;
   wanted_at_ = cluster_.env().now();
-  if (!route_) return route_;
+  const std::shared_ptr<Route>& route = route_for(use);
+  if (!route) return route;
   const Moment agreed = TESSERA_MUTANT(no_roll_call) ? cluster_.moment() : roll_call_.agreed();
-  const Moment checked = earlier(agreed, earlier(route_->servers->stamped(use), route_->servers->compared()));
+  const Moment checked = earlier(agreed, earlier(route->servers->stamped(use), route->servers->compared()));
   in_check_ = !covers(checked, begin, kViewLease);
   // In a busy client, Upkeep has renewed the polls by now.
   if (!in_check_) {
     check_at_[static_cast<size_t>(use)] = checked.time + kViewLease;
-    return route_;
+    return route;
   }
   if (!covers(agreed, begin, kViewLease)) {
     roll_call_.ask(begin, kViewLease);
     follow_voters();
   }
-  route_->servers->read_stamps(use, begin);
+  route->servers->read_stamps(use, begin);
   // Without stamps no comparison can pass.
-  if (!lacks_a_keeper() || covers(route_->servers->stamped(Use::kRead), begin, kViewLease))
-    route_->servers->compare(begin);
+  if (!lacks_a_keeper() || covers(route->servers->stamped(Use::kRead), begin, kViewLease))
+    route->servers->compare(begin);
   return kNone;
 }
 
@@ -104,6 +118,8 @@ Task<bool> Shard::view_is_latest(Time deadline) {
   co_return agreed();
 }
 
+bool Shard::may_serve_gets() const { return read_route_ && !read_route_->servers->is_refused(); }
+
 bool Shard::needs_new_view() const { return !route_ || route_->servers->is_refused(); }
 
 void Shard::keep_looking() {
@@ -119,12 +135,12 @@ Signal::Wait Shard::await_view(Duration limit) {
   // Thousands of requests may wait here. They sleep, and one timer looks for them all.
   awaited_until_ = cluster_.env().now() + kHopelessWait;
   if (!look_timer_.armed()) keep_looking();
-  return view_changed_.wait_at_most(kHopelessWait);
+  return view_changed_.wait_at_most(may_serve_gets() ? limit : kHopelessWait);
 }
 
 Task<> Shard::await_retry(const Route* tried, uint32_t& setbacks) {
-  if (route_ && !route_->servers->is_vetted()) check_at_.fill(Time::min());
-  if (route_ && in_check_ && !needs_new_view()) {
+  if (read_route_ && !read_route_->servers->is_vetted()) check_at_.fill(Time::min());
+  if (in_check_ && may_serve_gets()) {
     // A check usually takes one round trip. One that takes longer may be asking servers that have gone.
     if (setbacks++ > 2) cluster_.look_for_views(*this);
     co_await cluster_.heard().wait_at_most(kLongestRetry);
@@ -141,7 +157,9 @@ bool Shard::shows_epoch(const Route& route, const Signs& signs) {
     heard_revision_ = std::max<uint64_t>(heard_revision_, signs.epoch.revision);
     cluster_.look_for_views(*this);
   }
-  return signs.epoch.epoch == route.epoch;
+  return signs.epoch.epoch == route.epoch ||
+         (signs.epoch.epoch > route.epoch && signs.epoch.epoch <= route.pause &&
+          (signs.epoch.paused != 0 || TESSERA_MUTANT(pause_outlasts_its_end)));
 }
 
 // After a lapse, a keeper stamps the server first, and has the shard replay its logs later.
@@ -155,6 +173,10 @@ bool Shard::is_settled(const Replica& replica, const Signs& signs) {
 
 bool Shard::home_shows_epoch(const Route& route, const Signs& signs) {
   if (!shows_epoch(route, signs)) return TESSERA_MUTANT(no_get_home_epoch) && signs.epoch.epoch != 0;
+  // Gets may be reading the old home until the new one shows that the pause has ended.
+  if (signs.epoch.paused != 0 && signs.epoch.epoch == route.epoch && !TESSERA_MUTANT(serve_before_the_home))
+    return false;
+  if (route.pause != 0) TESSERA_PROBE("read in a pause");
   full_ = signs.epoch.full != 0;
   return is_settled(route.home(), signs);
 }
@@ -177,22 +199,22 @@ bool Shard::confirmed_by_polls(const Route& route, Moment begin, Trust trust) {
     shown = earlier(shown, vouches(route, standby) ? standby.epochs->sent() : Moment{});
   }
   if (shown.order > route.confirmed.order) route.confirmed = shown;
-  return covers(route.confirmed, begin, lease(trust)) || TESSERA_MUTANT(no_get_standby_epoch);
+  return covers(route.confirmed, begin, lease(route, trust)) || TESSERA_MUTANT(no_get_standby_epoch);
 }
 
 void Shard::start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust) {
   if (confirmed(*route, begin, trust)) return;
   for (const Replica& standby : route->standbys()) {
     const EpochPoll& poll = *standby.epochs;
-    if (!covers(poll.sent(), begin, lease(trust)) || !vouches(*route, standby))
-      standby.epochs->ask(begin, lease(trust), {});
+    if (!covers(poll.sent(), begin, lease(*route, trust)) || !vouches(*route, standby))
+      standby.epochs->ask(begin, lease(*route, trust), {});
   }
 }
 
 Task<bool> Shard::confirm(std::shared_ptr<Route> route, Moment begin, Trust trust) {
   start_confirming(route, begin, trust);
   const auto is_asking = [&](const Replica& standby) {
-    return standby.epochs->is_asking(begin, lease(trust));
+    return standby.epochs->is_asking(begin, lease(*route, trust));
   };
   while (!confirmed(*route, begin, trust) && std::ranges::any_of(route->standbys(), is_asking))
     co_await cluster_.polled().wait();

@@ -28,14 +28,16 @@ class Shard final : SegmentReader::Members {
   // client checks that the view has not been given up and that no copy has gone back in time. Wait with
   // await_retry() then.
   const std::shared_ptr<Route>& route(Moment begin, Use use) {
-    return begin.time < check_at_[static_cast<size_t>(use)] ? route_ : check_route(begin, use);
+    return begin.time < check_at_[static_cast<size_t>(use)] ? route_for(use) : check_route(begin, use);
   }
   // Whether a request may have used its servers lately. One that finds the route unexpired leaves no trace.
   bool is_in_use(Time now) const { return now < wanted_at_ + (2 * kViewLease); }
   // Whether requests wait because no keeper stamps the servers with its copies.
-  bool lacks_a_keeper() const { return route_ && route_->servers->lacks_a_keeper(); }
+  bool lacks_a_keeper() const { return read_route_ && read_route_->servers->lacks_a_keeper(); }
   // Only for telling whether a route is still the latest. No request may start on it.
   const std::shared_ptr<Route>& latest_route() const { return route_; }
+  // The same, except that it lasts through a planned pause.
+  const std::shared_ptr<Route>& latest_read_route() const { return read_route_; }
   // Waits until most of the shard's voters have answered, or until no more will.
   Task<> call_the_roll(Time deadline);
   // Fetches a newer view in the background, if a voter has shown that there is one.
@@ -59,7 +61,7 @@ class Shard final : SegmentReader::Members {
   // Whether the route's home was still the shard's home when a request began. kExact trusts no clock.
   enum class Trust : uint8_t { kLease, kExact };
   bool confirmed(const Route& route, Moment begin, Trust trust) {
-    return covers(route.confirmed, begin, lease(trust)) || confirmed_by_polls(route, begin, trust);
+    return covers(route.confirmed, begin, lease(route, trust)) || confirmed_by_polls(route, begin, trust);
   }
   // Renews the lease if need be, for all shards that have the same servers.
   void start_confirming(const std::shared_ptr<Route>& route, Moment begin, Trust trust);
@@ -86,13 +88,20 @@ class Shard final : SegmentReader::Members {
   Link* if_lagging(uint32_t member) override;
   Link* if_down(uint32_t member) override;
   Task<> ask_dropped(uint32_t member, std::shared_ptr<Peer> peer);
+  bool may_serve_gets() const;
   bool needs_new_view() const;
   void keep_looking();
   // Asks the servers for a newer view, and waits for one: at most `limit`, unless nothing else can help.
   Signal::Wait await_view(Duration limit);
   const std::shared_ptr<Route>& check_route(Moment begin, Use use);
   bool is_settled(const Replica& replica, const Signs& signs);
-  Duration lease(Trust trust) const { return trust == Trust::kLease ? geometry_.lease_ms * 1ms : 0ms; }
+  const std::shared_ptr<Route>& route_for(Use use) const { return use == Use::kRead ? read_route_ : route_; }
+  std::shared_ptr<Route> route_through_pause();
+  // A pause may end at any moment.
+  Duration lease(const Route& route, Trust trust) const {
+    const bool is_leased = trust == Trust::kLease && (route.pause == 0 || TESSERA_MUTANT(lease_in_a_pause));
+    return is_leased ? geometry_.lease_ms * 1ms : 0ms;
+  }
   bool vouches(const Route& route, const Replica& standby);
   bool confirmed_by_polls(const Route& route, Moment begin, Trust trust);
 
@@ -108,6 +117,7 @@ class Shard final : SegmentReader::Members {
   };
   std::map<uint32_t, Dropped> dropped_;  // By member.
   std::shared_ptr<Route> route_;
+  std::shared_ptr<Route> read_route_;
   RollCall roll_call_;
   // For each use, a request that began before this may take the route without a check.
   std::array<Time, 2> check_at_{Time::min(), Time::min()};

@@ -1,6 +1,7 @@
 #include "keeper/failover/checkpoint.h"
 
 #include "base/check.h"
+#include "keeper/failover/log_transfer.h"
 
 namespace tessera {
 
@@ -68,6 +69,9 @@ Task<bool> Checkpointer::copy_more() {
     write_marks(targets);
     co_return true;
   }
+  // Gets may have raised it in the pause, before they knew of these copies.
+  if (!TESSERA_MUTANT(horizon_carried_once) && !co_await carry_horizon(owner_, owner_.home(), targets))
+    co_return false;
   TESSERA_PROBE("index copied");
   View next = owner_.view();
   for (Copy& copy : next.copies) copy.complete = true;

@@ -4,17 +4,26 @@
 #include "format/archive.h"
 
 namespace tessera {
+namespace {
+
+auto news(auto& view) {
+  return std::tie(view.spec, view.former_addresses, view.members, view.last_member, view.scrubs_done,
+                  view.scrubbed_at_ms);
+}
+
+}  // namespace
 
 bool may_be_drafted(const View& before, const View& next) {
   const auto changeable = [](auto& view) {
-    return std::tie(view.generation, view.origin, view.epoch, view.active, view.must_replay,
-                    view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
+    return std::tie(view.revision, view.generation, view.origin, view.epoch, view.active, view.must_replay,
+                    view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired, view.read_from,
                     view.index_slots, view.rehashes, view.index_epoch, view.index_parts,
                     view.rehashes_of_parts, view.index_churns, view.log_doublings, view.log_shrinks,
                     view.voters, view.former_voters, view.streams);
   };
   View same = before;
   changeable(same) = changeable(next);
+  if (before.level() > kOldestLevel && next.level() == before.level()) news(same) = news(next);
   return !before.copies.empty() && !next.copies.empty() && !before.stranded &&
          archive::encode(same) == archive::encode(next) &&
          publishable(next).size() <= Directory(next.geometry()).room_for_view() && !TESSERA_MUTANT(no_drafts);
@@ -30,15 +39,11 @@ std::optional<View> draft_after(const View& before, View sent, uint64_t random) 
   }
   sent.voters = before.voters;
   sent.former_voters = before.former_voters;
-  const auto news = [](auto& view) {
-    return std::tie(view.spec, view.former_addresses, view.members, view.last_member, view.scrubs_done,
-                    view.scrubbed_at_ms);
-  };
   View informed = before;
   news(informed) = news(sent);
   if (sent.level() != before.level() || !may_be_drafted(informed, sent)) return std::nullopt;
   sent.generation = sent.generation.next(random);
-  ++sent.origin.revision;
+  sent.origin.revision = ++sent.revision;
   return sent;
 }
 

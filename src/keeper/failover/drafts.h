@@ -1,9 +1,9 @@
-// A draft is a view that the servers have taken in etcd's place. With drafts a keeper that cannot commit
-// still ends a pause, and resizes an index.
+// A draft is a view that the servers have taken in etcd's place. With drafts a keeper goes on while etcd is
+// slow or down. At level 3 it only ends pauses and resizes an index, and from level 4 on it fails over too.
 //
-// The keeper writes the whole draft, and then its origin, to a quorum of the voters and to every copy. Only
-// then does it publish the draft. Whoever takes the shard next meets one of those servers, and stores the
-// draft in etcd before anything else. So it is as if etcd had had it all along.
+// The keeper writes the whole draft, and then its origin, to a quorum of the voters. Only then does it
+// publish the draft. It stores the draft in etcd when it can. Otherwise, whoever takes the shard next meets
+// one of those servers, and stores the draft before anything else. So it is as if etcd had had it all along.
 //
 // A draft that fell short of its quorum may still be stored, until another view is committed.
 #pragma once
@@ -14,8 +14,8 @@
 
 namespace tessera {
 
-// Whether `next` changes only the epoch, the copies and their index, and the voters with them. Who is a
-// member, and what is given up, is decided in etcd alone.
+// Whether `next` changes only the epoch, the copies and their index, and the voters with them, or from level
+// 4 on the members and the spec. The level, and what is lost or given up, are decided in etcd alone.
 bool may_be_drafted(const View& before, const View& next);
 
 // The draft that may follow a commit of `sent` which got no answer, whether or not etcd has taken that. There

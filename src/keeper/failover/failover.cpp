@@ -11,7 +11,6 @@
 #include "keeper/failover/schedule.h"
 #include "keeper/repair/losses.h"
 #include "keeper/stream/pass_record.h"
-#include "remote/expiry_horizon.h"
 
 namespace tessera {
 namespace {
@@ -125,6 +124,7 @@ class Failover {
     paused_at_ = step_began_ = owner_.env().now();
     timings_.clear();
     if (next.active) next.fenced_epoch = next.epoch;
+    next.read_from = home_for_gets(next);
     ++next.epoch;
     next.active = next.stranded = false;
     if (!change_.home) lay_out_empty_index(next);
@@ -136,6 +136,15 @@ class Failover {
     note_end_of("fence");
     TESSERA_PROBE("fenced");
     co_return true;
+  }
+
+  // See View::read_from. The commit clears it if a copy is down.
+  std::vector<Copy> home_for_gets(const View& view) const {
+    if (view.level() == kOldestLevel || follows_a_lapse()) return {};
+    // A retired copy would miss what gets do to the expiry horizon.
+    if (view.active) return view.retired.empty() ? std::vector{view.copies.front()} : std::vector<Copy>();
+    // A new copy may need its room.
+    return change_.wanted == 0 ? view.read_from : std::vector<Copy>();
   }
 
   // ---- 2. Seal ----
@@ -194,8 +203,12 @@ class Failover {
     }
     note_progress(1);
     const std::vector<Copy> all = copies(true);
-    if (!co_await segments_.write_to(all) || !co_await carry_horizon()) co_return false;
+    std::vector<Copy> newcomers = fresh_;
+    if (revives()) newcomers.push_back(home());
+    if (!co_await segments_.write_to(all) || !co_await carry_horizon(owner_, log_holder(), newcomers))
+      co_return false;
     if (!co_await carry_pass_record(owner_, copies(false), all)) co_return false;
+    TESSERA_PROBE("horizon carried");
     note_end_of("transfer");
     co_return true;
   }
@@ -210,18 +223,6 @@ class Failover {
     headway_.source = log_holder().salt;
     headway_.receivers = std::move(salts);
     return headway_.log;
-  }
-
-  // A key that a client has reported as expired must stay so when the new copies are all that is left.
-  Task<bool> carry_horizon() {
-    Word word;
-    Round round;
-    round.read(owner_.link(log_holder()), kExpiryHorizonAt, mutable_bytes_of(word));
-    if (!co_await round) co_return false;
-    std::vector<Link*> links;
-    if (revives()) links.push_back(&owner_.link(home()));
-    for (const Copy& copy : fresh_) links.push_back(&owner_.link(copy));
-    co_return co_await raise_horizon(links, horizon_ms(word, owner_.cluster_ms()), owner_.cluster_ms());
   }
 
   View view_with_new_copies() const {

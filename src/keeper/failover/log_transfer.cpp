@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "keeper/compaction/fold_notes.h"
+#include "remote/expiry_horizon.h"
 
 namespace tessera {
 namespace {
@@ -284,6 +285,17 @@ Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table,
   LogTransfer giving(owner, source, std::move(table), std::move(others), done, std::move(witnesses),
                      std::move(progress));
   co_return co_await giving.run();
+}
+
+Task<bool> carry_horizon(ShardOwner& owner, const Copy& source, std::vector<Copy> others) {
+  Word word;
+  Round round;
+  round.read(owner.link(source), kExpiryHorizonAt, mutable_bytes_of(word));
+  if (!co_await round) co_return false;
+  std::vector<Link*> links;
+  links.reserve(others.size());
+  for (const Copy& copy : others) links.push_back(&owner.link(copy));
+  co_return co_await raise_horizon(links, horizon_ms(word, owner.cluster_ms()), owner.cluster_ms());
 }
 
 }  // namespace tessera

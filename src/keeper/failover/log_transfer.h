@@ -32,4 +32,7 @@ using TransferProgress = std::function<void(double share)>;
 Task<bool> transfer_log(ShardOwner& owner, const Copy& source, ChunkTable table, std::vector<Copy> others,
                         Transferred& done, std::vector<Copy> witnesses, TransferProgress progress);
 
+// A key that a client has reported as expired must stay so when `others` are all that is left.
+Task<bool> carry_horizon(ShardOwner& owner, const Copy& source, std::vector<Copy> others);
+
 }  // namespace tessera

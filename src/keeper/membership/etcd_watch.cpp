@@ -97,7 +97,7 @@ void EtcdWatch::note(std::optional<std::string>& problem_of_call, bool worked) {
   if (std::exchange(told_in_touch_, !why) != !why) {
     host_.log(
         why ? Severity::kError : Severity::kInfo,
-        why ? "out of touch with etcd, so nothing can fail over: " + *why : "in touch with etcd as " + name_);
+        why ? "out of touch with etcd, so it can take no shard: " + *why : "in touch with etcd as " + name_);
   }
   changed_();
 }

@@ -217,7 +217,8 @@ Task<bool> Extents::take_block(Column& column) {
 
 Extents::Places Extents::places_of_copies() const {
   Places places;
-  for (const auto* copies : {&owner_.view().copies, &owner_.view().retired, &second_index_}) {
+  for (const auto* copies :
+       {&owner_.view().copies, &owner_.view().retired, &owner_.view().read_from, &second_index_}) {
     for (const Copy& copy : *copies) {
       for (const uint32_t extent : copy.extents) places.emplace(copy.member, extent);
     }

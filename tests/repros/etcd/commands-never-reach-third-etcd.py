@@ -42,13 +42,13 @@ with ByHand(etcds=5) as cluster:
         for words in (["tune", "--garbage-percent", 25], ["ok-to-stop", home], ["drain", "--undo", home]) * 2
         if cluster.run(*words).returncode
     ]
-    denied = b"NO FAILOVER IS POSSIBLE" in cluster.run("status").stdout
+    denied = b"A FAILOVER MAY WAIT" in cluster.run("status").stdout
     waited = cluster.failover_seconds(15)
 verdict(
     not failed and not denied,
     (
         f"{len(failed)} of 6 commands fail, and status"
-        f" {'says that no failover is possible' if denied else 'is content'}; a failover then takes"
+        f" {'says that a failover may wait' if denied else 'is content'}; a failover then takes"
         f" {waited or 15:.1f} s"
     ),
 )

@@ -39,8 +39,10 @@ with ByHand(memory="512MiB") as cluster:
             time.sleep(0.2 if CONTROL else 0.001)
             cluster.processes["etcd-0"].send_signal(signal.SIGSTOP)
             time.sleep(0.2)
-            if CONTROL or not cluster.status()["serving"]:
+            os.set_blocking(watch.stdout.fileno(), False)
+            if CONTROL or b"DELETE\n" not in (watch.stdout.read() or b""):
                 break
+            os.set_blocking(watch.stdout.fileno(), True)
             cluster.processes["etcd-0"].send_signal(signal.SIGCONT)  # That pause had ended already.
         previous = line
     cluster.kill("etcd-0")

@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
-# Marks: open
 """With every keeper down and every server healthy, a gateway's gets go on, also if the keepers crashed
 during a drain.
 
 docs/promises.md, "When the assumptions fail". The keepers get SIGKILL in one of the pauses of a planned move.
-In the control they get it once the drain is over.
+A narrow link makes each of those last. In the control they get it once the drain is over.
 """
 
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from lib.byhand import ByHand
@@ -19,7 +19,7 @@ from lib.membership import must, summary
 isolate()
 KEYS, SIZE = 20_000, 1000
 READ = [f"gold:{n}".encode() for n in range(2000)]
-with ByHand(memory="512MiB") as cluster:
+with ByHand(memory="512MiB", apart=True) as cluster:
 
     def stop_keepers():
         for keeper in cluster.keepers:
@@ -44,13 +44,17 @@ with ByHand(memory="512MiB") as cluster:
             stderr=subprocess.DEVNULL,
             env=dict(os.environ, ETCDCTL_API="3"),
         )
+        until(lambda: cluster.status()["log_bytes"] == 0, 30, "the logs are empty")
+        for keeper in cluster.keepers:
+            rule = "tc qdisc add dev eth0 root tbf rate 10mbit burst 16k latency 200ms"
+            subprocess.run([*cluster.inside[keeper], *rule.split()], check=True)
         time.sleep(0.5)
         must(cluster, "drain", cluster.home(), no_wait=True)
         signal.signal(signal.SIGALRM, lambda *_: watch.kill()), signal.alarm(40)
         previous = b""
         for line in watch.stdout:
             if previous == b"PUT\n" and b"pause/shard/" in line:
-                time.sleep(0.002)
+                time.sleep(0.05)
                 stop_keepers()
                 if any(not each["serving"] and not each["unvouched"] for each in cluster.status()["shards"]):
                     break
@@ -58,7 +62,7 @@ with ByHand(memory="512MiB") as cluster:
                     cluster.boot(keeper)
             previous = line
         else:
-            stop_keepers()
+            sys.exit("the keepers were never killed inside a pause")
     time.sleep(2)
     failed = sum(got != key for key, got in zip(READ, store.all(("GET", key) for key in READ), strict=True))
     print(summary(cluster, 6))

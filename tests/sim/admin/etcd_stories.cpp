@@ -949,7 +949,8 @@ std::vector<Story> etcd_stories() {
        a_recovery_hears_only_servers_that_missed_a_failover,
        {},
        {"recover_in_doubt"}},
-      {"ARecoveryIsForcedPastADeadHome", a_recovery_is_forced_past_a_dead_home, {}, {}},
+      // At level 4 the keeper fails over by itself, and leaves no doubt.
+      {"ARecoveryIsForcedPastADeadHome", a_recovery_is_forced_past_a_dead_home, {.level = kOldestLevel}, {}},
       {"AKeeperSleepsWhileEtcdGoesBackToItsView",
        a_keeper_sleeps_while_etcd_goes_back_to_its_view,
        {.m = 2},

@@ -37,13 +37,17 @@ void outgrow_the_index(Stage& stage) {
 }
 
 // With no operator, and no word of a loss in etcd.
-void expect_etcd_to_catch_up(Stage& stage) {
-  stage.etcd.machine().resume();
-  stage.etcd.restart_leases();
+void expect_etcd_to_have_caught_up(Stage& stage) {
   stage.world.run_for(4s);
   stage.await_whole();
   expect(published_on(stage, stage.home()).drafts == 0, "etcd has the view");
   expect(!is_doubted(stage), "no keeper takes etcd for an old copy");
+}
+
+void expect_etcd_to_catch_up(Stage& stage) {
+  stage.etcd.machine().resume();
+  stage.etcd.restart_leases();
+  expect_etcd_to_have_caught_up(stage);
 }
 
 void lose_etcd(Stage& stage) {
@@ -157,6 +161,58 @@ void the_home_and_the_keeper_die_after_the_index_grew_without_etcd(Stage& stage)
   expect_etcd_to_catch_up(stage);
 }
 
+// Returns how long a put waits.
+Duration lose_the_home(Stage& stage, ClientProcess& client) {
+  const View view = stage.run(stage.inspect()).views.at(0);
+  const Duration start = stage.world.now();
+  stage.server(view.member(view.copies.front().member)->address).kill();
+  expect_put(stage, client, "key", fmt::format("epoch {}", view.epoch));
+  return stage.world.now() - start;
+}
+
+void the_home_dies_while_etcd_is_slow(Stage& stage) {
+  stage.must_reach("draft stored in its own term");
+  stage.put_some();
+  ClientProcess& client = stage.client("key");
+  const uint64_t term = stage.view().term;
+  stage.etcd.trouble.slowness = 800ms;
+  stage.bystanders().back()->kill();
+  stage.world.run_for(stage.world.dice.any_scale(1ms, 3s));
+  stage.await_status("it is rebuilt", [](const ClusterStatus& status) { return status.whole; }, 1s);
+  expect(lose_the_home(stage, client) < 300ms, "the failover does not wait for etcd");
+  stage.etcd.trouble = {};
+  expect_etcd_to_have_caught_up(stage);
+  expect(stage.view().term == term, "the keeper's work goes on undisturbed");
+}
+
+void two_homes_die_while_etcd_is_down(Stage& stage) {
+  stage.put_some();
+  ClientProcess& client = stage.client("key");
+  stage.etcd.machine().pause();
+  for (int death = 0; death < 2; ++death) {
+    expect(lose_the_home(stage, client) < 300ms, "the failover does not wait for etcd");
+    stage.await_status("it is rebuilt", [](const ClusterStatus& status) { return status.whole; });
+    stage.world.run_for(3s);
+  }
+  if (stage.world.dice.one_in(2)) stage.replace_keeper();
+  expect_etcd_to_catch_up(stage);
+}
+
+// etcd and the old home both have the view from before the failover.
+void a_home_that_drafts_replaced_meets_the_next_keeper(Stage& stage) {
+  stage.must_reach("draft found");
+  ClientProcess& client = stage.client("key");
+  lose_etcd(stage);
+  ServerProcess& home = stage.home();
+  home.machine.pause();
+  stage.world.run_for(1s);
+  expect_put(stage, client, "key", "after");
+  stage.replace_keeper();
+  home.machine.resume();
+  expect_etcd_to_catch_up(stage);
+  stage.expect_value("key", "after");
+}
+
 void an_old_etcd_meets_a_draft(Stage& stage) {
   const Etcd::Disk backup = stage.etcd.disk();
   stage.put_some();
@@ -214,6 +270,7 @@ void a_draft_reaches_one_server(Stage& stage) {
   }
   stage.await("one server has the draft", [&] { return has_a_draft(stage, told); });
   stage.keeper().lose_power();
+  stage.world.run_for(10ms);  // Its commit is lost.
   const KeeperProcess& successor = stage.add_keeper();
   if (kSuccessorHearsOfIt) {
     stage.must_reach("draft found");
@@ -259,7 +316,15 @@ void a_client_reads_a_draft_that_is_not_published(Stage& stage) {
 }  // namespace
 
 std::vector<Story> draft_stories() {
+  // From level 4 on, these commits become drafts themselves.
+  constexpr Stage::Cast kOld{.level = kOldestLevel};
   return {
+      {"TheHomeDiesWhileEtcdIsSlow", the_home_dies_while_etcd_is_slow, {}, {}},
+      {"TwoHomesDieWhileEtcdIsDown", two_homes_die_while_etcd_is_down, {}, {}},
+      {"AHomeThatDraftsReplacedMeetsTheNextKeeper",
+       a_home_that_drafts_replaced_meets_the_next_keeper,
+       {},
+       {}},
       {"EtcdStopsAfterAMovesFence", etcd_stops_after_a_moves_fence, {}, {"no_drafts"}},
       {"EtcdStopsBeforeAMovesEndAndTheKeeperAfterIt",
        etcd_stops_before_a_moves_end_and_the_keeper_after_it,
@@ -275,13 +340,13 @@ std::vector<Story> draft_stories() {
        the_home_and_the_keeper_die_after_the_index_grew_without_etcd,
        {},
        {}},
-      {"TheHomePausesAndEtcdFailsInTheFence", a_server_pauses_and_etcd_fails_in_the_commit<true>, {}, {}},
+      {"TheHomePausesAndEtcdFailsInTheFence", a_server_pauses_and_etcd_fails_in_the_commit<true>, kOld, {}},
       {"AHolderOfBlocksPausesAndEtcdFailsInTheCommit",
        a_server_pauses_and_etcd_fails_in_the_commit<false>,
-       {},
+       kOld,
        {}},
-      {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, {}, {}},
-      {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, {}, {}},
+      {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, kOld, {}},
+      {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, kOld, {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},

@@ -131,10 +131,8 @@ void a_failover_is_interrupted_again_and_again(Stage& stage) {
   stage.home().kill();
   // Each try takes a new copy, and the one other server has room for about twenty.
   for (int tries = 0; tries < 30; ++tries) {
-    stage.until_probe("fenced");
-    stage.network.block(stage.keeper().machine, stage.etcd.machine());
-    stage.world.run_for(100ms);
-    stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+    stage.until_probe("log given");
+    stage.replace_keeper();
   }
   stage.await("the shard serves again", [&] { return stage.view().active; });
 }

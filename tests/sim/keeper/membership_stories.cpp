@@ -81,10 +81,10 @@ void etcd_is_full(Stage& stage) {
          "status says that no failover could commit");
   stage.await("the keeper says so too", [&] { return stage.keeper().health().problem.has_value(); }, 8s);
   stage.home().kill();
-  stage.world.run_for(1s);
+  stage.put(stage.client(), "key", "value");
   stage.etcd.trouble = {};
   stage.until_failover();
-  expect(!stage.keeper().health().problem, "the keeper is well again");
+  stage.await("the keeper is well again", [&] { return !stage.keeper().health().problem; }, 200ms);
 }
 
 // The prober's connections stay open, so the server stays up. The worker's new ones lead nowhere.

@@ -1,3 +1,4 @@
+#include "format/vote_only.h"
 #include "sim/audit.h"
 #include "sim/probes.h"
 #include "sim/stories.h"
@@ -40,14 +41,21 @@ void folds_run_between_the_steps_of_an_index_copy(Stage& stage) {
   expect(folds_during_a_copy > 0, "folding goes on while the index is copied");
 }
 
+// Most of the votes are with servers that hold nothing, so only the keeper's commits are held up.
+void withhold_quorum(Stage& stage, bool withholds) {
+  for (const ServerProcess& server : stage.servers) {
+    if (only_votes(server.role)) stage.network.reject(stage.keeper().machine, server.machine, withholds);
+  }
+}
+
 // Loses the home, and keeps the new standby incomplete while several logs' worth of writes are folded.
 void write_beside_a_retired_copy(Stage& stage, const std::function<void()>& lose_the_home) {
   ClientProcess& client = stage.client();
   for (int key = 0; key < 10; ++key) stage.put(client, item(key), std::string(400, 'v'));
   lose_the_home();
   stage.await("the heir serves", [&] { return stage.view().active && !stage.view().retired.empty(); });
-  stage.until_sends(stage.keeper(), stage.home());
-  stage.network.block(stage.keeper().machine, stage.etcd.machine());
+  stage.until_probe("some of the index copied");
+  withhold_quorum(stage, true);
   for (int step = 0; step < 100; ++step) {
     const std::string key = item(5 + stage.world.dice.below(40));
     step % 5 == 4 ? stage.remove(client, key) : stage.put(client, key, fmt::format("{:.<400}", step));
@@ -59,7 +67,7 @@ template <bool kCrashes>
 void a_home_is_lost_behind_a_filling_log(Stage& stage) {
   ServerProcess& home = stage.home();
   write_beside_a_retired_copy(stage, [&] { kCrashes ? home.kill() : home.machine.pause(); });
-  stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  withhold_quorum(stage, false);
   if (!kCrashes) home.machine.resume();
   stage.await_whole();
   await_rest(stage);
@@ -72,7 +80,7 @@ void the_heir_folds_and_crashes_and_the_paused_home_wakes(Stage& stage) {
   write_beside_a_retired_copy(stage, [&] { paused.machine.pause(); });
   stage.home().kill();
   paused.machine.resume();
-  kNewKeeper ? stage.replace_keeper() : stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  kNewKeeper ? stage.replace_keeper() : withhold_quorum(stage, false);
   stage.until_probe("index taken from a retired copy");
   stage.await_whole();
 }
@@ -84,7 +92,7 @@ void the_keeper_dies_as_the_paused_home_takes_over_again(Stage& stage) {
   write_beside_a_retired_copy(stage, [&] { paused.machine.pause(); });
   stage.home().kill();
   paused.machine.resume();
-  stage.network.unblock(stage.keeper().machine, stage.etcd.machine());
+  withhold_quorum(stage, false);
   stage.until_probe("heir committed");
   expect(stage.view().copies.front().salt == salt, "the index is used where it lies");
   stage.replace_keeper();
@@ -211,7 +219,7 @@ void data_needs_the_room_of_a_grown_log(Stage& stage) {
 }  // namespace
 
 std::vector<Story> scheduler_stories() {
-  constexpr Stage::Cast kRoomy{.slots = 256, .log_unit_bytes = 128};
+  constexpr Stage::Cast kRoomy{.slots = 256, .log_unit_bytes = 128, .spare_voters = 5};
   return {
       {"FoldsRunBetweenTheStepsOfAnIndexCopy",
        folds_run_between_the_steps_of_an_index_copy,
