@@ -65,6 +65,12 @@ TEST(Election, WithTheVotersThatItLacksAnyGroupOutvotesWhatItsDataSurvives) {
   }
 }
 
+TEST(Election, VotesAreMadeUpFromDifferentRacks) {
+  View view = view_of(2, 2, "aabcde");
+  for (const size_t down : {0, 1, 3}) view.members[down].up = false;
+  EXPECT_EQ(std::ranges::count(elect_voters(view), view.members[3].id, &Voter::member), 1);
+}
+
 TEST(Election, CountsTheVotersThatAGroupLacks) {
   const auto lacking = [](uint32_t k, uint32_t m, std::string_view racks) {
     return count_lacking_voters(view_of(k, m, racks).spec, 0);
