@@ -23,6 +23,7 @@ void Upkeep::follow(const std::vector<const View*>& views) {
     };
     for (const Voter& voter : view->voters) add(voter.member);
     for (const Copy& copy : view->copies) add(copy.member);
+    for (const Copy& copy : view->read_from) add(copy.member);
   }
   polls_ = std::move(polls);
   cluster_.time().follow(views);

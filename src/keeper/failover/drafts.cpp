@@ -16,8 +16,8 @@ auto news(auto& view) {
 bool may_be_drafted(const View& before, const View& next) {
   const auto changeable = [](auto& view) {
     return std::tie(view.revision, view.generation, view.origin, view.epoch, view.active, view.must_replay,
-                    view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired, view.read_from,
-                    view.index_slots, view.rehashes, view.index_epoch, view.index_parts,
+                    view.replayed_epoch, view.fenced_epoch, view.endings, view.copies, view.retired,
+                    view.read_from, view.index_slots, view.rehashes, view.index_epoch, view.index_parts,
                     view.rehashes_of_parts, view.index_churns, view.log_doublings, view.log_shrinks,
                     view.voters, view.former_voters, view.streams);
   };

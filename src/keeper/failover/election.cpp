@@ -78,15 +78,16 @@ Electorate find_electorate(const View& view, const std::set<std::string>& contes
   }
   all.one_may_be_up = std::ranges::any_of(
       all.down, [&](const Member* member) { return contested.contains(member->address); });
-  // One that has just gone down is the likeliest to return. A rack's servers may have died as one, so each rack
-  // has a turn before any has a second.
+  // One that has just gone down is the likeliest to return. A rack's servers may have died as one, so each
+  // rack has a turn before any has a second.
   std::ranges::sort(all.down, {}, [&](const Member* member) {
     return std::pair(std::ranges::count(view.voters, member->id, &Voter::member) == 0, member->id);
   });
   std::map<std::string_view, uint32_t> turns_of_racks;
-  std::map<uint32_t, uint32_t> turns;
-  for (const Member* member : all.down) turns[member->id] = turns_of_racks[member->failure_domain()]++;
-  std::ranges::stable_sort(all.down, {}, [&](const Member* member) { return turns.at(member->id); });
+  std::map<uint32_t, std::pair<uint32_t, size_t>> turns;
+  for (const Member* member : all.down)
+    turns.emplace(member->id, std::pair(turns_of_racks[member->failure_domain()]++, turns.size()));
+  std::ranges::sort(all.down, {}, [&](const Member* member) { return turns.at(member->id); });
   return all;
 }
 
