@@ -314,7 +314,11 @@ std::unique_ptr<Stream> Network::connect(Thread& thread, const std::string& addr
   Machine& callee = redirects_[address] != nullptr ? *redirects_[address] : *to;
   Connection& connection =
       *connections_.emplace_back(std::make_unique<Connection>(thread.machine(), callee, connections_.size()));
-  if (lacks_descriptors_[thread.machine().index]) {
+  const auto is_its_own = [&](const auto& each) {
+    return &each->caller.machine() == &thread.machine() && each->caller.is_open();
+  };
+  const std::optional<int> most = most_descriptors_[thread.machine().index];
+  if (most && std::ranges::count_if(connections_, is_its_own) >= *most) {
     connection.caller.expect(Endpoint::Kind::kNoDescriptors);
   } else {
     connection.callee.expect(Endpoint::Kind::kConnect);

@@ -46,7 +46,13 @@ class Network {
   // Holds what goes to or from a machine in parts that are larger than this. 0 lifts the limit.
   void limit_packets(const Machine& machine, size_t bytes);
   // The machine keeps its connections, and can open no more.
-  void deny_descriptors(const Machine& machine, bool denied) { lacks_descriptors_[machine.index] = denied; }
+  void deny_descriptors(const Machine& machine, bool denied) {
+    limit_descriptors(machine, denied ? std::optional(0) : std::nullopt);
+  }
+  // The same, whenever so many that it has dialled are open.
+  void limit_descriptors(const Machine& machine, std::optional<int> most) {
+    most_descriptors_[machine.index] = most;
+  }
 
   // A machine without power says nothing, not even that its connections are gone, and loses the end of what
   // it was sending. Call power_off() before destroying its processes.
@@ -88,7 +94,7 @@ class Network {
   std::array<Listener, kMaxMachines> listeners_;
   std::array<std::array<uint16_t, kMaxMachines>, kMaxMachines> blocks_{};
   std::array<bool, kMaxMachines> off_{};
-  std::array<bool, kMaxMachines> lacks_descriptors_{};
+  std::array<std::optional<int>, kMaxMachines> most_descriptors_{};
   std::array<size_t, kMaxMachines> largest_packet_{};
   std::set<std::pair<uint32_t, uint32_t>> rejected_;
 };

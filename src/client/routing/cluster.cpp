@@ -242,7 +242,16 @@ std::shared_ptr<ReplicaSet> Cluster::replica_set_of(const View& view) {
 }
 
 Task<> Cluster::await_missing_shard() {
-  if (may_look(for_missing_shards_, false)) start_asking(roster_.pick(random_));
+  if (may_look(for_missing_shards_, false)) {
+    if (peers_.sender().local_fault() == LinkFault::kNoDescriptors) upkeep_.give_up_unused(env_.now());
+    // It is most likely in a group of which no view is known.
+    std::set<std::string> members;
+    for (const auto& [name, peer] : peers_.all()) {
+      if (name.second != 0) members.insert(name.first);
+    }
+    ask_further(members, 1);
+    start_asking(roster_.pick(random_));
+  }
   co_await sleep_for(env_, 4 * kBetweenLooks);
 }
 

@@ -69,11 +69,16 @@ void Upkeep::free_descriptors(Time now) {
     return link != nullptr && link->fault() == LinkFault::kNoDescriptors &&
            in_use.contains(entry.first.first);
   };
-  if (std::ranges::none_of(cluster_.peers().all(), lacks_one)) return;
+  if (std::ranges::any_of(cluster_.peers().all(), lacks_one)) give_up_unused(now);
+}
+
+void Upkeep::give_up_unused(Time now) {
   frugal_until_ = now + kFrugalFor;
-  cluster_.peers().for_each([&](Peer& peer) {
-    if (!in_use.contains(peer.address())) peer.hang_up();
-  });
+  const std::set<std::string> in_use = servers_in_use(now);
+  for (const auto& [name, peer] : cluster_.peers().all()) {
+    // One with no incarnation is being asked for its views.
+    if (name.second != 0 && !in_use.contains(name.first)) peer->hang_up();
+  }
 }
 
 }  // namespace tessera

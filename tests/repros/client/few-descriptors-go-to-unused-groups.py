@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A client that has descriptors enough for its key's group is served, as in 0.3.0.
 
 A client dials every group as it opens, and must give those descriptors up.

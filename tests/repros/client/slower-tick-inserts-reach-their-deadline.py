@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Marks: open
 """A game that polls every 1.5 s, and inserts 500 keys in each tick, has every put applied.
 
 The control polls every 16 ms.

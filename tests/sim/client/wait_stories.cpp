@@ -191,6 +191,37 @@ void a_late_write_asks_to_hurry(Stage& stage) {
   expect(races(2s), "a write that is late asks for its round trips to follow each other");
 }
 
+// At one round trip for each poll, a new connection alone would take most of their time.
+void requests_that_are_seldom_polled_ask_to_hurry(Stage& stage) {
+  ClientProcess& game = stage.client("first");
+  stage.hold(stage.home(), game);
+  const Stage::Pending pending = stage.start(game, putting("second", "saved"));
+  stage.until_sends(game, stage.home());
+  expect(!game.is_racing(), "no poll is prolonged at first");
+  game.machine.pause();
+  for (const bool rejects : {true, false}) stage.network.reject(game.machine, stage.home().machine, rejects);
+  stage.release(stage.home(), game);
+  stage.world.run_for(1500ms);
+  game.machine.resume();
+  stage.until_sends(game, stage.home());
+  expect(game.is_racing(), "the poll goes on while the request waits for a connection");
+  expect(stage.finish(pending).status == TESSERA_OK && !game.is_racing(), "the write has ended");
+}
+
+// Its open cannot ask every group, and those that it has found would take all of its descriptors.
+void a_client_has_descriptors_for_two_groups_of_eight(Stage& stage) {
+  for (int i = 0; i < 8; ++i) {
+    ClientProcess& client = stage.add_client({});
+    stage.network.limit_descriptors(client.machine, 6);
+    client.start();
+    stage.await("the client has opened", [&] { return client.is_open(); });
+    Request put = putting(fmt::format("key{}", i), "1");
+    put.timeout = 1s;
+    const Answer answer = stage.finish(stage.start(client, put));
+    expect(answer.status == TESSERA_OK, "it is served: " + answer.message);
+  }
+}
+
 void a_writer_with_priority_sleeps_through_a_failover(Stage& stage) {
   tolerate_silence(stage, 400);
   ClientProcess& first = stage.client("first");
@@ -659,6 +690,10 @@ std::vector<Story> wait_stories() {
       {"TheServersAreTooSlowForAnOpen", the_servers_are_too_slow_for_an_open, {}},
       {"AWriterMeetsItsOwnClaimOnANewConnection", a_writer_meets_its_own_claim_on_a_new_connection, {}},
       {"ALateWriteAsksToHurry", a_late_write_asks_to_hurry, {}},
+      {"RequestsThatAreSeldomPolledAskToHurry", requests_that_are_seldom_polled_ask_to_hurry, {}},
+      {"AClientHasDescriptorsForTwoGroupsOfEight",
+       a_client_has_descriptors_for_two_groups_of_eight,
+       {.servers = 24, .groups = 8, .shards = 8}},
       {"AnOpenOutlastsServersThatAreSlow", an_open_outlasts_servers_that_are_slow, {}},
   };
 }
