@@ -10,18 +10,23 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from lib.byhand import ByHand
+from lib.byhand import ByHand, ip
 from lib.harness import until
 
 OPS_PER_CLIENT = 4844  # In a second of the main job.
 
 
 class Narrow(ByHand):
-    def __init__(self, keys: int, keepers: int = 2, shards: int = 10) -> None:
+    def __init__(self, keys: int, keepers: int = 2, shards: int = 10, round_trip_ms: int = 0) -> None:
         super().__init__(
             servers=10, keepers=keepers, memory="2GiB", apart=True, code="8+1", shards=shards, homes=shards
         )
-        self.keys = keys
+        self.keys, self.round_trip_ms = keys, round_trip_ms
+
+    def plug(self, node: str) -> None:
+        super().plug(node)
+        if self.round_trip_ms and node in self.servers:
+            self.lengthen(node)
 
     def load_and_limit(self, mbit: int, keeper_mbit: int) -> None:
         self.bench(keys=self.keys, clients=2, rate=1000, seconds=1)
@@ -34,6 +39,23 @@ class Narrow(ByHand):
         for inside, device in (((), node), (self.inside[node], "eth0")):
             command = [*inside, "tc", "qdisc", "replace", "dev", device, "root", *discipline.split()]
             subprocess.run(command, check=True)
+
+    def lengthen(self, node: str) -> None:
+        """Passes the node's link through VDE's wirefilter, which needs no netem in the kernel."""
+        near, far, bridge, hub = f"near-{node}", f"far-{node}", f"br-{node}", self.dir / f"hub-{node}"
+        router = self.ips[node].rpartition(".")[0] + ".1/24"
+        ip(
+            *(f"tuntap add {tap} mode tap" for tap in (near, far)),
+            f"link add {bridge} type bridge",
+            f"addr del {router} dev {node}",
+            f"addr add {router} dev {far}",
+            *(f"link set {device} master {bridge}" for device in (node, near)),
+            *(f"link set {device} up" for device in (near, far, bridge)),
+        )
+        quiet = {"stdin": subprocess.PIPE, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        self.spawn("vde_switch", "--hub", "--tap", near, "--sock", hub, **quiet)
+        until((hub / "ctl").exists, 5, "the hub listens")
+        self.spawn("wirefilter", "-v", f"{hub}:tap://{far}", "-d", self.round_trip_ms / 2, **quiet)
 
     def silence(self, node: str) -> None:
         self.shape(node, "pfifo limit 0")
