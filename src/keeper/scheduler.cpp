@@ -208,7 +208,6 @@ Task<bool> Scheduler::poll_or_fold() {
     polled_at_ms_ = began_at_ms;
     queue_report();
     answer_call(folder_.call());
-    spreader_.count_writers(folder_.chunk_table());
     log_sizer_.observe(folder_.chunk_table(), folder_.taken_in_all(), folder_.paces_writers());
   }
   if (!folding_due()) co_return true;

@@ -27,7 +27,7 @@ struct Options {
   // The alerts need it, so set it in production. It is off because its port asks for no login. See
   // journal/switches.md.
   std::string metrics;
-  uint32_t writers_per_home = KeeperSettings{}.writers_per_home;
+  uint32_t home_load_percent = KeeperSettings{}.home_load_percent;
 };
 
 std::string host_name() {
@@ -116,7 +116,7 @@ void serve_until_signalled(net::Loop& loop, EtcdCoordinator& coordinator, int si
   bool mixed = false;
   Keeper keeper(loop, coordinator, host,
                 {options.name, config.client.secret, TESSERA_VERSION, config.client.reread_servers,
-                 options.writers_per_home,
+                 options.home_load_percent,
                  [&](Spec spec) { return find_a_mixed_file(loop, config.client, std::move(spec), mixed); }});
   const auto slow_servers = host.spawn([&](Env& env, Coordinator& its_coordinator) {
     return watch_for_slow_servers(env, its_coordinator, host, keeper.board(), config.client);
@@ -195,9 +195,14 @@ void add_commands(CLI::App& app) {
   command.add_option("--metrics", options->metrics, "Serve /metrics and /health there")
       ->type_name("HOST:PORT");
   command
-      .add_option("--writers-per-home", options->writers_per_home,
-                  "Raise `homes` when more clients than this write for each home; 0 never does")
+      .add_option("--home-load-percent", options->home_load_percent,
+                  "Raise `homes` when one's threads are busier than this, or its link is full; 0 never does")
+      ->check(CLI::Range(0, 100).description(""))
       ->capture_default_str();
+  const auto keep_homes = [options](uint32_t writers) {
+    if (writers == 0) options->home_load_percent = 0;
+  };
+  command.add_option_function<uint32_t>("--writers-per-home", keep_homes)->group("");
   command.callback([options] { run(*options); });
 }
 

@@ -65,6 +65,9 @@ class ServerProcess final : public Process {
   bool is(const Member& member, const View& view) const;
 
   ServerSpec role;
+  // It reports this processor time, and this traffic beyond its own.
+  Duration busy{0};
+  uint64_t bytes_sent = 0;
 
  private:
   void build() override;
@@ -99,7 +102,6 @@ class KeeperProcess final : public Process, public KeeperHost {
   Keeper::Health health() const { return keeper_->health(); }
 
   std::vector<std::string> listed_servers;                        // In its configuration file.
-  uint32_t writers_per_home = KeeperSettings{}.writers_per_home;  // From its next start.
   uint64_t descriptors = ~uint64_t{0};                            // The limit that it is told of.
   bool computes = false;          // Its workers use processor time, even while they are stalled.
   bool is_busy = false;           // Its shards seem to need crews, but for a few seconds now and then.

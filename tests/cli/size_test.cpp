@@ -48,7 +48,7 @@ TEST(Size, PlansOnlyWhatCreateAcceptsAndTheAlertLeavesAlone) {
       ASSERT_TRUE(plan) << server_bytes << " " << pair_bytes;
       EXPECT_EQ(find_lack_of_room(plan->spec), std::nullopt);
       EXPECT_LT(load.keys * 4, count_usable_keys(plan->spec, pair_bytes) * 3);
-      EXPECT_GE(plan->spec.tuning.homes, 4U);
+      EXPECT_LE(plan->server_gbit, FleetHardware().server_gbit / 2);
     }
   }
 }

@@ -431,28 +431,42 @@ void a_rack_dies_with_a_keeper(Stage& stage) {
       1500ms);
 }
 
-void many_writers_spread_the_homes(Stage& stage) {
-  stage.keeper().writers_per_home = 3;
-  stage.keeper().kill();
-  stage.keeper().start();
-  std::vector<ClientProcess*> writers;
-  const auto write_for_a_while = [&](size_t count) {
-    while (writers.size() < count) writers.push_back(&stage.client());
-    for (int round = 0; round < 200; ++round) {
-      for (size_t i = 0; i < count; ++i)
-        stage.put(*writers[i], fmt::format("k{}.{}", i, round % 10), std::to_string(round));
-      stage.world.run_for(150ms);
+void load_spreads_the_homes(Stage& stage) {
+  stage.put_some();
+  const auto load_each_shard = [&](Duration of_a_second, int seconds) {
+    for (int second = 0; second < seconds; ++second) {
+      for (const auto& [shard, view] : stage.views()) stage.server(stage.copy_servers(shard).at(0)).busy += of_a_second;
+      stage.world.run_for(1s);
     }
   };
-  write_for_a_while(3);
-  expect(stage.count_homes() == 1, "a few writers leave the shards on one home");
-  write_for_a_while(5);
-  expect(stage.count_homes() == 2, "more writers get a second home, and no third when the move cuts them");
-  write_for_a_while(13);
-  expect(stage.count_homes() == 4 && stage.view().spec.tuning.homes == 4,
-         "there are at most as many as shards");
-  write_for_a_while(1);
-  expect(stage.count_homes() == 4, "the shards stay when the writers leave");
+  load_each_shard(250ms, 12);
+  load_each_shard(10ms, 10);
+  load_each_shard(100ms, 45);
+  expect(stage.count_homes() == 1, "a burst and a modest load leave the shards on one home");
+  load_each_shard(200ms, 100);
+  expect(stage.count_homes() == 2, "more load gets a second home, and no third");
+  load_each_shard(600ms, 100);
+  expect(stage.count_homes() == 4 && stage.view().spec.tuning.homes == 4, "there are at most as many as shards");
+  load_each_shard(0ms, 30);
+  expect(stage.count_homes() == 4, "the shards stay when the load ends");
+}
+
+void a_full_link_spreads_the_homes(Stage& stage) {
+  ServerProcess& home = stage.home();
+  const auto run = [&](Machine& late, uint64_t bytes_per_second) {
+    late.link_delay = 2ms;
+    for (int second = 0; second < 70; ++second, stage.world.run_for(1s)) home.bytes_sent += bytes_per_second;
+    late.link_delay = 0ms;
+  };
+  stage.world.run_for(11s);
+  run(home.machine, kMiB);
+  expect(stage.count_homes() == 1, "a link that is slow under little traffic is not full");
+  run(stage.keeper().machine, 100 * kMiB);
+  expect(stage.count_homes() == 1, "nor is one that only seems slow from the keeper's own");
+  run(home.machine, 100 * kMiB);
+  expect(stage.view().spec.tuning.homes == 2, "a queue that stands under heavy traffic gets a second home");
+  stage.await("shards have moved there", [&] { return stage.count_homes() == 2; });
+  stage.await_whole();
 }
 
 void no_keeper_has_room_for_all_shards(Stage& stage) {
@@ -557,10 +571,11 @@ std::vector<Story> membership_stories() {
       {"ADeadKeeperIsReplacedInASecond", a_dead_keeper_is_replaced_in_a_second, {}, {}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
       {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
-      {"ManyWritersSpreadTheHomes",
-       many_writers_spread_the_homes,
+      {"LoadSpreadsTheHomes",
+       load_spreads_the_homes,
        {.slots = 256, .log_unit_bytes = 128, .shards = 4},
        {}},
+      {"AFullLinkSpreadsTheHomes", a_full_link_spreads_the_homes, {.shards = 2}, {}},
       {"AWideClusterIsCreated", a_wide_cluster_is_created, {.servers = 24, .groups = 6, .shards = 12}, {}},
       {"ASecondKeeperSharesEachGroup",
        a_second_keeper_shares_each_group,
