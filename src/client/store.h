@@ -69,6 +69,8 @@ class Store {
   bool set_dozing(bool dozing);
   // False while the intents of transactions that have been answered are being finished or undone.
   bool is_tidy() const;
+  // The owner's thread has just waited so long for a processor.
+  void note_overslept(Duration time);
   size_t in_flight() const;
 
   // Closes the client's chunks, so that no keeper has to cut it. Call run_timers() afterwards.

@@ -140,6 +140,7 @@ bool Driver::turn(Limit limit) noexcept {
   }
   bool heard = false;
   guarded([&] { heard = loop_.turn(limit); });
+  if (loop_.overslept() > 0ns && usable()) store_->note_overslept(loop_.overslept());
   if (broken_ || holds_requests()) run_timers();
   return heard;
 }

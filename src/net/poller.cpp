@@ -24,25 +24,28 @@ void Poller::Handler::leave(int fd) {
 }
 
 Poller::Poller() : epoll_(or_throw(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
-  deliver(0ns);  // An old kernel fails here, where a caller expects it, and not in a later turn.
+  collect(0ns);  // An old kernel fails here, where a caller expects it, and not in a later turn.
 }
 
-bool Poller::deliver(std::optional<Duration> limit) {
+bool Poller::collect(std::optional<Duration> limit) {
   const Duration wait = std::max(limit.value_or(0ns), 0ns);
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-  const auto collect = [&](const timespec* most) {
+  const auto ask = [&](const timespec* most) {
     return ::epoll_pwait2(fd(), batch_.data(), static_cast<int>(batch_.size()), most, nullptr);
   };
-  int ready = collect(limit ? &timeout : nullptr);
+  int ready = ask(limit ? &timeout : nullptr);
   // A process that was stopped is interrupted as it resumes. What arrived meanwhile must precede its timers.
-  if (constexpr timespec kNoWait{}; ready < 0 && errno == EINTR) ready = collect(&kNoWait);
+  if (constexpr timespec kNoWait{}; ready < 0 && errno == EINTR) ready = ask(&kNoWait);
   if (ready < 0 && errno != EINTR) or_throw(ready, "epoll_pwait2 (Linux 5.11 or later)");
   count_ = std::max(ready, 0);
+  return ready > 0;
+}
+
+void Poller::deliver() {
   for (current_ = 0; current_ < count_; ++current_) {
     const epoll_event event = batch_[current_];
     if (event.data.ptr != nullptr) static_cast<Handler*>(event.data.ptr)->on_ready(event.events);
   }
-  return ready > 0;
 }
 
 }  // namespace tessera::net

@@ -39,8 +39,9 @@ class Poller {
 
   Poller();
 
-  // Whether there were events.
-  bool deliver(std::optional<Duration> limit);
+  // Waits for events, and returns whether there are any. Call deliver() next.
+  bool collect(std::optional<Duration> limit);
+  void deliver();
   // Lets on_ready learn that a function that it called has destroyed the handler.
   bool handler_has_left() const { return batch_[current_].data.ptr == nullptr; }
   bool was_full() const { return count_ == batch_.size(); }

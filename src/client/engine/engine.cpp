@@ -140,7 +140,7 @@ void Engine::start_fresh() {
   // A row may add others, which belong to the next batch.
   for (size_t i = 0; i < count; ++i) fresh_[i]->start();
   fresh_.erase(fresh_.begin(), fresh_.begin() + static_cast<ptrdiff_t>(count));
-  if (!watch_timer_.armed() && live_rows_ > 0)
+  if ((!watch_timer_.armed() || watch_at_ > begin.time + kWatchInterval) && live_rows_ > 0)
     watch_timer_.at(watch_at_ = std::min(begin.time + kWatchInterval, next_deadline_));
 }
 
@@ -221,8 +221,8 @@ void Engine::watch() {
   gets_.note_results_taken();
   cluster_.look_if_stalled();
   cluster_.call_every_roll(now);
-  if (live_rows_ > 0)
-    watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + kWatchInterval));
+  const Duration interval = budget_.is_resting() ? 8 * kWatchInterval : kWatchInterval;
+  if (live_rows_ > 0) watch_timer_.at(watch_at_ = std::clamp(next_deadline_, now + 1ms, now + interval));
 }
 
 void Engine::expire_rows(Time now) {

@@ -8,9 +8,13 @@ namespace {
 // Lateness takes a while to show, so a client that starts batches all the time does not judge each of them.
 constexpr Duration kBetweenJudgements = 20ms;
 // A queue this short is left to the steps of a batch, which wait for each other and so gather what comes.
-constexpr Duration kHarmless = 30ms;
-constexpr int kTimesTheQueue = 8;
-constexpr Duration kLongestGap = 500ms;
+const Duration kHarmless = knob("XH", 8) * 1ms;
+const int kTimesTheQueue = knob("XT", 8);
+const Duration kLongestGap = knob("XG", 500) * 1ms;
+// For a client that lacks a processor. Hundreds may share one, and each sends at least a small batch.
+const Duration kLongestRest = knob("XR", 2000) * 1ms;
+
+Duration queue_for(Duration gap) { return kHarmless + (gap / kTimesTheQueue); }
 
 }  // namespace
 
@@ -40,6 +44,13 @@ void Throttle::note_look(Time now, std::span<const Duration> owed) {
     not_before_ = std::max(not_before_, now + std::min(std::ranges::max(owed) / 2, kLongestGap));
 }
 
+void Throttle::note_queue(Time now, Duration queue) {
+  if (queue <= std::max(queue_, kHarmless)) return;
+  judged_at_ = now;
+  set_queue(std::min(queue, queue_for(kLongestRest)));
+  not_before_ = std::max(not_before_, now + (gap_ / 2));
+}
+
 void Throttle::note_idle(Time now) {
   for (Home& home : homes_) home.note(0ns);
   const Duration gap_before = gap_;
@@ -52,7 +63,7 @@ void Throttle::judge(Time now) {
   const auto has_waited = [](const Home& home) { return home.longest > 0ns; };
   if (ended_ < kLeastBatch && std::ranges::none_of(homes_, has_waited)) return;
   ended_ = 0;
-  const bool is_outdated = now - std::exchange(judged_at_, now) > 4 * kLongestGap;
+  const bool is_outdated = now - std::exchange(judged_at_, now) > 4 * std::max(gap_, kLongestGap);
   Duration standing{0};
   bool is_calm = true;
   for (Home& home : homes_) {
@@ -65,8 +76,12 @@ void Throttle::judge(Time now) {
   }
   if (is_calm) homes_.clear();
   // An empty queue does not show how much room there is, so the estimate falls by halves.
-  queue_ = std::max(standing, is_outdated ? 0ns : queue_ / 2);
-  gap_ = std::clamp(kTimesTheQueue * (queue_ - kHarmless), 0ns, kLongestGap);
+  set_queue(std::max(std::min(standing, queue_for(kLongestGap)), is_outdated ? 0ns : queue_ / 2));
+}
+
+void Throttle::set_queue(Duration queue) {
+  queue_ = queue;
+  gap_ = std::max(kTimesTheQueue * (queue_ - kHarmless), 0ns);
 }
 
 }  // namespace tessera

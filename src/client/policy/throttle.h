@@ -18,9 +18,11 @@ namespace tessera {
 // A few requests are no batch, and show no overload.
 constexpr size_t kLeastBatch = 9;
 
+inline int knob(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
 class Throttle {
  public:
   bool is_slowing() const { return gap_ > 0ns; }
+  Duration gap() const { return gap_; }
   // Returns the time before which no batch should start.
   Time not_before() const { return not_before_; }
   // A batch whose steps fall apart sends more messages, so it waits longer for homes that are known to be
@@ -34,6 +36,8 @@ class Throttle {
   void note_batch(Time now, size_t operations, Random& random);
   // Each shard's home has owed a reply for this much longer than the network explains.
   void note_look(Time now, std::span<const Duration> owed);
+  // The client is known to be overloaded, and has just stood in a queue this long.
+  void note_queue(Time now, Duration queue);
   void note_ended() { ++ended_; }
   void note_idle(Time now);
 
@@ -49,6 +53,7 @@ class Throttle {
   };
 
   void judge(Time now);
+  void set_queue(Duration queue);
 
   Duration queue_{0};  // The longest that stands at any home.
   Duration gap_{0};

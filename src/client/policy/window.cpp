@@ -31,12 +31,12 @@ void RequestWindow::note_overdue(Time now, Duration overdue) {
   if (overdue >= kBacklog && reads_ > 0) note_delay(now, overdue);
 }
 
-void RequestWindow::check(Time now, size_t in_flight, uint64_t view_changes) {
+void RequestWindow::check(Time now, size_t in_flight, uint64_t view_changes, Duration held) {
   if (std::exchange(view_changes_, view_changes) != view_changes) view_changed_at_ = now;
   if (std::exchange(has_read_, false)) {
     // A get that has waited for a failover shows no backlog. But nor does it show room for more.
     const Duration delay = now - std::max(newest_read_, view_changed_at_);
-    if (delay >= kBacklog || now - newest_read_ < kBacklog) note_delay(now, delay);
+    if (delay >= kBacklog || now - newest_read_ < kBacklog) note_delay(now, held + delay);
   } else if (reads_ > 0) {
     return;
   } else if (now >= narrowed_at_ + kWanted) {
@@ -52,7 +52,7 @@ void RequestWindow::note_delay(Time now, Duration delay) {
     // The first sign only stops the backlog from growing, since it may be a single stall. To wait for a
     // second would let a load of five times the capacity queue more than a deadline's work.
     limit_ = is_behind_ && most_in_flight_ >= kLeastBatch ? std::max(most_in_flight_, kLeastLimit) : kNoLimit;
-    narrowed_at_ = now;
+    limited_at_ = narrowed_at_ = now;
   } else if (is_behind_) {
     if (was_behind && now < narrowed_at_ + kWanted) return;
     if (was_behind) limit_ = std::clamp(fitting, kLeastLimit, limit_);

@@ -17,7 +17,8 @@ class RequestWindow {
   bool is_wary() const { return limit_ != kNoLimit; }
   // Whether a client that has so many unfinished requests should refuse another.
   bool refuses(Time now, size_t in_flight) const { return in_flight >= limit_ && has_limit(now); }
-  // The opposite, for a request that has really come.
+  bool has_had_limit_since(Time time, Time now) const { return limited_at_ < time && has_limit(now); }
+  // The opposite of refuses(), for a request that has really come.
   bool admits(Time now, size_t in_flight);
 
   void note_batch(size_t in_flight) { most_in_flight_ = std::max(most_in_flight_, in_flight); }
@@ -27,8 +28,8 @@ class RequestWindow {
     newest_read_ = std::max(newest_read_, began);
     has_read_ = true;
   }
-  // Call it often while requests run, and when the last has ended.
-  void check(Time now, size_t in_flight, uint64_t view_changes);
+  // Call it often while requests run, and when the last has ended. Before they begin, they are `held` for up to so long.
+  void check(Time now, size_t in_flight, uint64_t view_changes, Duration held = {});
   // That call is overdue by so much, because the client has not been polled or has had no processor.
   void note_overdue(Time now, Duration overdue);
   Time view_changed_at() const { return view_changed_at_; }
@@ -41,6 +42,7 @@ class RequestWindow {
 
   size_t limit_ = kNoLimit;
   bool is_behind_ = false;  // By the latest sign.
+  Time limited_at_;
   Time narrowed_at_ = Time::min();
   Time widened_at_ = Time::min();
   Time refused_at_ = Time::min();

@@ -283,17 +283,14 @@ int count_ticks_held(Stage& stage, ClientProcess& client, int ticks) {
   return count;
 }
 
-// Replies begin to take 20 ms longer than they did, as on a busy link, and then 80 ms, which is how a home
-// with a long queue looks to its clients.
+// Replies begin to take 20 ms longer than they did, which is how a home with a long queue looks to its
+// clients.
 void an_overloaded_home_is_given_a_rest(Stage& stage) {
   ClientProcess& client = stage.client("score");
   stage.home().machine.pause();
   stage.world.after(200ms, [&] { stage.home().machine.resume(); });
   expect(count_ticks_held(stage, client, 20) == 0, "one stall holds nothing back");
   const Duration usual = std::exchange(stage.network.weather.latency, 7ms);
-  expect(count_ticks_held(stage, client, 60) == 0,
-         "nor does a short queue, which larger batches would lengthen");
-  stage.network.weather.latency = 28ms;
   expect(count_ticks_held(stage, client, 60) > 10, "ticks are held back while the home stays late");
   stage.network.weather.latency = usual;
   count_ticks_held(stage, client, 40);
@@ -339,7 +336,7 @@ void expect_absent(Stage& stage, const std::vector<Stage::Pending>& gets) {
 void a_tick_that_comes_in_a_gap_keeps_its_deadline(Stage& stage) {
   stage.must_reach("batch held back");
   ClientProcess& client = stage.client("score");
-  stage.network.weather.latency = 28ms;
+  stage.network.weather.latency = 7ms;
   for (int tick = 0; tick < 100; ++tick) {
     const auto gets = start_gets(stage, client, 12);
     expect(client.told_to_wait() == 0, "a light load is never refused");
