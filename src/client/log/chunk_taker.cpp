@@ -212,8 +212,9 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   // Reserving only once this try has failed would go by a look that is twice as old.
   if (starves && is_large(needed) && misses_ > 1) reserve(needed, demand.waited, true);
   // A write keeps its chunk open for three round trips.
-  const bool slow =
-      4 * links_[0]->round_trip(shard_.cluster().env().now()) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
+  const Time now = shard_.cluster().env().now();
+  const bool slow = shard_.cluster().is_neglected(now) ||
+      4 * links_[0]->round_trip(now) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
   const auto taken = std::allocate_shared<Chunk>(
       pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
       run.units, shard_.geometry().log_unit_bytes, low_bits(random.next(), ChunkEntry::kNonceBits), slow);

@@ -8,11 +8,11 @@ namespace {
 // Lateness takes a while to show, so a client that starts batches all the time does not judge each of them.
 constexpr Duration kBetweenJudgements = 20ms;
 // A queue this short is left to the steps of a batch, which wait for each other and so gather what comes.
-const Duration kHarmless = knob("XH", 8) * 1ms;
-const int kTimesTheQueue = knob("XT", 8);
-const Duration kLongestGap = knob("XG", 500) * 1ms;
+constexpr Duration kHarmless = 8ms;
+constexpr int kTimesTheQueue = 8;
+constexpr Duration kLongestGap = 500ms;
 // For a client that lacks a processor. Hundreds may share one, and each sends at least a small batch.
-const Duration kLongestRest = knob("XR", 2000) * 1ms;
+constexpr Duration kLongestRest = 2s;
 
 Duration queue_for(Duration gap) { return kHarmless + (gap / kTimesTheQueue); }
 

@@ -18,7 +18,6 @@ namespace tessera {
 // A few requests are no batch, and show no overload.
 constexpr size_t kLeastBatch = 9;
 
-inline int knob(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }
 class Throttle {
  public:
   bool is_slowing() const { return gap_ > 0ns; }

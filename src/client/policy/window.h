@@ -32,7 +32,6 @@ class RequestWindow {
   void check(Time now, size_t in_flight, uint64_t view_changes, Duration held = {});
   // That call is overdue by so much, because the client has not been polled or has had no processor.
   void note_overdue(Time now, Duration overdue);
-  Time view_changed_at() const { return view_changed_at_; }
 
  private:
   static constexpr size_t kNoLimit = ~size_t{0};

@@ -87,6 +87,9 @@ class Cluster {
   }
   // How long a batch's next step waits for the last replies of this one.
   void set_longest_step(Duration time) { longest_step_ = time; }
+  // Whether the owner has just left requests unpolled for long, and so is likely to do that again.
+  bool is_neglected(Time now) const { return now < neglected_until_; }
+  void set_neglected_until(Time time) { neglected_until_ = time; }
 
  private:
   // One answer tells of all the shards of a group, and nothing of other groups.
@@ -118,6 +121,7 @@ class Cluster {
   uint64_t moments_ = 0;
   int jobs_ = 0;
   Duration longest_step_ = 5ms;
+  Time neglected_until_ = Time::min();
 
   Signal polled_{env_};
   Signal heard_{env_};
