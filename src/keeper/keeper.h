@@ -49,7 +49,8 @@ struct KeeperSettings {
   std::string release;
   // Those of the configuration file as it was last read. It may list servers that an old copy of etcd lacks.
   std::function<std::vector<std::string>()> listed_servers;
-  // It raises the cluster's `homes` when one's threads are busier than this, or its link is full. 0 never does.
+  // It raises the cluster's `homes` when one's threads are busier than this, or its link is full. 0 never
+  // does.
   uint32_t home_load_percent = 50;
   // If set, it is asked before the keeper follows its first spec, and so before any server is claimed for it.
   std::function<Task<bool>(Spec)> is_of_another_cluster;

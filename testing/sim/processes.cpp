@@ -34,7 +34,10 @@ void Process::crash() {
 void ServerProcess::build() {
   server_.emplace(thread(), region(), kSecret, [this, started = machine.world.now()] {
     return wire::Load{.host = host(),
-                      .uptime_ns = static_cast<uint64_t>((machine.world.now() - started) / 1ns), .busy_ns = static_cast<uint64_t>(busy / 1ns), .threads = 1, .bytes_sent = bytes_sent};
+                      .uptime_ns = static_cast<uint64_t>((machine.world.now() - started) / 1ns),
+                      .busy_ns = static_cast<uint64_t>(busy / 1ns),
+                      .threads = 1,
+                      .bytes_sent = bytes_sent};
   });
   start_host();
 }
@@ -114,9 +117,8 @@ class KeeperProcess::Worker final : public Running {
 void KeeperProcess::build() {
   threads_ = {&thread()};
   coordinator_ = etcd_.connect(thread());
-  keeper_.emplace(
-      thread(), *coordinator_, static_cast<KeeperHost&>(*this),
-      KeeperSettings{machine.name, kSecret, "", [this] { return listed_servers; }});
+  keeper_.emplace(thread(), *coordinator_, static_cast<KeeperHost&>(*this),
+                  KeeperSettings{machine.name, kSecret, "", [this] { return listed_servers; }});
 }
 
 void KeeperProcess::destroy() {

@@ -101,9 +101,9 @@ class KeeperProcess final : public Process, public KeeperHost {
   const HealthBoard& board() const { return keeper_->board(); }
   Keeper::Health health() const { return keeper_->health(); }
 
-  std::vector<std::string> listed_servers;                        // In its configuration file.
-  uint64_t descriptors = ~uint64_t{0};                            // The limit that it is told of.
-  bool computes = false;          // Its workers use processor time, even while they are stalled.
+  std::vector<std::string> listed_servers;  // In its configuration file.
+  uint64_t descriptors = ~uint64_t{0};      // The limit that it is told of.
+  bool computes = false;                    // Its workers use processor time, even while they are stalled.
   bool is_busy = false;           // Its shards seem to need crews, but for a few seconds now and then.
   bool advises_recovery = false;  // Its log has said that etcd must be recovered.
 

@@ -44,5 +44,14 @@ TEST_F(TickingClient, ClosesAGapThatCausesItsOwnQueue) {
   EXPECT_EQ(gap, 0ns);
 }
 
+TEST_F(TickingClient, RestsAtOnceAfterALongWaitForAProcessorAndSoonRecovers) {
+  throttle_.note_queue(now_, 5ms);
+  EXPECT_FALSE(throttle_.is_slowing());
+  throttle_.note_queue(now_, 1min);
+  EXPECT_EQ(throttle_.not_before() - now_, 1s);
+  for (int batch = 0; batch < 6; ++batch) run_batch(0ms, 0ms);
+  EXPECT_FALSE(throttle_.is_slowing());
+}
+
 }  // namespace
 }  // namespace tessera

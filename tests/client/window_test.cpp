@@ -66,6 +66,21 @@ TEST(RequestWindow, StopsABacklogAtTheFirstSlowGet) {
   EXPECT_FALSE(limiter.admits(start + 600ms, 3000));
 }
 
+TEST(RequestWindow, CountsTheTimeForWhichAQuickGetWasHeld) {
+  RequestWindow limiter;
+  const Time start(1h);
+  limiter.note_new_read();
+  limiter.note_batch(3000);
+  limiter.note_answered_read(start);
+  limiter.check(start + 150ms, 3000, 0, 400ms);
+  EXPECT_FALSE(limiter.admits(start + 150ms, 3000));
+}
+
+TEST_F(PressedClient, TellsTheStallThatSetItsLimitFromALaterOne) {
+  EXPECT_FALSE(limiter_.has_had_limit_since(now_ - 1s, now_));
+  EXPECT_TRUE(limiter_.has_had_limit_since(now_ + 1ms, now_ + 1s));
+}
+
 TEST_F(PressedClient, DoublesItsLimitOnceInAQuickMoment) {
   for (int batch = 0; batch < 20; ++batch) run_batch(1ms, true);
   EXPECT_EQ(window(), 512U);

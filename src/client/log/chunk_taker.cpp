@@ -214,7 +214,7 @@ Task<ChunkTaker::Result> ChunkTaker::take(std::shared_ptr<Route> route, Demand d
   // A write keeps its chunk open for three round trips.
   const Time now = shard_.cluster().env().now();
   const bool slow = shard_.cluster().is_neglected(now) ||
-      4 * links_[0]->round_trip(now) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
+                    4 * links_[0]->round_trip(now) > shard_.view().spec.tuning.open_chunk_ms * 1ms;
   const auto taken = std::allocate_shared<Chunk>(
       pool::Allocator<Chunk>(), shard_.cluster().peers().sender(), route, links_, first_ + run.start,
       run.units, shard_.geometry().log_unit_bytes, low_bits(random.next(), ChunkEntry::kNonceBits), slow);

@@ -28,7 +28,8 @@ class RequestWindow {
     newest_read_ = std::max(newest_read_, began);
     has_read_ = true;
   }
-  // Call it often while requests run, and when the last has ended. Before they begin, they are `held` for up to so long.
+  // Call it often while requests run, and when the last has ended. Before they begin, they are `held` for up
+  // to so long.
   void check(Time now, size_t in_flight, uint64_t view_changes, Duration held = {});
   // That call is overdue by so much, because the client has not been polled or has had no processor.
   void note_overdue(Time now, Duration overdue);

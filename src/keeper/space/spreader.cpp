@@ -93,9 +93,10 @@ Task<> Spreader::watch_home() {
     }
     if (before && after) {
       const auto rate = [&](auto count) { return per_ns(*before, *after, count); };
-      busy = busy || 100 * rate(&wire::Load::busy_ns) > owner_.context().settings.home_load_percent * after->threads;
-      carries_much =
-          1e9 * std::max(rate(&wire::Load::bytes_sent), rate(&wire::Load::bytes_received)) >= kLeastBytesPerSecond;
+      busy = busy ||
+             100 * rate(&wire::Load::busy_ns) > owner_.context().settings.home_load_percent * after->threads;
+      carries_much = 1e9 * std::max(rate(&wire::Load::bytes_sent), rate(&wire::Load::bytes_received)) >=
+                     kLeastBytesPerSecond;
     }
     busy_spans_ = before && after && busy ? busy_spans_ + 1 : 0;
     before = after;
@@ -104,7 +105,8 @@ Task<> Spreader::watch_home() {
 
 uint32_t Spreader::homes_wanted() const {
   const View& view = owner_.view();
-  uint32_t homes = std::max(owner_.tuning().homes, busy_spans_ >= kBusySpans ? next_homes(view, busy_with_homes_) : 0);
+  uint32_t homes =
+      std::max(owner_.tuning().homes, busy_spans_ >= kBusySpans ? next_homes(view, busy_with_homes_) : 0);
   while (!budget_.has_room_with_homes(homes) && next_homes(view, homes) > homes)
     homes = next_homes(view, homes);
   return homes;
@@ -119,9 +121,8 @@ bool Spreader::due() const {
 
 Task<bool> Spreader::spread() {
   const uint32_t homes = homes_wanted();
-  const std::string reason = budget_.has_room_with_homes(owner_.tuning().homes)
-                                 ? "has a busy home"
-                                 : "is filling up";
+  const std::string reason =
+      budget_.has_room_with_homes(owner_.tuning().homes) ? "has a busy home" : "is filling up";
   next_try_ = owner_.env().now() + 1s;
   Coordinator& coordinator = owner_.context().coordinator;
   const auto entries = co_await coordinator.list(kSpecKey);

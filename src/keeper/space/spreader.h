@@ -29,7 +29,7 @@ class Spreader {
   ShardTerm& owner_;
   Budget& budget_;
   Duration distance_ = RecentMinimum::kUnknown;  // The quickest that this home has ever answered.
-  int busy_spans_ = 0;  // In a row.
+  int busy_spans_ = 0;                           // In a row.
   uint32_t busy_with_homes_ = 0;
   Time next_try_;
   Scope tasks_;

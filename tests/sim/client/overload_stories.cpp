@@ -347,6 +347,16 @@ void a_tick_that_comes_in_a_gap_keeps_its_deadline(Stage& stage) {
   expect(stage.world.now() - start < 12ms, "a get that is held back ends by its deadline");
 }
 
+void a_full_batch_is_not_held(Stage& stage) {
+  ClientProcess& client = stage.client("score");
+  stage.network.weather.latency = 14ms;
+  expect(count_ticks_held(stage, client, 30) > 5, "the story slowed the client");
+  bool held = false;
+  const ProbeWatch watch([&](std::string_view name) { held = held || name == "batch held back"; });
+  for (int batch = 0; batch < 2; ++batch) expect_absent(stage, start_gets(stage, client, 2000));
+  expect(!held, "to wait for more would only lengthen the queue");
+}
+
 // Whenever it runs again, the replies are there already, so the home never seems late.
 void a_client_that_lacks_a_processor_accepts_less(Stage& stage) {
   ClientProcess& client = stage.client("score");
@@ -436,6 +446,7 @@ std::vector<Story> overload_stories() {
       {"ASlowedClientTakesNoBurstOfWrites", a_slowed_client_takes_no_burst_of_writes, {.slots = 256}, {}},
       {"LostPacketsAreNotTakenForOverload", lost_packets_are_not_taken_for_overload, {}, {}},
       {"ATickThatComesInAGapKeepsItsDeadline", a_tick_that_comes_in_a_gap_keeps_its_deadline, {}, {}},
+      {"AFullBatchIsNotHeld", a_full_batch_is_not_held, {}, {}},
       {"AClientThatLacksAProcessorAcceptsLess", a_client_that_lacks_a_processor_accepts_less, {}, {}},
       {"AStalledClientIsNotFlooded", a_stalled_client_is_not_flooded, {}, {}},
       {"FloodingClientsShareTheLog", flooding_clients_share_the_log, cast, {}},

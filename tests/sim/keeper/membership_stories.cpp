@@ -435,7 +435,8 @@ void load_spreads_the_homes(Stage& stage) {
   stage.put_some();
   const auto load_each_shard = [&](Duration of_a_second, int seconds) {
     for (int second = 0; second < seconds; ++second) {
-      for (const auto& [shard, view] : stage.views()) stage.server(stage.copy_servers(shard).at(0)).busy += of_a_second;
+      for (const auto& [shard, view] : stage.views())
+        stage.server(stage.copy_servers(shard).at(0)).busy += of_a_second;
       stage.world.run_for(1s);
     }
   };
@@ -446,7 +447,8 @@ void load_spreads_the_homes(Stage& stage) {
   load_each_shard(200ms, 100);
   expect(stage.count_homes() == 2, "more load gets a second home, and no third");
   load_each_shard(600ms, 100);
-  expect(stage.count_homes() == 4 && stage.view().spec.tuning.homes == 4, "there are at most as many as shards");
+  expect(stage.count_homes() == 4 && stage.view().spec.tuning.homes == 4,
+         "there are at most as many as shards");
   load_each_shard(0ms, 30);
   expect(stage.count_homes() == 4, "the shards stay when the load ends");
 }
@@ -571,10 +573,7 @@ std::vector<Story> membership_stories() {
       {"ADeadKeeperIsReplacedInASecond", a_dead_keeper_is_replaced_in_a_second, {}, {}},
       {"AWorkerComputesForALongTime", a_worker_computes_for_a_long_time, {}, {}},
       {"ARackDiesWithAKeeper", a_rack_dies_with_a_keeper, {.servers = 8, .racks = "aabbccdd"}, {}},
-      {"LoadSpreadsTheHomes",
-       load_spreads_the_homes,
-       {.slots = 256, .log_unit_bytes = 128, .shards = 4},
-       {}},
+      {"LoadSpreadsTheHomes", load_spreads_the_homes, {.slots = 256, .log_unit_bytes = 128, .shards = 4}, {}},
       {"AFullLinkSpreadsTheHomes", a_full_link_spreads_the_homes, {.shards = 2}, {}},
       {"AWideClusterIsCreated", a_wide_cluster_is_created, {.servers = 24, .groups = 6, .shards = 12}, {}},
       {"ASecondKeeperSharesEachGroup",
