@@ -44,6 +44,27 @@ TEST_F(TickingClient, ClosesAGapThatCausesItsOwnQueue) {
   EXPECT_EQ(gap, 0ns);
 }
 
+TEST_F(TickingClient, HoldsOnlySmallMessagesForAShortQueue) {
+  for (int batch = 0; batch < 20; ++batch) EXPECT_EQ(run_batch(20ms, 20ms), 0ns);
+  throttle_.note_message_size(500);
+  run_batch(20ms, 20ms);
+  for (int batch = 0; batch < 20; ++batch) EXPECT_GE(run_batch(20ms, 20ms), 40ms);
+}
+
+TEST_F(TickingClient, HoldsNothingForAFewLateHomesOfMany) {
+  const auto is_slowed_by = [&](int late_shards) {
+    std::vector<Duration> owed(80);
+    std::fill_n(owed.begin(), late_shards, 80ms);
+    for (int batch = 0; batch < 5; ++batch) {
+      throttle_.note_look(now_ += 100ms, owed);
+      throttle_.note_idle(now_);
+    }
+    return throttle_.is_slowing();
+  };
+  EXPECT_FALSE(is_slowed_by(6));
+  EXPECT_TRUE(is_slowed_by(20));
+}
+
 TEST_F(TickingClient, RestsAtOnceAfterALongWaitForAProcessorAndSoonRecovers) {
   throttle_.note_queue(now_, 5ms);
   EXPECT_FALSE(throttle_.is_slowing());

@@ -21,7 +21,8 @@ constexpr size_t kLeastBatch = 9;
 class Throttle {
  public:
   bool is_slowing() const { return gap_ > 0ns; }
-  Duration gap() const { return gap_; }
+  // The longest that it has lately held a request.
+  Duration gap() const { return std::min(gap_, last_gap_); }
   // Returns the time before which no batch should start.
   Time not_before() const { return not_before_; }
   // A batch whose steps fall apart sends more messages, so it waits longer for homes that are known to be
@@ -33,6 +34,8 @@ class Throttle {
   }
 
   void note_batch(Time now, size_t operations, Random& random);
+  // The messages since the last batch have carried so many bytes each.
+  void note_message_size(uint64_t bytes) { message_bytes_ = bytes; }
   // Each shard's home has owed a reply for this much longer than the network explains.
   void note_look(Time now, std::span<const Duration> owed);
   // The client is known to be overloaded, and has just stood in a queue this long.
@@ -54,8 +57,10 @@ class Throttle {
   void judge(Time now);
   void set_queue(Duration queue);
 
-  Duration queue_{0};  // The longest that stands at any home.
+  uint64_t message_bytes_ = kMiB;
+  Duration queue_{0};  // That stands at the homes.
   Duration gap_{0};
+  Duration last_gap_{0};  // Between the starts of the last two batches.
   Time batch_at_;
   Time not_before_;
   size_t started_ = 0;  // Since the last gap.

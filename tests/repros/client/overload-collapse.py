@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-# Marks: open quiet
+# Marks: quiet
 """On eight cores, 1,800 clients that offer far too much get at least half of what a light crowd does, and
 no server is taken for dead.
 
 Only requests that were due after six seconds of overload count, so late work does not. The clients drop a
-request that is refused as busy, or they would never get that far. So many writers make the keepers spread
-the homes. A second storm follows that, in which no shard may change its epoch for any reason.
+request that is refused as busy, or they would never get that far. A second storm follows, in which no
+shard may change its epoch for any reason.
 """
 
 import os

@@ -353,7 +353,7 @@ void a_full_batch_is_not_held(Stage& stage) {
   expect(count_ticks_held(stage, client, 30) > 5, "the story slowed the client");
   bool held = false;
   const ProbeWatch watch([&](std::string_view name) { held = held || name == "batch held back"; });
-  for (int batch = 0; batch < 2; ++batch) expect_absent(stage, start_gets(stage, client, 2000));
+  for (int batch = 0; batch < 2; ++batch) expect_absent(stage, start_gets(stage, client, 2100));
   expect(!held, "to wait for more would only lengthen the queue");
 }
 
