@@ -8,4 +8,7 @@
 
 **Fix.** They give them up when a request lacks one. [Lone requests](lone-requests.md#descriptors) has the options.
 
-**Test.** The script.
+**What that missed.** One client in fourteen had run out of descriptors in its open, and so had no view of its shard. Nothing was freed for the search, which also avoided the servers that had failed lately: just those that had the view.
+It now frees descriptors, and asks a server that no known view lists.
+
+**Tests.** `AClientHasDescriptorsForTwoGroupsOfEight`, and the script.

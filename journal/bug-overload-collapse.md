@@ -54,7 +54,7 @@ These are single storms at full size, on eight cores that other work shared, so 
 
 **Cost.** A client that stalls twice in succession, with gets in flight and none answered quickly in between, can fall to 256 in flight. It regains the rest by doubling four times a second.
 
-**This stays open.** The median second did 30 to 41% of the calm rate in the two full runs, before and after, and about 55% in single storms. A first batch of thousands still fails in a client that has 1/225 of a core. Nothing tells a client with
+**This stayed open** until [clients rested](resting-clients.md). The median second did 30 to 41% of the calm rate in the two full runs, before and after, and about 55% in single storms. A first batch of thousands still fails in a client that has 1/225 of a core. Nothing tells a client with
 nothing in flight that it is about to starve, and a limit on every first batch would refuse ordinary bulk loads.
 
 **Tests.** `PressedClient.*`, `StalledClient.*`, `AStalledClientIsNotFlooded` and the other stories in `tests/sim/client/overload_stories.cpp`, and both scripts, which need a quiet machine.

@@ -1,7 +1,5 @@
 # `slow-tick-inserts-reach-their-deadline` and `slower-tick-inserts-reach-their-deadline`
 
-The second is **open**.
-
 **Found by** an independent test of the client's limit on requests.
 
 **How it showed.** With no fault, a game that polls every 0.6 s and inserts 500 keys in each tick had 15,402 of 17,500 puts reach their deadline. No answer was wrong.
@@ -18,4 +16,4 @@ so that it needs one tick and not seven. That second part came with [`drain-star
 
 **What remains.** A tick of 0.9 s passed. At 1.5 s, where the deadline holds six polls and no chunk lasts from one to the next, 680 puts failed in a run on a busy machine, and none in a run on a quieter one. Such a program needs `io_thread`, a longer timeout, or polls that wait.
 
-**Tests.** The story `ALateWriteAsksToHurry`, and both scripts. The second has that tick, and is listed as expected to fail.
+**Tests.** The story `ALateWriteAsksToHurry`, and both scripts. The second [was mended later](bug-slower-tick-inserts-reach-their-deadline.md).
