@@ -50,7 +50,7 @@ Network::~Network() {
     const std::lock_guard lock(mutex_);
     closing_ = true;
   }
-  for (const net::Descriptor& listener : listeners_) shutdown(listener.get(), SHUT_RDWR);
+  for (const auto& [node, listener] : listeners_) shutdown(listener.get(), SHUT_RDWR);
   acceptors_.clear();
   for (const Connection& connection : connections_) {
     shutdown(connection.to_peer.get(), SHUT_RDWR);
@@ -60,7 +60,7 @@ Network::~Network() {
 }
 
 std::string Network::add_relay(const std::string& node, std::function<std::string()> find_node) {
-  const int listener = listeners_.emplace_back(tcp_socket()).get();
+  const int listener = (listeners_[node] = tcp_socket()).get();
   sockaddr_in address = loopback(0);
   socklen_t size = sizeof address;
   net::or_throw(bind(listener, reinterpret_cast<sockaddr*>(&address), size), "bind");
@@ -69,6 +69,8 @@ std::string Network::add_relay(const std::string& node, std::function<std::strin
   acceptors_.emplace_back([=, this] { accept_loop(listener, node, find_node); });
   return addresses_[node] = "127.0.0.1:" + std::to_string(ntohs(address.sin_port));
 }
+
+void Network::close_relay(const std::string& node) { shutdown(listeners_.at(node).get(), SHUT_RDWR); }
 
 void Network::add(Obstacle obstacle) {
   // If each connection looked up its own peer, under the lock, all traffic could stand still for seconds.
@@ -94,6 +96,7 @@ void Network::accept_loop(int listener, const std::string& node,
                           const std::function<std::string()>& find_node) {
   for (std::string address;;) {
     net::Descriptor to_peer(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+    if (!to_peer.is_open() && errno == EINVAL) return;
     if (to_peer.is_open() && address.empty()) address = find_node();
     net::Descriptor to_node = to_peer.is_open() ? connect_to(address) : net::Descriptor();
     // Every link waits for the lock, so threads are started and joined outside it.

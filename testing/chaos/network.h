@@ -43,6 +43,9 @@ class Network {
   std::string add_relay(const std::string& node, std::function<std::string()> find_node);
   std::map<std::string, std::string> relays() const { return addresses_; }
 
+  // From now on its port refuses connections, as that of a dead node does.
+  void close_relay(const std::string& node);
+
   void add(Obstacle obstacle);
   void heal();
 
@@ -67,7 +70,7 @@ class Network {
   size_t wait_for_passage(Connection& connection, Way way, size_t bytes);
 
   std::map<std::string, std::string> addresses_;
-  std::vector<net::Descriptor> listeners_;
+  std::map<std::string, net::Descriptor> listeners_;
   std::vector<std::jthread> acceptors_;
 
   std::mutex mutex_;

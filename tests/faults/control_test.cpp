@@ -24,6 +24,7 @@ TEST(Control, EveryKeeperIsDownForAWhile) {
   story.kill_together(story.testbed.keepers());
   ASSERT_TRUE(rig::eventually([&] { return story.cluster.status()["shards"][0]["unvouched"] == true; }));
   story.cluster.kill(home);  // Nobody is there to see it.
+  story.testbed.network().close_relay(home);
   story.cluster.start("keeper-0");
   story.work();
   story.cluster.wait_until_whole();
