@@ -9,3 +9,6 @@ target_link_libraries(index_load PRIVATE Tessera::tessera)
 
 add_executable(transaction_speed transaction_speed.cpp)
 target_link_libraries(transaction_speed PRIVATE Tessera::tessera)
+
+add_executable(counter_load counter_load.cpp)
+target_link_libraries(counter_load PRIVATE Tessera::tessera)

@@ -14,9 +14,6 @@ inline bool is_word(const std::string& name) {
   return !name.empty() && name.find_first_of(" \t\n\v\f\r") == std::string::npos;
 }
 
-// A name with a colon is kept for the trade's escrows.
-inline bool is_item(const std::string& name) { return is_word(name) && name.find(':') == std::string::npos; }
-
 // Empty if the value is no inventory. Writing back only the part that could be read would destroy the rest.
 inline std::optional<Inventory> parse_inventory(const std::string& value) {
   Inventory inventory;

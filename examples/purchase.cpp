@@ -13,8 +13,8 @@
 
 int main(int argc, char** argv) {
   const std::int64_t price = argc == 5 ? std::atoll(argv[3]) : 0;
-  if (price <= 0 || std::to_string(price) != argv[3] || !is_item(argv[2]) || *argv[4] == 0) {
-    std::cerr << "usage: example_purchase PLAYER ITEM PRICE ORDER_ID\nAn item has no space and no colon.\n";
+  if (price <= 0 || std::to_string(price) != argv[3] || !is_word(argv[2]) || *argv[4] == 0) {
+    std::cerr << "usage: example_purchase PLAYER ITEM PRICE ORDER_ID\nAn item has no space.\n";
     return 2;
   }
   const std::string key = std::string("player:") + argv[1];

@@ -4,21 +4,40 @@ from ._asyncio import AsyncClient
 from ._client import Client
 from ._polled import PolledClient
 from ._pump import Pending
-from ._results import Action, Change, Entry, Error, Expiring, Item, OutcomeUnknown, Status, Version, Write
+from ._requests import Step
+from ._results import (
+    Action,
+    Change,
+    Commit,
+    Entry,
+    Error,
+    Expiring,
+    Item,
+    Lease,
+    OutcomeUnknown,
+    Status,
+    StepResult,
+    Version,
+    Write,
+)
 
 __all__ = [
     "Action",
     "AsyncClient",
     "Change",
     "Client",
+    "Commit",
     "Entry",
     "Error",
     "Expiring",
     "Item",
+    "Lease",
     "OutcomeUnknown",
     "Pending",
     "PolledClient",
     "Status",
+    "Step",
+    "StepResult",
     "Version",
     "Write",
 ]

@@ -8,7 +8,8 @@ from pathlib import Path
 _LIBRARY = "libtessera.so.0"
 
 GET, PUT, DELETE, INCREMENT, EXPIRE, UPDATE, SCAN, MARK, SYNC = range(9)
-READS = (GET, SCAN)
+TRANSACTION, LEASE, COUNTER_ADD, COUNTER_GET, COUNTER_DELETE = range(9, 14)
+READS = (GET, SCAN, COUNTER_GET)
 ALWAYS, IF_ABSENT, IF_PRESENT, IF_VERSION = range(4)
 EXPIRY_DEFAULT, EXPIRY_KEEP, EXPIRY_NEVER, EXPIRY_AFTER, EXPIRY_AT = range(5)
 WRITE = 1
@@ -32,6 +33,7 @@ class Item(ctypes.Structure):
 
 
 UpdateFunction = ctypes.CFUNCTYPE(c_int, c_void_p, POINTER(Item))
+TransactionFunction = ctypes.CFUNCTYPE(c_int, c_void_p, POINTER(POINTER(Item)), c_size_t)
 
 
 class Request(ctypes.Structure):
@@ -141,6 +143,9 @@ def library() -> ctypes.CDLL:
     loaded = ctypes.CDLL(path)
     # A submit never blocks. If it gave up the interpreter's lock, busy threads could delay each by many ms.
     setattr(loaded, "tessera_submit", ctypes.PyDLL(path).tessera_submit)
+    setattr(loaded, "tessera_step_result", ctypes.PyDLL(path).tessera_step_result)
+    loaded.tessera_step_result.argtypes = [POINTER(Result), c_size_t]
+    loaded.tessera_step_result.restype = Result
     loaded.tessera_open.argtypes = [POINTER(Options), POINTER(c_void_p), c_char_p, c_size_t]
     loaded.tessera_close.argtypes = [c_void_p]
     loaded.tessera_close.restype = None

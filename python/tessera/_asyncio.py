@@ -82,6 +82,15 @@ class AsyncClient(Inspectable):
     ttl = _awaited(_operations.ttl)
     mark = _awaited(_operations.mark)
     scan_page = _awaited(_operations.scan_page)
+    commit = _awaited(_operations.commit)
+    snapshot = _awaited(_operations.snapshot)
+    transact = _awaited(_operations.transact)
+    acquire_lease = _awaited(_operations.acquire_lease)
+    renew_lease = _awaited(_operations.renew_lease)
+    release_lease = _awaited(_operations.release_lease)
+    add_to_counter = _awaited(_operations.add_to_counter)
+    get_counter = _awaited(_operations.get_counter)
+    delete_counter = _awaited(_operations.delete_counter)
     update = _awaited(_operations.update)
 
     async def scan(self, prefix: Data = b"", *, values: bool = False) -> AsyncIterator[Entry]:

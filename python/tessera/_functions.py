@@ -6,7 +6,7 @@ That is safe only on a thread that runs no signal handlers, and that ends before
 import ctypes
 import threading
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from . import _abi
 from ._requests import Data, encode, item_in, unix_ms
@@ -22,6 +22,7 @@ class Value(NamedTuple):
 NewValue = Data | Expiring | Action
 UpdateFunction = Callable[[Item | None], NewValue]
 Items = list[Item | None]
+TransactionFunction = Callable[[Items], Sequence[NewValue] | Action | None]
 Verdict = list[Value | Action] | Action
 """A change for each key, or a refusal: KEEP or DECLINE."""
 Decide = Callable[[Items], Verdict]
@@ -50,6 +51,18 @@ def of_update(function: UpdateFunction) -> Decide:
     return decide
 
 
+def of_transaction(function: TransactionFunction) -> Decide:
+    def decide(items: Items) -> Verdict:
+        changes = function(list(items))
+        if changes is None or changes is Action.KEEP or changes is Action.DECLINE:
+            return changes or Action.KEEP
+        if isinstance(changes, (Action, Expiring, str, bytes)) or len(changes) != len(items):
+            raise ValueError("the function must return one change for each key")
+        return [_checked(change) for change in changes]
+
+    return decide
+
+
 class Callback:
     """Becomes the function of a request. It must last until that has ended."""
 
@@ -58,8 +71,15 @@ class Callback:
         """By the last run, which then changed nothing."""
         self._decide = decide
         self._verdict: Verdict = Action.KEEP  # The library reads its values after the run has returned.
-        self._function = _abi.UpdateFunction(self._update)
-        request.update = ctypes.cast(self._function, ctypes.c_void_p)
+        if request.op == _abi.UPDATE:
+            self._function = _abi.UpdateFunction(self._update)
+            request.update = ctypes.cast(self._function, ctypes.c_void_p)
+        else:
+            self._function = _abi.TransactionFunction(self._transact)
+            request.transaction = ctypes.cast(self._function, ctypes.c_void_p)
+
+    def _transact(self, _: object, items: Any, count: int) -> int:
+        return self._run([item.contents for item in items[:count]])
 
     def _update(self, _: object, item: "ctypes._Pointer[_abi.Item]") -> int:
         action = self._run([item.contents])

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from typing import Any, Generic, TypeVar, Unpack
 
 from . import _abi, _functions, _requests
-from ._requests import NO_VERSION, Data, WriteOptions, request
-from ._results import Change, Entry, Error, Item, Status, Version, Write
+from ._requests import NO_VERSION, Data, Step, WriteOptions, request
+from ._results import Change, Commit, Entry, Error, Item, Lease, Status, Version, Write
 
 T = TypeVar("T")
 Clock = Callable[[], float]
@@ -174,3 +174,61 @@ def update(
     return Call(
         [raw], _requests.as_write, _first, timeout, _functions.Callback(raw, _functions.of_update(function))
     )
+
+
+def commit(
+    steps: Iterable[Step], *, request_id: Data | None = None, timeout: float | None = None
+) -> Call[Commit]:
+    """Carries out the steps, each on a different key, all at one instant or not at all.
+
+    The first step's key remembers the request id.
+    """
+    return one(_requests.transaction([step._raw for step in steps], request_id), _requests.as_commit, timeout)
+
+
+def snapshot(keys: Iterable[Data], *, timeout: float | None = None) -> Call[list[Item | None]]:
+    """Reads the keys as they were at one instant."""
+    raw = _requests.transaction([request(_abi.GET, key) for key in keys], None)
+    return one(raw, lambda result: [step.item for step in _requests.as_commit(result).steps], timeout)
+
+
+def transact(
+    keys: Iterable[Data],
+    function: _functions.TransactionFunction,
+    *,
+    request_id: Data | None = None,
+    timeout: float | None = None,
+) -> Call[Commit]:
+    """Like update, for several keys. The function returns a change for each, or None to refuse."""
+    call = commit(map(Step.get, keys), request_id=request_id, timeout=timeout)
+    call.callback = _functions.Callback(call.requests[0], _functions.of_transaction(function))
+    return call
+
+
+def acquire_lease(key: Data, owner: Data, ttl: float, *, timeout: float | None = None) -> Call[Lease | None]:
+    """None if another owner holds it. `owner` must differ from that of every other process."""
+    return one(Step.acquire_lease(key, owner, ttl)._raw, _requests.as_lease, timeout)
+
+
+def renew_lease(key: Data, token: int, ttl: float, *, timeout: float | None = None) -> Call[Lease | None]:
+    """None if the lease has been released, or has a later token."""
+    return one(Step.renew_lease(key, token, ttl)._raw, _requests.as_lease, timeout)
+
+
+def release_lease(key: Data, token: int, *, timeout: float | None = None) -> Call[bool]:
+    """False if the lease has a later token."""
+    return one(Step.release_lease(key, token)._raw, lambda result: not result.status, timeout)
+
+
+def add_to_counter(name: Data, delta: int = 1, *, timeout: float | None = None) -> Call[None]:
+    """Never repeat it after OutcomeUnknown: this client's next addition to the counter completes it."""
+    return one(request(_abi.COUNTER_ADD, name, None, delta), lambda _: None, timeout)
+
+
+def get_counter(name: Data, *, timeout: float | None = None) -> Call[int]:
+    return one(request(_abi.COUNTER_GET, name), lambda result: int(result.counter), timeout)
+
+
+def delete_counter(name: Data, *, timeout: float | None = None) -> Call[None]:
+    """It is not atomic. After OutcomeUnknown, repeat it."""
+    return one(request(_abi.COUNTER_DELETE, name), lambda _: None, timeout)

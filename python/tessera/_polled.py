@@ -55,6 +55,15 @@ class PolledClient(Inspectable):
     ttl = _started(_operations.ttl)
     mark = _started(_operations.mark)
     scan_page = _started(_operations.scan_page)
+    commit = _started(_operations.commit)
+    snapshot = _started(_operations.snapshot)
+    transact = _started(_operations.transact)
+    acquire_lease = _started(_operations.acquire_lease)
+    renew_lease = _started(_operations.renew_lease)
+    release_lease = _started(_operations.release_lease)
+    add_to_counter = _started(_operations.add_to_counter)
+    get_counter = _started(_operations.get_counter)
+    delete_counter = _started(_operations.delete_counter)
     update = _started(_operations.update)
 
     def poll(self, wait: float | None = 0) -> list[Pending[Any]]:

@@ -2,11 +2,11 @@
 
 import ctypes
 import math
-from typing import Any, TypedDict
+from typing import Any, TypedDict, Unpack
 
 from . import _abi
 from ._order import group_of
-from ._results import Entry, Error, Item, Status, Version, Write
+from ._results import Commit, Entry, Error, Item, Lease, Status, StepResult, Version, Write
 
 Data = bytes | bytearray | memoryview | str
 
@@ -125,6 +125,63 @@ def expire(key: Data, options: WriteOptions | StepOptions) -> _abi.Request:
     return raw
 
 
+def lease(key: Data, token: int, ttl: float | None) -> _abi.Request:
+    """Renews it, or with no `ttl` releases it."""
+    return request(_abi.LEASE, key, StepOptions(ttl=ttl), in_range("token", token, 1))
+
+
+class Step:
+    """What a transaction does to one key. Make one with a static method."""
+
+    def __init__(self, raw: _abi.Request) -> None:
+        self._raw = raw
+
+    @staticmethod
+    def get(key: Data, **condition: Unpack[Conditions]) -> "Step":
+        """With a condition, it only checks the key."""
+        return Step(request(_abi.GET, key, condition))
+
+    @staticmethod
+    def put(key: Data, value: Data, **options: Unpack[StepOptions]) -> "Step":
+        return Step(put(key, value, options))
+
+    @staticmethod
+    def delete(key: Data, **condition: Unpack[Conditions]) -> "Step":
+        return Step(request(_abi.DELETE, key, condition))
+
+    @staticmethod
+    def increment(key: Data, delta: int = 1, **options: Unpack[StepOptions]) -> "Step":
+        return Step(request(_abi.INCREMENT, key, options, delta))
+
+    @staticmethod
+    def expire(key: Data, **options: Unpack[StepOptions]) -> "Step":
+        """With no expiry among the options, it removes the key's."""
+        return Step(expire(key, options))
+
+    @staticmethod
+    def acquire_lease(key: Data, owner: Data, ttl: float) -> "Step":
+        raw = put(key, owner, StepOptions(ttl=ttl))
+        raw.op = _abi.LEASE
+        return Step(raw)
+
+    @staticmethod
+    def renew_lease(key: Data, token: int, ttl: float) -> "Step":
+        return Step(lease(key, token, float(ttl)))
+
+    @staticmethod
+    def release_lease(key: Data, token: int) -> "Step":
+        return Step(lease(key, token, None))
+
+
+def transaction(steps: list[_abi.Request], request_id: Data | None) -> _abi.Request:
+    raw = request(_abi.TRANSACTION, b"", WriteOptions(request_id=request_id))
+    array = (_abi.Request * len(steps))(*steps)
+    raw.steps, raw.step_count, raw.owner = ctypes.addressof(array), len(steps), (array, steps)
+    if steps:
+        raw.group = steps[0].group
+    return raw
+
+
 def _expiry(expires_at_ms: int) -> float | None:
     return expires_at_ms / 1000 if expires_at_ms else None
 
@@ -147,6 +204,18 @@ def as_item(raw: _abi.Result) -> Item | None:
 
 def as_write(raw: _abi.Result) -> Write:
     return Write(not raw.status, as_version(raw), bool(raw.repeated))
+
+
+def as_commit(raw: _abi.Result) -> Commit:
+    steps = [_abi.library().tessera_step_result(raw, index) for index in range(raw.entry_count)]
+    results = [
+        StepResult(Status(step.status), None if raw.status else as_item(step), step.counter) for step in steps
+    ]
+    return Commit(not raw.status, bool(raw.repeated), results)
+
+
+def as_lease(raw: _abi.Result) -> Lease | None:
+    return None if raw.status else Lease(raw.counter, raw.expires_at_ms / 1000)
 
 
 def as_page(raw: _abi.Result) -> tuple[list[Entry], int]:

@@ -68,6 +68,36 @@ class Write(NamedTuple):
         return self.applied
 
 
+class StepResult(NamedTuple):
+    """How one step of a transaction ended."""
+
+    status: Status
+    """OK, ABSENT if the step found no value, or CONFLICT if its condition stopped the transaction."""
+    item: Item | None
+    """What the step read or wrote. The value is empty unless it was a plain get."""
+    counter: int
+
+
+class Commit(NamedTuple):
+    """How a transaction ended. It is true if it was applied, and false if it was refused."""
+
+    applied: bool
+    repeated: bool
+    steps: list[StepResult]
+    """Empty if it was repeated, or if its function refused."""
+
+    def __bool__(self) -> bool:
+        return self.applied
+
+
+class Lease(NamedTuple):
+    """A lease that is held."""
+
+    token: int
+    """It is higher than that of every earlier holder."""
+    expires_at: float
+
+
 class Change(NamedTuple):
     """What get_if_changed returns for a key that is no longer at the given version."""
 

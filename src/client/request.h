@@ -10,6 +10,9 @@ namespace tessera {
 
 inline Bytes bytes(tessera_bytes given) { return {given.data, given.size}; }
 
+constexpr bool is_on_counter(uint32_t op) {
+  return op >= TESSERA_COUNTER_ADD && op <= TESSERA_COUNTER_DELETE;
+}
 constexpr bool carries_value(uint32_t op) { return op == TESSERA_PUT || op == TESSERA_LEASE; }
 
 constexpr Cause kTooMuchInFlight{TESSERA_BUSY,

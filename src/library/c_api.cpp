@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "client/step_report.h"
 #include "config/config.h"
 #include "format/known_answers.h"
 #include "library/no_cancellation.h"
@@ -140,6 +141,13 @@ size_t tessera_poll(tessera_client* client, tessera_result* results, size_t capa
   library::act_on_cancellation(client);
   const library::NoCancellation whole;
   return inherited(client) ? 0 : client->poll({results, capacity}, library::limit_of(timeout_us));
+}
+
+size_t tessera_step_count(const tessera_result* result) { return tessera::step_count(*result); }
+
+tessera_result tessera_step_result(const tessera_result* result, size_t index) {
+  if (index < tessera::step_count(*result)) return tessera::step_of(*result, index);
+  return {.tag = result->tag, .status = TESSERA_INVALID, .message = "the result has no such step"};
 }
 
 tessera_status tessera_pin_results(tessera_client* client) {

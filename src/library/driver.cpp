@@ -7,6 +7,7 @@ namespace tessera::library {
 namespace {
 
 constexpr Duration kReopenPause = 100ms;
+constexpr Duration kLongestClose = 100ms;
 constexpr Duration kFeedInterval = 5ms;
 
 constexpr Cause kNeverStarted{TESSERA_UNAVAILABLE,
@@ -23,6 +24,10 @@ Driver::~Driver() {
   // Any further work might call an update's function, whose context may have gone.
   if (std::ranges::any_of(running_, &Ticket::calls_back) || stubs_.any_calls_back()) return;
   guarded([&] {
+    // Others would have to finish the transactions that this client has committed.
+    const Time deadline = loop_.now() + kLongestClose;
+    for (Time now = loop_.now(); !store_->is_tidy() && now < deadline; now = loop_.now())
+      loop_.turn(deadline - now);
     store_->leave();
     loop_.run_timers();
   });

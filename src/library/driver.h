@@ -72,7 +72,7 @@ class Driver {
   bool has_results() const { return holds_results() || (usable() && store_->has_results()); }
   // Requests that have no result yet.
   size_t unfinished() const;
-  bool is_idle() const { return !holds_requests() && unfinished() == 0; }
+  bool is_idle() const { return !holds_requests() && unfinished() == 0 && (!usable() || store_->is_tidy()); }
   // Returns results, which last until release_results(), and takes their requests off `intake`. Tickets that
   // hold their results move to `lent`, which must be empty.
   size_t take(std::span<tessera_result> results, Tickets& lent, Intake& intake) noexcept;

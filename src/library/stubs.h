@@ -29,7 +29,7 @@ class Stubs {
     stub.tag = request.tag;
     stub.in_use = true;
     stub.writes = is_write(request.op);
-    stub.calls_back = request.op == TESSERA_UPDATE;
+    stub.calls_back = has_function(request);
     ++in_use_;
     return (2 * uint64_t{std::exchange(first_free_, stub.next_free)}) + 1;
   }

@@ -100,7 +100,7 @@ tessera_status ThreadedClient::submit(const tessera_request& request) {
   const tessera_status status = intake_.accept(request, driver_->now(), accepted, error);
   if (status != TESSERA_OK) return status;
   const std::scoped_lock lock(mutex_);
-  if (is_write(request.op) && holds_back_writes_.has(request.key)) {
+  if (is_write(request.op) && holds_back_writes_.has(accepted.front().key())) {
     intake_.remove(accepted.front());
     return error.set(kWritesWait);
   }

@@ -21,10 +21,17 @@ Buffer gather(ForEachRun for_each_run) {
 void Ticket::keep_request(const tessera_request& request, Time now, Duration timeout) {
   parcel_ = std::make_unique<Parcel>(request, now, now + timeout);
   Parcel& parcel = *parcel_;
-  if (!carries_value(request.op)) parcel.request.value = {};
+  if (request.op == TESSERA_TRANSACTION) {
+    parcel.steps.assign(request.steps, request.steps + request.step_count);
+    parcel.request.steps = parcel.steps.data();
+  }
   parcel.bytes = gather([&](auto visit) {
-    for (tessera_bytes* run : {&parcel.request.key, &parcel.request.value, &parcel.request.request_id})
-      visit(*run);
+    const auto visit_runs = [&](tessera_request& each) {
+      if (!carries_value(each.op)) each.value = {};
+      for (tessera_bytes* run : {&each.key, &each.value, &each.request_id}) visit(*run);
+    };
+    visit_runs(parcel.request);
+    for (tessera_request& step : parcel.steps) visit_runs(step);
   });
   request_bytes_ = static_cast<uint32_t>(std::min<size_t>(parcel.bytes.size(), UINT32_MAX));
 }

@@ -16,11 +16,17 @@ constexpr tessera_status status_of_lost(bool writes) {
   return writes ? TESSERA_UNKNOWN : TESSERA_UNAVAILABLE;
 }
 
+constexpr bool has_function(const tessera_request& request) {
+  return request.op == TESSERA_UPDATE ||
+         (request.op == TESSERA_TRANSACTION && request.transaction != nullptr);
+}
+
 // A request or a result, with copies of all that it points at.
 struct Parcel {
   tessera_request request{};
   Time kept_at;
   Time deadline;
+  std::vector<tessera_request> steps;
   tessera_result result{};
   std::vector<tessera_entry> entries;
   Buffer bytes;
@@ -29,7 +35,7 @@ struct Parcel {
 class Ticket : public ListHook, public Pooled {
  public:
   explicit Ticket(const tessera_request& request)
-      : tag_(request.tag), writes_(is_write(request.op)), calls_back_(request.op == TESSERA_UPDATE) {}
+      : tag_(request.tag), writes_(is_write(request.op)), calls_back_(has_function(request)) {}
 
   // The store knows a request by its ticket's address.
   uint64_t store_tag() { return reinterpret_cast<uint64_t>(this); }
@@ -46,7 +52,9 @@ class Ticket : public ListHook, public Pooled {
   void keep_request(const tessera_request& request, Time now, Duration timeout);
   Time kept_at() const { return parcel_->kept_at; }
   Time deadline() const { return parcel_->deadline; }
-  tessera_bytes key() const { return parcel_->request.key; }
+  tessera_bytes key() const {
+    return (parcel_->steps.empty() ? parcel_->request : parcel_->steps.front()).key;
+  }
   // The kept request, with the time that it has left.
   const tessera_request& request(Time now);
   void drop_request() { parcel_.reset(); }

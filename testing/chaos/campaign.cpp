@@ -30,13 +30,15 @@ class Run {
   void run_rounds() {
     ballast_.sweep(TESSERA_PUT);
     const auto end = Clock::now() + std::chrono::duration_cast<Clock::duration>(campaign_.seconds * 1s);
-    for (uint64_t round = 1; round == 1 || (Clock::now() < end && !net::stop_requested()); ++round) {
+    const auto lacks_trades = [&] { return total_.trades < campaign_.least_trades; };
+    for (uint64_t round = 1; round == 1 || ((Clock::now() < end || lacks_trades()) && !net::stop_requested());
+         ++round) {
       previous_ = std::move(current_);
-      current_ =
-          std::make_unique<Load>(testbed_.cluster(), keys_for(std::to_string(round)), campaign_.seed + round);
+      current_ = std::make_unique<Load>(testbed_.cluster(), keys_for(std::to_string(round)),
+                                        campaign_.seed + round, campaign_.kind);
       current_->sweep(TESSERA_PUT);
       current_->start(campaign_.clients, client_rate_);
-      const auto round_end = std::min(end, Clock::now() + kRound);
+      const auto round_end = std::min(lacks_trades() ? Clock::time_point::max() : end, Clock::now() + kRound);
       do {
         nemesis_.run_episode(*current_);
       } while (Clock::now() < round_end && !net::stop_requested());

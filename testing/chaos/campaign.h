@@ -14,6 +14,8 @@ namespace tessera::chaos {
 struct Campaign {
   Shape shape;
   KeySpace keys;
+  Load::Kind kind = Load::Kind::kKeys;
+  uint64_t least_trades = 0;
   uint64_t seed = 0;
   double seconds = 60;
   uint32_t clients = 6;

@@ -6,6 +6,7 @@
 #include "chaos/campaign.h"
 #include "chaos/findings.h"
 #include "chaos/recorder.h"
+#include "chaos/trades.h"
 #include "command/program.h"
 #include "net/stop_signals.h"
 
@@ -48,6 +49,8 @@ void add_record(CLI::App& chaos) {
   command.add_option("--seed", recording->seed, "Of the load");
   command.add_flag("--one-machine", recording->one_machine,
                    "Use the monotonic clock: every recorder runs here");
+  command.add_flag("--trades", recording->trades, "Make transactions, for a run of `chaos --trades`")
+      ->group("");
   const std::map<std::string, tessera_op> sweeps{
       {"get", TESSERA_GET}, {"put", TESSERA_PUT}, {"del", TESSERA_DELETE}};
   command
@@ -63,7 +66,7 @@ void add_record(CLI::App& chaos) {
     if (std::filesystem::exists(recording->history))
       cli::fail(cli::kBadInput, recording->history + " exists");
     net::catch_stop_signals();
-    record(*recording);
+    recording->trades ? make_trades(*recording) : record(*recording);
   });
 }
 
@@ -126,6 +129,13 @@ void add_commands(CLI::App& app) {
   add_number(command, "--clients", campaign->clients, 2, 64, "Client processes");
   add_number(command, "--rate", campaign->rate, 1, 10'000'000, "Operations a second, of all clients");
   add_key_options(command, campaign->keys);
+  command.add_flag_callback(
+      "--trades", [campaign] { campaign->kind = Load::Kind::kTrades; },
+      "Make transactions among --keys players, in place of the usual load");
+  command
+      .add_option("--least-trades", campaign->least_trades,
+                  "Go on past --seconds until so many have been made")
+      ->needs("--trades");
   command
       .add_option("--evidence", campaign->evidence, "A failed run leaves its logs in the folder PATH-SEED")
       ->type_name("PATH")

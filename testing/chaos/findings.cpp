@@ -43,11 +43,13 @@ std::string Findings::broken_promises() const {
 std::string Findings::summary() const {
   return fmt::format("{} operations, {} unknown, {} unavailable, {} lost, longest wait {} ms", operations,
                      by_status[TESSERA_UNKNOWN], by_status[TESSERA_UNAVAILABLE], by_status[TESSERA_LOST],
-                     longest_wait / 1ms);
+                     longest_wait / 1ms) +
+         (trades == 0 ? "" : fmt::format(", {} trades", trades));
 }
 
 Findings& Findings::operator+=(const Findings& more) {
   operations += more.operations;
+  trades += more.trades;
   for (size_t status = 0; status < by_status.size(); ++status) by_status[status] += more.by_status[status];
   if (more.longest_wait > longest_wait) {
     longest_wait = more.longest_wait;

@@ -21,6 +21,7 @@ struct Findings {
   Findings& operator+=(const Findings& more);
 
   uint64_t operations = 0;
+  uint64_t trades = 0;  // Of those.
   std::array<uint64_t, TESSERA_DENIED + 1> by_status{};
   std::chrono::nanoseconds longest_wait{0};
   std::string longest_waiter;

@@ -3,6 +3,8 @@
 #include <csignal>
 #include <iostream>
 
+#include "chaos/trades.h"
+
 namespace tessera::chaos {
 namespace {
 
@@ -21,8 +23,8 @@ uint64_t size_so_far(const fs::path& file) {
 
 }  // namespace
 
-Load::Load(const rig::Cluster& cluster, KeySpace keys, uint64_t seed)
-    : cluster_(cluster), keys_(std::move(keys)), seed_(seed) {}
+Load::Load(const rig::Cluster& cluster, KeySpace keys, uint64_t seed, Kind kind)
+    : cluster_(cluster), keys_(std::move(keys)), seed_(seed), kind_(kind) {}
 
 Load::Client Load::launch(rig::Arguments flags) {
   using std::to_string;
@@ -34,6 +36,7 @@ Load::Client Load::launch(rig::Arguments flags) {
        "--seed=" + to_string(seed_), "--prefix=" + keys_.prefix, "--keys=" + to_string(keys_.cold_keys),
        "--hot-keys=" + to_string(keys_.hot_keys), "--mixed-keys=" + to_string(keys_.mixed_keys),
        "--value-size=" + to_string(keys_.value_bytes)});
+  if (kind_ == Kind::kTrades) flags.emplace_back("--trades");
   Client started{.history = history};
   started.process = std::make_unique<rig::Process>(cluster_.command(flags));
   return started;
@@ -54,6 +57,7 @@ void Load::finish(Client& client) {
 }
 
 void Load::sweep(tessera_op op) {
+  if (kind_ == Kind::kTrades) return;
   const std::string verb = op == TESSERA_GET ? "get" : op == TESSERA_PUT ? "put" : "del";
   const uint32_t parts = std::min(keys_.size() / kKeysPerSweeper + 1, kMaxSweepers);
   std::vector<Client> sweepers;
@@ -116,7 +120,8 @@ void Load::stop() {
 Findings Load::verify() {
   stop();
   sweep(TESSERA_GET);
-  return examine({fs::directory_iterator(dir()), fs::directory_iterator()});
+  const std::vector<fs::path> files{fs::directory_iterator(dir()), fs::directory_iterator()};
+  return kind_ == Kind::kTrades ? examine_trades(cluster_.config(), keys_, files) : examine(files);
 }
 
 void Load::forget_last_sweep() {

@@ -12,9 +12,12 @@ namespace tessera::chaos {
 
 class Load {
  public:
-  Load(const rig::Cluster& cluster, KeySpace keys, uint64_t seed = 1);
+  // Its clients make single-key requests, or transactions.
+  enum class Kind : uint8_t { kKeys, kTrades };
 
-  // Gets, puts or deletes every key once, and waits for that.
+  Load(const rig::Cluster& cluster, KeySpace keys, uint64_t seed = 1, Kind kind = Kind::kKeys);
+
+  // Gets, puts or deletes every key once, and waits for that. Trades need none of this.
   void sweep(tessera_op op);
 
   // Starts clients, and returns their pids once each has been answered.
@@ -50,6 +53,7 @@ class Load {
   const rig::Cluster& cluster_;
   KeySpace keys_;
   uint64_t seed_;
+  Kind kind_;
   uint64_t launched_ = 0;
   rig::TempDir dir_;
   std::map<pid_t, Client> running_;

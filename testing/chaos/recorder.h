@@ -15,6 +15,7 @@ struct Recording {
   uint32_t rate = 2000;  // Operations a second.
   double seconds = 10;
   bool one_machine = false;  // Takes times from the monotonic clock, which only this machine shares.
+  bool trades = false;       // Makes transactions, as trades.h describes.
 
   // Instead of random load, does this to every `parts`-th key from `part` on, once, as fast as it can.
   std::optional<tessera_op> sweep;

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <list>
+#include <set>
 #include <tessera/tessera.hpp>
 
 #include "support/local_cluster.h"
@@ -100,21 +101,26 @@ TEST_F(Examples, WhatAnInventoryCannotHoldIsRefusedAndDestroysNothing) {
   EXPECT_EQ(has("bo"), "gold 50 iron helm 1 shield 1");
 }
 
-TEST_F(Examples, ATradeSurvivesACrashAfterAnyStep) {
+TEST_F(Examples, ATradeHappensOnceAfterWhicheverMessageItsProcessDies) {
   for (const bool possible : {true, false}) {
-    for (int steps = 0; steps <= (possible ? 6 : 4); ++steps) {
+    std::set<std::string> left_by_the_dead;
+    for (int sends = 1, died = 1; died != 0; ++sends) {
       give("ann", "sword 2");
       give("bo", possible ? "shield 2" : "gold 1");
-      Arguments trade = {(possible ? "yes" : "no") + std::to_string(steps), "ann", "sword", "bo", "shield"};
-      const Arguments whole = example("trade", trade);
-      trade.push_back(std::to_string(steps));
-      EXPECT_THAT(support::run(example("trade", trade)).err, HasSubstr("unfinished"));
+      const Arguments trade = example(
+          "trade", {(possible ? "yes" : "no") + std::to_string(sends), "ann", "sword", "bo", "shield"});
+      Arguments doomed = trade;
+      doomed.insert(doomed.begin() + 1,
+                    {"LD_PRELOAD=" DIE_AFTER_SEND, "DIE_AFTER_SENDS=" + std::to_string(sends)});
+      died = support::run(doomed).code == 128 + SIGKILL ? 1 : 0;
+      if (died != 0) left_by_the_dead.insert(has("ann"));
       std::list<Process> rivals;
-      for (int i = 0; i < 3; ++i) rivals.emplace_back(whole);
+      for (int i = 0; i < 3; ++i) rivals.emplace_back(trade);
       for (Process& rival : rivals) EXPECT_EQ(rival.wait().out, possible ? "committed\n" : "cancelled\n");
       EXPECT_EQ(has("ann"), possible ? "shield 1 sword 1" : "sword 2");
       EXPECT_EQ(has("bo"), possible ? "shield 1 sword 1" : "gold 1");
     }
+    EXPECT_EQ(left_by_the_dead.size(), possible ? 2 : 1) << "it must die both before and after its commit";
   }
 }
 

@@ -26,6 +26,13 @@ TEST_P(RandomFaults, BreakNoPromise) {
   EXPECT_THAT(ran.out, ContainsRegex("PASSED: .* [1-9][0-9]* shard failovers"));
 }
 
+TEST(Chaos, TradesConserveEveryCoinAndItem) {
+  const rig::Ran ran =
+      chaos({"--trades", "--seed=1", "--seconds=12", "--clients=3", "--rate=1500", "--keys=2000"});
+  EXPECT_EQ(ran.code, 0) << ran;
+  EXPECT_THAT(ran.out, ContainsRegex("PASSED: .* [1-9][0-9]* trades; .* [1-9][0-9]* shard failovers"));
+}
+
 TEST(Chaos, LeavesNoClusterBehindWhenItIsKilled) {
   const rig::TempDir temporary;
   rig::Process run({"env", "TMPDIR=" + temporary.path().string(), support::program("tessera"), "chaos"});

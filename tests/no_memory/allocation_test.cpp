@@ -52,9 +52,11 @@ class NoMemory : public ApiTest, public testing::WithParamInterface<std::tuple<b
                                   .io_thread = std::get<0>(GetParam())};
     tessera_client* opened = nullptr;
     if (tessera_open(&options, &opened, nullptr, 0) != TESSERA_OK) return;
-    const std::array<tessera_request, 5> requests{
-        Request::increment("count").tag(0), Request::get("large").tag(1), Request::put("large", large).tag(2),
-        Request::scan("c").tag(3), Request::erase("absent").tag(4)};
+    const std::array<tessera_request, 7> requests{
+        Request::increment("count").tag(0),   Request::get("large").tag(1),
+        Request::put("large", large).tag(2),  Request::scan("c").tag(3),
+        Request::erase("absent").tag(4),      Request::transaction(trade).tag(5),
+        Request::add_to_counter("sum").tag(6)};
     size_t in_flight = 0;
     for (const tessera_request& request : requests)
       in_flight += tessera_submit(opened, &request) == TESSERA_OK;
@@ -76,6 +78,7 @@ class NoMemory : public ApiTest, public testing::WithParamInterface<std::tuple<b
 
   const std::string path = cluster.config();
   const std::string large = random_bytes(1'100'000, 1);
+  const std::vector<Request> trade{Request::increment("ann", -1), Request::increment("bo")};
   int wrong = 0;
   bool failures_met = false;
 };
@@ -127,6 +130,8 @@ TEST_P(NoMemory, AnyAllocationMayFail) {
   }
   EXPECT_GT(first_failure, 50) << "the library does not use this program's operator new";
   const int64_t count = std::stoll(client.get("count").value);
+  const Answer purses = client.snapshot({"ann", "bo"});
+  EXPECT_EQ(purses.steps.at(0).value, "-" + purses.steps.at(1).value);
   EXPECT_GE(count, increments.applied);
   EXPECT_LE(count, increments.applied + increments.unknown);
 }

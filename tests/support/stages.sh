@@ -196,9 +196,9 @@ run_test() {
 
 soak_chaos() {
   local seed=$((SOAK_SEED + $2))
-  echo "tessera chaos --seconds ${SOAK_CHAOS_SECONDS:=600} --code $1 --seed $seed"
+  echo "tessera chaos --seconds ${SOAK_CHAOS_SECONDS:=600} --code $1 --seed $seed ${*:3}"
   tests/support/isolated.sh build/release/bin/tessera chaos --seconds "$SOAK_CHAOS_SECONDS" --code "$1" --seed "$seed" \
-    --evidence "$LOGS/chaos-failure"
+    --evidence "$LOGS/chaos-failure" "${@:3}"
 }
 
 soak_seeds() {
@@ -229,6 +229,8 @@ run_soak() {
       step chaos-4+1 soak_chaos 4+1 1
       ((JOBS >= 24)) || wait
       step chaos-4+2 soak_chaos 4+2 2
+      ((JOBS >= 24)) || wait
+      step chaos-trades soak_chaos 4+1 3 --trades --least-trades 1000000 --rate 9000
     fi
     wait
     if is_among quiet "$@"; then step quiet-scripts tests/repros/run.py quiet --without test --jobs 1; fi

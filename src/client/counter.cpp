@@ -1,0 +1,219 @@
+#include "client/counter.h"
+
+#include "base/check.h"
+#include "client/request.h"
+#include "client/transaction/transactions.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kParts = 256;
+constexpr Bytes kMagic = "counter1";
+
+// A part's value is a Head, and then a Tag for each recent writer.
+struct Head {
+  uint64_t magic = load<uint64_t>(kMagic.data());
+  uint64_t sum = 0;  // It wraps, so that only the sum of all parts has to fit.
+};
+struct Tag {
+  uint64_t tag;
+  int64_t ends_at_ms;
+};
+
+constexpr int64_t kTagLastsMs = 15min / 1ms;
+// For so long, a tag that is missing was never stored.
+constexpr int64_t kTagIsSureMs = 10min / 1ms;
+// A client that comes back later leaves its old tag to run out.
+constexpr Duration kIdleTallyLasts = 1min;
+
+constexpr Cause kNoCounter{TESSERA_INVALID, "a key of the counter holds another kind of value"};
+constexpr Cause kMayBeCounted{
+    TESSERA_UNKNOWN, "it may have been counted; do not repeat it, since the next addition completes it"};
+
+std::string key_of_part(Bytes counter, uint64_t part) {
+  return std::string(counter) + "#" + std::to_string(part);
+}
+
+std::optional<Head> head_of(bool present, Bytes value) {
+  if (!present) return Head{};
+  if (!value.starts_with(kMagic) || value.size() % sizeof(Tag) != 0) return std::nullopt;
+  return load<Head>(value.data());
+}
+
+}  // namespace
+
+Counters::Tally::Tally(Counters& its_owner, std::string its_part)
+    : owner(its_owner),
+      part(std::move(its_part)),
+      deadline_timer(owner.env_, [this] { owner.fail(*this, kNoAnswer, owner.env_.now()); }) {}
+
+void Counters::start(std::unique_ptr<Submission> request) {
+  if (request->op == TESSERA_COUNTER_ADD) return add(std::move(request));
+  tasks_.spawn(request->op == TESSERA_COUNTER_GET ? sum(std::move(request)) : erase(std::move(request)));
+}
+
+void Counters::add(std::unique_ptr<Submission> request) {
+  const Time now = request->submitted;
+  if (now > swept_at_ + kIdleTallyLasts) {
+    std::erase_if(tallies_, [this](const auto& each) {
+      return !each.second.is_writing && each.second.used_at < swept_at_;
+    });
+    swept_at_ = now;
+  }
+  auto found = tallies_.find(request->key());
+  if (found == tallies_.end())
+    found = tallies_
+                .try_emplace(std::string(request->key()), *this,
+                             key_of_part(request->key(), mix(now.time_since_epoch().count()) % kParts))
+                .first;
+  Tally& tally = found->second;
+  if (request->deadline < tally.next_deadline)
+    tally.deadline_timer.at(tally.next_deadline = request->deadline);
+  tally.additions.push_back({++tally.last_number, request->delta, std::move(request)});
+  if (!std::exchange(tally.is_writing, true)) tasks_.spawn(keep_writing(tally));
+}
+
+Task<> Counters::keep_writing(Tally& tally) {
+  for (;;) {
+    std::optional<Time> deadline;
+    for (const Addition& addition : tally.additions) {
+      if (addition.request) deadline = std::max<std::optional<Time>>(deadline, addition.request->deadline);
+    }
+    if (!deadline) break;
+    Countdown countdown{1, Signal(env_)};
+    Errand errand{&countdown};
+    std::unique_ptr<Submission> write = make_write(TESSERA_UPDATE, tally.part, *deadline, errand);
+    write->update = plan;
+    write->update_context = &tally;
+    write->keeps_expiry = write->expiry_is_relative =
+        true;  // The second makes it wait for the cluster's time.
+    const size_t earlier_offers = tally.offers.size();
+    engine_.start(std::move(write));
+    co_await countdown.zero.wait();
+    settle(tally, errand.cause, earlier_offers);
+  }
+  tally.is_writing = false;
+  tally.used_at = env_.now() + (tally.additions.empty() ? 0ms : kTagIsSureMs * 1ms);
+}
+
+tessera_action Counters::plan(void* context, tessera_item* item) {
+  Tally& tally = *static_cast<Tally*>(context);
+  const Counters& self = tally.owner;
+  const Bytes old = bytes(item->value);
+  std::optional<Head> head = head_of(item->present != 0, old);
+  if (!head) return TESSERA_KEEP;
+
+  uint64_t counted = 0;
+  tally.value.assign(sizeof(Head), '\0');
+  for (size_t at = sizeof(Head); at < old.size(); at += sizeof(Tag)) {
+    const auto tag = load<Tag>(&old[at]);
+    if (const auto own = std::ranges::find(tally.offers, tag.tag, &Offer::tag); own != tally.offers.end()) {
+      TESSERA_PROBE("addition in doubt was counted");
+      if (!TESSERA_MUTANT(counter_ignores_tag)) counted = own->through;
+    } else if (tag.tag != tally.stored_tag && tag.ends_at_ms > item->earliest_ms) {
+      tally.value += bytes_of(tag);
+    }
+  }
+  // The item's times may be from long before the part was read.
+  const int64_t now_ms =
+      std::max(item->latest_ms, self.cluster_.peers().sender().clock().latest_unix_ms(self.env_.now()));
+  uint64_t hidden = 0;
+  for (const Offer& offer : tally.offers) {
+    if (now_ms - offer.made_ms > kTagIsSureMs && !TESSERA_MUTANT(counter_trusts_old_tag))
+      hidden = offer.through;
+  }
+  for (Addition& addition : tally.additions) {
+    if (addition.number <= counted) continue;
+    addition.is_hidden = addition.is_hidden || addition.number <= hidden;
+    if (!addition.is_hidden) head->sum += static_cast<uint64_t>(addition.delta);
+  }
+  tally.offers.push_back({self.env_.random(), tally.last_number, now_ms});
+  tally.value += bytes_of(Tag{tally.offers.back().tag, now_ms + kTagLastsMs});
+  store(tally.value.data(), *head);
+  item->value = {tally.value.data(), tally.value.size()};
+  return TESSERA_WRITE;
+}
+
+void Counters::settle(Tally& tally, Cause cause, size_t earlier_offers) {
+  if (cause.status == TESSERA_UNKNOWN) return;
+  if (cause.status == TESSERA_OK) {
+    const Offer stored = tally.offers.back();
+    tally.offers.clear();
+    tally.stored_tag = stored.tag;
+    for (; !tally.additions.empty() && tally.additions.front().number <= stored.through;
+         tally.additions.pop_front()) {
+      Addition& addition = tally.additions.front();
+      answer(std::move(addition.request), addition.is_hidden ? kFateHidden : Cause{});
+    }
+    return;
+  }
+  tally.offers.resize(earlier_offers);
+  fail(tally, cause.status == TESSERA_CONFLICT ? kNoCounter : cause,
+       cause.status == TESSERA_UNAVAILABLE ? env_.now() : Time::max());
+}
+
+// Ends the additions whose deadlines are no later than `due`. Those in doubt stay, for the next write.
+void Counters::fail(Tally& tally, Cause cause, Time due) {
+  const uint64_t in_doubt = tally.offers.empty() ? 0 : tally.offers.back().through;
+  tally.next_deadline = Time::max();
+  for (Addition& addition : tally.additions) {
+    if (!addition.request) continue;
+    if (addition.request->deadline > due) {
+      tally.next_deadline = std::min(tally.next_deadline, addition.request->deadline);
+    } else if (addition.number <= in_doubt) {
+      answer(std::move(addition.request), kMayBeCounted);
+    } else {
+      answer(std::move(addition.request), cause);
+      addition.delta = 0;
+    }
+  }
+  std::erase_if(tally.additions, [](const Addition& each) { return !each.request && each.delta == 0; });
+  if (tally.next_deadline != Time::max()) tally.deadline_timer.at(tally.next_deadline);
+}
+
+Task<> Counters::sum(std::unique_ptr<Submission> request) {
+  std::vector<std::string> names;
+  names.reserve(kParts);
+  while (names.size() < kParts) names.push_back(key_of_part(request->key(), names.size()));
+  const std::vector<Bytes> keys(names.begin(), names.end());
+  Readings parts;
+  co_await engine_.transactions().resolver().read_all(keys, {request->deadline}, parts);
+  uint64_t sum = 0;
+  for (const Reading& part : parts) {
+    const std::optional<Head> head = head_of(part.contents.present, part.contents.value);
+    if (part.cause.status != TESSERA_OK || !head)
+      co_return answer(std::move(request), head ? part.cause : kNoCounter);
+    sum += head->sum;
+  }
+  request->result.counter = static_cast<int64_t>(sum);
+  answer(std::move(request), {});
+}
+
+Task<> Counters::erase(std::unique_ptr<Submission> request) {
+  Countdown countdown{kParts, Signal(env_)};
+  std::vector<Errand> parts(kParts, {&countdown});
+  for (size_t part = 0; part < kParts; ++part)
+    engine_.start(
+        make_write(TESSERA_DELETE, key_of_part(request->key(), part), request->deadline, parts[part]));
+  co_await countdown.zero.wait();
+  const auto failed =
+      std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_ABSENT; });
+  answer(std::move(request), failed == parts.end() ? Cause{} : Cause{TESSERA_UNKNOWN, failed->cause.message});
+}
+
+std::unique_ptr<Submission> Counters::make_write(tessera_op op, Bytes key, Time deadline, Errand& errand) {
+  auto write =
+      std::make_unique<Submission>(op, 0, Record{.key = key}, KeyHash{key, cluster_.geometry().hash_seed});
+  write->errand = &errand;
+  write->submitted = env_.now();
+  write->deadline = deadline;
+  engine_.budget().charge(*write);
+  return write;
+}
+
+void Counters::answer(std::unique_ptr<Submission> request, Cause cause) {
+  // Without its kind, the cause does not blame the servers of the counter's name.
+  if (request) engine_.finish(*request.release(), {cause.status, cause.message}, false);
+}
+
+}  // namespace tessera
