@@ -50,7 +50,8 @@ class Ledger {
   std::vector<std::string> keys() const;
 
   checker::History history;
-  // Transactions use these keys, so whatever `history` has of them is left out of keys() and of its check.
+  // Transactions and counters use these keys, so whatever `history` has of them is left out of keys() and of
+  // its check.
   std::set<std::string> traded_keys;
   std::function<void(const checker::History& reads)> on_scan;
   Polls polls;
@@ -72,6 +73,8 @@ class ClientProcess final : public Process {
   ClientProcess(Machine& its_machine, Ledger& ledger, ClientSettings settings)
       : Process(its_machine), ledger_(ledger), settings_(std::move(settings)) {}
 
+  // It differs after each start.
+  uint64_t id() const { return id_; }
   bool is_open() const { return open_; }
   // Only while it is open. A scan goes on to its last page. `done` is not called if the client is killed.
   void submit(Request request, Done done);

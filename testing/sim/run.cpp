@@ -1,6 +1,7 @@
 #include "sim/run.h"
 
 #include "admin/admin.h"
+#include "sim/additions.h"
 #include "sim/archives.h"
 #include "sim/audit.h"
 #include "sim/changes.h"
@@ -72,6 +73,7 @@ class Run {
   void storm(Workload& workload, Nemesis& nemesis) {
     workload.on_request = [&](ClientProcess& client) {
       trades_.act(client);
+      additions_.act(client);
       nemesis.saw_request(client.machine);
     };
     if (plan_.faults.none()) expect_answers(workload);
@@ -144,6 +146,7 @@ class Run {
     };
     for (const std::string& key : cluster_.ledger.keys()) reader.submit({.key = key}, expect_answer);
     trades_.read_every_key(reader);
+    additions_.check(reader);
     reader.submit({.op = TESSERA_PUT, .key = "last", .value = "word"}, expect_answer);
     cluster_.await("every key is read", [&] { return reader.in_flight() == 0; });
   }
@@ -164,6 +167,7 @@ class Run {
   Plan plan_;
   Cluster cluster_;
   Trades trades_{cluster_, plan_};
+  Additions additions_{cluster_, plan_};
 };
 
 }  // namespace

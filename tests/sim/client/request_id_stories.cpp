@@ -1,5 +1,5 @@
-// Request ids through outages that are longer than an id lasts.
-#include "sim/stories.h"
+// Request ids and the tags of counters, also through outages that are longer than they last.
+#include "sim/transaction/market.h"
 
 namespace tessera::sim {
 namespace {
@@ -257,10 +257,87 @@ void a_late_attempt_meets_its_declined_id(Stage& stage) {
   }
 }
 
+tessera_request addition(uint32_t timeout_ms = 0) {
+  tessera_request request = step(TESSERA_COUNTER_ADD, "kills");
+  request.delta = 1;
+  request.timeout_ms = timeout_ms;
+  return request;
+}
+
+int64_t read_counter(Stage& stage, ClientProcess& reader) {
+  std::optional<int64_t> sum;
+  reader.submit_raw(step(TESSERA_COUNTER_GET, "kills"),
+                    [&](const tessera_result& result) { sum = result.counter; });
+  stage.await("the counter is read", [&] { return sum.has_value(); });
+  return sum.value_or(0);
+}
+
+// The last of so many messages is held up until the addition has ended.
+Answer add_too_late(Stage& stage, Trader& adder, int messages) {
+  const auto pending = adder.submit(addition(50));
+  adder.until_messages(messages);
+  adder.freeze();
+  Answer answer = stage.finish(pending);
+  adder.thaw();
+  stage.world.run_for(5ms);
+  return answer;
+}
+
+void the_next_addition_completes_one_in_doubt(Stage& stage) {
+  stage.must_reach("addition in doubt was counted");
+  Trader adder(stage);
+  ClientProcess& reader = stage.client();
+  int64_t due = 0;
+  for (int messages = 1; messages <= 6; ++messages) {
+    due += add_too_late(stage, adder, messages).status == TESSERA_UNAVAILABLE ? 1 : 2;
+    expect(adder.call(addition()).status == TESSERA_OK, "the next addition is applied");
+    expect(read_counter(stage, reader) == due, "each addition is counted once");
+  }
+}
+
+// Another writer would drop the tag, as the put does.
+void an_addition_in_doubt_outlasts_its_tag(Stage& stage) {
+  Trader adder(stage);
+  Trader other(stage);
+  ClientProcess& reader = stage.client();
+  int64_t sum = 0;
+  for (int tries = 0, in_doubt = 0; in_doubt == 0; ++tries) {
+    expect(tries < 200, "some addition is counted and ends as unknown");
+    adder.call(addition());
+    sum = read_counter(stage, reader) + 1;
+    const auto messages = static_cast<int>(stage.world.dice.between(1, 6));
+    in_doubt =
+        add_too_late(stage, adder, messages).status == TESSERA_UNKNOWN && read_counter(stage, reader) == sum
+            ? 1
+            : 0;
+  }
+  // These pause, so that the time passes quickly.
+  const std::array paused{&adder.machine, &other.machine, &reader.machine, &stage.keeper().machine};
+  for (Machine* machine : paused) machine->pause();
+  stage.world.run_for(16min);
+  stage.renew_stamps();
+  for (Machine* machine : paused) machine->resume();
+  for (int part = 0; part < 256; ++part) {
+    const std::string key = fmt::format("kills#{}", part);
+    if (const std::string value = other.get(key); !value.empty())
+      other.call(step(TESSERA_PUT, key, value.substr(0, 16)));
+  }
+  expect(adder.call(addition()).status == TESSERA_OK, "the next addition is applied");
+  expect(read_counter(stage, reader) == sum + 1, "the old addition is not counted again");
+}
+
 }  // namespace
 
 std::vector<Story> request_id_stories() {
   return {
+      {"TheNextAdditionCompletesOneInDoubt",
+       the_next_addition_completes_one_in_doubt,
+       kLongLog,
+       {"counter_ignores_tag"}},
+      {"AnAdditionInDoubtOutlastsItsTag",
+       an_addition_in_doubt_outlasts_its_tag,
+       kLongLog,
+       {"counter_trusts_old_tag"}},
       {"PatientWritesKeepTheirIds", patient_writes_keep_their_ids, {}, {"ids_from_begin"}},
       {"WritesOutwaitTheirIds", writes_outwait_their_ids, {}},
       {"AnInsertIsHeldUpAfterItsPlan", an_insert_is_held_up_after_its_plan, {}, {"old_plans_stand"}},
