@@ -60,6 +60,8 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},
       {kSegments, [this] { return if_so(expiry_sweeper_.due()); },
        [this] { return expiry_sweeper_.reap_more(); }},
+      {kSegments, [this] { return reaper_.leftovers().due(); },
+       [this] { return reaper_.leftovers().check_suspects(); }},
       {kSegments | kIndex, [this] { return if_so(scrubber_.due()); }, [this] { return scrub(); }},
       {kSegments | kIndex, [this] { return loss_due(); }, [this] { return take_loss(); }},
       {kBlocks, [this] { return rebuilding_due(); }, [this] { return rebuild(); }},

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "client/routing/cluster.h"
+#include "keeper/compaction/own_client.h"
 
 namespace tessera {
 namespace {
@@ -32,18 +33,7 @@ std::optional<int64_t> MajorityTime::reached_ms() {
 
 Task<> MajorityTime::ask() {
   Env& env = owner_.env();
-  if (!client_) {
-    const auto servers = [this] {
-      std::vector<std::string> addresses;
-      for (const Member& member : owner_.view().members) addresses.push_back(member.address);
-      return addresses;
-    };
-    client_ = std::make_unique<Client>(env, ClientSettings{.servers = servers(),
-                                                           .reread_servers = servers,
-                                                           .cluster_id = owner_.geometry().cluster_id,
-                                                           .secret = owner_.secret(),
-                                                           .remembered_keys = 16});
-  }
+  if (!client_) client_ = std::make_unique<Client>(env, own_client_settings(owner_));
   while (env.now() < wanted_until_) {
     if (!client_->is_open) client_->is_open = (co_await client_->open()).status == TESSERA_OK;
     if (client_->is_open) {

@@ -6,6 +6,7 @@
 // back, so that no fold has to read it.
 #pragma once
 
+#include "keeper/compaction/leftovers.h"
 #include "keeper/compaction/majority_time.h"
 #include "keeper/compaction/own_chunk.h"
 #include "keeper/space/segment_table.h"
@@ -32,6 +33,7 @@ class Reaper {
   // Whether its frames must stay in the log, for a retired copy. No reaping may be under way.
   void set_leaves_frames(bool leaves) { leaves_frames_ = leaves; }
   MajorityTime& time() { return time_; }
+  Leftovers& leftovers() { return leftovers_; }
 
  private:
   struct Deletion {
@@ -49,6 +51,7 @@ class Reaper {
   ShardOwner& owner_;
   SegmentTable& segments_;
   MajorityTime time_;
+  Leftovers leftovers_{owner_};
   bool leaves_frames_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "keeper/compaction/stripe_writer.h"
 
 #include "base/invariant.h"
+#include "format/guard.h"
 #include "keeper/compaction/save_slots.h"
 #include "keeper/space/placement.h"
 
@@ -19,6 +20,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
   std::vector<Move>& moves = moves_;
   moves.clear();
   expired_.clear();
+  pending_.clear();
   const int64_t wall_ms = on.cluster_ms();
   std::vector<Move> already_moved;
   for (size_t i = 0; i < candidates.size(); ++i) {
@@ -53,6 +55,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
       if (!record && live.address() == address) result = Result::kDamagedRecord;
       if (!record) continue;
       move.expires_at_ms = record->expires_at_ms;
+      if (is_pending(*record)) pending_.emplace_back(slots[i], record->key);
       if (record->expired(wall_ms)) {
         expired_.push_back({slots[i], *record, moves.size()});
         // If it has to be moved after all, it must not count as garbage at once, and so be moved again.
@@ -112,7 +115,9 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
 }
 
 Task<> StripeWriter::drop_expired() {
-  if (reaper_ == nullptr || expired_.empty()) co_return;
+  if (reaper_ == nullptr) co_return;
+  for (const auto& [seen, key] : pending_) reaper_->leftovers().note(seen, key);
+  if (expired_.empty()) co_return;
   co_await reaper_->reap(expired_);
   for (const Reaper::Key& key : expired_) moves_[key.origin].dropped = key.gone;
   std::erase_if(moves_, [](const Move& move) { return move.dropped; });

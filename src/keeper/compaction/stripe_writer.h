@@ -90,7 +90,8 @@ class StripeWriter {
   int64_t growth_ = 0;
   std::vector<SlotAt>* saved_slots_ = nullptr;
   std::vector<Move> moves_;
-  std::vector<Reaper::Key> expired_;  // Those of them that seem to have.
+  std::vector<Reaper::Key> expired_;               // Those of them that seem to have.
+  std::vector<std::pair<SlotAt, Bytes>> pending_;  // Those that a transaction has yet to finish, by key.
   std::vector<RecordAddress> left_in_log_;
   Scratch data_room_;
   Scratch parity_room_;

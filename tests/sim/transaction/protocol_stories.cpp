@@ -40,6 +40,23 @@ void an_owner_dies_after_each_message(Stage& stage) {
   stage.await("the rival has removed what was left", [&] { return !has_guard(stage); });
 }
 
+void keepers_clear_up_after_a_dead_owner(Stage& stage) {
+  stage.must_reach("keeper swept for a dead client");
+  Trader owner(stage);
+  int trades = 0;
+  for (bool died_early = true; died_early; owner.reopen()) {
+    ++trades;
+    owner.submit(count_both(fmt::format("a{}", trades), fmt::format("b{}", trades)));
+    died_early = owner.until_messages(trades);
+    owner.kill();
+  }
+  stage.world.run_for(10s);
+  expect(!has_guard(stage), "nothing is left, although no client has asked for the keys");
+  for (int trade = 1; trade <= trades; ++trade)
+    expect(owner.get(fmt::format("a{}", trade)) == owner.get(fmt::format("b{}", trade)),
+           "each trade is whole");
+}
+
 void an_owner_freezes_after_each_message(Stage& stage) {
   stage.must_reach("get met a committed intent");
   Trader rival(stage);
@@ -329,6 +346,7 @@ void level_3_refuses_transactions(Stage& stage) {
 std::vector<Story> transaction_stories() {
   return {
       {"AnOwnerDiesAfterEachMessage", an_owner_dies_after_each_message, kQuickFolding},
+      {"KeepersClearUpAfterADeadOwner", keepers_clear_up_after_a_dead_owner, kQuickFolding},
       {"AnOwnerFreezesAfterEachMessage",
        an_owner_freezes_after_each_message,
        kLongLog,
@@ -353,7 +371,8 @@ std::vector<Story> transaction_stories() {
        {"get_trusts_abort"}},
       {"ADecisionStaysWhileAnIntentIsOutOfReach",
        a_decision_stays_while_an_intent_is_out_of_reach,
-       kTwoGroups,
+       // Nothing is folded, or a keeper would finish the intent.
+       {.servers = 10, .fold_age_ms = 60'000, .log_bytes = 64 * kKiB, .groups = 2, .shards = 2},
        {"owner_collects_early", "sweep_collects_early"}},
       {"ALoneTradeTakesSixRoundTrips", a_lone_trade_takes_six_round_trips, {.log_unit_bytes = 1024}},
       {"AValueExpiresUnderAnIntent", a_value_expires_under_an_intent, kQuickFolding},
