@@ -30,7 +30,7 @@ void Pace::charge(KeyHash key, Duration excess, int64_t dozers) {
 
 Time Pace::stands_back_until(KeyHash key) const {
   const auto found = standing_back_.find(key.high);
-  return found != standing_back_.end() ? found->second : Time::min();
+  return found != standing_back_.end() ? found->second - kCredit : Time::min();
 }
 
 }  // namespace tessera

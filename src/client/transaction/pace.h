@@ -47,6 +47,8 @@ class Pace {
 
  private:
   static constexpr Duration kContendedFor = 10s;
+  // Of standing back. So a chance meeting on a quiet key costs nothing.
+  static constexpr Duration kCredit = 1s;
 
   bool is_contended() const { return contended_until_ != Time::min() && env_.now() < contended_until_; }
 

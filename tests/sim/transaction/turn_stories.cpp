@@ -165,7 +165,7 @@ std::vector<Story> transaction_turn_stories() {
        {.fold_age_ms = 100, .open_chunk_ms = 300, .log_bytes = 64 * kKiB, .shards = 4},
        {"one_wait_list_at_a_time"}},
       {"ASlowClientGetsItsTurn", a_slow_client_gets_its_turn, kBusy},
-      {"ASlowClientSlowsNobody", a_slow_client_slows_nobody<50, 100>, kBusy, {"never_dozes"}},
+      {"ASlowClientSlowsNobody", a_slow_client_slows_nobody<50, 150>, kBusy, {"never_dozes"}},
       {"ASlowClientFarAwaySlowsNobody", a_slow_client_slows_nobody<330, 400>, kBusy, {"long_turns_are_free"}},
   };
 }
