@@ -8,10 +8,12 @@ namespace tessera {
 [[gnu::noinline]] bool Get::hands_over(const Record& record, const Buffer& bytes) {
   if (abandoned()) return false;
   if (is_for_transaction()) {
-    Sight seen = sight_of(record, bytes);
+    Hoard* const hoard = extras_->sight->hoard;
+    const Cause cause = hoard != nullptr ? hoard->add(record.size()) : Cause{};
+    Sight seen = cause.status == TESSERA_OK ? sight_of(record, bytes) : Sight{};
     extras_->sight->found = std::move(seen.found);
     extras_->sight->version = seen.version;
-    end_sight({}, seen.stamp);
+    end_sight(cause, seen.stamp);
     return true;
   }
   if (!is_pending(record) || (record.ghost && TESSERA_MUTANT(ghost_is_absent))) return false;

@@ -81,12 +81,13 @@ class ReadBatch : public Batch<Sight> {
  public:
   using Batch::Batch;
 
-  void add(Bytes key) { add(key, host().hash_of(key)); }
-  void add(Bytes key, KeyHash hash) {
+  void add(Bytes key, Hoard* hoard = nullptr) {
+    Sight& sight = add_one();
+    sight.hoard = hoard;
     // Gets share a party only if they have the same timeout.
     const Duration timeout =
         std::max(std::chrono::ceil<std::chrono::milliseconds>(deadline() - began()), 1ms);
-    host().engine.gets().start(key, hash, timeout, add_one());
+    host().engine.gets().start(key, host().hash_of(key), timeout, sight);
   }
 };
 

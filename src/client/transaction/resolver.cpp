@@ -44,9 +44,9 @@ bool is_plain(const Sight& seen) {
 
 // ---- Reading ----
 
-Task<> Resolver::read_all(std::span<const Bytes> keys, Waiter waiter, Readings& readings) {
+Task<> Resolver::read_all(std::span<const Bytes> keys, Waiter waiter, Readings& readings, Hoard* hoard) {
   ReadBatch gets(host_, waiter.deadline, keys.size());
-  for (const Bytes key : keys) gets.add(key);
+  for (const Bytes key : keys) gets.add(key, hoard);
   co_await gets.join();
   readings.assign(keys.size(), {});
   TaskGroup slow(host_.env);

@@ -24,7 +24,7 @@ class Resolver {
  public:
   explicit Resolver(Host& host) : host_(host) {}
 
-  Task<> read_all(std::span<const Bytes> keys, Waiter waiter, Readings& readings);
+  Task<> read_all(std::span<const Bytes> keys, Waiter waiter, Readings& readings, Hoard* hoard = nullptr);
   // Goes on from a get that has ended.
   Task<> read_past(Bytes key, Sight seen, Waiter waiter, Reading& reading);
 

@@ -92,12 +92,15 @@ struct Errand {
   }
 };
 
+class Hoard;
+
 // A get that shows the record as it is stored. An absent key has TESSERA_OK too.
 struct Sight : Errand {
   std::optional<Fetched> found;  // It may be a ghost. An expired value is left out, unless it is pending.
   tessera_version version{};     // As users see it, if the record has a value or a mark.
   // If two sights of a key have the same one, nobody wrote the key between them.
   tessera_version stamp{};
+  Hoard* hoard = nullptr;  // It must have room for the record.
 };
 
 // What a Submission has if it is one of a transaction's writes. Its `op` is then TESSERA_TRANSACTION.

@@ -158,8 +158,12 @@ Cause Transaction::lose_race() {
 Task<Cause> Transaction::read_keys(Readings& readings) {
   PooledVector<Bytes> keys;
   keys.reserve(steps_.size());
-  for (const Step& step : steps_) keys.push_back(step.key());
-  co_await resolver_.read_all(keys, {deadline_}, readings);
+  for (Step& step : steps_) {
+    keys.push_back(step.key());
+    step.outcome = {};
+  }
+  hoard_.begin_round();
+  co_await resolver_.read_all(keys, {deadline_}, readings, &hoard_);
   obstacle_.reset();
   repeated_ = request_->has_id && has_request_id(readings.front());
   for (size_t index = 0; index < steps_.size() && !repeated_; ++index) {
@@ -176,7 +180,8 @@ Task<Cause> Transaction::read_keys(Readings& readings) {
 Task<Cause> Transaction::confirm(Readings& readings, bool& unchanged) {
   unchanged = steps_.size() <= 1 || TESSERA_MUTANT(no_second_read);
   if (unchanged) co_return Cause{};
-  const Readings earlier = std::exchange(readings, {});
+  Readings earlier = std::exchange(readings, {});
+  for (Reading& reading : earlier) reading.owner = {};
   const Cause cause = co_await read_keys(readings);
   const auto changed = std::ranges::mismatch(earlier, readings, [](const Reading& one, const Reading& other) {
     if (TESSERA_MUTANT(absent_by_value) && !one.contents.present) return !other.contents.present;
@@ -272,6 +277,7 @@ bool Transaction::has_request_id(const Reading& first) const {
 void Transaction::report(Cause cause) {
   Submission& request = *request_;
   request.end(cause);
+  request.step_bytes += hoard_.counted();
   request.result.repeated = repeated_ ? 1 : 0;
   if (obstacle_) request.hash = steps_[*obstacle_].hash();
   const bool applied = cause.status == TESSERA_OK;

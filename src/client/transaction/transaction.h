@@ -1,6 +1,7 @@
 // Carries one user's transaction through to an outcome, over as many attempts as that takes.
 #pragma once
 
+#include "client/transaction/hoard.h"
 #include "client/transaction/queue.h"
 #include "client/transaction/resolver.h"
 #include "client/write/plan.h"
@@ -100,6 +101,7 @@ class Transaction : public Pooled {
   tessera_transaction_fn function_;
   TransactionQueue::Place place_;
   Standing standing_;  // Its priority is kept over the attempts, so that the oldest transaction wins.
+  Hoard hoard_{host_.engine.results(), host_.cluster.settings().max_in_flight_bytes};
   std::optional<Pace::Tally> turn_;
   Duration dozed_before_turn_{0};
   bool repeated_ = false;
