@@ -1,6 +1,6 @@
 // Times transactions on the cluster of $TESSERA_CONFIG, which should be otherwise idle. It checks every
 // answer. `transaction_speed cost` compares a trade with two conditional puts, and `transaction_speed hot`
-// has quick and slow clients compete for two keys.
+// has quick, slow and frozen clients compete for two keys.
 #include <tessera/tessera.h>
 
 #include <algorithm>
@@ -254,6 +254,30 @@ void measure_rivals(size_t quick, size_t slow) {
       sums[1].longest_us / 1000);
 }
 
+// Two clients compete for the keys, and stop polling at some step. A third then wants the keys.
+void measure_freezes() {
+  std::array<Client, 3> clients;
+  std::vector<double> waits;
+  for (int run = 0; run < 100; ++run) {
+    std::array<bool, 2> ended{};
+    tessera_result result;
+    const auto poll_both = [&] {
+      for (size_t i = 0; i < ended.size(); ++i) ended.at(i) |= clients.at(i).poll(0, result);
+    };
+    for (size_t i = 0; i < ended.size(); ++i) clients.at(i).submit(transaction(kHotSteps));
+    for (const auto start = steady_clock::now(); microseconds_since(start) < run * 30;) poll_both();
+    const auto start = steady_clock::now();
+    clients[2].call_all({transaction(kHotSteps)});
+    waits.push_back(microseconds_since(start));
+    clients[2].idle(2000);
+    while (!ended[0] || !ended[1]) poll_both();
+    for (const auto since = steady_clock::now(); microseconds_since(since) < 10'000;) poll_both();
+  }
+  std::printf("beside frozen clients: %td of %zu trades waited over 100 ms, and the longest %.0f ms\n",
+              std::ranges::count_if(waits, [](double us) { return us > 100'000; }), waits.size(),
+              std::ranges::max(waits) / 1000);
+}
+
 }  // namespace
 
 int main(int count, char** arguments) {
@@ -264,4 +288,5 @@ int main(int count, char** arguments) {
   for (const auto& [quick, slow] : {std::pair(4, 0), {4, 1}, {4, 8}, {1, 0}, {1, 1}, {0, 8}}) {
     if (only != "cost") measure_rivals(quick, slow);
   }
+  if (only != "cost") measure_freezes();
 }
