@@ -31,6 +31,7 @@ class Pace {
   int holding = 0;  // and those for which others may be waiting.
 
   void note_rival() { contended_until_ = env_.now() + kContendedFor; }
+  bool is_contended() const { return contended_until_ != Time::min() && env_.now() < contended_until_; }
   bool is_racing() const { return (holding > 0 || (wanting > 0 && !dozing_since_)) && is_contended(); }
   // Returns whether that changes is_dozing().
   bool set_dozing(bool dozing);
@@ -49,8 +50,6 @@ class Pace {
   static constexpr Duration kContendedFor = 10s;
   // Of standing back. So a chance meeting on a quiet key costs nothing.
   static constexpr Duration kCredit = 1s;
-
-  bool is_contended() const { return contended_until_ != Time::min() && env_.now() < contended_until_; }
 
   Env& env_;
   Time contended_until_ = Time::min();

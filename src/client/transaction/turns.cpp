@@ -18,8 +18,8 @@ Task<bool> Transaction::stand_back() {
   const Time now = host_.env.now();
   Time until = now;
   for (const Step& step : steps_) until = std::max(until, host_.pace.stands_back_until(step.hash()));
-  // It keeps half of its time for itself.
-  if (until > now) co_await sleep_for(host_.env, std::min(until - now, (deadline_ - now) / 2));
+  // It keeps most of its time, which a failover may need.
+  if (until > now) co_await sleep_for(host_.env, std::min(until - now, (deadline_ - now) / 5));
   const Pace::Tally wanting(host_.pace.wanting);
   co_return co_await host_.pace.await_waking(deadline_);
 }

@@ -5,7 +5,7 @@
 namespace tessera {
 namespace {
 
-// A client that is not waiting may overlook a new waiter for this long.
+// A client that has met no rival lately may overlook a new waiter for this long.
 constexpr Duration kBetweenRefreshes = 10ms;
 constexpr Duration kBetweenBeats = 25ms;
 constexpr Duration kShortestPause = 25us;
@@ -92,7 +92,8 @@ std::span<const WaitList::Sighting> WaitList::words_near(KeyHash key) const {
 
 void WaitList::refresh(KeyHash key, Time now) {
   Table& table = table_of(host_.shard_number(key));
-  if (!table.watched && table.read_at + kBetweenRefreshes <= now) watches_.spawn(watch(table));
+  if (!table.watched && (table.read_at + kBetweenRefreshes <= now || host_.pace.is_contended()))
+    watches_.spawn(watch(table));
 }
 
 void WaitList::show_all() {
