@@ -107,7 +107,7 @@ Task<bool> close_chunks(ShardOwner& owner, const Copy& copy, ChunkTable& table, 
 
 Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
                        std::span<const uint32_t> heads, bool whole, Scratch& scratch,
-                       std::vector<ChunkBytes>& chunks) {
+                       std::vector<ChunkBytes>& chunks, Time gives_way_until) {
   const Geometry& geometry = owner.geometry();
   const auto size_of = [&](uint32_t head) {
     const ChunkEntry entry = entry_of_chunk(table, head);
@@ -119,7 +119,14 @@ Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& ta
   MutableBytes room = scratch.resize(total);
 
   chunks.resize(heads.size());
-  Round round;
+  SpareRound round(&owner.spare(), gives_way_until);
+  Link& link = owner.link(copy);
+  const auto read = [&](CopyOffset offset, MutableBytes into) {
+    owner.layout().for_each_part(copy, offset, into.size(),
+                                 [&](RegionOffset at, uint64_t done, uint64_t length) {
+                                   round.read(link, at, into.subspan(done, length));
+                                 });
+  };
   for (size_t i = 0; i < heads.size(); ++i) {
     const uint32_t head = heads[i];
     ChunkBytes& chunk = chunks[i];
@@ -128,10 +135,10 @@ Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& ta
     room = room.subspan(size_of(head));
     // Ahead of the bytes, which an open chunk's owner may still be writing.
     if (!chunk.entry.used() && !TESSERA_MUTANT(no_chunk_fill))
-      read_range(round, owner, copy, owner.layout().chunk_fill(head), mutable_bytes_of(chunk.fill));
-    read_range(round, owner, copy, owner.layout().log(chunk.address), chunk.bytes);
+      read(owner.layout().chunk_fill(head), mutable_bytes_of(chunk.fill));
+    read(owner.layout().log(chunk.address), chunk.bytes);
   }
-  co_return co_await round;
+  co_return co_await round.carry();
 }
 
 Task<bool> repair_frames(ShardOwner& owner, const Copy& copy, const ChunkBytes& chunk,

@@ -52,7 +52,7 @@ struct ChunkBytes {
 // Reads the chunks that start at these units. With `whole`, also what their owners left unused.
 Task<bool> read_chunks(ShardOwner& owner, const Copy& copy, const ChunkTable& table,
                        std::span<const uint32_t> heads, bool whole, Scratch& scratch,
-                       std::vector<ChunkBytes>& chunks);
+                       std::vector<ChunkBytes>& chunks, Time gives_way_until = Time::min());
 
 // Finds the frames of a chunk that was read from `copy`, and writes back those that their trailers repair.
 Task<bool> repair_frames(ShardOwner& owner, const Copy& copy, const ChunkBytes& chunk,

@@ -76,6 +76,7 @@ Task<Time> Scheduler::step() {
   }
   review_crew();
   winds_down_ = false;
+  owner_.set_jobs_awaited(false);
   const Time end = owner_.env().now() + kLongestStep;
   const Time next = co_await lanes_.run([this, end] {
     const Lanes::Verdict found = verdict(end);
@@ -90,6 +91,7 @@ Lanes::Verdict Scheduler::verdict(Time end) {
   steer_folding();
   const bool has_news = should_refuse_puts() != owner_.full() || stock_revision_ != owner_.view().revision ||
                         std::exchange(asks_for_new_home_, false) || resizer_.take_news();
+  if (has_news) owner_.set_jobs_awaited(true);
   return has_news || owner_.env().now() >= end ? Lanes::Verdict::kWindDown : Lanes::Verdict::kGoOn;
 }
 
@@ -302,6 +304,7 @@ Task<bool> Scheduler::copy_index() {
 
 // Under the locks, no chunk is freed and no slot is moved between a scrub's reading and its repair.
 Task<bool> Scheduler::scrub() {
+  if (scrubber_.is_among_segments()) co_return co_await scrubber_.scrub_more();
   const auto guard = co_await segments_.slot_lock().lock();
   const auto other_guard = co_await folder_.freeing().lock();
   const bool finished = co_await scrubber_.scrub_more();

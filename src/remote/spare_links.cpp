@@ -22,10 +22,14 @@ constexpr size_t kMostDistances = 1024;
 
 }  // namespace
 
-SpareLinks::SpareLinks(Env& env, const Geometry& geometry)
+SpareLinks::SpareLinks(Env& env, const Geometry& geometry, std::function<bool()> is_awaited)
     : env_(env),
+      is_awaited_(std::move(is_awaited)),
+      cell_bytes_(geometry.cell_bytes),
       least_bytes_per_ms_(std::max(geometry.segment_bytes(), kSmallSegment) / kLongestSegmentMs),
       slice_bytes_(kLeastSlice) {}
+
+uint64_t SpareLinks::part_bytes() const { return 64 * cell_bytes_ * (slice_bytes_ / kLeastSlice); }
 
 // It never rises on one connection, or a queue that lasts would pass for distance.
 Duration SpareLinks::distance_of(const Link& link) {
@@ -67,13 +71,18 @@ void SpareLinks::give_way(Duration took, Duration allowed) {
   slice_bytes_ = std::clamp(std::max(fitting, least), kLeastSlice, kLargestSlice);
 }
 
+bool SpareRound::gives_way() const {
+  return spare_ != nullptr && spare_->env_.now() < until_ && !(spare_->is_awaited_ && spare_->is_awaited_());
+}
+
 Task<bool> SpareRound::carry() {
   const std::vector<Verb> verbs = std::exchange(verbs_, {});
   uint64_t done = 0;  // Of the first verb that is left.
   for (std::span left(verbs); !left.empty();) {
-    if (spare_ != nullptr && spare_->env_.now() < spare_->rests_until_)
+    const bool yields = gives_way();
+    if (yields && spare_->env_.now() < spare_->rests_until_)
       co_await sleep_for(spare_->env_, spare_->rests_until_ - spare_->env_.now());
-    const uint64_t limit = (spare_ != nullptr ? spare_->slice_bytes_ : kGiB) / kLeastSlice * kLeastSlice;
+    const uint64_t limit = (yields ? spare_->slice_bytes_ : kGiB) / kLeastSlice * kLeastSlice;
     uint64_t bytes = 0;
     Duration distance{0};
     Round slice;
@@ -82,15 +91,14 @@ Task<bool> SpareRound::carry() {
       const uint64_t size = std::min(verb.size - done, round_up(limit - bytes, kLeastSlice));
       verb.into != nullptr ? slice.read(*verb.link, verb.offset + done, {verb.into + done, size})
                            : slice.write(*verb.link, verb.offset + done, {verb.from + done, size});
-      if (spare_ != nullptr) distance = std::max(distance, spare_->distance_of(*verb.link));
+      if (yields) distance = std::max(distance, spare_->distance_of(*verb.link));
       bytes += size;
       done += size;
       if (done < verb.size) continue;
       left = left.subspan(1);
       done = 0;
     }
-    if (spare_ == nullptr ? !co_await slice : !co_await spare_->time_slice(slice, bytes, distance))
-      co_return false;
+    if (!yields ? !co_await slice : !co_await spare_->time_slice(slice, bytes, distance)) co_return false;
   }
   co_return true;
 }

@@ -6,6 +6,7 @@
 // journal/spare-links.md has the reasoning behind the figures.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "format/spec.h"
@@ -16,10 +17,13 @@ namespace tessera {
 // One for each thread.
 class SpareLinks {
  public:
-  SpareLinks(Env& env, const Geometry& geometry);
+  // While `is_awaited` holds, something else waits for the work to end, and so all of it leaves at once.
+  SpareLinks(Env& env, const Geometry& geometry, std::function<bool()> is_awaited = {});
 
   // How many bytes a step of a job may move, and still end soon.
   uint64_t step_bytes() const { return 8 * slice_bytes_; }
+  // The same for a step that costs some twenty messages, however little it moves.
+  uint64_t part_bytes() const;
 
  private:
   friend class SpareRound;
@@ -33,6 +37,8 @@ class SpareLinks {
   void give_way(Duration took, Duration allowed);
 
   Env& env_;
+  std::function<bool()> is_awaited_;
+  const uint64_t cell_bytes_;
   const uint64_t least_bytes_per_ms_;
   uint64_t slice_bytes_;
   Time rests_until_;
@@ -41,10 +47,10 @@ class SpareLinks {
 };
 
 // Like a Round, but it takes only what the links have to spare. Its verbs take effect in order on each link.
-// With no SpareLinks, they all leave at once. The links must last until it has ended.
+// With no SpareLinks, or from `until` on, they all leave at once. The links must last until it has ended.
 class SpareRound {
  public:
-  explicit SpareRound(SpareLinks* spare) : spare_(spare) {}
+  explicit SpareRound(SpareLinks* spare, Time until = Time::max()) : spare_(spare), until_(until) {}
 
   void read(Link& link, RegionOffset offset, MutableBytes into) {
     verbs_.push_back({&link, offset, into.size(), into.data(), nullptr});
@@ -64,7 +70,10 @@ class SpareRound {
     const char* from;
   };
 
+  bool gives_way() const;
+
   SpareLinks* spare_;
+  Time until_;
   std::vector<Verb> verbs_;
 };
 

@@ -66,6 +66,7 @@ bool Cleaner::has_room_to_narrow(const SegmentState& state, uint32_t k) const {
 }
 
 bool Cleaner::due(Mood mood) {
+  hurries_ = mood == Mood::kShortOfMemory;
   for (; walk_.current() == nullptr && !takers_.empty(); takers_.pop_back()) {
     SegmentState* taker = segments_.find(takers_.back());
     if (taker != nullptr && taker->writer == nullptr && !taker->given_up) begin(*taker, true);
@@ -110,6 +111,8 @@ bool Cleaner::due(Mood mood) {
       mood == Mood::kBusy && !table_full
           ? std::max(live * owner_.tuning().garbage_percent / 100, geometry.segment_bytes())
           : 0;
+  is_behind_ = table_full || (mood == Mood::kBusy &&
+                              garbage > allowed + std::max(allowed / 4, 2 * geometry.segment_bytes()));
   // One that was written while servers were missing spends more on parity than it now must.
   if (victim == nullptr || garbage <= allowed) victim = narrow;
   if (expired != nullptr) victim = expired;
@@ -135,6 +138,7 @@ bool Cleaner::due(Mood mood) {
 void Cleaner::begin(SegmentState& state, bool takes_back) {
   taking_back_ = takes_back;
   crosses_ = false;
+  held_back_.clear();
   state.open = false;
   state.doomed = state.is_victim = true;
   walk_.begin(state.segment.id);
@@ -166,9 +170,12 @@ Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
   std::vector<Candidate> records;
   auto result = StripeWriter::Result::kInterrupted;
   const Time began = owner_.env().now();
+  const bool hurries = hurries_ || is_behind_ || TESSERA_MUTANT(cleaning_fills_the_links);
+  walk_.set_hurry(hurries);
+  stripe_writer_.give_way_until(hurries ? Time::min() : Time::max());
   if (co_await walk_.read_more(victim, scratch_, records, hand) == SegmentWalk::Result::kRead) {
     if (crosses_) crossing_.note_step(began, records);
-    result = co_await stripe_writer_.move_live(records, hand);
+    result = co_await move_part(std::move(records), walk_.finished(victim), hand);
   }
   if (result == StripeWriter::Result::kMoved && !walk_.finished(victim)) co_return result;
   if (result == StripeWriter::Result::kNoRoom && !is_fellow_) without_room_.insert(victim.segment.id);
@@ -177,6 +184,7 @@ Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
   if (result != StripeWriter::Result::kMoved) co_return result;
 
   TESSERA_PROBE("segment cleaned");
+  TESSERA_CHECK(held_back_.empty(), "a victim would be freed with live records");
   without_room_.clear();
   donors_tried_.clear();
   const Segment emptied = victim.segment;
@@ -185,6 +193,21 @@ Task<StripeWriter::Result> Cleaner::clean_more(Hand* hand) {
     co_return StripeWriter::Result::kInterrupted;
   }
   extents_.release(emptied);
+  co_return result;
+}
+
+Task<StripeWriter::Result> Cleaner::move_part(std::vector<Candidate> records, bool is_last, Hand* hand) {
+  if (!TESSERA_MUTANT(forget_held_back))
+    records.insert(records.begin(), held_back_.rbegin(), held_back_.rend());
+  held_back_.clear();
+  stripe_writer_.hold_back_in(is_last ? nullptr : &held_back_);
+  const StripeWriter::Result result = co_await stripe_writer_.move_live(records, hand);
+  uint64_t bytes = 0;
+  for (const Candidate& record : held_back_) bytes += record.bytes.size();
+  const Buffer kept(bytes);
+  for (char* next = kept.data(); Candidate & record : held_back_)
+    record.bytes = {std::exchange(next, append(next, record.bytes)), record.bytes.size()};
+  held_back_bytes_ = kept;
   co_return result;
 }
 

@@ -46,12 +46,13 @@ class Cleaner {
   const Crossing& crossing() const { return crossing_; }
 
  private:
-  // Each part costs about twenty messages, and pads a stripe.
+  // Each part costs about twenty messages.
   static constexpr uint64_t kPartBytes = 16 * kMiB;
 
   bool is_worth_cleaning(const SegmentState& state, Mood mood, uint32_t k) const;
   bool has_room_to_narrow(const SegmentState& state, uint32_t k) const;
   void begin(SegmentState& state, bool takes_back);
+  Task<StripeWriter::Result> move_part(std::vector<Candidate> records, bool is_last, Hand* hand);
   void choose_donor();
   Task<> take_back_more(SegmentState& victim);
 
@@ -66,6 +67,11 @@ class Cleaner {
   std::set<uint32_t> donors_tried_;  // Since a segment was last freed.
   uint32_t donor_ = 0;
   std::vector<uint32_t> takers_;  // That have yet to take their records back from it.
+  // Of the victim's earlier parts. They go with the next, so that a small part pads no stripe.
+  std::vector<Candidate> held_back_;
+  Buffer held_back_bytes_;
+  bool hurries_ = false;    // Otherwise it takes what the links have to spare.
+  bool is_behind_ = false;  // As of the choice of the victim.
   bool is_fellow_ = false;
   bool taking_back_ = false;
   bool crosses_ = false;  // The victim was chosen for lying in another group.

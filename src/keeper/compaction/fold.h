@@ -78,6 +78,7 @@ class LogFolder {
   void put_off_chunks_with(std::span<const RecordAddress> addresses, std::vector<uint32_t>& heads,
                            Time until);
   void schedule_poll();
+  Duration leeway() const;
   Task<bool> watch_home();
   uint64_t free_bytes() const;
   void pace_writers();
@@ -106,6 +107,8 @@ class LogFolder {
   std::vector<RecordAddress> left_in_log_;
   uint64_t taken_bytes_ = 0;  // Since the poll before.
   uint64_t taken_in_all_ = 0;
+  uint64_t bytes_per_ms_ = 0;  // That writers have lately taken.
+  Time gives_way_until_;       // Of the fold under way.
   Time polled_at_;
   Time cut_at_;
   int cuts_in_a_row_ = 0;

@@ -58,6 +58,7 @@ Task<bool> SegmentWalk::read_unharmed(ShardOwner& on, Segment segment, Scratch& 
                                       std::vector<Candidate>& records, uint64_t& next) {
   SegmentWalk walk(on, segments_, part_bytes_);
   walk.next_ = next;
+  walk.hurries_ = hurries_;
   const Result result = co_await walk.advance(std::move(segment), scratch, records, false);
   next = walk.next_;
   co_return result == Result::kRead && !walk.has_met_damage();
@@ -125,10 +126,12 @@ Task<bool> SegmentWalk::read_part(const Segment& segment, Scratch& scratch) {
   const uint64_t filled = segment.stripes * stripe_bytes;
   const uint64_t largest = largest_record(owner_.geometry());
   start_ = next_ - (next_ % stripe_bytes);
-  for (const uint64_t reach : {short_reach_ != 0 ? short_reach_ : part_bytes_, largest}) {
+  SpareLinks* spare = hurries_ ? nullptr : &owner_.spare();
+  const uint64_t usual = hurries_ ? part_bytes_ : std::min(part_bytes_, spare->part_bytes());
+  for (const uint64_t reach : {short_reach_ != 0 ? short_reach_ : usual, largest}) {
     const uint64_t end = std::min(filled, round_up(next_ + reach, stripe_bytes));
     part_ = scratch.resize(end - start_);
-    if (!co_await owner_.reader().read_stripes(segment, start_, part_)) co_return false;
+    if (!co_await owner_.reader().read_stripes(segment, start_, part_, spare)) co_return false;
     std::ranges::copy(checked_, part_.begin());
     if (end == filled || reach >= largest || measure(segment) != 0) break;
     // Should its repair not fit, this read makes no progress, and the next is a long one.

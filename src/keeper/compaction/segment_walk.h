@@ -15,6 +15,8 @@ class SegmentWalk {
       : owner_(owner), segments_(segments), part_bytes_(part_bytes) {}
 
   void begin(uint32_t id);
+  // Unless it hurries, it takes what the links have to spare, and smaller parts where that is little.
+  void set_hurry(bool hurries) { hurries_ = hurries; }
   void end() { id_.reset(); }
   // The segment that is being walked, if it still exists.
   SegmentState* current() const { return id_ ? segments_.find_as_of(begun_at_, *id_) : nullptr; }
@@ -65,6 +67,7 @@ class SegmentWalk {
   ShardOwner& owner_;
   SegmentTable& segments_;
   uint64_t part_bytes_;
+  bool hurries_ = false;
   std::optional<uint32_t> id_;
   Time begun_at_;
   uint64_t next_ = 0;

@@ -90,6 +90,7 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   if (result == Result::kDamagedSlot) co_return result;
   std::vector<Move>& moves = moves_;
   co_await drop_expired();
+  if (held_back_ != nullptr) hold_back(moves);
   if (!co_await drop_unpublished_copies(moves)) co_return Result::kInterrupted;
   if (const Result written = co_await write_stripes(moves, hand); written != Result::kMoved)
     co_return written;
@@ -112,6 +113,17 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   if (!TESSERA_MUTANT(free_before_ckpt) && !co_await write_checkpoints(moves)) co_return Result::kInterrupted;
   TESSERA_PROBE("checkpoints written");
   co_return co_await move_live_slots(moves) ? result : Result::kInterrupted;
+}
+
+void StripeWriter::hold_back(std::vector<Move>& moves) {
+  uint64_t bytes = 0;
+  for (const Move& move : moves) bytes += move.bytes.size();
+  for (const uint64_t whole = bytes - (bytes % owner_.geometry().stripe_bytes()); bytes > whole;
+       moves.pop_back()) {
+    if (moves.back().bytes.empty()) return;
+    held_back_->push_back({moves.back().bytes, moves.back().old_address});
+    bytes -= moves.back().bytes.size();
+  }
 }
 
 Task<> StripeWriter::drop_expired() {
@@ -287,7 +299,7 @@ Task<bool> StripeWriter::send_stripes(ShardOwner& on, const Segment& segment, Se
   for (const Column& column : segment.columns) links.push_back(on.if_up(column.member));
   if (std::ranges::count(links, nullptr) != 0) co_return false;
 
-  Round round;
+  SpareRound round(&on.spare(), gives_way_until_);
   for (uint64_t stripe = 0; stripe < run.stripes; ++stripe) {
     for (uint32_t column = 0; column < links.size(); ++column) {
       const char* cell = column < segment.k
@@ -299,7 +311,7 @@ Task<bool> StripeWriter::send_stripes(ShardOwner& on, const Segment& segment, Se
     }
   }
   TESSERA_PROBE("stripes sent");
-  co_return co_await round;
+  co_return co_await round.carry();
 }
 
 // Whether these bytes lie in stripes that have been written in full.

@@ -33,6 +33,11 @@ class StripeWriter {
 
   // A hand does all but change slots and tables.
   Task<Result> move_live(std::span<const Candidate> candidates, Hand* hand = nullptr);
+  // Until then, stripes take only what the links have to spare.
+  void give_way_until(Time time) { gives_way_until_ = time; }
+  // While there is a list, the last records are added to it and not moved, if they would leave a stripe
+  // partly empty.
+  void hold_back_in(std::vector<Candidate>* list) { held_back_ = list; }
   // The addresses of live records that move_live() has left in the log since the last call. While servers are
   // missing, a segment can be too narrow for a large record. Its chunk must not be freed.
   std::vector<RecordAddress> take_left_in_log() { return std::exchange(left_in_log_, {}); }
@@ -69,6 +74,7 @@ class StripeWriter {
   Task<Result> copy_and_publish(std::span<const Candidate> candidates, Hand* hand);
   Task<> drop_expired();
   Task<bool> drop_unpublished_copies(std::vector<Move>& moves);
+  void hold_back(std::vector<Move>& moves);
   Task<Result> read_slots_again(std::vector<Move>& moves);
   Task<Result> write_stripes(std::span<Move> moves, Hand* hand);
   void give_addresses(const SegmentTail::Run& run, std::span<Move> moves);
@@ -89,6 +95,8 @@ class StripeWriter {
   std::vector<SegmentTail::Run> runs_;  // Whose records no slot points at yet.
   int64_t growth_ = 0;
   std::vector<SlotAt>* saved_slots_ = nullptr;
+  std::vector<Candidate>* held_back_ = nullptr;
+  Time gives_way_until_ = Time::min();
   std::vector<Move> moves_;
   std::vector<Reaper::Key> expired_;               // Those of them that seem to have.
   std::vector<std::pair<SlotAt, Bytes>> pending_;  // Those that a transaction has yet to finish, by key.

@@ -7,7 +7,7 @@
 namespace tessera {
 namespace {
 
-// Between the steps of a pass that nobody waits for: about 40 MB a second.
+// Between the steps that hold folding up, in a pass that nobody waits for.
 constexpr Duration kLeisure = 100ms;
 // Damage that cannot be repaired raises the alarm again and again.
 constexpr Duration kBetweenAlarms = 5s;
@@ -117,7 +117,8 @@ bool Scrubber::due() {
       owner_.view().spec.scrubs_requested > (pass_ ? pass_->answers : owner_.view().scrubs_done);
   const bool alarmed = alarmed_ && now >= next_alarm_ && !(pass_ && pass_->alarm);
   const bool whole = requested || (!pass_ && owner_.certain() && routine_pass_due());
-  if (!whole && !alarmed) return pass_ && (pass_->requested || pass_->alarm || now >= next_step_);
+  if (!whole && !alarmed)
+    return pass_ && (pass_->requested || pass_->alarm || now >= next_step_ || is_among_segments());
 
   if (whole || !pass_) begin_pass(whole || now >= next_alarmed_segments_);
   if (whole) {
@@ -141,6 +142,11 @@ bool Scrubber::due() {
   segments_.doubt_copies();
   owner_.doubt_published();
   return false;
+}
+
+bool Scrubber::is_among_segments() {
+  return owner_.suspect_slots().empty() && pass_ && pass_->next_slot >= kEndOfIndex &&
+         pass_->next_log_unit >= owner_.layout().log_units();
 }
 
 Task<bool> Scrubber::scrub_more() {

@@ -1,10 +1,10 @@
 // Looks for flipped bytes in a shard's indexes, logs, records and parity, and repairs what it can.
 //
-// A pass reads the copies' indexes and logs, and then the segments. One that an operator asked for runs at
-// full speed, and others at about 40 MB a second. When a client meets damage, a slot that it names is
-// repaired at once, because a key is waiting. The indexes and logs are then read again, within a tenth of the
-// time. The segment that the client named is read next, so that damage which fails gets is reported long
-// before a whole pass would come to it. A scheduled pass can take hours, so a new keeper goes on with it.
+// A pass reads the copies' indexes and logs, and then the segments. It reads those with what the links have
+// to spare. When a client meets damage, a slot that it names is repaired at once, because a key is waiting.
+// The indexes and logs are then read again, within a tenth of the time. The segment that the client named is
+// read next, so that damage which fails gets is reported long before a whole pass would come to it. A
+// scheduled pass can take hours, so a new keeper goes on with it.
 #pragma once
 
 #include "keeper/compaction/segment_walk.h"
@@ -23,6 +23,8 @@ class Scrubber {
     if (segment) suspects_.insert(*segment);
   }
   bool due();
+  // Whether its next step needs no slot and no chunk.
+  bool is_among_segments();
   Task<bool> scrub_more();
   void describe(Report& report) const;
   // Takes up the last keeper's bookmark, the first time. Call it before a report replaces that.

@@ -64,6 +64,39 @@ void a_rebuild_takes_what_the_links_spare(Stage& stage) {
   expect(std::ranges::max(waits) < 10ms, fmt::format("no get waits {} ms", std::ranges::max(waits) / 1ms));
 }
 
+// Until the keeper's counters show that the work is done.
+void expect_quick_gets_during(Stage& stage, ClientProcess& reader, uint64_t keys,
+                              const std::function<bool(const Report&)>& is_done) {
+  const RegionOffset report = Directory(stage.view().geometry()).report(ShardId{0});
+  Duration longest{};
+  for (const Duration end = stage.world.now() + 5s; !is_done(load<Report>(&stage.home().region()[report]));
+       stage.world.run_for(1ms)) {
+    const Duration asked = stage.world.now();
+    stage.get(reader, item(stage.world.dice.below(keys)));
+    longest = std::max(longest, stage.world.now() - asked);
+    expect(asked < end, "the work gets a good share of the links");
+  }
+  expect(longest < 15ms, fmt::format("no get waits {} ms", longest / 1ms));
+}
+
+void upkeep_takes_what_the_links_spare(Stage& stage) {
+  constexpr uint64_t kKeys = 2000;
+  for (ServerProcess& server : stage.servers) server.machine.link_bytes_per_ms = 10'000;
+  fill(stage, kKeys);
+  ClientProcess& client = stage.client();
+  stage.world.run_for(1s);
+  stage.edit([](Spec& spec) { ++spec.scrubs_requested; });
+  expect_quick_gets_during(stage, client, kKeys, [](const Report& report) { return report.scrubs_done > 0; });
+
+  const Report before = stage.await_whole().total;
+  stage.keeper().machine.pause();
+  for (uint64_t key = 0; key < kKeys; key += 4) stage.put(client, item(key), std::string(550, 'w'));
+  stage.keeper().machine.resume();
+  expect_quick_gets_during(stage, client, kKeys, [&](const Report& report) {
+    return report.cleaned_bytes > before.cleaned_bytes + (before.live_bytes / 2);
+  });
+}
+
 void a_rebuild_goes_on_where_nothing_is_spare(Stage& stage) {
   fill(stage, 2000);
   stage.keeper().machine.link_delay = 10ms;
@@ -348,6 +381,9 @@ std::vector<Story> rebuild_stories() {
                        .max_segments = 256,
                        .region_bytes = 32 * kMiB};
   };
+  Stage::Cast long_log = large(256 * kKiB);
+  long_log.slots = 4096;
+  long_log.log_bytes = 4 * kMiB;
   Stage::Cast old = kSmall;
   old.level = kOldestLevel;
   Stage::Cast two_parities = kSmall;
@@ -358,6 +394,10 @@ std::vector<Story> rebuild_stories() {
        a_rebuild_takes_what_the_links_spare,
        large(512 * kKiB),
        {"fill_the_links"}},
+      {"UpkeepTakesWhatTheLinksSpare",
+       upkeep_takes_what_the_links_spare,
+       long_log,
+       {"cleaning_fills_the_links", "forget_held_back"}},
       {"ARebuildGoesOnWhereNothingIsSpare", a_rebuild_goes_on_where_nothing_is_spare, large(64 * kKiB), {}},
       {"WhatIsReadMostIsRebuiltFirst", what_is_read_most_is_rebuilt_first, kSmall, {"rebuild_unread_first"}},
       {"EveryKeeperHelps", every_keeper_helps, large(64 * kKiB), {}},
