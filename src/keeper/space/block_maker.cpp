@@ -6,7 +6,7 @@ namespace tessera {
 namespace {
 
 // The stripes of a part stay cached until they have been checked.
-constexpr uint64_t kMostRead = 4 * kMiB;
+constexpr uint64_t kMostRead = kMiB;
 
 }  // namespace
 
