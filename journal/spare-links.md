@@ -67,4 +67,4 @@ So the last two are no better than the old build's good run, and too few to show
 
 The heir still sends 165 Mbit/s to clients and 57 to keepers. The remaining slow seconds are probably the bursts of its two folds and of cleaning on that link, but I did not trace them. Without a fault the p99 already jumps between 20 and 100 ms.
 
-Cleaning, scrubs, and the reading of a rebuild that has met damage do not use the signal. All three read through `SegmentWalk`, 1 to 4 MiB at once. `read_stripes` takes the signal already, but a walk must then read its part over several steps. Smaller parts would make cleaning pad more stripes, and longer steps would hold up a failover.
+Cleaning, scrubs, and the reading of a rebuild that has met damage did not use the signal [until later](upkeep-on-spare-links.md). All three read through `SegmentWalk`, 1 to 4 MiB at once. `read_stripes` takes the signal already, but a walk must then read its part over several steps. Smaller parts would make cleaning pad more stripes, and longer steps would hold up a failover.
