@@ -29,6 +29,11 @@ void measure(const Batch& batch, const std::function<void(const Batch&)>& run) {
               static_cast<double>(std::clock() - cpu_start) * 1e6 / CLOCKS_PER_SEC / operations);
 }
 
+tessera_action rewrite(void* /*context*/, tessera_item* const* items, size_t count) {
+  for (size_t i = 0; i < count; ++i) items[i]->action = TESSERA_WRITE;
+  return TESSERA_WRITE;
+}
+
 void print_rows(const char* name, const std::function<void(const Batch&)>& run) {
   for (const size_t size : {16, 1200, 1 << 20}) {
     const std::string value(size, 'v');
@@ -41,16 +46,24 @@ void print_rows(const char* name, const std::function<void(const Batch&)>& run) 
       gets.push_back(Request::get(key));
     }
     std::printf("%-13s %8zu", name, size);
+    const Batch two_puts{puts[0], puts[1]};
+    const Batch two_gets{gets[0], gets[1]};
     for (const Batch& batch : {Batch{puts[0]}, Batch{gets[0]}, puts, gets}) measure(batch, run);
+    for (const Request& one : {Request::transaction(two_puts), Request::transaction(two_gets), Request::transaction(two_gets, rewrite, nullptr)})
+      measure({one}, run);
     std::printf("\n");
   }
+  std::printf("  lease, add, sum     ");
+  for (const Request& one : {Request::acquire_lease("speed:lease", "me", std::chrono::seconds(1)), Request::add_to_counter("speed:sum"), Request::get_counter("speed:sum")})
+    measure({one}, run);
+  std::printf("\n");
 }
 
 }  // namespace
 
 int main() {
   std::printf(
-      "us (CPU us)      bytes           one put           one get      batched puts      batched gets\n");
+      "us (CPU us)      bytes           one put           one get      batched puts      batched gets       commit of 2     snapshot of 2     function of 2\n");
   const tessera_options options{.size = sizeof options, .value_cache_bytes = -1};
   std::array<char, 256> error{};
   tessera_client* raw = nullptr;
