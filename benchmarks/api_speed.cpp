@@ -49,12 +49,14 @@ void print_rows(const char* name, const std::function<void(const Batch&)>& run) 
     const Batch two_puts{puts[0], puts[1]};
     const Batch two_gets{gets[0], gets[1]};
     for (const Batch& batch : {Batch{puts[0]}, Batch{gets[0]}, puts, gets}) measure(batch, run);
-    for (const Request& one : {Request::transaction(two_puts), Request::transaction(two_gets), Request::transaction(two_gets, rewrite, nullptr)})
+    for (const Request& one : {Request::transaction(two_puts), Request::transaction(two_gets),
+                               Request::transaction(two_gets, rewrite, nullptr)})
       measure({one}, run);
     std::printf("\n");
   }
   std::printf("  lease, add, sum     ");
-  for (const Request& one : {Request::acquire_lease("speed:lease", "me", std::chrono::seconds(1)), Request::add_to_counter("speed:sum"), Request::get_counter("speed:sum")})
+  for (const Request& one : {Request::acquire_lease("speed:lease", "me", std::chrono::seconds(1)),
+                             Request::add_to_counter("speed:sum"), Request::get_counter("speed:sum")})
     measure({one}, run);
   std::printf("\n");
 }
@@ -63,7 +65,8 @@ void print_rows(const char* name, const std::function<void(const Batch&)>& run) 
 
 int main() {
   std::printf(
-      "us (CPU us)      bytes           one put           one get      batched puts      batched gets       commit of 2     snapshot of 2     function of 2\n");
+      "us (CPU us)      bytes           one put           one get      batched puts      batched gets       "
+      "commit of 2     snapshot of 2     function of 2\n");
   const tessera_options options{.size = sizeof options, .value_cache_bytes = -1};
   std::array<char, 256> error{};
   tessera_client* raw = nullptr;

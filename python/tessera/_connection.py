@@ -74,6 +74,11 @@ class Connection:
         status = self._library.tessera_open_status(self._handle)
         return error_of(status, self._library.tessera_last_error(self._handle)) if status else None
 
+    def tidy_up(self, timeout: float | None) -> None:
+        """Finishes what transactions have left. No signal can end that, so it takes a second at most."""
+        seconds = 1 if timeout is None else min(max(timeout, 0), 1)
+        self._library.tessera_flush(self._handle, ctypes.c_int64(int(seconds * 1e6)))
+
     def fd(self) -> int:
         return int(self._library.tessera_fd(self._handle))
 

@@ -58,7 +58,8 @@ def of_transaction(function: TransactionFunction) -> Decide:
             return changes or Action.KEEP
         if isinstance(changes, (Action, Expiring, str, bytes)) or len(changes) != len(items):
             raise ValueError("the function must return one change for each key")
-        return [_checked(change) for change in changes]
+        checked = [_checked(change) for change in changes]
+        return Action.DECLINE if Action.DECLINE in checked else checked
 
     return decide
 

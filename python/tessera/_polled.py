@@ -77,7 +77,9 @@ class PolledClient(Inspectable):
 
     def flush(self, timeout: float | None = None) -> int:
         """Waits for every operation to end, and returns how many have not. The next poll returns the rest."""
+        began = time.monotonic()
         self._poll_until(lambda: not self._pump.unfinished, timeout)
+        self._pump.tidy_up(None if timeout is None else began + timeout - time.monotonic())
         return len(self._pump.unfinished)
 
     def fileno(self) -> int:

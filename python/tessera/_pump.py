@@ -120,6 +120,9 @@ class Pump:
         """It may return early."""
         self.use(lambda _: self._poll(int(min(wait * 1e6, RETRY_US if any(self._held) else SLICE_US))))
 
+    def tidy_up(self, timeout: float | None) -> None:
+        self.use(lambda connection: None if self._flights else connection.tidy_up(timeout))
+
     def poll_due(self) -> float | None:
         due = 0.0 if self.ended else self.use(Connection.poll_due)
         return RETRY_US / 1e6 if any(self._held) and (due is None or due * 1e6 > RETRY_US) else due

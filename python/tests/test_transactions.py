@@ -38,6 +38,7 @@ def test_a_function_runs_once_for_a_request_id(client: Client) -> None:
     assert client.multi_get(["t:ann", "t:bo"]) == [None, b"1"]
     assert not client.transact(["t:bo", "t:ann"], lambda _: Action.DECLINE, request_id="declined")
     assert not client.transact(["t:bo", "t:ann"], move_coin, request_id="declined")
+    assert not client.transact(["t:bo", "t:ann"], lambda _: ["0", Action.DECLINE])
     pytest.raises(ValueError, client.transact, ["t:bo", "t:ann"], lambda _: "no")
     assert client.multi_get(["t:ann", "t:bo"]) == [None, b"1"]
 
@@ -69,6 +70,13 @@ def test_a_lease_has_one_holder_and_a_token_that_rises(client: Client) -> None:
     assert client.renew_lease("t:lease", first.token, 60) is None and not client.release_lease(
         "t:lease", first.token
     )
+
+
+def test_a_flush_tidies_up_behind_a_transaction(client: Client) -> None:
+    assert client.commit([Step.put("t:first", "1"), Step.put("t:second", "1")])
+    sent = client.stats()["bytes_sent"]
+    client.flush()
+    assert client.stats()["bytes_sent"] != sent
 
 
 def test_a_counter_sums_what_every_client_adds(client: Client, config: Path) -> None:

@@ -108,14 +108,15 @@ TEST_P(Transactions, AFunctionCreatesRemovesAndMayThrow) {
   EXPECT_GT(client.ttl("new").left, 59min);
 }
 
-TEST_P(Transactions, ASnapshotMayBeLargerThanTheLimitInFlight) {
+TEST_P(Transactions, ReadsOfMoreThanTheClientMayHoldAreRefused) {
   const std::string large = random_bytes(300'000, 1);
   const std::vector<std::string> keys = {"a", "b", "c", "d"};
   for (const std::string& key : keys) ASSERT_THAT(client.put(key, large), is_ok());
   ClientOptions options{.io_thread = GetParam()};
   options.max_in_flight_mib = 1;
   client = open(options);
-  EXPECT_TRUE(values(keys) == std::vector<std::string>(4, large));
+  EXPECT_THAT(client.snapshot(keys), ended(TESSERA_INVALID));
+  EXPECT_TRUE(values({"a", "b", "c"}) == std::vector<std::string>(3, large));
 }
 
 TEST_P(Transactions, TheLimitsAreReachedAndThenRefused) {
