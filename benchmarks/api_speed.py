@@ -46,7 +46,8 @@ async def print_rows(client: Any) -> None:
 async def main() -> None:
     columns = "one put,one get,batched puts,batched gets,commit of 2,snapshot of 2,function of 2"
     print("us (CPU us)      bytes" + "".join(f"{column:>18}" for column in columns.split(",")))
-    for kind in (tessera.Client, tessera.PolledClient, tessera.AsyncClient):
+    kinds: list[Any] = [tessera.Client, tessera.PolledClient, tessera.AsyncClient]
+    for kind in kinds:
         await print_rows(kind(value_cache_bytes=0))
 
 
