@@ -25,7 +25,8 @@ void Pace::charge(KeyHash key, Duration excess, int64_t dozers) {
   if (TESSERA_MUTANT(long_turns_are_free)) return;
   const Time now = env_.now();
   std::erase_if(standing_back_, [now](const auto& each) { return each.second <= now; });
-  standing_back_.try_emplace(key.high, now).first->second += 19 * excess * dozers;
+  Time& paid_at = standing_back_.try_emplace(key.high, now).first->second;
+  paid_at = std::min(paid_at + (19 * excess * dozers), now + kMostDebt);
 }
 
 Time Pace::stands_back_until(KeyHash key) const {

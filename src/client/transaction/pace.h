@@ -43,6 +43,7 @@ class Pace {
 
   // A turn on the key has included so much dozing, and so many clients that doze want the key.
   void charge(KeyHash key, Duration excess, int64_t dozers);
+  void forgive(KeyHash key) { standing_back_.erase(key.high); }
   // Until when the client should leave the key to others.
   Time stands_back_until(KeyHash key) const;
 
@@ -50,6 +51,8 @@ class Pace {
   static constexpr Duration kContendedFor = 10s;
   // Of standing back. So a chance meeting on a quiet key costs nothing.
   static constexpr Duration kCredit = 1s;
+  // A turn may also have sat out a failover, and nobody could have used the key then.
+  static constexpr Duration kMostDebt = 3s;
 
   Env& env_;
   Time contended_until_ = Time::min();

@@ -9,17 +9,30 @@ namespace {
 
 constexpr int kMostDoublings = 4;
 constexpr Duration kBetweenLooks = 25ms;
+// Nobody needs to stand back from a key that no other client has written for so long.
+constexpr Duration kQuietKey = 100ms;
 
 }  // namespace
 
 // See Pace. False if the deadline came first.
 Task<bool> Transaction::stand_back() {
   if (function_ == nullptr && only_reads()) co_return true;
-  const Time now = host_.env.now();
-  Time until = now;
-  for (const Step& step : steps_) until = std::max(until, host_.pace.stands_back_until(step.hash()));
+  const auto end_of_debt = [this](const Step& step) { return host_.pace.stands_back_until(step.hash()); };
+  const Step& owed = *std::ranges::max_element(steps_, {}, end_of_debt);
   // It keeps most of its time, which a failover may need.
-  if (until > now) co_await sleep_for(host_.env, std::min(until - now, (deadline_ - now) / 5));
+  const Time until =
+      std::min(end_of_debt(owed), request_->submitted + ((deadline_ - request_->submitted) / 5));
+  const std::array key{owed.key()};
+  for (std::optional<Word> stamp; host_.env.now() < until;) {
+    Readings readings;
+    co_await resolver_.read_all(key, {until}, readings);
+    if (std::exchange(stamp, readings[0].stamp) == readings[0].stamp &&
+        !TESSERA_MUTANT(stands_back_for_nobody)) {
+      host_.pace.forgive(owed.hash());
+      break;
+    }
+    co_await sleep_for(host_.env, std::min(kQuietKey, until - host_.env.now()));
+  }
   const Pace::Tally wanting(host_.pace.wanting);
   co_return co_await host_.pace.await_waking(deadline_);
 }

@@ -152,6 +152,23 @@ void a_slow_client_slows_nobody(Stage& stage) {
          fmt::format("a slow client cuts {} trades to {}", alone, crowd.trades));
 }
 
+void a_stalled_client_stands_back_for_nobody(Stage& stage) {
+  Trader stalled(stage);
+  Trader owner(stage);
+  freeze_with_intent(stage, owner);
+  const auto first = stalled.submit(count_both());
+  stage.world.run_for(20ms);
+  stalled.set_dozing(true);
+  stalled.machine.pause();
+  stage.world.run_for(500ms);
+  stalled.machine.resume();
+  stalled.set_dozing(false);
+  stage.finish(first);
+  const Duration start = stage.world.now();
+  expect(stalled.call(count_both()).status == TESSERA_OK && stage.world.now() - start < 150ms,
+         "a long turn delays no trade on keys that have gone quiet");
+}
+
 }  // namespace
 
 std::vector<Story> transaction_turn_stories() {
@@ -164,6 +181,10 @@ std::vector<Story> transaction_turn_stories() {
        a_waiter_dies_with_words_on_several_shards,
        {.fold_age_ms = 100, .open_chunk_ms = 300, .log_bytes = 64 * kKiB, .shards = 4},
        {"one_wait_list_at_a_time"}},
+      {"AStalledClientStandsBackForNobody",
+       a_stalled_client_stands_back_for_nobody,
+       kLongLog,
+       {"stands_back_for_nobody"}},
       {"ASlowClientGetsItsTurn", a_slow_client_gets_its_turn, kBusy},
       {"ASlowClientSlowsNobody", a_slow_client_slows_nobody<50, 150>, kBusy, {"never_dozes"}},
       {"ASlowClientFarAwaySlowsNobody", a_slow_client_slows_nobody<330, 400>, kBusy, {"long_turns_are_free"}},
