@@ -1,0 +1,77 @@
+# Placed keys, and shards that split
+
+## The problem
+
+The number of shards was fixed at creation. A shard addresses 512 GiB and a group needs a shard, so a cluster that was made with the defaults for 6 TB could never hold four times that. And a tick's keys fell into
+every shard, so it took 33, 128 and 397 messages on 10, 40 and 160 servers. Both are about which shard has a key, so they were designed together.
+
+## The mapping
+
+The shards of a new cluster are its roots. A split halves a shard's slice of the hash: the parent keeps the lower half, and a child gets the upper half and the next free number. Shards split in the order of their
+numbers, as the buckets of linear hashing do, so no list of shards has a gap (`format/slice.h`).
+
+A key that ends in `{@N}` has the high bits of its hash replaced, so that it lies in shard `N mod shards` at every number of shards that the cluster can reach.
+
+| option | why not |
+|---|---|
+| Redis's `{tag}` | Keys of existing programs would crowd into few shards. And a process with 20 tagged matches still visits 12 of 16 groups. |
+| An option of each request | Every interface would need it, and a record would have to store it for scans, backups and keepers. |
+| The library searches for a suffix that hashes to the right shard | It needs no format, but the keys scatter when they are restored under another seed. |
+| **A suffix with a number** | Chosen. Prefixes stay free for scans, the archive and client libraries, and an ordinary key costs one comparison. |
+
+The form counts only in a cluster that was created with it, since an older one may hold such a key elsewhere. A client's hints used the high half of the hash as a key's identity, and now use both halves.
+
+A server's directory has a fixed place for each shard, and its addresses are never reused. So `create` reserves places for up to eight times the shards, which costs at most 0.4% of a server. A cluster from format 3 has none,
+and cannot split. Its directory's last extent usually has the room, but a reader that knows only the region's header could not tell whether that holds views or users' data.
+
+## How the data is divided
+
+| option | why not |
+|---|---|
+| The child reads its parent's segments until cleaning has emptied them | Two keepers would share a segment, in rebuilds, scrubs, accepted losses and frees. |
+| An empty child takes the keys over, a few tables at a time | Each step is a hand-over between two histories of views, and one worker must hold two terms. |
+| The child starts as a clone, and each drops a half | It needs the shard's room twice. |
+| **The parent sorts its data into halves, and then gives one away** | Chosen. All the long work is ordinary cleaning within one shard, and there is one hand-over. The price is that each doubling writes every record once. |
+
+Only the last was built.
+
+## The protocol
+
+`tessera split` lengthens the spec's list of shards. Until it ends, a new shard belongs to its parent's group.
+
+1. **Sort.** Folding and cleaning put the two halves' records into different segments, and a segment's entry names the slice that has all its keys. Cleaning takes each segment that is not sorted. If there is no room
+   for another segment, a record goes to any, which is then unsorted again. The label and the count of stripes are one word.
+2. **Align.** One rehash makes a part of the index begin in the middle.
+3. **Wait** until the shard with the number before the child's has a view in etcd, all copies and blocks are in reach, no loss is being taken, and the group's permit for a planned move has come.
+4. **Give.** Beside each copy the keeper takes extents for the child's tables and log. It marks those, the upper parts of the index and the upper half's blocks as gifts to the child, in the servers' extent tables.
+   A gift belongs to the parent as long as the parent's view has yet to split.
+5. **Fence and seal,** as for a rehash. Each copy's log and tables are then copied to the child's extents on the same server.
+6. **Commit** the parent's view with half the slice, active. It holds the child's first view, which is the parent's fenced one with the other half. This commit is the split, and no draft can replace it.
+7. **Birth.** Once a quorum shows that view, the parent's keeper puts the child's first view in etcd, unless etcd has one. The child's worker has been waiting, and finds a shard whose last keeper died in a pause.
+8. The parent drops the child's first view when etcd has an active one.
+
+Each side keeps its slots' numbers, salts, epochs and addresses. A frame of the other half names a slot that is not there, as after a rehash, so folds and replays pass over it. A segment of the other half is left out when a table is read.
+
+The pause is that of the log, which is folded urgently during step 3. The keeper holds one part of the index, and a crash undoes one segment's cleaning or one rehash.
+
+## What can go wrong
+
+| event | outcome |
+|---|---|
+| The keeper dies before step 6 | Its successor ends any pause with the whole slice, frees the child's extents as orphans, and goes on. Labels and the aligned part have lasted. |
+| It dies after step 6 | Its successor repeats step 7. The child's keys wait for that. |
+| A home or a standby dies before step 6 | An ordinary failover. The split waits for the rebuild. |
+| One dies after it | Both shards fail over. Each of the child's copies is that of the parent as it was sealed, so the argument for a replay is unchanged. |
+| etcd fails in step 6 or 7 | The shard, or the child, waits for etcd. This is the one new way to lose availability. |
+| etcd goes back to before step 6 | The parent's servers contradict it, as for any view. No child was born unless a quorum has published the split, so a recovery finds it. |
+| etcd forgets the child | Putting the first view there again is only an etcd that has gone back. A worker never makes an empty view for a shard that is no root, and asks the servers for traces of it. |
+| A recovery finds a child, and of its parent only a view from before the split | That view is out of date for certain, and the parent counts as lost. |
+| A deposed keeper sweeps with a view from before the split | It frees only its own extents and gifts. It has been cut wherever a later keeper made gifts, and the child's own extents are no gifts. |
+| A server goes back to before step 5, and all keepers die | The parent leaves a first receipt for the child on each server, so the child's keeper notices by itself. |
+| A client has an old view | It meets the parent's fence, and the next view brings the child's. A key belongs to the view of the highest revision that has it in its slice. A child's revisions go on from its parent's. |
+| A late publish or claim | The seal has cut the owners of open chunks. A slot keeps its claims, as on any home that stays. |
+| A write in doubt, or an abandoned record | It asks the child, which has the same slot, frame, endings and epochs. |
+| Request ids, expiries, versions, guards | They are in records, which do not change. A record's checksum goes by its root. The horizon is the server's. |
+| Lost and given-up slots | They go with their tables. The child inherits the counts of losses. A damaged segment cannot be sorted, so it holds the split up until its loss is accepted. |
+| A scan | A cursor names a root and a position in that, and tables begin only at such positions. So a split changes no cursor. |
+| Room | A shard reckons its share as if all had split as often as it has. The command refuses unless the data fits beside the new shards' logs and reserves. |
