@@ -19,7 +19,7 @@ Task<std::optional<int64_t>> ask_the_time(Env& env, ClientSettings settings) {
 void vouch_for_silent_servers(const Acceptance& acceptance, int64_t now_ms, Spec& spec) {
   spec.losses_lapse_at_ms = now_ms + (acceptance.lasts / 1ms);
   spec.losses.clear();
-  for (ShardId shard{}; shard < spec.geometry.shards; ++shard)
+  for (ShardId shard{}; shard < spec.shards(); ++shard)
     spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
 }
 

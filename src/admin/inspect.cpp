@@ -7,6 +7,7 @@
 #include "client/routing/cluster.h"
 #include "format/chunk.h"
 #include "format/layout.h"
+#include "format/offspring.h"
 #include "format/vote_only.h"
 #include "keeper/failover/election.h"
 #include "keeper/space/failover_room.h"
@@ -53,7 +54,7 @@ class Inspection {
     const uint64_t first_revisions = sum_of_revisions();
     const std::set<std::string> answered = co_await cluster_.ask_everyone();
     status_.geometry = cluster_.geometry();
-    for (ShardId number{}; number < status_.geometry.shards; ++number) {
+    for (ShardId number{}; number < cluster_.shards(); ++number) {
       const Shard* shard = cluster_.shard(number);
       views_.push_back(shard != nullptr ? shard->view() : View{.shard = number});
     }
@@ -112,7 +113,7 @@ class Inspection {
   }
 
   const Shard* shard_that_counts_on(const std::string& address) {
-    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+    for (ShardId number{}; number < cluster_.shards(); ++number) {
       const Shard* shard = cluster_.shard(number);
       const Member* member = shard != nullptr ? shard->view().member_at(address) : nullptr;
       if (member != nullptr && member->up) return shard;
@@ -125,7 +126,7 @@ class Inspection {
     const auto board =
         std::ranges::find_if(servers_, [](const auto& entry) { return !entry.second.extents.empty(); });
     if (board == servers_.end() || 2 * spec_.tuning.silence_ms * 1ms > kPatience) co_return;
-    pulses_.resize(pulse_seats(status_.geometry.shards));
+    pulses_.resize(pulse_seats(status_.geometry.most_shards()));
     Round round;
     round.read(*board->second.link, Directory(status_.geometry).pulse(0), mutable_bytes_in(pulses_));
     const int64_t oldest_ms = cluster_.peers().sender().clock().unix_ms(env_.now() - kPulseLasts);
@@ -153,6 +154,7 @@ class Inspection {
     spec_ = std::ranges::max_element(views_, {}, serial)->spec;
     status_.followed_serial = std::ranges::min_element(views_, {}, serial)->spec.serial;
     for (const View& view : views_) {
+      add_shards(spec_, view.spec.shards());
       for (const Member& member : view.members) {
         if (spec_.find(member.address) != nullptr) continue;
         spec_.servers.push_back(*view.spec.find(member.address));
@@ -163,7 +165,7 @@ class Inspection {
 
   uint64_t sum_of_revisions() {
     uint64_t sum = 0;
-    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+    for (ShardId number{}; number < cluster_.shards(); ++number) {
       if (const Shard* shard = cluster_.shard(number)) sum += shard->view().revision;
     }
     return sum;
@@ -179,14 +181,14 @@ class Inspection {
     const Time asked_at = env_.now();
     if (!co_await opening) co_return;
     reading.round_trip = env_.now() - asked_at;
-    reading.epochs.resize(geometry.shards);
-    reading.promises.resize(geometry.shards);
+    reading.epochs.resize(views_.size());
+    reading.promises.resize(views_.size());
     Round round;
     if (header == RegionHeader::of(geometry)) {
       reading.extents.resize(reading.link->welcome().region_bytes / geometry.extent_bytes);
       reading.stamp.send(env_, round, *reading.link, directory);
       round.read(*reading.link, directory.extent_entry(0), mutable_bytes_in(reading.extents));
-      for (ShardId shard{}; shard < geometry.shards; ++shard) {
+      for (ShardId shard{}; shard < views_.size(); ++shard) {
         round.read(*reading.link, directory.signs(shard), mutable_bytes_of(reading.epochs[shard]));
         round.read(*reading.link, directory.promise(shard), mutable_bytes_of(reading.promises[shard]));
       }
@@ -395,8 +397,8 @@ class Inspection {
     shard.lacks_quorum = !view.voters.empty() && quorum_can_lose(view, serves) < 0;
     shard.serving = view.active && !shard.lacks_quorum;
     note_gaps(view, alive);
-    shard.moving = view.spec.serial != spec_.serial || view.copies.size() > status_.geometry.m + 1 ||
-                   shard.report.to_move_bytes > 0;
+    shard.moving = view.spec.serial != spec_.serial || view.is_to_split() ||
+                   view.copies.size() > status_.geometry.m + 1 || shard.report.to_move_bytes > 0;
     for (const Copy& copy : view.copies) {
       const Member* member = view.member(copy.member);
       (&copy == view.copies.data() ? shard.home : shard.standbys.emplace_back()) =
@@ -592,10 +594,11 @@ class Inspection {
       total.written_at_ms = std::min(total.written_at_ms, shard.report.written_at_ms);
     }
     // Keys spread evenly, so the shard with the least room is full first. One that has yet to tell has 0.
-    auto usable = shards |
-                  std::views::transform([](const auto& shard) { return shard.report.usable_bytes; }) |
+    auto usable = shards | std::views::transform([&](const auto& shard) {
+                    return shard.report.usable_bytes * views_[shard.shard].slice().count();
+                  }) |
                   std::views::filter([](uint64_t bytes) { return bytes != 0; });
-    total.usable_bytes = usable.empty() ? 0 : std::ranges::min(usable) * shards.size();
+    total.usable_bytes = usable.empty() ? 0 : std::ranges::min(usable);
   }
 
   Env& env_;

@@ -2,6 +2,7 @@
 #include "admin/admin.h"
 #include "base/check.h"
 #include "client/routing/cluster.h"
+#include "format/offspring.h"
 #include "keeper/failover/pause.h"
 #include "keeper/failover/witnesses.h"
 #include "keeper/membership/doubt.h"
@@ -56,12 +57,14 @@ class Recovery {
     if (!co_await erase_a_former_cluster()) co_return coordinator_.last_error();
     co_await cluster_.ask_everyone();
     std::vector<View> views;
-    for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+    for (ShardId number{}; number < cluster_.shards(); ++number) {
       const Shard* shard = cluster_.shard(number);
       views.push_back(shard != nullptr ? shard->view() : View{.shard = number});
     }
     health_.spec = std::ranges::max(views, {}, [](const View& view) { return view.spec.serial; }).spec;
     health_.doubted = true;
+    shards_ = static_cast<uint32_t>(views.size());
+    for (const View& view : views) add_shards(health_.spec, view.spec.shards());
     for (View& view : views) {
       if (view.revision == 0) view.spec = health_.spec;
       if (Failure failure = co_await store_view(view)) co_return failure;
@@ -92,7 +95,7 @@ class Recovery {
     if (!spec ||
         !co_await is_of_a_former_cluster(env_, cluster_.settings().secret, *spec, cluster_.geometry()))
       co_return true;
-    for (ShardId shard{}; shard < spec->geometry.shards; ++shard) {
+    for (ShardId shard{}; shard < spec->shards(); ++shard) {
       if (!co_await coordinator_.transact(
               {.expects = {stored}, .erases = {view_key(shard), pause_key(shard)}}))
         co_return false;
@@ -136,6 +139,12 @@ class Recovery {
       const bool lacks_proof = witnesses.may_have_missed_a_view();
       view.unproven = !assurances_.survivors_are_current && (view.unproven || lacks_proof);
       if (assurances_.survivors_are_current && lacks_proof) leave_the_votes_to_survivors(witnesses, view);
+      // Its child has been born, so it has gone on from this view, and what is left of that is out of date.
+      const HashSlice slice = HashSlice::among(view.geometry().shards, shards_, view.shard);
+      if (view.splits < slice.splits && (view.revision == 0 || !TESSERA_MUTANT(recover_unsplit_parent))) {
+        TESSERA_PROBE("recovery finds a view from before a split");
+        view = {.shard = view.shard, .splits = static_cast<uint8_t>(slice.splits), .spec = health_.spec};
+      }
       if (view.revision == 0) mark_as_vanished(view);
       view.term =
           jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_.wall_ms());
@@ -164,6 +173,7 @@ class Recovery {
     if (!entries) co_return coordinator_.last_error();
     Spec spec = archive::decode<Spec>(value_of(*entries)).value_or(Spec{});
     if (spec.serial <= health_.spec.serial) spec = health_.spec;
+    add_shards(spec, health_.spec.shards());
     // A keeper may know a later spec than any server does, and would ignore the next edits.
     spec.serial = jump_above(spec.serial, env_.wall_ms());
     if (!co_await coordinator_.commit(kSpecKey, archive::encode(spec), value_of(*entries)))
@@ -177,6 +187,7 @@ class Recovery {
   Assurances assurances_;
   Coordinator::Pair mark_;
   ClusterHealth health_;
+  uint32_t shards_ = 0;  // That the servers' views show to have been born.
 };
 
 }  // namespace

@@ -15,6 +15,8 @@ namespace {
 // The view that a shard would come to have under this spec. Without a status, every server counts as up.
 View foresee(const Spec& spec, ShardId shard, const ClusterStatus* status) {
   View view{.shard = shard, .spec = spec};
+  const auto shards = static_cast<uint32_t>(status != nullptr ? status->shards.size() : spec.shards());
+  view.splits = static_cast<uint8_t>(HashSlice::among(spec.geometry.shards, shards, shard).splits);
   for (const ServerSpec& server : spec.servers) {
     const ServerStatus* seen = status != nullptr ? status->find(server.address) : nullptr;
     const bool is_replaced = server.memory_bytes == 0 && seen != nullptr && !seen->reachable;
@@ -162,6 +164,21 @@ std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec c
   return std::nullopt;
 }
 
+std::optional<std::string> find_lack_of_room_to_split(const ClusterStatus& status, const Spec& changed) {
+  for (const ShardStatus& shard : status.shards) {
+    View view = with_all_up(foresee(changed, shard.shard, &status));
+    const uint32_t halvings = changed.splits() - view.splits;
+    view.splits += halvings;
+    const Quota quota = Room(view).capacity(copy_size_for(view, shard.report.keys >> halvings));
+    const uint64_t storable = storable_bytes(changed.geometry, quota.columns);
+    if (bytes_of(shard) >> halvings < storable) continue;
+    return "each shard has a log and a reserve, so group " + std::to_string(shard.group) +
+           " would have room for " + std::to_string(storable / kMiB) + " MiB of each, and one would take " +
+           std::to_string(divide_up(bytes_of(shard) >> halvings, kMiB)) + " MiB; add servers or groups first";
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_excess_for_upgrade(const ClusterStatus& status) {
   for (const View& view : status.views) {
     const ShardStatus& shard = status.shards[view.shard];
@@ -192,7 +209,7 @@ std::optional<std::string> find_lasting_weakness(const ClusterStatus& status, Sp
   for (const auto measure : kMeasures) {
     const auto spare_in = [&](const Spec& spec) {
       std::map<uint32_t, int> by_group;
-      for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
+      for (ShardId shard{}; shard < spec.shards(); ++shard) {
         if (!by_group.contains(spec.shard_groups[shard]))
           by_group[spec.shard_groups[shard]] = measure(with_all_up(foresee(spec, shard, &status)));
       }

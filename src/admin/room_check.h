@@ -14,6 +14,9 @@ std::optional<std::string> find_lack_of_room(const Spec& spec);
 // so. Even a further server can do that, as the only one in a rack that every segment then needs.
 std::optional<std::string> find_lack_of_room(const ClusterStatus& status, Spec changed);
 
+// The same for a spec that has more shards.
+std::optional<std::string> find_lack_of_room_to_split(const ClusterStatus& status, const Spec& changed);
+
 // Why keepers of this release would refuse puts in a cluster that those of 0.3 have filled, if so.
 std::optional<std::string> find_excess_for_upgrade(const ClusterStatus& status);
 

@@ -1,8 +1,10 @@
 #include "admin/servers.h"
 
 #include "admin/room_check.h"
+#include "admin/split.h"
 #include "base/check.h"
 #include "format/directory.h"
+#include "format/offspring.h"
 #include "format/vote_only.h"
 #include "remote/peers.h"
 
@@ -69,6 +71,8 @@ using Check = Failure (*)(const ClusterStatus&, Spec);
 SpecEdit checked(Check check, ClusterStatus status, SpecEdit change) {
   return
       [check, status = std::move(status), change = keeping_votes(std::move(change))](Spec& spec) -> Failure {
+        add_shards(spec, status.spec.shards());  // etcd may have gone back since the status was read.
+        end_split_if_done(status, spec);
         if (Failure failure = change(spec)) return failure;
         return find_fault(spec) ? std::nullopt : check(status, spec);
       };
@@ -151,7 +155,7 @@ Task<Verdict> refuse_leftovers(Operator& admin, const Spec& spec, std::string ad
   const bool answered = co_await reading;
   co_await sleep_for(admin.env(), 0ns);  // A link must not be destroyed from inside its own event.
   if (!answered) co_return Verdict{TESSERA_UNAVAILABLE, address + ": " + describe(link->fault())};
-  for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
+  for (ShardId shard{}; shard < spec.shards(); ++shard) {
     const auto owns = [shard](const ExtentEntry& extent) { return extent.belongs_to(shard); };
     if (spec.shard_groups[shard] != group && std::ranges::any_of(extents, owns))
       co_return Verdict{TESSERA_INVALID, address + " still holds data of another group; restart it first"};

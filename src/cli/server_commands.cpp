@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "admin/servers.h"
+#include "admin/split.h"
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/size_command.h"
@@ -20,6 +21,7 @@ struct Options {
   std::vector<std::string> racks;
   std::optional<uint32_t> group;
   bool undo = false;
+  uint32_t shards = 0;
   Waiting waiting;
 };
 
@@ -72,6 +74,15 @@ void remove(const Options& options) {
             << ". Stop the processes, and take them out of the configuration files.\n";
 }
 
+void split(const Options& options) {
+  Admin admin(keeper::require_config_with_etcd());
+  admin.run([&](Operator& as) { return split_shards(as, options.shards, options.waiting.patience()); });
+  std::cout
+      << (options.waiting.waits()
+              ? "The cluster has " + count_text(options.shards, "shard") + ".\n"
+              : "Splitting. Run this again without --no-wait to spread the new shards over the groups.\n");
+}
+
 std::string check_address(const std::string& text) {
   return is_address(text) ? "" : "'" + text + "' is not host:port";
 }
@@ -117,6 +128,15 @@ void add_server_commands(CLI::App& app) {
 
   options->waiting.add_timeout_option(add_server_command(
       app, "remove-server", "Forget servers that are drained, or dead and rebuilt", options, remove));
+
+  CLI::App& halve = add_cluster_command(app, "Administration", "split", "Split the shards, while they serve");
+  halve
+      .add_option("SHARDS", options->shards,
+                  "How many there are to be: the present number times a power of two")
+      ->required()
+      ->check(CLI::Range(1U, kMaxShards).description(""));
+  options->waiting.add_options(halve);
+  halve.callback([options] { split(*options); });
   add_size_command(app);
 }
 

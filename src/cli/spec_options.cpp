@@ -113,8 +113,11 @@ void add_code_option(CLI::App& command, uint32_t& k, uint32_t& m) {
 
 void SpecOptions::add_to(CLI::App& command) {
   add_code_option(command, k_, m_);
+  command.add_option("--shards", shards_, "Shards in all (default: by the cluster's size)")
+      ->check(CLI::Range(1U, kMaxShards).description(""));
   command
-      .add_option("--shards", shards_, "Shards in all, which never changes (default: by the cluster's size)")
+      .add_option("--most-shards", most_shards_,
+                  "Keep room for splits up to so many (default: by the memory, at most 8 times the shards)")
       ->check(CLI::Range(1U, kMaxShards).description(""));
   add_size_option(command, "--log-size", log_bytes_,
                   "Each shard's log, a power of two (default: by the memory)");
@@ -144,6 +147,12 @@ Spec SpecOptions::plan(std::vector<ServerSpec> servers, uint64_t region_bytes) c
   }
   Spec spec;
   spec.geometry = plan_geometry(k_, m_, with_data, groups.size(), region_bytes, shards_, log_bytes_);
+  if (most_shards_ != 0) {
+    if (most_shards_ % spec.shards() != 0 || !std::has_single_bit(most_shards_ / spec.shards()))
+      fail(kBadInput, fmt::format("--most-shards must be the {} shards times a power of two", spec.shards()));
+    spec.geometry.hash_seed.most_splits =
+        static_cast<uint8_t>(std::countr_zero(most_shards_ / spec.shards()));
+  }
   if (lease_ms_) spec.geometry.lease_ms = *lease_ms_;
   tuning_.apply(spec.tuning);
   for (ServerSpec& server : servers) server.rack = rack_named(server.rack);

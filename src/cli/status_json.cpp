@@ -62,12 +62,15 @@ Json shard_json(const ShardStatus& shard) {
                      shard.report);
 }
 
-Json geometry_json(const Geometry& geometry) {
+Json geometry_json(const Spec& spec) {
+  const Geometry& geometry = spec.geometry;
   // The id is a string because many readers round a number of 64 bits.
   return {{"cluster_id", fmt::format("{:016x}", geometry.cluster_id)},
           {"k", geometry.k},
           {"m", geometry.m},
-          {"shards", geometry.shards},
+          {"shards", spec.shards()},
+          {"most_shards", geometry.most_shards()},
+          {"places_keys", geometry.hash_seed.places != 0},
           {"lease_ms", geometry.lease_ms},
           {"max_value_bytes", geometry.max_value_bytes},
           {"extent_bytes", geometry.extent_bytes},
@@ -93,7 +96,7 @@ std::string status_json(const ClusterStatus& status) {
   if (status.verdict.status == TESSERA_OK) {
     object["now_ms"] = status.now_ms;
     object["own_clock_error_ms"] = status.own_clock_error / 1ms;
-    object["geometry"] = geometry_json(status.geometry);
+    object["geometry"] = geometry_json(status.spec);
     object["tuning"] = tuning_json(status.tuning);
   } else {
     object["error"] = status.verdict.message;

@@ -9,6 +9,7 @@
 
 #include "admin/rack_goal.h"
 #include "admin/room_check.h"
+#include "admin/split.h"
 #include "format/vote_only.h"
 
 namespace tessera::cli {
@@ -264,6 +265,7 @@ std::string summary_text(const ClusterStatus& status, const StatusExtras& extras
   if (const auto lack = find_lack_of_votes(status.spec)) rows.push_back({"Votes", "TOO FEW: " + *lack});
   if (const auto excess = find_excess_for_upgrade(status))
     rows.push_back({"Upgrade", "TOO FULL: " + *excess});
+  if (const auto split = describe_split(status)) rows.push_back({"Split", *split});
   if (!extras.moves.empty() || status.moving) {
     rows.push_back(
         {status.whole ? "Moving" : "Rebuild", extras.moves.empty() ? "indexes and logs" : extras.moves});

@@ -19,7 +19,7 @@ struct Verdict {
   std::string message;
 };
 
-// Says which shard has a key. Any thread may use a copy.
+// Says which root has a key. See format/slice.h. Any thread may use a copy.
 struct Sharding {
   HashSeed hash_seed;
   uint32_t shards = 1;

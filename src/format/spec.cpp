@@ -6,6 +6,7 @@
 
 #include "format/archive.h"
 #include "format/chunk.h"
+#include "format/offspring.h"
 #include "format/record.h"
 #include "format/segment.h"
 #include "format/view.h"
@@ -24,6 +25,8 @@ std::map<uint32_t, uint32_t> group_sizes(const Spec& spec) {
   }
   return sizes;
 }
+
+uint32_t movable_shards(const Spec& spec) { return spec.splits_from != 0 ? spec.splits_from : spec.shards(); }
 
 // A view lists the servers of two groups while its shard moves, and each twice after they have all restarted.
 size_t most_member_bytes(const Spec& spec) {
@@ -92,12 +95,13 @@ void assign_shards(Spec& spec) {
   }
   if (sizes.empty()) return;
   constexpr uint32_t kNowhere = ~0U;
-  spec.shard_groups.resize(spec.geometry.shards, kNowhere);
+  const uint32_t all = spec.shards();
+  spec.shard_groups.resize(movable_shards(spec), kNowhere);
 
   // Each shard goes to the group where it would have the most memory. That gives each group's share, and
   // makes the tightest shard as roomy as it can be.
   std::map<uint32_t, uint32_t> shares;
-  for (ShardId shard{}; shard < spec.geometry.shards; ++shard) {
+  for (ShardId shard{}; shard < spec.shard_groups.size(); ++shard) {
     const auto load = [&](const auto& group) {
       const bool stays = std::ranges::count(spec.shard_groups, group.first) > shares[group.first];
       return std::pair((shares[group.first] + 1.0) / static_cast<double>(group.second), !stays);
@@ -117,6 +121,7 @@ void assign_shards(Spec& spec) {
     group = open->first;
     --open->second;
   }
+  add_shards(spec, all);
 }
 
 std::optional<std::string> find_fault(const Spec& spec) {
@@ -139,8 +144,14 @@ std::optional<std::string> find_fault(const Spec& spec) {
            std::to_string(g.k) + "+" + std::to_string(g.m) + " code needs from " + std::to_string(least) +
            " to " + std::to_string(kMaxGroupServers);
   }
-  if (sizes.size() > g.shards)
-    return "there are more groups than the cluster's " + std::to_string(g.shards) + " shards";
+  if (sizes.size() > movable_shards(spec)) {
+    return "there are more groups than the cluster's " + std::to_string(movable_shards(spec)) + " shards" +
+           (spec.serial > 1 && movable_shards(spec) < g.most_shards()
+                ? "; let `tessera split` make more first"
+                : "");
+  }
+  if (spec.shards() > g.shards && !spec.archiving.archivers.empty())
+    return "a cluster cannot have both an archive and shards that have split";
   Spec in_a_view = spec;
   in_a_view.losses.clear();  // See View::follow.
   const auto stored = archive::try_encode(std::move(in_a_view), spec.level);

@@ -4,6 +4,7 @@
 
 #include "format/archive.h"
 #include "format/hash.h"
+#include "format/offspring.h"
 
 namespace tessera {
 namespace {
@@ -45,6 +46,7 @@ void View::follow(Spec next) {
   if (loss.no_backup) losses_without_backup = loss.number;
   // An old copy of etcd may have been edited since.
   next.level = std::max(next.level, level());
+  add_shards(next, slice().count());
   // The epoch ends, so that the log is sealed before anybody writes at the new level.
   if (next.level > level() && active && !TESSERA_MUTANT(raise_without_fence)) {
     TESSERA_PROBE("level raised");

@@ -27,7 +27,7 @@ Duration Crew::cpu_time() {
 // shard could need.
 bool Crew::can_hire() const {
   const uint64_t of_a_thread = owner_.view().members.size() + 4;
-  const uint64_t threads = uint64_t{owner_.geometry().shards} * (1 + CrewList::kPlaces);
+  const uint64_t threads = uint64_t{owner_.view().slice().count()} * (1 + CrewList::kPlaces);
   return owner_.view().level() > kOldestLevel && owner_.env().now() >= next_hiring_ &&
          threads * of_a_thread <= host_.descriptor_limit() / 2;
 }

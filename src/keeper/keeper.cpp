@@ -143,7 +143,7 @@ class Keeper::Impl {
     clock_.tick(kToCatchUp / 2);
     follow(spec);
     most_workers_ = most_workers(spec, host_.descriptor_limit());
-    below_its_share_ = most_workers_ < spec.geometry.shards / (1 + pulses_->count_others());
+    below_its_share_ = most_workers_ < spec.shards() / (1 + pulses_->count_others());
     const uint32_t blind_to = count_blind_spots(spec);
     if (board_.take_shortage() || prober_.lacks_descriptors()) short_until_ = env_.now() + kAfterShortage;
     const bool can_tell = env_.now() >= short_until_ && pulses_->age() > pulses_->age_to_judge();
@@ -151,12 +151,12 @@ class Keeper::Impl {
                     pulses_->clock_error() / 1s, settings_.release});
     std::set<std::string> suspects;
     for (const auto& [address, suspicion] : suspects_) suspects.insert(address);
-    pulses_->tell(judge_fitness(spec, blind_to), std::min<uint64_t>(most_workers_, spec.geometry.shards),
+    pulses_->tell(judge_fitness(spec, blind_to),
+                  std::min<uint64_t>(most_workers_, spec.geometry.most_shards()),
                   std::max(large_prober_.lag(), etcd_.lag()), suspects);
     post_cluster_health(spec, blind_to);
     // It needs a descriptor for every server, and shards come first.
-    if (!helper_ &&
-        most_workers(spec, host_.descriptor_limit(), spec.servers.size() + 4) >= spec.geometry.shards)
+    if (!helper_ && most_workers(spec, host_.descriptor_limit(), spec.servers.size() + 4) >= spec.shards())
       helper_ =
           host_.spawn([this](Env& env, Coordinator&) { return start_helper(env, settings_.secret, board_); });
     // Without etcd nobody can take a shard, so each keeper goes on folding those that it has.
@@ -281,14 +281,17 @@ class Keeper::Impl {
   }
 
   void post_cluster_health(const Spec& spec, uint32_t blind_to) {
-    ClusterHealth cluster_health{.laggards = large_prober_.laggards(),
-                                 .restored = pulses_->restored_servers(),
-                                 .patience = prober_.patience(),
-                                 .in_touch = !etcd_.problem(),
-                                 .etcd_has_spec = etcd_.has_spec(),
-                                 .doubted = etcd_.doubted(),
-                                 .leads = workers_.contains(ShardId{0}),
-                                 .traces = traces_};
+    ClusterHealth cluster_health{
+        .laggards = large_prober_.laggards(),
+        .restored = pulses_->restored_servers(),
+        .patience = prober_.patience(),
+        .in_touch = !etcd_.problem(),
+        .etcd_has_spec = etcd_.has_spec(),
+        .doubted = etcd_.doubted(),
+        .leads = workers_.contains(ShardId{0}),
+        .keepers_suffice =
+            most_workers_ + pulses_->shards_that_others_can_take(Fitness::kFit) >= spec.shards(),
+        .traces = traces_};
     for (const auto& [address, suspicion] : suspects_) {
       // A lone refusal is nearly always a crash, whose failover must not wait.
       const bool may_be_cut_off = blind_to != 0 || (!suspicion.refused && pulses_->another_sees_more());

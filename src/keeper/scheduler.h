@@ -17,6 +17,7 @@
 #include "keeper/space/log_sizer.h"
 #include "keeper/space/rebuild.h"
 #include "keeper/space/spreader.h"
+#include "keeper/split/splitter.h"
 #include "keeper/stream/streamer.h"
 
 namespace tessera {
@@ -41,6 +42,7 @@ class Scheduler {
   Extents& extents() { return extents_; }
   Resizer& resizer() { return resizer_; }
   LogSizer& log_sizer() { return log_sizer_; }
+  Splitter& splitter() { return splitter_; }
 
  private:
   std::vector<Lanes::Job> list_jobs();
@@ -86,6 +88,7 @@ class Scheduler {
   Budget budget_;
   Checkpointer checkpointer_;
   Resizer resizer_;
+  Splitter splitter_{owner_, segments_, extents_};
   Reaper reaper_{owner_, segments_};
   LogFolder folder_;
   Spreader spreader_{owner_, budget_};

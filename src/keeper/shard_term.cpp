@@ -65,6 +65,8 @@ Task<bool> ShardTerm::claim() {
     co_return false;
   }
   if (!co_await servers_allow(*view)) co_return false;
+  // Any shard but a root gets its first view from its parent.
+  if (entries->empty() && shard_ >= geometry_.shards) co_return false;
   std::string spec;
   if (entries->empty()) {
     const auto stored = co_await context_.coordinator.list(kSpecKey);

@@ -57,7 +57,12 @@ class Worker final : public KeeperHost::Running {
       if (co_await owner_.claim()) scheduler_.emplace(owner_);
       next_claim_ = env_.now() + kBetweenClaims;
     }
-    if (!scheduler_) co_return next_claim_;
+    if (!scheduler_) {
+      if (owner_.shard() >= owner_.geometry().shards &&
+          co_await await_birth(env_, owner_.context().coordinator, owner_.shard()))
+        next_claim_ = env_.now();
+      co_return next_claim_;
+    }
 
     if (!owner_.deposed()) co_await owner_.draft_past_failed_commit();
     View next = co_await owner_.survey([this](uint32_t member) { return scheduler_->may_be_on(member); });
@@ -67,7 +72,10 @@ class Worker final : public KeeperHost::Running {
       co_return env_.now();
     }
     co_await save_segments(next);
+    const HashSlice slice = next.slice();
     co_await follow(std::move(next));
+    if (owner_.view().slice() != slice) scheduler_.emplace(owner_);
+    scheduler_->splitter().follow_view();
     while (owner_.voters_are_due() && co_await owner_.commit(owner_.view())) {
     }
     const View& view = owner_.view();
@@ -129,11 +137,7 @@ class Worker final : public KeeperHost::Running {
                       .standbys = {next.copies.begin() + 1, next.copies.end()},
                       .resizer = &resizer};
     }
-    if (!change && scheduler_->log_sizer().ready() && !next.stranded) {
-      change = Change{.home = next.copies.front(),
-                      .standbys = {next.copies.begin() + 1, next.copies.end()},
-                      .log_sizer = &scheduler_->log_sizer()};
-    }
+    if (!change && !next.stranded) change = plan_for_the_same_servers(next);
     const bool feasible =
         change && may_trust_copies(owner_, next, lapses, change->can_wait) && co_await is_feasible(*change);
     // No rehash could begin until the move's new standby was complete.
@@ -175,6 +179,16 @@ class Worker final : public KeeperHost::Running {
       failover_retry_ = kRetry;
       next_failover_ = std::min(next_failover_, env_.now() + kRetry);
     }
+  }
+
+  std::optional<Change> plan_for_the_same_servers(const View& view) {
+    const bool resizes_log = scheduler_->log_sizer().ready();
+    if (!resizes_log && (owner_.lacks_etcd() || !scheduler_->splitter().ready())) return std::nullopt;
+    return Change{.home = view.copies.front(),
+                  .standbys = {view.copies.begin() + 1, view.copies.end()},
+                  .can_wait = !resizes_log,
+                  .log_sizer = resizes_log ? &scheduler_->log_sizer() : nullptr,
+                  .splitter = resizes_log ? nullptr : &scheduler_->splitter()};
   }
 
   // A failover that could find no room must not begin. Its fence would stop gets too, and at every try.

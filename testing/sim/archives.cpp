@@ -71,7 +71,9 @@ void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string&
 Archives::Archives(Cluster& cluster) : cluster_(cluster) {
   const Spec& spec = cluster.layout.spec;
   // Each check copies the disks, which would be slow with large values.
-  if (spec.level < 4 || spec.geometry.log_bytes > kMiB || !cluster.world.dice.one_in(4)) return;
+  if (spec.level < 4 || spec.geometry.hash_seed.most_splits > 0 || spec.geometry.log_bytes > kMiB ||
+      !cluster.world.dice.one_in(4))
+    return;
   start_archiving(cluster);
   client_ = &cluster.add_client();
   client_->start();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "format/archive.h"
+#include "format/offspring.h"
 #include "keeper/failover/pause.h"
 #include "sim/shard_image.h"
 
@@ -36,10 +37,19 @@ std::optional<std::string> audit_target(const ShardImage& image, const Copy& cop
 
 void audit_index(const ShardImage& image, const std::vector<Slot>& live) {
   std::set<std::string> keys;
+  std::map<uint32_t, uint8_t> labels;
+  for (const Segment& segment : image.segments(image.view.copies.front())) labels[segment.id] = segment.slice;
   for (SlotIndex index{}; index < live.size(); ++index) {
     if (!live[index].full()) continue;
     const std::optional<std::string> key = audit_target(image, image.view.copies.front(), index, live[index]);
-    if (key) require(keys.insert(*key).second, image, "two slots hold key {}", *key);
+    if (!key) continue;
+    require(keys.insert(*key).second, image, "two slots hold key {}", *key);
+    const HashSlice least = KeyHash(*key, image.geometry.hash_seed)
+                                .slice(image.geometry.shards, image.geometry.hash_seed.most_splits);
+    const std::optional<uint32_t> segment = segment_of(image.geometry, live[index]);
+    require(image.view.slice().contains(least) &&
+                least.with_label(segment ? labels[*segment] : 0).contains(least),
+            image, "key {} is outside the slice of its shard or its segment", *key);
   }
 }
 
@@ -102,7 +112,7 @@ std::set<std::pair<ServerProcess*, uint32_t>> used_extents(const ShardImage& ima
     ServerProcess* server = image.server(member);
     if (server == nullptr) return;
     const auto entry = load<ExtentEntry>(&server->region()[Directory(image.geometry).extent_entry(extent)]);
-    require(entry.belongs_to(image.view.shard) && used.emplace(server, extent).second, image,
+    require(is_its_own(image.view, entry) && used.emplace(server, extent).second, image,
             "extent {} of {} is used twice, or is not the shard's", extent, server->machine.name);
   };
   for (const auto* copies : {&image.view.copies, &image.view.retired}) {

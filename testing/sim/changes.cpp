@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "format/offspring.h"
 #include "format/vote_only.h"
 
 namespace tessera::sim {
@@ -41,13 +42,18 @@ Task<> Changes::make(Change change) {
     case kAddServer:
       return add_servers(dice_.among(spec_.servers).group, 1, dice_.one_in(6));
     case kAddGroup:
-      if (count_groups(spec_) >= spec_.geometry.shards) return retune();
+      if (count_groups(spec_) >= (spec_.splits_from != 0 ? spec_.splits_from : spec_.shards()))
+        return retune();
       return add_servers(count_groups(spec_), spec_.geometry.least_servers());
     case kDrain:
       return drain();
     case kUpgrade:
       world_.trace(Detail::kEvents, "operator: upgrade");
       return edit([](Spec& spec) { spec.level = kLatestLevel; });
+    case kSplitShards:
+      return split();
+    case kEndSplit:
+      return end_split();
     case kRetune:
       return retune();
     case kScrub:
@@ -169,6 +175,19 @@ Task<> Changes::meddle(Addresses addresses) {
   note("drain", co_await drain_servers(admin, addresses, {.waits = false}));
 }
 
+Task<> Changes::split() {
+  const uint32_t shards = spec_.geometry.shards << dice_.between(1, spec_.geometry.hash_seed.most_splits);
+  world_.trace(Detail::kEvents, "operator: split into {} shards", shards);
+  co_await edit([&](Spec& spec) { add_shards(spec, shards); });
+}
+
+Task<> Changes::end_split() {
+  while ((co_await cluster_.inspect()).shards.size() < spec_.shards())
+    co_await sleep_for(cluster_.operator_thread, 500ms);
+  world_.trace(Detail::kEvents, "operator: the split has ended");
+  co_await edit([](Spec& spec) { spec.splits_from = 0; });
+}
+
 Task<> Changes::retune() {
   const uint32_t homes = dice_.between(1, spec_.geometry.least_servers());
   const uint32_t garbage_percent = dice_.pick({5U, 22U, 60U});
@@ -234,6 +253,8 @@ Task<> Changes::mend_etcd() {
   co_await edit([&](Spec& spec) {
     spec.servers = wanted.servers;
     spec.tuning = wanted.tuning;
+    add_shards(spec, wanted.shards());
+    spec.splits_from = wanted.splits_from;
   });
 }
 

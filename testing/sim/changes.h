@@ -26,6 +26,8 @@ class Changes {
   Operator new_operator() const;
   // Traces a command's outcome, and returns whether it succeeded.
   bool note(std::string_view command, const Verdict& verdict);
+  Task<> split();
+  Task<> end_split();
   Task<> retune();
   Task<> scrub();
   Task<> lose_etcd();

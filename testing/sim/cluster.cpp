@@ -71,7 +71,7 @@ void Cluster::put_in_force(const View& view) {
   if (!last.copies.empty() && !view.copies.empty() &&
       last.copies.front().member != view.copies.front().member)
     ++failovers_;
-  if (last.must_replay || view.must_replay) last_replays_[view.shard] = world.now();
+  if (last.must_replay || view.must_replay) last_replays_[view.slice().root()] = world.now();
   was_crippled_ = was_crippled_ || std::ranges::count(view.members, false, &Member::up) > view.geometry().m;
   last = view;
 }

@@ -71,6 +71,11 @@ Task<bool> CrashBudget::spend_if_cleared(ServerProcess& server) {
 }
 
 void CrashBudget::note(const View& view) {
+  // Only a child's first view has no keeper. The child lacks whatever its parent did.
+  if (view.splits > 0 && view.keeper.empty()) {
+    ++changes_;
+    debts_[view.shard] = debts_[ShardId{view.shard % (view.slice().count() / 2)}];
+  }
   uint32_t servers = 0;
   std::set<std::string> domains;
   std::set<std::string> voting_domains;

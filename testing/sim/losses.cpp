@@ -121,7 +121,10 @@ Task<> Losses::accept(ClusterStatus listed) {
                        describe(listed));
   const checker::Time now = cluster_.ledger.tick();
   for (const ShardStatus& shard : listed.shards) {
-    if (shard.has_new_losses()) accepted_.emplace_back(shard.shard, now);
+    if (shard.has_new_losses())
+      accepted_.emplace_back(
+          HashSlice::among(listed.geometry.shards, static_cast<uint32_t>(listed.shards.size()), shard.shard),
+          now);
   }
   co_await edit_spec(cluster_.operator_thread, *cluster_.coordinator, [&](Spec& spec) {
     if (ends_restore) {
@@ -141,13 +144,14 @@ void Losses::end() {
 
 void Losses::excuse(Trades& trades) {
   const Geometry& geometry = cluster_.views().at(ShardId{0}).geometry();
-  for (const auto& [shard, time] : std::exchange(accepted_, {})) {
+  for (const auto& [slice, time] : std::exchange(accepted_, {})) {
     for (auto& [key, operations] : cluster_.ledger.history) {
-      if (KeyHash(key, geometry.hash_seed).shard(geometry.shards) == shard)
+      if (KeyHash(key, geometry.hash_seed).slice(slice.roots, slice.splits) == slice)
         operations.push_back({.start = time, .op = TESSERA_DELETE});
     }
     for (const std::string& key : cluster_.ledger.traded_keys) {
-      if (KeyHash(key, geometry.hash_seed).shard(geometry.shards) == shard) trades.excuse(key, time);
+      if (KeyHash(key, geometry.hash_seed).slice(slice.roots, slice.splits) == slice)
+        trades.excuse(key, time);
     }
   }
 }

@@ -31,7 +31,7 @@ class Losses {
   bool watching_ = false;
   bool ending_ = false;
   bool etcd_was_behind_ = false;
-  std::vector<std::pair<ShardId, checker::Time>> accepted_;
+  std::vector<std::pair<HashSlice, checker::Time>> accepted_;
   ProbeWatch probes_{[this](std::string_view name) { saw_probe(name); }};
 };
 

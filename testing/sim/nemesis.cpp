@@ -144,7 +144,7 @@ ServerProcess& Nemesis::choose_server() {
   // Homes and standbys are few, and most of the protocol is about them.
   if (dice_.percent(70)) {
     const std::vector<std::string> copies =
-        cluster_.copy_servers(static_cast<ShardId>(dice_.below(cluster_.layout.spec.geometry.shards)));
+        cluster_.copy_servers(static_cast<ShardId>(dice_.below(cluster_.views().size())));
     if (!copies.empty()) return cluster_.server(dice_.among(copies));
   }
   return dice_.among(cluster_.servers);

@@ -74,6 +74,8 @@ enum Change : uint8_t {
   kLoseEtcd,
   kSplitAndLoseEtcd,
   kChangeKinds,
+  kSplitShards,
+  kEndSplit,
   kUpgrade
 };
 

@@ -1,5 +1,7 @@
 #include "sim/shard_image.h"
 
+#include "format/offspring.h"
+
 namespace tessera::sim {
 
 ShardImage::ShardImage(Cluster& cluster, const View& its_view)
@@ -52,7 +54,8 @@ std::vector<Segment> ShardImage::segments(const Copy& copy) const {
   const std::string table = read(copy, layout.segment_entry(0), layout.segment_table_bytes());
   std::vector<Segment> segments;
   for (size_t at = 0; at < table.size(); at += segment_entry_bytes(geometry)) {
-    if (auto segment = decode_segment(geometry, Bytes(table).substr(at)))
+    if (auto segment = decode_segment(geometry, Bytes(table).substr(at));
+        segment && is_its_own(view, *segment))
       segments.push_back(std::move(*segment));
   }
   return segments;

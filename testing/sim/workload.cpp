@@ -54,6 +54,8 @@ Workload::Workload(Cluster& cluster, WorkloadPlan plan)
     if (dice_.one_in(8)) name.append(dice_.below(30), '.');
     if (plan_.seeks_thresholds && index > plan_.twin_keys && dice_.one_in(2))
       name.resize(std::max<size_t>(name.size(), draw_near_threshold(dice_, kMaxKeyBytes, 32)), '.');
+    if (index > plan_.twin_keys && !plan_.seeks_thresholds && dice_.one_in(8))
+      name += fmt::format("{{@{}}}", dice_.below(3));
     if (index > 0 && index <= plan_.twin_keys)
       make_twin(name, keys_.front()->name, cluster.views().at(ShardId{0}).geometry());
     keys_.push_back(add_key(std::move(name), counter));

@@ -29,6 +29,7 @@ Layout layout_of(const Stage::Cast& cast) {
                           .first_index_slots = cast.slots,
                           .part_slots = cast.part_slots,
                           .most_log_doublings = cast.most_log_doublings};
+  layout.spec.geometry.hash_seed.most_splits = cast.most_splits;
   layout.spec.tuning = {
       .silence_ms = 100, .open_chunk_ms = cast.open_chunk_ms, .fold_age_ms = cast.fold_age_ms};
   layout.spec.servers.resize(cast.servers);
@@ -43,7 +44,7 @@ Layout layout_of(const Stage::Cast& cast) {
 Failure switch_every_server_off(Spec& spec) {
   // With no number, these give nothing up.
   spec.losses.clear();
-  for (ShardId shard{}; shard < spec.geometry.shards; ++shard)
+  for (ShardId shard{}; shard < spec.shards(); ++shard)
     spec.losses.push_back({.shard = shard, .switched_off = true, .last_member = ~0U});
   spec.losses_lapse_at_ms = INT64_MAX;
   return std::nullopt;

@@ -31,6 +31,7 @@ class Stage : public Cluster {
     uint32_t part_slots = 0;
     uint64_t region_bytes = 512 * kKiB;
     uint32_t view_bytes = 4 * kKiB;
+    uint8_t most_splits = 0;
     uint32_t most_log_doublings = 0;
   };
   using Pending = std::shared_ptr<std::optional<Answer>>;

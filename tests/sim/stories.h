@@ -45,6 +45,8 @@ std::vector<Story> transaction_turn_stories();
 std::vector<Story> index_stories();
 // An index of several parts, of which only some move.
 std::vector<Story> part_stories();
+// Shards that split, and keys that name their place.
+std::vector<Story> split_stories();
 // Writers that outrun folding.
 std::vector<Story> overload_stories();
 // Planned moves, which pause one shard of a group at a time.

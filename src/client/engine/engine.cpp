@@ -83,7 +83,7 @@ void Engine::warm_up() {
   set.add(&cluster_);
   set.add(&budget_);
   set.add(&results_);
-  for (ShardId number{}; number < cluster_.geometry().shards && !set.is_too_large(); ++number) {
+  for (ShardId number{}; number < cluster_.shards() && !set.is_too_large(); ++number) {
     if (const Shard* shard = cluster_.shard(number)) shard->list_memory(set);
   }
   cluster_.peers().for_each([&](const Peer& peer) {
@@ -199,7 +199,8 @@ Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
       co_await shard->await_retry(lot.tried.get(), setbacks);
       if (lot.parked.empty()) break;
       const Party& first = lot.parked.front();
-      if (!shard->view().stranded && !shard->route(first.job.begin, first.use)) continue;
+      const bool has_split = first.chosen_at != cluster_.owners().changes();
+      if (!has_split && !shard->view().stranded && !shard->route(first.job.begin, first.use)) continue;
     }
     List<Party> released;
     released.swap(lot.parked);

@@ -12,7 +12,11 @@ class Row;
 
 struct Party : ListHook, Pooled {
   Party(Engine& its_engine, Cluster& its_cluster, ShardId its_shard, Use its_use)
-      : engine(its_engine), cluster(its_cluster), shard_number(its_shard), use(its_use) {}
+      : engine(its_engine),
+        cluster(its_cluster),
+        shard_number(its_shard),
+        chosen_at(cluster.owners().changes()),
+        use(its_use) {}
 
   // Takes the shard's latest route. False, with the old one kept, if there is none for it yet.
   bool find_route();
@@ -24,6 +28,7 @@ struct Party : ListHook, Pooled {
   uint64_t passed_message = 0;  // The last in which the home showed the route's epoch.
   uint32_t rows = 0;
   ShardId shard_number;
+  uint32_t chosen_at;  // The Owners::changes() at which that shard had its rows' keys.
   Use use;
   bool doubts_absence = false;  // As of when the route was taken. See read/outage.h.
   Job job;

@@ -7,8 +7,8 @@
 namespace tessera {
 
 bool Party::find_route() {
-  if (shard == nullptr) shard = cluster.shard(shard_number);
-  if (shard == nullptr) return false;
+  if (chosen_at != cluster.owners().changes() || cluster.shard(shard_number) == nullptr) return false;
+  shard = cluster.shard(shard_number);
   const std::shared_ptr<Route>& latest = shard->route(job.begin, use);
   if (!latest) return false;
   if (latest != route) route = latest;
@@ -39,6 +39,9 @@ void Row::resume() {
   Party& own = alone();
   Job& job = own.job;
   if (job.abandoned) return end(job.delay);
+  if (std::exchange(own.chosen_at, cluster().owners().changes()) != own.chosen_at &&
+      !TESSERA_MUTANT(row_stays_with_parent))
+    own.shard_number = find_shard();
   if (!own.find_route()) return retry();
   if (job.delay.kind == kNoKeeper.kind) job.delay = kNoAnswer;
   if (job.needs_time && !cluster().time().is_known(job.begin.time))

@@ -43,6 +43,8 @@ class Row : protected Round, public Pooled {
 
   // The row begins, together with its party.
   virtual void start() { party_->route ? look_up() : resume(); }
+  // The one that has its key now.
+  virtual ShardId find_shard() const = 0;
   // The first step. shard() and route() are valid from here on.
   virtual void look_up() = 0;
   // Waits for a new view, or a little, and then resumes.

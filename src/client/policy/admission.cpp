@@ -29,7 +29,7 @@ bool Admission::full(Time now, bool log_overloaded) const {
 
 void Admission::add(Submission& write) {
   const uint64_t bytes = bytes_to_log(write);
-  write.admitted = true;
+  write.admission = this;
   ++writes_;
   bytes_ += bytes;
   unsized_ += is_unsized(write) ? 1 : 0;
@@ -38,7 +38,7 @@ void Admission::add(Submission& write) {
 
 void Admission::set_aside(Submission& write) {
   // One large value shuts out nothing as it is.
-  if (!write.admitted || write.set_aside || bytes_to_log(write) > burst_bytes_) return;
+  if (write.admission != this || write.set_aside || bytes_to_log(write) > burst_bytes_) return;
   remove(write);
   write.set_aside = true;
   bytes_set_aside_ += bytes_to_log(write);

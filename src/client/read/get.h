@@ -81,6 +81,7 @@ class Get final : public Row {
   };
 
   // get.cpp
+  ShardId find_shard() const override { return cluster().shard_of(hash_); }
   void look_up() override;
   void retry() override;
   void forget_last_try();

@@ -1,6 +1,7 @@
 #include "client/routing/cluster.h"
 
 #include "base/check.h"
+#include "format/offspring.h"
 #include "remote/headcount.h"
 #include "remote/view_reader.h"
 
@@ -39,8 +40,8 @@ Task<Verdict> Cluster::open() {
   const Time deadline = env_.now() + settings_.connect_timeout.value_or(kLongestOpen);
   uint64_t opened = peers_.sender().connections_opened();
   const auto complete = [&] {
-    return !shards_.empty() &&
-           std::ranges::all_of(shards_, [](const auto& shard) { return shard != nullptr; });
+    return !shards_.empty() && std::all_of(shards_.begin(), shards_.begin() + shards(),
+                                           [](const auto& shard) { return shard != nullptr; });
   };
   // One server usually knows all, so a fleet that starts at once asks one each, and more only if need be.
   // Slow answers may mean that it is starting now, so each wait is longer than the last.
@@ -320,8 +321,12 @@ void Cluster::adopt(std::vector<View> views) {
     const auto is_raised = [](const auto& shard) { return shard && shard->view().level() == kLatestLevel; };
     spawn(answer_headcounts(peers_, [=, this] { return std::ranges::none_of(shards_, is_raised); }));
   }
+  for (size_t i = 0, parents = views.size(); i < parents; ++i) {
+    if (std::optional<View> child = offspring_of(views[i])) views.push_back(std::move(*child));
+  }
   for (View& view : views) {
     if (RegionHeader::of(view.geometry()) != header_) continue;
+    shards_.resize(std::max<size_t>(shards_.size(), view.slice().least_shards()));
     auto& shard = shards_[view.shard];
     if (!shard) {
       shard = std::make_unique<Shard>(*this, std::move(view));
@@ -340,6 +345,7 @@ void Cluster::adopt(std::vector<View> views) {
       continue;
     for (const ServerSpec& server : shard->view().spec.servers) named.insert(server.address);
   }
+  owners_.follow(geometry_, latest);
   roster_.follow(std::move(named));
   upkeep_.follow(latest);
   problems_.clear();

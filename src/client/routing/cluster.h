@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/routing/hints.h"
+#include "client/routing/owners.h"
 #include "client/routing/shard.h"
 #include "client/routing/timekeeping.h"
 #include "client/routing/upkeep.h"
@@ -50,8 +51,9 @@ class Cluster {
 
   const ClientSettings& settings() const { return settings_; }
   // Both change when a shard splits.
-  uint32_t shards() const { return static_cast<uint32_t>(shards_.size()); }
-  ShardId shard_of(KeyHash hash) const { return hash.shard(shards()); }
+  uint32_t shards() const { return owners_.shards(); }
+  ShardId shard_of(KeyHash hash) const { return owners_.of(hash); }
+  const Owners& owners() const { return owners_; }
   // Null if none of its servers has answered.
   Shard* shard(ShardId number) { return shards_[number].get(); }
   Task<> await_missing_shard();
@@ -131,6 +133,7 @@ class Cluster {
   RegionHeader header_;  // Zero until the choice is made. It never changes after that.
   Geometry geometry_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  Owners owners_;
   Roster roster_{env_, settings_.servers, settings_.reread_servers};
   std::map<uint32_t, Lookout> lookouts_;  // By group.
   Lookout for_missing_shards_;

@@ -12,11 +12,7 @@ constexpr Duration kWhileUnstamped = 20ms;
 }  // namespace
 
 EpochPoll::EpochPoll(Cluster& cluster, std::shared_ptr<Peer> peer, uint64_t life, bool of_voter)
-    : cluster_(cluster),
-      peer_(std::move(peer)),
-      life_(life),
-      signs_(cluster.geometry().shards),
-      of_voter_(of_voter) {}
+    : cluster_(cluster), peer_(std::move(peer)), life_(life), of_voter_(of_voter) {}
 
 void EpochPoll::ask(Moment begin, Duration lease, Duration patience) {
   if (lacks_a_keeper_ && lease > 0ns && cluster_.env().now() < answered_.time + kWhileUnstamped) return;
@@ -30,7 +26,7 @@ Task<> EpochPoll::read(std::shared_ptr<EpochPoll> self, Duration patience) {
   if (link.failed()) co_return;
   const Moment sent = self->asking_ = self->cluster_.moment();
   ProgressWord progress;
-  std::vector<Signs> signs(self->signs_.size());
+  std::vector<Signs> signs(self->cluster_.owners().shards_to_come());
   link.read_clock();
   Env& env = self->cluster_.env();
   const Directory directory(self->cluster_.geometry());

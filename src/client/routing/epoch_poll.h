@@ -32,7 +32,8 @@ class EpochPoll : public std::enable_shared_from_this<EpochPoll> {
   uint16_t lapses() const { return lapses_; }
   // Whether the last answer showed an old stamp.
   bool lacks_a_keeper() const { return lacks_a_keeper_; }
-  const Signs& signs(ShardId shard) const { return signs_[shard]; }
+  // Null if the client had not heard of that shard by then.
+  const Signs* signs(ShardId shard) const { return shard < signs_.size() ? &signs_[shard] : nullptr; }
   bool is_connected() const { return peer_->current() != nullptr && peer_->current()->open(); }
   const std::string& address() const { return peer_->address(); }
 

@@ -21,6 +21,7 @@ struct Route {
         replayed_epoch(view.replayed_epoch),
         index_in_parts(!view.index_parts.empty()),
         whole_rehashes(view.rehashes - view.rehashes_of_parts),
+        slice(view.slice()),
         layout(view),
         servers(std::move(its_servers)) {
     for (const Copy& copy : view.copies) {
@@ -50,6 +51,7 @@ struct Route {
   Epoch replayed_epoch;
   bool index_in_parts;
   uint32_t whole_rehashes;  // Those that found it as one table.
+  HashSlice slice;
   CopyLayout layout;
   std::shared_ptr<ReplicaSet> servers;
   std::vector<Replica> replicas;

@@ -189,8 +189,8 @@ void Shard::call_keeper(const Route& route, Call call, uint32_t argument) {
 }
 
 bool Shard::vouches(const Route& route, const Replica& standby) {
-  const Signs& signs = standby.epochs->signs(view_.shard);
-  return shows_epoch(route, signs) && is_settled(standby, signs);
+  const Signs* signs = standby.epochs->signs(view_.shard);
+  return signs != nullptr && shows_epoch(route, *signs) && is_settled(standby, *signs);
 }
 
 bool Shard::confirmed_by_polls(const Route& route, Moment begin, Trust trust) {

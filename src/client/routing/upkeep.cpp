@@ -48,12 +48,12 @@ void Upkeep::run() {
     poll->ask(begin, kRenewAfter, may_ride ? spare : 0ns);
   }
   // Otherwise the voters of a group that no request needs could all be replaced in time.
-  if (Shard* shard = cluster_.shard(ShardId{runs_++ % cluster_.geometry().shards})) shard->follow_voters();
+  if (Shard* shard = cluster_.shard(ShardId{runs_++ % cluster_.shards()})) shard->follow_voters();
 }
 
 std::set<std::string> Upkeep::servers_in_use(Time now) const {
   std::set<std::string> addresses;
-  for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+  for (ShardId number{}; number < cluster_.shards(); ++number) {
     const Shard* shard = cluster_.shard(number);
     if (shard == nullptr || !shard->is_in_use(now)) continue;
     for (const Member& member : shard->view().members) addresses.insert(member.address);

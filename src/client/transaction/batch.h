@@ -21,7 +21,7 @@ struct Host {
   int64_t time_ms(Time at) const { return cluster.peers().sender().cluster_ms(at); }
   KeyHash hash_of(Bytes key) const { return {key, cluster.geometry().hash_seed}; }
   // A key may move, so use these two at once.
-  ShardId shard_number(KeyHash key) const { return key.shard(cluster.geometry().shards); }
+  ShardId shard_number(KeyHash key) const { return cluster.shard_of(key); }
   Shard* shard_of(KeyHash key) const { return cluster.shard(shard_number(key)); }
   // Looks for a newer view of the key's shard, and waits a little.
   Task<> await_view(KeyHash key) const {

@@ -146,6 +146,7 @@ class Write final : public Row {
   [[gnu::cold]] void damaged(std::optional<SlotIndex> slot);
 
   // find_slot.cpp
+  ShardId find_shard() const override { return cluster().shard_of(hash_); }
   void look_up() override;
   void use_hint(Hint& hint);
   void read_slot(State state, SlotIndex index);

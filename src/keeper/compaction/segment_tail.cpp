@@ -1,5 +1,7 @@
 #include "keeper/compaction/segment_tail.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "keeper/space/placement.h"
 
@@ -40,41 +42,49 @@ std::optional<Segment> SegmentTail::plan_segment(uint64_t record_bytes) const {
 
 // Each fault leaves a segment unfinished, which must not use up the reserve. Whoever wrote past its last
 // stripe has been cut since.
-SegmentState* SegmentTail::reopen_segment(uint64_t record_bytes) {
+SegmentState* SegmentTail::reopen_segment(uint64_t record_bytes, uint8_t slice) {
   const Geometry& geometry = owner_.geometry();
   // Only cleaning takes the table's last entry. If it was interrupted, it needs that room to free another.
   if (reserve_ == Reserve::kLeave && segments_.all().size() >= geometry.max_segments) return nullptr;
   SegmentState* best = nullptr;
-  uint64_t most_room = record_bytes - 1;
+  std::pair<bool, uint64_t> most;
   for (auto& [id, state] : segments_.all()) {
-    const uint64_t room = room_in(state);
-    if (room <= most_room || !can_append(state)) continue;
+    const std::pair merit(state.segment.slice == slice, room_in(state));
+    if (merit.second < record_bytes || merit <= most || !can_append(state)) continue;
     best = &state;
-    most_room = room;
+    most = merit;
   }
   if (best != nullptr) TESSERA_PROBE("segment reopened");
   return best;
 }
 
-SegmentState& SegmentTail::begin_writing(SegmentState& state) {
-  open_ = state.segment.id;
+SegmentState& SegmentTail::begin_writing(SegmentState& state, uint8_t slice) {
+  // That is saved with the stripes, before any slot points at them.
+  if (state.segment.slice != slice && state.segment.slice != 0) {
+    TESSERA_PROBE("segment is unsorted again");
+    if (!TESSERA_MUTANT(mixed_segment_stays_sorted)) state.segment.slice = 0;
+  }
+  open_[slice] = state.segment.id;
   state.writer = this;
   ++uses_.try_emplace(state.segment.id, state.segment.stripes).first->second.runs;
   return state;
 }
 
-Task<SegmentState*> SegmentTail::open_segment(uint64_t record_bytes) {
-  if (SegmentState* state = open_ ? segments_.find(*open_) : nullptr; state != nullptr && state->open) {
-    if (can_append(*state)) co_return &begin_writing(*state);
+Task<SegmentState*> SegmentTail::open_segment(uint64_t record_bytes, uint8_t slice) {
+  if (SegmentState* state = open_.contains(slice) ? segments_.find(open_[slice]) : nullptr;
+      state != nullptr && state->open) {
+    if (can_append(*state) && (slice == 0 || state->segment.slice == slice))
+      co_return &begin_writing(*state, slice);
     state->open = false;
   }
   if (!extents_.plentiful()) co_await extents_.refresh();
   auto planned = plan_segment(record_bytes);
   if (!planned) {
-    SegmentState* state = reopen_segment(record_bytes);
-    co_return state != nullptr ? &begin_writing(*state) : nullptr;
+    SegmentState* state = reopen_segment(record_bytes, slice);
+    co_return state != nullptr ? &begin_writing(*state, slice) : nullptr;
   }
   Segment& segment = *planned;
+  segment.slice = slice;
   if (segment.k < owner_.geometry().k) TESSERA_PROBE("narrow segment");
   bool good = true;
   TaskGroup takes(owner_.env());
@@ -85,20 +95,20 @@ Task<SegmentState*> SegmentTail::open_segment(uint64_t record_bytes) {
     extents_.ask_for_sweep();
     co_return nullptr;
   }
-  begin_writing(*state);
+  begin_writing(*state, slice);
   if (co_await segments_.save(state->segment.id)) co_return state;
   release({.state = state});
   co_return nullptr;
 }
 
-Task<std::optional<SegmentTail::Run>> SegmentTail::reserve(uint64_t record_bytes, Fit fit) {
+Task<std::optional<SegmentTail::Run>> SegmentTail::reserve(uint64_t record_bytes, uint8_t slice, Fit fit) {
   const auto guard = co_await reserving_.lock();
-  SegmentState* state = co_await open_segment(record_bytes);
+  SegmentState* state = co_await open_segment(record_bytes, slice);
   if (state == nullptr) co_return std::nullopt;
   const auto [bytes, is_last] = fit(room_in(*state));
   const auto stripes =
       static_cast<uint32_t>(divide_up(bytes, state->segment.stripe_bytes(owner_.geometry())));
-  if (is_last) open_.reset();
+  if (is_last) std::erase_if(open_, [&](const auto& entry) { return entry.second == state->segment.id; });
   uint32_t& next = uses_.at(state->segment.id).next_stripe;
   co_return Run{state, std::exchange(next, next + stripes), stripes, is_last};
 }
@@ -116,7 +126,8 @@ Task<bool> SegmentTail::finish(Run run, bool was_sent) {
   }
   segment.stripes += run.stripes;
   segment.packed = run.is_last;
-  run.state->open = open_ == segment.id || segment.stripes < use.next_stripe;
+  run.state->open =
+      std::ranges::count(std::views::values(open_), segment.id) != 0 || segment.stripes < use.next_stripe;
   co_return co_await segments_.save(segment.id);
 }
 

@@ -24,8 +24,8 @@ class SegmentTail {
       : owner_(owner), segments_(segments), extents_(extents), reserve_(reserve) {}
 
   // Yields nothing if there is no room for the first record, or it was interrupted. Each run must be
-  // finished, and then released once slots point at its records.
-  Task<std::optional<Run>> reserve(uint64_t record_bytes, Fit fit);
+  // finished, and then released once slots point at its records. Those all lie in `slice`: see Segment.
+  Task<std::optional<Run>> reserve(uint64_t record_bytes, uint8_t slice, Fit fit);
   Task<bool> finish(Run run, bool was_sent);
   void release(const Run& run);
 
@@ -39,16 +39,16 @@ class SegmentTail {
   bool can_append(const SegmentState& state) const;
   uint64_t room_in(const SegmentState& state) const;
   std::optional<Segment> plan_segment(uint64_t record_bytes) const;
-  SegmentState* reopen_segment(uint64_t record_bytes);
-  SegmentState& begin_writing(SegmentState& state);
-  Task<SegmentState*> open_segment(uint64_t record_bytes);
+  SegmentState* reopen_segment(uint64_t record_bytes, uint8_t slice);
+  SegmentState& begin_writing(SegmentState& state, uint8_t slice);
+  Task<SegmentState*> open_segment(uint64_t record_bytes, uint8_t slice);
 
   ShardOwner& owner_;
   SegmentTable& segments_;
   Extents& extents_;
   Reserve reserve_;
-  std::optional<uint32_t> open_;
-  std::map<uint32_t, Use> uses_;  // Of the segments that name this as their writer.
+  std::map<uint8_t, uint32_t> open_;  // By slice.
+  std::map<uint32_t, Use> uses_;      // Of the segments that name this as their writer.
   AsyncMutex reserving_{owner_.env()};
   Signal finished_{owner_.env()};
 };

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "format/guard.h"
+#include "format/offspring.h"
 #include "keeper/compaction/save_slots.h"
 #include "keeper/space/placement.h"
 
@@ -49,6 +50,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
     const bool from_log = in_log(owner_.geometry(), address);
     if (from_log && live.address() != address && !TESSERA_MUTANT(fold_by_number)) continue;
     Move move{index, live, bytes, 0, from_log, address};
+    if (sorts_) move.slice = label_for(on.view(), RecordCodec::peek_key(bytes));
     if (move.from_log || live.expires()) {
       const auto record = owner_.codec().decode(
           bytes, move.from_log ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe);
@@ -82,6 +84,7 @@ Task<bool> StripeWriter::find_moves(ShardOwner& on, std::span<const Candidate> c
 Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candidate> candidates, Hand* hand) {
   const uint64_t releases = segments_.slot_lock().releases();
   Result result = Result::kInterrupted;
+  sorts_ = owner_.view().is_to_split();
   const Errand find = [&](ShardOwner& on) { return find_moves(on, candidates, result); };
   if (!co_await run_on(hand, owner_, find)) co_return Result::kInterrupted;
   // A hand can neither tell damage from drift, nor report it.
@@ -92,6 +95,9 @@ Task<StripeWriter::Result> StripeWriter::copy_and_publish(std::span<const Candid
   co_await drop_expired();
   if (held_back_ != nullptr) hold_back(moves);
   if (!co_await drop_unpublished_copies(moves)) co_return Result::kInterrupted;
+  // Those without bytes have the label 0, and so stay first.
+  if (sorts_)
+    std::ranges::sort(moves, {}, [](const Move& move) { return std::pair(move.slice, move.old_address); });
   if (const Result written = co_await write_stripes(moves, hand); written != Result::kMoved)
     co_return written;
   std::erase_if(moves, [](const Move& move) { return move.dropped; });
@@ -218,10 +224,12 @@ Task<StripeWriter::Result> StripeWriter::write_stripes(std::span<Move> moves, Ha
     if (moves.empty()) co_return Result::kMoved;
     uint64_t size = 0;
     size_t count = 0;
-    const auto run = co_await tail_->reserve(moves.front().bytes.size(), [&](uint64_t room) {
-      for (; count < moves.size() && size + moves[count].bytes.size() <= room; ++count)
+    const uint8_t slice = moves.front().slice;
+    const auto has_more = [&] { return count < moves.size() && moves[count].slice == slice; };
+    const auto run = co_await tail_->reserve(moves.front().bytes.size(), slice, [&](uint64_t room) {
+      for (; has_more() && size + moves[count].bytes.size() <= room; ++count)
         size += moves[count].bytes.size();
-      return std::pair(size, count < moves.size());
+      return std::pair(size, has_more());
     });
     // A server that has just failed takes its room with it, until the view has caught up.
     if (!run && (!segments_.in_sync() || owner_.disturbed())) co_return Result::kInterrupted;

@@ -59,6 +59,7 @@ class StripeWriter {
     RecordAddress old_address{};
     RecordAddress new_address{};
     bool dropped = false;  // It stays in the log, or its key has been deleted.
+    uint8_t slice = 0;     // See label_for().
   };
 
   StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,
@@ -94,6 +95,7 @@ class StripeWriter {
   Reaper* reaper_;
   std::vector<SegmentTail::Run> runs_;  // Whose records no slot points at yet.
   int64_t growth_ = 0;
+  bool sorts_ = false;  // The shard is to split.
   std::vector<SlotAt>* saved_slots_ = nullptr;
   std::vector<Candidate>* held_back_ = nullptr;
   Time gives_way_until_ = Time::min();

@@ -47,6 +47,7 @@ class Failover {
     // A planned move that finds no room must disturb nobody. After a loss, the fence starts the lease's
     // clock.
     if (!change_.forced && !co_await allocate()) co_return false;
+    if (change_.splitter != nullptr && !co_await change_.splitter->give_extents()) co_return false;
     if (!change_.forced) surveyed = owner_.view();
     if (!co_await fence(std::move(surveyed))) co_return false;
     if (change_.forced && !co_await allocate()) co_return false;
@@ -56,6 +57,7 @@ class Failover {
     View next = view_with_new_copies();
     if (change_.resizer != nullptr) co_await change_.resizer->finish(table_, next);
     if (change_.log_sizer != nullptr) co_await change_.log_sizer->resize(table_, next);
+    if (change_.splitter != nullptr && !co_await change_.splitter->finish(next)) co_return false;
     if (replays()) {
       if (!co_await commit_heir(next) || !co_await replay_log()) co_return false;
       if (old_home_may_serve() && !TESSERA_MUTANT(no_lease_wait))
@@ -140,6 +142,8 @@ class Failover {
 
   // See View::read_from. The commit clears it if a copy is down.
   std::vector<Copy> home_for_gets(const View& view) const {
+    // The child could serve while the old copies still showed the pause.
+    if (change_.splitter != nullptr) return {};
     if (view.level() == kOldestLevel || follows_a_lapse()) return {};
     // A retired copy would miss what gets do to the expiry horizon.
     if (view.active) return view.retired.empty() ? std::vector{view.copies.front()} : std::vector<Copy>();
@@ -331,6 +335,8 @@ std::string describe_change(const ShardTerm& owner, bool forced, const Failover&
   const View& next = owner.view();
   std::string story =
       (forced ? "failover to epoch " : "planned change to epoch ") + std::to_string(next.epoch) + ": ";
+  if (next.splits != before.splits)
+    return story + "half of its keys went to shard " + std::to_string(before.slice().child());
   if (next.rehashes != before.rehashes)
     return story + "index resized from " + std::to_string(before.slots()) + " to " +
            std::to_string(next.slots()) + " slots";

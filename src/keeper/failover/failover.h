@@ -7,6 +7,7 @@
 #include "keeper/index/resizer.h"
 #include "keeper/shard_term.h"
 #include "keeper/space/log_sizer.h"
+#include "keeper/split/splitter.h"
 
 namespace tessera {
 
@@ -21,6 +22,7 @@ struct Change {
   std::vector<Lapse> lapses;              // Of the copies that are kept.
   Resizer* resizer = nullptr;             // It has a new index ready for the copies, which all stay.
   LogSizer* log_sizer = nullptr;          // It gives their logs another size.
+  Splitter* splitter = nullptr;           // It gives half of each copy to a new shard.
 
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
   // beside the home, where it protects nothing.

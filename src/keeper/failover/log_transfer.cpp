@@ -33,7 +33,10 @@ class LogTransfer {
 
   Task<bool> run() {
     for (const Copy& copy : others_) {
-      const bool in_view = std::ranges::count(owner_.view().copies, copy.salt, &Copy::salt) != 0;
+      // A child's copy has the salt of its parent's.
+      const bool in_view = std::ranges::any_of(owner_.view().copies, [&](const Copy& listed) {
+        return listed.salt == copy.salt && listed.extents.front() == copy.extents.front();
+      });
       if (in_view && !TESSERA_MUTANT(mix_as_damage) && !co_await mark_as_patched(copy)) co_return false;
     }
     TaskGroup lanes(owner_.env());

@@ -81,6 +81,27 @@ MutableBytes room_in(std::vector<T>& items) {
 
 }  // namespace
 
+Task<bool> leave_first_receipts(Directory directory, ShardId shard,
+                                std::vector<std::pair<Link*, Member>> servers) {
+  servers.resize(std::min(servers.size(), directory.receipt_words()));
+  // Each gets its own first, or an interruption would leave it behind a receipt.
+  for (const bool of_others : {false, true}) {
+    Round round;
+    for (const auto& [link, holder] : servers) {
+      std::vector<Word> table(directory.receipt_words());
+      for (size_t i = 0; i < servers.size() && !TESSERA_MUTANT(child_without_receipts); ++i) {
+        const Member& member = servers[i].second;
+        if (of_others || member.id == holder.id)
+          table[i] = with_word_check(
+              as_word(ReceiptWord{.server = short_name(member.incarnation + member.life), .count = 1}));
+      }
+      round.write(*link, directory.receipt(shard, 0), bytes_in(table));
+    }
+    if (!co_await round) co_return false;
+  }
+  co_return true;
+}
+
 Receipts::Server::Server(Receipts& of, std::shared_ptr<Link> on, ReceiptWord latest, Table stored)
     : all(of),
       link(std::move(on)),

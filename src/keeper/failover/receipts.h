@@ -26,6 +26,10 @@ struct ReceiptWord {
   uint64_t check : kWordCheckBits = 0;
 };
 
+// Gives a shard that has never had a worker a receipt for all that these links have carried.
+Task<bool> leave_first_receipts(Directory directory, ShardId shard,
+                                std::vector<std::pair<Link*, Member>> servers);
+
 class Receipts {
  public:
   // Whether the shard still counts on that member.

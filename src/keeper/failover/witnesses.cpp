@@ -69,7 +69,7 @@ Task<> Witnesses::hear(Peer& peer) {
 }
 
 Task<std::optional<View>> Witnesses::read_view(Link& link) const {
-  std::vector<uint64_t> known(view_.geometry().shards, ~uint64_t{0});
+  std::vector<uint64_t> known(view_.geometry().most_shards(), ~uint64_t{0});
   known[view_.shard] = 0;
   auto found = co_await read_views(link, std::move(known), RegionHeader::of(view_.geometry()));
   if (!found || found->views.empty()) co_return std::nullopt;

@@ -38,7 +38,7 @@ uint64_t whole_buckets(double slots) {
 
 double most_load(const View& view) {
   // Shards fill evenly, so without this they would all rehash at once.
-  return loads_of(view).most - (0.03 * real(view.shard) / view.geometry().shards);
+  return loads_of(view).most - (0.03 * real(view.shard) / view.slice().count());
 }
 
 // The count is a second or two old, and rehashing that share of the keys takes a while.
@@ -79,7 +79,7 @@ Duration pace_of_inserts(const View& view, uint64_t keys, double first_load) {
 
 uint64_t slots_for(const View& view, uint64_t keys) {
   return std::max(whole_buckets(real(keys + kSpareKeys) / loads_of(view).usual),
-                  view.geometry().first_index_slots);
+                  round_up(view.geometry().first_index_slots >> view.splits, kBucketSlots));
 }
 
 uint64_t keys_for(const View& view, uint64_t slots) {

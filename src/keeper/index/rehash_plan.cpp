@@ -1,5 +1,7 @@
 #include "keeper/index/rehash_plan.h"
 
+#include "format/offspring.h"
+
 #include <cmath>
 #include <map>
 
@@ -19,8 +21,8 @@ constexpr uint64_t kMostShrinkage = 4;
 
 // Cuts the positions into `count` tables or slightly fewer, and deals those to parts.
 std::vector<IndexPart> lay_out_as(const PartSize& size, uint32_t begin, uint32_t end, uint64_t scale,
-                                  uint64_t count) {
-  const auto width = static_cast<uint32_t>(divide_up(end - begin, count));
+                                  uint64_t count, uint32_t grain) {
+  const auto width = static_cast<uint32_t>(round_up(divide_up(end - begin, count), grain));
   const auto table_slots =
       static_cast<uint32_t>(round_up(divide_up(scale * width, kPositions), kBucketSlots));
   const uint64_t most = std::clamp<uint64_t>(size.slots / table_slots, 1, UINT16_MAX);
@@ -38,19 +40,29 @@ uint64_t slots_of(std::span<const IndexPart> parts) {
 }
 
 // The last table is as large as the others, however few positions are left for it. So it tries some widths.
-std::vector<IndexPart> lay_out(const Geometry& geometry, uint32_t begin, uint32_t end, uint64_t scale) {
-  const PartSize size(geometry, scale);
+std::vector<IndexPart> lay_out_evenly(const View& view, uint32_t begin, uint32_t end, uint64_t scale) {
+  const PartSize size(view.geometry(), scale);
+  const uint32_t grain = 1U << view.splits;  // A scan's cursor counts the positions of the shard's root.
   const uint64_t fewest =
       divide_up(end - begin, std::max<uint64_t>(size.table_slots * kPositions / scale, 1));
   const auto cost = [](const std::vector<IndexPart>& parts) {
     return std::pair(parts.size(), slots_of(parts));
   };
-  std::vector<IndexPart> best = lay_out_as(size, begin, end, scale, fewest);
+  std::vector<IndexPart> best = lay_out_as(size, begin, end, scale, fewest, grain);
   for (uint64_t more = 1; more <= std::min<uint64_t>(fewest / 3, 32); ++more) {
-    std::vector<IndexPart> other = lay_out_as(size, begin, end, scale, fewest + more);
+    std::vector<IndexPart> other = lay_out_as(size, begin, end, scale, fewest + more, grain);
     if (cost(other) < cost(best)) best = std::move(other);
   }
   return best;
+}
+
+// In a shard that is to split, no part crosses the middle.
+std::vector<IndexPart> lay_out(const View& view, uint32_t begin, uint32_t end, uint64_t scale) {
+  if (!view.is_to_split() || begin >= kMiddle || end <= kMiddle)
+    return lay_out_evenly(view, begin, end, scale);
+  std::vector<IndexPart> parts = lay_out_evenly(view, begin, kMiddle, scale);
+  std::ranges::copy(lay_out_evenly(view, kMiddle, end, scale), std::back_inserter(parts));
+  return parts;
 }
 
 uint64_t doubled_until(uint64_t slots, uint64_t least) {
@@ -116,8 +128,9 @@ RehashPlan plan_doubling(const IndexMap::Part& part, uint64_t scale) {
 }
 
 // Takes as many tables as the new parts hold, and at least one.
-RehashPlan plan_from(const Geometry& geometry, const IndexMap& index, const IndexMap::Part& first,
+RehashPlan plan_from(const View& view, const IndexMap& index, const IndexMap::Part& first,
                      const RehashGoal& goal) {
+  const Geometry& geometry = view.geometry();
   const PartSize size(geometry, goal.scale);
   const uint64_t parts = std::clamp<uint64_t>(goal.most_parts, 1, size.most_at_once);
   const bool may_read_all = index.slots() <= kMostShrinkage * parts * size.slots;
@@ -127,7 +140,7 @@ RehashPlan plan_from(const Geometry& geometry, const IndexMap& index, const Inde
   std::vector<IndexTable> tables =
       index.tables(begin, static_cast<uint32_t>(std::min<uint64_t>(begin + span + 1, kPositions)));
   for (;; tables.pop_back()) {
-    RehashPlan plan{begin, tables.back().end, scale, lay_out(geometry, begin, tables.back().end, scale)};
+    RehashPlan plan{begin, tables.back().end, scale, lay_out(view, begin, tables.back().end, scale)};
     if (plan.made.size() <= parts || tables.size() == 1) return plan;
   }
 }
@@ -137,7 +150,7 @@ std::optional<RehashPlan> plan_for_one_table(const View& view, const RehashGoal&
   RehashPlan plan{.scale = goal.kind == Kind::kDouble ? doubled_until(view.slots(), goal.scale) : goal.scale};
   if (plan.scale > kMaxIndexSlots) return std::nullopt;
   if (view.level() > kOldestLevel && goal.may_cut_into_parts && goal.kind != Kind::kDouble)
-    plan.made = lay_out(view.geometry(), 0, kPositions, plan.scale);
+    plan.made = lay_out(view, 0, kPositions, plan.scale);
   if (!give_numbers(view.geometry(), {}, plan.made)) plan.made.clear();
   return plan;
 }
@@ -208,8 +221,8 @@ std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal) 
   for (const Stretch& stretch : sweep_order(view)) {
     const IndexMap::Part& part = index.parts()[stretch.part];
     if (!is_worth_moving(part, goal)) continue;
-    RehashPlan plan = goal.kind == Kind::kDouble ? plan_doubling(part, goal.scale)
-                                                 : plan_from(view.geometry(), index, part, goal);
+    RehashPlan plan =
+        goal.kind == Kind::kDouble ? plan_doubling(part, goal.scale) : plan_from(view, index, part, goal);
     const std::vector<IndexPart> kept = parts_without(index, plan.begin, plan.end);
     // Tables are whole buckets, so a small one may come out as large as it was.
     if (goal.kind == Kind::kShrink && slots_of(kept) + slots_of(plan.made) >= index.slots()) continue;
@@ -218,9 +231,20 @@ std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal) 
   return std::nullopt;
 }
 
+std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale) {
+  if (!view.is_to_split() || is_aligned(view) || view.index_parts.empty()) return std::nullopt;
+  const IndexMap index(view.geometry(), view.index_parts);
+  const IndexMap::Part& part = index.part_at(kMiddle);
+  const uint64_t scale = std::max(part.scale(), least_scale);
+  RehashPlan plan{part.begin, part.end, scale, lay_out(view, part.begin, part.end, scale)};
+  if (!give_numbers(view.geometry(), parts_without(index, plan.begin, plan.end), plan.made))
+    return std::nullopt;
+  return plan;
+}
+
 void lay_out_empty_index(View& view) {
   if (view.level() > kOldestLevel && view.index_parts.empty()) {
-    std::vector<IndexPart> parts = lay_out(view.geometry(), 0, kPositions, view.slots());
+    std::vector<IndexPart> parts = lay_out(view, 0, kPositions, view.slots());
     if (!give_numbers(view.geometry(), {}, parts)) return;
     view.index_slots = slots_of(parts);
     view.index_parts = std::move(parts);

@@ -59,6 +59,9 @@ struct RehashGoal {
 // It is empty if no part is worth moving.
 std::optional<RehashPlan> plan_rehash(const View& view, const RehashGoal& goal);
 
+// For a shard that is to split, it replaces the part that crosses the middle, if there is one.
+std::optional<RehashPlan> plan_to_align(const View& view, uint64_t least_scale);
+
 // For a shard that starts with no keys, at the size that the view has.
 void lay_out_empty_index(View& view);
 

@@ -125,8 +125,8 @@ Duration Resizer::insert_pace(uint64_t log_bytes) {
     first_load_.reset();
     return {};
   }
-  const double keys =
-      static_cast<double>(segments_.totals().keys) + (static_cast<double>(log_bytes) * keys_of_a_log_byte_);
+  const double keys = static_cast<double>(skew_.weigh(
+      segments_.totals().keys + static_cast<uint64_t>(static_cast<double>(log_bytes) * keys_of_a_log_byte_)));
   if (!first_load_) first_load_ = keys / static_cast<double>(least_scale(owner_.view()));
   return pace_of_inserts(owner_.view(), static_cast<uint64_t>(keys), *first_load_);
 }
@@ -153,11 +153,13 @@ bool Resizer::due(bool move_waits) {
   restore_waits_ = should_drop_given_up();
   if (segments_.estimated()) {
     const Census::Totals& totals = segments_.totals();
-    sizing_.observe(owner_.env().now(), totals.keys, totals.live_bytes);
+    sizing_.observe(owner_.env().now(), skew_.weigh(totals.keys), totals.live_bytes);
   }
   if (rehash_) return !rehash_->ready();
   if (!may_begin() || (move_waits && !is_urgent())) return false;
-  if (should_drop_given_up() || plan_to_drop(1) || overflow_check_due()) return true;
+  if (should_drop_given_up() || plan_to_drop(1) || overflow_check_due() ||
+      skew_.due(segments_.totals().keys) || plan_to_align(owner_.view(), 0))
+    return true;
   const auto wish = find_wish();
   return wish && plan_for(*wish, wish->least_slots, 1);
 }
@@ -174,12 +176,17 @@ Task<bool> Resizer::begin() {
     rehash_.emplace(owner_, segments_, extents_, std::move(*plan), Rehash::Losses::kDropGivenUp);
     co_return true;
   }
-  const auto wish = find_wish();
-  if (!wish) co_return false;
-  wish_ = *wish;
-  auto plan = plan_for(wish_, affordable(wish_), spare_extents());
-  if (!plan) plan = plan_for(wish_, wish_.least_slots, 1);
-  if (!plan) co_return false;
+  std::optional<RehashPlan> plan;
+  if (const auto wish = find_wish()) {
+    wish_ = *wish;
+    plan = plan_for(wish_, affordable(wish_), spare_extents());
+    if (!plan) plan = plan_for(wish_, wish_.least_slots, 1);
+  }
+  if (!plan) {
+    plan = plan_to_align(owner_.view(), sizing_.least_that_fits());
+    if (!plan) co_return false;
+    wish_ = {.least_slots = plan->scale, .slots = plan->scale};
+  }
   const bool expects_losses = segments_.totals().lost_slots > 0 || patience_ > 0s;
   rehash_.emplace(owner_, segments_, extents_, std::move(*plan),
                   expects_losses ? Rehash::Losses::kKeep : Rehash::Losses::kNone);
@@ -187,6 +194,9 @@ Task<bool> Resizer::begin() {
 }
 
 Task<bool> Resizer::step() {
+  if (const uint64_t keys = segments_.totals().keys;
+      !rehash_ && skew_.due(keys) && !co_await skew_.measure(keys))
+    co_return false;
   const bool begins = !rehash_;
   if (begins && !co_await begin()) co_return !overflow_check_due() || co_await check_overflow();
   restore_waits_ = false;
@@ -226,28 +236,20 @@ uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
   return slots;
 }
 
-Task<std::optional<double>> Resizer::share_full(SlotIndex first, uint64_t count) {
-  std::vector<Word> words(count);
-  const Copy home = owner_.home();
-  if (!co_await read_words(owner_, home, owner_.layout().slot(first), words)) co_return std::nullopt;
-  const auto full = std::ranges::count_if(words, [](Word word) { return Slot(word).full(); });
-  co_return static_cast<double>(full) / static_cast<double>(count);
-}
-
 // The number of keys does not show that deletes and inserts have left the buckets uneven.
 Task<bool> Resizer::check_overflow() {
   next_overflow_check_ = owner_.env().now() + kBetweenOverflowChecks;
   const IndexMap::Part part = fullest_part(owner_.layout().index());
   const IndexShape index = part.shape;
   const uint64_t sample = std::min(index.overflow().count * kBucketSlots, kOverflowSample);
-  const std::optional<double> overflow =
-      co_await share_full(part.first_live_slot() + static_cast<uint32_t>(index.slots() - sample), sample);
+  const std::optional<double> overflow = co_await share_full(
+      owner_, part.first_live_slot() + static_cast<uint32_t>(index.slots() - sample), sample);
   if (!overflow || *overflow < kCrowdedOverflow) co_return overflow.has_value();
 
   sizing_.note_crowded(part.scale());
   // The count of keys lags behind a fast load, so it cannot say whether the index is simply full.
   const std::optional<double> load =
-      co_await share_full(part.first_live_slot(), std::min(index.slots(), 8 * kOverflowSample));
+      co_await share_full(owner_, part.first_live_slot(), std::min(index.slots(), 8 * kOverflowSample));
   // Near its highest load, one table in some hundreds is that crowded by chance.
   const bool is_full =
       static_cast<double>(segments_.totals().keys) > static_cast<double>(part.scale()) * kChurnBelow;

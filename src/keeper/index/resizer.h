@@ -3,6 +3,7 @@
 
 #include "keeper/index/index_sizing.h"
 #include "keeper/index/rehash.h"
+#include "keeper/index/skew.h"
 #include "keeper/space/budget.h"
 
 namespace tessera {
@@ -56,7 +57,6 @@ class Resizer {
   uint64_t spare_extents() const;
   bool overflow_check_due() const;
   Task<bool> check_overflow();
-  Task<std::optional<double>> share_full(SlotIndex first, uint64_t count);
   uint64_t affordable(IndexSizing::Wish wish) const;
   void give_up(Rehash::Progress why);
 
@@ -65,6 +65,7 @@ class Resizer {
   Extents& extents_;
   Budget& budget_;
   IndexSizing sizing_;
+  Skew skew_{owner_};
   IndexSizing::Wish wish_{};
   std::optional<Rehash> rehash_;
   Epoch asked_in_epoch_{};

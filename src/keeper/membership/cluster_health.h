@@ -36,6 +36,7 @@ struct ClusterHealth {
   bool doubted = false;  // etcd is known to have gone back, and has yet to be recovered.
   bool leads =
       false;  // This keeper has shard 0, and so does the jobs that one keeper does for the whole cluster.
+  bool keepers_suffice = true;     // Their descriptors allow a worker for each shard of the spec.
   std::shared_ptr<Traces> traces;  // Null outside a keeper.
 };
 

@@ -101,7 +101,12 @@ std::vector<uint32_t> divide_shards(std::span<const uint32_t> groups, const Seat
 }
 
 std::vector<uint32_t> groups_to_divide(const Spec& spec) {
-  return spec.level > kOldestLevel ? spec.shard_groups : std::vector<uint32_t>(spec.geometry.shards);
+  if (spec.level == kOldestLevel) return std::vector<uint32_t>(spec.geometry.shards);
+  std::vector<uint32_t> groups = spec.shard_groups;
+  // The shards that a split has yet to make are no work, so the others must be dealt evenly by themselves.
+  for (size_t shard = spec.splits_from; spec.splits_from != 0 && shard < groups.size(); ++shard)
+    groups[shard] += std::bit_width(shard / spec.splits_from) * kMaxShards;
+  return groups;
 }
 
 }  // namespace tessera

@@ -1,6 +1,7 @@
 #include "keeper/membership/etcd_watch.h"
 
 #include "format/archive.h"
+#include "format/offspring.h"
 #include "keeper/membership/doubt.h"
 #include "keeper/membership/later_spec.h"
 
@@ -134,8 +135,10 @@ void EtcdWatch::learn_spec(const std::string& value) {
   if (!spec) return host_.log(Severity::kError, "the cluster in etcd has another format version");
   if (spec->geometry.cluster_id == former_cluster_) return;
   stored_serial_ = spec->serial;
-  if (!spec_ || spec_->geometry.cluster_id != spec->geometry.cluster_id || spec->serial > spec_->serial)
-    spec_ = std::move(spec);
+  const bool is_known = spec_ && spec_->geometry.cluster_id == spec->geometry.cluster_id;
+  // An old copy of etcd may have been edited since.
+  if (is_known) add_shards(*spec, spec_->shards());
+  if (!is_known || spec->serial > spec_->serial) spec_ = std::move(spec);
 }
 
 }  // namespace tessera

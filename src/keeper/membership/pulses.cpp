@@ -32,6 +32,7 @@ Pulses::Pulses(Env& env, Coordinator& coordinator, Secret secret, const Geometry
 void Pulses::follow(const Spec& spec, Duration patience) {
   const std::vector<ServerSpec>& servers = spec.servers;
   level_ = std::max(level_, spec.level);
+  shards_ = spec.shards();
   patience_ = patience;
   peers_.sender().silence = lifetime();
   std::erase_if(boards_, [&](const auto& entry) {
@@ -62,8 +63,8 @@ void Pulses::hurry(bool hurries) {
 }
 
 Duration Pulses::interval() const {
-  const bool settling =
-      has_read_ ? !seat() && seated().size() < pulse_seats(geometry_.shards) : clock_.now() < lifetime();
+  const bool settling = has_read_ ? !seat() && seated().size() < pulse_seats(geometry_.most_shards())
+                                  : clock_.now() < lifetime();
   // Logs fill while a dead keeper counts as alive, so the last moments of a pulse are watched closely.
   const bool one_fades = std::ranges::any_of(seated(), [&](const Other* other) {
     return clock_.now() - other->heard_at > lifetime() - usual_interval();
@@ -95,7 +96,7 @@ Task<> Pulses::run() {
     if (env_.random() % 8 == 0) seats = ~0U;
     for (auto& [address, board] : boards_) {
       if (!std::exchange(board.busy, true))
-        tasks_.spawn(exchange(address, std::min(seats, pulse_seats(geometry_.shards))));
+        tasks_.spawn(exchange(address, std::min(seats, pulse_seats(geometry_.most_shards()))));
     }
     co_await news_.wait_at_most(until_next(env_, interval()));
   }
@@ -160,7 +161,7 @@ void Pulses::choose_seat() {
   }
   if (seat_ && !taken.contains(*seat_)) return;
   seat_.reset();
-  for (uint32_t seat = pulse_seats(geometry_.shards); seat-- > 0;) {
+  for (uint32_t seat = pulse_seats(geometry_.most_shards()); seat-- > 0;) {
     if (!taken.contains(seat)) seat_ = seat;
   }
   seated_at_ = clock_.now();
@@ -202,12 +203,12 @@ std::map<std::string, uint64_t> Pulses::restored_servers() const {
   return lives;
 }
 
-bool Pulses::others_can_take_all(Fitness least_fitness) const {
+uint64_t Pulses::shards_that_others_can_take(Fitness least_fitness) const {
   uint64_t shards = 0;
   for (const Other* other : live()) {
     if (other->pulse.fitness >= least_fitness) shards += other->pulse.most_shards;
   }
-  return shards >= geometry_.shards;
+  return shards;
 }
 
 bool Pulses::has_an_elder() const {

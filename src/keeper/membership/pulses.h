@@ -44,7 +44,10 @@ class Pulses {
   bool has_an_elder() const;
   size_t count_others() const { return live().size(); }
   // Whether the other live keepers that are at least so fit have the descriptors for every shard.
-  bool others_can_take_all(Fitness least_fitness = Fitness::kFit) const;
+  bool others_can_take_all(Fitness least_fitness = Fitness::kFit) const {
+    return shards_that_others_can_take(least_fitness) >= shards_;
+  }
+  uint64_t shards_that_others_can_take(Fitness least_fitness) const;
   bool another_suspects(const std::string& address) const;
   bool another_hears(const std::string& address) const;
   // Whether a fit keeper has fewer suspects than this one, and the others can do without this one.
@@ -94,6 +97,7 @@ class Pulses {
   Env& env_;
   Claimer claimer_;
   const Geometry geometry_;
+  uint32_t shards_ = geometry_.shards;
   Peers peers_;
   std::function<void()> changed_;
   AwakeClock clock_;

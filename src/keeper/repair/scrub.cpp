@@ -53,7 +53,7 @@ bool Scrubber::routine_pass_due() {
   if (interval_ms == 0 || view.members.empty()) return false;
   const auto joined_at_ms =
       static_cast<int64_t>(std::ranges::min_element(view.members, {}, &Member::joined_at_ms)->joined_at_ms);
-  const int64_t offset_ms = (interval_ms * view.shard / view.geometry().shards) -
+  const int64_t offset_ms = (interval_ms * view.shard / view.slice().count()) -
                             static_cast<int64_t>(view.geometry().cluster_id % interval_ms);
   const auto period = [&](int64_t time_ms) { return (time_ms + offset_ms) / interval_ms; };
   const int64_t last_ms = std::max(view.scrubbed_at_ms, scrubbed_at_ms_);

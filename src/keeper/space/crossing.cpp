@@ -1,5 +1,6 @@
 #include "keeper/space/crossing.h"
 
+#include "format/offspring.h"
 #include "keeper/space/placement.h"
 
 namespace tessera {
@@ -7,9 +8,12 @@ namespace tessera {
 std::vector<SegmentState*> Crossing::left_behind() const {
   std::vector<SegmentState*> found;
   const std::vector<uint32_t> foreigners = members_of_other_groups(owner_.view());
-  if (foreigners.empty()) return found;
+  // A full shard lacks the room to keep the halves apart, and would clean for ever.
+  const bool sorts = owner_.view().is_to_split() && !owner_.full();
+  if (foreigners.empty() && !sorts) return found;
   for (auto& [id, state] : segments_.all()) {
-    if (has_block_on(state.segment, foreigners)) found.push_back(&state);
+    if (has_block_on(state.segment, foreigners) || (sorts && !is_sorted(owner_.view(), state.segment)))
+      found.push_back(&state);
   }
   return found;
 }
@@ -43,8 +47,10 @@ uint64_t Crossing::bytes_to_move() const {
 }
 
 bool Crossing::is_urgent() const {
-  return std::ranges::any_of(left_behind(), [this](const SegmentState* state) {
-    return spare_blocks(state) >= 0 && spare_blocks(state) < owner_.geometry().m;
+  const std::vector<uint32_t> foreigners = members_of_other_groups(owner_.view());
+  return std::ranges::any_of(left_behind(), [&](const SegmentState* state) {
+    return has_block_on(state->segment, foreigners) && spare_blocks(state) >= 0 &&
+           spare_blocks(state) < owner_.geometry().m;
   });
 }
 

@@ -2,7 +2,7 @@
 //
 // Each group may lose m servers, so a segment with blocks in two of them would survive too little. Blocks
 // therefore never cross. Cleaning writes the records to new segments instead, and this says which segment it
-// takes next, and when.
+// takes next, and when. Before a split, it does the same for the segments that have keys of both halves.
 #pragma once
 
 #include "keeper/compaction/stripe_writer.h"

@@ -1,6 +1,9 @@
 #include "keeper/space/extents.h"
 
+#include <deque>
+
 #include "base/check.h"
+#include "format/offspring.h"
 #include "keeper/failover/drafts.h"
 #include "keeper/log_io.h"
 #include "keeper/space/loan.h"
@@ -101,7 +104,7 @@ uint64_t Extents::largest_copy() const {
 }
 
 std::set<ShardId> Extents::shards_present() const {
-  std::vector<bool> present(owner_.geometry().shards);
+  std::vector<bool> present(owner_.view().slice().count());
   for (const auto& [member, table] : tables_) {
     if (!is_eligible(owner_.view(), member)) continue;
     for (const ExtentEntry& entry : table.handed_out()) {
@@ -124,7 +127,7 @@ bool Extents::has_extents_on(uint32_t member) const {
   const auto table = tables_.find(member);
   return table != tables_.end() &&
          std::ranges::any_of(table->second.handed_out(),
-                             [&](const ExtentEntry& entry) { return entry.belongs_to(owner_.shard()); });
+                             [&](const ExtentEntry& entry) { return is_its_own(owner_.view(), entry); });
 }
 
 // The lowest free extents, so that a server touches no more pages than its peak use needs.
@@ -172,6 +175,36 @@ Task<std::optional<Copy>> Extents::new_copy(uint32_t member, uint64_t extents) {
   co_return copy;
 }
 
+Task<bool> Extents::take_head(Copy& copy) {
+  copy.extents.clear();
+  sweep_due_ = true;
+  co_return co_await read_table(copy.member) &&
+      co_await take(copy.member, {owner_.shard(), Use::kFirstOfCopy, copy.salt}, 1, copy.extents) &&
+      co_await extend(copy, owner_.layout().extents_before_index());
+}
+
+Task<bool> Extents::give(Places gifts) {
+  co_await refresh();
+  std::deque<std::pair<Word, Word>> swaps;  // What each CAS expects, and what it finds.
+  Round round;
+  for (auto& [member, table] : tables_) {
+    Link* link = owner_.if_up(member);
+    for (auto extent = static_cast<uint32_t>(table.first); link != nullptr && extent < table.entries.size();
+         ++extent) {
+      const ExtentEntry entry = table.entries[extent];
+      if (!is_its_own(owner_.view(), entry)) continue;
+      const bool is_gift = gifts.erase({member, extent}) != 0;
+      const ShardId shard = is_gift ? owner_.view().slice().child() : owner_.shard();
+      if (entry.shard() == shard) continue;
+      table.set(extent, {shard, entry.use(), entry.salt(), is_gift});
+      round.cas(*link, owner_.directory().extent_entry(extent), entry.word(), table.entries[extent].word(),
+                swaps.emplace_back(entry.word(), Word{}).second);
+    }
+  }
+  co_return (co_await round) && gifts.empty() &&
+      std::ranges::all_of(swaps, [](const auto& swap) { return swap.first == swap.second; });
+}
+
 Task<bool> Extents::extend(Copy& copy, uint64_t extents) {
   sweep_due_ = true;
   return take(copy.member, {owner_.shard(), Use::kCopy, copy.salt}, extents - copy.extents.size(),
@@ -199,7 +232,15 @@ bool Extents::plentiful() const {
 
 void Extents::release(const Segment& segment) {
   if (spares_.empty()) spares_until_ = owner_.env().now() + kSparesKept;
-  for (const Column& column : segment.columns) spares_.emplace(column.member, column.extent);
+  for (const Column& column : segment.columns) {
+    // A loan needs a plain entry.
+    const auto table = tables_.find(column.member);
+    if (table != tables_.end() && table->second.entries[column.extent].is_gift()) {
+      ask_for_sweep();
+    } else {
+      spares_.emplace(column.member, column.extent);
+    }
+  }
   if (spares_.size() > 3 * segment.columns.size() || !plentiful()) ask_for_sweep();
 }
 
@@ -257,7 +298,7 @@ Task<bool> Extents::sweep_member(uint32_t member, const Places& named, bool bloc
   for (auto extent = static_cast<uint32_t>(table.first); extent < table.entries.size(); ++extent) {
     const ExtentEntry& entry = table.entries[extent];
     // A commit or a draft whose outcome is unknown may name a copy's extents.
-    if (entry.belongs_to(owner_.shard()) && !named.contains({member, extent}) &&
+    if (is_its_own(owner_.view(), entry) && !named.contains({member, extent}) &&
         (entry.use() == Use::kBlock ? blocks_too : owner_.certain() && !may_end_in_a_draft(owner_.view()))) {
       orphans.push_back(extent);
     }

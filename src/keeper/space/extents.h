@@ -7,7 +7,8 @@ namespace tessera {
 
 class Extents {
  public:
-  using Counts = std::map<uint32_t, uint64_t>;  // By member.
+  using Counts = std::map<uint32_t, uint64_t>;             // By member.
+  using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
 
   explicit Extents(ShardOwner& owner) : owner_(owner) {}
 
@@ -36,6 +37,10 @@ class Extents {
   // The same for each of these. Sweeps spare them until they are released.
   Task<bool> take_second_index(std::vector<Copy>& copies, uint64_t extents);
   void release_second_index();
+  // Replaces a copy's extents by new ones, enough for its tables and its log.
+  Task<bool> take_head(Copy& copy);
+  // Makes just these of the shard's extents gifts to its next child.
+  Task<bool> give(Places gifts);
   Task<bool> take_block(Column& column);
   // A sweep spares a block from hold() to let_go(), although no segment names it.
   void hold(Column column) { held_.emplace(column.member, column.extent); }
@@ -77,7 +82,6 @@ class Extents {
   int64_t over_its_share(uint32_t member, const Table& table, const Counts& for_copies) const;
   void repair(Link& link, Table& table);
   Task<bool> take(uint32_t member, ExtentEntry entry, uint64_t count, std::vector<uint32_t>& taken);
-  using Places = std::set<std::pair<uint32_t, uint32_t>>;  // Members and extents.
   Places places_of_copies() const;
   Task<bool> sweep_member(uint32_t member, const Places& named, bool blocks_too);
 

@@ -33,9 +33,11 @@ uint64_t segments_that_fit(std::span<const Group::Server> servers, uint64_t colu
 Room::Room(const View& view, std::set<ShardId> also_present)
     : geometry_(view.geometry()), group_(group_of(view)), shards_(shards_in_group(view)) {
   const uint32_t number = working_group(view);
+  const std::span groups = groups_of_its_peers(view);
   also_present.insert(view.shard);
-  std::erase_if(also_present, [&](ShardId shard) { return view.spec.shard_groups[shard] == number; });
-  present_ = std::ranges::count(view.spec.shard_groups, number) + also_present.size();
+  std::erase_if(also_present,
+                [&](ShardId shard) { return shard >= groups.size() || groups[shard] == number; });
+  present_ = std::ranges::count(groups, number) + also_present.size();
   if (also_present.contains(view.shard)) shards_ = present_;
 }
 

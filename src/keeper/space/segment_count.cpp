@@ -1,5 +1,6 @@
 // The part of SegmentTable that knows how much of each segment is live.
 #include "base/check.h"
+#include "format/offspring.h"
 #include "keeper/space/segment_table.h"
 
 namespace tessera {
@@ -90,15 +91,37 @@ void SegmentTable::unseal_census() {
   for (const Copy& standby : owner_.standbys()) write_census(standby, 0, bytes_of(Word{}));
 }
 
-void SegmentTable::save_census() {
-  const Copy* copy = counted_copy();
-  if (copy == nullptr || !estimated_) return;
-  Census census{.epoch = owner_.view().epoch, .totals = totals_};
+Census SegmentTable::census_of(const View& view) const {
+  Census census{.epoch = view.epoch, .totals = totals_};
   census.segments.reserve(segments_.size());
   for (const auto& [id, state] : segments_) {
+    if (state.segment.slice != 0 && !is_its_own(view, state.segment)) continue;
     const int64_t first = state.expiring.empty() ? INT64_MAX : state.expiring.begin()->first;
     census.segments.push_back({id, state.segment.stripes, state.live_bytes, state.being_swept ? 0 : first});
   }
+  return census;
+}
+
+void SegmentTable::save_estimate_for(const View& half) {
+  Census census = census_of(half);
+  double its_bytes = 1;
+  double all_bytes = 2;
+  for (const Census::OfSegment& segment : census.segments)
+    its_bytes += static_cast<double>(segment.live_bytes);
+  for (const auto& [id, state] : segments_) all_bytes += static_cast<double>(state.live_bytes);
+  for (uint64_t* total : {&census.totals.keys, &census.totals.live_bytes})
+    *total = static_cast<uint64_t>(static_cast<double>(*total) * its_bytes / all_bytes);
+  sealed_in_epoch_ = Epoch{};
+  for (const Copy& copy : half.copies) {
+    write_census(copy, 0, bytes_of(Word{}));
+    write_census(copy, kWordBytes, encode_census(census, copy.salt).rest);
+  }
+}
+
+void SegmentTable::save_census() {
+  const Copy* copy = counted_copy();
+  if (copy == nullptr || !estimated_) return;
+  const Census census = census_of(owner_.view());
   const StoredCensus stored = encode_census(census, copy->salt);
   TESSERA_CHECK(kWordBytes + stored.rest.size() <= owner_.layout().census_bytes(),
                 "the census outgrows its room");

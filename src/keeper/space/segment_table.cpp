@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "format/offspring.h"
 
 namespace tessera {
 
@@ -42,7 +43,8 @@ Task<std::optional<std::vector<Segment>>> read_segments(Link& link, const View& 
   std::vector<Segment> segments;
   for (uint64_t at = 0; at < table.size(); at += segment_entry_bytes(view.geometry())) {
     correct_segment_header(&table[at]);
-    if (auto segment = decode_segment(view.geometry(), Bytes(table).substr(at)))
+    if (auto segment = decode_segment(view.geometry(), Bytes(table).substr(at));
+        segment && is_its_own(view, *segment))
       segments.push_back(std::move(*segment));
   }
   co_return segments;

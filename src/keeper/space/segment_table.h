@@ -103,6 +103,8 @@ class SegmentTable {
   void begin_change();
   void end_change();
 
+  // Gives the copies of one half of the shard an unsealed census, in proportion to that half's live bytes.
+  void save_estimate_for(const View& half);
   const Census::Totals& totals() const { return totals_; }
   // The estimate may be too high by this much: these records replaced others that could not be counted off.
   uint64_t doubtful_bytes() const { return doubtful_bytes_; }
@@ -113,6 +115,7 @@ class SegmentTable {
   std::string encode_entry(uint32_t id) const;
   void write_entry(Round& round, const Copy& copy, uint32_t id, const std::string& entry);
   void count(Slot slot, bool add, Census::Totals& totals, uint64_t SegmentState::* live_bytes);
+  Census census_of(const View& view) const;
   void write_census(const Copy& copy, uint64_t offset, Bytes bytes);
 
   ShardOwner& owner_;
