@@ -136,7 +136,8 @@ RehashPlan plan_from(const View& view, const IndexMap& index, const IndexMap::Pa
   const bool may_read_all = index.slots() <= kMostShrinkage * parts * size.slots;
   const uint64_t scale = may_read_all ? goal.scale : std::max(goal.scale, first.scale() / kMostShrinkage);
   const uint64_t span = parts * PartSize(geometry, scale).slots * kPositions / scale;
-  const uint32_t begin = may_read_all && span >= kPositions ? 0 : first.begin;
+  // Before a split the middle takes a further part, so a rehash from the start might never get to `first`.
+  const uint32_t begin = may_read_all && span >= kPositions && !view.is_to_split() ? 0 : first.begin;
   std::vector<IndexTable> tables =
       index.tables(begin, static_cast<uint32_t>(std::min<uint64_t>(begin + span + 1, kPositions)));
   for (;; tables.pop_back()) {
