@@ -28,7 +28,7 @@ The leak of three extents was the small end of a loss. A shard dials all the add
 every dialled address had answered, so the live one was forgotten with its blocks. With that one crash, keys are lost at `m` = 1. With no crash, two holders that swap addresses with empty servers lose them too.
 
 A shard now lists the servers of such a group until it has nothing there, and dials the address under which each member was added. `AServerIsKnownByADeadOnesAddressAsItsShardLeaves` and `AddressesChangeHandsInAGroupThatAShardHasLeft` both answer "lost" without that.
-A server that is being drained is still released once it is empty. So in a group that is drained as a whole, a holder that turns up only at such a server's address is not found.
+That holds too for a group that is drained as a whole. A server that is drained alone is still released once it is empty, so a holder that turns up only at its address is not found there.
 
 ## Seed 1134 of `races`
 

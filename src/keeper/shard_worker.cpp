@@ -228,8 +228,9 @@ class Worker final : public KeeperHost::Running {
       const auto has_data_nearby = [&](const Member& other) {
         return group_of_member(listed, other.id) == server.group && scheduler_->may_be_on(other.id);
       };
+      const bool leaves_alone = draining && !is_wholly_draining(next.spec, server.group);
       if (may_return_to(listed, member.address) ||
-          (!draining && member.up && std::ranges::any_of(listed.members, has_data_nearby) &&
+          (!leaves_alone && member.up && std::ranges::any_of(listed.members, has_data_nearby) &&
            !TESSERA_MUTANT(release_neighbours)))
         return false;
       // A survey lists whoever answers at a displaced member's address, so that member has to go first.

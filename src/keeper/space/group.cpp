@@ -9,11 +9,6 @@
 namespace tessera {
 namespace {
 
-bool is_wholly_draining(const Spec& spec, uint32_t group) {
-  return std::ranges::all_of(
-      spec.servers, [&](const ServerSpec& server) { return server.group != group || server.draining; });
-}
-
 bool takes_data(const Spec& spec, const ServerSpec& server, uint32_t group) {
   return server.group == group && !only_votes(server) &&
          (!server.draining || is_wholly_draining(spec, group));
@@ -37,6 +32,11 @@ uint64_t least_extents_for_berths(std::vector<Group::Server> servers, uint32_t m
 }
 
 }  // namespace
+
+bool is_wholly_draining(const Spec& spec, uint32_t group) {
+  return std::ranges::all_of(
+      spec.servers, [&](const ServerSpec& server) { return server.group != group || server.draining; });
+}
 
 uint32_t working_group(const View& view) {
   const uint32_t wanted = view.spec.shard_groups[view.shard];

@@ -24,6 +24,8 @@ struct Group {
   uint32_t places = 0;          // How many servers the spec lists for the group, whatever their state.
 };
 
+bool is_wholly_draining(const Spec& spec, uint32_t group);
+
 // The group in which the shard keeps its data. That is the one that the spec names, unless the shard has yet
 // to enter it and it is short of servers. The shard then stays where it is, and goes on taking writes there.
 uint32_t working_group(const View& view);

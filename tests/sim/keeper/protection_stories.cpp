@@ -78,6 +78,7 @@ void a_server_is_known_by_a_dead_ones_address_as_its_shard_leaves(Stage& stage) 
 }
 
 // Two silent servers keep a segment in the old group. They return under the addresses of two that are empty.
+template <bool kIsDrained>
 void addresses_change_hands_in_a_group_that_a_shard_has_left(Stage& stage) {
   stage.put_some();
   stage.until_folded();
@@ -94,6 +95,7 @@ void addresses_change_hands_in_a_group_that_a_shard_has_left(Stage& stage) {
   std::vector<ServerSpec> added(3);
   for (ServerSpec& role : added) role = stage.add_server({.group = 1}).role;
   stage.edit([&](Spec& spec) {
+    for (ServerSpec& server : spec.servers) server.draining = kIsDrained;
     for (ServerSpec& role : added)
       role.memory_bytes = 2 * std::max<uint64_t>(spec.servers.front().memory_bytes, 1);
     spec.servers.insert(spec.servers.end(), added.begin(), added.end());
@@ -315,9 +317,13 @@ std::vector<Story> protection_stories() {
        {.servers = 3, .fold_age_ms = 10},
        {"forget_own_address"}},
       {"AddressesChangeHandsInAGroupThatAShardHasLeft",
-       addresses_change_hands_in_a_group_that_a_shard_has_left,
+       addresses_change_hands_in_a_group_that_a_shard_has_left<false>,
        {.servers = 7, .fold_age_ms = 200, .shards = 2},
        {"release_neighbours"}},
+      {"AddressesChangeHandsInADrainedGroup",
+       addresses_change_hands_in_a_group_that_a_shard_has_left<true>,
+       {.servers = 7, .fold_age_ms = 200},
+       {}},
       {"EachOfThreeZonesDiesInTurn",
        each_of_three_zones_dies_in_turn,
        {.k = 4, .m = 2, .servers = 9, .fold_age_ms = 200, .racks = "abcabcabc"},
