@@ -179,6 +179,7 @@ void write_until_the_log_has_grown(Stage& stage, std::span<ClientProcess* const>
 void writes_outgrow_the_log(Stage& stage) {
   const std::array writers{&stage.client(), &stage.client()};
   write_until_the_log_has_grown(stage, writers, 400, 30ms);
+  write_a_round(stage, writers, 400);  // etcd has the view before the servers do.
   // The first log would be full in half of this time.
   stage.keeper().machine.pause();
   const Duration began = stage.world.now();
