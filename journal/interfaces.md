@@ -51,3 +51,6 @@ The old checker had no expiry. Modelling one as an unknown conditional delete wo
 After an accepted loss it judges only the keys of the other shards, since a lost key may lack its half of a later commit.
 
 In the simulator each addition to the counter is a bit of its own, so the final sum shows which were lost or doubled.
+
+`tessera chaos --trades` at first failed twice on a busy machine, with waits of 10.2 and 11.2 s and no wrong answer. A client that only lacked a core counted as slow, and stood back from keys that nobody wanted for half of its timeout.
+Once it stood back only from busy keys, one run made 1,024,166 trades through 122 faults and 141 failovers of a shard. Every player ended with exactly what the trades leave. The longest wait was 8.1 s, and that of the other seven rounds 2.4 to 4.7 s.
