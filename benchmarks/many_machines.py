@@ -2,9 +2,9 @@
 """Measures a cluster whose servers, keepers and clients have machines of their own.
 
 Run `watch` on every machine, with its output in FOLDER/MACHINE/ROLE.use. Then run
-`tessera bench --json --series` on all client machines at once, each with a key prefix of its own, and with its
-output in FOLDER/MACHINE/RUN.json. `report` prints a line of JSON for each RUN, for the seconds in which all of
-its clients were timed. The machines' clocks must agree to well within a second.
+`tessera bench --json --series` on all client machines at once, each with a key prefix of its own, and with
+its output in FOLDER/MACHINE/RUN.json. `report` prints a line of JSON for each RUN. The machines' use is that
+of the seconds in which all clients were timed, so their clocks must agree to well within a second.
 """
 
 import argparse
@@ -62,7 +62,9 @@ def describe(folder: Path, run: str, with_series: bool) -> Json:
     start = max(result["started_at"] for result in results)
     end = min(result["ended_at"] for result in results)
     length = max(math.floor(end - start), 0)
-    seconds = list(zip(*(r["series"][round(start - r["started_at"]) :][:length] for r in results), strict=False))
+    seconds = list(
+        zip(*(r["series"][round(start - r["started_at"]) :][:length] for r in results), strict=False)
+    )
     row["seconds_in_common"] = len(seconds)
     row["millions_a_second"] = round(sum(result["ops_per_second"] for result in results) / 1e6, 3)
     for name in ("wrong", "lost", "failed", "unknown", "busy"):
