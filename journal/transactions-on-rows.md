@@ -5,7 +5,7 @@
 Transactions were built in `a3dc86a`, as [transactions.md](transactions.md) describes, and then taken out. The client has since been rewritten, and has rules that the old code would break without any test noticing.
 One fault of the old build was never cured: a client that polled every 16 ms cut four others from 750 trades a second to 38.
 
-**Only the models exist so far.** All else here is design. The protocol of intents, tickets, fences and decisions stays as it was. A record's *guard* is its intent, its decisions and its fence.
+The sections up to the counter are the design as it was made before the port, and those after it say what building it changed. The protocol of intents, tickets, fences and decisions stays as it was. A record's *guard* is its intent, its decisions and its fence.
 
 ## Models
 
@@ -35,7 +35,7 @@ Expiring keeps `Get::answers_without_reading` from saying "unchanged", and makes
 
 ## The seven later rules
 
-Names that start with `k` are variants in `guard_test.cpp`, and run today. The other tests are to be written before the code: `Plan.` ones in `tests/client/plan_test.cpp`, and the rest as stories, each with a mutant.
+Names that start with `k` are variants in `guard_test.cpp`, the `Plan.` tests are in `tests/client/plan_roles_test.cpp`, and the rest are stories in `tests/sim/transaction`.
 
 | rule | where it goes | model | test of the code |
 |---|---|---|---|
@@ -99,21 +99,44 @@ A forked or cloned client needs a new name, and `kLongestAttempt` applies as to 
 
 A read is no snapshot. If all increments are positive, it lies between the counter's values at its start and its end. An increment returns no total. Stock that must not fall below zero stays a single key or a transaction.
 
-## The plan
+## What building it changed
 
-Piece 0 lands first and alone. Pieces 1 to 8 then share no file, and can be taken at once. Old files are those of `a3dc86a`.
+| design | built | reason |
+|---|---|---|
+| Every transaction on archived keys syncs between its steps. | None does. The archive keeps overtaken records too, and a restore finds the cut. | Syncs would leave a hot key some tens of trades a second. In return the end of an archived intent shares its record with no other change of the value, and a transaction may not change both archived keys and others. |
+| An intent whose anchor shows nothing is undone. | Its anchor is fenced first, and a fence or a finish that writes nothing asks the standbys. | A get rests on the lease, and no write may rest on a clock. It costs a round trip only where an owner has died. No mutant covers it. |
+| Decisions always leave room for a value of the largest size. | A write that does not fit has them collected first. | The names of 128 long keys alone are more than that room. |
+| A key's two values may have 4 MiB together. | They must fit in the largest frame, which has some 64 KiB more. | That is one test in place of two. |
+| A write that meets an intent waits in its row. | It waits outside the engine, with all later writes of its key. | The finish that frees the key would queue behind it. A get does wait in its row. |
+| Keepers get old pending keys as they sweep for expiry. | They note those that they fold or clean, read the slots 4 s later, and open a client only for one that is unchanged. | A client connects to every server, and nearly all such records have been finished by then. The list is in the keeper's memory, so after a change of keeper a cold key waits for a get, a scan or the next cleaning. |
 
-| piece | files | work | done when |
-|---|---|---|---|
-| 0. Declarations | `src/format/guard.*`, `transaction/role.h`, `client/job.h`, `format/layout.h`, `include/tessera/tessera.h`, `docs/formats.md` | Port the guard. Give `Submission` one pointer, null for users, to its role, attempt, outcome and waker. Place the wait list. Declare the C calls and `Batch`. | The guard has a fuzzer, and level 3 refuses transactions. |
-| 1. Planner | `write/plan.*`, a new `write/planner.h`, `write/plan_roles.cpp`, `write/lease.*`, `write/record.cpp` | Port the roles and the lease by the table above. Old roles wrote into their requests and asked the wait list. Now fates and readings go into `Outcome`, and being behind is an input. | All `Plan.` tests pass. |
-| 2. Engine | `client/engine`, `client/read`, `client/store.*`, `transaction/batch.*` | Let an internal submission wake its batch. Hand a get, scan or write that meets a pending record to the resolver, keeping the key's order. Tidying up must not make the client busy. Plain rows pay one test of the slot. | The main job is within 2%. |
-| 3. Protocol | `transaction/{attempt,transaction,transactions,resolver,queue}.*` | Port them as coroutines over `Batch`, with `kLost`, the inherited age and ordered refusals. Leave out `groups` and `members`. It runs once 1 and 2 are in. | The old stories pass, and the costs are within 3 and 5 times. |
-| 4. Fairness | `transaction/{wait_list.*,patience.h}`, `library/polled_client.*`, `tests/model/wait_list_test.cpp` | Port the list and its model, and add A to D. The model must show that a sleeper does not starve. | `ASlowClientSlowsNobody` passes, a dead client costs under 250 ms, and 750 against 38 is measured again. |
-| 5. Judges | `testing/checker`, `testing/sim`, `tests/sim/client/transaction_stories.cpp`, `tessera chaos`, `benchmarks/transaction_speed.cpp` | Port the workloads and the checker, and write the stories above. | Each mutant is caught, and a million trades under faults add up. |
-| 6. Interfaces | The rest of `src/library`, `tessera.hpp`, `python`, `examples`, `docs/transactions.md` | Begin with the open that does not block, the flush and asyncio, which need no other piece. Then add batches, functions and leases. | The trade and the match are a few lines in each language. |
-| 7. Archive | `src/backup`, `client/syncs.*`, `keeper/stream`, `keeper/compaction/expiry.cpp` | Make the cut and the syncs of [archive.md](archive.md), which piece 3 calls. A whole restore resolves intents at the cut and writes no guard. A refill keeps guards. Keepers get old pending keys, which sweeps them. | Restores under trades add up. Nothing is released before that. |
-| 8. Counter | A new `src/client/counter.*` | Build it on updates and gets. It needs no transaction. | 1,800 polling clients lose and double nothing through a failover. |
+A transaction keeps all that it reads, so it cannot wait for memory as a get does. It is refused once the client holds twice its limit.
 
-One question is open for piece 7. A keeper's pass can archive a commit at any time, so every transaction on archived keys must sync, and not only those whose callers ask. That limits a hot key to some tens of trades a second,
-and no such turn fits in a poll. The targets for speed can then hold only for keys that are not archived, unless the cut learns to order the steps without waiting.
+Two faults got past the stories, and seeds found them.
+
+- **A wrong answer, in one of the first 600 seeds of `trades`.** A try that had passed its checks had taken effect, but had not stored its request id yet. A repeat found a condition false, found no id, and answered "conflict". The look for the id now waits for such an intent, as a get does.
+  Neither model has both checks and request ids. The story is `ARepeatOvertakesTheCommitOfItsFirstTry`.
+- **A keeper's crash, in one of 1,400.** The first sweep read its slots in the background, and a deposed keeper destroyed it with the READ under way. It is now a job like the others.
+
+## Turns, as measured
+
+`transaction_speed hot` has clients increment the same two keys for 4 s, on six servers at 4+1 with encryption, on eight cores. A slow client polls every 16 ms. Each cell has the quick clients' trades a second in all, and then the slow ones'.
+Each row adds to the one above, and has a figure for each run.
+
+| rule | 4 quick | 4 quick, 1 slow | 4 quick, 8 slow | 1 quick, 1 slow | longest wait of the 8 |
+|---|---|---|---|---|---|
+| A to D | 630 | 618, 41 | 445, 154 | 1,246, 10 | 3.0 s |
+| Long turns get a twentieth, and the first second of standing back is free | 644; 662; 630 | 661, 44; 604, 43; 592, 40 | 474, 135; 485, 117; 434, 95 | 1,123, 7; 1,301, 7; 1,383, 5 | 5.0 s |
+| Standing back takes at most a fifth of the timeout, and a client that has met rivals reads the wait list each time | 617; 602 | 543, 34; 570, 40 | 481, 119; 544, 176 | 1,088, 11; 1,286, 16 | 2.0 s |
+
+One quick client alone makes 1,290 to 1,450, so half of a contended key's time goes into handing it over. Beside eight slow clients a quick one waited up to 352 ms, behind several long turns in a row.
+Beside two clients that froze at a random step it waited at most 177 ms in 500 tries, though only 16 of those froze with a key.
+
+These guesses were wrong:
+
+- **A transaction races once it has met a rival.** By then it has held a key for ticks. It is now the client that remembers rivals, for 10 s, and it begins no turn between polls.
+- **A tenth of the time for long turns costs the others a tenth.** In the simulator, at a round trip of 0.15 ms, they lost up to 26% in runs of half a second. With a twentieth, the worst of 100 runs of 1.6 s lost 11%.
+- **A sleeper may sleep whenever it waits.** A rival with an old look at the list can then overtake it for ever. It now stays awake from its turn until an older request comes, and `WaitListModel.ASleeperMustKeepItsTurn` fails without that.
+- **Whoever had a long turn owes the others time.** A client that only lacked a processor during a failover then left cold keys alone for up to 10 s. It now stands back only while others keep writing the key, and for at most 2 s.
+
+Not tried: leaving the collection of a decision to the owner's next write of a busy anchor. It would spare the next holder a lost claim.

@@ -90,7 +90,7 @@ the tables of all its keys every 25 ms. The stories had missed this because they
 
 ## A slow client stalls the others
 
-**This is not cured.** One client with no I/O thread polled every 16 ms, and made transactions on hot keys that quick clients used too. No answer was wrong. But the longest wait in each second rose from about 0.2 s to between 2 and 7 s,
+**This was cured later, as [transactions-on-rows.md](transactions-on-rows.md) describes.** One client with no I/O thread polled every 16 ms, and made transactions on hot keys that quick clients used too. No answer was wrong. But the longest wait in each second rose from about 0.2 s to between 2 and 7 s,
 and a failover on top made it 11.9 s. The guess was that the slow client's backlog grows old in its own queue, and so goes ahead of everybody. Two remedies for that were tried, each in one run on a busy machine.
 
 | a transaction's age counts from | longest wait | median of each second's longest wait |
@@ -100,7 +100,7 @@ and a failover on top made it 11.9 s. The guess was that the slow client's backl
 | The same, but only in a client whose writes are slow | 6.1 s | 2.3 s |
 
 Neither was kept, and the guess is at best part of the cause. The other likely part is that others wait for a live transaction for as long as its owner's own patience, which grows with its slowness and doubles each time that it is ended. That
-rule is what keeps a slow client from starving, so a cure must share a key's time among clients, and not only its turns. Until then the manual requires an I/O thread of such a client.
+rule is what keeps a slow client from starving, so a cure must share a key's time among clients, and not only its turns.
 
 ## Not chosen
 
