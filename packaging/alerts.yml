@@ -66,14 +66,14 @@ groups:
         annotations: {summary: "Servers refuse a process that has a wrong secret, or a release of another format."}
 
       - alert: TesseraKeeperDown
-        expr: up{job=~"tessera.*", job!~".*gateway.*"} == 0 or tessera_keeper_healthy == 0
+        expr: up{job=~"tessera.*", job!~".*(gateway|archiver).*"} == 0 or tessera_keeper_healthy == 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} does not answer, or cannot work."}
 
       - alert: TesseraNoKeeper
         expr: >-
-          max by (job) (up{job=~"tessera.*", job!~".*gateway.*"}) == 0
+          max by (job) (up{job=~"tessera.*", job!~".*(gateway|archiver).*"}) == 0
           or max by (job) (tessera_shard_report_age_seconds) > 10
         for: 20s
         labels: {severity: page}
@@ -137,6 +137,17 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations: {summary: "An archiver is out or behind, so syncs wait."}
+
+      - alert: TesseraArchiveDiskFilling
+        expr: tessera_archiver_free_bytes < 0.2 * tessera_archiver_disk_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of archiver {{ $labels.instance }} is over 80% full."}
+
+      - alert: TesseraArchiveDamaged
+        expr: tessera_archiver_damaged_files > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Archiver {{ $labels.instance }} has a file that it cannot repair."}
 
       - alert: TesseraGatewayDown
         expr: up{job=~"tessera.*", job=~".*gateway.*"} == 0

@@ -70,7 +70,9 @@ class Request {
   static Request mark(std::string_view key, Milliseconds life) {
     return Request(TESSERA_MARK, key).expire_after(life);
   }
-  static Request sync(std::string_view key) { return Request(TESSERA_SYNC, key); }
+  static Request sync(std::string_view key, std::uint64_t loss_mark = 0) {
+    return Request(TESSERA_SYNC, key).set(&tessera_request::cursor, loss_mark);
+  }
   static Request scan(std::string_view prefix, std::uint64_t cursor = 0) {
     return Request(TESSERA_SCAN, prefix).set(&tessera_request::cursor, cursor);
   }

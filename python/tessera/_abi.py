@@ -129,6 +129,7 @@ class Stats(ctypes.Structure):
         ("read_latency", c_uint64 * LATENCY_BUCKETS),
         ("write_latency", c_uint64 * LATENCY_BUCKETS),
         ("timeout_ms", c_uint64),
+        ("loss_mark", c_uint64),
     ]
 
 

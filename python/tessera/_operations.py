@@ -114,9 +114,15 @@ def increment(
     return Call([raw], lambda result: None if result.status else result.counter, _sum, timeout)
 
 
-def sync(key: Data, *, timeout: float | None = None) -> Call[None]:
-    """Waits until the archivers have the key's earlier writes on disk."""
-    return one(request(_abi.SYNC, key), lambda _: None, timeout)
+def sync(key: Data, *, since: int = 0, all_keys: bool = False, timeout: float | None = None) -> Call[None]:
+    """Waits until the archivers have the key's earlier writes on disk, or those of all archived keys.
+
+    `since` is `stats()["loss_mark"]` from before the writes.
+    """
+    raw = request(_abi.SYNC, key)
+    raw.cursor = _requests.in_range("since", since, 0, 2**64)
+    raw.count = int(all_keys)
+    return one(raw, lambda _: None, timeout)
 
 
 def expire(

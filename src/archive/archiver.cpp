@@ -1,52 +1,153 @@
 #include "archive/archiver.h"
 
+#include "archive/remote_disk.h"
 #include "base/check.h"
 
 namespace tessera::archiver {
 namespace {
 
-constexpr Duration kForHello = 5s;
-constexpr Duration kForBatches = 30 * kBetweenPings;
 constexpr const char* kDeposed = "a later keeper has the shard";
+// Between two lines, unless somebody waits for the next.
+constexpr Duration kWithTransactions = 20ms;
+constexpr Duration kWithout = 1s;
 
 }  // namespace
 
-Archiver::Shard& Archiver::admit(const Hello& hello) {
-  Shard& shard = shards_[{hello.source.cluster_id, hello.source.shard}];
+Task<> Archiver::serve(Env& env, Pipe::Open open) {
+  Pipe pipe(env, settings_.secret, Side::kCallee, open);
+  const std::optional<Hello> hello = co_await receive_hello(pipe);
+  if (!hello) co_return;
+  if (hello->caller == Hello::Caller::kReader) co_return co_await serve_reads(pipe, disk_);
+  Session session;
+  for (std::optional<Bytes> message = ""; message; message = co_await pipe.receive(kLongestSilence)) {
+    try {
+      if (session.shard == nullptr) session = admit(*hello);
+      Receipt receipt = take(session, *message, env.now());
+      receipt.clock = clock_;
+      receipt.now = env.now();
+      pipe.send(bytes_of(receipt));
+    } catch (const Refusal& refusal) {
+      complain("shard " + std::to_string(hello->source.slice.shard) + ": " + refusal.what(), env.now());
+      refuse(pipe, refusal.what());
+    }
+  }
+}
+
+void Archiver::complain(const std::string& line, Time now) {
+  ++refusals_;
+  const std::scoped_lock held(mutex_);
+  if (now < next_complaint_) return;
+  settings_.log(line);
+  next_complaint_ = now + 10s;
+}
+
+Archiver::Session Archiver::admit(const Hello& hello) {
+  if (hello.caller != Hello::Caller::kKeeper || hello.backup != 0 || !is_plausible(hello.source.slice))
+    throw Refusal("this is an archiver");
+  Session session{hello.source};
+  {
+    const std::scoped_lock held(mutex_);
+    session.cluster =
+        &clusters_.try_emplace(hello.source.cluster_id, disk_, hello.source.cluster_id).first->second;
+    const std::scoped_lock also(session.cluster->mutex);
+    session.shard = &session.cluster->shards[hello.source.slice.shard];
+  }
+  Shard& shard = *session.shard;
+  const std::scoped_lock held(shard.mutex);
   if (!shard.files)
     shard.author = shard.files.emplace(disk_, hello.source, settings_.slack_bytes).receipt().last.author;
   if (hello.author < shard.author) throw Refusal(kDeposed);
   shard.author = hello.author;
-  return shard;
+  session.number = ++shard.sessions;
+  return session;
 }
 
-Task<> Archiver::serve(Pipe::Open open) {
-  Pipe pipe(env_, settings_.secret, Side::kCallee, open);
-  Hello hello;
-  Shard* shard = nullptr;
-  uint64_t session = 0;
-  for (;;) {
-    const std::optional<Bytes> message = co_await pipe.receive(shard == nullptr ? kForHello : kForBatches);
-    if (!message) co_return;
-    try {
-      if (shard == nullptr) {
-        if (message->size() != sizeof hello || !message->starts_with(bytes_of(kVersion)))
-          throw Refusal("the keeper and the archiver are of different releases");
-        hello = load<Hello>(message->data());
-        shard = &admit(hello);
-        session = ++shard->sessions;
-      } else {
-        if (session != shard->sessions) throw Refusal(kDeposed);
-        shard->files->append(hello.source, *message);
-      }
-      pipe.send(bytes_of(shard->files->receipt()));
-    } catch (const Refusal& refusal) {
-      if (env_.now() >= next_complaint_) {
-        settings_.log("shard " + std::to_string(hello.source.shard) + ": " + refusal.what());
-        next_complaint_ = env_.now() + 10s;
-      }
-      pipe.send(std::string(bytes_of(Receipt{})) + refusal.what());
-    }
+Receipt Archiver::take(const Session& session, Bytes message, Time arrived) {
+  Cluster& cluster = *session.cluster;
+  const std::scoped_lock held(session.shard->mutex);
+  if (session.number != session.shard->sessions) throw Refusal(kDeposed);
+  ShardFiles& files = *session.shard->files;
+  Progress progress = take_progress(message);
+  if (progress.clock != clock_) progress.pass = 0;
+  files.append(session.source, message);
+  bytes_saved_ += message.size();
+  Receipt receipt = files.receipt();
+  if (files.all().empty()) return receipt;
+
+  std::unique_lock shared(cluster.mutex);
+  cluster.horizon.note(files.all().back().head.source.slice, receipt.last, files.base_number(), progress,
+                       arrived);
+  shared.unlock();
+  draw_line(cluster, arrived);
+  shared.lock();
+  const Horizon& horizon = cluster.horizon;
+  if (horizon.is_entangled()) receipt.pace = horizon.is_awaited() ? Pace::kHurry : Pace::kEachPass;
+  if (receipt.pace == Pace::kSeldom && horizon.has_outgrown(cluster.line)) receipt.pace = Pace::kEachPass;
+  const Line::Shard* found = cluster.line.find(session.source.slice.shard);
+  if (found == nullptr || found->stream != receipt.last.stream) return receipt;
+  const Line::Shard line = *found;
+  shared.unlock();
+
+  receipt.sure = TESSERA_MUTANT(sync_trusts_the_top) ? line.top : line.start;
+  const bool removed = files.remove_superseded(line, settings_.retention_ms);
+  session.shard->oldest_ms = files.all().front().head.base_number;
+  if (removed) forget_old_lines(cluster);
+  return receipt;
+}
+
+void Archiver::draw_line(Cluster& cluster, Time now) {
+  const std::unique_lock writing(cluster.writing, std::try_to_lock);
+  if (!writing) return;
+  std::unique_lock shared(cluster.mutex);
+  Horizon& horizon = cluster.horizon;
+  const Duration least = !horizon.is_entangled() ? kWithout : horizon.is_awaited() ? 0ms : kWithTransactions;
+  if (now < cluster.drawn_at + least && least != 0ms && !horizon.has_outgrown(cluster.line)) return;
+  std::optional<Line> line = horizon.find_line();
+  if (!line ||
+      std::ranges::equal(line->shards, cluster.line.shards, {}, &Line::Shard::start, &Line::Shard::start))
+    return;
+  line->serial = cluster.line.serial + 1;
+  shared.unlock();
+  cluster.line_files.write(*line);
+  cluster.drawn_at = now;
+  ++lines_drawn_;
+  shared.lock();
+  cluster.line = std::move(*line);
+}
+
+void Archiver::forget_old_lines(Cluster& cluster) {
+  const std::scoped_lock writing(cluster.writing);
+  uint64_t oldest_ms = UINT64_MAX;
+  {
+    const std::scoped_lock shared(cluster.mutex);
+    for (const auto& [id, shard] : cluster.shards) oldest_ms = std::min(oldest_ms, shard.oldest_ms.load());
+  }
+  cluster.line_files.forget_before(oldest_ms);
+}
+
+std::vector<Archiver::Shard*> Archiver::all_shards() {
+  std::vector<Shard*> shards;
+  const std::scoped_lock held(mutex_);
+  for (auto& [id, cluster] : clusters_) {
+    for (auto& [number, shard] : cluster.shards) shards.push_back(&shard);
+  }
+  return shards;
+}
+
+std::vector<File> Archiver::files() {
+  std::vector<File> files;
+  for (Shard* shard : all_shards()) {
+    const std::scoped_lock held(shard->mutex);
+    if (shard->files) std::ranges::copy(shard->files->all(), std::back_inserter(files));
+  }
+  return files;
+}
+
+void Archiver::distrust(const File& file) {
+  for (Shard* shard : all_shards()) {
+    const std::scoped_lock held(shard->mutex);
+    if (shard->files && std::ranges::count(shard->files->all(), file.name, &File::name) != 0)
+      shard->files->distrust(file.serial);
   }
 }
 

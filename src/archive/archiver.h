@@ -2,9 +2,12 @@
 // knows of a cluster only what its keepers say.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 
-#include "archive/pipe.h"
+#include "archive/horizon.h"
+#include "archive/session.h"
 #include "archive/shard_files.h"
 
 namespace tessera::archiver {
@@ -12,32 +15,70 @@ namespace tessera::archiver {
 struct Settings {
   Secret secret;
   uint64_t slack_bytes = 256 * kMiB;  // See ShardFiles.
+  uint64_t retention_ms = 0;          // For how long the past can be restored, at the least.
   std::function<void(const std::string&)> log;
 };
 
+// Any thread may call it. Their Envs must share one monotonic clock.
 class Archiver {
  public:
-  Archiver(Env& env, Disk& disk, Settings settings)
-      : env_(env), disk_(disk), settings_(std::move(settings)) {}
+  // `clock` is random.
+  Archiver(Disk& disk, Settings settings, uint64_t clock)
+      : disk_(disk), settings_(std::move(settings)), clock_(clock | 1) {}
 
-  void accept(const Pipe::Open& open) { sessions_.spawn(serve(open)); }
+  // Serves a connection until it ends. It blocks the thread while the disk syncs.
+  Task<> serve(Env& env, Pipe::Open open);
+
+  // These are for scrubbing. They know only the shards whose keepers have called.
+  std::vector<File> files();
+  void distrust(const File& file);
+
+  uint64_t bytes_saved() const { return bytes_saved_; }
+  uint64_t lines_drawn() const { return lines_drawn_; }
+  uint64_t refusals() const { return refusals_; }
 
  private:
   struct Shard {
+    std::mutex mutex;
     std::optional<ShardFiles> files;
     Author author;
-    uint64_t sessions = 0;  // Only the last may add batches.
+    uint64_t sessions = 0;                // Only the last may add batches.
+    std::atomic<uint64_t> oldest_ms = 0;  // No file of it is older.
+  };
+  struct Cluster {
+    Cluster(Disk& disk, uint64_t id) : line(read_line(disk, id).value_or(Line{})), line_files(disk, id) {}
+
+    std::mutex mutex;  // It is taken last.
+    std::map<ShardId, Shard> shards;
+    Horizon horizon;
+    Line line;           // The last on disk.
+    std::mutex writing;  // For the rest.
+    LineFiles line_files;
+    Time drawn_at = Time::min();
+  };
+  struct Session {
+    Source source;
+    Cluster* cluster = nullptr;
+    Shard* shard = nullptr;
+    uint64_t number = 0;
   };
 
-  Task<> serve(Pipe::Open open);
-  Shard& admit(const Hello& hello);
+  Session admit(const Hello& hello);
+  Receipt take(const Session& session, Bytes message, Time arrived);
+  void draw_line(Cluster& cluster, Time now);
+  static void forget_old_lines(Cluster& cluster);
+  std::vector<Shard*> all_shards();
+  void complain(const std::string& line, Time now);
 
-  Env& env_;
   Disk& disk_;
-  Settings settings_;
-  std::map<std::pair<uint64_t, uint32_t>, Shard> shards_;
+  const Settings settings_;
+  const uint64_t clock_;
+  std::mutex mutex_;
+  std::map<uint64_t, Cluster> clusters_;
   Time next_complaint_ = Time::min();
-  Scope sessions_;
+  std::atomic<uint64_t> bytes_saved_ = 0;
+  std::atomic<uint64_t> lines_drawn_ = 0;
+  std::atomic<uint64_t> refusals_ = 0;
 };
 
 }  // namespace tessera::archiver

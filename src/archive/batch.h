@@ -20,6 +20,14 @@ struct Entry {
   bool absent = false;  // It may still have request ids.
   Bytes request_ids;    // These two are as in a record.
   Bytes extensions;
+  // The rest let a restore tell a key's versions apart, and put them in order. See archive/cut.h.
+  uint64_t version = 0;  // 0 if no record says that the key is absent.
+  uint64_t replaced = 0;
+  Word kept_version;
+  // It is a frame that its slot had passed, and which may never have been published. Otherwise the key held
+  // this when the keeper looked.
+  bool overtaken = false;
+  bool tombstone = false;
 
   friend bool operator==(const Entry&, const Entry&) = default;
 };
@@ -39,21 +47,36 @@ uint64_t checksum_of(const Header& header) {
 }
 
 struct BatchHeader {
-  // A base is a pass over all the keys. From its first batch to its last, every key that exists has an entry.
-  enum Mark : uint32_t { kNone, kBeginsBase, kEndsBase };
+  enum Mark : uint32_t {
+    kNone = 0,
+    // A base is a scan of all the keys. From its first batch to its last, every key that exists has an entry.
+    kBeginsBase = 1,
+    kEndsBase = 2,
+    kOfBase = 4,
+    kEndsPass = 8,
+    kEntangled = 16,  // The shard may have had a part in a transaction. All later batches have it too.
+    // These are only in backups.
+    kInstant = 32,    // The stream's earlier batches give the keys at the instant that has this number.
+    kDecisions = 64,  // Its payload is the ids of transactions that have committed.
+    kManifest = 128,
+  };
 
   uint64_t checksum = 0;
   uint64_t previous = 0;  // The checksum of the stream's batch before this, or 0 in its first.
   uint64_t stream = 0;
   Author author;
-  uint64_t number = 0;  // Of the pass. It follows the cluster's time, in Unix milliseconds.
+  // Of its pass, or above those of all earlier passes. It follows the cluster's time, in Unix milliseconds.
+  uint64_t number = 0;
   uint64_t payload_checksum = 0;
   uint32_t payload_bytes = 0;
   uint32_t mark = kNone;
 
   bool intact() const {
-    return checksum == checksum_of(*this) && payload_bytes <= kMaxPayloadBytes && mark <= kEndsBase;
+    return checksum == checksum_of(*this) && payload_bytes <= kMaxPayloadBytes && mark < 2 * kManifest;
   }
+  bool has(Mark wanted) const { return (mark & wanted) != 0; }
+  // A stream that ends with this batch has all of the passes up to that number.
+  uint64_t last_whole_pass() const { return has(kEndsPass) || number == 0 ? number : number - 1; }
 };
 static_assert(sizeof(BatchHeader) == 64);
 
@@ -66,6 +89,9 @@ struct Batch {
 
 // The batch at the start of these bytes, if it is whole.
 std::optional<Batch> parse_batch(Bytes bytes);
+
+// With the header's own checksum, and the size and the checksum of that payload.
+BatchHeader sealed(BatchHeader header, Bytes payload);
 
 void encode_entry(const Entry& entry, std::string& payload);
 // False unless the payload is nothing but entries that a store could hold.

@@ -1,81 +1,153 @@
 #include "archive/contents.h"
 
 #include <algorithm>
-#include <ranges>
+#include <map>
+#include <memory_resource>
 #include <unordered_set>
 
+#include "format/guard.h"
+
 namespace tessera::archiver {
+namespace {
 
-Contents::Contents(Disk& disk, uint64_t cluster_id, uint32_t shard) : disk_(&disk) {
-  const std::vector<File> all = find_files(disk, cluster_id, shard);
-  const std::span<const File> current = current_files(all);
-  for (const File& file : all) {
-    if (file.damaged && (current.empty() || file.serial > current.front().serial))
-      throw Refusal(file.name + " has a damaged head");
-  }
-  if (current.empty())
-    throw Refusal(folder_of(cluster_id) + " has no whole copy of shard " + std::to_string(shard));
-  files_.assign(current.begin(), current.end());
+[[noreturn]] void refuse(const std::string& file, uint64_t offset) {
+  throw Refusal(file + " is damaged in the batch at byte " + std::to_string(offset));
 }
 
-bool Contents::is_later_than(const Contents& other) const {
-  return std::tie(head().last.author, head().last.number) >
-         std::tie(other.head().last.author, other.head().last.number);
-}
+}  // namespace
 
-void Contents::refuse(size_t file, uint64_t offset) const {
-  throw Refusal(files_[file].name + " is damaged in the batch at byte " + std::to_string(offset));
-}
-
-void Contents::list_batches() {
-  for (size_t file = 0; file < files_.size(); ++file) {
+std::vector<Place> list_batches(Disk& disk, std::span<const File> files) {
+  std::vector<Place> places;
+  for (const File& file : files) {
+    const auto name = std::make_shared<const std::string>(file.name);
     BatchHeader header;
-    for (uint64_t offset = kFirstBatchAt; offset < files_[file].head.synced_bytes;
+    for (uint64_t offset = kFirstBatchAt; offset < file.head.synced_bytes;
          offset += sizeof header + header.payload_bytes) {
-      if (!disk_->read(files_[file].name, offset, mutable_bytes_of(header)) || !header.intact() ||
-          (batches_.empty() ? header.mark != BatchHeader::kBeginsBase
-                            : header.previous != batches_.back().checksum))
-        refuse(file, offset);
-      batches_.push_back({file, offset, header.checksum});
+      if (!disk.read(file.name, offset, mutable_bytes_of(header)) || !header.intact() ||
+          (places.empty() ? !header.has(BatchHeader::kBeginsBase)
+                          : header.previous != places.back().header.checksum))
+        refuse(file.name, offset);
+      places.push_back({name, offset, header});
     }
   }
+  return places;
+}
+
+Bytes read_payload(Disk& disk, const Place& place, std::vector<char>& buffer) {
+  buffer.resize(place.header.payload_bytes);
+  if (!disk.read(*place.file, place.offset + sizeof place.header, buffer) ||
+      checksum(bytes_in(buffer)) != place.header.payload_checksum)
+    refuse(*place.file, place.offset);
+  return bytes_in(buffer);
+}
+
+Contents::Contents(Disk& disk, std::vector<Place> batches, const std::optional<Line::Shard>& line,
+                   const KeyFilter& wanted)
+    : disk_(&disk), batches_(std::move(batches)) {
+  if (line) gather_recent(*line);
+  find_latest(line ? line->start : UINT64_MAX, wanted);
 }
 
 void Contents::read_all(const Place& place, std::vector<char>& buffer, std::vector<Entry>& entries) const {
-  const auto batch = read_batch(*disk_, files_[place.file].name, place.offset, buffer);
-  if (!batch || batch->header.checksum != place.checksum || !decode_entries(batch->payload(), entries))
-    refuse(place.file, place.offset);
+  if (!decode_entries(read_payload(*disk_, place, buffer), entries)) refuse(*place.file, place.offset);
+  for (const Entry& entry : entries) {
+    if (entry.extensions.empty()) continue;
+    const std::optional<Guard> guard = Guard::decode(entry.extensions);
+    if (!guard || guard->size() != entry.extensions.size())
+      throw Refusal(*place.file + " has keys that need a later release");
+  }
 }
 
-void Contents::check() {
-  list_batches();
-  using Spread = decltype([](const KeyHash& hash) { return hash.low; });
-  std::unordered_set<KeyHash, Spread> seen;
+void Contents::gather_recent(const Line::Shard& line) {
   std::vector<char> buffer;
   std::vector<Entry> entries;
-  for (Place& place : batches_ | std::views::reverse) {
+  for (const Place& place : batches_) {
+    const uint64_t number = place.header.number;
+    // A further base says nothing that the passes do not.
+    if (number <= line.start || number > line.top || place.header.has(BatchHeader::kOfBase)) continue;
+    const auto zone = number <= line.floor     ? KeyHistory::kFloor
+                      : number <= line.ceiling ? KeyHistory::kCeiling
+                                               : KeyHistory::kTop;
     read_all(place, buffer, entries);
+    decode_entries(histories_->storage.emplace_back(bytes_in(buffer)), entries);
+    for (const Entry& entry : entries) histories_->keys[entry.key].sightings.push_back({entry, zone});
+  }
+}
+
+bool Contents::joins_a_history(const Entry& entry) {
+  if (entry.extensions.empty() && (histories_->keys.empty() || !histories_->keys.contains(entry.key)))
+    return false;
+  const Entry copy = histories_->keep(entry);
+  auto& sightings = histories_->keys[copy.key].sightings;
+  sightings.insert(sightings.begin(), {copy, KeyHistory::kStart});
+  return true;
+}
+
+void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
+  using Spread = decltype([](const KeyHash& hash) noexcept { return hash.low; });
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_set<KeyHash, Spread> seen(&memory);
+  std::vector<char> buffer;
+  std::vector<Entry> entries;
+  for (size_t batch = batches_.size(); batch-- > 0;) {
+    const BatchHeader& header = batches_[batch].header;
+    if (header.number > start) continue;
+    read_all(batches_[batch], buffer, entries);
+    std::vector<bool> kept;
     for (size_t i = entries.size(); i-- > 0;) {
       const Entry& entry = entries[i];
       // No user knows this seed, so none can make two keys collide.
-      if (!seen.emplace(entry.key, head().last.stream).second || (entry.absent && entry.request_ids.empty()))
+      if (entry.overtaken || !seen.insert(KeyHash(entry.key, header.stream)).second ||
+          joins_a_history(entry) || (entry.absent && entry.request_ids.empty()) ||
+          (wanted && !wanted(entry.key)))
         continue;
-      place.wanted.resize(entries.size());
-      place.wanted[i] = true;
+      kept.resize(entries.size());
+      kept[i] = true;
       keys_ += entry.absent ? 0 : 1;
     }
-    if (!place.wanted.empty()) bytes_ += buffer.size();
+    if (kept.empty()) continue;
+    bytes_ += buffer.size();
+    kept_.push_back({batch, std::move(kept)});
   }
-  std::erase_if(batches_, [](const Place& place) { return place.wanted.empty(); });
+}
+
+void Contents::find_decisions(const std::set<Bytes>& anchors, Decided& decided) const {
+  using KeyAt = std::pair<Bytes, uint64_t>;
+  std::multimap<KeyAt, Word> logged;
+  std::set<KeyAt> published;
+  std::vector<char> buffer;
+  std::vector<Entry> entries;
+  for (const Place& place : batches_) {
+    if (!place.header.has(BatchHeader::kEntangled)) continue;
+    read_all(place, buffer, entries);
+    for (const Entry& entry : entries) {
+      const auto anchor = anchors.find(entry.key);
+      if (anchor == anchors.end()) continue;
+      published.emplace(*anchor, entry.replaced);
+      if (!entry.overtaken) published.emplace(*anchor, entry.version);
+      const Guard guard = Guard::decode(entry.extensions).value_or(Guard{});
+      for (const Decision& decision : guard.decisions)
+        logged.emplace(KeyAt(*anchor, entry.version), decision.id.word);
+    }
+  }
+  for (const auto& [at, id] : logged) {
+    if (published.contains(at)) decided.insert(id);
+  }
+}
+
+size_t Contents::sorted_entries(size_t batch) const {
+  return batches_[kept_[batch].batch].header.has(BatchHeader::kOfBase)
+             ? std::ranges::count(kept_[batch].entries, true)
+             : 0;
 }
 
 void Contents::read(size_t batch, std::vector<char>& buffer, std::vector<Entry>& entries) const {
-  read_all(batches_[batch], buffer, entries);
-  size_t kept = 0;
+  read_all(batches_[kept_[batch].batch], buffer, entries);
+  size_t count = 0;
   for (size_t i = 0; i < entries.size(); ++i) {
-    if (batches_[batch].wanted[i]) entries[kept++] = entries[i];
+    if (kept_[batch].entries[i]) entries[count++] = entries[i];
   }
-  entries.resize(kept);
+  entries.resize(count);
 }
 
 }  // namespace tessera::archiver

@@ -1,44 +1,66 @@
-// The latest state of each key of one shard, as one archiver's files give it.
+// The state of each key of one shard, as the batches of one stream give it.
 #pragma once
 
+#include <functional>
+
+#include "archive/cut.h"
 #include "archive/file.h"
+#include "archive/line.h"
 
 namespace tessera::archiver {
 
+using KeyFilter = std::function<bool(Bytes key)>;
+
+// Where a batch lies.
+struct Place {
+  std::shared_ptr<const std::string> file;
+  uint64_t offset = 0;
+  BatchHeader header;
+};
+
 // Whatever is wrong with the files throws a Refusal that names the file.
+//
+// Those of files that go on with one stream, of which the first begins a base. It reads only their headers.
+std::vector<Place> list_batches(Disk& disk, std::span<const File> files);
+// The batch's payload, which points into `buffer`.
+Bytes read_payload(Disk& disk, const Place& place, std::vector<char>& buffer);
+
 class Contents {
  public:
-  // Reads only the heads.
-  Contents(Disk& disk, uint64_t cluster_id, uint32_t shard);
+  // Reads every batch, and finds the entries that no later one replaces. That takes about 40 bytes of memory
+  // for each key, and afterwards a bit for each entry. Whatever lies behind the start of `line` goes into
+  // histories(), and so do the keys with guards. Of the others it passes over those that are not `wanted`.
+  Contents(Disk& disk, std::vector<Place> batches, const std::optional<Line::Shard>& line,
+           const KeyFilter& wanted);
 
-  const FileHead& head() const { return files_.back().head; }
-  bool is_later_than(const Contents& other) const;
+  const Histories& histories() const { return *histories_; }
+  // Adds the decisions that these keys have ever had in the stream.
+  void find_decisions(const std::set<Bytes>& anchors, Decided& decided) const;
 
-  // Reads every batch, and finds the entries that no later one replaces. That takes about 56 bytes of memory
-  // for each key, and afterwards a bit for each entry.
-  void check();
-  // The rest are valid from then on. They count only the batches that have such an entry.
-  size_t batches() const { return batches_.size(); }
+  // The rest leave out histories(), and count only the batches that have a wanted entry.
+  size_t batches() const { return kept_.size(); }
   uint64_t keys() const { return keys_; }
   uint64_t bytes() const { return bytes_; }
+  // How many of the batch's entries are in the order of the index.
+  size_t sorted_entries(size_t batch) const;
   // Gives those entries of one batch, but no key that is absent and has no request ids.
   void read(size_t batch, std::vector<char>& buffer, std::vector<Entry>& entries) const;
 
  private:
-  struct Place {
-    size_t file;
-    uint64_t offset;
-    uint64_t checksum;
-    std::vector<bool> wanted;
+  struct Kept {
+    size_t batch;
+    std::vector<bool> entries;
   };
 
-  void list_batches();
   void read_all(const Place& place, std::vector<char>& buffer, std::vector<Entry>& entries) const;
-  [[noreturn]] void refuse(size_t file, uint64_t offset) const;
+  void gather_recent(const Line::Shard& line);
+  void find_latest(uint64_t start, const KeyFilter& wanted);
+  bool joins_a_history(const Entry& entry);
 
   Disk* disk_;
-  std::vector<File> files_;
   std::vector<Place> batches_;
+  std::vector<Kept> kept_;
+  std::unique_ptr<Histories> histories_ = std::make_unique<Histories>();
   uint64_t keys_ = 0;
   uint64_t bytes_ = 0;
 };

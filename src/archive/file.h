@@ -18,7 +18,8 @@ struct FileHead {
   uint64_t version = kVersion;
   Source source;
   uint64_t synced_bytes = kFirstBatchAt;
-  uint64_t base_bytes = 0;  // Where its base ends, or 0 if it has not.
+  uint64_t base_bytes = 0;   // Where its base ends, or 0 if it has not,
+  uint64_t base_number = 0;  // and the number of the batch that ends it.
   BatchHeader last;
 };
 
@@ -33,11 +34,16 @@ struct File {
 };
 
 std::string folder_of(uint64_t cluster_id);
+// The number behind the name's last dot.
+uint64_t serial_in(const std::string& name);
+bool is_plausible(HashSlice slice);
 File new_file(const Source& source, uint64_t serial);
 // The shard's files in their order. Each head is brought up to the last whole batch.
-std::vector<File> find_files(Disk& disk, uint64_t cluster_id, uint32_t shard);
-// Those that give the shard's keys: the last with a whole base, and those that go on with its stream.
+std::vector<File> find_files(Disk& disk, uint64_t cluster_id, ShardId shard);
+// The last with a whole base, and those that go on with its stream.
 std::span<const File> current_files(std::span<const File> files);
+// The same for one stream, of whose bases only those count that had ended by that pass.
+std::span<const File> files_from(std::span<const File> files, uint64_t stream, uint64_t pass);
 // Empty unless a whole batch lies there. It points into `buffer`.
 std::optional<Batch> read_batch(Disk& disk, const std::string& file, uint64_t offset,
                                 std::vector<char>& buffer);

@@ -5,7 +5,9 @@
 namespace tessera::archiver {
 
 ShardFiles::ShardFiles(Disk& disk, const Source& source, uint64_t slack_bytes)
-    : disk_(disk), slack_bytes_(slack_bytes), files_(find_files(disk, source.cluster_id, source.shard)) {
+    : disk_(disk),
+      slack_bytes_(slack_bytes),
+      files_(find_files(disk, source.cluster_id, source.slice.shard)) {
   // A crash has left a file with no batch.
   if (!files_.empty() && !files_.back().damaged && files_.back().head.synced_bytes == kFirstBatchAt) {
     disk_.remove(files_.back().name);
@@ -21,9 +23,17 @@ Receipt ShardFiles::receipt() const {
   if (current.empty() || &current.back() != &files_.back()) return {.last = files_.back().head.last};
   uint64_t bytes = 0;
   for (const File& file : current) bytes += file.head.synced_bytes;
-  return {.last = files_.back().head.last,
-          .has_base = 1,
-          .wants_base = bytes > (2 * current.front().head.base_bytes) + slack_bytes_ ? 1U : 0U};
+  const bool wants_base =
+      bytes > (2 * current.front().head.base_bytes) + slack_bytes_ || current.front().serial <= distrusted_;
+  return {.last = files_.back().head.last, .has_base = 1, .wants_base = static_cast<uint16_t>(wants_base)};
+}
+
+uint64_t ShardFiles::base_number() const {
+  for (const File& file : files_) {
+    if (file.head.base_bytes != 0 && file.head.last.stream == files_.back().head.last.stream)
+      return file.head.base_number;
+  }
+  return 0;
 }
 
 void ShardFiles::append(const Source& source, Bytes batches) {
@@ -34,7 +44,7 @@ void ShardFiles::append(const Source& source, Bytes batches) {
     for (std::optional<Batch> batch; bytes < batches.size(); bytes += batch->bytes.size()) {
       batch = parse_batch(batches.substr(bytes));
       if (!batch) throw Refusal("a batch has arrived damaged");
-      if (batch->header.mark == BatchHeader::kBeginsBase) {
+      if (batch->header.has(BatchHeader::kBeginsBase)) {
         if (next) break;
         begin_file(source, batch->header);
       }
@@ -79,10 +89,8 @@ void ShardFiles::save(File next, Bytes batches) {
     disk_.truncate(file.name, file.head.synced_bytes);
     throw;
   }
-  const bool ends_base = next.head.base_bytes != file.head.base_bytes;
   file = std::move(next);
   write_head(file);
-  if (ends_base) remove_superseded();
 }
 
 void ShardFiles::write_head(File& file) {
@@ -91,12 +99,21 @@ void ShardFiles::write_head(File& file) {
 }
 
 // Those from before an accepted loss stay, since they may have the only copies of the lost keys.
-void ShardFiles::remove_superseded() {
-  for (size_t i = files_.size() - 1; i-- > 0;) {
-    if (files_[i].damaged || files_[i].head.source.losses != files_.back().head.source.losses) continue;
-    disk_.remove(files_[i].name);
-    files_.erase(files_.begin() + static_cast<ptrdiff_t>(i));
+bool ShardFiles::remove_superseded(const Line::Shard& line, uint64_t retention_ms) {
+  const std::span<const File> needed = files_from(files_, line.stream, line.start);
+  if (needed.empty()) return false;
+  const size_t had = files_.size();
+  std::optional<uint64_t> losses;  // Of the next base, if it is old enough.
+  for (size_t i = needed.data() - files_.data() + 1; i-- > 0;) {
+    const FileHead head = files_[i].head;
+    if (!files_[i].damaged && head.source.losses == losses) {
+      disk_.remove(files_[i].name);
+      files_.erase(files_.begin() + static_cast<ptrdiff_t>(i));
+    } else if (head.base_bytes != 0 && (losses || head.base_number + retention_ms <= line.start)) {
+      losses = head.source.losses;
+    }
   }
+  return files_.size() != had;
 }
 
 }  // namespace tessera::archiver

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/file.h"
+#include "archive/line.h"
 
 namespace tessera::archiver {
 
@@ -14,16 +15,24 @@ class ShardFiles {
   // Returns once the disk has synced them.
   void append(const Source& source, Bytes batches);
   Receipt receipt() const;
+  // The number at which the first base of the last stream ended, or 0.
+  uint64_t base_number() const;
+  // Removes the files that are needed neither for this line nor for those of the time before it. It returns
+  // whether there were any.
+  bool remove_superseded(const Line::Shard& line, uint64_t retention_ms);
+  std::span<const File> all() const { return files_; }
+  // It asks for a new base, if the keys' latest states need that file.
+  void distrust(uint64_t serial) { distrusted_ = std::max(distrusted_, serial); }
 
  private:
   void begin_file(const Source& source, const BatchHeader& first);
   void save(File next, Bytes batches);
   void write_head(File& file);
-  void remove_superseded();
 
   Disk& disk_;
   uint64_t slack_bytes_;
   std::vector<File> files_;
+  uint64_t distrusted_ = 0;
 };
 
 }  // namespace tessera::archiver

@@ -48,14 +48,15 @@ void Crew::run(unsigned threads, const std::function<void()>& work) {
 
 bool Crew::stopping() const { return failed_ || net::stop_requested(); }
 
-void Crew::advance(uint64_t keys, uint64_t bytes) {
+void Crew::advance(uint64_t keys, uint64_t done) {
   keys_ += keys;
-  bytes_ += bytes;
+  done_ += done;
 }
 
 std::string Crew::progress(Clock::duration elapsed) const {
-  const auto done = static_cast<double>(bytes_);
-  const auto total = static_cast<double>(total_bytes_);
+  const auto done = static_cast<double>(done_);
+  const auto total = static_cast<double>(total_);
+  if (unit_ == Unit::kShards) return fmt::format("{}: {} of {}", activity_, done, total);
   const double rate = done / std::chrono::duration<double>(elapsed).count();
   std::string line =
       fmt::format("{}: {} keys, {:.0f} MB, {:.0f} MB/s", activity_, keys(), done / 1e6, rate / 1e6);

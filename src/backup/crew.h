@@ -21,16 +21,18 @@ void check_interruption();
 
 class Crew {
  public:
-  // `total_bytes` is 0 if it is not known.
-  Crew(std::string activity, uint64_t total_bytes)
-      : activity_(std::move(activity)), total_bytes_(total_bytes) {}
+  enum class Unit : uint8_t { kBytes, kShards };
+
+  // `total` is 0 if it is not known.
+  Crew(std::string activity, uint64_t total, Unit unit = Unit::kBytes)
+      : activity_(std::move(activity)), total_(total), unit_(unit) {}
 
   // Throws the first exception of any thread, or a Failure after a signal to stop.
   void run(unsigned threads, const std::function<void()>& work);
 
   // For the threads, which must return soon after stopping() turns true.
   bool stopping() const;
-  void advance(uint64_t keys, uint64_t bytes);
+  void advance(uint64_t keys, uint64_t done);
 
   uint64_t keys() const { return keys_; }
 
@@ -38,9 +40,10 @@ class Crew {
   std::string progress(Clock::duration elapsed) const;
 
   std::string activity_;
-  uint64_t total_bytes_;
+  uint64_t total_;
+  Unit unit_;
   std::atomic<uint64_t> keys_ = 0;
-  std::atomic<uint64_t> bytes_ = 0;
+  std::atomic<uint64_t> done_ = 0;
   std::atomic<bool> failed_ = false;
 };
 

@@ -22,14 +22,14 @@ net::Descriptor open_folder(const fs::path& path) {
 
 void sync_folder(const fs::path& path) { or_refuse(::fsync(open_folder(path).get()), "sync", path); }
 
+}  // namespace
+
 void make_folder(const fs::path& path) {
   if (path.has_parent_path() && ::access(path.parent_path().c_str(), F_OK) < 0)
     make_folder(path.parent_path());
   if (::mkdir(path.c_str(), S_IRWXU) < 0 && errno != EEXIST) or_refuse(-1, "make", path);
   sync_folder(path / "..");
 }
-
-}  // namespace
 
 FolderDisk::FolderDisk(fs::path root, Access access) : root_(std::move(root)), access_(access) {
   if (access == Access::kRead) return;

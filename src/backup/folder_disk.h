@@ -10,6 +10,9 @@
 
 namespace tessera::backup {
 
+// With its parents, so that it outlasts a power cut. It throws a Refusal if it cannot.
+void make_folder(const std::filesystem::path& path);
+
 class FolderDisk final : public archiver::Disk {
  public:
   enum class Access : uint8_t { kRead, kWrite };

@@ -11,12 +11,13 @@
 namespace tessera::backup {
 
 constexpr std::array<char, 8> kMagic = {'T', 'E', 'S', 'S', 'E', 'R', 'A', 'B'};
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kScanFormat = 1;     // Blocks follow the header, as below.
+constexpr uint32_t kInstantFormat = 2;  // Batches do. See backup/instant_files.h.
 constexpr size_t kMaxPayloadBytes = 8 * kMiB;
 
 struct FileHeader {
   std::array<char, 8> magic = kMagic;
-  uint32_t version = kFormatVersion;
+  uint32_t version = kScanFormat;
   uint32_t reserved = 0;
   int64_t started_at_ms = 0;
   uint64_t id = 0;  // Random.

@@ -6,14 +6,6 @@
 #include "backup/failure.h"
 
 namespace tessera::backup {
-namespace {
-
-// With so many, keys spread as evenly as in a random order. See journal/bug-restore-outgrows-its-index.md.
-constexpr uint32_t kMixingPasses = 4;
-// A block with fewer is read only once. Beside values of that size, an index takes next to no room.
-constexpr uint32_t kLeastEntriesToMix = 128;
-
-}  // namespace
 
 // Without O_NONBLOCK, opening a pipe would wait for a writer before it could be refused.
 Reader::Reader(const std::filesystem::path& path)
@@ -27,10 +19,8 @@ Reader::Reader(const std::filesystem::path& path)
   read(0, mutable_bytes_of(header_.magic));
   if (header_.magic != kMagic) refuse("is not a Tessera backup");
   read(0, mutable_bytes_of(header_));
-  if (header_.version != kFormatVersion) {
-    refuse("has format " + std::to_string(header_.version) + ", and this release reads only format " +
-           std::to_string(kFormatVersion));
-  }
+  if (header_.version != kScanFormat && header_.version != kInstantFormat)
+    refuse("has format " + std::to_string(header_.version) + ", and this release reads only formats 1 and 2");
   if (header_.checksum != checksum_of(header_)) refuse("is damaged in its header");
 }
 

@@ -9,6 +9,11 @@
 
 namespace tessera::backup {
 
+// With so many, keys spread as evenly as in a random order. See journal/bug-restore-outgrows-its-index.md.
+constexpr uint32_t kMixingPasses = 4;
+// A block with fewer is read only once. Beside values of that size, an index takes next to no room.
+constexpr uint32_t kLeastEntriesToMix = 128;
+
 struct Block {
   std::vector<char> bytes;
   std::vector<Entry> entries;  // They point into `bytes`.
@@ -37,7 +42,7 @@ class Reader final : public Source {
   const FileHeader& header() const { return header_; }
   uint64_t file_bytes() const override { return file_bytes_; }
 
-  // The file is sound once each thread has got false.
+  // The rest are for kScanFormat. The file is sound once each thread has got false.
   bool next(Block& block) override;
   // Starts again in the same file, even if another has taken its name.
   void rewind(Order order = Order::kOfFile);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <numeric>
+#include <thread>
 
 #include "backup/crew.h"
 #include "backup/failure.h"
@@ -33,8 +34,9 @@ bool may_pass(uint32_t status) {
          status == TESSERA_UNKNOWN;
 }
 
-// Sends the deletes again and again, until each has been answered. They spare a key that has come back.
-void forget_ids(Session& session, std::vector<std::string> keys) {
+// Sends the deletes again and again, until each has been answered.
+uint64_t delete_keys(Session& session, std::vector<std::string> keys, tessera_condition condition) {
+  uint64_t deleted = 0;
   std::deque<uint64_t> unsent(keys.size());
   std::iota(unsent.begin(), unsent.end(), 0);
   for (Clock::time_point progress_at = Clock::now(); !unsent.empty() || session.store().in_flight() > 0;) {
@@ -44,13 +46,14 @@ void forget_ids(Session& session, std::vector<std::string> keys) {
                                                             .op = TESSERA_DELETE,
                                                             .tag = unsent.front(),
                                                             .key = {key.data(), key.size()},
-                                                            .condition = TESSERA_IF_ABSENT});
+                                                            .condition = condition});
       if (status == TESSERA_BUSY) break;
       if (status != TESSERA_OK) throw Failure(status, session.store().last_error());
     }
     for (const tessera_result& result : session.poll()) {
-      if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
+      if (result.status <= TESSERA_CONFLICT) {
         progress_at = Clock::now();
+        deleted += result.status == TESSERA_OK ? 1 : 0;
       } else if (may_pass(result.status) && Clock::now() - progress_at < kPatience) {
         unsent.push_back(result.tag);
       } else {
@@ -58,6 +61,7 @@ void forget_ids(Session& session, std::vector<std::string> keys) {
       }
     }
   }
+  return deleted;
 }
 
 // One thread's share of a restore.
@@ -197,6 +201,8 @@ class Loader {
 
 }  // namespace
 
+unsigned usual_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 8U); }
+
 uint64_t verify(Reader& file, unsigned threads) {
   file.rewind();
   Crew crew("checking", file.file_bytes());
@@ -218,18 +224,29 @@ bool cluster_has_keys(const ClientSettings& settings) {
   }
 }
 
-void forget_ids_of_absent_keys(const ClientSettings& settings) {
+uint64_t delete_keys(const ClientSettings& settings, std::vector<std::string> keys) {
+  Session session(for_restoring(settings));
+  return delete_keys(session, std::move(keys), TESSERA_ALWAYS);
+}
+
+uint64_t sweep(const ClientSettings& settings, Bytes prefix, Sweep kind,
+               const std::function<bool(Bytes)>& goes) {
   Session session(for_restoring(settings));
   uint64_t cursor = 0;
+  uint64_t count = 0;
   do {
-    const tessera_result& page = session.read_page(cursor, false);
-    std::vector<std::string> absent;
+    const tessera_result& page = session.read_page(cursor, false, prefix);
+    std::vector<std::string> keys;
     for (const tessera_entry& entry : std::span(page.entries, page.entry_count)) {
-      if (entry.expires_at_ms == kAbsentEntry) absent.emplace_back(bytes(entry.key));
+      if ((entry.expires_at_ms == kAbsentEntry || kind == Sweep::kAllKeys) && goes(bytes(entry.key)))
+        keys.emplace_back(bytes(entry.key));
     }
     cursor = page.cursor;
-    forget_ids(session, std::move(absent));
+    // A key that has come back is spared.
+    count += delete_keys(session, std::move(keys),
+                         kind == Sweep::kIdsOfAbsentKeys ? TESSERA_IF_ABSENT : TESSERA_ALWAYS);
   } while (cursor != 0);
+  return count;
 }
 
 void restore(const ClientSettings& settings, Source& file, unsigned threads, bool overwrite, bool after_loss,

@@ -8,6 +8,9 @@
 
 namespace tessera::backup {
 
+// Half the cores, within limits.
+unsigned usual_threads();
+
 // Reads the whole file, and returns its number of keys.
 uint64_t verify(Reader& file, unsigned threads);
 
@@ -15,7 +18,12 @@ bool cluster_has_keys(const ClientSettings& settings);
 
 // A deleted key remembers its request ids for a while. After a rollback, a request that is sent again must
 // take effect again, so they are dropped.
-void forget_ids_of_absent_keys(const ClientSettings& settings);
+enum class Sweep : uint8_t { kIdsOfAbsentKeys, kAllKeys };
+// Removes those of the keys with that prefix of which `goes` holds, and returns their number.
+uint64_t sweep(const ClientSettings& settings, Bytes prefix, Sweep kind,
+               const std::function<bool(Bytes)>& goes);
+
+uint64_t delete_keys(const ClientSettings& settings, std::vector<std::string> keys);
 
 struct Restored {
   std::atomic<uint64_t> written = 0;

@@ -17,7 +17,8 @@ ClientSettings for_bulk(ClientSettings settings) {
   return settings;
 }
 
-// Repeats a step while the cluster is unavailable, until the patience has run out.
+}  // namespace
+
 void insist(const std::function<Verdict()>& step) {
   for (const Clock::time_point give_up_at = Clock::now() + kPatience;;) {
     const Verdict verdict = step();
@@ -28,8 +29,6 @@ void insist(const std::function<Verdict()>& step) {
     check_interruption();
   }
 }
-
-}  // namespace
 
 Session::Session(ClientSettings settings) : store_(loop_, for_bulk(std::move(settings))) {
   insist([&] { return loop_.run(store_.open()); });
@@ -46,9 +45,10 @@ std::span<const tessera_result> Session::poll() {
   return std::span(results_).first(store_.take(results_));
 }
 
-const tessera_result& Session::read_page(uint64_t cursor, bool with_values) {
+const tessera_result& Session::read_page(uint64_t cursor, bool with_values, Bytes prefix) {
   const tessera_request scan{.size = sizeof scan,
                              .op = TESSERA_SCAN,
+                             .key = {prefix.data(), prefix.size()},
                              .cursor = cursor,
                              .count = kPageKeys,
                              .with_values = with_values ? 1U : 0U};

@@ -8,6 +8,9 @@
 
 namespace tessera::backup {
 
+// Repeats a step while the cluster is unavailable, until the patience has run out.
+void insist(const std::function<Verdict()>& step);
+
 class Session {
  public:
   explicit Session(ClientSettings settings);
@@ -17,7 +20,7 @@ class Session {
   // Takes the results that are ready, after waiting briefly if there are none. They last until the next call.
   std::span<const tessera_result> poll();
   // Gives the page of the scan at this cursor, and waits through a failover for it. It lasts like a result.
-  const tessera_result& read_page(uint64_t cursor, bool with_values);
+  const tessera_result& read_page(uint64_t cursor, bool with_values, Bytes prefix = {});
 
  private:
   net::Loop loop_;

@@ -36,13 +36,20 @@ bool Writer::check_target() const {
   return fs::exists(existing);
 }
 
-Writer::Writer(fs::path path, int64_t started_at_ms, bool replace)
+Writer::Writer(fs::path path, int64_t started_at_ms, bool replace, uint32_t format)
     : path_(std::move(path)), replace_(replace) {
-  check_target();
   std::random_device random;
-  header_ = {.started_at_ms = started_at_ms, .id = std::uniform_int_distribution<uint64_t>()(random)};
-  header_.checksum = checksum_of(header_);
+  header_ = {.version = format,
+             .started_at_ms = started_at_ms,
+             .id = std::uniform_int_distribution<uint64_t>()(random)};
+  previous_ = header_.checksum = checksum_of(header_);
+  if (path_ == "-") {
+    if (::isatty(STDOUT_FILENO) == 1) throw Failure(TESSERA_INVALID, "a backup cannot go to a terminal");
+    file_ = net::Descriptor(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0));
+    return;
+  }
 
+  check_target();
   temporary_ = path_.string() + ".partial-XXXXXX";
   file_ = net::Descriptor(::mkostemp(temporary_.data(), O_CLOEXEC));  // Its mode is 0600.
   if (!file_.is_open()) throw file_failure("cannot write " + path_.string());
@@ -53,16 +60,28 @@ Writer::~Writer() {
 }
 
 void Writer::append(BlockBuilder& block) {
-  const uint64_t offset = end_.fetch_add(block.size());
-  write(offset, block.seal(header_, offset));
+  const std::scoped_lock held(mutex_);
+  if (end_ == 0) write(bytes_of(header_));
+  write(block.seal(header_, end_));
   entries_ += block.entries();
   block.clear();
 }
 
+void Writer::append(archiver::BatchHeader header, Bytes payload) {
+  const std::scoped_lock held(mutex_);
+  if (end_ == 0) write(bytes_of(header_));
+  header.previous = previous_;
+  previous_ = header.checksum = archiver::checksum_of(header);
+  write(bytes_of(header));
+  write(payload);
+}
+
 void Writer::commit() {
-  BlockBuilder last = BlockBuilder::last(entries_);
-  append(last);
-  write(0, bytes_of(header_));
+  if (header_.version == kScanFormat) {
+    BlockBuilder last = BlockBuilder::last(entries_);
+    append(last);
+  }
+  if (temporary_.empty()) return;
   net::or_throw(::fsync(file_.get()), "cannot write " + path_.string());
   take_name();
 }
@@ -94,16 +113,18 @@ void Writer::take_name() {
   ::unlink(std::exchange(temporary_, {}).c_str());
 }
 
-void Writer::write(uint64_t offset, Bytes bytes) const {
-  for (size_t done = 0; done < bytes.size();) {
-    const ssize_t wrote =
-        ::pwrite(file_.get(), bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+void Writer::write(Bytes bytes) {
+  for (Bytes rest = bytes; !rest.empty();) {
+    const ssize_t wrote = ::write(file_.get(), rest.data(), rest.size());
     if (wrote < 0) net::or_throw(-1, "cannot write " + path_.string());
-    done += wrote;
+    rest.remove_prefix(wrote);
   }
   // Only a hint. It has the disk work alongside the scan, and not all in the final fsync.
-  ::sync_file_range(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(bytes.size()),
-                    SYNC_FILE_RANGE_WRITE);
+  constexpr uint64_t kStride = 4 * kMiB;
+  const uint64_t from = std::exchange(end_, end_ + bytes.size()) / kStride * kStride;
+  if (const uint64_t to = end_ / kStride * kStride; to > from)
+    ::sync_file_range(file_.get(), static_cast<off_t>(from), static_cast<off_t>(to - from),
+                      SYNC_FILE_RANGE_WRITE);
 }
 
 }  // namespace tessera::backup

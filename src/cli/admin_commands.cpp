@@ -22,6 +22,7 @@ struct Options {
   TuningOptions tuning;
   bool json = false;
   bool yes = false;
+  bool for_restore = false;
   bool no_backup = false;
   Assurances assurances;
   bool switched_off = false;
@@ -37,7 +38,8 @@ void create(const Options& options) {
   for (const ServerSpec& server : admin.config().servers) {
     if (!only_votes(server)) with_data.push_back(server.address);
   }
-  const Spec spec = options.shape.plan(admin.config().servers, admin.measure(with_data));
+  Spec spec = options.shape.plan(admin.config().servers, admin.measure(with_data));
+  if (options.for_restore) spec.start_lost();
   admin.create(spec);
   std::cout << fmt::format("Created a cluster of {} at {}+{}, with {}.\n",
                            count_text(with_data.size(), "server"), spec.geometry.k, spec.geometry.m,
@@ -48,9 +50,11 @@ void create(const Options& options) {
     return;
   }
   const auto laid_out = options.waiting.until(admin, [](const ClusterStatus& status) {
-    return status.serving ? std::nullopt : std::optional<std::string>("the keepers are laying it out");
+    return is_laid_out(status) ? std::nullopt : std::optional<std::string>("the keepers are laying it out");
   });
-  if (laid_out) std::cout << "It is serving.\n";
+  if (laid_out)
+    std::cout << (options.for_restore ? "Its keys answer \"lost\" until a restore has finished.\n"
+                                      : "It is serving.\n");
 }
 
 void tune(const Options& options) {
@@ -272,6 +276,7 @@ void add_admin_commands(CLI::App& app) {
 
   CLI::App& found = add("create", "Make a cluster of the running servers in the configuration file", create);
   options->shape.add_to(found);
+  found.add_flag("--for-restore", options->for_restore, "Let no key be absent until a restore has finished");
   options->waiting.add_options(found);
 
   CLI::App& change = add("tune", "Show the settings that can change while it runs, or change them", tune);

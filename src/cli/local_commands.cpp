@@ -55,6 +55,15 @@ std::vector<ServerSpec> arrange_servers(const Options& options) {
   return servers;
 }
 
+void bring_up_archive(ClusterDir& dir, const Config& config) {
+  std::vector<std::string> addresses;
+  for (const char* node : local::kArchivers) {
+    addresses.push_back(dir.launch(node));
+    await("the archivers to listen", [&] { return dir.ready(node); });
+  }
+  take_over_archive(dir, config, std::move(addresses));
+}
+
 ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& config, const Spec& spec) {
   dir.launch("etcd");
   const std::vector<std::string> nodes = local::nodes_of(spec.servers);
@@ -76,8 +85,9 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
   await("the cluster to serve", [&] {
     dir.require_all_running();
     status = admin.look();
-    return status.serving && std::ranges::all_of(status.servers, &ServerStatus::joined);
+    return is_laid_out(status) && std::ranges::all_of(status.servers, &ServerStatus::joined);
   });
+  if (options.archive) bring_up_archive(dir, config);
   // With too few racks it is never whole, and that is no reason to fail.
   const Clock::time_point enough = Clock::now() + 3s;
   const Pending pending = confirmed(unsettled);
@@ -86,15 +96,6 @@ ClusterStatus bring_up(ClusterDir& dir, const Options& options, const Config& co
     return status.serving && (!pending(status) || Clock::now() > enough);
   });
   return status;
-}
-
-void bring_up_archive(ClusterDir& dir, const Config& config) {
-  std::vector<std::string> addresses;
-  for (const char* node : local::kArchivers) {
-    addresses.push_back(dir.launch(node));
-    await("the archivers to listen", [&] { return dir.ready(node); });
-  }
-  take_over_archive(dir, config, std::move(addresses));
 }
 
 void up(const Options& options) {
@@ -107,11 +108,11 @@ void up(const Options& options) {
   ClusterDir dir(options.dir);
   const Config config = dir.lay_out(spec.servers, options.server, options.relays);
   spec.servers = config.servers;
+  if (options.archive && has_archive(dir)) spec.start_lost();
 
   net::catch_stop_signals();
   try {
     const ClusterStatus status = bring_up(dir, options, config, spec);
-    if (options.archive) bring_up_archive(dir, config);
     std::cout << fmt::format(
         "Serving: {} of {} at {}+{}, {}and {}. It can lose {}.\nexport TESSERA_CONFIG={}\n",
         count_text(options.servers, "server"), size_text(options.server.memory_bytes), spec.geometry.k,

@@ -22,6 +22,12 @@ class MoveMeter {
 // Done when the cluster is serving and whole, every live server has joined, and nothing is moving.
 std::optional<std::string> unsettled(const ClusterStatus& status);
 
+// Whether it serves, or would after a restore.
+inline bool is_laid_out(const ClusterStatus& status) {
+  return status.serving ||
+         (status.spec.starts_lost != 0 && std::ranges::all_of(status.shards, &ShardStatus::serving));
+}
+
 // How long a command waits, by default, for a change that moves no data.
 constexpr Duration kBriefWait = 30s;
 

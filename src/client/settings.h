@@ -36,6 +36,8 @@ struct ClientSettings {
   // For `tessera restore`: it may write the keys that answer "lost" to other clients, and its writes drop
   // request ids. Its scans pass over lost keys, and list the absent ones that remember ids.
   bool restores = false;
+  // With that, its writes take effect only on keys that answer "lost" to other clients.
+  bool refills = false;
 };
 
 }  // namespace tessera

@@ -14,29 +14,50 @@ constexpr Cause kNotKept{TESSERA_INVALID,
                          "the key is not archived; `tessera archive` lists the prefixes that are"};
 constexpr Cause kNotSaved{TESSERA_UNKNOWN, "not every archiver had confirmed the key by the deadline"};
 constexpr Cause kMayBeLost{TESSERA_UNKNOWN,
-                           "a loss has been accepted since this client opened, and may have undone its "
-                           "write; open a new client and repeat the write"};
-
-uint64_t losses_of(const View& view) { return std::max(view.losses_accepted, view.loss.number); }
+                           "a loss has been accepted that may have undone the write; repeat it, and give the "
+                           "sync the loss mark from before that"};
 
 }  // namespace
 
-void Syncs::note_losses() {
-  if (!at_open_.by_shard.empty() && !TESSERA_MUTANT(new_store_forgets_losses)) return;
-  at_open_ = {cluster_.geometry().cluster_id, std::vector<uint64_t>(cluster_.geometry().shards)};
-  for (ShardId number{}; number < cluster_.geometry().shards; ++number) {
+void Syncs::open() {
+  const uint64_t cluster_id = cluster_.geometry().cluster_id;
+  const bool is_another =
+      std::exchange(losses_.cluster_id, cluster_id) != cluster_id && !losses_.by_shard.empty();
+  if (is_another || TESSERA_MUTANT(new_store_forgets_losses)) losses_.by_shard.clear();
+  losses_.by_shard.resize(cluster_.geometry().most_shards(),
+                          is_another ? std::optional(KnownLosses::OfShard{0, ++losses_.mark}) : std::nullopt);
+}
+
+uint64_t Syncs::loss_mark() {
+  const uint32_t roots = std::max(cluster_.geometry().shards, 1U);
+  for (ShardId number{}; number < std::min<size_t>(cluster_.shards(), losses_.by_shard.size()); ++number) {
     const Shard* shard = cluster_.shard(number);
-    if (shard != nullptr) at_open_.by_shard[static_cast<size_t>(number)] = losses_of(shard->view());
+    auto& known = losses_.by_shard[number];
+    // Its keys were its parent's.
+    if (!known && number >= roots)
+      known = losses_.by_shard[number - (roots * std::bit_floor(number / roots))];
+    if (shard == nullptr) continue;
+    if (!known && shard->losses_at_first_use()) known = {*shard->losses_at_first_use()};
+    if (known && shard->losses() > known->number) known = {shard->losses(), ++losses_.mark};
   }
+  return losses_.mark;
 }
 
 void Syncs::start(Request request, KeyHash hash) {
   const Time look = std::min(request.deadline, request.submitted + kBetweenLooks);
   if (!timer_.armed() || look < next_look_) timer_.at(next_look_ = look);
-  const ShardId number = hash.shard(cluster_.geometry().shards);
-  Line& line = lines_[number];
-  line.waiters.push_back({std::move(request), hash});
-  if (!std::exchange(line.watched, true)) tasks_.spawn(watch(line, number));
+  add_waiters(std::make_shared<Sync>(std::move(request), hash));
+}
+
+// A shard may split meanwhile, and pass the writes on to its child.
+void Syncs::add_waiters(const std::shared_ptr<Sync>& sync) {
+  for (ShardId number{std::exchange(sync->shards, cluster_.shards())}; number < sync->shards; ++number) {
+    if (!sync->request.all_shards && number != cluster_.shard_of(sync->hash)) continue;
+    ++sync->waiters;
+    Line& line = lines_[number];
+    line.waiters.push_back({sync});
+    if (!std::exchange(line.watched, true)) tasks_.spawn(watch(line, number));
+  }
 }
 
 // One READ serves all that wait for the shard.
@@ -49,8 +70,8 @@ Task<> Syncs::watch(Line& line, ShardId number) {
       continue;
     }
     for (Waiter& waiter : line.waiters) {
-      waiter.ready =
-          waiter.ready || settle_(waiter.hash, waiter.request.key) || TESSERA_MUTANT(sync_overtakes_writes);
+      waiter.ready = waiter.ready || settle_(waiter.sync->hash, waiter.sync->request.key) ||
+                     TESSERA_MUTANT(sync_overtakes_writes);
     }
     const Moment asked = cluster_.moment();
     cluster_.call_every_roll(asked.time);
@@ -68,9 +89,14 @@ Task<> Syncs::watch(Line& line, ShardId number) {
       continue;
     }
     setbacks = 0;
+    if (words.awaited == 0) {
+      route->home().peer->link().write(
+          PassWords::at(Directory(shard->geometry()), number) + offsetof(PassWords, awaited),
+          bytes_of(PassWords::kRaised));
+    }
     line.waiters.remove_if([&](Waiter& waiter) {
       const auto end = waiter.ready ? judge(waiter, shard->view(), words) : std::nullopt;
-      if (end) finish(waiter.request, *end);
+      if (end) finish(waiter, *end, shard->view().spec.archiving.archivers.size());
       return end.has_value();
     });
     if (!line.waiters.empty()) co_await sleep_for(cluster_.env(), kBetweenPolls);
@@ -78,12 +104,11 @@ Task<> Syncs::watch(Line& line, ShardId number) {
   line.watched = false;
 }
 
-std::optional<Cause> Syncs::judge(Waiter& waiter, const View& view, const PassWords& words) const {
-  if (!view.spec.archiving.keeps(waiter.request.key)) return kNotKept;
-  // A sync does not know its write, which may be from before the loss however many syncs have failed since.
-  const bool same_history = view.geometry().cluster_id == at_open_.cluster_id &&
-                            losses_of(view) == at_open_.by_shard[static_cast<size_t>(view.shard)];
-  if (!same_history && !TESSERA_MUTANT(sync_ignores_losses)) return kMayBeLost;
+std::optional<Cause> Syncs::judge(Waiter& waiter, const View& view, const PassWords& words) {
+  if (!view.spec.archiving.keeps(waiter.sync->request.key)) return kNotKept;
+  const auto& known = losses_.by_shard[view.shard];
+  if (!known || known->number != cluster_.shard(view.shard)->losses()) loss_mark();
+  if (known->mark > waiter.sync->request.since && !TESSERA_MUTANT(sync_ignores_losses)) return kMayBeLost;
   if (std::exchange(waiter.epoch, view.epoch) != view.epoch) waiter.begun.reset();
   // The words of one READ have no order, so `saved` counts only against the `begun` of an earlier one.
   const std::optional<PassWord> saved = checked(words.saved);
@@ -96,11 +121,19 @@ std::optional<Cause> Syncs::judge(Waiter& waiter, const View& view, const PassWo
   return std::nullopt;
 }
 
-void Syncs::finish(const Request& request, Cause cause) {
+void Syncs::finish(const Waiter& waiter, Cause cause, size_t copies) {
+  Sync& sync = *waiter.sync;
+  if (sync.waiters == 0) return;
+  if (cause.status == TESSERA_OK) add_waiters(waiter.sync);
+  sync.waiters = cause.status == TESSERA_OK ? sync.waiters - 1 : 0;
+  if (sync.waiters > 0) return;
+  const Request& request = sync.request;
   tessera_result& result =
       results_.add(request.tag, request.submitted, {}, {}, static_cast<uint32_t>(request.key.size()));
   result.status = cause.status;
   result.message = cause.message;
+  result.counter = static_cast<int64_t>(copies);
+  result.cursor = cause.message == kMayBeLost.message ? losses_.mark : 0;
 }
 
 void Syncs::keep_deadlines() {
@@ -108,9 +141,9 @@ void Syncs::keep_deadlines() {
   next_look_ = Time::max();
   for (auto& [number, line] : lines_) {
     line.waiters.remove_if([&](const Waiter& waiter) {
-      const bool late = waiter.request.deadline <= now;
-      if (late) finish(waiter.request, kNotSaved);
-      if (!late) next_look_ = std::min({next_look_, waiter.request.deadline, now + kBetweenLooks});
+      const bool late = waiter.sync->request.deadline <= now;
+      if (late) finish(waiter, kNotSaved);
+      if (!late) next_look_ = std::min({next_look_, waiter.sync->request.deadline, now + kBetweenLooks});
       return late;
     });
   }

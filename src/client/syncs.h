@@ -8,7 +8,7 @@
 
 namespace tessera {
 
-struct LossesAtOpen;
+struct KnownLosses;
 struct PassWords;
 
 class Syncs {
@@ -18,22 +18,34 @@ class Syncs {
     std::string key;
     Time submitted;
     Time deadline;
+    uint64_t since = 0;  // A loss mark from before the writes that it is about.
+    bool all_shards = false;
   };
   // Returns true if no write of that key by this client can still be applied, and otherwise works towards
   // that.
   using Settle = std::function<bool(KeyHash, Bytes key)>;
 
-  Syncs(Cluster& cluster, Results& results, LossesAtOpen& at_open, Settle settle)
-      : cluster_(cluster), results_(results), at_open_(at_open), settle_(std::move(settle)) {}
+  Syncs(Cluster& cluster, Results& results, KnownLosses& losses, Settle settle)
+      : cluster_(cluster), results_(results), losses_(losses), settle_(std::move(settle)) {}
 
-  // Call it when the cluster has opened. Earlier losses cannot have taken a write of this client's.
-  void note_losses();
+  // The store that follows this one must know what it has used.
+  ~Syncs() { loss_mark(); }
+
+  // Call it when the cluster has opened.
+  void open();
+  // See tessera_stats.
+  uint64_t loss_mark();
   void start(Request request, KeyHash hash);
 
  private:
-  struct Waiter {
+  struct Sync {
     Request request;
     KeyHash hash;
+    uint32_t shards = 0;   // That the cluster had when it last got waiters.
+    uint32_t waiters = 0;  // It is 0 once the sync has ended.
+  };
+  struct Waiter {
+    std::shared_ptr<Sync> sync;
     bool ready = false;             // The READ under way was sent after its writes had ended.
     Epoch epoch{};                  // In which the home has shown `begun`.
     std::optional<uint64_t> begun;  // It needs a later pass than this.
@@ -43,14 +55,15 @@ class Syncs {
     bool watched = false;
   };
 
+  void add_waiters(const std::shared_ptr<Sync>& sync);
   Task<> watch(Line& line, ShardId number);
-  std::optional<Cause> judge(Waiter& waiter, const View& view, const PassWords& words) const;
+  std::optional<Cause> judge(Waiter& waiter, const View& view, const PassWords& words);
   void keep_deadlines();
-  void finish(const Request& request, Cause cause);
+  void finish(const Waiter& waiter, Cause cause, size_t copies = 0);
 
   Cluster& cluster_;
   Results& results_;
-  LossesAtOpen& at_open_;
+  KnownLosses& losses_;
   Settle settle_;
   std::map<ShardId, Line> lines_;
   Time next_look_;

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
+#include "format/hash.h"
 
 namespace tessera {
 
@@ -17,6 +17,11 @@ struct Archiving {
     return !archivers.empty() && std::ranges::any_of(prefixes, [key](const std::string& prefix) {
       return key.starts_with(prefix);
     });
+  }
+  uint32_t hash_of_prefixes() const {
+    uint64_t hash = 0;
+    for (const std::string& prefix : prefixes) hash += checksum(prefix);
+    return static_cast<uint32_t>(hash);
   }
   friend bool operator==(const Archiving&, const Archiving&) = default;
   void fields(auto& io) { io(archivers, prefixes); }

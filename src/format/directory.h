@@ -140,7 +140,8 @@ enum class Call : uint8_t {
   kScrub,
   kScrubSegment,
   kRoomToRestore,
-  kScrubSlot
+  kScrubSlot,
+  kBackUp
 };
 
 struct OwnerWord {
@@ -218,6 +219,8 @@ class Directory {
   // See keeper/crew_list.h.
   static constexpr uint32_t kCrewWords = 5;
   RegionOffset crew(ShardId shard) const { return promise(shard) + kCrewAt; }
+  // They lie before the draft word. See format/pass_words.h.
+  static constexpr uint64_t kArchiveBytes = 4 * kWordBytes;
   RegionOffset draft(ShardId shard) const { return log_signs(shard) - kWordBytes; }
   RegionOffset log_signs(ShardId shard) const { return priorities(shard) - sizeof(LogSigns); }
   RegionOffset priorities(ShardId shard) const { return promise(shard) + kPrioritiesAt; }
@@ -254,9 +257,8 @@ class Directory {
   static constexpr uint64_t kCrewAt = 320;
   static_assert((3 * kWordBytes) + sizeof(Report) <= kCrewAt);
   static constexpr uint64_t kViewAt = kPrioritiesAt + (kPriorityWords * kWordBytes);
-  // Before the draft word, for the numbers of the archive's passes: begun, saved and shipped.
-  static constexpr uint64_t kReservedBytes = 3 * kWordBytes;
-  static_assert((4 * kWordBytes) + sizeof(Report) + kReservedBytes + sizeof(LogSigns) <= kPrioritiesAt);
+  static_assert(kCrewAt + ((kCrewWords + 1) * kWordBytes) + kArchiveBytes + sizeof(LogSigns) <=
+                kPrioritiesAt);
 
   uint32_t shards_;
   uint64_t view_bytes_;

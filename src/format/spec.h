@@ -124,6 +124,10 @@ struct Spec {
   // With those that a split has yet to make.
   uint32_t shards() const { return std::max(geometry.shards, static_cast<uint32_t>(shard_groups.size())); }
   uint32_t splits() const { return std::countr_zero(shards() / geometry.shards); }
+  // It was created as if it had accepted the loss of all its keys, so that none is absent before a restore.
+  uint32_t starts_lost = 0;
+
+  void start_lost() { losses_accepted = starts_lost = 1; }
   const ServerSpec* find(const std::string& address) const;
   // The entry of a server that answers at one of the listed addresses. That is the address's own, unless the
   // server's host was added under another address, and so has only borrowed this one.
@@ -134,6 +138,7 @@ struct Spec {
        losses, losses_lapse_at_ms);
     io.tagged(90, archiving);
     io.tagged(110, splits_from);
+    io.tagged(130, starts_lost);
   }
 };
 

@@ -92,7 +92,8 @@ Lanes::Verdict Scheduler::verdict(Time end) {
   if (!segments_.in_sync() || owner_.disturbed()) return Lanes::Verdict::kStop;
   steer_folding();
   const bool has_news = should_refuse_puts() != owner_.full() || stock_revision_ != owner_.view().revision ||
-                        std::exchange(asks_for_new_home_, false) || resizer_.take_news();
+                        std::exchange(asks_for_new_home_, false) || resizer_.take_news() ||
+                        streamer_.instant_is_due();
   if (has_news) owner_.set_jobs_awaited(true);
   return has_news || owner_.env().now() >= end ? Lanes::Verdict::kWindDown : Lanes::Verdict::kGoOn;
 }
@@ -329,6 +330,7 @@ void Scheduler::answer_call(Word call) {
     budget_.lend_to_restore();
     resizer_.make_room_for_restore();
   }
+  if (call.low == static_cast<uint64_t>(Call::kBackUp)) streamer_.hear_doorbell();
   if (call.low == static_cast<uint64_t>(Call::kScrub)) scrubber_.hurry();
   if (static_cast<Call>(call.low) == Call::kScrubSegment) scrubber_.hurry(call.low >> 8);
   if (static_cast<Call>(call.low) == Call::kScrubSlot) {

@@ -83,7 +83,23 @@ class Worker final : public KeeperHost::Running {
                            return owner_.reaches(copy) && is_vouched_for(owner_, copy);
                          });
     if (!co_await owner_.publish() || !serving) co_return env_.now() + kRetry;
+    if (scheduler_->streamer().instant_is_due()) {
+      co_await pause_for_backup(scheduler_->streamer());
+      co_return env_.now();
+    }
     co_return co_await scheduler_->step();
+  }
+
+  // An epoch ends, and the next has the same copies.
+  Task<> pause_for_backup(Streamer& streamer) {
+    if (co_await streamer.backups().get_ready()) {
+      Change change{.home = owner_.home(), .standbys = {owner_.standbys().begin(), owner_.standbys().end()}};
+      change.while_sealed = [&] { return streamer.take_instant(); };
+      if (co_await reconfigure(owner_, scheduler_->segments(), scheduler_->extents(), owner_.view(),
+                               std::move(change), headway_) != CommitResult::kDone)
+        scheduler_->segments().doubt_copies();
+    }
+    streamer.backups().go_on();
   }
 
   // An interrupted job may have moved a block to a server that has since been lost. The copies must learn of

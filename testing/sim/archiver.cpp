@@ -1,6 +1,6 @@
 #include "sim/archiver.h"
 
-#include "archive/contents.h"
+#include "archive/snapshot.h"
 
 namespace tessera::sim {
 namespace {
@@ -73,12 +73,18 @@ void ArchiverProcess::build() {
   const auto log = [this](const std::string& line) {
     machine.world.trace(Detail::kEvents, "{}: {}", machine.name, line);
   };
-  archiver_.emplace(thread(), disk, archiver::Settings{.secret = kSecret, .slack_bytes = 0, .log = log});
-  machine.network.listen(thread(), [this](const Network::OpenStream& open) { archiver_->accept(open); });
+  archiver_.emplace(
+      disk, archiver::Settings{.secret = kSecret, .slack_bytes = 0, .retention_ms = retention_ms, .log = log},
+      thread().random());
+  sessions_.emplace();
+  machine.network.listen(thread(), [this](const Network::OpenStream& open) {
+    sessions_->spawn(archiver_->serve(thread(), open));
+  });
 }
 
 void ArchiverProcess::destroy() {
   machine.network.stop_listening(machine);
+  sessions_.reset();
   archiver_.reset();
 }
 
@@ -87,22 +93,38 @@ void ArchiverProcess::cut_power() {
   disk.lose_power(machine.world.dice);
 }
 
-ArchivedKeys ArchiverProcess::after_power_cut(const View& view) {
-  Disk left = disk;
-  left.lose_power(machine.world.dice);
-  archiver::Contents contents(left, view.geometry().cluster_id, view.shard);
-  contents.check();
+void one_by_one(size_t count, const std::function<void(size_t)>& work) {
+  for (size_t i = 0; i < count; ++i) work(i);
+}
+
+ArchivedKeys keys_of(const archiver::Snapshot& snapshot) {
+  if (snapshot.cut.is_torn) throw Violation("broken promise: no cut keeps the floor", Harm::kBrokenRule);
   ArchivedKeys keys;
+  const auto add = [&](std::span<const archiver::Entry> entries) {
+    for (const archiver::Entry& entry : entries) {
+      const ArchivedKey state{entry.absent, std::string(entry.value), entry.expires_at_ms,
+                              entry.request_ids.size() / sizeof(RequestId)};
+      if (!keys.emplace(entry.key, state).second)
+        throw Violation("broken promise: a key would be restored twice", Harm::kBrokenRule);
+    }
+  };
+  add(snapshot.cut.entries);
   std::vector<char> buffer;
   std::vector<archiver::Entry> entries;
-  for (size_t batch = 0; batch < contents.batches(); ++batch) {
-    contents.read(batch, buffer, entries);
-    for (const archiver::Entry& entry : entries) {
-      keys[std::string(entry.key)] = {entry.absent, std::string(entry.value), entry.expires_at_ms,
-                                      entry.request_ids.size() / sizeof(RequestId)};
+  for (const auto& shard : snapshot.shards) {
+    for (size_t batch = 0; batch < shard->batches(); ++batch) {
+      shard->read(batch, buffer, entries);
+      add(entries);
     }
   }
   return keys;
+}
+
+ArchivedKeys ArchiverProcess::after_power_cut(const View& view, const archiver::Wish& wish) {
+  Disk left = disk;
+  left.lose_power(machine.world.dice);
+  const std::array disks{archiver::NamedDisk{machine.name, &left}};
+  return keys_of(read_snapshot(disks, view.geometry().cluster_id, wish, one_by_one));
 }
 
 }  // namespace tessera::sim

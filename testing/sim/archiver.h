@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/archiver.h"
+#include "archive/snapshot.h"
 #include "sim/processes.h"
 
 namespace tessera::sim {
@@ -41,6 +42,9 @@ struct ArchivedKey {
 };
 using ArchivedKeys = std::map<std::string, ArchivedKey>;
 
+void one_by_one(size_t count, const std::function<void(size_t)>& work);
+ArchivedKeys keys_of(const archiver::Snapshot& snapshot);
+
 class ArchiverProcess final : public Process {
  public:
   using Process::Process;
@@ -48,15 +52,17 @@ class ArchiverProcess final : public Process {
   // It falls silent, and its disk loses power too.
   void cut_power();
   // What a restore would find if the power failed now. It throws an archiver::Refusal if that is nothing.
-  ArchivedKeys after_power_cut(const View& view);
+  ArchivedKeys after_power_cut(const View& view, const archiver::Wish& wish = {});
 
   Disk disk;
+  uint64_t retention_ms = 0;
 
  private:
   void build() override;
   void destroy() override;
 
   std::optional<archiver::Archiver> archiver_;
+  std::optional<Scope> sessions_;
 };
 
 }  // namespace tessera::sim

@@ -14,6 +14,7 @@ void record(Cluster& cluster, checker::Scan scan, ShardId shard, const ArchivedK
   std::vector<std::string> keys = cluster.ledger.keys();
   std::erase_if(keys, [&](const std::string& key) { return shard_of(cluster, key) != shard; });
   for (const auto& [key, state] : archived) {
+    if (shard_of(cluster, key) != shard) continue;
     // A restore drops what has expired by its own time.
     if (state.expires_at_ms != 0 && state.expires_at_ms <= cluster.ledger.latest_clock_ms()) {
       std::erase(keys, key);
@@ -71,9 +72,12 @@ void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string&
 Archives::Archives(Cluster& cluster) : cluster_(cluster) {
   const Spec& spec = cluster.layout.spec;
   // Each check copies the disks, which would be slow with large values.
-  if (spec.level < 4 || spec.geometry.hash_seed.most_splits > 0 || spec.geometry.log_bytes > kMiB ||
-      !cluster.world.dice.one_in(4))
-    return;
+  if (spec.level < 4 || spec.geometry.log_bytes > kMiB) return;
+  if (cluster.world.dice.one_in(6)) {
+    backup_.emplace(cluster.network.add_machine("b0:1"), cluster.with_addresses());
+    keep_backing_up();
+  }
+  if (!cluster.world.dice.one_in(4)) return;
   start_archiving(cluster);
   client_ = &cluster.add_client();
   client_->start();
@@ -98,6 +102,26 @@ void Archives::keep_syncing() {
   cluster_.world.after(dice.any_scale(5ms, 500ms), [this] { keep_syncing(); });
 }
 
+// What a backup holds goes into the history, as reads that last as long as it does.
+void Archives::keep_backing_up() {
+  Ledger& ledger = cluster_.ledger;
+  Duration rest = 5ms;
+  if (backup_->is_taken()) {
+    const ArchivedKeys keys = keys_of({&*backup_});
+    for (const auto& [shard, view] : cluster_.views()) record(cluster_, *backup_scan_, shard, keys);
+    backup_->kill();
+    ++backups_;
+    if (!storms_) return;
+    rest = cluster_.world.dice.any_scale(200ms, 10s);
+  } else if (!backup_->running()) {
+    backup_scan_.emplace(tessera_request{.with_values = 1}, ledger.new_client(), ledger.tick(),
+                         ledger.earliest_clock_ms());
+    backup_->reconfigure(cluster_.with_addresses());
+    backup_->start();
+  }
+  cluster_.world.after(rest, [this] { keep_backing_up(); });
+}
+
 void Archives::strike() {
   World& world = cluster_.world;
   world.after(world.dice.any_scale(20ms, 10s), [this, &world] {
@@ -117,34 +141,16 @@ void Archives::strike() {
   });
 }
 
-// A client may open with a view from before a loss. Its syncs then tell the user to open another.
-ClientProcess& Archives::open_after_the_losses() {
-  for (int tries = 0; tries < 20; ++tries) {
-    ClientProcess& client = cluster_.add_client();
-    client.start();
-    cluster_.await("a client that syncs has opened", [&] { return client.is_open(); });
-    bool is_too_old = false;
-    for (const auto& [shard, view] : cluster_.views()) {
-      if (view.losses_accepted == 0) continue;
-      sync_and_record(cluster_, client, key_of(shard), 40s, [&](const Answer& answer) {
-        if (answer.status == TESSERA_UNKNOWN && answer.message.starts_with("a loss has been accepted")) {
-          is_too_old = true;
-        } else if (answer.status != TESSERA_OK) {
-          cluster_.world.fail("after healing, a first sync fails: " + answer.message);
-        }
-      });
-    }
-    cluster_.await("the first syncs have ended", [&] { return client.in_flight() == 0; });
-    if (!is_too_old) return client;
-    client.leave();
-  }
-  throw Violation("after healing, new clients keep opening with views from before a loss");
-}
-
 void Archives::heal() {
   storms_ = false;
+  if (backup_) {
+    backup_->kill();
+    cluster_.await("a backup has been taken", [this, had = backups_] { return backups_ > had; });
+  }
   if (client_ == nullptr) return;
-  ClientProcess& client = open_after_the_losses();
+  ClientProcess& client = cluster_.add_client();
+  client.start();
+  cluster_.await("a client that syncs has opened", [&] { return client.is_open(); });
   for (const auto& [shard, view] : cluster_.views()) {
     sync_and_record(cluster_, client, key_of(shard), 40s, [this](const Answer& answer) {
       if (answer.status != TESSERA_OK) cluster_.world.fail("after healing, a sync fails: " + answer.message);

@@ -1,6 +1,7 @@
 // Archives a run's keys, strikes the archivers, and checks what a power cut would leave after each sync.
 #pragma once
 
+#include "sim/backup.h"
 #include "sim/cluster.h"
 
 namespace tessera::sim {
@@ -18,17 +19,20 @@ class Archives {
   // It does nothing in most runs.
   explicit Archives(Cluster& cluster);
 
-  // The faults stop, and every shard must then take a sync.
+  // The faults stop, and every shard must then take a sync and a backup.
   void heal();
 
  private:
   void keep_syncing();
   void strike();
-  ClientProcess& open_after_the_losses();
+  void keep_backing_up();
   std::string key_of(ShardId shard) const;
 
   Cluster& cluster_;
   ClientProcess* client_ = nullptr;
+  std::optional<BackupProcess> backup_;
+  std::optional<checker::Scan> backup_scan_;  // It began with the backup.
+  uint64_t backups_ = 0;
   bool storms_ = true;
 };
 

@@ -1,8 +1,11 @@
 // The archive, on real clusters.
+#include <fmt/chrono.h>
 #include <gmock/gmock.h>
+#include <httplib.h>
 
 #include <atomic>
 #include <csignal>
+#include <regex>
 #include <thread>
 
 #include "support/local_cluster.h"
@@ -18,12 +21,13 @@ using testing::HasSubstr;
 
 MATCHER_P(exits_with, code, "") { return arg.code == code; }
 
-void kill_all_at_once(const LocalCluster& cluster) {
+std::vector<std::string> kill_all_at_once(const LocalCluster& cluster) {
   std::vector<std::string> nodes;
   for (const fs::directory_entry& file : fs::directory_iterator(cluster.dir() / "pids"))
     nodes.push_back(file.path().stem());
   for (const std::string& node : nodes) ::kill(cluster.pid(node), SIGSTOP);
   for (const std::string& node : nodes) cluster.kill(node);
+  return nodes;
 }
 
 std::string order(int64_t number) { return "order " + std::to_string(number); }
@@ -105,6 +109,69 @@ TEST(Archive, RestoresChosenKeysToAnotherClusterFromWhicheverCopyIsSound) {
   EXPECT_EQ(client.get("item:new").value, "sword");
   EXPECT_GT(client.get("item:old").expires_at_ms, client.time_ms());
   EXPECT_TRUE(client.get("match:1").absent());
+}
+
+TEST(Archive, LoadsTheClusterAfterAPowerCutAndLetsNoKeyBeAbsent) {
+  const LocalCluster cluster({"--memory", "256MiB", "--archive"});
+  Client client({.config_path = cluster.config(), .timeout = std::chrono::milliseconds(200)});
+  ASSERT_THAT(cluster.tessera({"put", "ann", "sword", "--sync"}), exits_with(0));
+  ASSERT_TRUE(support::eventually([&] { return client.get("ann").found(); }));
+  for (const std::string& node : kill_all_at_once(cluster)) cluster.start(node);
+  Answer answer;
+  ASSERT_TRUE(support::eventually([&] { return (answer = client.get("ann")).status <= TESSERA_ABSENT; }));
+  EXPECT_EQ(answer.value, "sword");
+  EXPECT_EQ(client.sync("ann").status, TESSERA_UNKNOWN);
+  const uint64_t mark = client.stats().loss_mark;
+  EXPECT_TRUE(support::eventually([&] { return client.sync("ann", mark).status == TESSERA_OK; }));
+}
+
+TEST(Archive, PutsOnePlayerBackAsItWas) {
+  const LocalCluster cluster({"--memory", "256MiB", "--archive"});
+  Client client({cluster.config()});
+  const auto sync_all = [&] { return client.call(Request::sync("").count(1)).status; };
+  for (const char* key : {"ann:gold", "ann:sword", "bo:gold"})
+    ASSERT_EQ(client.put(key, "then").status, TESSERA_OK);
+  ASSERT_EQ(sync_all(), TESSERA_OK);
+  const int64_t then_ms = client.time_ms() + 20;
+  ASSERT_TRUE(support::eventually([&] { return client.time_ms() > then_ms + 20; }));
+  // No pass from before that time is still under way.
+  ASSERT_EQ(sync_all(), TESSERA_OK);
+  for (const char* key : {"ann:gold", "ann:loot", "bo:gold"})
+    ASSERT_EQ(client.put(key, "now").status, TESSERA_OK);
+  ASSERT_EQ(client.erase("ann:sword").status, TESSERA_OK);
+  ASSERT_EQ(sync_all(), TESSERA_OK);
+
+  const auto restore_as_of = [&](const std::string& time) {
+    return cluster.tessera({"restore", cluster.address("archiver-0"), cluster.address("archiver-1"), "--at",
+                            time, "--prefix", "ann:", "--overwrite"});
+  };
+  EXPECT_THAT(restore_as_of("2027-02-30T00:00:00Z").err, HasSubstr("--at takes"));
+  EXPECT_THAT(restore_as_of("2001-01-01T00:00:00Z").err, HasSubstr("as old"));
+  const Ran ran = restore_as_of(fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(then_ms / 1000), then_ms % 1000));
+  ASSERT_THAT(ran, exits_with(0));
+  EXPECT_EQ(client.get("ann:gold").value + client.get("ann:sword").value + client.get("bo:gold").value,
+            "thenthennow");
+  EXPECT_TRUE(client.get("ann:loot").absent());
+}
+
+TEST(Archive, AnArchiverHasTheMetricsOfItsAlerts) {
+  const support::TempDir dir;
+  support::write_file(dir.path() / "secret", std::string(64, 's'));
+  support::Process archiver({support::program("tessera"), "archiver", "--dir", dir.path() / "files",
+                             "--listen", "127.0.0.1:0", "--secret-file", dir.path() / "secret", "--metrics",
+                             "127.0.0.1:0"});
+  ASSERT_TRUE(support::eventually([&] { return archiver.err().find("/health") != std::string::npos; }));
+  const httplib::Result page =
+      httplib::Client("127.0.0.1", std::stoi(archiver.err().substr(archiver.err().rfind(':') + 1)))
+          .Get("/metrics");
+  ASSERT_TRUE(page);
+  const std::string rules = support::read_file(TESSERA_RULES);
+  const std::regex metric("tessera_archiver_[a-z_]+");
+  const std::set<std::string> names(std::sregex_token_iterator(rules.begin(), rules.end(), metric), {});
+  EXPECT_EQ(names.size(), 3);
+  for (const std::string& name : names) EXPECT_THAT(page->body, HasSubstr(name));
+  archiver.signal(SIGTERM);
+  EXPECT_THAT(archiver.wait(), exits_with(0));
 }
 
 }  // namespace

@@ -1,10 +1,10 @@
 // An archiver's files on a real disk.
 #include <gmock/gmock.h>
 
-#include "archive/contents.h"
+#include "archive/scrub.h"
 #include "archive/shard_files.h"
 #include "backup/folder_disk.h"
-#include "format/extensions.h"
+#include "format/guard.h"
 #include "support/process.h"
 
 namespace tessera::archiver {
@@ -22,7 +22,7 @@ class ArchiveFiles : public testing::Test {
     BatchHeader header{.previous = previous,
                        .stream = stream,
                        .author = {3, 1'800'000'000'000},
-                       .number = 1'800'000'000'010,
+                       .number = ++number,
                        .payload_checksum = checksum(payload),
                        .payload_bytes = static_cast<uint32_t>(payload.size()),
                        .mark = mark};
@@ -35,15 +35,23 @@ class ArchiveFiles : public testing::Test {
   void add_base(const std::vector<Entry>& entries) {
     add({}, BatchHeader::kBeginsBase);
     add(entries, BatchHeader::kEndsBase);
+    draw_line();
+  }
+  void draw_line(uint64_t retention_ms = 0) {
+    const Line line{++lines, {{source.slice, 0, 3, stream, number, number, number, number, number}}};
+    line_files.write(line);
+    ShardFiles(disk, source, 0).remove_superseded(line.shards[0], retention_ms);
   }
   void begin_stream() {
     previous = 0;
     ++stream;
   }
-  Keys keys() {
-    Contents contents(disk, source.cluster_id, 0);
-    contents.check();
+  Keys keys(const Wish& wish = {}) {
+    const Snapshot snapshot = read_snapshot(std::array{NamedDisk{"it", &disk}}, source.cluster_id, wish,
+                                            [](size_t, const auto& work) { work(0); });
+    const Contents& contents = snapshot.shards.at(0).value();
     Keys found;
+    for (const Entry& entry : snapshot.cut.entries) found.emplace(entry.key, entry.value);
     std::vector<char> buffer;
     std::vector<Entry> entries;
     for (size_t batch = 0; batch < contents.batches(); ++batch) {
@@ -55,22 +63,63 @@ class ArchiveFiles : public testing::Test {
   std::filesystem::path path(uint64_t serial = 1) const {
     return folder.path() / new_file(source, serial).name;
   }
-  size_t count_files() { return disk.list(folder_of(source.cluster_id)).size(); }
+  size_t count_files() { return find_files(disk, source.cluster_id, {}).size(); }
 
   support::TempDir folder;
   FolderDisk disk{folder.path(), FolderDisk::Access::kWrite};
-  Source source{.cluster_id = 0xabc, .shards = 1};
+  Source source{.cluster_id = 0xabc};
+  LineFiles line_files{disk, source.cluster_id};
+  uint64_t lines = 0;
+  uint64_t number = 1'800'000'000'010;
   uint64_t stream = 1;
   uint64_t previous = 0;
 };
 
-TEST_F(ArchiveFiles, MatchTheSampleOfFormat2) {
-  const std::string type = extension(1, "hash");
-  add_base({{"plain", "value"}, {"typed", "value", 1'900'000'000'000, false, "0123456789abcdef", type}});
-  add({{.key = "plain", .absent = true}});
-  EXPECT_EQ(keys(), (Keys{{"typed", "value"}}));
-  EXPECT_TRUE(support::read_file(path()) ==
-              support::read_file(std::filesystem::path(TESSERA_FORMAT_2_SAMPLE) / new_file(source, 1).name));
+TEST_F(ArchiveFiles, MatchTheSampleOfFormat3) {
+  const Buffer guard = Guard{.fenced = true}.encode();
+  add_base({{"plain", "value"},
+            {"guarded", "value", 1'900'000'000'000, false, "0123456789abcdef", guard.bytes(), 7, 5, {1, 2}}});
+  add({{.key = "plain", .absent = true}, {.key = "plain", .value = "never published", .overtaken = true}},
+      BatchHeader::kEndsPass);
+  EXPECT_EQ(keys(), (Keys{{"guarded", "value"}}));
+  for (const std::string& name : disk.list(folder_of(source.cluster_id))) {
+    EXPECT_TRUE(support::read_file(folder.path() / name) ==
+                support::read_file(std::filesystem::path(TESSERA_FORMAT_3_SAMPLE) / name))
+        << name;
+  }
+}
+
+TEST_F(ArchiveFiles, GiveThePastWithinTheRetention) {
+  std::vector<uint64_t> times;
+  for (const char* value : {"0", "1", "2", "3"}) {
+    number += 3'600'000;
+    add({}, BatchHeader::kBeginsBase);
+    add({{"key", "of the base"}}, BatchHeader::kEndsBase);
+    draw_line(5'000'000);
+    add({{"key", value}}, BatchHeader::kEndsPass);
+    times.push_back(number);
+  }
+  EXPECT_THAT([&] { keys({times[0]}); }, ThrowsMessage<Refusal>(HasSubstr("from that time")));
+  EXPECT_THAT([&] { keys({times[0] - 10}); }, ThrowsMessage<Refusal>(HasSubstr("as old")));
+  EXPECT_EQ(keys({times[1] - 1}), (Keys{{"key", "of the base"}}));
+  for (const int hour : {1, 2, 3})
+    EXPECT_EQ(keys({times[hour] + 1000}), (Keys{{"key", std::to_string(hour)}}));
+}
+
+TEST_F(ArchiveFiles, AreRepairedFromAnotherCopy) {
+  add_base({{"key", "old"}});
+  add({{"key", "new"}});
+  const support::TempDir elsewhere;
+  std::filesystem::copy(folder.path(), elsewhere.path(), std::filesystem::copy_options::recursive);
+  FolderDisk other(elsewhere.path(), FolderDisk::Access::kRead);
+  const File file = find_files(disk, source.cluster_id, {}).at(0);
+  disk.write(file.name, file.head.synced_bytes - 1, "!");
+  EXPECT_THAT(scrub_file(disk, file, {}, [](uint64_t) {}).damage, testing::Optional(HasSubstr("shard-0.1")));
+  const Scrubbed scrubbed =
+      scrub_file(disk, file, std::array{NamedDisk{"it", &disk}, NamedDisk{"other", &other}}, [](uint64_t) {});
+  EXPECT_EQ(scrubbed.repaired_batches, 1);
+  EXPECT_EQ(scrubbed.damage, std::nullopt);
+  EXPECT_EQ(keys(), (Keys{{"key", "new"}}));
 }
 
 TEST_F(ArchiveFiles, DropABatchThatAFailedSaveLeftBeforeTheNextBase) {
@@ -123,6 +172,8 @@ TEST_F(ArchiveFiles, AreRemovedOnlyOnceANewerBaseIsWhole) {
   EXPECT_EQ(keys(), (Keys{{"a", "2"}, {"b", "1"}}));
   EXPECT_EQ(count_files(), 3);
   add({}, BatchHeader::kEndsBase);
+  EXPECT_EQ(keys(), (Keys{{"a", "2"}, {"b", "1"}}));
+  draw_line();
   EXPECT_EQ(keys(), (Keys{{"a", "3"}}));
   EXPECT_EQ(count_files(), 1);
 }

@@ -100,6 +100,47 @@ TEST_F(Backup, MovesEverythingToAClusterOfAnotherShape) {
   EXPECT_TRUE(contents_of(other) == contents);
 }
 
+TEST_F(Backup, GoesThroughAPipeWithItsRequestIds) {
+  load(cluster, sample(2000, 2000));
+  ASSERT_THAT(cluster.tessera({"incr", "gold", "--request-id", "order"}), exits_with(0));
+  const Ran piped = cluster.tessera({"backup", "-"});
+  ASSERT_THAT(piped.err, HasSubstr("backed up 2001 keys"));
+  const LocalCluster other;
+  EXPECT_THAT(other.tessera({"restore", "-"}, piped.out.substr(0, piped.out.size() - 1)), exits_with(2));
+  ASSERT_THAT(other.tessera({"restore", "-"}, piped.out), exits_with(0));
+  EXPECT_EQ(other.tessera({"incr", "gold", "--request-id", "order"}).out, "1\n");
+  EXPECT_TRUE(contents_of(other) == contents_of(cluster));
+}
+
+TEST_F(Backup, IsWrittenAndRestoredInParts) {
+  const Contents contents = sample(2000, 2000);
+  load(cluster, contents);
+  // It only borrows a free port.
+  cluster.start("archiver-0");
+  cluster.kill("archiver-0");
+  const std::string address = cluster.address("archiver-0");
+  support::Process second(cluster.command({"backup", file + "-2/", "--part", "2/2", "--join", address}));
+  ASSERT_THAT(cluster.tessera({"backup", file + "/", "--part", "1/2", "--listen", address}), exits_with(0));
+  ASSERT_THAT(second.wait(), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).err, HasSubstr("lacks a shard"));
+
+  for (int i = 0; i < 6; ++i) cluster.kill("memd-" + std::to_string(i));
+  for (int i = 0; i < 6; ++i) cluster.start("memd-" + std::to_string(i));
+  ASSERT_THAT(cluster.tessera({"accept-loss", "--yes"}), exits_with(0));
+  for (const char* part : {"1/3", "2/3", "3/3"})
+    ASSERT_THAT(cluster.tessera({"restore", file, file + "-2", "--part", part, "--keep-existing"}),
+                exits_with(0));
+  EXPECT_EQ(Client({cluster.config()}).get("key:1").status, TESSERA_LOST);
+  ASSERT_THAT(cluster.tessera({"restore", "--finish"}), exits_with(0));
+  EXPECT_TRUE(contents_of(cluster) == contents);
+}
+
+TEST_F(Backup, AScanNeedsNoConnectionFromTheKeepers) {
+  load(cluster, sample(100, 100));
+  ASSERT_THAT(cluster.tessera({"backup", file, "--scan"}), exits_with(0));
+  EXPECT_THAT(cluster.tessera({"restore", "--check", file}).out, HasSubstr("100 keys, begun"));
+}
+
 TEST_F(Backup, HoldsWhatWasAcknowledgedWhileWritersRunAndAHomeDies) {
   Contents contents = sample(30'000, 2000);
   load(cluster, contents);

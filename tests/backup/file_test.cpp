@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/failure.h"
-#include "backup/reader.h"
+#include "backup/origin.h"
 #include "backup/writer.h"
 #include "support/process.h"
 
@@ -54,6 +54,39 @@ TEST(BackupFormat, OpensTheSampleOfFormat1) {
                              {std::string("\0\xff\r\n", 4), {std::string("\0\1\2", 3), 0}},
                              {"session", {"until 2200", 7'258'118'400'000}}};
   EXPECT_EQ(read_all(TESSERA_FORMAT_1_SAMPLE), expected);
+}
+
+std::map<std::string, std::string> describe_instant(const fs::path& path) {
+  Origin origin({path}, {});
+  origin.verify({}, {}, 1);
+  std::map<std::string, std::string> found;
+  for (Block block; origin.source().next(block);) {
+    for (const Entry& entry : block.entries) {
+      found[std::string(entry.key)] = std::string(entry.absent ? "absent" : entry.value) + " " +
+                                      std::to_string(entry.expires_at_ms) + " " +
+                                      std::to_string(entry.request_ids.size());
+    }
+  }
+  return found;
+}
+
+// And this.
+TEST(BackupFormat, OpensTheSampleOfFormat2) {
+  const std::map<std::string, std::string> expected{
+      {"player:1", "sword 0 16"}, {"refunded", "absent 0 16"}, {"session", "until 2200 7258118400000 0"}};
+  EXPECT_EQ(describe_instant(TESSERA_FORMAT_2_SAMPLE), expected);
+}
+
+TEST_F(BackupFile, OfFormat2IsRefusedAfterAnyDamage) {
+  const std::string sound = support::read_file(TESSERA_FORMAT_2_SAMPLE);
+  for (size_t at = 0; at < sound.size(); ++at) {
+    std::string flipped = sound;
+    flipped[at] ^= 4;
+    for (const std::string& bytes : {flipped, at == 0 ? sound + '\0' : sound.substr(0, at)}) {
+      support::write_file(path, bytes);
+      ASSERT_THROW(describe_instant(path), Failure) << "byte " << at;
+    }
+  }
 }
 
 TEST_F(BackupFile, HoldsNothingOrTheLargestEntry) {
@@ -122,8 +155,8 @@ TEST_F(BackupFile, AnEntryThatTheStoreWouldRefuseIsRefusedFirst) {
 
 TEST_F(BackupFile, SaysWhyItCannotBeOpened) {
   std::string newer = write({});
-  newer[offsetof(FileHeader, version)] = 2;
-  EXPECT_THAT([&] { read(newer); }, ThrowsMessage<Failure>(HasSubstr("has format 2")));
+  newer[offsetof(FileHeader, version)] = 3;
+  EXPECT_THAT([&] { read(newer); }, ThrowsMessage<Failure>(HasSubstr("has format 3")));
   EXPECT_THAT([&] { read("some other file"); }, ThrowsMessage<Failure>(HasSubstr("not a Tessera backup")));
   EXPECT_THAT([&] { read_all(dir.path()); }, ThrowsMessage<Failure>(HasSubstr("not a regular file")));
 }

@@ -36,6 +36,15 @@ tests:
       - {expr: 'ALERTS{alertname="TesseraArchiveBehind"}', eval_time: 1m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="TesseraArchiveBehind"})', eval_time: 3m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: 'count(ALERTS{alertname="TesseraArchiveBehind"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tessera_archiver_disk_bytes{job="tessera-archiver"}', values: 100+0x9}
+      - {series: 'tessera_archiver_free_bytes{job="tessera-archiver"}', values: 21 21 19+0x7}
+      - {series: 'tessera_archiver_damaged_files{job="tessera-archiver"}', values: 0 0 1+0x7}
+      - {series: 'up{job="tessera-archiver"}', values: 0+0x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{job="tessera-archiver"}', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{job="tessera-archiver",alertstate="firing"})', eval_time: 8m, exp_samples: [{labels: '{}', value: 2}]}
   # A server is late only if every keeper finds it so, for a while, and by more than its distance explains.
   - interval: 15s
     input_series:

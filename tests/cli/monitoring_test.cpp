@@ -58,7 +58,8 @@ TEST_F(Monitoring, EveryMetricOfTheRulesHasDataAndNoAlertIsRaised) {
       << prometheus.alerts();
 
   const std::string rules = support::read_file(TESSERA_SOURCE_DIR "/packaging/alerts.yml");
-  const std::regex metric("tessera_[a-z_]+");
+  // tests/archive looks for those of archivers.
+  const std::regex metric("tessera_(?!archiver_)[a-z_]+");
   for (std::sregex_token_iterator name(rules.begin(), rules.end(), metric), end; name != end; ++name)
     EXPECT_TRUE(eventually([&] { return !query(*name).empty(); })) << *name;
 }

@@ -36,6 +36,26 @@ TEST_F(GatewayOnCluster, SharesItsKeysWithOtherClients) {
   EXPECT_EQ(cli({"dbsize"}).out, "0\n");
 }
 
+TEST_F(GatewayOnCluster, WaitsForTheArchivers) {
+  RawClient redis = connect();
+  redis("SET item:1 sword");
+  EXPECT_THAT(redis("WAITAOF 1 0 0"), HasSubstr("not archived"));
+  EXPECT_THAT(redis("WAITAOF 1 0 -1"), HasSubstr("negative"));
+  for (const char* node : {"archiver-0", "archiver-1"}) cluster.start(node);
+  ASSERT_EQ(cluster
+                .tessera({"archive", "--to", cluster.address("archiver-0"), "--to",
+                          cluster.address("archiver-1"), "--prefix", "item:"})
+                .code,
+            0);
+  for (int item = 0; item < 20; ++item) redis("SET item:" + std::to_string(item) + " sword");
+  ASSERT_TRUE(support::eventually([&] { return redis("WAITAOF 1 1 0") == "*2\r\n:1\r\n:1\r\n"; }));
+  cluster.kill("archiver-1");
+  EXPECT_THAT(cluster.tessera({"restore", "--check", cluster.dir() / "archive/archiver-1"}).out,
+              HasSubstr("20 keys"));
+  redis("SET item:1 shield");
+  EXPECT_EQ(redis("WAITAOF 1 0 100"), "*2\r\n:0\r\n:0\r\n");
+}
+
 TEST_F(GatewayOnCluster, CountsEveryIncrementOfRedisBenchmark) {
   const Ran ran = support::run(tool("redis-benchmark") + Arguments{"-q", "-t", "ping,set,get,incr,mset", "-n",
                                                                    "8000", "-c", "10", "-P", "8"});

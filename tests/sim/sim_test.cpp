@@ -49,6 +49,8 @@ std::vector<Story> stories() {
   std::ranges::move(draft_stories(), std::back_inserter(all));
   std::ranges::move(upgrade_stories(), std::back_inserter(all));
   std::ranges::move(archive_stories(), std::back_inserter(all));
+  std::ranges::move(backup_stories(), std::back_inserter(all));
+  std::ranges::move(saved_trade_stories(), std::back_inserter(all));
   std::ranges::move(power_cut_stories(), std::back_inserter(all));
   std::ranges::move(command_stories(), std::back_inserter(all));
   std::ranges::move(verdict_stories(), std::back_inserter(all));

@@ -75,6 +75,8 @@ std::vector<Story> draft_stories();
 std::vector<Story> upgrade_stories();
 // Keys that are kept on disk, and disks that fail.
 std::vector<Story> archive_stories();
+std::vector<Story> backup_stories();
+std::vector<Story> saved_trade_stories();
 // The ways back after a power cut.
 std::vector<Story> power_cut_stories();
 // Commands that race each other, and keepers that miss some of their edits.

@@ -58,6 +58,7 @@ struct Route {
 
   // When the latest READs were sent that every standby answered with this epoch.
   mutable Moment confirmed;
+  mutable std::optional<uint64_t> guards_announced_on;  // A connection to the home. See PassWords::guarded.
   int64_t raised_horizon_ms = 0;  // This client has seen every copy's expiry horizon at least here.
 };
 

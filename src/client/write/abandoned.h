@@ -22,14 +22,21 @@ struct LoggedAt {
   Epoch epoch;
 };
 
-// What a client found when it opened. Any later loss may have undone a write that it has seen succeed.
-struct LossesAtOpen {
+// The accepted losses that a client has heard of since it first used each shard. Any of them may have undone
+// a write that it has seen succeed.
+struct KnownLosses {
+  struct OfShard {
+    uint64_t number = 0;  // Of the last.
+    uint64_t mark = 0;    // As it was when that one became known, or 0 if it came before the first use.
+  };
+
   uint64_t cluster_id = 0;
-  std::vector<uint64_t> by_shard;  // Empty until then.
+  uint64_t mark = 1;  // It rises with each.
+  std::vector<std::optional<OfShard>> by_shard;
 };
 
 // They outlast a store that is discarded after a failed allocation, and pass to the next one, with the
-// LossesAtOpen.
+// KnownLosses.
 class AbandonedRecords {
   struct Note : ListHook, Pooled {
     Buffer data;  // It holds the key.
@@ -73,7 +80,7 @@ class AbandonedRecords {
     for (List<Note>* notes : {&notes_, &blank_notes_}) notes->clear_and_dispose(std::default_delete<Note>());
   }
 
-  LossesAtOpen& losses_at_open() { return losses_at_open_; }
+  KnownLosses& known_losses() { return known_losses_; }
   bool empty() const { return records_.empty(); }
   void take_in_notes() {
     for (; !notes_.empty(); notes_.pop_front_and_dispose(std::default_delete<Note>()))
@@ -105,7 +112,7 @@ class AbandonedRecords {
   List<Note> blank_notes_;
   List<Note> notes_;
   std::string last_surplus_;
-  LossesAtOpen losses_at_open_;
+  KnownLosses known_losses_;
 };
 
 }  // namespace tessera

@@ -123,6 +123,12 @@ void Write::search_buckets() {
     job().delay = search_->lost_candidate.value_or(cause_of_doubt(shard()));
     return retry();
   }
+  if (cluster().settings().refills) {
+    // Another restore may have finished, and the key been deleted since.
+    if (shard().view_is_behind()) return retry();
+    if (!shard().view().awaits_restore() && !shard().view().doubts_absence() && search_->buckets.intact())
+      return end(kNotLost);
+  }
   search_->buckets.intact(cluster().settings().restores) ? place_absent_key()
                                                          : damaged(search_->buckets.damaged_slot());
 }

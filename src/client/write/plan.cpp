@@ -103,6 +103,7 @@ inline void Planner::apply_plain(const Submission& request) {
 
 Cause Planner::attempt(const Submission& request) {
   if (request.outlasted_id) return kOutlastedId;
+  if (given_.refills && given_.current != nullptr && !intent_is_lost_) return kNotLost;
   State next;
   const Cause verdict = evaluate(request, next);
   if (next.declined && request.has_id && !was_declined(request) && !TESSERA_MUTANT(decline_is_not_stored))

@@ -231,10 +231,32 @@ Task<> flush(Args args, Session& session, Reply& reply) {
   return erase_all(session, reply);
 }
 
+Task<> await_disks(uint32_t timeout_ms, Session& session, Reply& reply) {
+  const tessera_result result = co_await session.channel.sync_writes(timeout_ms);
+  if (result.status == TESSERA_INVALID)
+    co_return reply.error(
+        "ERR WAITAOF cannot be used, because the last key that was written is not archived");
+  if (result.cursor != 0)
+    co_return reply.error("UNKNOWN a loss has been accepted that may have undone the writes; repeat them");
+  reply.array(2);
+  reply.integer(std::min<int64_t>(result.counter, 1));
+  reply.integer(std::max<int64_t>(result.counter - 1, 0));
+}
+
+Task<> waitaof(Args args, Session& session, Reply& reply) {
+  if (integer_argument(args[0]) < 0 || integer_argument(args[0]) > 1 || integer_argument(args[1]) < 0)
+    throw Refusal("ERR value is out of range");
+  const int64_t timeout_ms = integer_argument(args[2]);
+  if (timeout_ms < 0) throw Refusal("ERR timeout is negative");
+  return await_disks(timeout_ms == 0 ? UINT32_MAX : std::min<int64_t>(timeout_ms, UINT32_MAX), session,
+                     reply);
+}
+
 constexpr auto kCommands = std::to_array<Command>({
     {.name = "scan", .arity = -2, .run = scan, .flags = Command::kUsesDatabase},
     {.name = "keys", .arity = 2, .run = keys, .flags = Command::kUsesDatabase},
     {.name = "dbsize", .arity = 1, .run = dbsize, .flags = Command::kUsesDatabase},
+    {.name = "waitaof", .arity = 4, .run = waitaof},
     {.name = "flushdb", .arity = -1, .run = flush, .flags = Command::kUsesDatabase | Command::kWrites},
     {.name = "flushall", .arity = -1, .run = flush, .flags = Command::kUsesDatabase | Command::kWrites},
 });

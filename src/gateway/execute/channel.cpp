@@ -25,7 +25,13 @@ tessera_status Channel::submit(tessera_request& request, Waiter& waiter) {
   const Duration waited = busy_since_ ? env().now() - *busy_since_ : 0ns;
   if (waited >= shared_.settings.timeout()) shed();
   if (shedding_) return refuse(TESSERA_UNAVAILABLE, "it waited behind a command that timed out");
-  request.timeout_ms = shared_.settings.timeout_ms - static_cast<uint32_t>(waited / 1ms);
+  const uint32_t left_ms = shared_.settings.timeout_ms - static_cast<uint32_t>(waited / 1ms);
+  request.timeout_ms = request.op == TESSERA_SYNC ? std::min(request.timeout_ms, left_ms) : left_ms;
+  if (request.op != TESSERA_GET && request.op != TESSERA_SCAN && request.op != TESSERA_MARK &&
+      request.op != TESSERA_SYNC) {
+    last_written_ = view_of(request.key);
+    if (!std::exchange(keeps_mark_, true)) loss_mark_ = backend_.client().stats().loss_mark;
+  }
   const tessera_status status = backend_.submit(request, waiter);
   if (status == TESSERA_BUSY) {
     if (!busy_since_) busy_since_ = env().now();
@@ -64,6 +70,18 @@ Task<tessera_result> Channel::ask(tessera_request request) {
   co_await asking;
   observe(asking.result, started);
   co_return asking.result;
+}
+
+Task<tessera_result> Channel::sync_writes(uint32_t timeout_ms) {
+  if (loss_mark_ == 0) co_return tessera_result{.status = TESSERA_OK, .counter = 1};
+  const tessera_result result = co_await ask({.op = TESSERA_SYNC,
+                                              .key = {last_written_.data(), last_written_.size()},
+                                              .cursor = loss_mark_,
+                                              .count = 1,
+                                              .timeout_ms = timeout_ms});
+  // After a loss, the client is told until it writes again.
+  if (result.status == TESSERA_OK || result.cursor != 0) keeps_mark_ = false;
+  co_return result;
 }
 
 void Channel::shed() {

@@ -54,6 +54,7 @@ class Failover {
     if (!change_.home) co_return co_await start_empty();
 
     if (!co_await seal_logs() || !co_await transfer_logs()) co_return false;
+    if (change_.while_sealed) co_await change_.while_sealed();
     View next = view_with_new_copies();
     if (change_.resizer != nullptr) co_await change_.resizer->finish(table_, next);
     if (change_.log_sizer != nullptr) co_await change_.log_sizer->resize(table_, next);
@@ -306,6 +307,7 @@ class Failover {
       if (!owner_.is_spread()) co_return false;
       co_await wait_out(kViewLease);
     }
+    if (next.replayed_epoch == 0 && next.spec.starts_lost != 0) next.blind_loss = next.losses_accepted = 1;
     next.copies = fresh_;
     next.must_replay = false;
     next.replayed_epoch = next.epoch;

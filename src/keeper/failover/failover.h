@@ -23,6 +23,7 @@ struct Change {
   Resizer* resizer = nullptr;             // It has a new index ready for the copies, which all stay.
   LogSizer* log_sizer = nullptr;          // It gives their logs another size.
   Splitter* splitter = nullptr;           // It gives half of each copy to a new shard.
+  std::function<Task<>()> while_sealed;   // It runs while nothing can change.
 
   // Whether it leaves copies on two servers, given that many new ones. A planned move may have put a standby
   // beside the home, where it protects nothing.

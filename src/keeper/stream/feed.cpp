@@ -7,9 +7,11 @@ using archiver::BatchHeader;
 using archiver::Receipt;
 
 constexpr Duration kPatience = 10s;
+constexpr Duration kBackupAway = 1s;
 constexpr Duration kBetweenDials = 100ms;
 constexpr uint64_t kUsualMessageBytes = 4 * kMiB;
-static_assert(kUsualMessageBytes + sizeof(BatchHeader) + archiver::kMaxPayloadBytes <=
+static_assert(kUsualMessageBytes + sizeof(archiver::Progress) + sizeof(BatchHeader) +
+                  archiver::kMaxPayloadBytes <=
               archiver::kMaxMessageBytes);
 constexpr uint64_t kMostQueuedBytes = 256 * kMiB;
 
@@ -22,58 +24,94 @@ Feed::Feed(ShardOwner& owner, Start start, const Passes& passes, std::function<v
       start_(std::move(start)),
       passes_(passes),
       on_receipt_(std::move(on_receipt)),
-      source_{owner.geometry().cluster_id, owner.shard(), owner.geometry().shards,
-              owner.view().losses_accepted},
-      has_base_(flows()) {
+      source_{owner.geometry().cluster_id, owner.view().slice(),
+              owner.view().spec.archiving.hash_of_prefixes(), owner.view().losses_accepted},
+      has_base_(flows()),
+      receipt_at_(owner.env().now()) {
   connection_.emplace().spawn(run(0ns));
 }
 
 // ---- Batches ----
 
-void Feed::queue(Payload payload, uint32_t mark) {
+uint64_t Feed::saved_pass() const {
+  return progress_.entangled != 0 && !TESSERA_MUTANT(sync_awaits_no_line) ? receipt_.sure : synced_pass();
+}
+
+void Feed::queue(Payload payload, uint32_t mark, uint64_t number) {
+  if (progress_.entangled != 0) mark |= BatchHeader::kEntangled;
   queued_bytes_ += bytes_of_batch(payload);
-  queue_.push_back({std::move(payload), mark, passes_.queued, passes_.whole, owner_.env().now()});
+  queue_.push_back({std::move(payload), mark, number, passes_.whole, progress_, owner_.env().now()});
   queued_.notify();
 }
 
+// It counts as part of the next pass.
+void Feed::queue_base(Payload payload, uint32_t mark) {
+  queue(std::move(payload), mark | BatchHeader::kOfBase, passes_.queued + 1);
+}
+
+// The archiver's clock has come at least so far, even if it is 5% slow while this one is 5% fast.
+void Feed::begin_pass() {
+  open_pass_ = {passes_.begun, receipt_.clock, receipt_.now + ((owner_.env().now() - receipt_at_) * 8 / 9)};
+}
+
 void Feed::add(std::span<const Payload> payloads) {
-  if (queued_bytes_ > std::min(4 * owner_.geometry().log_bytes, kMostQueuedBytes))
+  if (queued_bytes_ > std::min(4 * owner_.view().log_bytes(), kMostQueuedBytes))
     break_off("too much waits for it", kBetweenDials);
   if (!flows() || payloads.empty()) return;
-  for (const Payload& payload : payloads) queue(payload, BatchHeader::kNone);
-  queue_.back().number = passes_.begun;
+  for (const Payload& payload : payloads)
+    queue(payload, TESSERA_MUTANT(batches_share_a_number) ? BatchHeader::kEndsPass : BatchHeader::kNone,
+          passes_.begun);
+  queue_.back().mark |= BatchHeader::kEndsPass;
+}
+
+void Feed::vouch_for_pass(uint64_t rewinds, bool awaited) {
+  progress_ = {open_pass_.pass, open_pass_.clock,    open_pass_.began,
+               rewinds,         progress_.entangled, awaited ? 1U : 0U};
+  has_news_ = true;
+  queued_.notify();
+}
+
+void Feed::set_stride(archiver::Stride stride) {
+  stride_ = stride;
+  if (stride.step == archiver::Stride::kTaken) queue(Payload(), BatchHeader::kInstant, stride.round);
+  has_news_ = true;
+  queued_.notify();
 }
 
 void Feed::begin_base() {
   scan_ = std::make_shared<BaseScan>();
-  queue(Payload(), BatchHeader::kBeginsBase);
+  queue_base(Payload(), BatchHeader::kBeginsBase);
 }
 
 bool Feed::scan_due() const {
   return scan_ && !scan_->finished() && connected_ &&
-         queued_bytes_ < std::min(owner_.geometry().log_bytes, kUsualMessageBytes / 2);
+         queued_bytes_ < std::min(owner_.view().log_bytes(), kUsualMessageBytes / 2);
 }
 
 Task<bool> Feed::scan_more(SegmentTable& segments) {
   const std::shared_ptr<BaseScan> scan = scan_;
-  Payloads states(owner_.view().replayed_ids);
+  Payloads payloads;
+  KeyStates states(owner_.view(), start_.backup == 0 ? &payloads : nullptr,
+                   start_.backup != 0 ? &payloads : nullptr);
   if (!co_await scan->read_more(owner_, segments, states)) co_return false;
   if (scan != scan_) co_return true;
-  for (Payload& payload : states.take()) queue(std::move(payload), BatchHeader::kNone);
-  if (scan->finished()) queue(Payload(), BatchHeader::kEndsBase);
+  if (states.has_guards()) entangle();
+  for (Payload& payload : payloads.take()) queue_base(std::move(payload));
+  if (scan->finished()) queue_base(Payload(), BatchHeader::kEndsBase);
   co_return true;
 }
 
 void Feed::drop_stream(const std::string& why) {
   if (flows()) {
     TESSERA_PROBE("stream has a gap");
-    owner_.log(Severity::kWarning, "archiver " + start_.address + " must get all keys again, because " + why);
+    owner_.log(Severity::kWarning, name() + " must get all keys again, because " + why);
   }
   start_.stream.id = 0;
   has_base_ = false;
   queue_.clear();
   queued_bytes_ = 0;
   scan_.reset();
+  stride_ = {};
 }
 
 void Feed::break_off(const std::string& why, Duration pause) {
@@ -85,11 +123,13 @@ void Feed::break_off(const std::string& why, Duration pause) {
 // ---- The connection ----
 
 Task<> Feed::run(Duration pause) {
-  for (;; pause = kBetweenDials) {
+  for (; !has_ended_; pause = kBetweenDials) {
     co_await sleep_for(owner_.env(), pause);
     const std::string trouble = co_await converse();
     connected_ = false;
-    owner_.complain("archiver " + start_.address + ": " + trouble);
+    if (receipt_.all.step == archiver::Stride::kTaken) break;
+    owner_.complain(name() + ": " + trouble);
+    has_ended_ = start_.backup != 0 && owner_.env().now() - receipt_at_ > kBackupAway;
   }
 }
 
@@ -98,7 +138,7 @@ Task<std::string> Feed::converse() {
   Env& env = owner_.env();
   archiver::Pipe pipe(env, owner_.secret(), Side::kCaller,
                       [&](StreamEvents& events) { return env.connect(start_.address, events); });
-  pipe.send(bytes_of(archiver::Hello{.source = source_, .author = start_.author}));
+  pipe.send(bytes_of(archiver::Hello{.source = source_, .author = start_.author, .backup = start_.backup}));
   for (bool greeted = false;; greeted = true) {
     const std::optional<Bytes> answer = co_await pipe.receive(kPatience);
     if (!answer) co_return describe(pipe.fault());
@@ -107,7 +147,11 @@ Task<std::string> Feed::converse() {
     // One whose disk has failed still answers a hello, but not the batches behind it.
     connected_ = greeted;
     take(load<Receipt>(answer->data()));
-    if (greeted && queue_.empty()) co_await queued_.wait_at_most(archiver::kBetweenPings);
+    // All shards are paused for as long as it takes them to hear of each other.
+    const Duration rest = stride_.step >= archiver::Stride::kReady ? 500us
+                          : start_.backup != 0                     ? 10ms
+                                                                   : archiver::kBetweenPings;
+    if (greeted && queue_.empty() && !has_news_) co_await queued_.wait_at_most(rest);
     send_batches(pipe);
   }
 }
@@ -124,15 +168,19 @@ BatchHeader Feed::header_of(const Queued& batch, uint64_t previous) const {
   return header;
 }
 
-void Feed::send_batches(archiver::Pipe& pipe) const {
+void Feed::send_batches(archiver::Pipe& pipe) {
   std::deque<BatchHeader> headers;
-  std::vector<Bytes> parts;
-  uint64_t bytes = 0;
-  for (auto batch = queue_.begin(); batch != queue_.end() && bytes < kUsualMessageBytes; ++batch) {
+  archiver::Progress progress;
+  std::vector<Bytes> parts{bytes_of(progress)};
+  auto batch = queue_.begin();
+  for (uint64_t bytes = 0; batch != queue_.end() && bytes < kUsualMessageBytes; ++batch) {
     headers.push_back(header_of(*batch, headers.empty() ? *previous_ : headers.back().checksum));
     parts.insert(parts.end(), {bytes_of(headers.back()), *batch->payload.bytes});
     bytes += bytes_of_batch(batch->payload);
   }
+  progress = batch != queue_.end() ? batch->progress : progress_;
+  progress.stride = stride_;
+  has_news_ = false;
   pipe.send(parts);
 }
 
@@ -142,22 +190,30 @@ bool Feed::can_go_on_from(const Receipt& receipt) {
   if (!previous_) {
     previous_ = receipt.last.checksum;
     TESSERA_PROBE("stream taken over");
+    if (receipt.last.has(BatchHeader::kEntangled)) {
+      entangle();
+      for (Queued& batch : queue_) batch.mark |= BatchHeader::kEntangled;
+    }
     // If numbers fell within a stream, an old disk could pass for a newer one.
-    if (receipt.last.number >= start_.author.since && !TESSERA_MUTANT(numbers_go_back)) return false;
-    return is_ours && (receipt.last.number >= start_.last_batch || TESSERA_MUTANT(old_disk_goes_on));
+    if (receipt.last.last_whole_pass() >= start_.author.since && !TESSERA_MUTANT(numbers_go_back))
+      return false;
+    return is_ours &&
+           (receipt.last.last_whole_pass() >= start_.last_batch || TESSERA_MUTANT(old_disk_goes_on));
   }
   for (const uint64_t last = is_ours ? receipt.last.checksum : 0; previous_ != last; queue_.pop_front()) {
     if (queue_.empty()) return false;
     previous_ = header_of(queue_.front(), *previous_).checksum;
     queued_bytes_ -= bytes_of_batch(queue_.front().payload);
-    if (queue_.front().mark == BatchHeader::kEndsBase) scan_.reset();
+    if ((queue_.front().mark & BatchHeader::kEndsBase) != 0) scan_.reset();
   }
   return true;
 }
 
 void Feed::take(const Receipt& receipt) {
+  receipt_ = receipt;
+  receipt_at_ = owner_.env().now();
   if (flows() && can_go_on_from(receipt) && (scan_ || receipt.has_base != 0)) {
-    has_base_ = receipt.last.stream == stream().id && receipt.has_base != 0;
+    has_base_ = receipt.last.stream == stream().id && receipt.sure != 0;
     if (receipt.wants_base != 0 && !scan_) begin_base();
   } else {
     drop_stream("its disk does not have what was sent to it");

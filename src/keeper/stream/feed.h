@@ -1,5 +1,6 @@
-// One shard's stream to one archiver. It keeps each batch until the archiver has synced it, and goes on from
-// there after a broken connection. If that is impossible, the stream has a gap, and a new one begins.
+// One shard's stream to one archiver or backup. It keeps each batch until the archiver has synced it, and
+// goes on from there after a broken connection. If that is impossible, the stream has a gap, and a new one
+// begins.
 #pragma once
 
 #include <deque>
@@ -17,6 +18,7 @@ class Feed {
     ListedStream stream;  // Its id is 0 if there is none to go on with.
     archiver::Author author;
     uint64_t last_batch = 0;  // See PassWord.
+    uint32_t backup = 0;      // See Doorbell.
   };
   // The numbers of the shard's last pass, of the last whose batches are queued, and of the last that covered
   // the whole log.
@@ -37,11 +39,26 @@ class Feed {
   bool is_sound() const { return connected_ && has_base_; }
   // A whole pass, up to which the archiver has synced every batch.
   uint64_t synced_pass() const { return queue_.empty() ? passes_.whole : queue_.front().after; }
+  // The same, as far as a restore would keep its changes.
+  uint64_t saved_pass() const;
   // For how long the oldest batch has waited.
   Duration delay() const { return queue_.empty() ? 0ns : owner_.env().now() - queue_.front().since; }
 
-  // Only the last batch bears the pass's number, so a disk that shows a number has all of that pass.
+  const archiver::Receipt& receipt() const { return receipt_; }
+  // A backup that has gone is not dialled again.
+  bool has_ended() const { return has_ended_; }
+
+  // Call it before a pass reads anything.
+  void begin_pass();
   void add(std::span<const Payload> payloads);
+  // Says that the pass was whole, and that no other keeper had the shard when it began.
+  void vouch_for_pass(uint64_t rewinds, bool awaited);
+  // From now on a restore may have to leave out the stream's last changes.
+  void entangle() { progress_.entangled = 1; }
+
+  archiver::Stride stride() const { return stride_; }
+  void set_stride(archiver::Stride stride);
+
   bool scan_due() const;
   Task<bool> scan_more(SegmentTable& segments);
   // Ends the stream. A new one begins after that pause, once the archiver answers.
@@ -52,11 +69,14 @@ class Feed {
     Payload payload;
     uint32_t mark;
     uint64_t number;
-    uint64_t after;  // The last whole pass before it.
+    uint64_t after;               // The last whole pass before it.
+    archiver::Progress progress;  // Before it.
     Time since;
   };
 
-  void queue(Payload payload, uint32_t mark);
+  void queue(Payload payload, uint32_t mark, uint64_t number);
+  void queue_base(Payload payload, uint32_t mark = 0);
+  std::string name() const { return (start_.backup != 0 ? "the backup at " : "archiver ") + start_.address; }
   void drop_stream(const std::string& why);
   void begin_base();
   archiver::BatchHeader header_of(const Queued& batch, uint64_t previous) const;
@@ -64,7 +84,7 @@ class Feed {
   Task<std::string> converse();
   bool can_go_on_from(const archiver::Receipt& receipt);
   void take(const archiver::Receipt& receipt);
-  void send_batches(archiver::Pipe& pipe) const;
+  void send_batches(archiver::Pipe& pipe);
 
   ShardOwner& owner_;
   Start start_;
@@ -78,6 +98,13 @@ class Feed {
   uint64_t queued_bytes_ = 0;
   bool connected_ = false;
   bool has_base_;
+  bool has_ended_ = false;
+  bool has_news_ = false;
+  archiver::Receipt receipt_;
+  Time receipt_at_;
+  archiver::Progress open_pass_;
+  archiver::Progress progress_;
+  archiver::Stride stride_;
   std::shared_ptr<BaseScan> scan_;
   Signal queued_{owner_.env()};
   std::optional<Scope> connection_;

@@ -129,7 +129,7 @@ struct Lookup {
 }  // namespace
 
 Task<bool> look_up_keys(ShardOwner& owner, SegmentTable& segments, std::span<const Bytes> keys,
-                        Payloads& states) {
+                        KeyStates& states) {
   std::vector<Lookup> lookups(keys.size());
   Round round;
   for (size_t i = 0; i < keys.size(); ++i) lookups[i].start(owner, round, keys[i]);
@@ -147,7 +147,7 @@ Task<bool> look_up_keys(ShardOwner& owner, SegmentTable& segments, std::span<con
   co_return true;
 }
 
-Task<bool> BaseScan::read_more(ShardOwner& owner, SegmentTable& segments, Payloads& states) {
+Task<bool> BaseScan::read_more(ShardOwner& owner, SegmentTable& segments, KeyStates& states) {
   const IndexMap& index = owner.layout().index();
   if (index.part_at(next_.position).epoch > epoch_) next_ = {index.table_at(next_.position).begin, 0};
   epoch_ = owner.view().epoch;
@@ -165,9 +165,7 @@ Task<bool> BaseScan::read_more(ShardOwner& owner, SegmentTable& segments, Payloa
     bytes += seen.slot.length();
   }
   if (!co_await records.read()) co_return false;
-  for (const Record& record : records.all()) {
-    if (owner.view().spec.archiving.keeps(record.key)) states.add(record);
-  }
+  for (const Record& record : records.all()) states.add(record);
   next_ = walk.advance(taken);
   co_return true;
 }

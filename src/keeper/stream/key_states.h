@@ -11,13 +11,13 @@
 namespace tessera {
 
 Task<bool> look_up_keys(ShardOwner& owner, SegmentTable& segments, std::span<const Bytes> keys,
-                        Payloads& states);
+                        KeyStates& states);
 
 // A pass over all the kept keys. It meets each key that is not written meanwhile.
 class BaseScan {
  public:
   bool finished() const { return next_ == kEndOfIndex; }
-  Task<bool> read_more(ShardOwner& owner, SegmentTable& segments, Payloads& states);
+  Task<bool> read_more(ShardOwner& owner, SegmentTable& segments, KeyStates& states);
 
  private:
   IndexPoint next_;

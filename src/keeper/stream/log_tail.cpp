@@ -30,7 +30,8 @@ std::optional<uint64_t> LogTail::Visit::end() const {
   return filled != 0 ? std::optional(filled) : std::nullopt;
 }
 
-Task<LogTail::Result> LogTail::pass(uint64_t number, Payloads& states) {
+Task<LogTail::Result> LogTail::pass(uint64_t number, KeyStates& states) {
+  states_ = &states;
   if (!co_await read_chunk_table(owner_, owner_.home(), table_)) co_return Result::kFailed;
   Chunks next;
   std::vector<Visit> visits;
@@ -46,8 +47,7 @@ Task<LogTail::Result> LogTail::pass(uint64_t number, Payloads& states) {
   }
   const size_t unsettled = visits.size();
   std::vector<Logged> frames;
-  if (!co_await read_fills(visits) || !co_await read_frames(visits, frames) ||
-      !co_await settle(frames, states))
+  if (!co_await read_fills(visits) || !co_await read_frames(visits, frames) || !co_await settle(frames))
     co_return Result::kFailed;
   for (const Visit& visit : visits) visit.after->settled_in = visit.entry.open() ? 0 : number;
   chunks_ = std::move(next);
@@ -115,13 +115,20 @@ bool LogTail::parse(Visit& visit, std::vector<Logged>& frames) const {
   return visit.end() ? offset == visit.end() : visit.entry.open() && offset == visit.before.read;
 }
 
+// After a split, the log has frames of the other half too.
+bool LogTail::is_own(Bytes key) const {
+  const HashSlice slice = owner_.view().slice();
+  return slice.splits == 0 ||
+         KeyHash(key, owner_.geometry().hash_seed).slice(slice.roots, slice.splits) == slice;
+}
+
 bool LogTail::take(Visit& visit, uint64_t offset, Bytes frame, std::vector<Logged>& frames) const {
   if (offset < visit.before.read && !std::ranges::binary_search(visit.before.pending, offset)) return true;
   auto record = owner_.codec().decode(record_of_frame(frame), RecordCodec::Place::kLog);
   if (!record) return false;
   record->slot = RecordCodec::slot_of_frame(frame);
   visit.after->read = std::max(visit.after->read, offset + frame.size());
-  if (record->slot != kFoldNoteSlot && owner_.view().spec.archiving.keeps(record->key))
+  if (record->slot != kFoldNoteSlot && states_->wants(record->key) && is_own(record->key))
     frames.push_back({&visit, offset, *record});
   return true;
 }
@@ -146,7 +153,7 @@ Task<bool> LogTail::examine(std::span<Visit*> visits, std::vector<Logged>& frame
 
 // The slots are read after the chunk table. So a frame of a closed chunk that its slot has not reached will
 // never be published in this epoch.
-Task<bool> LogTail::settle(std::span<const Logged> frames, Payloads& states) {
+Task<bool> LogTail::settle(std::span<const Logged> frames) {
   const auto has_slot = [&](const Record& record) {
     return owner_.layout().names_a_slot(record.slot, record.epoch);
   };
@@ -172,11 +179,15 @@ Task<bool> LogTail::settle(std::span<const Logged> frames, Payloads& states) {
     }
     const uint64_t address = (visit->head * owner_.geometry().log_unit_bytes) + offset + kFrameHeadBytes;
     const Record*& live = changed[record.key];
-    if (tells && slot.full() && slot.version() == record.version && slot.address() == address) live = &record;
+    if (tells && slot.full() && slot.version() == record.version && slot.address() == address) {
+      live = &record;
+    } else if (!TESSERA_MUTANT(stream_drops_overtaken)) {
+      states_->add(record, true);
+    }
   }
   std::vector<Bytes> others;
-  for (const auto& [key, live] : changed) live != nullptr ? states.add(*live) : others.push_back(key);
-  co_return co_await look_up_keys(owner_, segments_, others, states);
+  for (const auto& [key, live] : changed) live != nullptr ? states_->add(*live) : others.push_back(key);
+  co_return co_await look_up_keys(owner_, segments_, others, *states_);
 }
 
 }  // namespace tessera

@@ -17,8 +17,8 @@ class LogTail {
 
   LogTail(ShardOwner& owner, SegmentTable& segments) : owner_(owner), segments_(segments) {}
 
-  // Adds the states of the kept keys that have changed.
-  Task<Result> pass(uint64_t number, Payloads& states);
+  // Adds the states of the keys that have changed, and the frames that were overtaken.
+  Task<Result> pass(uint64_t number, KeyStates& states);
   // The next pass reads all that is in the log.
   void rewind() { chunks_.clear(); }
 
@@ -56,12 +56,14 @@ class LogTail {
   Task<bool> read_fills(std::span<Visit> visits);
   Task<bool> read_frames(std::vector<Visit>& visits, std::vector<Logged>& frames);
   bool parse(Visit& visit, std::vector<Logged>& frames) const;
+  bool is_own(Bytes key) const;
   bool take(Visit& visit, uint64_t offset, Bytes frame, std::vector<Logged>& frames) const;
   Task<bool> examine(std::span<Visit*> visits, std::vector<Logged>& frames);
-  Task<bool> settle(std::span<const Logged> frames, Payloads& states);
+  Task<bool> settle(std::span<const Logged> frames);
 
   ShardOwner& owner_;
   SegmentTable& segments_;
+  KeyStates* states_ = nullptr;  // Of the pass that is under way.
   Chunks chunks_;
   ChunkTable table_;
   Scratch new_bytes_;

@@ -9,10 +9,11 @@ Task<std::optional<PassWords>> read_pass_record(ShardOwner& owner, std::vector<C
     round.read(owner.link(copies[i]), PassWords::at(owner.directory(), owner.shard()),
                mutable_bytes_of(all[i]));
   if (!co_await round) co_return std::nullopt;
-  PassWords highest;
+  PassWords highest{.doorbell = all.front().doorbell, .awaited = all.front().awaited};
   // In place of a damaged word. No disk reaches it, so each gets a new base.
   const PassWord unknown{.last_batch = static_cast<uint64_t>(owner.cluster_ms())};
   for (const PassWords& words : all) {
+    highest.guarded |= words.guarded;
     highest.saved.last_batch =
         std::max<uint64_t>(highest.saved.last_batch, checked(words.saved).value_or(unknown).last_batch);
     highest.begun.number = std::max(highest.begun.number, checked(words.begun).value_or(PassWord{}).number);
@@ -28,7 +29,9 @@ Task<bool> carry_pass_record(ShardOwner& owner, std::vector<Copy> from, std::vec
   const std::array words{record->begun.word(), record->saved.word()};
   Round round;
   for (const Copy& copy : to)
-    round.write(owner.link(copy), PassWords::at(owner.directory(), owner.shard()), bytes_of(words));
+    round.write(owner.link(copy),
+                PassWords::at(owner.directory(), owner.shard()) + offsetof(PassWords, begun),
+                bytes_of(words));
   co_return co_await round;
 }
 

@@ -6,7 +6,8 @@
 
 namespace tessera {
 
-// The highest numbers on these copies. Its answers also show that the WRITEs ahead of it have run.
+// The highest numbers on these copies, and what clients have left on the first. Its answers also show that
+// the WRITEs ahead of it have run.
 Task<std::optional<PassWords>> read_pass_record(ShardOwner& owner, std::vector<Copy> copies);
 
 // Gives that record to copies that have none, or an old one.

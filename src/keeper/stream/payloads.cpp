@@ -9,16 +9,29 @@ static_assert(kUsualBytes + kMaxRecordBytes <= archiver::kMaxPayloadBytes);
 }  // namespace
 
 // A mark names a version, and versions do not outlast a restore. So a ghost keeps only its request ids.
-void Payloads::add(const Record& record) {
+void KeyStates::add(const Record& record, bool overtaken) {
   // No view goes with the entry, so it must say by itself how long a replay has made its ids last.
   std::string ids;
   replayed_ids_.for_each_living_id(record, 0, [&](const RequestId& id) { ids += bytes_of(id); });
+  const bool absent = record.ghost || record.tombstone;
   append({.key = record.key,
-          .value = record.ghost ? Bytes() : record.value,
-          .expires_at_ms = record.ghost ? 0 : record.expires_at_ms,
-          .absent = record.ghost,
+          .value = absent ? Bytes() : record.value,
+          .expires_at_ms = absent ? 0 : record.expires_at_ms,
+          .absent = absent,
           .request_ids = ids,
-          .extensions = record.extensions});
+          .extensions = record.extensions,
+          .version = record.version,
+          .replaced = record.replaced,
+          .kept_version = record.kept_version,
+          .overtaken = overtaken,
+          .tombstone = record.tombstone});
+}
+
+void KeyStates::append(const archiver::Entry& entry) {
+  if (for_backups_ != nullptr && !entry.overtaken) for_backups_->append(entry);
+  if (for_archivers_ == nullptr || !archiving_.keeps(entry.key)) return;
+  for_archivers_->append(entry);
+  has_guards_ = has_guards_ || !entry.extensions.empty();
 }
 
 void Payloads::append(const archiver::Entry& entry) {

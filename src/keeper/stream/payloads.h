@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "archive/batch.h"
-#include "format/id_life.h"
+#include "format/view.h"
 
 namespace tessera {
 
@@ -18,18 +18,38 @@ struct Payload {
 
 class Payloads {
  public:
-  explicit Payloads(ReplayedIds replayed_ids) : replayed_ids_(replayed_ids) {}
-
-  void add(const Record& record);
-  void add_absent(Bytes key) { append({.key = key, .absent = true}); }
+  void append(const archiver::Entry& entry);
   std::vector<Payload> take();
+
+ private:
+  std::vector<Payload> full_;
+  std::string open_;
+};
+
+// What a pass or a step of a base has found.
+class KeyStates {
+ public:
+  // The first takes the keys that are archived, and the second all of them. Either may be null.
+  KeyStates(const View& view, Payloads* for_archivers, Payloads* for_backups)
+      : archiving_(view.spec.archiving),
+        replayed_ids_(view.replayed_ids),
+        for_archivers_(for_archivers),
+        for_backups_(for_backups) {}
+
+  bool wants(Bytes key) const { return for_backups_ != nullptr || archiving_.keeps(key); }
+  // See archiver::Entry.
+  void add(const Record& record, bool overtaken = false);
+  void add_absent(Bytes key) { append({.key = key, .absent = true}); }
+  bool has_guards() const { return has_guards_; }
 
  private:
   void append(const archiver::Entry& entry);
 
+  Archiving archiving_;
   ReplayedIds replayed_ids_;
-  std::vector<Payload> full_;
-  std::string open_;
+  Payloads* for_archivers_;
+  Payloads* for_backups_;
+  bool has_guards_ = false;
 };
 
 }  // namespace tessera

@@ -1,10 +1,10 @@
-// Sends the changes of a shard's kept keys to the archivers, and tells clients when they are on disk.
-// See "The archive" in docs/protocol.md.
+// Sends the changes of a shard's kept keys to the archivers, and tells clients when they are on disk. Backups
+// get those of all keys. See "The archive" in docs/protocol.md.
 #pragma once
 
 #include <list>
 
-#include "keeper/stream/feed.h"
+#include "keeper/stream/backups.h"
 #include "keeper/stream/log_tail.h"
 
 namespace tessera {
@@ -22,6 +22,13 @@ class Streamer {
   bool listing_due() const { return lists_others_; }
   Task<bool> list_streams();
 
+  void hear_doorbell() { bell_rang_ = true; }
+  Backups& backups() { return backups_; }
+  // Its streams must have followed the view, or they might miss what a replay has published.
+  bool instant_is_due() const { return revision_ == owner_.view().revision && backups_.instant_is_due(); }
+  // For the pause that follows Backups::get_ready().
+  Task<> take_instant();
+
   bool may_fold(ChunkEntry entry);
   void describe(Report& report) const;
 
@@ -30,11 +37,19 @@ class Streamer {
   bool awaits_last_batch(uint64_t pass) const { return !sent_.empty() && sent_.front() <= pass; }
   Task<bool> store_last_batch();
   void follow_view();
-  Task<> pass();
+  Task<bool> answer_doorbell();
+  void rewind();
+  Duration between_passes() const;
+  archiver::Pace pace() const;
+  Task<LogTail::Result> pass();
+  Task<bool> read_flags(bool on_all_copies);
   void note_failure();
+  void write_word(const Copy& copy, size_t offset, Bytes bytes);
   void write_saved(uint64_t number);
   void tell_clients();
-  bool any_flows() const { return std::ranges::any_of(feeds_, &Feed::flows); }
+  bool any_flows() const {
+    return std::ranges::any_of(feeds_, &Feed::flows) || std::ranges::any_of(backups_.feeds(), &Feed::flows);
+  }
   bool is_promised(const ListedStream& stream) const;
   std::vector<ListedStream> streams_to_list();
 
@@ -44,6 +59,13 @@ class Streamer {
   std::optional<archiver::Author> author_;  // Known once the last keeper's words have been read.
   uint64_t revision_ = 0;
   Epoch epoch_{};
+  std::pair<Epoch, uint64_t> log_;         // The last replay, and the home's salt.
+  std::pair<uint32_t, uint64_t> history_;  // The counts of splits and of losses.
+  uint64_t rewinds_ = 0;
+  bool bell_rang_ = false;
+  bool entangled_ = false;
+  Time awaited_at_ = Time::min();
+  Time next_vouch_;
   Feed::Passes passes_;
   uint64_t before_epoch_ = 0;  // The last pass of earlier epochs.
   uint64_t saved_ = 0;
@@ -59,6 +81,7 @@ class Streamer {
   Time next_listing_;
   Time saved_at_;
   std::list<Feed> feeds_;
+  Backups backups_{owner_};
 };
 
 }  // namespace tessera

@@ -1,0 +1,31 @@
+#include "admin/cold_start.h"
+
+namespace tessera {
+
+bool has_lost_everything(const ClusterStatus& status) {
+  return !status.shards.empty() && std::ranges::all_of(status.shards, [](const ShardStatus& shard) {
+    return shard.index_lost || shard.awaits_restore;
+  });
+}
+
+std::optional<std::string> find_hope(const ClusterStatus& status) {
+  for (const ServerStatus& server : status.servers) {
+    if (server.silent) return server.address + " is silent, and may only be cut off";
+  }
+  if (status.views.size() != status.shards.size()) return "a shard has no keeper";
+  for (const View& view : status.views) {
+    const ShardStatus& shard = status.shards[view.shard];
+    if (!shard.index_lost) continue;
+    if (shard.has_a_copy) return "a server still has a copy of shard " + std::to_string(view.shard);
+    for (const Copy& copy : view.copies) {
+      const Member* member = view.member(copy.member);
+      const ServerStatus* server = member != nullptr ? status.find(member->address) : nullptr;
+      // A firewall can refuse connections too.
+      if (server != nullptr && (!server->reachable || server->incarnation == member->incarnation))
+        return server->address + " has not restarted";
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera

@@ -1,0 +1,14 @@
+// When a cluster may be loaded from its archive with no operator.
+#pragma once
+
+#include "admin/inspect.h"
+
+namespace tessera {
+
+// Whether every shard lacks its index, or has given it up.
+bool has_lost_everything(const ClusterStatus& status);
+
+// Why such a cluster's keys may still be in some server's memory, if there is a reason.
+std::optional<std::string> find_hope(const ClusterStatus& status);
+
+}  // namespace tessera

@@ -1,0 +1,281 @@
+#include "archive/cut.h"
+
+#include <map>
+
+#include "base/check.h"
+#include "format/guard.h"
+
+namespace tessera::archiver {
+namespace {
+
+using Zone = KeyHistory::Zone;
+
+// A value that expires this soon after its intent began may be absent although the intent was undone.
+constexpr int64_t kExpiresSoonMs = 60'000;
+
+struct Version {
+  const Entry* entry = nullptr;
+  Zone zone = KeyHistory::kTop;  // Of its first sighting.
+  bool was_seen = false;         // As what the key held, up to the ceiling.
+  bool was_published = false;
+  Version* next = nullptr;
+  bool has_previous = false;
+
+  bool inserts() const { return entry->version - entry->replaced > kEmptySlotJump; }
+};
+
+// The published versions of a key from an insert to a delete, or as many of them as the history has.
+struct Life {
+  std::vector<const Entry*> steps;  // The last is null if the key was then deleted.
+  size_t least = 0;                 // So many are up to the floor.
+  bool is_first = false;            // It began before the start.
+  bool is_last = false;             // It was not over at the ceiling.
+
+  std::pair<Zone, int64_t> seems_begun;  // It only says which of two to try without first.
+
+  const Entry* after(size_t kept) const { return kept == 0 ? nullptr : steps[kept - 1]; }
+};
+
+Guard guard_in(const Entry* entry) {
+  return entry != nullptr ? Guard::decode(entry->extensions).value_or(Guard{}) : Guard{};
+}
+
+// A record that ends an intent makes no other change of the value.
+bool finishes(const Entry& pending, const Guard& guard, const Entry* next) {
+  if (next != nullptr && !next->absent) return next->kept_version == guard.intent->id.word;
+  return !pending.absent &&
+         (guard.expires_at_ms == 0 || guard.expires_at_ms - kExpiresSoonMs > guard.intent->began_ms);
+}
+
+class Search {
+ public:
+  void add(Bytes key, const KeyHistory& history) {
+    const size_t first = lives_.size();
+    find_lives(history);
+    keys_.emplace_back(first, lives_.size());
+    for (size_t life = first; life < lives_.size(); ++life) find_events(key, life);
+  }
+
+  Cut finish(Decided decided) {
+    link_events();
+    Kept kept;
+    for (const Life& life : lives_) kept.push_back(life.steps.size());
+    Cut cut;
+    if (Kept tried = kept; settle(tried, false)) {
+      kept = std::move(tried);
+    } else {
+      cut.is_torn = settle(kept, true);
+    }
+    for (const auto& [id, commit] : commits_) {
+      if (commit.at.is_in(kept)) decided.insert(id);
+    }
+    for (size_t life = 0; life < lives_.size(); ++life) {
+      cut.dropped += lives_[life].steps.size() - kept[life];
+      const Entry* last = lives_[life].after(kept[life]);
+      if (last == nullptr) continue;
+      const Entry entry = resolved(*last, decided);
+      if (!entry.absent || !entry.request_ids.empty()) cut.entries.push_back(entry);
+    }
+    return cut;
+  }
+
+ private:
+  using Kept = std::vector<size_t>;  // How many steps of each life.
+  struct Step {
+    size_t life = 0;
+    size_t index = SIZE_MAX;  // The default is one that the archive lacks.
+
+    bool is_in(const Kept& kept) const { return index < kept[life]; }
+  };
+  struct Commit {
+    Step at;
+    Bytes keys;
+  };
+  struct Need {
+    Step step;
+    Step cause;
+  };
+
+  // A writer builds only on what it has seen in the slot, so whatever a frame replaces was published.
+  static std::map<uint64_t, Version> link_versions(const KeyHistory& history) {
+    std::map<uint64_t, Version> versions;
+    for (const auto& [entry, zone] : history.sightings) {
+      if (entry.version == 0 || entry.tombstone) continue;
+      Version& version = versions.try_emplace(entry.version, Version{&entry, zone}).first->second;
+      if (entry.overtaken) continue;
+      version.entry = &entry;
+      version.was_published = true;
+      version.was_seen = version.was_seen || zone <= KeyHistory::kCeiling;
+    }
+    for (const auto& [entry, zone] : history.sightings) {
+      if (const auto found = versions.find(entry.replaced); found != versions.end())
+        found->second.was_published = true;
+    }
+    for (auto& [number, version] : versions) {
+      const auto previous = versions.find(version.entry->replaced);
+      if (!version.was_published || version.zone == KeyHistory::kStart || previous == versions.end() ||
+          previous->first == number)
+        continue;
+      previous->second.next = &version;
+      version.has_previous = true;
+    }
+    return versions;
+  }
+
+  void find_lives(const KeyHistory& history) {
+    uint64_t at_floor = 0;
+    uint64_t at_ceiling = 0;
+    for (const auto& [entry, zone] : history.sightings) {
+      if (!entry.overtaken && zone <= KeyHistory::kFloor) at_floor = entry.version;
+      if (!entry.overtaken && zone <= KeyHistory::kCeiling) at_ceiling = entry.version;
+    }
+    for (const auto& [number, head] : link_versions(history)) {
+      if (!head.was_published || head.has_previous) continue;
+      Life life{.is_first = head.zone == KeyHistory::kStart, .seems_begun = {head.zone, 0}};
+      bool counts = false;
+      bool lasts_past_floor = false;
+      for (const Version* version = &head; version != nullptr && !life.is_last; version = version->next) {
+        life.steps.push_back(version->entry);
+        if (version->zone <= KeyHistory::kFloor) life.least = life.steps.size();
+        counts = counts || version->was_seen || (head.inserts() && version->zone <= KeyHistory::kCeiling);
+        lasts_past_floor = lasts_past_floor || version->entry->version == at_floor;
+        life.is_last = version->entry->version == at_ceiling;
+      }
+      const uint64_t last_version = life.steps.back()->version;
+      if (!life.is_last) life.steps.push_back(nullptr);
+      if (life.least > 0 && !lasts_past_floor) life.least = life.steps.size();
+      // The pass after the start can bring what came before the start's own version.
+      const auto& [earliest, zone] = history.sightings.front();
+      if (counts && (zone != KeyHistory::kStart || last_version != earliest.replaced)) lives_.push_back(std::move(life));
+    }
+  }
+
+  void find_events(Bytes key, size_t life) {
+    const std::vector<const Entry*>& steps = lives_[life].steps;
+    Guard before;
+    for (size_t index = 0; index < steps.size(); ++index) {
+      Guard guard = guard_in(steps[index]);
+      for (const Decision& decision : guard.decisions)
+        commits_.try_emplace(decision.id.word, Commit{{life, index}, decision.keys});
+      if (guard.intent && guard.intent->changes)
+        intents_[guard.intent->id.word].try_emplace(key, Step{life, index});
+      if (int64_t& time = lives_[life].seems_begun.second; time == 0 && guard.pending())
+        time = guard.intent ? guard.intent->began_ms : guard.decisions.front().made_ms;
+      const std::optional<Intent>& held = before.intent;
+      if (held && held->changes && held->anchor != key && !guard.has_intent_of(held->id) &&
+          finishes(*steps[index - 1], before, steps[index]))
+        finishes_.emplace_back(held->id.word, Step{life, index});
+      before = std::move(guard);
+    }
+  }
+
+  void link_events() {
+    const auto need = [&](Step step, Step cause) {
+      // The cause of a step that is up to the floor may lie before the start.
+      if (step.index >= lives_[step.life].least || cause.index != Step{}.index)
+        needs_.push_back({step, cause});
+    };
+    for (const auto& [id, commit] : commits_) {
+      if (TESSERA_MUTANT(cut_keeps_any_commit)) break;
+      for (const Bytes key : split_keys(commit.keys)) need(commit.at, intents_[id][key]);
+    }
+    for (const auto& [id, step] : finishes_) {
+      if (TESSERA_MUTANT(cut_keeps_any_finish)) break;
+      const auto commit = commits_.find(id);
+      need(step, commit != commits_.end() ? commit->second.at : Step{});
+    }
+  }
+
+  // Drops each step that lacks its cause, with all that follows it. False if that would go below the floor.
+  bool drop_orphans(Kept& kept, bool at_any_price) const {
+    for (bool changed = true; std::exchange(changed, false);) {
+      for (const auto& [step, cause] : needs_) {
+        if (!step.is_in(kept) || cause.is_in(kept)) continue;
+        if (step.index < lives_[step.life].least) {
+          if (!at_any_price) return false;
+          continue;
+        }
+        kept[step.life] = step.index;
+        changed = true;
+      }
+      // A life that has not ended leaves no room for those after it.
+      for (const auto& [first, end] : keys_) {
+        for (size_t open = first; open < end && end - first > 1; ++open) {
+          for (size_t other = first; other < end && lives_[open].after(kept[open]) != nullptr; ++other) {
+            const bool is_later = lives_[other].is_last || (lives_[open].is_first && lives_[other].least == 0);
+ if (other == open || kept[other] == 0 || !is_later) continue;
+            if (lives_[other].least > 0 && !at_any_price) return false;
+            kept[other] = 0;
+            changed = true;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  // Nothing says in which order the other lives of a key came. If two of them are left open, one began after
+  // the instant that the line is sure of, and dropping that one keeps the floor.
+  bool settle(Kept& kept, bool at_any_price) {  // NOLINT(misc-no-recursion)
+    if (!drop_orphans(kept, at_any_price)) return false;
+    for (const auto& [first, end] : keys_) {
+      std::vector<size_t> open;
+      for (size_t life = first; life < end && end - first > 1; ++life) {
+        if (lives_[life].after(kept[life]) != nullptr) open.push_back(life);
+      }
+      if (open.size() < 2) continue;
+      std::ranges::sort(open, {}, [&](size_t life) { return lives_[life].seems_begun; });
+      for (const size_t dropped : {open.back(), open.front()}) {
+        if (!at_any_price && (lives_[dropped].least > 0 || ++tries_ > kMostTries)) continue;
+        Kept tried = kept;
+        tried[dropped] = 0;
+        if (!settle(tried, at_any_price)) continue;
+        kept = std::move(tried);
+        return true;
+      }
+      return false;
+    }
+    return true;
+  }
+
+  static Entry resolved(Entry entry, const Decided& decided) {
+    const Guard guard = guard_in(&entry);
+    if (guard.pending() && !entry.absent) entry.expires_at_ms = guard.expires_at_ms;
+    if (guard.intent && guard.intent->changes && decided.contains(guard.intent->id.word)) {
+      const KeyContents& next = guard.intent->next;
+      entry.absent = !next.present;
+      entry.value = next.present ? next.value : Bytes();
+      entry.expires_at_ms = next.present ? next.expires_at_ms : 0;
+    }
+    return {entry.key, entry.value, entry.expires_at_ms, entry.absent, entry.request_ids};
+  }
+
+  static constexpr uint64_t kMostTries = 100'000;
+
+  std::vector<Life> lives_;
+  std::vector<std::pair<size_t, size_t>> keys_;  // The range of each one's lives.
+  std::map<Word, Commit, WordOrder> commits_;
+  std::map<Word, std::map<Bytes, Step>, WordOrder> intents_;
+  std::vector<std::pair<Word, Step>> finishes_;
+  std::vector<Need> needs_;
+  uint64_t tries_ = 0;
+};
+
+}  // namespace
+
+Entry Histories::keep(const Entry& entry) {
+  encode_entry(entry, storage.emplace_back());
+  std::vector<Entry> copy;
+  decode_entries(storage.back(), copy);
+  return copy.front();
+}
+
+Cut find_cut(std::span<const Histories* const> shards, Decided decided) {
+  Search search;
+  for (const Histories* shard : shards) {
+    for (const auto& [key, history] : shard->keys) search.add(key, history);
+  }
+  return search.finish(std::move(decided));
+}
+
+}  // namespace tessera::archiver

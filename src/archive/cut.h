@@ -1,0 +1,48 @@
+// Finds a state of the keys that holds each transaction whole or not at all. See "The archive" in
+// docs/protocol.md.
+#pragma once
+
+#include <deque>
+#include <set>
+#include <unordered_map>
+
+#include "archive/batch.h"
+
+namespace tessera::archiver {
+
+// What the archive has of a key that is pending, or that has changed since a line's start.
+struct KeyHistory {
+  // Up to which of the line's passes an entry lies.
+  enum Zone : uint8_t { kStart, kFloor, kCeiling, kTop };
+  struct Sighting {
+    Entry entry;
+    Zone zone;
+  };
+
+  std::vector<Sighting> sightings;  // In the order of the stream. Only the first can be from the start.
+};
+
+struct Histories {
+  std::unordered_map<Bytes, KeyHistory> keys;
+  std::deque<std::string> storage;
+
+  // The same entry, in bytes of their own.
+  Entry keep(const Entry& entry);
+};
+
+struct WordOrder {
+  bool operator()(Word a, Word b) const { return std::pair(a.low, a.high) < std::pair(b.low, b.high); }
+};
+using Decided = std::set<Word, WordOrder>;  // The ids of transactions that have committed.
+
+struct Cut {
+  std::vector<Entry> entries;  // With no guards. They point into the histories.
+  size_t dropped = 0;          // Versions up to the ceiling that it had to leave out.
+  // No cut keeps all that is up to the floor. Only damage to a slot, or a bug, can cause that.
+  bool is_torn = false;
+};
+
+// `decided` are further decisions, of anchors that are not among these keys or have dropped them.
+Cut find_cut(std::span<const Histories* const> shards, Decided decided = {});
+
+}  // namespace tessera::archiver

@@ -1,0 +1,42 @@
+// What a restore is told to read: a backup of either format, or an archive. Whatever is wrong throws a
+// Failure.
+#pragma once
+
+#include "archive/instant.h"
+#include "backup/archive_disks.h"
+#include "backup/folder_disk.h"
+#include "backup/snapshot_source.h"
+#include "format/archiving.h"
+
+namespace tessera::backup {
+
+class Origin {
+ public:
+  // It reads only the first header. Standard input, which is "-", is first copied to a temporary file.
+  Origin(const std::vector<std::string>& names, const std::function<Secret()>& secret);
+
+  bool is_archive() const { return archive_.has_value(); }
+
+  // Reads all of it. The rest are valid from then on.
+  void verify(const archiver::Wish& wish, archiver::Part part, unsigned threads);
+  Source& source();
+  uint64_t keys() const { return keys_; }
+  bool is_sound() const { return !snapshot_ || snapshot_->snapshot().warnings.empty(); }
+  // What happened to it at time_ms().
+  const char* event() const { return scan_ ? "begun" : archive_ ? "last added to" : "taken"; }
+  int64_t time_ms() const { return time_ms_; }
+  // Whether that key did not exist, if this lacks it.
+  bool would_have(Bytes key, const Archiving& present) const;
+
+ private:
+  net::Descriptor spool_;
+  std::vector<std::string> files_;
+  FolderDisk disk_{"", FolderDisk::Access::kRead};
+  std::optional<Reader> scan_;
+  std::optional<ArchiveDisks> archive_;
+  std::optional<SnapshotSource> snapshot_;
+  uint64_t keys_ = 0;
+  int64_t time_ms_ = 0;
+};
+
+}  // namespace tessera::backup

@@ -1,0 +1,204 @@
+#include "cli/caretaker.h"
+
+#include "admin/accept_loss.h"
+#include "admin/cold_start.h"
+#include "archive/scrub.h"
+#include "backup/crew.h"
+#include "backup/restore.h"
+#include "backup/snapshot_source.h"
+#include "cli/open_loss.h"
+#include "cli/status_text.h"
+#include "net/stop_signals.h"
+
+namespace tessera::cli {
+namespace {
+
+using archiver::Line;
+
+constexpr uint64_t kScrubbedBytesPerMs = 200'000;
+// A cluster that serves gives a line each second.
+constexpr Duration kQuietForLong = 2s;
+
+// False if the program is to stop.
+bool rest(Duration time) {
+  for (; time > 0s && !net::stop_requested(); time -= 50ms)
+    std::this_thread::sleep_for(std::min<Duration>(time, 50ms));
+  return !net::stop_requested();
+}
+
+// The number of the last loss that this archiver has accepted. It leaves an operator's losses alone.
+class OwnLoss {
+ public:
+  OwnLoss(archiver::Disk& disk, uint64_t cluster_id)
+      : disk_(disk), folder_(archiver::folder_of(cluster_id)), name_(folder_ + "/cold-start") {}
+
+  bool is(uint64_t loss) const {
+    uint64_t noted = 0;
+    return std::ranges::count(disk_.list(folder_), name_) != 0 &&
+           disk_.read(name_, 0, mutable_bytes_of(noted)) && noted == loss;
+  }
+  void note(uint64_t loss) const {
+    disk_.write(name_, 0, bytes_of(loss));
+    disk_.sync(name_);
+  }
+
+ private:
+  archiver::Disk& disk_;
+  std::string folder_;
+  std::string name_;
+};
+
+// A stream that the view lists was no more than a moment behind.
+bool has_kept_up(const View& view, std::span<const Line> lines) {
+  return std::ranges::any_of(lines, [&](const Line& line) {
+    const Line::Shard* shard = line.find(view.shard);
+    return shard != nullptr && std::ranges::count(view.streams, shard->stream, &ListedStream::id) != 0;
+  });
+}
+
+}  // namespace
+
+Caretaker::Archivers::Archivers(const Archiving& archiving, const Secret& secret) {
+  for (const std::string& address : archiving.archivers)
+    named.push_back({address, &disks.emplace_back(address, secret)});
+}
+
+void Caretaker::start() {
+  scrubber_ = std::jthread([this] { keep_scrubbing(); });
+  if (settings_.config && settings_.cold_start) watcher_ = std::jthread([this] { keep_watch(); });
+}
+
+void Caretaker::describe(metrics::Page& page) const {
+  page.gauge("tessera_archiver_damaged_files", "Files that the last scrub could not repair.",
+             static_cast<double>(damaged_files_));
+  page.counter("tessera_archiver_repaired_batches_total", "Batches that it has taken from another archiver.",
+               static_cast<double>(repaired_batches_));
+  page.counter("tessera_archiver_cold_starts_total", "How often it has loaded the cluster.",
+               static_cast<double>(cold_starts_));
+}
+
+// ---- Scrubbing ----
+
+void Caretaker::keep_scrubbing() {
+  // By the first, the keepers have called.
+  for (Duration pause = 1min; rest(std::min(pause, settings_.between_scrubs));) {
+    try {
+      scrub();
+    } catch (const std::runtime_error& error) {
+      settings_.log(std::string("a scrub has stopped: ") + error.what());
+    }
+    pause = damaged_files_ > 0 ? 10min : settings_.between_scrubs;
+  }
+}
+
+void Caretaker::scrub() {
+  const Config config = settings_.config.value_or(Config());
+  const Archivers others(settings_.config ? Admin(config).look().spec.archiving : Archiving(),
+                         config.client.secret);
+  uint64_t unpaid = 0;
+  const auto pace = [&](uint64_t bytes) {
+    unpaid += bytes;
+    if (unpaid > kMiB) rest(std::exchange(unpaid, 0) / kScrubbedBytesPerMs * 1ms);
+    backup::check_interruption();
+  };
+  uint64_t damaged = 0;
+  for (const archiver::File& file : archiver_.files()) {
+    const auto [repaired, damage] = scrub_file(disk_, file, others.named, pace);
+    repaired_batches_ += repaired;
+    if (repaired > 0) settings_.log(file.name + " was damaged, and has been repaired from another archiver");
+    if (!damage || std::ranges::count(archiver_.files(), file.name, &archiver::File::name) == 0) continue;
+    settings_.log(*damage + "; a restore that needs it will take the other copy");
+    archiver_.distrust(file);
+    ++damaged;
+  }
+  damaged_files_ = damaged;
+}
+
+// ---- A cold start ----
+
+void Caretaker::keep_watch() {
+  std::optional<std::string> told;
+  Duration quiet{};
+  for (uint64_t lines = 0; rest(250ms);) {
+    quiet = std::exchange(lines, archiver_.lines_drawn()) == archiver_.lines_drawn() ? quiet + 250ms : 0ms;
+    if (quiet < kQuietForLong) continue;
+    quiet -= 750ms;
+    std::optional<std::string> obstacle;
+    try {
+      Admin admin(settings_.config.value());
+      obstacle = start_cold(admin);
+    } catch (const std::runtime_error& error) {
+      obstacle = error.what();
+    }
+    if (obstacle && obstacle != told) settings_.log("it cannot load the cluster by itself: " + *obstacle);
+    told = obstacle;
+  }
+}
+
+// Every archiver must answer, so that all of them choose the same line, however often they start again.
+std::optional<std::string> Caretaker::start_cold(Admin& admin) {
+  const ClusterStatus status = admin.look();
+  if (!has_lost_everything(status) || status.spec.archiving.archivers.empty()) return std::nullopt;
+  if (auto hope = find_hope(status)) return hope;
+  const uint64_t id = status.geometry.cluster_id;
+  const Archivers all(status.spec.archiving, admin.config().client.secret);
+  std::vector<Line> lines;
+  for (const auto& [name, disk] : all.named) {
+    try {
+      lines.push_back(read_line(*disk, id).value_or(Line()));
+    } catch (const archiver::Refusal& refusal) {
+      return "archiver " + name + ": " + refusal.what();
+    }
+  }
+  const Line& latest = *std::ranges::min_element(lines, &Line::is_later_than);
+  if (latest.shards.empty()) return "no archiver has a whole copy";
+  if (read_line(disk_, id).value_or(Line()).shards != latest.shards) return std::nullopt;
+
+  const OwnLoss own(disk_, id);
+  uint64_t loss = admin.spec().losses_accepted;
+  // Since a loss of its own, nothing can have been synced that this line lacks.
+  if (!own.is(loss) && !std::ranges::all_of(status.views, [&](const View& view) {
+        return has_kept_up(view, lines) && !view.awaits_restore() && !view.accepts_losses();
+      }))
+    return "the archive had fallen behind, or an operator has accepted the loss";
+  if (std::ranges::any_of(status.shards, &ShardStatus::has_new_losses)) {
+    settings_.log("every shard has lost its memory, and will be loaded from the archive");
+    admin.edit([&](Spec& spec) {
+      own.note(loss = accept_listed_loss(status, {}, spec));
+      return Failure();
+    });
+  }
+  load(admin, id, loss, all.named);
+  return std::nullopt;
+}
+
+void Caretaker::load(Admin& admin, uint64_t cluster_id, uint64_t loss,
+                     std::vector<archiver::NamedDisk> disks) {
+  const unsigned threads = std::max(std::thread::hardware_concurrency() / 2, 1U);
+  disks.insert(disks.begin(), {"this archiver", &disk_});
+  backup::SnapshotSource source(threads, [&](const archiver::ForEach& for_each) {
+    return read_snapshot(disks, cluster_id, {}, for_each);
+  });
+  admin.until(
+      [](const ClusterStatus& status) -> std::optional<std::string> {
+        backup::check_interruption();
+        const auto is_empty = [](const ShardStatus& shard) {
+          return shard.awaits_restore && shard.serving && shard.loss_under_way == 0;
+        };
+        if (std::ranges::all_of(status.shards, is_empty)) return std::nullopt;
+        return "the keepers are giving up what is lost";
+      },
+      {.limit = backup::kPatience});
+  ClientSettings client = admin.config().client;
+  client.refills = true;
+  backup::Restored tally;
+  backup::restore(client, source, std::min<uint64_t>(threads, 1 + (source.file_bytes() / (16 * kMiB))), false,
+                  true, tally);
+  if (admin.spec().losses_accepted != loss)
+    throw std::runtime_error("another loss has been accepted meanwhile");
+  settle_loss(admin, loss);
+  ++cold_starts_;
+  settings_.log("loaded " + count_text(tally.written, "key") + ", and the cluster serves again");
+}
+
+}  // namespace tessera::cli

@@ -1,0 +1,195 @@
+// `tessera restore`.
+#include <fmt/chrono.h>
+
+#include <unordered_set>
+
+#include "backup/origin.h"
+#include "cli/bulk_command.h"
+#include "cli/commands.h"
+#include "cli/open_loss.h"
+#include "keeperd/commands.h"
+
+namespace tessera::backup {
+namespace {
+
+struct Flags : BulkFlags {
+  std::vector<std::string> names;
+  bool overwrite = false;
+  bool keep_existing = false;
+  bool check = false;
+  bool finish = false;
+  std::vector<std::string> keys;
+  std::vector<std::string> prefixes;
+  std::string at;
+
+  bool chooses() const { return !keys.empty() || !prefixes.empty(); }
+  bool wants(Bytes key) const {
+    return !chooses() || std::ranges::count(keys, key) != 0 ||
+           std::ranges::any_of(prefixes, [&](const std::string& prefix) { return key.starts_with(prefix); });
+  }
+};
+
+uint64_t parse_time(const std::string& text) {
+  std::smatch parts;
+  std::tm time{};
+  if (std::regex_match(text, parts,
+                       std::regex(R"((2\d{3}-\d\d-\d\d)[T ](\d\d:\d\d:\d\d)(?:\.(\d{3}))?(?:Z| UTC))"))) {
+    const std::string plain = parts.str(1) + " " + parts.str(2);
+    const time_t seconds = ::strptime(plain.c_str(), "%F %T", &time) != nullptr ? ::timegm(&time) : 0;
+    if (fmt::format("{:%F %T}", fmt::gmtime(seconds)) == plain)
+      return (seconds * 1000) + std::stoi("0" + parts.str(3));
+  }
+  throw Failure(TESSERA_INVALID,
+                "--at takes a time in UTC, as in 2027-01-31T18:05:00Z or 2027-01-31T18:05:00.250Z");
+}
+
+archiver::Wish wish_of(const Flags& flags) {
+  archiver::Wish wish;
+  if (!flags.at.empty()) wish.until_ms = parse_time(flags.at);
+  if (flags.chooses()) wish.wanted = std::bind_front(&Flags::wants, &flags);
+  return wish;
+}
+
+void check(const Flags& flags, Origin& origin) {
+  origin.verify(wish_of(flags), flags.part, flags.threads);
+  if (!origin.is_sound()) throw Failure(TESSERA_CONFLICT, "a restore would need the other copy");
+  std::cout << fmt::format("{} is sound: {} keys, {} at {:%F %T} UTC\n", flags.names.front(), origin.keys(),
+                           origin.event(), fmt::gmtime(origin.time_ms() / 1000));
+}
+
+// Passes on the chosen keys, and remembers them.
+class Chosen final : public Source {
+ public:
+  Chosen(Source& all, const Flags& flags) : all_(all), flags_(flags) {}
+
+  uint64_t file_bytes() const override { return all_.file_bytes(); }
+  bool next(Block& block) override {
+    while (all_.next(block)) {
+      std::erase_if(block.entries, [&](const Entry& entry) { return !flags_.wants(entry.key); });
+      const std::scoped_lock held(mutex_);
+      for (const Entry& entry : block.entries) seen_.emplace(entry.key);
+      if (!block.entries.empty()) return true;
+    }
+    return false;
+  }
+  bool has_seen(Bytes key) const { return seen_.contains(std::string(key)); }
+
+ private:
+  Source& all_;
+  const Flags& flags_;
+  std::mutex mutex_;
+  std::unordered_set<std::string> seen_;
+};
+
+// The chosen keys go back to what they were, so those that have come since are deleted.
+void put_back(const Flags& flags, const Config& config, Origin& origin, Restored& tally) {
+  Chosen chosen(origin.source(), flags);
+  restore(config.client, chosen, flags.threads, flags.overwrite, false, tally);
+  if (!flags.overwrite) return;
+  const Archiving archiving = cli::Admin(config).status().spec.archiving;
+  uint64_t spared = 0;
+  const auto is_new = [&](Bytes key) {
+    spared += !chosen.has_seen(key) && !origin.would_have(key, archiving) ? 1 : 0;
+    return !chosen.has_seen(key) && origin.would_have(key, archiving);
+  };
+  std::vector<std::string> named;
+  std::ranges::copy_if(flags.keys, std::back_inserter(named), is_new);
+  uint64_t deleted = delete_keys(config.client, std::move(named));
+  for (const std::string& prefix : flags.prefixes)
+    deleted += sweep(config.client, prefix, Sweep::kAllKeys, is_new);
+  std::cout << fmt::format("deleted {} keys that did not exist then\n", deleted);
+  if (spared > 0) std::cout << fmt::format("left {} keys that may not have been archived then\n", spared);
+}
+
+void restore_from(const Flags& flags, Origin& origin) {
+  const Clock::time_point started = Clock::now();
+  archiver::Wish wish = wish_of(flags);
+  Config config = keeper::require_config();
+  const cli::OpenLoss loss = cli::await_open_loss(config);
+  std::optional<cli::Admin> admin;
+  if (loss.number != 0 && flags.part.count == 1 && !flags.chooses())
+    admin.emplace(keeper::require_config_with_etcd());
+  if (!flags.overwrite && !flags.keep_existing && (flags.part.count > 1 || flags.chooses()))
+    throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
+  // Asked first, because checking a large file takes a long time.
+  if (!flags.overwrite && !flags.keep_existing && cluster_has_keys(config.client)) {
+    throw Failure(TESSERA_CONFLICT,
+                  "the cluster already has keys, so nothing was restored. Pass --overwrite to "
+                  "replace those that the file also has, or --keep-existing to leave them");
+  }
+  config.client.refills = origin.is_archive() && loss.number != 0 && !flags.overwrite;
+  wish.latest = config.client.refills && !loss.took_all;
+  origin.verify(wish, flags.part, flags.threads);
+  Restored tally;
+  try {
+    if (!flags.keep_existing && flags.part.count == 1 && !flags.chooses())
+      sweep(config.client, "", Sweep::kIdsOfAbsentKeys, [](Bytes) { return true; });
+    flags.chooses()
+        ? put_back(flags, config, origin, tally)
+        : restore(config.client, origin.source(), flags.threads, flags.overwrite, loss.number != 0, tally);
+  } catch (const Failure& failure) {
+    throw Failure(
+        failure.status(),
+        fmt::format("{}. The restore stopped after about {} of {} keys. To finish it, run it again with {}",
+                    failure.what(), tally.written.load(), origin.keys(),
+                    flags.overwrite ? "--overwrite" : "--keep-existing"));
+  }
+  // Its keys may be among those that have been written.
+  if (cli::await_open_loss(config).number > loss.number) {
+    throw Failure(TESSERA_UNAVAILABLE,
+                  "a loss was accepted while the restore ran. Run it again with --keep-existing");
+  }
+  if (admin) cli::settle_loss(*admin, loss.number);
+  std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
+                           tally.expired.load(), tally.kept.load(),
+                           speed(origin.source().file_bytes(), started));
+  if (loss.number != 0 && !admin)
+    std::cout << "Once all the keys are back, run `tessera restore --finish`.\n";
+}
+
+void finish() {
+  cli::Admin admin(keeper::require_config_with_etcd());
+  const uint64_t loss = cli::await_open_loss(admin.config()).number;
+  if (loss == 0) throw Failure(TESSERA_CONFLICT, "nothing awaits a restore");
+  cli::settle_loss(admin, loss);
+  std::cout << "The keys that have not been restored are now absent.\n";
+}
+
+void run_restore(const Flags& flags) {
+  if (flags.finish) return finish();
+  if (flags.names.empty()) throw CLI::RequiredError("FILE");
+  Origin origin(flags.names, [] { return keeper::require_config().client.secret; });
+  flags.check ? check(flags, origin) : restore_from(flags, origin);
+}
+
+}  // namespace
+}  // namespace tessera::backup
+
+void tessera::cli::add_restore_command(CLI::App& app) {
+  const auto flags = std::make_shared<backup::Flags>();
+  CLI::App& command = backup::add_bulk_command(
+      app, "restore", "Check a backup or an archive, then write its keys to the cluster", *flags,
+      [flags] { backup::run_restore(*flags); });
+  CLI::Option* names = command.add_option(
+      "FILE", flags->names,
+      "A backup's files or folders, - for standard input, or each archiver's folder or HOST:PORT");
+  CLI::Option* overwrite =
+      command.add_flag("--overwrite", flags->overwrite, "Replace keys that the cluster has");
+  command.add_flag("--keep-existing", flags->keep_existing, "Leave keys that the cluster has")
+      ->excludes(overwrite);
+  CLI::Option* check = command.add_flag("--check", flags->check, "Only check the file. It needs no cluster");
+  command
+      .add_option("--at", flags->at, "Take the keys as the archive had them then, as in 2027-01-31T18:05:00Z")
+      ->type_name("TIME");
+  command.add_option("--key", flags->keys, "Restore only this key")
+      ->allow_extra_args(false)
+      ->excludes("--part");
+  command.add_option("--prefix", flags->prefixes, "Restore only the keys that start with this")
+      ->allow_extra_args(false)
+      ->excludes("--part");
+  command
+      .add_flag("--finish", flags->finish,
+                "End a restore in parts, and make the keys that are still lost absent")
+      ->excludes(names)
+      ->excludes(check);
+}

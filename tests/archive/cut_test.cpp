@@ -1,0 +1,242 @@
+// The shipping Horizon and find_cut(), under random schedules of a model of trades and passes. Each key has a
+// shard of its own. A key with no coins is deleted, and comes back in another slot.
+#include "archive/cut.h"
+
+#include <gtest/gtest.h>
+
+#include "archive/horizon.h"
+#include "format/guard.h"
+
+namespace tessera::archiver {
+namespace {
+
+constexpr uint32_t kKeys = 3;
+constexpr std::array<Bytes, kKeys> kNames{"a", "b", "c"};
+constexpr int kCoins = 2;
+
+struct Value {
+  int coins = 0;
+  int trade = 0;  // The last that changed the key. They count up.
+};
+
+class Model {
+ public:
+  explicit Model(uint64_t seed) : random_(seed) {
+    publish(0, with_value({}, {kCoins}));
+    // Some runs have keepers that are far slower than the clients.
+    for (uint64_t& weight : weights_) weight = 1 + random_.below(uint64_t{1} << random_.below(7));
+  }
+
+  void step() {
+    now_ += 1ns;
+    const uint64_t actor = random_.below(weights_.size());
+    if (random_.below(64) >= weights_[actor]) return;
+    actor < kKeys ? step_pass(actor) : step_trade(trades_[actor - kKeys]);
+  }
+
+  uint64_t lines = 0;
+  uint64_t dropped = 0;
+
+ private:
+  struct Trade {
+    enum Next : uint8_t { kIntent, kCommit, kFinish, kUndo, kCollect } next = kIntent;
+    uint32_t anchor = 0;
+    uint32_t other = 0;
+    int gain = 0;  // Of the anchor.
+    int number = 0;
+
+    TransactionId id() const { return {{static_cast<uint64_t>(number), TransactionId::kMark}}; }
+  };
+  struct Frame {
+    Entry entry;
+    bool is_sent = false;
+  };
+  struct Key {
+    Entry held{.absent = true};
+    std::deque<Frame> log;
+    std::vector<std::pair<Time, Value>> committed{{}};
+
+    int pass_step = 0;
+    size_t logged_at_begin = 0;
+    std::vector<Frame*> read;
+    bool looks_up = false;
+    std::vector<Time> began{{}};  // By the pass's number.
+    std::vector<std::pair<uint64_t, Entry>> stream;
+  };
+
+  Bytes keep(Bytes bytes) { return storage_.emplace_back(bytes); }
+  Guard guard_of(uint32_t key) const { return Guard::decode(keys_[key].held.extensions).value_or(Guard{}); }
+  int coins_of(uint32_t key) const {
+    return keys_[key].held.absent ? 0 : load<Value>(keys_[key].held.value.data()).coins;
+  }
+  Entry with_value(TransactionId id, Value value) {
+    return value.coins == 0 ? Entry{.absent = true}
+                            : Entry{.value = keep(bytes_of(value)), .kept_version = id.word};
+  }
+
+  // False if it was only logged.
+  bool publish(uint32_t number, Entry next, const Guard& guard = {}) {
+    Key& key = keys_[number];
+    next.key = kNames[number];
+    next.extensions = guard.empty() ? Bytes() : keep(guard.encode().bytes());
+    next.tombstone = next.absent && guard.empty();
+    next.replaced = key.held.version != 0 ? key.held.version : random_.below(uint64_t{1} << 46);
+    next.version = next.replaced + 1 + (key.held.version != 0 ? 0 : kEmptySlotJump);
+    next.version +=
+        std::ranges::count(key.log, next.replaced, [](const Frame& frame) { return frame.entry.replaced; });
+    key.log.push_back({next});
+    if (now_ != Time{} && random_.below(6) == 0) return false;
+    key.held = next.tombstone ? Entry{.key = next.key, .absent = true} : next;
+    return true;
+  }
+
+  void place_intent(Trade& trade) {
+    trade = {.anchor = static_cast<uint32_t>(random_.below(kKeys)),
+             .gain = random_.below(2) == 0 ? 1 : -1,
+             .number = ++trades_begun_};
+    trade.other = (trade.anchor + 1 + random_.below(kKeys - 1)) % kKeys;
+    Guard guard = guard_of(trade.other);
+    const Value value{coins_of(trade.other) - trade.gain, trade.number};
+    if (guard.intent || value.coins < 0) return;
+    guard.intent = Intent{.id = trade.id(),
+                          .changes = true,
+                          .anchor = kNames[trade.anchor],
+                          .next = {value.coins > 0, 0, keep(bytes_of(value))}};
+    if (publish(trade.other, keys_[trade.other].held, guard)) trade.next = Trade::kCommit;
+  }
+
+  void commit(Trade& trade) {
+    Guard guard = guard_of(trade.anchor);
+    const Value value{coins_of(trade.anchor) + trade.gain, trade.number};
+    trade.next = Trade::kUndo;
+    if (guard.intent || value.coins < 0) return;
+    std::string others;
+    append_key(others, kNames[trade.other]);
+    guard.decisions.push_back({trade.id(), 0, keep(others)});
+    if (!publish(trade.anchor, with_value(trade.id(), value), guard)) return;
+    trade.next = Trade::kFinish;
+    keys_[trade.anchor].committed.emplace_back(now_, value);
+    keys_[trade.other].committed.emplace_back(now_, Value{coins_of(trade.other) - trade.gain, trade.number});
+  }
+
+  void step_trade(Trade& trade) {
+    if (trade.next == Trade::kIntent) return place_intent(trade);
+    if (trade.next == Trade::kCommit) return commit(trade);
+    const uint32_t key = trade.next == Trade::kCollect ? trade.anchor : trade.other;
+    Guard guard = guard_of(key);
+    std::erase_if(guard.decisions, [&](const Decision& decision) { return decision.id == trade.id(); });
+    if (trade.next != Trade::kCollect) guard.intent.reset();
+    const bool finishes = trade.next == Trade::kFinish;
+    if (publish(key, finishes ? with_value(trade.id(), keys_[key].committed.back().second) : keys_[key].held,
+                guard))
+      trade.next = finishes ? Trade::kCollect : Trade::kIntent;
+  }
+
+  static void read_slot(Key& key) {
+    bool changed = false;
+    bool is_live = false;
+    for (Frame* frame : key.read) {
+      if (frame->entry.replaced == key.held.version) continue;
+      changed = frame->is_sent = true;
+      Entry& sent = key.stream.emplace_back(key.began.size() - 1, frame->entry).second;
+      sent.overtaken = sent.version != key.held.version;
+      is_live = is_live || !sent.overtaken;
+    }
+    key.looks_up = changed && !is_live;
+  }
+
+  void step_pass(uint32_t number) {
+    Key& key = keys_[number];
+    switch (key.pass_step++ % 5) {
+      case 0:
+        key.began.push_back(now_);
+        key.logged_at_begin = key.log.size();
+        return key.read.clear();
+      case 1:
+        // Of the frames that are logged meanwhile, it may see any.
+        for (size_t i = 0; i < key.log.size(); ++i) {
+          if (!key.log[i].is_sent && (i < key.logged_at_begin || random_.below(2) == 0))
+            key.read.push_back(&key.log[i]);
+        }
+        return;
+      case 2:
+        return read_slot(key);
+      case 3:
+        key.held.key = kNames[number];
+        if (key.looks_up) key.stream.emplace_back(key.began.size() - 1, key.held);
+        return;
+      default:
+        horizon_.note({kKeys, 0, ShardId{number}}, {.stream = 1}, 1,
+                      {.pass = key.began.size() - 1, .began = key.began.back(), .entangled = 1}, now_);
+        if (const std::optional<Line> line = horizon_.find_line()) judge(*line);
+    }
+  }
+
+  void gather(const Line::Shard& shard, KeyHistory& history) const {
+    for (const auto& [pass, entry] : keys_[shard.slice.shard].stream) {
+      const auto zone = pass <= shard.floor     ? KeyHistory::kFloor
+                        : pass <= shard.ceiling ? KeyHistory::kCeiling
+                                                : KeyHistory::kTop;
+      if (pass <= shard.start && !entry.overtaken) history.sightings = {{entry, KeyHistory::kStart}};
+      if (pass > shard.start && pass <= shard.top) history.sightings.push_back({entry, zone});
+    }
+  }
+
+  void judge(const Line& line) {
+    Histories histories;
+    Time synced_at;
+    for (const Line::Shard& shard : line.shards) {
+      gather(shard, histories.keys[kNames[shard.slice.shard]]);
+      synced_at = std::max(synced_at, keys_[shard.slice.shard].began[shard.start]);
+    }
+    const Cut cut = find_cut(std::array<const Histories*, 1>{&histories});
+    ++lines;
+    dropped += cut.dropped;
+    ASSERT_FALSE(cut.is_torn);
+    std::map<Bytes, Value> restored;
+    for (const Entry& entry : cut.entries)
+      ASSERT_TRUE(restored.emplace(entry.key, load<Value>(entry.value.data())).second);
+    int coins = 0;
+    for (uint32_t key = 0; key < kKeys; ++key) {
+      coins += restored[kNames[key]].coins;
+      ASSERT_TRUE(has_held_since(keys_[key], restored[kNames[key]], synced_at)) << "a synced trade is lost";
+    }
+    ASSERT_EQ(coins, kCoins);
+  }
+
+  static bool has_held_since(const Key& key, Value restored, Time since) {
+    for (size_t i = key.committed.size(); i-- > 0;) {
+      const auto [at, value] = key.committed[i];
+      if (restored.coins == 0 ? value.coins == 0 : value.trade == restored.trade) return true;
+      if (at < since) break;
+    }
+    return false;
+  }
+
+  Random random_;
+  std::array<uint64_t, kKeys + 2> weights_{};
+  std::array<Key, kKeys> keys_;
+  std::array<Trade, 2> trades_;
+  int trades_begun_ = 0;
+  Time now_;
+  Horizon horizon_;
+  std::deque<std::string> storage_;
+};
+
+TEST(ArchiveCut, KeepsEverySyncedTradeAndSplitsNone) {
+  const char* wanted = std::getenv("TESSERA_CUT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  uint64_t lines = 0;
+  uint64_t dropped = 0;
+  for (uint64_t seed = 1; seed <= std::stoull(wanted != nullptr ? wanted : "1500"); ++seed) {
+    Model model(seed);
+    for (int step = 0; step < 20'000 && model.lines < 30 && !HasFailure(); ++step) model.step();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+    lines += model.lines;
+    dropped += model.dropped;
+  }
+  std::cout << lines << " cuts left out " << dropped << " versions\n";
+  EXPECT_GT(dropped, 1000);
+}
+
+}  // namespace
+}  // namespace tessera::archiver

@@ -1,0 +1,126 @@
+#include "sim/archives.h"
+#include "sim/transaction/market.h"
+
+namespace tessera::sim {
+namespace {
+
+// The keeper's passes over that shard stand still, and its clients go on.
+void stall_passes(Stage& stage, uint32_t shard, const std::function<void()>& meanwhile) {
+  stage.hold(stage.keeper(), copy_of(stage, shard));
+  meanwhile();
+  stage.release(stage.keeper(), copy_of(stage, shard));
+}
+
+// Two traders raise two counters together, each with its anchor in another shard.
+class Rivals {
+ public:
+  explicit Rivals(Stage& stage)
+      : keys{key_in(stage, 0, "coins"), key_in(stage, 1, "coins")}, traders_{Trader(stage), Trader(stage)} {
+    for (const size_t i : {0, 1}) {
+      steps_[i] = count_both(keys[i], keys[1 - i]);
+      traders_[i].on_answer = [this, i](const Answer& answer) {
+        committed += answer.status == TESSERA_OK ? 1 : 0;
+        traders_[i].submit(steps_[i]);
+      };
+      traders_[i].submit(steps_[i]);
+    }
+  }
+
+  void judge(ArchivedKeys found, int64_t least) const {
+    const std::string& count = found[keys[0]].value;
+    expect(count == found[keys[1]].value,
+           fmt::format("no trade is split, as in {:?} and {:?}", count, found[keys[1]].value));
+    expect(std::stoll("0" + count) >= least,
+           fmt::format("it has {} trades, and not only {:?}", least, count));
+  }
+
+  const std::array<std::string, 2> keys;
+  int64_t committed = 0;
+
+ private:
+  std::array<Steps, 2> steps_;
+  std::array<Trader, 2> traders_;
+};
+
+void a_power_cut_splits_no_trade(Stage& stage) {
+  start_archiving(stage);
+  ClientProcess& client = stage.client();
+  expect(stage.finish(stage.start(client, {.op = TESSERA_SYNC})).status == TESSERA_OK,
+         "the archive is whole");
+  stage.world.run_for(500ms);
+  const Rivals rivals(stage);
+  int64_t synced = 0;
+  const auto cut_the_power = [&] {
+    for (int cuts = 0; cuts < 4; ++cuts) {
+      stage.world.run_for(stage.world.dice.any_scale(1ms, 15ms));
+      rivals.judge(stage.world.dice.among(stage.archivers).after_power_cut(stage.view()), synced);
+    }
+  };
+  for (uint32_t round = 0; round < 6; ++round) {
+    stall_passes(stage, round % 2, cut_the_power);
+    const int64_t before = rivals.committed;
+    const Duration asked = stage.world.now();
+    expect(
+        stage.finish(stage.start(client, {.op = TESSERA_SYNC, .key = rivals.keys[round / 2 % 2]})).status ==
+            TESSERA_OK,
+        "a sync succeeds");
+    synced = before;
+    for (ArchiverProcess& archiver : stage.archivers)
+      rivals.judge(archiver.after_power_cut(stage.view()), synced);
+    expect(round == 0 || stage.world.now() - asked < 25ms, "a sync takes at most 25 ms");
+  }
+  expect(synced > 20, "trades do not wait for the disks");
+}
+
+void a_backup_splits_no_trade(Stage& stage) {
+  const Rivals rivals(stage);
+  BackupProcess backup(stage.network.add_machine("b0:1"), stage.with_addresses());
+  for (int round = 0; round < 2; ++round) {
+    const int64_t before = rivals.committed;
+    backup.start();
+    stage.await("the backup is taken", [&] { return backup.is_taken(); });
+    rivals.judge(keys_of({&backup}), before);
+    backup.kill();
+  }
+}
+
+void a_finish_is_lost_with_its_shard(Stage& stage) {
+  start_archiving(stage);
+  const std::string anchor = key_in(stage, 0, "anchor");
+  const std::string other = key_in(stage, 1, "other");
+  Trader trader(stage);
+  const Steps steps = trader.prepare({anchor, other});
+  trader.on_answer = [&](const Answer&) { trader.freeze(); };
+  expect(trader.call(steps).status == TESSERA_OK, "the trade commits");
+  expect(stage.finish(stage.start(stage.client(), {.op = TESSERA_SYNC, .key = anchor})).status == TESSERA_OK,
+         "it is synced");
+  const uint32_t pending =
+      has_guard(stage, 0, [](const Guard& guard) { return guard.intent.has_value(); }) ? 0 : 1;
+  stall_passes(stage, pending, [&] {
+    trader.thaw();
+    stage.world.run_for(70ms);
+    for (const bool latest : {false, true}) {
+      ArchivedKeys keys = stage.archivers[0].after_power_cut(stage.view(), {.latest = latest});
+      expect(keys[anchor].value == "new" && keys[other].value == "new", "both halves are restored");
+    }
+  });
+}
+
+}  // namespace
+
+std::vector<Story> saved_trade_stories() {
+  return {
+      {"APowerCutSplitsNoArchivedTrade",
+       a_power_cut_splits_no_trade,
+       kTwoGroups,
+       {"cut_keeps_any_commit", "cut_keeps_any_finish", "stream_drops_overtaken", "sync_awaits_no_line",
+        "sync_trusts_the_top"}},
+      {"ABackupSplitsNoTrade", a_backup_splits_no_trade, kTwoGroups},
+      {"AnArchivedTradesFinishIsLostWithItsShard",
+       a_finish_is_lost_with_its_shard,
+       kTwoGroups,
+       {"refill_forgets_decisions"}},
+  };
+}
+
+}  // namespace tessera::sim
