@@ -6,15 +6,14 @@ In a trial of a studio's load, a power cut and the manual's restore lost 5,726 o
 
 ## Models
 
-`tests/model` searches three models exhaustively. Each fails without any one of its rules.
+`tests/model` searches two models exhaustively. Each fails without any one of its rules.
 
 | model | covers | states | rules |
 |---|---|---|---|
 | The pass and the sync | Deletes, a reused slot, moves of parts, expiry with no frame, replays and a deposed keeper. | 2,882,634 with one fault, in 4 s. 7,731,782 with two, which was run once. | 9 |
 | Gaps | Streams that end, new keepers, and disks that are empty or old. | 442,898 | 7 |
-| The cut at one number | Two transactions that share a key, on three shards with any clocks. Nothing implements it yet. | 253,871 | 4 |
 
-The first two were larger at first. With several chunks open at once, or with three writes and any snapshot, they had not ended after 30 and 60 s. The pass's model takes a lookup as one step, and the gaps' model takes a commit as one, so drafts and an old etcd are left to the simulator.
+They were larger at first. With several chunks open at once, or with three writes and any snapshot, they had not ended after 30 and 60 s. The pass's model takes a lookup as one step, and the gaps' model takes a commit as one, so drafts and an old etcd are left to the simulator.
 
 ## Decisions
 
@@ -67,17 +66,26 @@ So a sync meets its target of 25 ms. **Archiving every key adds 47% to the CPU t
 
 In one run with encryption and a server killed under load, every process was then killed. `accept-loss` and a restore of 200,001 keys, which took 2.6 s, gave the same scan as before, and so did a later `up --archive`.
 
+## Later decisions
+
+Transactions and backups have [their](a-cut-with-no-waiting.md) [own](a-backup-at-one-instant.md) entries.
+
+**A sync takes a loss mark.** Naming the write's request id would have needed a read of the key, and the gateway's writes have none. The simulator's healing had been made to open up to twenty clients, because one that opened with an old view took a loss for news.
+A loss is now news only for a shard that the client had used before, and the healing takes the first client again.
+
+**An archiver makes the cold start, and not a keeper.** It has the files on its own disk. Two archivers have different cuts, which must never be mixed, so all must answer and only the one with the latest line acts.
+
+**The past is kept as whole files.** Nothing is merged on the archiver. A file goes when the base after it is older than the retention.
+
+**Only a pass's batch can be repaired from the other copy**, since each archiver has its own bases. Other damage leads to a new base.
+
 ## What is left
 
-These pieces share few files, so they can be taken at once.
-
-| piece | where | what |
-|---|---|---|
-| A backup at one instant | `src/backup` | Write batches, a file for each shard, from several machines and through pipes. Cut all shards at one number, which `Contents` can do by skipping later batches. A pass that is only a part (`LogTail::Result::kPart`) has a number but is no cut, and an empty pass sends nothing, so the headers need a mark for the last whole pass. A batch can also hold a write that was published during its pass, and a base's batch has the number of the pass before it. The model has neither, and both can put a write ahead of its number. |
-| Transactions | `src/client` | Sync before deciding, finishing and collecting, until all the transaction's shards have saved the highest number (`cut_test.cpp`). `Syncs` must return that number. Entries carry extensions, but `ArchiveSource` refuses them and `Store::restore` takes only request ids. |
-| `WAITAOF` | `src/gateway` | Sync each key that the connection has written. One for each shard would do, except for keys with abandoned records. A sync should also wait only for the writes that were submitted before it. |
-| A cold start with no operator | `src/keeper`, `src/archive` | Archivers serve no reads, so a restore needs their folders on one machine. A restore after more than `m` losses should refill only the lost keys; today it also brings back keys whose deletes were not archived. It writes a base in the order of its buckets, which crowds an index with the same hash seed. `up --archive` serves absent keys while it restores. |
-| Merging, retention and one player's past | `src/archive` | Merge on the archiver, keep files for a set time, and restore a prefix as of a number. The files from before an accepted loss are never removed, and no command picks them. |
-| Scrubbing and repair | `src/archive` | An archiver never reads its old batches, and does not repair them from the other copy. Two addresses of one archiver are not recognized as one. It has no metrics of its own, such as free space. |
-| Speed | `src/keeper/stream`, `src/archive` | An archiver has one thread, which syncs the shards' files in turn. A pass reads the whole chunk table and every frame, kept or not, and folding reads them again. A new epoch sends the whole log again. A base reads values that are not kept. Passes pause while the keeper's other jobs wind down. |
-| The targets | `benchmarks`, `tests/faults` | A hundred power cuts under trades on real processes, with unsynced bytes dropped; only the simulator drops them today. A restore of 20 million keys. A full disk on a real file system. |
+| piece | what |
+|---|---|
+| A split | Both halves begin new bases, and syncs wait for those. A child could go on from its parent's files. |
+| A restore by address | It asks for each batch twice or more, and reads every shard even for one key. The archiver could search its own files. |
+| A cold start on several machines | One archiver loads all shards. |
+| Files from before a loss | They are never removed. |
+| Two addresses of one archiver | They are not recognized as one. |
+| Speed | Folding reads the frames again that a pass has read. A base reads values that are not kept. |
