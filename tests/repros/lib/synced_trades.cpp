@@ -10,8 +10,6 @@
 #include <tessera/tessera.hpp>
 #include <thread>
 
-#include "../../../src/client/step_report.h"
-
 namespace {
 
 using tessera::Request;
@@ -38,7 +36,7 @@ std::vector<int64_t> transact(tessera::Client& client, const std::vector<tessera
     return numbers;
   for (const tessera_result& result : client.poll(std::chrono::microseconds(-1))) {
     for (size_t i = 0; i < steps.size() && result.status == TESSERA_OK; ++i) {
-      const tessera_result step = tessera::step_of(result, i);
+      const tessera_result step = tessera_step_result(&result, i);
       if (step.status != TESSERA_OK) fail("a key is absent");
       numbers.push_back(steps[i].op == TESSERA_GET ? std::stoll(std::string(step.value.data, step.value.size))
                                                    : step.counter);
