@@ -26,6 +26,8 @@ class Source {
   virtual uint64_t file_bytes() const = 0;
   // Threads may call it at once.
   virtual bool next(Block& block) = 0;
+  // Whether a key that it has as absent may replace one that is present.
+  virtual bool deletes() const { return false; }
 
  protected:
   ~Source() = default;

@@ -139,7 +139,7 @@ class Loader {
            .tag = absent ? tag | kOnlyIds : tag,
            .key = {entry.key.data(), entry.key.size()},
            .value = {entry.value.data(), entry.value.size()},
-           .condition = overwrite_ ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
+           .condition = overwrite_ && (!absent || file_.deletes()) ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
            .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
            .expiry_ms = entry.expires_at_ms},
           entry.request_ids);

@@ -72,6 +72,7 @@ class Chosen final : public Source {
     }
     return false;
   }
+  bool deletes() const override { return true; }
   bool has_seen(Bytes key) const { return seen_.contains(std::string(key)); }
 
  private:
