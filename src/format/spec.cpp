@@ -150,8 +150,6 @@ std::optional<std::string> find_fault(const Spec& spec) {
                 ? "; let `tessera split` make more first"
                 : "");
   }
-  if (spec.shards() > g.shards && !spec.archiving.archivers.empty())
-    return "a cluster cannot have both an archive and shards that have split";
   Spec in_a_view = spec;
   in_a_view.losses.clear();  // See View::follow.
   const auto stored = archive::try_encode(std::move(in_a_view), spec.level);

@@ -7,7 +7,11 @@ namespace {
 
 ShardId shard_of(const Cluster& cluster, const std::string& key) {
   const Geometry& geometry = cluster.views().at(ShardId{0}).geometry();
-  return KeyHash(key, geometry.hash_seed).shard(geometry.shards);
+  const KeyHash hash(key, geometry.hash_seed);
+  HashSlice slice = hash.slice(geometry.shards, 0);
+  while (cluster.views().contains(slice.shard) && cluster.views().at(slice.shard).splits > slice.splits)
+    slice = hash.slice(geometry.shards, slice.splits + 1);
+  return slice.shard;
 }
 
 void record(Cluster& cluster, checker::Scan scan, ShardId shard, const ArchivedKeys& archived) {
@@ -59,7 +63,7 @@ void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string&
                   try {
                     for (ArchiverProcess& archiver : cluster.archivers) {
                       if (answer.status == TESSERA_OK)
-                        record(cluster, scan, shard, archiver.after_power_cut(cluster.views().at(shard)));
+                        record(cluster, scan, shard, archiver.after_power_cut(cluster.views().at({})));
                     }
                   } catch (const archiver::Refusal& refusal) {
                     cluster.world.fail(std::string("broken promise: after a sync, ") + refusal.what(),
