@@ -5,6 +5,7 @@
 #include <ostream>
 
 #include "chaos/nemesis.h"
+#include "chaos/trades.h"
 #include "net/stop_signals.h"
 
 namespace tessera::chaos {
@@ -20,6 +21,7 @@ class Run {
  public:
   Run(const Campaign& campaign, const std::string& program, std::ostream& out)
       : campaign_(campaign),
+        program_(program),
         out_(out),
         client_rate_(std::max(campaign.rate / campaign.clients, 100U)),
         testbed_(program, campaign.shape),
@@ -43,7 +45,7 @@ class Run {
         nemesis_.run_episode(*current_);
       } while (Clock::now() < round_end && !net::stop_requested());
 
-      const Findings findings = verify(*current_);
+      const Findings findings = campaign_.kind == Load::Kind::kTrades ? verify_trades() : verify(*current_);
       total_ += findings;
       verify(ballast_);
       ballast_.forget_last_sweep();
@@ -79,6 +81,21 @@ class Run {
     return keys;
   }
 
+  // A backup is taken while the trades go on, and restored into a cluster of its own.
+  Findings verify_trades() {
+    const rig::TempDir folder;
+    const std::string file = folder.path() / "backup";
+    const rig::Ran saved = testbed_.cluster().tessera({"backup", file});
+    if (saved.code != 0) throw std::runtime_error("the backup failed: " + saved.err);
+    Findings findings = verify(*current_);
+    const rig::Cluster copy(program_, rig::Arguments{"--memory=" + campaign_.shape.memory});
+    const rig::Ran restored = copy.tessera({"restore", file});
+    if (restored.code != 0) throw std::runtime_error("the restore failed: " + restored.err);
+    if (const std::string torn = audit_villages(copy.config(), current_->keys()); !torn.empty())
+      throw std::runtime_error("in a restore, " + torn);
+    return findings;
+  }
+
   static Findings verify(Load& load) {
     Findings findings = load.verify();
     if (const std::string broken = findings.broken_promises(); !broken.empty())
@@ -87,6 +104,7 @@ class Run {
   }
 
   const Campaign& campaign_;
+  std::string program_;
   std::ostream& out_;
   uint32_t client_rate_;
   Testbed testbed_;
