@@ -87,7 +87,7 @@ void Crew::work(const Serve& serve) {
   Time busy_since = now;
   while (!stopping_) {
     // Only a thread that finds another on watch rests, so the queue is never left alone.
-    if (watching_++ > 1 && now > crowded_until_.load(std::memory_order_relaxed)) rest(me);
+    if (watching_++ > 0 && now > crowded_until_.load(std::memory_order_relaxed)) rest(me);
     const Time idle_since = now;
     int count = 0;
     do {
@@ -96,13 +96,12 @@ void Crew::work(const Serve& serve) {
       now = Clock::now();
     } while (count <= 0);
     --watching_;
-    if (watching_ == 0) call_for_help();
     if (now - idle_since > kSleep) busy_since = now;
 
     for (int i = 0; i < count && !stopping_; ++i) {
       if (now - busy_since > kPatience) {
         crowded_until_.store(now + kLinger, std::memory_order_relaxed);
-        if (watching_ <= 1) call_for_help();
+        if (watching_ == 0) call_for_help();
       }
       serve(events[i].data.fd, events[i].events);
       now = Clock::now();
@@ -113,7 +112,7 @@ void Crew::work(const Serve& serve) {
 void Crew::rest(Rester& me) {
   std::unique_lock lock(mutex_);
   // The other thread may have left the queue since, or be about to rest too.
-  if (watching_ < 3 || stopping_) return;
+  if (watching_ < 2 || stopping_) return;
   --watching_;
   resting_.push_back(&me);
   me.bell.wait(lock, [&] { return std::exchange(me.called, false) || stopping_; });
@@ -121,7 +120,7 @@ void Crew::rest(Rester& me) {
 
 void Crew::call_for_help() {
   const std::scoped_lock lock(mutex_);
-  if (resting_.empty() || watching_ > 1) return;
+  if (resting_.empty() || watching_ > 0) return;
   ++watching_;
   resting_.back()->called = true;
   resting_.back()->bell.notify_one();
