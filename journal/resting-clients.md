@@ -24,7 +24,7 @@ These are single runs of 12 s on eight cores of a busy machine, with ten servers
 | | **all four** | 480 to 580 | 0 |
 | 1,800 clients | before | 650 to 800 | 307,505 |
 | | **all four**, with servers of 1 GiB | 550 to 640 | 7,748 |
-| `overload-collapse`, whose servers have 2 GiB | **all four** | 66 and 85% of the calm rate | 0 after the warm-up |
+| `overload-collapse`, whose servers have 2 GiB | **all four** | 66, 85, 73 and 75% of the calm rate | 0 after the warm-up |
 
 So it does less work than before, since batches are smaller, and fails far less. The failures that remain were of first batches, and the first of them waited for a log.
 
