@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "format/layout.h"
+#include "format/offspring.h"
 #include "keeper/index/copy_size.h"
 #include "keeper/index/index_sizing.h"
 
@@ -70,6 +71,19 @@ TEST(RehashPlan, SweepsLeaveASoundIndexOfAboutTheSizeThatWasAskedFor) {
       EXPECT_LE(view.slots(), scale * 1.08);
     }
   }
+}
+
+TEST(RehashPlan, ASweepReachesBothHalvesOfASmallIndexThatIsToSplit) {
+  View view{.spec = {.geometry = plan_geometry(4, 1, 6, 1, kGiB, 1), .shard_groups = {0, 0}}};
+  view.spec.geometry.first_index_slots = 4096;
+  lay_out_empty_index(view);
+  const RehashGoal goal{.kind = Kind::kGrow, .scale = 8192};
+  for (int rehashes = 0; const auto plan = plan_rehash(view, goal); ++rehashes) {
+    ASSERT_LT(rehashes, 2);
+    carry_out(*plan, view);
+    EXPECT_TRUE(is_aligned(view));
+  }
+  EXPECT_GE(least_scale(view), goal.scale);
 }
 
 TEST(RehashPlan, APartThatIsNotMovedKeepsItsNumbersAndAMovedOneChangesItsGeneration) {
