@@ -75,3 +75,26 @@ The pause is that of the log, which is folded urgently during step 3. The keeper
 | Lost and given-up slots | They go with their tables. The child inherits the counts of losses. A damaged segment cannot be sorted, so it holds the split up until its loss is accepted. |
 | A scan | A cursor names a root and a position in that, and tables begin only at such positions. So a split changes no cursor. |
 | Room | A shard reckons its share as if all had split as often as it has. The command refuses unless the data fits beside the new shards' logs and reserves. |
+
+## What failed on the way
+
+- **A crowded index.** I had assumed that a shard's keys are spread evenly over its positions. Those of one place are not: they must stay together through every later split, so they take as little as an eighth of the positions, and those tables filled while the index as a whole looked empty. The keeper now samples each place's share, and sizes the index by the fullest (`keeper/index/skew.h`). With 600,000 keys in one place, that made 6.4 million slots. Tables of different sizes would save the difference, and are not built.
+- **A sweep without end.** In a small index, each rehash began at position 0 and stopped at the middle. Two of 1,400 seeds showed it.
+- **Page faults in the pause.** The copy of the log went to pages that the servers had never touched. The keeper now touches them before it fences the shard.
+
+## Results
+
+These are single runs on a machine that was overloaded by other work.
+
+| load | result | target |
+|---|---|---|
+| A tick of 970 operations on 40 servers, by 8 clients | 20.3 messages with placed keys, and 46.9 without | 20 |
+| The same on 160 servers | 26.3, and 209 in a run that could not keep its rate | 20 is missed. I guess that the other 6 are the client's polls of the groups that it does not use. |
+| `benchmarks/growth.py`, 2 million keys, 77,500 operations a second, before the pages were touched early | Adding the groups took 19 s, and splitting 4 shards into 16 took 29 s. Nothing failed or was wrong. The longest wait was 31 ms before, 199 ms while adding, and 261 ms while splitting. | 250 ms is missed. The target's 20 million keys need about 70 GB, and have not been run. |
+
+## What is left
+
+- The protocol has no formal model. It has this table, 16 stories, 8 mutants and the seeds.
+- In one of 1,400 seeds with splits, a shard's keeper was deposed again and again, and the shard stayed without one. The likely cause is a draft that had reached only a restored server of another group, which `Witnesses::ask` passes over. No story shows it yet, and the seed has since become another run.
+- A child's first activation is logged and counted as a failover.
+- A backup scans as many ranges at once as the cluster has roots, however often those have split.
