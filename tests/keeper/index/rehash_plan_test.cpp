@@ -106,6 +106,7 @@ TEST(RehashPlan, APartThatIsNotMovedKeepsItsNumbersAndAMovedOneChangesItsGenerat
 TEST(RehashPlan, AnIndexOfFormat3StaysOneTableUntilItsLevelRises) {
   View view{.spec = {.level = kOldestLevel, .geometry = plan_geometry(8, 1, 10, 1, kGiB)}};
   view.spec.geometry.most_log_doublings = 0;
+  view.spec.geometry.hash_seed.most_splits = 0;
   lay_out_empty_index(view);
   carry_out(plan_rehash(view, {Kind::kGrow, 1'000'000}).value(), view);
   EXPECT_TRUE(view.index_parts.empty() && archive::try_encode(view, kOldestLevel));
