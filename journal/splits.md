@@ -98,3 +98,4 @@ These are single runs on a machine that was overloaded by other work.
 - In one of 1,400 seeds with splits, a shard's keeper was deposed again and again, and the shard stayed without one. The likely cause is a draft that had reached only a restored server of another group, which `Witnesses::ask` passes over. No story shows it yet, and the seed has since become another run.
 - A child's first activation is logged and counted as a failover.
 - A backup scans as many ranges at once as the cluster has roots, however often those have split.
+- At `b62e005`, seed 280 of the profile `splits` has a stale read in a shard that has not split, and the other 799 of the first 800 pass. The only keeper's wall clock was 10 s ahead, and its monotonic clock ran twice as fast, so its last stamp lay 3 s in the future. It died, the home went back to a snapshot, and a client found that stamp new. The promises exclude such a rate around a restore, but the simulator does not.
