@@ -1,5 +1,6 @@
 #include "keeper/stream/log_tail.h"
 
+#include <memory_resource>
 #include <unordered_map>
 
 #include "format/fold_note.h"
@@ -157,7 +158,8 @@ Task<bool> LogTail::settle(std::span<const Logged> frames) {
   const auto has_slot = [&](const Record& record) {
     return owner_.layout().names_a_slot(record.slot, record.epoch);
   };
-  std::unordered_map<uint32_t, Word> stored;  // Each is read once, so that its frames agree.
+  std::pmr::monotonic_buffer_resource memory;
+  std::pmr::unordered_map<uint32_t, Word> stored(frames.size(), &memory);  // Each is read once, so that its frames agree.
   for (const Logged& frame : frames) {
     if (has_slot(frame.record)) stored.try_emplace(frame.record.slot);
   }
@@ -167,7 +169,7 @@ Task<bool> LogTail::settle(std::span<const Logged> frames) {
   if (!co_await round) co_return false;
 
   // For each key that may have changed, the record at which its slot points, if that is among these.
-  std::unordered_map<Bytes, const Record*> changed;
+  std::pmr::unordered_map<Bytes, const Record*> changed(frames.size(), &memory);
   const Word mask = owner_.home().mask();
   for (const auto& [visit, offset, record] : frames) {
     const Slot slot = has_slot(record) ? Slot(stored.at(record.slot) ^ mask) : Slot();

@@ -41,6 +41,7 @@ class Streamer {
   void rewind();
   Duration between_passes() const;
   archiver::Pace pace() const;
+  Task<bool> pass_is_wanted();
   Task<LogTail::Result> pass();
   Task<bool> read_flags(bool on_all_copies);
   void note_failure();
@@ -66,6 +67,7 @@ class Streamer {
   bool entangled_ = false;
   Time awaited_at_ = Time::min();
   Time next_vouch_;
+  Time rests_until_;
   Feed::Passes passes_;
   uint64_t before_epoch_ = 0;  // The last pass of earlier epochs.
   uint64_t saved_ = 0;
