@@ -89,10 +89,13 @@ Task<> Syncs::watch(Line& line, ShardId number) {
       continue;
     }
     setbacks = 0;
-    const auto needs_a_pass = [&](const Waiter& waiter) { return waiter.begun.value_or(~0ULL) >= words.begun.number; };
+    const auto needs_a_pass = [&](const Waiter& waiter) {
+      return waiter.begun.value_or(~0ULL) >= words.begun.number;
+    };
     if (words.awaited == 0 && std::ranges::any_of(line.waiters, needs_a_pass)) {
       Link& home = route->home().peer->link();
-      home.write(PassWords::at(Directory(shard->geometry()), number) + offsetof(PassWords, awaited), bytes_of(PassWords::kRaised));
+      home.write(PassWords::at(Directory(shard->geometry()), number) + offsetof(PassWords, awaited),
+                 bytes_of(PassWords::kRaised));
       home.flush();
     }
     line.waiters.remove_if([&](Waiter& waiter) {

@@ -159,7 +159,8 @@ Task<bool> LogTail::settle(std::span<const Logged> frames) {
     return owner_.layout().names_a_slot(record.slot, record.epoch);
   };
   std::pmr::monotonic_buffer_resource memory;
-  std::pmr::unordered_map<uint32_t, Word> stored(frames.size(), &memory);  // Each is read once, so that its frames agree.
+  std::pmr::unordered_map<uint32_t, Word> stored(frames.size(),
+                                                 &memory);  // Each is read once, so that its frames agree.
   for (const Logged& frame : frames) {
     if (has_slot(frame.record)) stored.try_emplace(frame.record.slot);
   }
