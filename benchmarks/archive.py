@@ -42,7 +42,8 @@ def run(folder: Path, archives: bool) -> None:
     print(
         f"{'every key' if archives else 'nothing'} archived: {sum(used.values()):.1f} CPU-seconds {used}; "
         f"{result['ops']} requests, {result['wrong']} wrong; "
-        f"a purchase takes {waits[len(waits) // 2]:.0f} ms, with a p99 of {waits[len(waits) * 99 // 100]:.0f}",
+        f"a purchase takes {waits[len(waits) // 2]:.0f} ms, "
+        f"with a p99 of {waits[len(waits) * 99 // 100]:.0f}",
         flush=True,
     )
 

@@ -29,7 +29,8 @@ void Syncs::open() {
 }
 
 uint64_t Syncs::loss_mark() {
-  const uint32_t roots = std::max(cluster_.geometry().shards, 1U);
+  const uint32_t roots = cluster_.geometry().shards;
+  if (roots == 0) return losses_.mark;
   for (ShardId number{}; number < std::min<size_t>(cluster_.shards(), losses_.by_shard.size()); ++number) {
     const Shard* shard = cluster_.shard(number);
     auto& known = losses_.by_shard[number];

@@ -211,7 +211,9 @@ Task<Cause> Transaction::commit(Role role) {
     const bool kept = shard != nullptr && shard->view().spec.archiving.keeps(steps_[index].key());
     if (std::exchange(archived, kept) == !kept) co_return refuse(index, kPartlyArchived);
     attempt.writes = true;
-    if (index != current_.anchor) append_key(attempt.decided_keys, steps_[index].key());
+    // A restore looks for an intent that changes each listed key, and a delete of an absent one has none.
+    if (index != current_.anchor && steps_[index].outcome.found)
+      append_key(attempt.decided_keys, steps_[index].key());
   }
   attempt.decided_ms = host_.time_ms(host_.env.now());
   const Cause cause = co_await send(role, Indexes(1, current_.anchor));

@@ -18,6 +18,8 @@ class Rivals {
       : keys{key_in(stage, 0, "coins"), key_in(stage, 1, "coins")}, traders_{Trader(stage), Trader(stage)} {
     for (const size_t i : {0, 1}) {
       steps_[i] = count_both(keys[i], keys[1 - i]);
+      // Its intent changes nothing.
+      if (i == 1) steps_[i].push_back(step(TESSERA_DELETE, "absent"));
       traders_[i].on_answer = [this, i](const Answer& answer) {
         committed += answer.status == TESSERA_OK ? 1 : 0;
         traders_[i].submit(steps_[i]);
