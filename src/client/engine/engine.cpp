@@ -107,7 +107,6 @@ void Engine::note_deadline(Time deadline) {
 // A row's second round goes to every server with data, and its others only to the home or the standbys. So
 // rows start on every other step, and those wide rounds coincide.
 void Engine::start_in_phase() {
-  if (env_.now() < catch_up_until_ && live_rows_ - fresh_.size() > 32) return start_timer_.after(5ms);
   if (const Time held_until = std::min(budget_.not_before(), hold_limit_);
       budget_.is_slowing() && env_.now() < held_until) {
     TESSERA_PROBE("batch held back");
@@ -204,9 +203,6 @@ Task<> Engine::watch_lot(Lot& lot, ShardId shard_number) {
       if (!has_split && !shard->view().stranded && !shard->route(first.job.begin, first.use)) continue;
     }
     List<Party> released;
-    if (const Time now = env_.now(); !gone && !lot.parked.empty() && catch_up_until_ < now - 500ms) {
-      if (const Duration age = now - lot.parked.front().job.begin.time; age > 50ms) catch_up_until_ = now + age;
-    }
     released.swap(lot.parked);
     take_each(released, [&](Party& party) {
       ++party.job.setbacks;
