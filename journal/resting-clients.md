@@ -26,7 +26,10 @@ These are single runs of 12 s on eight cores of a busy machine, with ten servers
 | | **all four**, with servers of 1 GiB | 550 to 640 | 7,748 |
 | `overload-collapse`, whose servers have 2 GiB | **all four** | 66, 85, 73 and 75% of the calm rate | 0 after the warm-up |
 
-So it does less work than before, since batches are smaller, and fails far less. The failures that remain were of first batches, and the first of them waited for a log.
+So it does less work than before, since batches are smaller, and fails far less. **Some still fail with 1,800 clients.** By their ages they are of the first batches. Once logs could grow, which pauses the shards during a storm, one run had 217,690 of 9.7 million fail.
+Twice the rest, up to 4 s, left 105,000 and did less work, and was not kept. A client could learn of its starvation before its first batch from the kernel's count of its time on the run queue, which was not built.
+
+`benchmarks/overload.py`, encrypted, with the cluster on one core and 350 clients, did 440,000 to 940,000 a second and none failed. The 35 clients that remained had a p99 of 7 ms in the first second after the others had gone.
 
 ## The threshold
 
@@ -47,4 +50,4 @@ Two more rules came from runs on separate machines, and have been tried only in 
 | The throttle from 30 ms; from 8 ms; never | 27.5; 15.9; 13.2 |
 | Folding put off | 7.4 |
 
-The throttle was the wrong suspect here. Each second with a fold has a median of 40 to 60 ms, and the others 7 to 15.
+The throttle was the wrong suspect here. Each second with a fold has a median of 40 to 60 ms, and the others 7 to 15. Once folds took only what the links have to spare, one run had medians of 6.8 ms with two clients and 8.3 with twelve.
