@@ -32,6 +32,7 @@ struct ClientSettings {
   uint32_t max_in_flight = 16384;
   uint64_t max_in_flight_bytes = 256 * kMiB;
   uint64_t burst_bytes = kMiB;  // Of writes to one shard, until its log has shown that it takes more.
+  uint32_t most_lone_rows = 8;  // With more in flight, it batches.
   bool is_application = false;  // See wire::Proof.
   // For `tessera restore`: it may write the keys that answer "lost" to other clients, and its writes drop
   // request ids. Its scans pass over lost keys, and list the absent ones that remember ids.

@@ -141,7 +141,8 @@ enum class Call : uint8_t {
   kScrubSegment,
   kRoomToRestore,
   kScrubSlot,
-  kBackUp
+  kBackUp,
+  kFreeLatch
 };
 
 struct OwnerWord {

@@ -11,6 +11,8 @@ IndexMap::IndexMap(const Geometry& geometry, std::span<const IndexPart> parts, u
     parts_.push_back({part, i + 1 < parts.size() ? parts[i + 1].begin : kPositions, extents_,
                       IndexShape(part.table_slots)});
     slots_ += part.live_slots();
+    bytes_ += part.live_slots() * kIndexBytesPerSlot;
+    if (part.latches != 0) bytes_ += (part.live_slots() * sizeof(Deed)) + (part.latches * kWordBytes);
     extents_ += extents_of(part, geometry);
 
     const size_t first = part.first_slot >> stride_shift_;

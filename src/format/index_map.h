@@ -3,8 +3,9 @@
 // The index is a list of parts, in the order of their keys' positions. A part is a run of tables, and all the
 // buckets of a key lie in one table (see IndexShape). An index of format 3 is one part of one table.
 //
-// Each part starts with an extent, and holds its slots and then their anchors. Its slot numbers start at a
-// multiple of the words in an extent, so they stay the same while other parts come and go.
+// Each part starts with an extent, and holds its slots, their anchors, its latches and the slots' deeds. Its
+// slot numbers start at a multiple of the words in an extent, so they stay the same while other parts come
+// and go.
 #pragma once
 
 #include <compare>
@@ -12,7 +13,7 @@
 
 #include "base/check.h"
 #include "format/anchor.h"
-#include "format/hash.h"
+#include "format/deed.h"
 #include "format/index_shape.h"
 #include "format/view.h"
 
@@ -22,7 +23,16 @@ namespace tessera {
 constexpr uint64_t kIndexBytesPerSlot = kWordBytes + sizeof(Anchor);
 
 inline uint64_t extents_of(const IndexPart& part, const Geometry& geometry) {
-  return divide_up(uint64_t{part.tables} * part.table_slots * kIndexBytesPerSlot, geometry.extent_bytes);
+  const uint64_t each = kIndexBytesPerSlot + (part.latches != 0 ? sizeof(Deed) : 0);
+  return divide_up((each * part.tables * part.table_slots) + (part.latches * kWordBytes),
+                   geometry.extent_bytes);
+}
+
+// How many slots of a part of that scale fit in so many bytes, with all that belongs to them.
+inline uint64_t slots_that_fit(uint64_t bytes, uint64_t scale) {
+  const uint64_t of_64 =
+      (64 * (kIndexBytesPerSlot + sizeof(Deed))) + divide_up(64 * kWordBytes * latches_for(scale), scale);
+  return 64 * bytes / of_64;
 }
 
 // How far a pass over an index has come. Unlike a slot's number, it outlasts the moves of other tables.
@@ -58,7 +68,9 @@ class IndexMap {
   std::span<const Part> parts() const { return parts_; }
   std::span<const uint16_t> parts_by_stride() const { return by_stride_; }
   uint64_t slots() const { return slots_; }
+  uint64_t bytes() const { return bytes_; }
   uint64_t extents() const { return extents_; }
+  bool has_deeds() const { return parts_.front().latches != 0; }
   // Above the number of every slot.
   uint64_t end_of_numbers() const;
 
@@ -115,6 +127,17 @@ class IndexMap {
             kWordBytes) +
            ((index - part.first_slot) * sizeof(Anchor));
   }
+  // Of the keys whose first bucket has this slot.
+  uint64_t latch_offset(SlotIndex index) const {
+    const Part& part = part_of(index);
+    const uint64_t buckets = uint64_t{part.tables} * part.table_slots / kBucketSlots;
+    return latches_at(part) +
+           (uint64_t{(index - part.first_slot) / kBucketSlots} * part.latches / buckets * kWordBytes);
+  }
+  uint64_t deed_offset(SlotIndex index) const {
+    const Part& part = part_of(index);
+    return latches_at(part) + (part.latches * kWordBytes) + ((index - part.first_slot) * sizeof(Deed));
+  }
   // The slots from this one to the end of its part. Their numbers, bytes and anchors follow each other.
   uint32_t slots_from(SlotIndex index) const {
     return part_of(index).live_slots() - (index - part_of(index).first_live_slot());
@@ -124,11 +147,17 @@ class IndexMap {
   SlotIndex slot_at(IndexPoint point) const;
 
  private:
+  uint64_t latches_at(const Part& part) const {
+    return ((part.first_extent << stride_shift_) * kWordBytes) +
+           (kIndexBytesPerSlot * part.tables * part.table_slots);
+  }
+
   std::vector<Part> parts_;
   std::vector<uint16_t> by_stride_;  // For each extent's worth of numbers, the part that has them, or else 0.
   uint32_t shards_;
   int stride_shift_;
   uint64_t slots_ = 0;
+  uint64_t bytes_ = 0;
   uint64_t extents_ = 0;
 };
 

@@ -18,6 +18,7 @@ struct IndexPart {
   SlotIndex first_slot{};  // The number of the first table's first slot, even if that table has gone.
   Epoch epoch{};           // The first in which its slots had these numbers.
   uint8_t generation = 0;  // It differs from those of the parts that had its positions before.
+  uint32_t latches = 0;    // With any, its slots have deeds. The one table of format 3 has none.
 
   // The slots of an index whose tables were all as full as these. Hashes spread keys evenly over positions.
   uint64_t scale() const { return uint64_t{table_slots} * kPositions / width; }
@@ -25,7 +26,10 @@ struct IndexPart {
   SlotIndex first_live_slot() const { return first_slot + (uint32_t{gone} * table_slots); }
 
   friend bool operator==(const IndexPart&, const IndexPart&) = default;
-  void fields(auto& io) { io(begin, width, table_slots, tables, gone, first_slot, epoch, generation); }
+  void fields(auto& io) {
+    io(begin, width, table_slots, tables, gone, first_slot, epoch, generation);
+    io.tagged(135, latches);
+  }
 };
 
 }  // namespace tessera

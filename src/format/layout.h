@@ -42,13 +42,19 @@ class CopyLayout {
   CopyOffset log(RecordAddress address) const { return log_at_ + (log_bytes() - log_bytes_from(address)); }
   CopyOffset slot(SlotIndex index) const { return index_at_ + index_.slot_offset(index); }
   CopyOffset anchor(SlotIndex index) const { return index_at_ + index_.anchor_offset(index); }
+  CopyOffset latch(SlotIndex index) const { return index_at_ + index_.latch_offset(index); }
+  CopyOffset deed(SlotIndex index) const { return index_at_ + index_.deed_offset(index); }
+  // Clients do without the deeds of a bucket if those lie in two extents.
+  bool has_deed(SlotIndex index) const {
+    if (!index_.has_deeds()) return false;
+    const CopyOffset first = deed(index - (index % kBucketSlots));
+    return first >> extent_shift_ == (first + ((kBucketSlots * sizeof(Deed)) - 1)) >> extent_shift_;
+  }
 
   const IndexMap& index() const { return index_; }
   uint64_t slots() const { return index_.slots(); }
   // Without the gaps behind the log's tables and before the parts, which are never touched.
-  uint64_t bytes() const {
-    return log_end_ - (2 * (fills_at_ - chunk_entry(log_units_))) + (slots() * kIndexBytesPerSlot);
-  }
+  uint64_t bytes() const { return log_end_ - (2 * (fills_at_ - chunk_entry(log_units_))) + index_.bytes(); }
   uint64_t extents() const { return extents_before_index() + index_.extents(); }
   uint64_t extents_before_index() const { return index_at_ >> extent_shift_; }
 

@@ -3,6 +3,23 @@
 #include "base/check.h"
 
 namespace tessera {
+namespace {
+
+// Also frees their latches, so it is only for slots that no client uses yet.
+Task<bool> write_deeds(ShardOwner& owner, const CopyLayout& layout, const Copy& copy, SlotIndex first,
+                       std::span<const Deed> deeds) {
+  if (!layout.index().has_deeds()) co_return true;
+  const CopyOffset begin = layout.latch(first);
+  const uint64_t latches =
+      ((layout.latch(first + static_cast<uint32_t>(deeds.size() - 1)) - begin) / kWordBytes) + 1;
+  const std::vector<Word> free(latches, copy.mask());
+  Round round;
+  write_range(round, owner, copy, layout.deed(first), bytes_in(deeds));
+  write_range(round, owner, copy, begin, bytes_in(free));
+  co_return co_await round;
+}
+
+}  // namespace
 
 void read_range(Round& round, ShardOwner& owner, const Copy& copy, CopyOffset offset, MutableBytes into) {
   Link& link = owner.link(copy);
@@ -49,7 +66,7 @@ void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, S
 }
 
 Task<bool> write_anchored(ShardOwner& owner, const CopyLayout& layout, const Copy& copy, SlotIndex first,
-                          std::span<const Slot> slots) {
+                          std::span<const Slot> slots, std::span<const Deed> deeds) {
   std::vector<Word> words(slots.size());
   std::ranges::transform(slots, words.begin(),
                          [mask = copy.mask()](Slot slot) { return slot.word() ^ mask; });
@@ -57,7 +74,8 @@ Task<bool> write_anchored(ShardOwner& owner, const CopyLayout& layout, const Cop
   Round round;
   write_range(round, owner, copy, layout.slot(first), bytes_in(words));
   write_range(round, owner, copy, layout.anchor(first), bytes_in(anchors));
-  co_return co_await round;
+  const bool written = co_await write_deeds(owner, layout, copy, first, deeds);
+  co_return (co_await round) && written;
 }
 
 Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired) {
@@ -106,7 +124,8 @@ Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed) {
   for (IndexWalk walk(owner); walk.more(); walk.advance()) {
     std::vector<Slot> slots(walk.count());
     for (uint32_t i = 0; i < slots.size(); ++i) slots[i] = fresh_slot(seed, walk.first() + i);
-    if (!co_await write_anchored(owner, owner.layout(), copy, walk.first(), slots)) co_return false;
+    const std::vector<Deed> none(slots.size());
+    if (!co_await write_anchored(owner, owner.layout(), copy, walk.first(), slots, none)) co_return false;
   }
   co_return true;
 }
@@ -128,7 +147,12 @@ Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen, Anchor
 }
 
 Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, IndexWalk walk) {
-  if (!co_await walk.read(from)) co_return false;
+  std::vector<Deed> deeds(walk.count());
+  Round reading;
+  if (owner.layout().index().has_deeds())
+    read_range(reading, owner, from, owner.layout().deed(walk.first()), mutable_bytes_in(deeds));
+  const bool read = co_await walk.read(from);
+  if (!co_await reading || !read) co_return false;
   std::vector<Word> words;
   words.reserve(walk.slots().size());
   for (SlotAt& seen : walk.slots()) {
@@ -142,7 +166,11 @@ Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to,
   for (const Copy& copy : to) {
     Round round;
     write_range(round, owner, copy, owner.layout().anchor(walk.first()), bytes_in(walk.anchors()));
-    const bool written = co_await write_words(owner, copy, owner.layout().slot(walk.first()), words);
+    bool written = true;
+    TaskGroup writes(owner.env());
+    writes.spawn(write_words(owner, copy, owner.layout().slot(walk.first()), words), written);
+    writes.spawn(write_deeds(owner, owner.layout(), copy, walk.first(), deeds), written);
+    co_await writes.join();
     if (!co_await round || !written) co_return false;
   }
   co_return true;

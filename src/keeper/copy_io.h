@@ -18,9 +18,10 @@ Task<bool> write_words(ShardOwner& owner, const Copy& copy, CopyOffset offset, s
 // Reads scattered slots, with the salt still on.
 void read_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Word& stored);
 void write_slot(Round& round, ShardOwner& owner, Link& link, const Copy& copy, SlotIndex index, Slot slot);
-// Writes consecutive slots that are known to be right, with their anchors, to an index of that layout.
+// Writes consecutive slots that are known to be right, with their anchors and deeds, to an index of that
+// layout.
 Task<bool> write_anchored(ShardOwner& owner, const CopyLayout& layout, const Copy& copy, SlotIndex first,
-                          std::span<const Slot> slots);
+                          std::span<const Slot> slots, std::span<const Deed> deeds);
 // False too if the slot has changed since it was seen.
 Task<bool> swap_live_slot(ShardOwner& owner, SlotAt seen, Slot desired);
 
@@ -68,7 +69,7 @@ Task<bool> clear_slots(ShardOwner& owner, const Copy& copy, uint64_t seed);
 // one.
 Task<bool> borrow_slot(ShardOwner& owner, const Copy& copy, SlotAt& seen, Anchor& anchor);
 
-// Copies the slots of the walk's step, with their anchors and without their claims.
+// Copies the slots of the walk's step, with their anchors and deeds, and without their claims.
 Task<bool> copy_slots(ShardOwner& owner, const Copy& from, std::vector<Copy> to, IndexWalk walk);
 
 }  // namespace tessera

@@ -1,6 +1,7 @@
 #include "keeper/scheduler.h"
 
 #include "base/check.h"
+#include "keeper/index/latches.h"
 #include "keeper/repair/losses.h"
 
 namespace tessera {
@@ -214,7 +215,11 @@ Task<bool> Scheduler::poll_or_fold() {
     if (!co_await folder_.poll()) co_return false;
     polled_at_ms_ = began_at_ms;
     queue_report();
-    answer_call(folder_.call());
+    const Word call = folder_.call();
+    answer_call(call);
+    if (static_cast<Call>(call.low) == Call::kFreeLatch &&
+        !co_await free_stale_latch(owner_, static_cast<SlotIndex>(call.low >> 8)))
+      co_return false;
     log_sizer_.observe(folder_.chunk_table(), folder_.taken_in_all(), folder_.paces_writers());
   }
   if (!folding_due()) co_return true;

@@ -96,7 +96,11 @@ void Link::cas(RegionOffset offset, Word expected, Word desired) {
   queue_cas(offset, expected, desired, {.length = kWordBytes});
 }
 
-void Link::flush_after(Duration patience) { patience == Duration::zero() ? flush() : flush_within(patience); }
+void Link::flush_after(Duration patience) {
+  if (patience > Round::kOneStep) return flush_within(patience);
+  if (patience == Duration::zero() || announced_in_ != sender_.step_ || sender_.due_.empty()) return flush();
+  if (!is_linked()) sender_.due_next_.push_back(*this);
+}
 
 void SendScheduler::add(Link& link) {
   if (link.replies_.capacity() > 0) pool::prefetch(link.replies_.data() + link.replies_.size(), 256);
@@ -141,6 +145,11 @@ void SendScheduler::take_step() {
     link.step_ = step_;
     ++unanswered_;
     link.send();
+  }
+  while (!due_next_.empty()) {
+    Link& link = due_next_.front();
+    due_next_.pop_front();
+    link.flush();
   }
   if (follower_ != nullptr) std::exchange(follower_, nullptr)->soon();
 }

@@ -101,6 +101,7 @@ class SendScheduler {
   void check_silence();
 
   List<Link> due_;
+  List<Link> due_next_;  // In the step after that.
   List<StepHook> hooks_;
   Time heard_at_;
   uint64_t messages_heard_ = 0;
@@ -199,6 +200,8 @@ class Link final : StreamEvents, public ListHook {
     if (!due_ && !failed()) sender_.add(*this);
   }
   void flush_within(Duration delay);
+  // Says that it will get a message in the step after the next. See Round::kOneStep.
+  void announce_message() { announced_in_ = sender_.step_; }
 
   // Fails every round that waits on it, later in this turn.
   void close(Fault fault = Fault::kBroken);
@@ -268,6 +271,7 @@ class Link final : StreamEvents, public ListHook {
   bool welcomed_ = false;
   Fault fault_ = Fault::kNone;
   uint64_t step_ = 0;  // That waits for this link's replies.
+  uint64_t announced_in_ = 0;
   bool due_ = false;
   bool blocked_ = false;
   uint64_t refused_from_ = ~uint64_t{0};  // The first verb of which a notice of a cut says so.
@@ -321,6 +325,9 @@ class Link final : StreamEvents, public ListHook {
 // writes from must last until then. In place of a coroutine, then() can name a function to follow it.
 class [[nodiscard]] Round {
  public:
+  // A patience that waits only for a message which has been announced.
+  static constexpr Duration kOneStep = 1us;
+
   Round() = default;
   // A round that rides on other traffic, and makes its own messages only after `patience`.
   explicit Round(Duration patience) { restart(patience); }

@@ -20,6 +20,8 @@ struct Story {
 
 // Writers that race, stall and lose their connections.
 std::vector<Story> write_stories();
+// Plain puts that do without a claim.
+std::vector<Story> deed_stories();
 // Writes whose fate is in doubt, and the same client's next ones.
 std::vector<Story> doubt_stories();
 // Servers and keepers that fail, and damaged memory.

@@ -33,6 +33,10 @@ struct Route {
   const Replica& home() const { return replicas.front(); }
   std::span<const Replica> standbys() const { return std::span(replicas).subspan(1); }
   RegionOffset slot_address(SlotIndex index) const { return layout.locate(home().copy, layout.slot(index)); }
+  std::optional<RegionOffset> deed_address(SlotIndex index) const {
+    return layout.has_deed(index) ? std::optional(layout.locate(home().copy, layout.deed(index)))
+                                  : std::nullopt;
+  }
   // See IndexMap::epoch_of. A number from an earlier route means the same slot only if this agrees.
   std::optional<Epoch> epoch_of(SlotIndex index) const { return layout.index().epoch_of(index); }
   // Adds the READs of a range of one copy to a round.

@@ -11,6 +11,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "client/routing/cluster.h"
+#include "client/write/latch.h"
 
 namespace tessera {
 
@@ -39,18 +40,23 @@ class Commit {
     Shard& shard;
     const Route& route;
     Round& round;  // For the verbs of its next step.
+    Latch& latch;  // If it is held, the number is that of a deed. The first step() releases it.
+  };
+  struct Manner {
+    // A number that this client has held may be long out of date. This reads the slot beside the log step.
+    bool looks_first = false;
+    bool leaves_deed = false;  // If the record and the index allow one.
   };
 
-  // `base` is the word that granted the record's number, and the log must have room for the record. A number
-  // that was held, and not claimed, may be long out of date: `look_first` then reads the slot beside the log
-  // step.
-  void log(Setting at, SlotAt base, const Record& record, uint32_t fingerprint, bool look_first,
-           Buffer draft = {});
+  // `base` is the word that granted the record's number, and the log must have room for the record.
+  void log(Setting at, SlotAt base, const Record& record, KeyHash hash, Manner manner, Buffer draft = {});
   // Call it when the last round has ended, in whatever epoch. If it returns nothing, it has begun another.
   std::optional<Publication> step(Setting at, bool round_failed);
 
   // The frame that was logged last.
   const Buffer& frame() const { return frame_; }
+  // If so, the number after the published one is not this client's.
+  bool has_left_deed() const { return deed_ != Deed(); }
 
  private:
   // What one copy of the shard was sent, and what it showed behind that.
@@ -66,6 +72,7 @@ class Commit {
   std::optional<Publication> publish(Setting at);
   std::optional<Publication> after_publish(Setting at, bool failed);
   Publication interrupted() const;
+  void write_deed();
 
   // The chunk closes when its last holder lets go, so it is held until the publish has been answered.
   std::shared_ptr<Chunk> chunk_;
@@ -76,6 +83,8 @@ class Commit {
   Slot published_;
   Word before_;
   Moment logged_at_;
+  std::optional<RegionOffset> deed_at_;  // While `deed_` has yet to be written.
+  Deed deed_;
   Stage stage_ = Stage::kLog;
   boost::container::small_vector<Receipt, 2> receipts_;  // The home's comes first.
 };

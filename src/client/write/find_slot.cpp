@@ -34,6 +34,7 @@ void Write::look_up() {
   Hint* hint = logged_ ? nullptr : cluster().hints().find(hash_);
   if (hint != nullptr && route().layout.index().holds(hint->index)) return use_hint(*hint);
   new_round();
+  take_latch();
   read_buckets(State::kBuckets);
 }
 
@@ -47,7 +48,8 @@ uint32_t Write::holding_period() const {
 void Write::use_hint(Hint& hint) {
   seen_ = hint.sighting();
   // In a batch, a shortcut for a few writes only adds messages, unless it is likely to work for most.
-  const bool shortcut = (!cluster().batching() || hint.usual_writer) && !first_.route && !shard().full() &&
+  const bool shortcut = (!cluster().batching() || (hint.own_versions > 1 && hint.held_epoch != 0)) &&
+                        !first_.route && !shard().full() &&
                         likely_to_write(shard().geometry(), requests_, seen_) && !must_stand_back();
   if (shortcut && hint.held_epoch == holding_period() && !seen_.slot.annotated() &&
       !need_record(requests_, seen_.slot)) {
@@ -61,7 +63,11 @@ void Write::use_hint(Hint& hint) {
     // If the slot has changed, the claim fails and serves as the READ.
     return update();
   }
-  read_slot(State::kSlot, seen_.index);
+  Round& round = new_round();
+  take_latch();
+  round.read(home(), route().slot_address(seen_.index), mutable_bytes_of(shown_));
+  if (latch_) latch_.read_deeds(round, 0, seen_.index, 1);
+  await_home(State::kSlot);
 }
 
 void Write::read_slot(State state, SlotIndex index) {
@@ -81,6 +87,7 @@ void Write::read_buckets(State state) {
   Link& link = home();
   for (size_t i = 0; i < starts.size(); ++i)
     read_in_place(link, route().slot_address(starts[i]), kBucketSlots * kWordBytes, buckets_[i]);
+  for (size_t i = 0; i < starts.size() && latch_; ++i) latch_.read_deeds(*this, i, starts[i], kBucketSlots);
   if (state == State::kInsertClaim) search().anchors.read(*this, link, route(), hash_);
   await_home(state);
 }
@@ -96,9 +103,11 @@ void Write::after_buckets() {
       const Slot slot = route().loaded(load<Word>(words + (place * kWordBytes)));
       if (!may_hold(slot, hash_)) continue;
       buckets_ = {};
-      return see({route().layout.buckets(hash_)[i] + place, slot});
+      const SlotAt seen{route().layout.buckets(hash_)[i] + place, slot};
+      return latch_ ? see_under_latch(seen, latch_.deed(i, place)) : see(seen);
     }
   }
+  latch_.release();
   keep_buckets().lost_candidate.reset();
   search_buckets();
 }

@@ -167,10 +167,15 @@ void Write::compare_with_newest() {
     TESSERA_PROBE("doubt ended: applied");
     return applied(version_of(shard().geometry(), seen_));
   }
-  // Only the writer of a version holds the number after it, so that record was this write's.
+  // Only the writer of a version holds the number after it, so that record was this write's. But a
+  // keeper's deed gives that number out again, if a replay or a rehash has freed it.
   if (newest.replaced == logged_->number && logged_->number == logged_->built_on + 1) {
-    TESSERA_PROBE("doubt ended: applied and replaced");
-    return applied(version_of(shard().geometry(), {seen_.index, Slot::unused(logged_->number)}));
+    const bool is_sole = !route().layout.index().has_deeds() || TESSERA_MUTANT(held_number_is_sole);
+    if (!is_sole && !logged_->keeps_number) return await(State::kOwnFrame, learn_if_number_is_kept());
+    if (is_sole || (logged_->attempts.size() == 1 && *logged_->keeps_number)) {
+      TESSERA_PROBE("doubt ended: applied and replaced");
+      return applied(version_of(shard().geometry(), {seen_.index, Slot::unused(logged_->number)}));
+    }
   }
   // Had the record won the replay, all that followed it would be of later epochs.
   const bool predates_replay = slot.full() && !logged_->unanswered &&

@@ -74,7 +74,7 @@ void Write::after_outbid_claim() {
   const Record record = unchanged_record(base);
   if (!shard().log().has_room(shared_route(), frame_bytes(record.size()), ticket_)) return retry();
   ticket_.give_back();
-  commit_.log({shard(), route(), new_round()}, base, record, base.slot.fingerprint(), false);
+  commit_.log({shard(), route(), new_round(), latch_}, base, record, hash_, {});
   await_unfenced(State::kOutbidCommit);
 }
 

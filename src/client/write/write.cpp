@@ -37,7 +37,7 @@ inline void Write::prefetch_next() const {
   pool::prefetch(ahead_.row, sizeof(Write));
   pool::prefetch(ahead_.request, sizeof(Submission));
   cluster().hints().prefetch(ahead_.hash);
-  pool::prefetch(ahead_.frame, number_ && !logged_ ? kStartOfFrame : 1);
+  pool::prefetch(ahead_.frame, (number_ || latch_) && !logged_ ? kStartOfFrame : 1);
 }
 
 // ---- States ----
@@ -48,7 +48,7 @@ void Write::step(Fetch fetch) {
     case State::kFreshStart:
       return resume();
     case State::kSlot:
-      return see(shown());
+      return latch_ ? see_under_latch(shown(), latch_.deed(0, 0)) : see(shown());
     case State::kBuckets:
       return after_buckets();
     case State::kCandidate:

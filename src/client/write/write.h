@@ -4,6 +4,7 @@
 //
 //   write.cpp      how it begins and ends, and which step follows each state
 //   find_slot.cpp  which slot holds the key, or should
+//   deeds.cpp      how a plain put in a batch does without a claim
 //   turn.cpp       when to claim that slot, and when to wait for other writers
 //   claims.cpp     what to read beside the claim, of a full slot or an empty one
 //   record.cpp     what to log, and what to make of the publish
@@ -41,7 +42,8 @@ class Write final : public Row {
   Write* next_in_table = nullptr;
 
  private:
-  // What it waits for. A usual put passes through kSlot or kBuckets, one of the claims, and kCommit.
+  // What it waits for. A usual put passes through kSlot or kBuckets, one of the claims unless it finds a
+  // deed, and kCommit.
   enum class State : uint8_t {
     kFreshStart,  // A pause, or its turn to insert.
     kSlot,
@@ -170,6 +172,12 @@ class Write final : public Row {
   bool is_other_key(SlotAt seen) const;
   uint32_t holding_period() const;
 
+  // deeds.cpp
+  void take_latch();
+  void see_under_latch(SlotAt seen, Deed deed);
+  bool may_use_deed(SlotAt seen);
+  void heed_latch(LatchWord holder);
+
   // turn.cpp
   void see(SlotAt seen);
   void decide();
@@ -212,7 +220,8 @@ class Write final : public Row {
   Buffer take_draft(const Record& record);
   std::optional<Publication> step_commit();
   void after_commit(const Publication& publication);
-  void remember_published(SlotAt published, SlotAt base, bool claimed);
+  uint32_t own_versions_after(SlotAt base);
+  void remember_published(SlotAt published, SlotAt base);
 
   // in_doubt.cpp
   bool saw_newer_put();
@@ -250,6 +259,7 @@ class Write final : public Row {
   Basis basis_ = Basis::kNone;
   bool racing_ = false;           // See Store::is_racing().
   bool fate_was_hidden_ = false;  // That of an earlier record, after which planning afresh was safe.
+  uint8_t looks_left_ = 0;        // At the slot, for the put of the writer that has the key's latch.
   Ahead ahead_;
   KeyHash hash_;
   Bytes key_;
@@ -259,6 +269,7 @@ class Write final : public Row {
   SlotAt seen_;  // The slot that the write is working on, as the home last showed it.
   Word shown_;   // Where a READ of that slot lands.
   std::array<Slice, kKeyBuckets> buckets_;
+  Latch latch_;
   FirstSight first_;
   RecordRead read_;
   HorizonRead horizon_;

@@ -58,6 +58,8 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
       if (!record) continue;
       move.expires_at_ms = record->expires_at_ms;
       if (is_pending(*record)) pending_.emplace_back(slots[i], record->key);
+      if (from_log)
+        move.deed = Deed::for_slot(KeyHash(record->key, on.geometry().hash_seed).identity(), live);
       if (record->expired(wall_ms)) {
         expired_.push_back({slots[i], *record, moves.size()});
         // If it has to be moved after all, it must not count as garbage at once, and so be moved again.
@@ -339,6 +341,12 @@ Task<bool> StripeWriter::write_checkpoints(std::span<const Move> moves) {
     if (TESSERA_MUTANT(ckpt_strictly_higher) && !move.from_log && !move.bytes.empty()) continue;
     const Slot moved = move.bytes.empty() ? move.live : move.live.with_address(move.new_address);
     slots.push_back({move.index, moved.full() && moved.claims() == 0 ? moved : moved.with_claims(0)});
+    // It counts only once the standby is the home, and so after a replay, which frees the number.
+    if (move.deed == Deed() || !owner_.layout().has_deed(move.index)) continue;
+    for (const Copy& standby : owner_.standbys()) {
+      owner_.link(standby).write(owner_.layout().locate(standby, owner_.layout().deed(move.index)),
+                                 bytes_of(move.deed));
+    }
   }
   const std::optional<int64_t> growth = co_await save_slots(owner_, segments_, slots);
   if (!growth) co_return false;

@@ -60,6 +60,7 @@ class StripeWriter {
     RecordAddress new_address{};
     bool dropped = false;  // It stays in the log, or its key has been deleted.
     uint8_t slice = 0;     // See label_for().
+    Deed deed;
   };
 
   StripeWriter(ShardOwner& owner, SegmentTable& segments, Extents& extents, ShardOwner::Counter moved_bytes,

@@ -12,7 +12,7 @@ namespace {
 CopySize size_in_parts(const View& view, uint64_t slots) {  // NOLINT(misc-no-recursion)
   const Geometry& geometry = view.geometry();
   const PartSize part(geometry, slots);
-  const uint64_t extents = divide_up(part.slots * kIndexBytesPerSlot, geometry.extent_bytes);
+  const uint64_t extents = divide_up(part.slots, slots_that_fit(geometry.extent_bytes, slots));
   const uint64_t full = part.tables * part.table_slots;
   if (slots <= slots_for(view, 0) && slots <= geometry.first_index_slots)
     return {divide_up(slots, full) * extents, 0};

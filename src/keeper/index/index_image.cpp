@@ -131,7 +131,7 @@ bool IndexImage::add_key(SlotAt seen, KeyTag key) {
     bucket = make_room(table, std::span(starts).first(kUsualBuckets), free_slots(bucket)).value_or(bucket);
   if (free_slots(bucket) == 0) bucket = overflow;
   if (free_slots(bucket) == 0) return false;
-  put(bucket, seen.slot.with_claims(0), {old, key.tag});
+  put(bucket, seen.slot.with_claims(0), {old, key.tag, key.identity});
   return true;
 }
 

@@ -14,6 +14,7 @@ namespace tessera {
 struct KeyTag {
   uint32_t position = 0;
   uint32_t tag = 0;
+  uint64_t identity = 0;  // For its deed.
 };
 
 class IndexImage {
@@ -45,6 +46,7 @@ class IndexImage {
 
   // The slots of all the new tables, end to end. The rest of this class counts them so.
   std::span<const Slot> slots() const { return slots_; }
+  Deed deed(uint64_t rank) const { return Deed::for_slot(origins_[rank].identity, slots_[rank]); }
   const SlotRuns& numbers() const { return new_slots_; }
   // Slots below `end` have been copied out. From now on take_changes() names those of them that change.
   void copied_up_to(uint64_t end) { copied_ = end; }
@@ -58,6 +60,7 @@ class IndexImage {
   struct Origin {
     SlotIndex index = kNowhere;  // Among the old slots. Lost slots have none.
     uint32_t key_tag = 0;
+    uint64_t identity = 0;
   };
 
   void put(SlotIndex bucket, Slot slot, Origin origin);

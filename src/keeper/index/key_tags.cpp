@@ -73,7 +73,7 @@ class TagReader {
   void identify(size_t i, Bytes start) {
     const auto hash =
         RecordCodec::key_hash_of(start, slots_[i], owner_.layout().index(), owner_.geometry().hash_seed);
-    if (hash) tags_[i] = {owner_.layout().index().position_of(*hash), hash->tag()};
+    if (hash) tags_[i] = {owner_.layout().index().position_of(*hash), hash->tag(), hash->identity()};
   }
 
   ShardOwner& owner_;

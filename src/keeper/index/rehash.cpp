@@ -152,10 +152,13 @@ Task<Progress> Rehash::write_image() {
     TESSERA_PROBE("rehash writes its last slots");
     stage_ = Stage::kCatchUp;
   }
+  // No record of the old tables can be replayed into these, so the number after each version is free.
+  std::vector<Deed> deeds(part.size());
+  for (size_t i = 0; i < deeds.size(); ++i) deeds[i] = image_->deed(run.rank + i);
   bool written = true;
   TaskGroup writes(owner_.env());
   for (const Copy& copy : copies_)
-    writes.spawn(write_anchored(owner_, layout_, copy, run.first, part), written);
+    writes.spawn(write_anchored(owner_, layout_, copy, run.first, part, deeds), written);
   co_await writes.join();
   co_return written ? Progress::kGoesOn : Progress::kInterrupted;
 }
@@ -245,6 +248,8 @@ Task<Progress> Rehash::refresh_some_slots() {
       const SlotIndex index = image_->numbers().from_rank(rank).first;
       writing.write(link, layout_.locate(copy, layout_.slot(index)), bytes_of(slot.word() ^ mask));
       writing.write(link, layout_.locate(copy, layout_.anchor(index)), bytes_of(Anchor(slot)));
+      if (layout_.has_deed(index))
+        writing.write(link, layout_.locate(copy, layout_.deed(index)), bytes_of(image_->deed(rank)));
     }
   }
   co_return co_await writing ? Progress::kGoesOn : Progress::kInterrupted;

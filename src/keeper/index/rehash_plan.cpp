@@ -19,6 +19,10 @@ constexpr uint64_t kViewBytesPerPart = 256;
 // A rehash reads at most so many times the slots that it may make.
 constexpr uint64_t kMostShrinkage = 4;
 
+void give_latches(IndexPart& part, uint64_t scale) {
+  part.latches = static_cast<uint32_t>(std::max<uint64_t>(part.live_slots() * latches_for(scale) / scale, 1));
+}
+
 // Cuts the positions into `count` tables or slightly fewer, and deals those to parts.
 std::vector<IndexPart> lay_out_as(const PartSize& size, uint32_t begin, uint32_t end, uint64_t scale,
                                   uint64_t count, uint32_t grain) {
@@ -30,6 +34,7 @@ std::vector<IndexPart> lay_out_as(const PartSize& size, uint32_t begin, uint32_t
   for (uint32_t at = begin; at < end; at += parts.back().tables * width)
     parts.push_back(
         {at, width, table_slots, static_cast<uint16_t>(std::min(most, divide_up(end - at, width)))});
+  for (IndexPart& part : parts) give_latches(part, scale);
   return parts;
 }
 
@@ -123,7 +128,8 @@ bool is_worth_moving(const IndexPart& part, const RehashGoal& goal) {
 RehashPlan plan_doubling(const IndexMap::Part& part, uint64_t scale) {
   const auto table_slots =
       static_cast<uint32_t>(doubled_until(part.table_slots, scale * part.width / kPositions));
-  const IndexPart made{part.begin, part.width, table_slots, static_cast<uint16_t>(part.tables - part.gone)};
+  IndexPart made{part.begin, part.width, table_slots, static_cast<uint16_t>(part.tables - part.gone)};
+  give_latches(made, made.scale());
   return {part.begin, part.end, made.scale(), {made}};
 }
 
@@ -162,7 +168,7 @@ std::optional<RehashPlan> plan_for_one_table(const View& view, const RehashGoal&
 // it leaves about half of one unused in its last extent.
 PartSize::PartSize(const Geometry& geometry, uint64_t scale) {
   const uint64_t usual =
-      geometry.part_slots != 0 ? geometry.part_slots : geometry.extent_bytes / kIndexBytesPerSlot;
+      geometry.part_slots != 0 ? geometry.part_slots : slots_that_fit(geometry.extent_bytes, scale);
   const uint64_t step = usual * std::max<uint64_t>(geometry.view_bytes / kViewBytesPerPart, 1);
   slots = usual * divide_up(scale, step);
   smaller_up_to = round_up(scale, step) - step;

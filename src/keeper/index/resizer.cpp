@@ -223,9 +223,12 @@ uint64_t Resizer::spare_extents() const {
 uint64_t Resizer::affordable(IndexSizing::Wish wish) const {
   const uint64_t spare = spare_extents();
   const uint64_t extent_bytes = owner_.geometry().extent_bytes;
-  const uint64_t extents = divide_up(wish.least_slots * kIndexBytesPerSlot, extent_bytes) + spare;
-  const uint64_t most =
-      std::min(wish.slots, extents * extent_bytes / (kBucketSlots * kIndexBytesPerSlot) * kBucketSlots);
+  const auto slots_in = [&](uint64_t bytes) {
+    return owner_.view().level() > kOldestLevel ? slots_that_fit(bytes, wish.least_slots)
+                                                : bytes / kIndexBytesPerSlot;
+  };
+  const uint64_t extents = divide_up(wish.least_slots, slots_in(extent_bytes)) + spare;
+  const uint64_t most = std::min(wish.slots, slots_in(extents * extent_bytes) / kBucketSlots * kBucketSlots);
   // Nor is a slot of any use if the shard would be full before it had a key.
   uint64_t slots = std::min(wish.least_slots, most);
   for (uint64_t step = std::bit_floor(most); step >= kBucketSlots; step /= 2) {

@@ -338,7 +338,7 @@ std::vector<Story> protection_stories() {
        {}},
       {"OneServerIsLeftOfARack",
        one_server_is_left_of_a_rack,
-       {.servers = 11, .fold_age_ms = 200, .slots = 4096, .racks = "aaaabbbbccc", .max_segments = 512},
+       {.servers = 11, .fold_age_ms = 200, .slots = 2728, .racks = "aaaabbbbccc", .max_segments = 512},
        {"share_full_rack"}},
   };
 }

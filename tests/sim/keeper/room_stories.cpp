@@ -395,7 +395,7 @@ std::vector<Story> room_stories() {
        {"refuse_by_estimate"}},
       {"NarrowSegmentsFillTheServers",
        narrow_segments_fill_the_servers,
-       {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 3272, .max_segments = 1024},
+       {.k = 3, .m = 2, .servers = 6, .fold_age_ms = 200, .slots = 2184, .max_segments = 1024},
        {}},
       {"OnlyTheRoomForAMoveIsLeft",
        only_the_room_for_a_move_is_left,
