@@ -88,7 +88,8 @@ TEST_F(Operations, AGetIfChangedSendsOnlyWhatIsNew) {
               last[1].version == before[1].version);
   EXPECT_TRUE(!last[2].repeated && last[2].value == "new");
   EXPECT_TRUE(last[3].absent());
-  EXPECT_EQ(last[4].value, "old") << "only the record tells whether it has expired";
+  EXPECT_TRUE(last[4].found() && last[4].repeated && last[4].value.empty() &&
+              last[4].version == before[4].version);
   EXPECT_THAT(client.call(Request::put("k", "v").if_changed({})), ended(TESSERA_INVALID));
 }
 

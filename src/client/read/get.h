@@ -63,6 +63,7 @@ class Get final : public Row {
     bool lost = false;                 // A slot that may have held the key has lost its record.
     bool unreadable = false;           // A candidate's record could not be read.
     bool knows_horizon = false;
+    bool is_unchanged = false;  // The caller has the candidate's value, so only its expiry is judged.
   };
 
   // What only some gets need.
