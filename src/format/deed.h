@@ -31,22 +31,6 @@ class Deed {
   std::array<uint8_t, 6> bytes_{};
 };
 
-// A latch that is taken. It is stored under the copy's mask, and a free one is zero.
-struct LatchWord {
-  uint32_t key_tag;
-  uint32_t second;  // Of the cluster's time.
-  uint64_t connection : 48;
-  uint64_t check : 16;
-
-  uint64_t right_check() const { return mix(std::bit_cast<Word>(*this).low + mix(connection)) >> 48; }
-  // Whether its holder is presumably gone. Only progress rests on this.
-  bool is_stale(int64_t now_ms) const {
-    constexpr uint64_t kSeconds = 10;
-    return low_bits((now_ms / 1000) - second + kSeconds, 32) > 2 * kSeconds;
-  }
-};
-static_assert(sizeof(LatchWord) == kWordBytes);
-
 // For an index of that scale. Two keys that want one latch at once cost a tick two more rounds, and a small
 // index has as many writers as a large one.
 constexpr uint64_t latches_for(uint64_t scale) {

@@ -48,9 +48,10 @@ bool Write::may_use_deed(SlotAt seen) {
 
 void Write::heed_latch(LatchWord holder) {
   if (holder.check != holder.right_check()) return;
-  if (holder.is_stale(cluster().peers().sender().clock().unix_ms(cluster().env().now())))
+  const int64_t now_ms = cluster().peers().sender().clock().unix_ms(cluster().env().now());
+  if (holder.is_stale(now_ms, route().epoch))
     return shard().call_keeper(route(), Call::kFreeLatch, route().layout.buckets(hash_)[0]);
-  if (holder.key_tag == hash_.tag()) looks_left_ = kLooksAtALatch;
+  if (holder.key_tag == hash_.tag() && holder.is_fresh(now_ms)) looks_left_ = kLooksAtALatch;
 }
 
 }  // namespace tessera

@@ -9,7 +9,8 @@ void Latch::take(Round& round, const Route& route, KeyHash hash, SlotIndex first
   route_ = &route;
   address_ = route.layout.locate(route.home().copy, route.layout.latch(first_bucket));
   LatchWord word{.key_tag = hash.tag(),
-                 .second = static_cast<uint32_t>(now_ms / 1000),
+                 .taken_ms = static_cast<uint32_t>(now_ms),
+                 .epoch = route.epoch,
                  .connection = link_->welcome().connection};
   word.check = word.right_check();
   before_ = word_ = std::bit_cast<Word>(word) ^ route.home().mask;

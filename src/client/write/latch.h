@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/routing/route.h"
+#include "format/latch_word.h"
 
 namespace tessera {
 

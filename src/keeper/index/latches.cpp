@@ -1,6 +1,7 @@
 #include "keeper/index/latches.h"
 
 #include "base/check.h"
+#include "format/latch_word.h"
 #include "keeper/copy_io.h"
 
 namespace tessera {
@@ -12,7 +13,8 @@ Task<bool> free_stale_latch(ShardOwner& owner, SlotIndex slot) {
   Word word;
   if (!co_await read_words(owner, home, owner.layout().latch(slot), {&word, 1})) co_return false;
   const auto holder = std::bit_cast<LatchWord>(word);
-  if (word == Word{} || holder.check != holder.right_check() || !holder.is_stale(owner.cluster_ms()))
+  if (word == Word{} || holder.check != holder.right_check() ||
+      !holder.is_stale(owner.cluster_ms(), owner.view().epoch))
     co_return true;
 
   TESSERA_PROBE("stale latch freed");
