@@ -42,6 +42,61 @@ the record in round 2. What a deed does replace is the held number: there are st
 
 A client that has written a key three times in a row keeps the number, and so do lone puts. They then take two rounds, as before.
 
+## What it is worth
+
+An unsafe patch came first, which skipped the claim and the check of the key. Four clusters ran at once on eight cores, with 20 clients each and no link-time optimisation. Figures are µs of the clients and servers for a tick.
+
+| | runs |
+|---|---|
+| The claim | 1,163, 1,172, 1,514 |
+| No claim, with data on the standby | 1,086, 1,130, 1,405 |
+| That, and the home's records are read with the publish | 1,041, 1,085, 1,401 |
+| That, with the extra verbs of a safe put | 1,062, 1,098, 1,365 |
+
+So the bound was about 7% of all processes, where the flat prototype had gained 14%. The real thing then ran beside the commit before it, or in turn with it for the third row. Figures are µs of all processes for 242 operations, unencrypted and on loopback.
+
+| load | before | with deeds | messages |
+|---|---|---|---|
+| The main job, on servers of 512 MiB | 1,294, 1,319, 1,335 | 1,220, 1,253, 1,291 | 12.1 and 10.4 |
+| Ticks of 970 on 40 servers, with four homes a group | 1,900, 1,541, 1,490 | 1,671, 1,402, 1,328 | 84 and 65 in a tick |
+| 200 clients, which fill eight cores | 1,392, 1,332, 1,154 | 1,148, 1,248, 1,118 | 12.4 and 10.9 |
+
+With 32 clients, deeds alone with the late reads of the home gained 1.1 to 2.8%. Data on the standby made that 2.8 to 4.5%. Without the late reads it was between a loss of 2.6% and a gain of 2.9%.
+Data on the standby broke five stories of narrow codes, which expect data on the other servers. It would also put half of their reads on the standby's link, so it needs a `k` of 6.
+
+On an otherwise idle machine of 32 cores, 700 clients did 3.37, 3.34 and 3.36 million operations a second, in turn with 2.75, 2.62 and 3.18. The host took far more time from the first two old runs than from the others, so only the third is a fair match.
+
+**The price.** A key takes 16 more bytes in a large index, and up to 20 in one of under four million slots. The median get of a tick is a fifth slower on eight cores, since about half of them read the home. On 32 cores their p99 rose from 2.2 to 2.5 ms to 2.8 to 2.9, against Valkey's 1.5 to 2.0.
+A tick that has a conditional write sends one more message, if the standby holds data. Keys that a replay publishes have no deed until their next put.
+
+## What failed
+
+On those 32 cores the main job did 200,000, 179,000 and 175,000 operations per CPU-second, in turn with 175,000, 169,000 and 189,000. The first run took 7.7 messages a tick, and the other two took 10.
+Short runs in a row showed 7.4 until the logs grew, and then 12 for ten seconds. That pause cuts writers that hold latches, among them those of the hottest keys. Every put of such a key then waited for the holder three times, until the latch was 10 s old.
+A put now waits only for a latch of the last 200 ms, and one of an ended epoch is freed at once.
+
+A latch first named its key's position. A split doubles positions, so the keeper would have erased the wrong deeds. Reading found that before the two were merged. The keeper now tries every table of the part.
+
+The model has one slot, two writers, three records and up to two faults. It takes a failover, a rehash and the freeing of a latch as one step each, and has no writes in doubt. Four records ran out of memory.
+
+## What is left of a tick
+
+This is one profile of the main job with deeds, on eight cores and with no link-time optimisation.
+
+| part | µs | the flat prototype's |
+|---|---|---|
+| The clients' kernel, of which epoll is about 20 | 301 | 275 |
+| The library | 219 | 104, with the next row |
+| Checksums, copies and clocks in the clients, partly for the generator | 52 | |
+| The generator and its checks | 53 | |
+| The servers' kernel | 262 | |
+| The servers' own code and copies | 123 | |
+| Keepers | 92 | |
+| etcd | 19 | |
+
+Twice Valkey is about 850 µs. The kernel, the generator, the keepers and etcd take 727 of those. **So the target is missed, and a library as cheap as the prototype would still miss it.**
+The library's profile is flat. Its largest function has 11 µs, and the samples of the largest few lie on first stores and on prefetches. Nothing was built for that.
+
 ## Other designs
 
 None of these was built.

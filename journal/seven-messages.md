@@ -34,7 +34,7 @@ that the check of the key is needed. Both builds and Valkey ran at the same time
 
 Both counts include about one message for chunks that were taken too late, which has since gone.
 
-**Choice.** Not built. At most 10% does not reach the goal. It would cost the memory target for small values, slow most gets by a
+**Choice.** Not built then, though [it was later](deeds.md). At most 10% does not reach the goal. It would cost the memory target for small values, slow most gets by a
 round, and put a second way to get a number into the part of the protocol that purchases rest on.
 
 **Wrong guess.** That a fifth fewer messages and one round fewer would be worth 15% or more. The bytes and the verbs stay, and the
