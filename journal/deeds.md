@@ -73,7 +73,8 @@ A tick that has a conditional write sends one more message, if the standby holds
 
 On those 32 cores the main job did 200,000, 179,000 and 175,000 operations per CPU-second, in turn with 175,000, 169,000 and 189,000. The first run took 7.7 messages a tick, and the other two took 10.
 Short runs in a row showed 7.4 until the logs grew, and then 12 for ten seconds. That pause cuts writers that hold latches, among them those of the hottest keys. Every put of such a key then waited for the holder three times, until the latch was 10 s old.
-A put now waits only for a latch of the last 200 ms, and one of an ended epoch is freed at once.
+A put now waits only for a latch of the last 200 ms, and one of an ended epoch is freed at once. Three later runs took 9.7, 8.0 and 8.0 messages, against 9.2 before deeds, and did 179,000, 179,000 and 198,000. That was 1.50, 1.35 and 1.47 times Valkey, against 1.43, 1.37 and 1.27.
+The first of them is not explained. A keeper frees only one latch for each poll, which may be too slow.
 
 A latch first named its key's position. A split doubles positions, so the keeper would have erased the wrong deeds. Reading found that before the two were merged. The keeper now tries every table of the part.
 
