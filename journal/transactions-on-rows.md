@@ -140,3 +140,10 @@ These guesses were wrong:
 - **Whoever had a long turn owes the others time.** A client that only lacked a processor during a failover then left cold keys alone for up to 10 s. It now stands back only while others keep writing the key, and for at most 2 s.
 
 Not tried: leaving the collection of a decision to the owner's next write of a busy anchor. It would spare the next holder a lost claim.
+
+## Cost
+
+**The target of three times the CPU of two conditional puts is missed.** Three runs of `transaction_speed` gave 3.3, 3.3 and 3.7 times for all processes with values of 100 bytes, and 4.0, 3.4 and 3.4 with 1,200. An earlier run on shared cores gave 2.7 and 2.9.
+A trade logs five values where the puts log two, and each of its four writes reads the record. A lone trade took 2.0 to 2.1 times a conditional put's wait.
+
+In the same runs four quick clients made 664, 679 and 662 trades a second alone, and 652, 558 and 648 beside a slow one.
