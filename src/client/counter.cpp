@@ -40,6 +40,23 @@ std::optional<Head> head_of(bool present, Bytes value) {
   return load<Head>(value.data());
 }
 
+// A writer that is in doubt would take a missing tag for an addition that was never counted, and add it
+// again.
+tessera_action erase_part(void* context, tessera_item* item) {
+  const Bytes old = bytes(item->value);
+  if (!head_of(item->present != 0, old) || TESSERA_MUTANT(erase_drops_tags)) return TESSERA_REMOVE;
+  int64_t ends_at_ms = 0;
+  for (size_t at = sizeof(Head); at < old.size(); at += sizeof(Tag))
+    ends_at_ms = std::max(ends_at_ms, load<Tag>(&old[at]).ends_at_ms);
+  if (ends_at_ms <= item->earliest_ms) return TESSERA_REMOVE;
+  std::string& value = *static_cast<std::string*>(context);
+  value = old;
+  store(value.data(), Head{});
+  item->value = {value.data(), value.size()};
+  item->expires_at_ms = ends_at_ms;
+  return TESSERA_WRITE;
+}
+
 }  // namespace
 
 Counters::Tally::Tally(Counters& its_owner, std::string its_part)
@@ -131,6 +148,7 @@ tessera_action Counters::plan(void* context, tessera_item* item) {
   tally.value += bytes_of(Tag{tally.offers.back().tag, now_ms + kTagLastsMs});
   store(tally.value.data(), *head);
   item->value = {tally.value.data(), tally.value.size()};
+  item->expires_at_ms = 0;  // An erase may have set it.
   return TESSERA_WRITE;
 }
 
@@ -192,9 +210,15 @@ Task<> Counters::sum(std::unique_ptr<Submission> request) {
 Task<> Counters::erase(std::unique_ptr<Submission> request) {
   Countdown countdown{kParts, Signal(env_)};
   std::vector<Errand> parts(kParts, {&countdown});
-  for (size_t part = 0; part < kParts; ++part)
-    engine_.start(
-        make_write(TESSERA_DELETE, key_of_part(request->key(), part), request->deadline, parts[part]));
+  std::string value;  // Each plan copies it at once.
+  for (size_t part = 0; part < kParts; ++part) {
+    std::unique_ptr<Submission> write =
+        make_write(TESSERA_UPDATE, key_of_part(request->key(), part), request->deadline, parts[part]);
+    write->update = erase_part;
+    write->update_context = &value;
+    write->keeps_expiry = true;
+    engine_.start(std::move(write));
+  }
   co_await countdown.zero.wait();
   const auto failed =
       std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_ABSENT; });

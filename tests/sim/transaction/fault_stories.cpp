@@ -186,6 +186,26 @@ void a_frozen_trade_outlasts_its_id(Stage& stage) {
   expect(bo.get("other") == "1", "it is not applied again");
 }
 
+void a_counter_is_erased_after_an_unknown_addition(Stage& stage) {
+  Trader adder(stage);
+  Trader eraser(stage);
+  tessera_request add = step(TESSERA_COUNTER_ADD, "kills");
+  add.delta = 5;
+  add.timeout_ms = 300;
+  const auto answer = adder.submit(add);
+  stage.until_probe("logged");
+  stage.hold(stage.home(), adder);
+  const tessera_request sum = step(TESSERA_COUNTER_GET, "kills");
+  expect(stage.finish(answer).status == TESSERA_UNKNOWN && eraser.call(sum).value == "5",
+         "the story's addition is counted, and ends as unknown");
+  eraser.call(step(TESSERA_COUNTER_DELETE, "kills"));
+  stage.release(stage.home(), adder);
+  add.delta = 1;
+  add.timeout_ms = 0;
+  adder.call(add);
+  expect(eraser.call(sum).value == "1", "no addition is counted twice");
+}
+
 // Each of many trades loses its owner at another step, and has one key resolved. Then their anchors are lost.
 void an_anchor_is_given_up_after_each_message(Stage& stage) {
   Trader rival(stage);
@@ -259,6 +279,10 @@ std::vector<Story> transaction_fault_stories() {
        a_repeat_overtakes_the_commit_of_its_first_try,
        kLongLog,
        {"look_past_check"}},
+      {"ACounterIsErasedAfterAnUnknownAddition",
+       a_counter_is_erased_after_an_unknown_addition,
+       {},
+       {"erase_drops_tags"}},
       {"AFrozenTradeOutlastsItsId", a_frozen_trade_outlasts_its_id, {}, {"each_write_is_young"}},
       {"AnAnchorIsGivenUpAfterEachMessage",
        an_anchor_is_given_up_after_each_message,

@@ -81,6 +81,8 @@ void Trader::take_results() {
       answer.value += Bytes(entry.value.data, entry.value.size);
     if (step_count(result) > 0 && step_of(result, 0).counter != 0)
       answer.value = std::to_string(step_of(result, 0).counter);
+    if (result.value.size == 0 && result.entries == nullptr && result.cursor == 0 && result.counter != 0)
+      answer.value = std::to_string(result.counter);
     last_cursor_ = result.cursor;
     *pending_.extract(result.tag).mapped() = answer;
     if (on_answer) on_answer(answer);
