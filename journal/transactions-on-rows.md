@@ -147,3 +147,6 @@ Not tried: leaving the collection of a decision to the owner's next write of a b
 A trade logs five values where the puts log two, and each of its four writes reads the record. A lone trade took 2.0 to 2.1 times a conditional put's wait.
 
 In the same runs four quick clients made 664, 679 and 662 trades a second alone, and 652, 558 and 648 beside a slow one.
+
+The main job ran on the builds from just before and after the port at once, with 16 clients, 200,000 keys and encryption, three times for 7 s. The clients' CPU time for an operation rose by 3.6%, 2.2% and 1.2%.
+The port changed no code of the servers, and their time was not measured, so the limit of 2% for all processes is likely met and not shown.
