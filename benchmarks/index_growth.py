@@ -2,9 +2,10 @@
 """Grows one shard from nothing under mixed load, with encryption, while its home and its keeper are killed.
 
 Loaders insert small keys as fast as the shard takes them, in batches of 512. A game makes 20,000 gets and
-saves a second beside them. The home is killed at half of the keys, and the keeper at three quarters. A scan
-then checks every key, while the index settles. The script prints one line of JSON, and the seconds go to
-standard error. Flags after -- go to `tessera up`. TESSERA names the program.
+saves a second beside them. The home is killed at half of the keys, and the keeper at five eighths. The new
+home is then drained and taken back, which gives its heir a second copy. A scan then checks every key, while
+the index settles. The script prints one line of JSON, and the seconds go to standard error. Flags after -- go
+to `tessera up`. TESSERA names the program.
 
 156 million keys need about 30 GB and eight cores. For 20 million, pass `--keys 20000000 -- --memory 4GiB`.
 """
@@ -19,10 +20,11 @@ import time
 from pathlib import Path
 from typing import Any
 
-from fleet import TESSERA, encrypt, local_cluster, pid_of, status
+from fleet import TESSERA, encrypt, local_cluster, pid_of, status, tessera
 
-SECONDS_OF_A_FAULT = 10  # Waits that end this soon after a kill count as that fault's.
+SECONDS_OF_A_FAULT = 10  # Waits that end this soon after an event count as that fault's.
 SECONDS_AT_REST = 15
+EVENTS = {"home": 0.5, "keeper": 0.625, "drain": 0.7, "undo": 0.85}  # At these shares of the keys.
 
 
 def victim_of(folder: Path, event: str) -> str:
@@ -32,6 +34,16 @@ def victim_of(folder: Path, event: str) -> str:
     return next(
         f.stem for f in (folder / "nodes").iterdir() if json.loads(f.read_text())["address"] == shard["home"]
     )
+
+
+def cause_event(folder: Path, event: str) -> None:
+    if event == "drain":
+        tessera("drain", status()["shards"][0]["home"], "--no-wait")
+    elif event == "undo":
+        drained = next(server["address"] for server in status()["servers"] if server["draining"])
+        tessera("drain", drained, "--undo", "--no-wait")
+    else:
+        os.kill(pid_of(folder, victim_of(folder, event)), signal.SIGKILL)
 
 
 def keepers_peak_bytes(folder: Path) -> int:
@@ -56,23 +68,23 @@ def await_rest(keys: int) -> Any:
 
 def run(folder: Path, keys: int, loaders: int, faults: bool) -> dict[str, Any]:
     program = Path(TESSERA).with_name("index_load")
-    events = [(keys // 2, "home"), (keys * 3 // 4, "keeper")] if faults else []
+    events = [(keys * share, event) for event, share in EVENTS.items() if faults]
     longest: dict[str, dict[str, float]] = {}
     cause, calm_at, peak, began = "none", 0.0, 0, time.monotonic()
     loaded = None
     with subprocess.Popen([program, str(keys), str(loaders)], stdout=subprocess.PIPE, text=True) as load:
         for line in load.stdout or []:
-            print(line, end="", file=sys.stderr)
             second = json.loads(line)
             waits = longest.setdefault(cause if time.monotonic() < calm_at else "none", {})
             for kind in ("insert_ms", "tick_ms"):
                 waits[kind] = max(waits.get(kind, 0), second[kind])
             peak = max(peak, keepers_peak_bytes(folder))
+            print(json.dumps({**second, "keeper_mb": peak // 10**6}), time.strftime("%T"), file=sys.stderr)
             if second["keys"] == keys and loaded is None:
                 loaded, seconds = status(), time.monotonic() - began
             if events and second["keys"] >= events[0][0]:
                 cause, calm_at = events.pop(0)[1], time.monotonic() + SECONDS_OF_A_FAULT
-                os.kill(pid_of(folder, victim_of(folder, cause)), signal.SIGKILL)
+                cause_event(folder, cause)
     if load.returncode != 0 or loaded is None:
         sys.exit("the load has failed")
     rested = await_rest(keys)
