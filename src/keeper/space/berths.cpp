@@ -47,6 +47,22 @@ uint32_t berths_among(int servers, uint32_t copies, uint32_t shards) {
   return servers <= 0 ? shards : std::min(shards, ((shards - 1) * copies / servers) + 1);
 }
 
+// A copy that makes up for a lost one must not take the berth of one that is in its place.
+std::vector<uint32_t> spared_shards_first(const Geometry& geometry, Group group, uint32_t shards,
+                                          uint32_t homes) {
+  std::ranges::copy_if(group.listed, std::back_inserter(group.servers),
+                       [](const Group::Server& server) { return server.member == 0; });
+  std::vector<uint32_t> spared;
+  std::vector<uint32_t> hit;
+  for (uint32_t ordinal = 0; ordinal < shards; ++ordinal) {
+    auto ranked = group.missing > 0 ? rank_servers(group, geometry.m, homes, ordinal) : std::vector<uint32_t>();
+    ranked.resize(std::min<size_t>(ranked.size(), geometry.m + 1));
+    (std::ranges::count(ranked, 0U) == 0 ? spared : hit).push_back(ordinal);
+  }
+  spared.insert(spared.end(), hit.begin(), hit.end());
+  return spared;
+}
+
 }  // namespace
 
 uint32_t berths_for(const Geometry& geometry, const Group& group, uint32_t shards) {
@@ -108,11 +124,13 @@ std::vector<std::vector<uint32_t>> place_copies(const Geometry& geometry, const 
   placement.reserve(shards);
   for (uint32_t ordinal = 0; ordinal < shards; ++ordinal)
     placement.push_back(rank_servers(group, geometry.m, homes, ordinal));
+  const std::vector<uint32_t> order = spared_shards_first(geometry, group, shards, homes);
   // All the homes first, so that no standby takes the place of one.
   std::map<uint32_t, uint32_t> held;
   const auto placed = std::min<ptrdiff_t>(copies, std::ssize(servers));
   for (ptrdiff_t copy = 0; copy < placed; ++copy) {
-    for (std::vector<uint32_t>& ranked : placement) {
+    for (const uint32_t ordinal : order) {
+      std::vector<uint32_t>& ranked = placement[ordinal];
       const auto next = ranked.begin() + copy;
       const auto best = std::ranges::min_element(next, ranked.end(), {}, [&](uint32_t member) {
         const Group::Server& server = *servers.at(member);

@@ -133,13 +133,15 @@ TEST(Berths, AnHeirWithTwoHomesIsNoStandbyAndTakesNoNewData) {
 }
 
 TEST(Berths, ADeathMovesNoCopyThatItHasSpared) {
-  const View before = view_of(8, 1, std::vector<uint64_t>(10, 4096), "", 10);
-  const auto was = place_copies(before.geometry(), group_of(before), 10, 10);
-  for (uint32_t dead = 1; dead <= 10; ++dead) {
-    const auto now = place_copies(before.geometry(), group_of(without(before, dead)), 10, 10);
-    for (size_t shard = 0; shard < was.size(); ++shard) {
-      for (const uint32_t member : was[shard])
-        EXPECT_EQ(std::ranges::count(now[shard], member), member == dead ? 0 : 1);
+  for (const uint32_t shards : {8, 10, 16, 20, 32, 40}) {
+    const View before = view_of(8, 1, std::vector<uint64_t>(10, 4096), "", shards);
+    const auto was = place_copies(before.geometry(), group_of(before), shards, 10);
+    for (uint32_t dead = 1; dead <= 10; ++dead) {
+      const auto now = place_copies(before.geometry(), group_of(without(before, dead)), shards, 10);
+      for (size_t shard = 0; shard < was.size(); ++shard) {
+        for (const uint32_t member : was[shard])
+          EXPECT_EQ(std::ranges::count(now[shard], member), member == dead ? 0 : 1) << shards << " " << dead;
+      }
     }
   }
 }
