@@ -102,16 +102,8 @@ Task<bool> check_strangers(ShardOwner& owner, SegmentTable* segments, std::span<
   co_return true;
 }
 
-}  // namespace
-
-bool leads_to_its_slot(const ShardOwner& owner, Bytes logged) {
-  const Record header = RecordCodec::peek_logged(logged.data());
-  return header.tombstone || owner.layout().names_a_slot(header.slot, header.epoch) ||
-         hash_of_key(owner, logged).tag() == header.key_tag || TESSERA_MUTANT(fold_trusts_keys);
-}
-
-Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<const Candidate> candidates,
-                           std::vector<SlotAt>& slots) {
+Task<bool> read_some(ShardOwner& owner, SegmentTable* segments, std::span<const Candidate> candidates,
+                           std::span<SlotAt> slots) {
   std::vector<Range> ranges;
   ranges.reserve(candidates.size());
   // The records have left the cache by the time that their slots arrive.
@@ -137,7 +129,6 @@ Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<
   }
   if (!co_await round) co_return false;
 
-  slots.assign(candidates.size(), {});
   std::vector<Strangers> strangers;
   rest = stored;
   for (std::span left(ranges); !left.empty();) {
@@ -156,6 +147,26 @@ Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<
     }
   }
   co_return co_await check_strangers(owner, segments, strangers, slots);
+}
+
+}  // namespace
+
+bool leads_to_its_slot(const ShardOwner& owner, Bytes logged) {
+  const Record header = RecordCodec::peek_logged(logged.data());
+  return header.tombstone || owner.layout().names_a_slot(header.slot, header.epoch) ||
+         hash_of_key(owner, logged).tag() == header.key_tag || TESSERA_MUTANT(fold_trusts_keys);
+}
+
+Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<const Candidate> candidates,
+                           std::vector<SlotAt>& slots) {
+  slots.assign(candidates.size(), {});
+  // A tiny record's buckets and their verbs take twenty times its own memory.
+  for (size_t first = 0; first < candidates.size(); first += kSlotsPerStep) {
+    const size_t count = std::min<size_t>(candidates.size() - first, kSlotsPerStep);
+    if (!co_await read_some(owner, segments, candidates.subspan(first, count), std::span(slots).subspan(first, count)))
+      co_return false;
+  }
+  co_return true;
 }
 
 }  // namespace tessera
