@@ -172,7 +172,7 @@ void Scheduler::steer_folding() {
   // Only folding shows what writes and deletes have done to the room. And a move pauses the shard for as long
   // as its log takes to copy.
   const bool hurries_move = move_waits_ && owner_.env().now() >= doubts_settled_at_;
-  folder_.set_urgent(owner_.full() || hurries_move || resizer_.count_lags(folder_.log_bytes()) || folder_.log_bytes() > budget_.spare_bytes());
+  folder_.set_urgent(owner_.full() || hurries_move || folder_.log_bytes() > budget_.spare_bytes());
   if (!budget_.knows_room()) return;
   // Deletes, which are all that a full shard takes, must not wait.
   folder_.set_room(owner_.full() ? owner_.view().log_bytes() : budget_.log_room());

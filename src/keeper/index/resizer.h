@@ -27,11 +27,6 @@ class Resizer {
   void note_fold(uint64_t log_bytes, uint64_t new_keys);
   // How long each client should leave between two inserts, with so much in the log.
   Duration insert_pace(uint64_t log_bytes);
-  // Whether the log probably holds so many new keys that the index could be full before they are counted.
-  bool count_lags(uint64_t log_bytes) const {
-    return static_cast<double>(log_bytes) * keys_of_a_log_byte_ >
-           static_cast<double>(std::max<uint64_t>(owner_.layout().slots() / 32, 1024));
-  }
 
   // Call it while the shard serves and no job runs, before the count is saved.
   void follow_view();
