@@ -35,6 +35,8 @@ class Crew {
   void remove(int fd);
   // Puts it at the end of the queue as soon as it has bytes or room. It does no harm if `fd` is not here.
   void requeue(int fd);
+  // Wakes a thread if none is watching the queue.
+  void call_for_help();
 
  private:
   struct Rester {
@@ -44,7 +46,6 @@ class Crew {
 
   void work(const Serve& serve);
   void rest(Rester& me);
-  void call_for_help();
 
   net::Descriptor epoll_;
   net::Descriptor stop_;

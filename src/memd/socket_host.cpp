@@ -154,6 +154,9 @@ void SocketHost::on_event(memserver::Workspace& workspace, int fd, uint32_t even
   Slot& slot = (*slots_)[fd];
   if (!slot.claim()) return;
   if (Connection* connection = slot.connection) {
+    // A worker that is stuck, as in a page fault, cannot call for help. Probes would vouch for the server all the
+    // same.
+    if (connection->crew == probes_.get()) workers_->call_for_help();
     const Connection::Outcome outcome = connection->take_turns(workspace, events);
     if (outcome == Connection::Outcome::kClose ||
         !connection->move_to(connection->session.only_pings() ? *probes_ : *workers_)) {

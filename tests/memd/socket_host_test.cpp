@@ -54,6 +54,34 @@ class Host : public testing::TestWithParam<Encryption> {
   }};
 };
 
+TEST_P(Host, ThatAnswersProbesAlsoServesWhileAThreadIsStuck) {
+  net::Loop own;
+  Caller prober(own, address, secret);
+  Caller client(own, address, secret);
+  ASSERT_TRUE(client.write(0, "sword"));
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(prober.ping());
+  // Spare threads go to rest only after an event.
+  for (int i = 0; i < 8; ++i) {
+    std::this_thread::sleep_for(5ms);
+    ASSERT_TRUE(client.read(0, 5) == "sword");
+  }
+  std::promise<void> stuck;
+  std::promise<void> freed;
+  const std::function<void()> stick = [&] {
+    stuck.set_value();
+    freed.get_future().wait();
+  };
+  in_handshake = &stick;
+  const std::jthread newcomer([&] {
+    net::Loop its_own;
+    Caller(its_own, address, secret).ping();
+  });
+  stuck.get_future().wait();
+  EXPECT_TRUE(prober.ping());
+  EXPECT_TRUE(client.read(0, 5) == "sword");
+  freed.set_value();
+}
+
 TEST_P(Host, GivesEachOfManyCallersItsOwnBytesBack) {
   side_by_side(8, [&](uint64_t me, net::Loop& own) {
     Random random(me);
