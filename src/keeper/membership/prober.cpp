@@ -43,7 +43,20 @@ void Prober::watch(const std::vector<std::string>& addresses, Duration silence) 
   std::erase_if(watches_, [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
   for (const std::string& address : addresses) watches_.try_emplace(address);
   judge();
-  if (tasks_.empty()) tasks_.spawn(run());
+  if (!tasks_.empty()) return;
+  tasks_.spawn(run());
+  if (size_ == Size::kEmpty) tasks_.spawn(redial_broken_links());
+}
+
+// A crash ends a connection that is idle between two probes. The next tick would find that, but later.
+Task<> Prober::redial_broken_links() {
+  for (;;) {
+    co_await sender_.failed.wait();
+    for (auto& [address, watch] : watches_) {
+      if (watch.awaits_answer || watch.links.size() != 1 || !watch.links.front()->failed()) continue;
+      if (clock_.now() - watch.dialed_at >= interval()) dial(address, watch);
+    }
+  }
 }
 
 bool Prober::lacks_descriptors() const {

@@ -60,6 +60,7 @@ class Prober {
   };
 
   Task<> run();
+  Task<> redial_broken_links();
   void tick(const std::string& address, Watch& watch, Duration elapsed, bool is_duplicate);
   Task<> probe(std::string address, std::shared_ptr<Link> link);
   void dial(const std::string& address, Watch& watch);

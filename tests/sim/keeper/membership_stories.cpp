@@ -248,6 +248,13 @@ void a_keeper_keeps_restarting(Stage& stage) {
   stage.await("it gets its share once it stays up", [&] { return count_shards(stage).size() == 2; }, 9s);
 }
 
+void a_crash_is_noticed_between_two_probes(Stage& stage) {
+  stage.edit([](Spec& spec) { spec.tuning.silence_ms = 500; });
+  stage.world.run_for(1s + stage.world.dice.below(100) * 1ms);
+  stage.home().kill();
+  stage.await("the shard is fenced", [&] { return !stage.view().active; }, 25ms);
+}
+
 void the_last_keeper_is_stopped_during_a_move(Stage& stage) {
   stage.put_some();
   stage.begin_to_drain_the_home();
@@ -541,6 +548,7 @@ std::vector<Story> membership_stories() {
        a_client_opens_before_a_keeper_has_laid_the_cluster_out,
        {},
        {}},
+      {"ACrashIsNoticedBetweenTwoProbes", a_crash_is_noticed_between_two_probes, {}, {}},
       {"EtcdIsFull", etcd_is_full, {}, {}},
       {"AKeeperRunsOutOfDescriptors", a_keeper_runs_out_of_descriptors, {}, {}},
       {"AFirewallRefusesOneKeeper", a_firewall_refuses_one_keeper, {}, {}},
