@@ -117,7 +117,7 @@ Task<bool> ShardTerm::servers_allow(View& view) {
   // This keeper may remember a later view.
   health->doubted = health->doubted || view.generation.number < view_.stored_generation();
   Witnesses witnesses(view, *health);
-  co_await witnesses.ask(env(), servers_.peers());
+  co_await witnesses.ask(env(), servers_.peers(), servers_.deposers());
   std::optional<View> draft;
   if (witnesses.latest_draft() > view.origin) {
     draft = co_await witnesses.read_latest_draft(servers_.peers());

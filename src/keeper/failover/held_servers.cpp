@@ -44,6 +44,7 @@ void HeldServers::start_term(uint64_t inherited_revision) {
   inherited_revision_ = inherited_revision;
   deposed_ = was_full_ = false;
   offered_.clear();
+  deposers_.clear();
   for (auto& [address, contact] : contacts_)
     contact = {.incarnation = contact.incarnation, .progress = contact.progress};
 }
@@ -312,8 +313,10 @@ Task<> HeldServers::recheck_address(std::string address) {
 Task<> HeldServers::take_over(std::string address) {
   Contact& contact = contacts_[address];
   const std::shared_ptr<Link> link = std::exchange(contact.dialed, nullptr);
-  if (!co_await claim_region(*link, address, contact) || !co_await swap_owner(*link, contact))
+  if (!co_await claim_region(*link, address, contact) || !co_await swap_owner(*link, contact)) {
+    if (deposed_) deposers_.insert(address);
     co_return note_failure(address, *link);
+  }
   contact.link = link;
   contact.vetted = false;
   if (std::exchange(contact.incarnation, link->welcome().incarnation) != contact.incarnation)

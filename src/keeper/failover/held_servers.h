@@ -30,6 +30,8 @@ class HeldServers {
   void start_term(uint64_t inherited_revision);
   // Whether a server has shown that another keeper has had the shard since this term's view was stored.
   bool deposed() const { return deposed_; }
+  // They include the addresses that have shown that, which the view need not list.
+  const std::set<std::string>& deposers() const { return deposers_; }
 
   // Takes over each server that `next` lists or could use, and brings its members up to date.
   Task<> survey(View& next);
@@ -127,6 +129,7 @@ class HeldServers {
   Receipts receipts_{env_, directory_, view_, std::bind_front(&HeldServers::counts_on, this)};
 
   uint64_t inherited_revision_ = 0;
+  std::set<std::string> deposers_;
   bool deposed_ = false;
   bool lost_touch_ = false;
   bool was_full_ = false;

@@ -23,10 +23,10 @@ void begin_era(View& view, int64_t unix_ms, uint64_t random) {
 
 bool Witnesses::is_new_shard() const { return view_.voters.empty() && !TESSERA_MUTANT(lay_out_twice); }
 
-Task<> Witnesses::ask(Env& env, Peers& peers) {
+Task<> Witnesses::ask(Env& env, Peers& peers, std::set<std::string> also) {
   const auto is_its_own = [&](const ServerSpec& server) {
     return server.group == health_.spec.shard_groups[view_.shard] ||
-           view_.member_at(server.address) != nullptr;
+           view_.member_at(server.address) != nullptr || also.contains(server.address);
   };
   Traces::Incarnations blank;
   if (is_new_shard() && health_.traces && !std::ranges::all_of(health_.spec.servers, is_its_own))

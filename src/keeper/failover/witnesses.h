@@ -33,7 +33,8 @@ class Witnesses {
   // Both must outlive it.
   Witnesses(const View& view, const ClusterHealth& health) : view_(view), health_(health) {}
 
-  Task<> ask(Env& env, Peers& peers);
+  // It asks the shard's own servers, and those of `also`.
+  Task<> ask(Env& env, Peers& peers, std::set<std::string> also = {});
 
   // Of the latest draft that a server has been given.
   Origin latest_draft() const;

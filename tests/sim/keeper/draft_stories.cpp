@@ -284,6 +284,31 @@ void a_draft_reaches_one_server(Stage& stage) {
   expect_etcd_to_catch_up(stage);
 }
 
+// The draft lists a restored server of another group, in order to sweep it.
+void a_draft_reaches_only_the_server_that_it_adds(Stage& stage) {
+  stage.put_some();
+  ServerProcess& stranger = stage.servers.back();
+  const std::string snapshot = stranger.snapshot();
+  lose_etcd(stage);
+  const ProbeWatch watch([&](std::string_view probe) {
+    // Only a takeover by shard 0 sets this word.
+    const auto owner = load<Word>(&stranger.region()[Directory(stage.view().geometry()).owner(ShardId{0})]);
+    for (const ServerProcess& server : stage.servers) {
+      if (probe == "view drafted" && owner != Word{} && server.role.group == 0 && stage.keepers.size() == 1)
+        stage.hold(stage.keeper(), server);
+    }
+  });
+  stranger.go_back(snapshot);
+  if (stage.world.run_until([&] { return has_a_draft(stage, stranger); }, 3s)) stage.must_reach("draft found");
+  stage.keeper().lose_power();
+  stage.world.run_for(10ms);
+  stage.add_keeper();
+  expect_etcd_to_catch_up(stage);
+  const uint64_t term = stage.view().term;
+  stage.world.run_for(3s);
+  expect(stage.view().term == term, "the keeper is not deposed again and again");
+}
+
 // Another keeper could go on with the other servers, and never hear of the draft.
 void a_keeper_has_neither_etcd_nor_most_servers(Stage& stage) {
   stage.put_some();
@@ -347,6 +372,7 @@ std::vector<Story> draft_stories() {
        {}},
       {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, kOld, {}},
       {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, kOld, {}},
+      {"ADraftReachesOnlyTheServerThatItAdds", a_draft_reaches_only_the_server_that_it_adds, {.servers = 8, .groups = 2, .shards = 2}, {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},
