@@ -154,8 +154,8 @@ void SocketHost::on_event(memserver::Workspace& workspace, int fd, uint32_t even
   Slot& slot = (*slots_)[fd];
   if (!slot.claim()) return;
   if (Connection* connection = slot.connection) {
-    // A worker that is stuck, as in a page fault, cannot call for help. Probes would vouch for the server all the
-    // same.
+    // A worker that is stuck, as in a page fault, cannot call for help. Probes would vouch for the server all
+    // the same.
     if (connection->crew == probes_.get()) workers_->call_for_help();
     const Connection::Outcome outcome = connection->take_turns(workspace, events);
     if (outcome == Connection::Outcome::kClose ||

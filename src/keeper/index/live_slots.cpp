@@ -103,7 +103,7 @@ Task<bool> check_strangers(ShardOwner& owner, SegmentTable* segments, std::span<
 }
 
 Task<bool> read_some(ShardOwner& owner, SegmentTable* segments, std::span<const Candidate> candidates,
-                           std::span<SlotAt> slots) {
+                     std::span<SlotAt> slots) {
   std::vector<Range> ranges;
   ranges.reserve(candidates.size());
   // The records have left the cache by the time that their slots arrive.
@@ -163,7 +163,8 @@ Task<bool> read_live_slots(ShardOwner& owner, SegmentTable* segments, std::span<
   // A tiny record's buckets and their verbs take twenty times its own memory.
   for (size_t first = 0; first < candidates.size(); first += kSlotsPerStep) {
     const size_t count = std::min<size_t>(candidates.size() - first, kSlotsPerStep);
-    if (!co_await read_some(owner, segments, candidates.subspan(first, count), std::span(slots).subspan(first, count)))
+    if (!co_await read_some(owner, segments, candidates.subspan(first, count),
+                            std::span(slots).subspan(first, count)))
       co_return false;
   }
   co_return true;

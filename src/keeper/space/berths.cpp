@@ -55,7 +55,8 @@ std::vector<uint32_t> spared_shards_first(const Geometry& geometry, Group group,
   std::vector<uint32_t> spared;
   std::vector<uint32_t> hit;
   for (uint32_t ordinal = 0; ordinal < shards; ++ordinal) {
-    auto ranked = group.missing > 0 ? rank_servers(group, geometry.m, homes, ordinal) : std::vector<uint32_t>();
+    auto ranked =
+        group.missing > 0 ? rank_servers(group, geometry.m, homes, ordinal) : std::vector<uint32_t>();
     ranked.resize(std::min<size_t>(ranked.size(), geometry.m + 1));
     (std::ranges::count(ranked, 0U) == 0 ? spared : hit).push_back(ordinal);
   }

@@ -299,7 +299,8 @@ void a_draft_reaches_only_the_server_that_it_adds(Stage& stage) {
     }
   });
   stranger.go_back(snapshot);
-  if (stage.world.run_until([&] { return has_a_draft(stage, stranger); }, 3s)) stage.must_reach("draft found");
+  if (stage.world.run_until([&] { return has_a_draft(stage, stranger); }, 3s))
+    stage.must_reach("draft found");
   stage.keeper().lose_power();
   stage.world.run_for(10ms);
   stage.add_keeper();
@@ -372,7 +373,10 @@ std::vector<Story> draft_stories() {
        {}},
       {"EtcdFailsInTheCommitOfAnEdit", etcd_fails_in_a_commit_of_news<true>, kOld, {}},
       {"EtcdFailsInTheCommitOfARestart", etcd_fails_in_a_commit_of_news<false>, kOld, {}},
-      {"ADraftReachesOnlyTheServerThatItAdds", a_draft_reaches_only_the_server_that_it_adds, {.servers = 8, .groups = 2, .shards = 2}, {}},
+      {"ADraftReachesOnlyTheServerThatItAdds",
+       a_draft_reaches_only_the_server_that_it_adds,
+       {.servers = 8, .groups = 2, .shards = 2},
+       {}},
       {"AnOldEtcdMeetsADraft", an_old_etcd_meets_a_draft, {}, {}},
       {"ARecoveryMissesADraft", a_recovery_misses_a_draft, {}, {}},
       {"ADraftReachesOneServerAndIsStored", a_draft_reaches_one_server<true>, {}, {}},
