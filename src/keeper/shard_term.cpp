@@ -176,6 +176,7 @@ bool ShardTerm::fits(const View& view) {
 }
 
 void ShardTerm::go_on_to(View next) {
+  if (next.members != view_.members) spare().start_over();
   superseded_.push_back(replace_view(std::move(next)));
   certain_ = true;
   announced_ = spread_ = published_ = false;

@@ -31,6 +31,8 @@ SpareLinks::SpareLinks(Env& env, const Geometry& geometry, std::function<bool()>
 
 uint64_t SpareLinks::part_bytes() const { return 64 * cell_bytes_ * (slice_bytes_ / kLeastSlice); }
 
+void SpareLinks::start_over() { slice_bytes_ = kLeastSlice; }
+
 // It never rises on one connection, or a queue that lasts would pass for distance.
 Duration SpareLinks::distance_of(const Link& link) {
   if (!link.open() || link.quickest_reply() == RecentMinimum::kUnknown) return 0ns;

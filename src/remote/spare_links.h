@@ -24,6 +24,8 @@ class SpareLinks {
   uint64_t step_bytes() const { return 8 * slice_bytes_; }
   // The same for a step that costs some twenty messages, however little it moves.
   uint64_t part_bytes() const;
+  // What it has learnt of the links holds no longer, as when the others must do a dead server's work.
+  void start_over();
 
  private:
   friend class SpareRound;
