@@ -27,3 +27,13 @@ A group also fails over and rebuilds while etcd is down, again and again (`TwoHo
 **What still needs etcd.** A keeper must commit to take a shard. So a keeper that dies or hands its shards on, at the same time as a server, adds one read and one commit to the wait. Planned moves, a new level, a stranded shard and an accepted loss wait too.
 
 **What failed.** The simulator's audit went by etcd's view, and reported an extent as used twice when it looked at a replaced home that had not heard of its fence. It now follows the drafts that have reached a quorum. Six stories had held a keeper back by cutting it off from etcd, and needed another hold.
+
+A seed then found a draft that had reached only the server which it added to the view. No claim asked that server, and each takeover met it and stepped down, for ever. A claim now also asks the servers that deposed this keeper.
+
+## Three scripts that failed on a loaded machine
+
+At a load of about 150 on 16 cores, `failed-commit-stops-growth-without-etcd` and `slow-keeper-keeps-its-failover` each passed twice with this change, so their failures were not traced. The first may have met the claims that stopped the worker.
+
+`inserts-fail-without-etcd` failed in 2 of about 24 runs, both times when the first index was 88% full. In the one whose log was kept, both shards' rehashes ended 0.3 s after the load had given up, which it does after 2 s. A smaller rehash took 0.4 to 1.1 s on that machine, and none waits for etcd. So starvation is the likely cause.
+
+**Tried, and reverted:** folding at once when the log seems to hold many new keys, so that the rehash begins sooner. Clients met a full index in 3 of 6 runs with it, and in none of 6 without it.

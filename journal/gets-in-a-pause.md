@@ -16,7 +16,7 @@ The view names the old home in `read_from`, also after the heir's commit has dro
 
 An expired key needed one more step. A get raises the horizon on the copies that it knows of, perhaps after the keeper has carried it to a new standby. So the keeper carries it again before that standby is complete.
 
-**Why in every pause,** and not only once stamps are old: a path that runs only after the last keeper's crash would hardly ever be tested. It also spares gets the pause of a drain.
+**Why in every pause,** and not only once stamps are old: a path that runs only after the last keeper's crash would hardly ever be tested. I also expected it to spare gets the pause of a drain. Under the main job it did not: the longest get took 205 ms and the longest write 211, probably because a batch takes its steps together.
 
 **Cost.** A get in a pause asks every copy, as with a lease of 0. Outside one, a client tests one more byte for each message to a home.
 

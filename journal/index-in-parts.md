@@ -92,3 +92,23 @@ No request failed, and every answer was right.
 The limit fell to 72% at once, and the pace all but stopped inserts for 20 s. Churn now needs a load under 79%, and the pace never starts below the load at which its sweep began. The large run has not been repeated since.
 
 The wait of 4.9 s came when the new keeper began a planned move, which put a second copy of 4.7 GB on the home's server. That server was then dropped as silent. No rehash was under way, and the cause was not found.
+
+## A second run of 156 million keys
+
+It also drained the home and took it back. The machine's load was 110 to 900, and the servers did not take their memory at the start. No request failed, and every answer was right. The load took 1,021 s, with 994 rehashes whose median and longest pauses were 25 and 79 ms.
+
+| | result | target |
+|---|---|---|
+| Longest wait at the home's death, and at the keeper's | 203 and 82 ms | 1 s is met. |
+| Seconds with a wait over 50 ms, and over 100 ms | 578 and 49 of 1,017 | None, which such a machine cannot show. |
+| Longest wait in each of two planned moves | 3.7 and 4.7 s | |
+| Longest wait of an insert | 7.7 s | |
+| The keeper's peak memory in the load, and after it | 709 MB and 1.41 GB | 1 GB is missed. |
+
+**The moves.** Both stalls began 1 to 3 s after a server had started to take a new copy of 3 to 4 GB, into pages that it had never touched. In the second the server was dropped only after 4.7 s, which is the rule for one that answers probes and not its keeper. Probes have a thread of their own. A lightly loaded server has one worker awake, and only that worker called for another, between two turns. So one stuck turn stopped the whole server, which a test now shows. Each probe now wakes a worker if none is watching.
+
+What held that thread is **not proven.** A first touch of a huge page takes 1 to 4 ms on this virtual machine, and at worst 62 ms in a test of its own. The kernel counted no compaction. The run has not been repeated with the fix or with `--prefault`.
+
+**The inserts** waited after three copies of the index in a row. No rehash begins during a copy, so the likely cause is that the load had used up the room.
+
+**Memory.** One step of cleaning takes 16 MiB, which is 350,000 tiny records, and it read three buckets for each in one message, on each of six threads. With 14 and 39 million keys that took the keeper to 1.8 and 2.4 GB once it was idle. Slots are now read 32,768 records at a time, as in this run. The rest probably needs a step that is limited by its records too.

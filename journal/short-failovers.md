@@ -44,3 +44,22 @@ One later run at the same rate had these changes, and also cheaper encryption an
 | A shorter silence | It could gain 200 ms of 2,200, and on a starved machine it fails healthy servers over. |
 | Copy a move's log before its fence | A move waits with eager folding, so nearly all that it finds is open chunks. |
 | Copy only the used part of a chunk | It would save about a third of the bytes. But a new copy may lie where an old one did, whose frames beyond the source's would then pass for logged. |
+| Serve first, and give the new standby its log afterwards | On real links the transfer is most of a pause, so this is the next step. But until it ends, a home that was only paused could not be revived if the heir crashed. |
+
+## The same runs, later
+
+The command was the one above, with `--events home,return,silence,return,keeper,drain`, on 8 cores beside busy ones. The peak was not measured again.
+
+| event | the shards serve again after, ms | longest wait | target |
+|---|---|---|---|
+| A killed home | 197, 187, 191 | 490, 434, 463 | 250 is missed. |
+| A silent home, after an earlier death and rebuild | 619 | 1,279 | 1,000 is missed. |
+| A server returns | | 96, 171, 116 | 250 is met. |
+| A keeper's death | | 28 | 250 is met. |
+| A drain | | 211 | 250 is met. |
+
+More than half of each missed wait is still the clients' backlog.
+
+**Wrong guess:** that the first 47 to 89 ms were the dying process. The prober saw that an idle connection had ended only at its next tick, 80 ms apart. It now dials at once. In the simulator the fence then comes within 25 ms, where 8 of 10 runs took longer.
+
+That exposed a second fault. A rebuild began with the slices of 256 KiB that folds had reached before the crash, and `ARebuildTakesWhatTheLinksSpare` now saw gets wait for 28 ms behind them. Slices start small again whenever a member changes.
