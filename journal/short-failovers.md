@@ -60,6 +60,6 @@ The command was the one above, with `--events home,return,silence,return,keeper,
 
 More than half of each missed wait is still the clients' backlog.
 
-**Wrong guess:** that the first 47 to 89 ms were the dying process. The prober saw that an idle connection had ended only at its next tick, 80 ms apart. It now dials at once. In the simulator the fence then comes within 25 ms, where 8 of 10 runs took longer.
+**Wrong guess:** that the first 47 to 89 ms were the dying process. The prober saw that an idle connection had ended only at its next tick, 80 ms apart. It now dials at once. In the simulator the fence then comes within 25 ms, where 8 of 10 runs took longer. In two more real runs, on a quieter machine, keepers knew after 22 and 25 ms, against 52 and 64. The shards served after 148 ms, and the longest waits were 309 and 400 ms. A silent home then cost 1,379 ms.
 
 That exposed a second fault. A rebuild began with the slices of 256 KiB that folds had reached before the crash, and `ARebuildTakesWhatTheLinksSpare` now saw gets wait for 28 ms behind them. Slices start small again whenever a member changes.
