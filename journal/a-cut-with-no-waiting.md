@@ -34,6 +34,9 @@ A keeper can miss a whole first transaction between two READs, so clients raise 
 
 A story found that syncs did not use the line at all, because one call had not been changed. Its mutant had counted as caught, since the story failed with or without it.
 
+Two more flaws could split a trade. A seed showed that a decision listed a key whose delete had found nothing, and whose intent therefore changed nothing. And a review found that a rehash gives the number of an unpublished frame out again,
+which the model had assumed impossible. Entries now carry their epoch, and the model has rehashes.
+
 ## The price
 
 - A sync in a shard with transactions takes four or five passes, and waits while any shard is out.

@@ -79,6 +79,22 @@ A loss is now news only for a shard that the client had used before, and the hea
 
 **Only a pass's batch can be repaired from the other copy**, since each archiver has its own bases. Other damage leads to a new base.
 
+## Later measurements
+
+These are from `benchmarks/archive.py`, on cores that were shared with other work, at a load of 50 to 100. A profile of the keepers and archivers had context switches on top, so a pass costs much the same however little it finds.
+The keeper now looks at one flag, and passes only for a sync or a fold, or after 45 ms. Its maps also take their memory from an arena, which was not timed by itself.
+
+| CPU-seconds, side by side | nothing archived | every key | of the keepers | of the archivers |
+|---|---|---|---|---|
+| A pass every 12 ms | 22.1, 21.0, 20.7 | 31.6, 35.8, 31.0 | 5.9, 6.6, 6.0 | 3.2, 3.6, 3.1 |
+| Passes on demand | 22.4, 19.2, 20.4 | 28.3, 28.8, 29.4 | 4.3, 4.4, 5.0 | 2.3, 2.0, 2.1 |
+
+That is 54% and then 40% more, **and still misses the target of 25%**. A sync's p99 could not be judged there, since a plain put's was 14 to 90 ms.
+
+`power-cuts-under-trades` passed three runs of 34 cuts, with 4,538 synced trades. Each cut was over within 7 s. A fourth run ended after 19, when its library was rebuilt under it.
+
+A restore of 1.5 million keys of 1,200 bytes with four threads took 5.4 to 13.9 s in six runs, which is 110,000 to 280,000 keys a second. **The target is 2 million.** It has not been profiled, and nothing says that it would scale so far.
+
 ## What is left
 
 | piece | what |

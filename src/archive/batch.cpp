@@ -14,7 +14,7 @@ struct EntryHeader {
   uint16_t overtaken : 1;
   uint16_t tombstone : 1;
   uint16_t keeps_version : 1;
-  uint16_t unused : 12;
+  uint16_t epoch : 12;
   uint32_t value_bytes;
   uint32_t id_bytes;
   uint32_t extension_bytes;
@@ -26,7 +26,7 @@ struct EntryHeader {
     return uint64_t{key_bytes} + value_bytes + id_bytes + extension_bytes + (keeps_version * kWordBytes);
   }
   bool plausible() const {
-    return key_bytes <= kMaxKeyBytes && body_bytes() <= kMaxRecordBytes && unused == 0 && step <= version &&
+    return key_bytes <= kMaxKeyBytes && body_bytes() <= kMaxRecordBytes && step <= version &&
            id_bytes % sizeof(RequestId) == 0 && (absent == 0 || (value_bytes == 0 && expires_at_ms == 0));
   }
 };
@@ -58,7 +58,7 @@ void encode_entry(const Entry& entry, std::string& payload) {
                                   .overtaken = static_cast<uint16_t>(entry.overtaken),
                                   .tombstone = static_cast<uint16_t>(entry.tombstone),
                                   .keeps_version = static_cast<uint16_t>(keeps_version),
-                                  .unused = 0,
+                                  .epoch = entry.epoch,
                                   .value_bytes = static_cast<uint32_t>(entry.value.size()),
                                   .id_bytes = static_cast<uint32_t>(entry.request_ids.size()),
                                   .extension_bytes = static_cast<uint32_t>(entry.extensions.size()),
@@ -79,7 +79,7 @@ bool decode_entries(Bytes payload, std::vector<Entry>& entries) {
                        header.absent != 0, take(header.id_bytes), take(header.extension_bytes),
                        header.version, header.version - header.step,
                        header.keeps_version != 0 ? load<Word>(take(kWordBytes).data()) : Word{},
-                       header.overtaken != 0, header.tombstone != 0});
+                       header.overtaken != 0, header.tombstone != 0, header.epoch});
     const Entry& entry = entries.back();
     if (!are_extensions(entry.extensions) || (header.keeps_version != 0 && entry.kept_version == Word{}))
       return false;

@@ -28,6 +28,15 @@ struct Entry {
   // this when the keeper looked.
   bool overtaken = false;
   bool tombstone = false;
+  uint16_t epoch = 0;  // In which it was logged, modulo kEpochs.
+
+  static constexpr uint16_t kEpochs = 4096;
+  // A rehash gives the number of an unpublished frame out again. This says that the other entry, which has
+  // the same key and version, is such a frame.
+  bool disproves(const Entry& other) const {
+    return other.overtaken && epoch != other.epoch &&
+           (!overtaken || (epoch + kEpochs - other.epoch) % kEpochs < kEpochs / 2);
+  }
 
   friend bool operator==(const Entry&, const Entry&) = default;
 };

@@ -113,7 +113,7 @@ void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
 
 void Contents::find_decisions(const std::set<Bytes>& anchors, Decided& decided) const {
   using KeyAt = std::pair<Bytes, uint64_t>;
-  std::multimap<KeyAt, Word> logged;
+  std::map<KeyAt, std::pair<Entry, Decided>> logged;
   std::set<KeyAt> published;
   std::vector<char> buffer;
   std::vector<Entry> entries;
@@ -125,13 +125,17 @@ void Contents::find_decisions(const std::set<Bytes>& anchors, Decided& decided) 
       if (anchor == anchors.end()) continue;
       published.emplace(*anchor, entry.replaced);
       if (!entry.overtaken) published.emplace(*anchor, entry.version);
+      const auto [known, is_new] = logged.try_emplace(KeyAt(*anchor, entry.version));
+      auto& [frame, ids] = known->second;
+      if (!is_new && !entry.disproves(frame)) continue;
+      frame = {.overtaken = entry.overtaken, .epoch = entry.epoch};
+      ids.clear();
       const Guard guard = Guard::decode(entry.extensions).value_or(Guard{});
-      for (const Decision& decision : guard.decisions)
-        logged.emplace(KeyAt(*anchor, entry.version), decision.id.word);
+      for (const Decision& decision : guard.decisions) ids.insert(decision.id.word);
     }
   }
-  for (const auto& [at, id] : logged) {
-    if (published.contains(at)) decided.insert(id);
+  for (auto& [at, frame] : logged) {
+    if (published.contains(at)) decided.merge(frame.second);
   }
 }
 

@@ -102,6 +102,7 @@ class Search {
     for (const auto& [entry, zone] : history.sightings) {
       if (entry.version == 0 || entry.tombstone) continue;
       Version& version = versions.try_emplace(entry.version, Version{&entry, zone}).first->second;
+      if (entry.disproves(*version.entry)) version = {&entry, zone};
       if (entry.overtaken) continue;
       version.entry = &entry;
       version.was_published = true;
@@ -146,7 +147,8 @@ class Search {
       if (life.least > 0 && !lasts_past_floor) life.least = life.steps.size();
       // The pass after the start can bring what came before the start's own version.
       const auto& [earliest, zone] = history.sightings.front();
-      if (counts && (zone != KeyHistory::kStart || last_version != earliest.replaced)) lives_.push_back(std::move(life));
+      if (counts && (zone != KeyHistory::kStart || last_version != earliest.replaced))
+        lives_.push_back(std::move(life));
     }
   }
 
@@ -202,8 +204,9 @@ class Search {
       for (const auto& [first, end] : keys_) {
         for (size_t open = first; open < end && end - first > 1; ++open) {
           for (size_t other = first; other < end && lives_[open].after(kept[open]) != nullptr; ++other) {
-            const bool is_later = lives_[other].is_last || (lives_[open].is_first && lives_[other].least == 0);
- if (other == open || kept[other] == 0 || !is_later) continue;
+            const bool is_later =
+                lives_[other].is_last || (lives_[open].is_first && lives_[other].least == 0);
+            if (other == open || kept[other] == 0 || !is_later) continue;
             if (lives_[other].least > 0 && !at_any_price) return false;
             kept[other] = 0;
             changed = true;

@@ -53,6 +53,7 @@ class Model {
   };
   struct Key {
     Entry held{.absent = true};
+    uint16_t epoch = 0;
     std::deque<Frame> log;
     std::vector<std::pair<Time, Value>> committed{{}};
 
@@ -82,10 +83,16 @@ class Model {
     next.tombstone = next.absent && guard.empty();
     next.replaced = key.held.version != 0 ? key.held.version : random_.below(uint64_t{1} << 46);
     next.version = next.replaced + 1 + (key.held.version != 0 ? 0 : kEmptySlotJump);
-    next.version +=
-        std::ranges::count(key.log, next.replaced, [](const Frame& frame) { return frame.entry.replaced; });
+    next.epoch = key.epoch;
+    next.version += std::ranges::count_if(key.log, [&](const Frame& frame) {
+      return frame.entry.replaced == next.replaced && frame.entry.epoch == key.epoch;
+    });
     key.log.push_back({next});
-    if (now_ != Time{} && random_.below(6) == 0) return false;
+    if (now_ != Time{} && random_.below(6) == 0) {
+      // A rehash frees its number.
+      if (random_.below(2) == 0) ++key.epoch;
+      return false;
+    }
     key.held = next.tombstone ? Entry{.key = next.key, .absent = true} : next;
     return true;
   }
@@ -136,10 +143,10 @@ class Model {
     bool changed = false;
     bool is_live = false;
     for (Frame* frame : key.read) {
-      if (frame->entry.replaced == key.held.version) continue;
+      if (frame->entry.replaced == key.held.version && frame->entry.epoch == key.epoch) continue;
       changed = frame->is_sent = true;
       Entry& sent = key.stream.emplace_back(key.began.size() - 1, frame->entry).second;
-      sent.overtaken = sent.version != key.held.version;
+      sent.overtaken = sent.version != key.held.version || sent.epoch != key.epoch;
       is_live = is_live || !sent.overtaken;
     }
     key.looks_up = changed && !is_live;

@@ -89,6 +89,19 @@ TEST_F(ArchiveFiles, MatchTheSampleOfFormat3) {
   }
 }
 
+TEST_F(ArchiveFiles, GiveNoDecisionOfAFrameWhoseNumberWasUsedAgain) {
+  const TransactionId id{{1, TransactionId::kMark}};
+  const Buffer intent =
+      Guard{.intent = Intent{.id = id, .changes = true, .anchor = "anchor", .next = {true, 0, "new"}}}
+          .encode();
+  const Buffer decision = Guard{.decisions = {{id}}}.encode();
+  add_base({{.key = "other", .value = "old", .extensions = intent.bytes(), .version = 9}});
+  add({{.key = "anchor", .value = "new", .extensions = decision.bytes(), .version = 5, .overtaken = true},
+       {.key = "anchor", .value = "old", .version = 5, .epoch = 1}},
+      BatchHeader::kEntangled);
+  EXPECT_EQ(keys({.latest = true}), (Keys{{"anchor", "old"}, {"other", "old"}}));
+}
+
 TEST_F(ArchiveFiles, GiveThePastWithinTheRetention) {
   std::vector<uint64_t> times;
   for (const char* value : {"0", "1", "2", "3"}) {

@@ -24,7 +24,8 @@ void KeyStates::add(const Record& record, bool overtaken) {
           .replaced = record.replaced,
           .kept_version = record.kept_version,
           .overtaken = overtaken,
-          .tombstone = record.tombstone});
+          .tombstone = record.tombstone,
+          .epoch = static_cast<uint16_t>(record.epoch % archiver::Entry::kEpochs)});
 }
 
 void KeyStates::append(const archiver::Entry& entry) {
