@@ -54,23 +54,29 @@ void start_archiving(Cluster& cluster, std::vector<std::string> prefixes) {
 }
 
 void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string& key, Duration timeout,
-                     std::function<void(const Answer&)> done) {
+                     std::function<void(const Answer&)> done, uint64_t loss_mark) {
   const checker::Scan scan({.with_values = 1}, cluster.ledger.new_client(), cluster.ledger.tick(),
                            cluster.ledger.earliest_clock_ms());
-  client.submit({.op = TESSERA_SYNC, .key = key, .timeout = timeout},
-                [&cluster, scan, done = std::move(done)](const Request& request, const Answer& answer) {
-                  const ShardId shard = shard_of(cluster, request.key);
-                  try {
-                    for (ArchiverProcess& archiver : cluster.archivers) {
-                      if (answer.status == TESSERA_OK)
-                        record(cluster, scan, shard, archiver.after_power_cut(cluster.views().at({})));
-                    }
-                  } catch (const archiver::Refusal& refusal) {
-                    cluster.world.fail(std::string("broken promise: after a sync, ") + refusal.what(),
-                                       Harm::kBrokenRule);
-                  }
-                  done(answer);
-                });
+  const auto kept_key = std::make_shared<std::string>(key);
+  const tessera_request request{.size = sizeof request,
+                                .op = TESSERA_SYNC,
+                                .key = {kept_key->data(), kept_key->size()},
+                                .cursor = loss_mark,
+                                .timeout_ms = static_cast<uint32_t>(timeout / 1ms)};
+  client.submit_raw(request, [&cluster, scan, kept_key,
+                              done = std::move(done)](const tessera_result& result) {
+    const Answer answer{.status = static_cast<tessera_status>(result.status), .message = result.message};
+    const ShardId shard = shard_of(cluster, *kept_key);
+    try {
+      for (ArchiverProcess& archiver : cluster.archivers) {
+        if (answer.status == TESSERA_OK)
+          record(cluster, scan, shard, archiver.after_power_cut(cluster.views().at({})));
+      }
+    } catch (const archiver::Refusal& refusal) {
+      cluster.world.fail(std::string("broken promise: after a sync, ") + refusal.what(), Harm::kBrokenRule);
+    }
+    done(answer);
+  });
 }
 
 Archives::Archives(Cluster& cluster) : cluster_(cluster) {
@@ -155,12 +161,20 @@ void Archives::heal() {
   ClientProcess& client = cluster_.add_client();
   client.start();
   cluster_.await("a client that syncs has opened", [&] { return client.is_open(); });
-  for (const auto& [shard, view] : cluster_.views()) {
-    sync_and_record(cluster_, client, key_of(shard), 40s, [this](const Answer& answer) {
-      if (answer.status != TESSERA_OK) cluster_.world.fail("after healing, a sync fails: " + answer.message);
-    });
+  // A client that has opened with an old view hears of a loss, and repeats its syncs as the manual says.
+  for (uint64_t mark = 0; mark != client.stats().loss_mark;) {
+    mark = client.stats().loss_mark;
+    for (const auto& [shard, view] : cluster_.views()) {
+      const auto judge = [this, &client, mark](const Answer& answer) {
+        const bool has_news =
+            answer.message.starts_with("a loss has been accepted") && client.stats().loss_mark > mark;
+        if (answer.status != TESSERA_OK && !has_news)
+          cluster_.world.fail("after healing, a sync fails: " + answer.message);
+      };
+      sync_and_record(cluster_, client, key_of(shard), 40s, judge, mark);
+    }
+    cluster_.await("every shard has taken a sync", [&] { return client.in_flight() == 0; });
   }
-  cluster_.await("every shard has taken a sync", [&] { return client.in_flight() == 0; });
 }
 
 }  // namespace tessera::sim

@@ -12,7 +12,7 @@ void start_archiving(Cluster& cluster, std::vector<std::string> prefixes = {""})
 // Syncs the key. If that succeeds, whatever each archiver has of the key's shard goes into the history, as
 // reads that last as long as the sync. Every key must be kept.
 void sync_and_record(Cluster& cluster, ClientProcess& client, const std::string& key, Duration timeout,
-                     std::function<void(const Answer&)> done);
+                     std::function<void(const Answer&)> done, uint64_t loss_mark = 0);
 
 class Archives {
  public:
