@@ -50,15 +50,22 @@ void Syncs::start(Request request, KeyHash hash) {
   add_waiters(std::make_shared<Sync>(std::move(request), hash));
 }
 
-// A shard may split meanwhile, and pass the writes on to its child.
+// A shard may split meanwhile, and pass the writes on to its child. The count of shards need not rise then,
+// since the client may have heard of a later split first.
 void Syncs::add_waiters(const std::shared_ptr<Sync>& sync) {
-  for (ShardId number{std::exchange(sync->shards, cluster_.shards())}; number < sync->shards; ++number) {
-    if (!sync->request.all_shards && number != cluster_.shard_of(sync->hash)) continue;
+  const auto add = [&](ShardId number) {
     ++sync->waiters;
     Line& line = lines_[number];
     line.waiters.push_back({sync});
     if (!std::exchange(line.watched, true)) tasks_.spawn(watch(line, number));
+  };
+  if (sync->request.all_shards) {
+    while (sync->shards < cluster_.shards()) add(ShardId{sync->shards++});
+    return;
   }
+  if (sync->owner && TESSERA_MUTANT(sync_stays_with_parent)) return;
+  const ShardId owner = cluster_.shard_of(sync->hash);
+  if (std::exchange(sync->owner, owner) != owner) add(owner);
 }
 
 // One READ serves all that wait for the shard.

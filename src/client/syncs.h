@@ -41,8 +41,9 @@ class Syncs {
   struct Sync {
     Request request;
     KeyHash hash;
-    uint32_t shards = 0;   // That the cluster had when it last got waiters.
-    uint32_t waiters = 0;  // It is 0 once the sync has ended.
+    std::optional<ShardId> owner;  // That it has asked last, if it is about one key.
+    uint32_t shards = 0;           // That it has asked, if it is about all.
+    uint32_t waiters = 0;          // It is 0 once the sync has ended.
   };
   struct Waiter {
     std::shared_ptr<Sync> sync;
