@@ -81,6 +81,9 @@ The pause is that of the log, which is folded urgently during step 3. The keeper
 - **A crowded index.** I had assumed that a shard's keys are spread evenly over its positions. Those of one place are not: they must stay together through every later split, so they take as little as an eighth of the positions, and those tables filled while the index as a whole looked empty. The keeper now samples each place's share, and sizes the index by the fullest (`keeper/index/skew.h`). With 600,000 keys in one place, that made 6.4 million slots. Tables of different sizes would save the difference, and are not built.
 - **A sweep without end.** In a small index, each rehash began at position 0 and stopped at the middle. Two of 1,400 seeds showed it.
 - **Page faults in the pause.** The copy of the log went to pages that the servers had never touched. The keeper now touches them before it fences the shard.
+- **A sync that asked only the parent.** It looked for a child only when the count of shards rose, but a client can hear of another group's later split first. It then vouched for a write that no disk had. A sync now goes on until the shard that has answered is its key's. Only writes made after the split were seen to be at risk: with one from before it, the parent's answer waited for the child's stream.
+- **A vanished parent that no keeper could claim.** A recovery gave it epoch 1, which a server's view from before the split contradicted. It now gets that view's epoch.
+- **A failover that did not fit.** The child's first view can fill the parent's, and was dropped only while the parent served. The worker now drops it in any state.
 
 ## Results
 
@@ -94,7 +97,7 @@ These are single runs on a machine that was overloaded by other work.
 
 ## What is left
 
-- The protocol has no formal model. It has this table, 16 stories, 8 mutants and the seeds.
+- The protocol has no formal model. It has this table, 19 stories, 9 mutants and the seeds.
 - In one of 1,400 seeds with splits, a shard's keeper was deposed again and again, and the shard stayed without one. The likely cause is a draft that had reached only a restored server of another group, which `Witnesses::ask` passes over. No story shows it yet, and the seed has since become another run.
 - A child's first activation is logged and counted as a failover.
 - A backup scans as many ranges at once as the cluster has roots, however often those have split.

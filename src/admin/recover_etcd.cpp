@@ -15,10 +15,10 @@ constexpr size_t kMostTries = 4;
 
 // For a shard of which neither etcd nor any server knows. Its one copy and its one voter are on a member that
 // is gone, so its keys answer "lost" until an operator gives them up. A view without copies would make them
-// absent.
-void mark_as_vanished(View& view) {
+// absent. A server may still show a view from before a split, whose epoch must not count as a later one.
+void mark_as_vanished(View& view, const Witnesses& witnesses) {
   view.revision = 1;
-  view.epoch = view.replayed_epoch = Epoch{1};
+  view.epoch = view.replayed_epoch = Epoch{std::max<uint32_t>(1, witnesses.latest().epoch)};
   view.stranded = true;
   view.copies = {{.member = ++view.last_member, .complete = true}};
   view.voters = {{.member = view.last_member}};
@@ -145,7 +145,7 @@ class Recovery {
         TESSERA_PROBE("recovery finds a view from before a split");
         view = {.shard = view.shard, .splits = static_cast<uint8_t>(slice.splits), .spec = health_.spec};
       }
-      if (view.revision == 0) mark_as_vanished(view);
+      if (view.revision == 0) mark_as_vanished(view, witnesses);
       view.term =
           jump_above(std::max({published.term, stored.term, witnesses.highest_term()}), env_.wall_ms());
       // The servers may have heard of a view that was never published, and that etcd has lost.

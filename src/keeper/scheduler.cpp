@@ -57,8 +57,6 @@ std::vector<Lanes::Job> Scheduler::list_jobs() {
       {kIndex, [this] { return if_so(spreader_.due()); }, [this] { return spreader_.spread(); }},
       {kIndex, [this] { return if_so(log_sizer_.should_shrink()); },
        [this] { return log_sizer_.begin_to_shrink(); }},
-      {kIndex, [this] { return if_so(splitter_.may_forget_child()); },
-       [this] { return splitter_.forget_child(); }},
       {kIndex, [this] { return segments_.count_due(); }, [this] { return segments_.count_more(); }},
       {kSegments, [this] { return if_so(cleaning_due()); }, [this] { return clean(); }},
       {kSegments, [this] { return if_so(expiry_sweeper_.due()); },

@@ -75,7 +75,11 @@ class Worker final : public KeeperHost::Running {
     const HashSlice slice = next.slice();
     co_await follow(std::move(next));
     if (owner_.view().slice() != slice) scheduler_.emplace(owner_);
-    scheduler_->splitter().follow_view();
+    Splitter& splitter = scheduler_->splitter();
+    splitter.follow_view();
+    // A failover may need the room that the child's first view takes, so this cannot wait until the shard
+    // serves.
+    if (splitter.may_forget_child()) co_await splitter.forget_child();
     while (owner_.voters_are_due() && co_await owner_.commit(owner_.view())) {
     }
     const View& view = owner_.view();

@@ -118,12 +118,16 @@ void the_home_goes_back_to_before_the_child_had_its_log(Stage& stage) {
   end_a_split(stage);
 }
 
-void a_recovery_finds_a_child_whose_parent_has_vanished(Stage& stage) {
+void lose_a_parent_and_etcd(Stage& stage, bool leaves_an_old_view) {
   stage.must_reach("recovery finds a view from before a split");
   const std::string sword = key_in(stage, 2, 1, "sword");
   stage.put(stage.client(), sword, "bought");
   const Etcd::Disk before = stage.etcd.disk();
-  split(stage, 4);
+  ask_for_shards(stage, 4);
+  stage.await("the index is aligned", [&] { return is_aligned(stage.view()); });
+  ServerProcess& survivor = *stage.bystanders().front();
+  const std::string snapshot = leaves_an_old_view ? survivor.snapshot() : "";
+  until_split(stage, 4);
   stage.edit([](Spec& spec) {
     spec.splits_from = 0;
     std::swap(spec.shard_groups[2], spec.shard_groups[3]);
@@ -133,6 +137,10 @@ void a_recovery_finds_a_child_whose_parent_has_vanished(Stage& stage) {
   stage.keeper().kill();
   for (ServerProcess& server : stage.servers) {
     if (server.role.group != stage.view().spec.shard_groups[0]) continue;
+    if (leaves_an_old_view && &server == &survivor) {
+      server.go_back(snapshot);
+      continue;
+    }
     server.kill();
     server.start();
   }
@@ -144,6 +152,26 @@ void a_recovery_finds_a_child_whose_parent_has_vanished(Stage& stage) {
               [&] { return stage.view().active && stage.view().blind_loss != 0; });
   stage.world.run_for(10ms);
   stage.expect_value(sword, "bought");
+}
+
+void a_recovery_finds_a_child_whose_parent_has_vanished(Stage& stage) {
+  lose_a_parent_and_etcd(stage, false);
+}
+
+void a_server_shows_a_vanished_parents_old_view(Stage& stage) { lose_a_parent_and_etcd(stage, true); }
+
+// A copy lists so many extents that the parent's view has no room for a third, beside its child's view.
+void the_home_dies_while_the_child_fills_the_view(Stage& stage) {
+  View view = stage.view();
+  const size_t room = Directory(view.geometry()).room_for_view();
+  std::vector<std::string>& padding = view.spec.archiving.prefixes;
+  while (publishable(lower_half(view, upper_half(view, {}))).size() < room / 10 * 9)
+    padding.push_back(fmt::format("{:050}", padding.size()));
+  stage.edit([&](Spec& spec) { spec.archiving.prefixes = padding; });
+  begin_a_split(stage);
+  stage.until_probe("child born");
+  stage.home().kill();
+  end_a_split(stage);
 }
 
 void a_full_shard_splits_once_it_has_room(Stage& stage) {
@@ -311,6 +339,21 @@ std::vector<Story> split_stories() {
        a_recovery_finds_a_child_whose_parent_has_vanished,
        {.servers = 8, .fold_age_ms = 10, .groups = 2, .shards = 2, .most_splits = 1},
        {"recover_unsplit_parent"}},
+      {"AServerShowsAVanishedParentsOldView",
+       a_server_shows_a_vanished_parents_old_view,
+       {.servers = 8, .fold_age_ms = 10, .groups = 2, .shards = 2, .most_splits = 1},
+       {}},
+      {"TheHomeDiesWhileTheChildFillsTheView",
+       the_home_dies_while_the_child_fills_the_view,
+       {.fold_age_ms = 10,
+        .slots = 256,
+        .log_bytes = kMiB,
+        .log_unit_bytes = 4 * kKiB,
+        .part_slots = 64,
+        .region_bytes = 4 * kMiB,
+        .view_bytes = 8 * kKiB,
+        .most_splits = 1},
+       {}},
       {"AFullShardSplitsOnceItHasRoom",
        a_full_shard_splits_once_it_has_room,
        {.fold_age_ms = 10, .max_segments = 12, .most_splits = 1},
