@@ -32,7 +32,7 @@ struct Entry {
 
   static constexpr uint16_t kEpochs = 4096;
   // A rehash gives the number of an unpublished frame out again. This says that the other entry, which has
-  // the same key and version, is such a frame.
+  // the same key and the same version or predecessor, is such a frame.
   bool disproves(const Entry& other) const {
     return other.overtaken && epoch != other.epoch &&
            (!overtaken || (epoch + kEpochs - other.epoch) % kEpochs < kEpochs / 2);

@@ -117,7 +117,9 @@ class Search {
       if (!version.was_published || version.zone == KeyHistory::kStart || previous == versions.end() ||
           previous->first == number)
         continue;
-      previous->second.next = &version;
+      // The top may name a number whose real record it lacks.
+      Version*& next = previous->second.next;
+      if (next == nullptr || version.entry->disproves(*next->entry)) next = &version;
       version.has_previous = true;
     }
     return versions;

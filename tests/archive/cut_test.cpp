@@ -234,8 +234,9 @@ TEST(ArchiveCut, KeepsEverySyncedTradeAndSplitsNone) {
   const char* wanted = std::getenv("TESSERA_CUT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   uint64_t lines = 0;
   uint64_t dropped = 0;
-  for (uint64_t seed = 1; seed <= std::stoull(wanted != nullptr ? wanted : "1500"); ++seed) {
-    Model model(seed);
+  for (uint64_t seed = 0; seed <= std::stoull(wanted != nullptr ? wanted : "1500"); ++seed) {
+    // In that one, the top names a number that an unpublished frame has had too.
+    Model model(seed == 0 ? 5565 : seed);
     for (int step = 0; step < 20'000 && model.lines < 30 && !HasFailure(); ++step) model.step();
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
     lines += model.lines;
