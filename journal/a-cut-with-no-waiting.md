@@ -35,7 +35,10 @@ A keeper can miss a whole first transaction between two READs, so clients raise 
 A story found that syncs did not use the line at all, because one call had not been changed. Its mutant had counted as caught, since the story failed with or without it.
 
 Two more flaws could split a trade. A seed showed that a decision listed a key whose delete had found nothing, and whose intent therefore changed nothing. And a review found that a rehash gives the number of an unpublished frame out again,
-which the model had assumed impossible. Entries now carry their epoch, and the model has rehashes.
+which the model had assumed impossible. Entries now carry their epoch, and the model has rehashes. Its seed 5565 then showed such a frame taking a published one's place.
+
+Of the next 108,000 seeds, with 3.2 million cuts, one failed. With 306 deletes on three keys, the search over their lives reached its limit, and had not ended after 20 s without one. The model gives the search no times to go by, as real guards do.
+An insert that named its key's last life would make the search needless.
 
 ## The price
 

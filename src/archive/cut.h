@@ -38,7 +38,7 @@ using Decided = std::set<Word, WordOrder>;  // The ids of transactions that have
 struct Cut {
   std::vector<Entry> entries;  // With no guards. They point into the histories.
   size_t dropped = 0;          // Versions up to the ceiling that it had to leave out.
-  // No cut keeps all that is up to the floor. Only damage to a slot, or a bug, can cause that.
+  // It has found no cut that keeps all up to the floor. See `cut-search-gives-up` in the README.
   bool is_torn = false;
 };
 
