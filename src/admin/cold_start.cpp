@@ -28,4 +28,14 @@ std::optional<std::string> find_hope(const ClusterStatus& status) {
   return std::nullopt;
 }
 
+bool is_accepted(const ClusterStatus& status, const Spec& stored) {
+  return std::ranges::any_of(status.views, [&](const View& view) {
+    const auto is_pending = [&](const Loss& loss) {
+      return loss.shard == view.shard && loss.number > view.losses_accepted &&
+             status.now_ms <= stored.losses_lapse_at_ms;
+    };
+    return view.awaits_restore() || view.accepts_losses() || std::ranges::any_of(stored.losses, is_pending);
+  });
+}
+
 }  // namespace tessera

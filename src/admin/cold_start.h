@@ -11,4 +11,7 @@ bool has_lost_everything(const ClusterStatus& status);
 // Why such a cluster's keys may still be in some server's memory, if there is a reason.
 std::optional<std::string> find_hope(const ClusterStatus& status);
 
+// Whether somebody has accepted its loss. `stored` is from etcd, so the keepers may not have seen it yet.
+bool is_accepted(const ClusterStatus& status, const Spec& stored);
+
 }  // namespace tessera

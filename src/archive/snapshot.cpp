@@ -9,6 +9,9 @@
 namespace tessera::archiver {
 namespace {
 
+// Lines of the past can be two seconds apart, and an archiver that keeps up can be a second behind.
+constexpr uint64_t kMostLagMs = 5000;
+
 struct Copy {
   NamedDisk at;
   Line line;
@@ -98,12 +101,27 @@ class Reading {
                              [](const Place& place) { return place.header.has(BatchHeader::kEndsBase); }))
       throw Refusal(files.front().name + " does not fit the other copy");
     const uint64_t time_ms = batches.back().header.number;
+    check_age(copy, own.slice.shard, std::max(line.top, time_ms));
     Contents contents(*copy.at.disk, std::move(batches), is_cut ? std::optional(line) : std::nullopt,
                       wish_.wanted);
     const std::scoped_lock held(mutex_);
     result_.time_ms = std::max(result_.time_ms, time_ms);
     result_.prefixes.insert(files.front().head.source.prefixes);
     return contents;
+  }
+
+  void check_age(const Copy& copy, ShardId shard, uint64_t time_ms) {
+    const bool is_past = wish_.until_ms != UINT64_MAX;
+    const Line& latest = copies_.front().line;
+    const Line::Shard* best = latest.find(shard);
+    const uint64_t wanted_ms = is_past ? wish_.until_ms : best != nullptr ? best->top : latest.time();
+    if (time_ms + kMostLagMs >= wanted_ms) return;
+    const std::string age =
+        fmt::format("shard {} is {} s older than {}", uint32_t{shard}, (wanted_ms - time_ms) / 1000,
+                    is_past ? "that time" : "in the latest copy");
+    if (!wish_.allows_older) throw Refusal(age + ", which only `tessera restore --allow-older` takes");
+    const std::scoped_lock held(mutex_);
+    troubles_.insert(fmt::format("in {}, {}", copy.at.name, age));
   }
 
   // An anchor's shard may have gone on until the decision was collected, while the intent's shard was lost.

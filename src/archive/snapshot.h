@@ -16,6 +16,8 @@ struct Wish {
   // some of its keys.
   bool latest = false;
   KeyFilter wanted;  // Empty is all.
+  // A shard may be much older than `until_ms`, or than a damaged copy of it.
+  bool allows_older = false;
 };
 
 // Calls the function with each number below the count. It may do so on several threads.

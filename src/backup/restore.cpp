@@ -128,7 +128,8 @@ class Loader {
         throw Failure(TESSERA_UNAVAILABLE,
                       "too few servers answered with clocks that agree to tell which keys have expired");
       const bool absent = entry.absent || (entry.expires_at_ms != 0 && entry.expires_at_ms <= now_ms);
-      if (absent && entry.request_ids.empty()) {
+      const bool replaces = overwrite_ && (!absent || file_.deletes());
+      if (absent && !replaces && entry.request_ids.empty()) {
         ++tally_.expired;
         finish(tag);
         continue;
@@ -139,7 +140,7 @@ class Loader {
            .tag = absent ? tag | kOnlyIds : tag,
            .key = {entry.key.data(), entry.key.size()},
            .value = {entry.value.data(), entry.value.size()},
-           .condition = overwrite_ && (!absent || file_.deletes()) ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
+           .condition = replaces ? TESSERA_ALWAYS : TESSERA_IF_ABSENT,
            .expiry = entry.expires_at_ms != 0 && !absent ? TESSERA_EXPIRY_AT : TESSERA_EXPIRY_NEVER,
            .expiry_ms = entry.expires_at_ms},
           entry.request_ids);
@@ -157,7 +158,7 @@ class Loader {
   void take(const tessera_result& result) {
     --in_flight_;
     const uint64_t tag = result.tag & ~kOnlyIds;
-    if (result.status == TESSERA_OK || result.status == TESSERA_CONFLICT) {
+    if (result.status <= TESSERA_CONFLICT) {
       if (tag == result.tag) result.status == TESSERA_OK ? ++written_ : ++tally_.kept;
       if (tag != result.tag && !entry_of(tag).absent) ++tally_.expired;
       finish(tag);

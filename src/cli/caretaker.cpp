@@ -26,34 +26,45 @@ bool rest(Duration time) {
   return !net::stop_requested();
 }
 
-// The number of the last loss that this archiver has accepted. It leaves an operator's losses alone.
+// The loss that this archiver has accepted, until it is settled. It leaves an operator's losses alone.
 class OwnLoss {
  public:
   OwnLoss(archiver::Disk& disk, uint64_t cluster_id)
       : disk_(disk), folder_(archiver::folder_of(cluster_id)), name_(folder_ + "/cold-start") {}
 
-  bool is(uint64_t loss) const {
-    uint64_t noted = 0;
-    return std::ranges::count(disk_.list(folder_), name_) != 0 &&
-           disk_.read(name_, 0, mutable_bytes_of(noted)) && noted == loss;
+  bool is_open(const Spec& spec) const {
+    Name noted{};
+    return spec.losses_settled < spec.losses_accepted &&
+           std::ranges::count(disk_.list(folder_), name_) != 0 &&
+           disk_.read(name_, 0, mutable_bytes_of(noted)) && noted == name_of(spec);
   }
-  void note(uint64_t loss) const {
-    disk_.write(name_, 0, bytes_of(loss));
+  void note(const Spec& spec) const {
+    const Name name = name_of(spec);
+    disk_.write(name_, 0, bytes_of(name));
     disk_.sync(name_);
   }
 
  private:
+  // The note comes before the edit, which may fail and leave the number to an operator.
+  using Name = std::array<uint64_t, 2>;
+  static Name name_of(const Spec& spec) {
+    return {spec.losses_accepted, static_cast<uint64_t>(spec.losses_lapse_at_ms)};
+  }
+
   archiver::Disk& disk_;
   std::string folder_;
   std::string name_;
 };
 
-// A stream that the view lists was no more than a moment behind.
-bool has_kept_up(const View& view, std::span<const Line> lines) {
-  return std::ranges::any_of(lines, [&](const Line& line) {
-    const Line::Shard* shard = line.find(view.shard);
-    return shard != nullptr && std::ranges::count(view.streams, shard->stream, &ListedStream::id) != 0;
-  });
+// A stream that the view lists was no more than a moment behind, and so is a copy that has got as far.
+bool has_kept_up(const Line& loaded, const View& view, std::span<const Line> lines) {
+  const Line::Shard* own = loaded.find(view.shard);
+  return own != nullptr && own->slice == view.slice() && std::ranges::any_of(lines, [&](const Line& line) {
+           const Line::Shard* shard = line.find(view.shard);
+           return shard != nullptr &&
+                  std::ranges::count(view.streams, shard->stream, &ListedStream::id) != 0 &&
+                  std::pair(own->term, own->top) >= std::pair(shard->term, shard->top);
+         });
 }
 
 }  // namespace
@@ -155,17 +166,23 @@ std::optional<std::string> Caretaker::start_cold(Admin& admin) {
   if (read_line(disk_, id).value_or(Line()).shards != latest.shards) return std::nullopt;
 
   const OwnLoss own(disk_, id);
-  uint64_t loss = admin.spec().losses_accepted;
-  // Since a loss of its own, nothing can have been synced that this line lacks.
-  if (!own.is(loss) && !std::ranges::all_of(status.views, [&](const View& view) {
-        return has_kept_up(view, lines) && !view.awaits_restore() && !view.accepts_losses();
-      }))
-    return "the archive had fallen behind, or an operator has accepted the loss";
+  const Spec judged = admin.spec();
+  // While a loss of its own is open, the archive stays as it was when it passed these checks.
+  if (!own.is_open(judged)) {
+    if (is_accepted(status, judged)) return "an operator has accepted the loss";
+    if (!std::ranges::all_of(status.views,
+                             [&](const View& view) { return has_kept_up(latest, view, lines); }))
+      return "the archive had fallen behind";
+  }
+  uint64_t loss = judged.losses_accepted;
   if (std::ranges::any_of(status.shards, &ShardStatus::has_new_losses)) {
     settings_.log("every shard has lost its memory, and will be loaded from the archive");
-    admin.edit([&](Spec& spec) {
-      own.note(loss = accept_listed_loss(status, {}, spec));
-      return Failure();
+    admin.edit([&](Spec& spec) -> Failure {
+      if (spec.losses_accepted != judged.losses_accepted && !own.is_open(spec))
+        return "an operator has accepted the loss";
+      loss = accept_listed_loss(status, {}, spec);
+      own.note(spec);
+      return {};
     });
   }
   load(admin, id, loss, all.named);

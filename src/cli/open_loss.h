@@ -8,6 +8,7 @@ namespace tessera::cli {
 struct OpenLoss {
   uint64_t number = 0;  // 0 if there is none.
   bool took_all = false;
+  Archiving archiving;
 };
 
 // Its keys take a restore's writes only once their keepers have given them up, which this waits for.

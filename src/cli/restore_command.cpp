@@ -18,6 +18,7 @@ struct Flags : BulkFlags {
   bool keep_existing = false;
   bool check = false;
   bool finish = false;
+  bool allow_older = false;
   std::vector<std::string> keys;
   std::vector<std::string> prefixes;
   std::string at;
@@ -44,7 +45,7 @@ uint64_t parse_time(const std::string& text) {
 }
 
 archiver::Wish wish_of(const Flags& flags) {
-  archiver::Wish wish;
+  archiver::Wish wish{.allows_older = flags.allow_older};
   if (!flags.at.empty()) wish.until_ms = parse_time(flags.at);
   if (flags.chooses()) wish.wanted = std::bind_front(&Flags::wants, &flags);
   return wish;
@@ -56,6 +57,26 @@ void check(const Flags& flags, Origin& origin) {
   std::cout << fmt::format("{} is sound: {} keys, {} at {:%F %T} UTC\n", flags.names.front(), origin.keys(),
                            origin.event(), fmt::gmtime(origin.time_ms() / 1000));
 }
+
+// Leaves out the keys that an archive keeps.
+class Unarchived final : public Source {
+ public:
+  Unarchived(Source& all, const Archiving& archiving) : all_(all), archiving_(archiving) {}
+
+  uint64_t file_bytes() const override { return all_.file_bytes(); }
+  bool next(Block& block) override {
+    while (all_.next(block)) {
+      std::erase_if(block.entries, [&](const Entry& entry) { return leaves_out(entry.key); });
+      if (!block.entries.empty()) return true;
+    }
+    return false;
+  }
+  bool leaves_out(Bytes key) const { return archiving_.keeps(key); }
+
+ private:
+  Source& all_;
+  const Archiving& archiving_;
+};
 
 // Passes on the chosen keys, and remembers them.
 class Chosen final : public Source {
@@ -83,13 +104,15 @@ class Chosen final : public Source {
 };
 
 // The chosen keys go back to what they were, so those that have come since are deleted.
-void put_back(const Flags& flags, const Config& config, Origin& origin, Restored& tally) {
-  Chosen chosen(origin.source(), flags);
+void put_back(const Flags& flags, const Config& config, const Origin& origin, Unarchived& source,
+              Restored& tally) {
+  Chosen chosen(source, flags);
   restore(config.client, chosen, flags.threads, flags.overwrite, false, tally);
   if (!flags.overwrite) return;
   const Archiving archiving = cli::Admin(config).status().spec.archiving;
   uint64_t spared = 0;
   const auto is_new = [&](Bytes key) {
+    if (source.leaves_out(key)) return false;
     spared += !chosen.has_seen(key) && !origin.would_have(key, archiving) ? 1 : 0;
     return !chosen.has_seen(key) && origin.would_have(key, archiving);
   };
@@ -107,8 +130,10 @@ void restore_from(const Flags& flags, Origin& origin) {
   archiver::Wish wish = wish_of(flags);
   Config config = keeper::require_config();
   const cli::OpenLoss loss = cli::await_open_loss(config);
+  // A backup's older values would keep the archive's out, and so would the end of the loss.
+  const Archiving awaited = loss.number != 0 && !origin.is_archive() ? loss.archiving : Archiving();
   std::optional<cli::Admin> admin;
-  if (loss.number != 0 && flags.part.count == 1 && !flags.chooses())
+  if (loss.number != 0 && flags.part.count == 1 && !flags.chooses() && awaited.archivers.empty())
     admin.emplace(keeper::require_config_with_etcd());
   if (!flags.overwrite && !flags.keep_existing && (flags.part.count > 1 || flags.chooses()))
     throw Failure(TESSERA_INVALID, "--part, --key and --prefix need --overwrite or --keep-existing");
@@ -121,13 +146,13 @@ void restore_from(const Flags& flags, Origin& origin) {
   config.client.refills = origin.is_archive() && loss.number != 0 && !flags.overwrite;
   wish.latest = config.client.refills && !loss.took_all;
   origin.verify(wish, flags.part, flags.threads);
+  Unarchived source(origin.source(), awaited);
   Restored tally;
   try {
     if (!flags.keep_existing && flags.part.count == 1 && !flags.chooses())
       sweep(config.client, "", Sweep::kIdsOfAbsentKeys, [](Bytes) { return true; });
-    flags.chooses()
-        ? put_back(flags, config, origin, tally)
-        : restore(config.client, origin.source(), flags.threads, flags.overwrite, loss.number != 0, tally);
+    flags.chooses() ? put_back(flags, config, origin, source, tally)
+                    : restore(config.client, source, flags.threads, flags.overwrite, loss.number != 0, tally);
   } catch (const Failure& failure) {
     throw Failure(
         failure.status(),
@@ -144,8 +169,13 @@ void restore_from(const Flags& flags, Origin& origin) {
   std::cout << fmt::format("restored {} keys, skipped {} expired and {} existing: {}\n", tally.written.load(),
                            tally.expired.load(), tally.kept.load(),
                            speed(origin.source().file_bytes(), started));
-  if (loss.number != 0 && !admin)
+  if (!awaited.archivers.empty()) {
+    std::cout
+        << "The archived keys were left out, and the loss is still open. Now restore the archive with "
+           "--keep-existing. If it is gone, run `tessera archive --off` and restore this backup again.\n";
+  } else if (loss.number != 0 && !admin) {
     std::cout << "Once all the keys are back, run `tessera restore --finish`.\n";
+  }
 }
 
 void finish() {
@@ -182,6 +212,8 @@ void tessera::cli::add_restore_command(CLI::App& app) {
   command
       .add_option("--at", flags->at, "Take the keys as the archive had them then, as in 2027-01-31T18:05:00Z")
       ->type_name("TIME");
+  command.add_flag("--allow-older", flags->allow_older,
+                   "Take a shard that is over 5 s older than --at, or than its damaged copy");
   command.add_option("--key", flags->keys, "Restore only this key")
       ->allow_extra_args(false)
       ->excludes("--part");

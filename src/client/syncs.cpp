@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kBetweenPolls = 2ms;
 constexpr Duration kBetweenLooks = 25ms;
+// As a loss mark, it is from before the cluster's first loss.
+constexpr uint64_t kEver = UINT64_MAX;
 
 constexpr Cause kNotKept{TESSERA_INVALID,
                          "the key is not archived; `tessera archive` lists the prefixes that are"};
@@ -26,6 +28,19 @@ void Syncs::open() {
   if (is_another || TESSERA_MUTANT(new_store_forgets_losses)) losses_.by_shard.clear();
   losses_.by_shard.resize(cluster_.geometry().most_shards(),
                           is_another ? std::optional(KnownLosses::OfShard{0, ++losses_.mark}) : std::nullopt);
+  loss_mark();  // A new shard first takes over what an earlier store knew of its parent.
+  // A sync covers the writes of other clients too, so losses count from now, even in a shard that is never
+  // used.
+  uint64_t accepted = 0;
+  for (ShardId number{}; number < cluster_.shards(); ++number) {
+    if (const Shard* shard = cluster_.shard(number))
+      accepted = std::max(accepted, shard->view().spec.losses_accepted);
+  }
+  for (ShardId number{}; number < cluster_.shards(); ++number) {
+    const Shard* shard = cluster_.shard(number);
+    auto& known = losses_.by_shard[number];
+    if (!known) known = {shard != nullptr ? shard->losses() : accepted};
+  }
 }
 
 uint64_t Syncs::loss_mark() {
@@ -38,7 +53,6 @@ uint64_t Syncs::loss_mark() {
     if (!known && number >= roots)
       known = losses_.by_shard[number - (roots * std::bit_floor(number / roots))];
     if (shard == nullptr) continue;
-    if (!known && shard->losses_at_first_use()) known = {*shard->losses_at_first_use()};
     if (known && shard->losses() > known->number) known = {shard->losses(), ++losses_.mark};
   }
   return losses_.mark;
@@ -117,10 +131,15 @@ Task<> Syncs::watch(Line& line, ShardId number) {
 }
 
 std::optional<Cause> Syncs::judge(Waiter& waiter, const View& view, const PassWords& words) {
-  if (!view.spec.archiving.keeps(waiter.sync->request.key)) return kNotKept;
+  const Request& request = waiter.sync->request;
+  const Archiving& archiving = view.spec.archiving;
+  const bool names_no_key = request.all_shards && request.key.empty();
+  if (names_no_key ? archiving.archivers.empty() : !archiving.keeps(request.key)) return kNotKept;
   const auto& known = losses_.by_shard[view.shard];
   if (!known || known->number != cluster_.shard(view.shard)->losses()) loss_mark();
-  if (known->mark > waiter.sync->request.since && !TESSERA_MUTANT(sync_ignores_losses)) return kMayBeLost;
+  const bool is_lost =
+      request.since == kEver ? known->number != 0 || known->mark != 0 : known->mark > request.since;
+  if (is_lost && !TESSERA_MUTANT(sync_ignores_losses)) return kMayBeLost;
   if (std::exchange(waiter.epoch, view.epoch) != view.epoch) waiter.begun.reset();
   // The words of one READ have no order, so `saved` counts only against the `begun` of an earlier one.
   const std::optional<PassWord> saved = checked(words.saved);

@@ -125,6 +125,61 @@ TEST(Archive, LoadsTheClusterAfterAPowerCutAndLetsNoKeyBeAbsent) {
   EXPECT_TRUE(support::eventually([&] { return client.sync("ann", mark).status == TESSERA_OK; }));
 }
 
+TEST(Archive, ThatHasFallenBehindIsNotLoadedAtASecondPowerCut) {
+  const LocalCluster cluster({"--memory", "256MiB"});
+  cluster.start("archiver-0");
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--all"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"put", "ann", "old", "--sync"}), exits_with(0));
+  const std::vector<std::string> nodes = kill_all_at_once(cluster);
+  for (const std::string& node : nodes) cluster.start(node);
+  const auto has_logged = [&](const char* text) {
+    return support::read_file(cluster.dir() / "logs/archiver-0.log").find(text) != std::string::npos;
+  };
+  ASSERT_TRUE(support::eventually([&] { return has_logged("serves again"); }));
+
+  // No stream of these prefixes can be listed.
+  ::kill(cluster.pid("archiver-0"), SIGSTOP);
+  cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "ann", "--no-wait"});
+  ASSERT_TRUE(
+      support::eventually([&] { return cluster.tessera({"sync", "bo", "--timeout-ms", "300"}).code == 2; }));
+  ASSERT_THAT(cluster.tessera({"put", "ann", "new"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"sync", "ann", "--timeout-ms", "2000"}), exits_with(3));
+  for (const std::string& node : kill_all_at_once(cluster)) cluster.start(node);
+  ASSERT_TRUE(support::eventually([&] { return has_logged("had fallen behind"); }));
+  EXPECT_THAT(cluster.tessera({"get", "ann", "--timeout-ms", "300"}), exits_with(3));
+}
+
+TEST(Archive, BringsItsKeysBackAfterABackupHasBroughtTheOthers) {
+  const LocalCluster cluster({"--memory", "256MiB", "--shards", "1"});
+  cluster.start("archiver-0");
+  ASSERT_THAT(cluster.tessera({"archive", "--to", cluster.address("archiver-0"), "--prefix", "item:"}),
+              exits_with(0));
+  Client idle({cluster.config()});
+  for (const char* key : {"item:kept", "item:sold", "match"})
+    ASSERT_THAT(cluster.tessera({"put", key, "old"}), exits_with(0));
+  const fs::path backup = cluster.dir() / "backup";
+  ASSERT_THAT(cluster.tessera({"backup", backup}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"put", "item:kept", "new", "--sync"}), exits_with(0));
+  ASSERT_THAT(cluster.tessera({"del", "item:sold", "--sync"}), exits_with(0));
+  for (const std::string& node : kill_all_at_once(cluster)) {
+    if (node != "archiver-0") cluster.start(node);
+  }
+  ASSERT_TRUE(support::eventually([&] { return cluster.tessera({"accept-loss", "--yes"}).code == 0; }));
+  for (const fs::path& origin : {backup, cluster.dir() / "archive/archiver-0"})
+    ASSERT_THAT(cluster.tessera({"restore", origin, "--keep-existing"}), exits_with(0));
+  Client client({cluster.config()});
+  EXPECT_EQ(client.get("match").value, "old");
+  EXPECT_EQ(client.get("item:kept").value, "new");
+  EXPECT_TRUE(client.get("item:sold").absent());
+
+  // The loss counts for a client that had only opened before it, and for one that asks about all time.
+  cluster.start("archiver-0");
+  ASSERT_TRUE(support::eventually([&] { return client.sync("item:kept").status == TESSERA_OK; }));
+  ASSERT_TRUE(support::eventually([&] { return idle.get("item:kept").found(); }));
+  EXPECT_EQ(idle.sync("item:kept").status, TESSERA_UNKNOWN);
+  EXPECT_EQ(client.sync("item:kept", UINT64_MAX).status, TESSERA_UNKNOWN);
+}
+
 TEST(Archive, PutsOnePlayerBackAsItWas) {
   const LocalCluster cluster({"--memory", "256MiB", "--archive"});
   Client client({cluster.config()});
@@ -152,6 +207,20 @@ TEST(Archive, PutsOnePlayerBackAsItWas) {
   EXPECT_EQ(client.get("ann:gold").value + client.get("ann:sword").value + client.get("bo:gold").value,
             "thenthennow");
   EXPECT_TRUE(client.get("ann:loot").absent());
+}
+
+TEST(Archive, AKeyThatIsPutBackIsAbsentIfItsOldValueHasExpired) {
+  const LocalCluster cluster({"--memory", "256MiB"});
+  Client client({cluster.config()});
+  for (const char* key : {"boost", "gone"})
+    ASSERT_THAT(cluster.tessera({"put", key, "then", "--ttl", "2s"}), exits_with(0));
+  const fs::path backup = cluster.dir() / "backup";
+  ASSERT_THAT(cluster.tessera({"backup", backup}), exits_with(0));
+  ASSERT_EQ(client.put("boost", "now").status, TESSERA_OK);
+  ASSERT_TRUE(support::eventually([&] { return client.get("gone").absent(); }));
+  ASSERT_THAT(cluster.tessera({"restore", backup, "--key", "boost", "--key", "gone", "--overwrite"}),
+              exits_with(0));
+  EXPECT_TRUE(client.get("boost").absent());
 }
 
 TEST(Archive, AnArchiverHasTheMetricsOfItsAlerts) {

@@ -119,6 +119,36 @@ TEST_F(ArchiveFiles, GiveThePastWithinTheRetention) {
     EXPECT_EQ(keys({times[hour] + 1000}), (Keys{{"key", std::to_string(hour)}}));
 }
 
+TEST_F(ArchiveFiles, DoNotPassForATimeInAnOutage) {
+  add_base({{"key", "old"}});
+  const uint64_t time = number + 60'000;
+  number += 120'000;
+  begin_stream();
+  add({}, BatchHeader::kBeginsBase);
+  add({{"key", "new"}}, BatchHeader::kEndsBase);
+  draw_line(5'000'000);
+  EXPECT_THAT([&] { keys({time}); }, ThrowsMessage<Refusal>(HasSubstr("60 s older")));
+  EXPECT_EQ(keys({.until_ms = time, .allows_older = true}), (Keys{{"key", "old"}}));
+}
+
+TEST_F(ArchiveFiles, ThatAreDamagedGiveWayToNoMuchOlderCopy) {
+  add_base({{"key", "old"}});
+  const support::TempDir elsewhere;
+  std::filesystem::copy(folder.path(), elsewhere.path(), std::filesystem::copy_options::recursive);
+  FolderDisk other(elsewhere.path(), FolderDisk::Access::kRead);
+  number += 60'000;
+  add({{"key", "new"}});
+  draw_line();
+  disk.write(new_file(source, 1).name, find_files(disk, source.cluster_id, {}).at(0).head.synced_bytes - 1,
+             "!");
+  const auto read = [&](const Wish& wish) {
+    return read_snapshot(std::array{NamedDisk{"it", &disk}, NamedDisk{"other", &other}}, source.cluster_id,
+                         wish, [](size_t, const auto& work) { work(0); });
+  };
+  EXPECT_THAT([&] { read({}); }, ThrowsMessage<Refusal>(HasSubstr("60 s older")));
+  EXPECT_THAT(read({.allows_older = true}).warnings, testing::Contains(HasSubstr("60 s older")));
+}
+
 TEST_F(ArchiveFiles, AreRepairedFromAnotherCopy) {
   add_base({{"key", "old"}});
   add({{"key", "new"}});

@@ -38,6 +38,7 @@ TEST_F(GatewayOnCluster, SharesItsKeysWithOtherClients) {
 
 TEST_F(GatewayOnCluster, WaitsForTheArchivers) {
   RawClient redis = connect();
+  EXPECT_THAT(redis("WAITAOF 1 0 0"), HasSubstr("not archived"));
   redis("SET item:1 sword");
   EXPECT_THAT(redis("WAITAOF 1 0 0"), HasSubstr("not archived"));
   EXPECT_THAT(redis("WAITAOF 1 0 -1"), HasSubstr("negative"));
@@ -49,11 +50,14 @@ TEST_F(GatewayOnCluster, WaitsForTheArchivers) {
             0);
   for (int item = 0; item < 20; ++item) redis("SET item:" + std::to_string(item) + " sword");
   ASSERT_TRUE(support::eventually([&] { return redis("WAITAOF 1 1 0") == "*2\r\n:1\r\n:1\r\n"; }));
+  RawClient reconnected = connect();
+  EXPECT_TRUE(support::eventually([&] { return reconnected("WAITAOF 1 0 0").starts_with("*2\r\n:1"); }));
   cluster.kill("archiver-1");
   EXPECT_THAT(cluster.tessera({"restore", "--check", cluster.dir() / "archive/archiver-1"}).out,
               HasSubstr("20 keys"));
   redis("SET item:1 shield");
   EXPECT_EQ(redis("WAITAOF 1 0 100"), "*2\r\n:0\r\n:0\r\n");
+  EXPECT_EQ(reconnected("WAITAOF 1 0 100"), "*2\r\n:0\r\n:0\r\n");
 }
 
 TEST_F(GatewayOnCluster, CountsEveryIncrementOfRedisBenchmark) {

@@ -235,7 +235,7 @@ Task<> await_disks(uint32_t timeout_ms, Session& session, Reply& reply) {
   const tessera_result result = co_await session.channel.sync_writes(timeout_ms);
   if (result.status == TESSERA_INVALID)
     co_return reply.error(
-        "ERR WAITAOF cannot be used, because the last key that was written is not archived");
+        "ERR WAITAOF cannot be used, because the last key that was written is not archived, or no key is");
   if (result.cursor != 0)
     co_return reply.error("UNKNOWN a loss has been accepted that may have undone the writes; repeat them");
   reply.array(2);

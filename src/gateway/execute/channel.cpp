@@ -73,10 +73,10 @@ Task<tessera_result> Channel::ask(tessera_request request) {
 }
 
 Task<tessera_result> Channel::sync_writes(uint32_t timeout_ms) {
-  if (loss_mark_ == 0) co_return tessera_result{.status = TESSERA_OK, .counter = 1};
+  // With no write here, the client may mean those of a connection that has broken, at any time in the past.
   const tessera_result result = co_await ask({.op = TESSERA_SYNC,
                                               .key = {last_written_.data(), last_written_.size()},
-                                              .cursor = loss_mark_,
+                                              .cursor = loss_mark_ != 0 ? loss_mark_ : UINT64_MAX,
                                               .count = 1,
                                               .timeout_ms = timeout_ms});
   // After a loss, the client is told until it writes again.
