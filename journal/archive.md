@@ -71,7 +71,7 @@ In one run with encryption and a server killed under load, every process was the
 Transactions and backups have [their](a-cut-with-no-waiting.md) [own](a-backup-at-one-instant.md) entries.
 
 **A sync takes a loss mark.** Naming the write's request id would have needed a read of the key, and the gateway's writes have none. The simulator's healing had been made to open up to twenty clients, because one that opened with an old view took a loss for news.
-A loss is now news only for a shard that the client had used before, and the healing takes the first client again.
+Counting a loss as news only for a shard that the client had used was wrong, since a sync covers the writes of other clients too. Losses now count from the open, and the healing repeats its syncs with the new mark.
 
 **An archiver makes the cold start, and not a keeper.** It has the files on its own disk. Two archivers have different cuts, which must never be mixed, so all must answer and only the one with the latest line acts.
 
