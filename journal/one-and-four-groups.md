@@ -43,3 +43,7 @@ Once cleaning runs, keepers receive 27% of all that the servers send.
 Two thirds and more of each pause was the log's transfer to the new standby. After each loss a shard that had lost nothing moved its standby, and paused twice. On the one group, 2.7 GiB were not yet rebuilt after 60 s.
 
 **A mistake.** The samples of status from the four groups were too large to be collected, and the machines had gone when I noticed. So it is not known whether the logs of the two slow machines' shards were full.
+
+## The second run, at `dd5d2f0c`
+
+**The question.** The collapse and the machines that fell behind were never reproduced on one machine. Since then a full batch is never held, logs grow with their load, and puts use deeds. Are four groups now steady at 85% of linear?
