@@ -71,10 +71,14 @@ TEST_F(Monitoring, ATotalLossPages) {
   EXPECT_EQ(query("min by (server) (tessera_server_reachable) == 0").size(), 6);
 }
 
-TEST_F(Monitoring, AFailoverThatWaitsForEtcdPages) {
+TEST_F(Monitoring, ALostEtcdAndALostShardPage) {
   cluster.kill("etcd");
   expect_page("TesseraEtcdUnreachable");
-  cluster.kill(cluster.node_at(cluster.status().at("shards").at(0).at("home")));
+  const json shard = cluster.status().at("shards").at(0);
+  const std::array copies{cluster.node_at(shard.at("home")), cluster.node_at(shard.at("standbys").at(0))};
+  // A failover would fit between two kills.
+  for (const std::string& node : copies) cluster.stop(node);
+  for (const std::string& node : copies) cluster.kill(node);
   expect_page("TesseraNotServing");
 }
 
