@@ -79,7 +79,6 @@ const std::shared_ptr<Route>& Shard::check_route(Moment begin, Use use) {
   in_check_ = !covers(checked, begin, kViewLease);
   // In a busy client, Upkeep has renewed the polls by now.
   if (!in_check_) {
-    losses_at_first_use_ = losses_at_first_use_.value_or(losses());
     check_at_[static_cast<size_t>(use)] = checked.time + kViewLease;
     return route;
   }

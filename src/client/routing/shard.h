@@ -46,9 +46,8 @@ class Shard final : SegmentReader::Members {
   Task<bool> view_is_latest(Time deadline);
   // For a request that has met trouble on `tried`, or found no route. It waits longer after each setback.
   Task<> await_retry(const Route* tried, uint32_t& setbacks);
-  // The number of the last loss that it has taken up: by now, and by when it first let a request through.
+  // The number of the last loss that it has taken up.
   uint64_t losses() const { return std::max(view_.losses_accepted, view_.loss.number); }
-  std::optional<uint64_t> losses_at_first_use() const { return losses_at_first_use_; }
   bool view_is_behind() const { return heard_revision_ > view_.revision; }
 
   void read_signs(Round& round, Link& link, Signs& signs) const {
@@ -128,7 +127,6 @@ class Shard final : SegmentReader::Members {
   bool in_check_ = false;  // The last request that asked for the route must wait for a check.
   Word last_checked_;      // The last epoch word that passed its check.
   uint64_t heard_revision_ = 0;
-  std::optional<uint64_t> losses_at_first_use_;
   bool full_ = false;
   Priorities priorities_;
   KnownSegments known_segments_{*this, geometry_};

@@ -22,12 +22,12 @@ struct LoggedAt {
   Epoch epoch;
 };
 
-// The accepted losses that a client has heard of since it first used each shard. Any of them may have undone
+// The accepted losses that a client has heard of since it opened. Any of them may have undone
 // a write that it has seen succeed.
 struct KnownLosses {
   struct OfShard {
     uint64_t number = 0;  // Of the last.
-    uint64_t mark = 0;    // As it was when that one became known, or 0 if it came before the first use.
+    uint64_t mark = 0;    // As it was when that one became known, or 0 if it came before the open.
   };
 
   uint64_t cluster_id = 0;
