@@ -47,3 +47,23 @@ Two thirds and more of each pause was the log's transfer to the new standby. Aft
 ## The second run, at `dd5d2f0c`
 
 **The question.** The collapse and the machines that fell behind were never reproduced on one machine. Since then a full batch is never held, logs grow with their load, and puts use deeds. Are four groups now steady at 85% of linear?
+
+**They are not, and this run was worse.** It had other machines, of which one server and several clients were much slower than the rest, and no control. So it does not show whether the code has become worse. One client machine never finished its load, and 39 took part. No answer was wrong, and no write was lost.
+
+| keys | offered, millions | done | median, ms | p99 of gets, ms | messages for 1,000 | failed |
+|---|---|---|---|---|---|---|
+| plain | 6.05 | 5.86 | 61, 3,322 | 382, 6,778 | 110 | 0 |
+| plain | 9.08 | 8.45 | 189, 6,778 | 2,483, 13,690 | 54 | 39,372 |
+| placed | 9.08 | 8.85 | 12, 2,584 | 52, 7,248 | 15 | 0 |
+| placed | 10.59 | 9.71 | 15, 7,181 | 78, 13,019 | 15 | 223,564 |
+| plain | 10.59 | 4.46, on the 37 that had reported | 4,832, 12,214 | 15,435, 18,522 | 65 | 22.7 million |
+
+A tick with placed keys now takes half the messages. In the collapse the median server used 43% of its processors and 42% of its link, and the slow one about 80% of its processors. The first failure on most machines was a full log, and on five it named the slow server.
+
+These are the suspects, and none has been tested.
+
+- A client with plain keys uses every server, so one that is past its limit fills every client's budget. The throttle now gives no rest to a lone late home among many.
+- That server's logs are then folded through the same full link.
+- Logs began at 32 MiB and were still doubling during the runs, with a pause of 100 to 200 ms each time.
+
+One machine can test the first two, with forty servers of which one has a slower link.
