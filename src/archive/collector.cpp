@@ -114,7 +114,8 @@ void Collector::take_batch(Shard& shard, ShardId id, const Batch& batch) {
       continue;
     }
     // The first pass is over the whole log, and so has little that the base lacks.
-    if (shard.has_had_a_pass && (entry.absent || entry.version - entry.replaced > kEmptySlotJump)) has_changes_ = true;
+    if (shard.has_had_a_pass && (entry.absent || entry.version - entry.replaced > kEmptySlotJump))
+      has_changes_ = true;
     std::string& encoded = shard.changes[std::string(entry.key)];
     shard.held_bytes -= encoded.size();
     encoded.clear();

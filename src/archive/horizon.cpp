@@ -59,9 +59,7 @@ std::optional<Line> Horizon::find_line() {
     began = std::max(began, first);
     return true;
   };
-  const auto floor_of = [&](const Track& track) {
-    return track.last_before(ceilings_began_);
-  };
+  const auto floor_of = [&](const Track& track) { return track.last_before(ceilings_began_); };
   std::vector<HashSlice> slices;
   slices.reserve(tracks_.size());
   for (const auto& [id, track] : tracks_) slices.push_back(track.shard.slice);

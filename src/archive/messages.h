@@ -66,7 +66,7 @@ struct Receipt {
   uint16_t has_base = 0;    // That batch's stream has a whole base.
   uint16_t wants_base = 0;  // Another would free much of the disk, or replace a damaged one.
   Pace pace = Pace::kSeldom;
-  uint64_t sure = 0;  // The start of that stream in the last line on disk, or 0. See archive/line.h.
+  uint64_t sure = 0;   // The start of that stream in the last line on disk, or 0. See archive/line.h.
   uint64_t clock = 0;  // Random for each process.
   Time now;
   Stride all;  // That every shard has reached.
