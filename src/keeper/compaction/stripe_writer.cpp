@@ -14,6 +14,13 @@ Task<StripeWriter::Result> StripeWriter::move_live(std::span<const Candidate> ca
   co_return result;
 }
 
+void StripeWriter::note_record(ShardOwner& on, const Record& record, SlotAt slot, Move& move) {
+  move.expires_at_ms = record.expires_at_ms;
+  if (is_pending(record)) pending_.emplace_back(slot, record.key);
+  if (move.from_log)
+    move.deed = Deed::for_slot(KeyHash(record.key, on.geometry().hash_seed).identity(), slot.slot);
+}
+
 // Fills `moves_` with the candidates that are live.
 StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const Candidate> candidates,
                                                 std::span<const SlotAt> slots) {
@@ -56,10 +63,7 @@ StripeWriter::Result StripeWriter::choose_moves(ShardOwner& on, std::span<const 
           bytes, move.from_log ? RecordCodec::Place::kLog : RecordCodec::Place::kStripe);
       if (!record && live.address() == address) result = Result::kDamagedRecord;
       if (!record) continue;
-      move.expires_at_ms = record->expires_at_ms;
-      if (is_pending(*record)) pending_.emplace_back(slots[i], record->key);
-      if (from_log)
-        move.deed = Deed::for_slot(KeyHash(record->key, on.geometry().hash_seed).identity(), live);
+      note_record(on, *record, slots[i], move);
       if (record->expired(wall_ms)) {
         expired_.push_back({slots[i], *record, moves.size()});
         // If it has to be moved after all, it must not count as garbage at once, and so be moved again.

@@ -74,6 +74,7 @@ class StripeWriter {
 
   Result choose_moves(ShardOwner& on, std::span<const Candidate> candidates, std::span<const SlotAt> slots);
   Task<Result> copy_and_publish(std::span<const Candidate> candidates, Hand* hand);
+  void note_record(ShardOwner& on, const Record& record, SlotAt slot, Move& move);
   Task<> drop_expired();
   Task<bool> drop_unpublished_copies(std::vector<Move>& moves);
   void hold_back(std::vector<Move>& moves);
