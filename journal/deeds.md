@@ -71,6 +71,9 @@ A tick that has a conditional write sends one more message, if the standby holds
 
 ## What failed
 
+Four later pairs on an idle machine, in [the benchmarks](../docs/benchmarks.md#cpu-time), show no gain for the main job: 1.36 times Valkey, against 1.39. Its messages fell by a sixth, and its median get rose from 0.97 to 1.22 ms.
+Those builds also differ by transactions, splits, paced folds and logs that grow, so these may have used up what deeds gain. That has not been taken apart.
+
 On those 32 cores the main job did 200,000, 179,000 and 175,000 operations per CPU-second, in turn with 175,000, 169,000 and 189,000. The first run took 7.7 messages a tick, and the other two took 10.
 Short runs in a row showed 7.4 until the logs grew, and then 12 for ten seconds. That pause cuts writers that hold latches, among them those of the hottest keys. Every put of such a key then waited for the holder three times, until the latch was 10 s old.
 A put now waits only for a latch of the last 200 ms, and one of an ended epoch is freed at once. Three later runs took 9.7, 8.0 and 8.0 messages, against 9.2 before deeds, and did 179,000, 179,000 and 198,000. That was 1.50, 1.35 and 1.47 times Valkey, against 1.43, 1.37 and 1.27.
