@@ -47,12 +47,12 @@ std::string health_text(const ClusterStatus& status) {
   if (status.can_lose < 0) return "DATA UNREADABLE: more servers are out than the code covers";
   if (std::ranges::any_of(status.shards, &ShardStatus::awaits_restore))
     return "NOT SERVING: a loss was accepted, and shards await a restore";
+  std::string text = status.whole ? "serving, whole" : "serving, DEGRADED";
   if (!status.serving) {
-    return fmt::format("NOT SERVING on {} of {}{}",
+    text = fmt::format("NOT SERVING on {} of {}{}",
                        std::ranges::count(status.shards, false, &ShardStatus::serving),
                        count_text(status.shards.size(), "shard"), reason_for_waiting(status));
   }
-  std::string text = status.whole ? "serving, whole" : "serving, DEGRADED";
   if (status.total.full != 0) text += ", FULL: puts are refused";
   if (status.total.damaged_segments != 0) {
     text += ", DAMAGE in " + count_text(status.total.damaged_segments, "segment");
