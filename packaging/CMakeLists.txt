@@ -36,7 +36,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples DEST
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/tessera)
 install(FILES alerts.yml DESTINATION share/doc/tessera/packaging)
 # The manual links to these too.
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/benchmarks ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/benchmarks ${PROJECT_SOURCE_DIR}/include
   DESTINATION share/doc/tessera USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 
 set(CPACK_GENERATOR DEB)
