@@ -38,7 +38,10 @@ Two more flaws could split a trade. A seed showed that a decision listed a key w
 which the model had assumed impossible. Entries now carry their epoch, and the model has rehashes. Its seed 5565 then showed such a frame taking a published one's place.
 
 Of the next 108,000 seeds, with 3.2 million cuts, one failed. With 306 deletes on three keys, the search over their lives reached its limit, and had not ended after 20 s without one. The model gives the search no times to go by, as real guards do.
-An insert that named its key's last life would make the search needless.
+An insert that named its key's last life would make the search needless, but a client that finds a key absent knows nothing of that life.
+
+The fault was in how the search went back: one guess at a time, although a wrong guess shows only after many others that have nothing to do with it. It now returns to the last guess that is to blame, and remembers each set of lives that cannot be dropped together (`archive/cut_search.cpp`).
+That seed, 18763, takes 18 ms, and the limit is gone. The search is complete, which a test compares with trying every set of lives, but nothing bounds its time. If the files hold no whole cut at all, the restore tries the other copy, and then refuses and names the keys.
 
 ## The price
 
