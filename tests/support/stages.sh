@@ -6,7 +6,7 @@ SOAK_PARTS=(scripts chaos quiet seeds)
 
 # The folders of tests/ that run under the sanitizers.
 ASAN_FOLDERS=(
-  archive backup checker client config etcd format gateway keeper library memd memserver metrics net remote
+  archive backup checker client collection config etcd format gateway keeper library memd memserver metrics net remote
 )
 TSAN_FOLDERS=(etcd gateway library memd memserver net)
 

@@ -1,0 +1,1 @@
+tessera_tests(collection tessera_collection)
