@@ -63,7 +63,7 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       recheck_(loop, [this] { wake_.soon(); }),
       look_(loop, [this] { see_if_client_waits(); }),
       linger_(loop, [this] { on_writable(); }),
-      window_(session_, wake_),
+      pipeline_(session_, wake_),
       read_bytes_(kLeastReadBytes),
       socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
@@ -73,7 +73,7 @@ Guarded::View Connection::view() {
           .input = in_.bytes(),
           .last_arrival = last_arrival_,
           .last_sent = last_sent_,
-          .unanswered_writes = window_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
+          .unanswered_writes = pipeline_.unanswered_writes() + (jobs_.empty() ? 0 : 1),
           .answered = answered(),
           .flushed = out_.empty(),
           .owes_client = owes_client(),
@@ -96,7 +96,7 @@ void Connection::on_readable() {
   if (input_full_) return wake_.soon();
   const Transfer received = socket_->receive(room);
   if (!session_.quitting) in_.commit(received.bytes);
-  window_.note_arrival();
+  pipeline_.note_arrival();
   if (received.bytes > 0) {
     guard_.note_input(Bytes(room.data(), received.bytes), looked_at);
     last_arrival_ = now();
@@ -151,10 +151,10 @@ void Connection::on_writable() {
 void Connection::pump() {
   guard_.before_turn();
   check_client();
-  window_.retire(out_);
+  pipeline_.retire();
   start_commands();
   control_shedding();
-  if (out_.size() >= kSendBytes || !window_.in_mid_batch()) {
+  if (out_.size() >= kSendBytes || !pipeline_.in_mid_batch()) {
     const bool was_full = output_full();
     send();
     if (was_full && !output_full()) wake_.soon();
@@ -164,7 +164,7 @@ void Connection::pump() {
   if (session_.memory.is_short() && !parser_.in_mid_command()) in_.trim();
   control_reading();
   guard_.after_turn();
-  held_.set(out_.held_bytes() + window_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
+  held_.set(out_.held_bytes() + pipeline_.held_bytes() + parser_.held_bytes() + session_.multi.held_bytes() +
             guard_.held_bytes());
 
   if (!may_close()) return;
@@ -206,8 +206,8 @@ void Connection::end_sending() {
 void Connection::start_commands() {
   uint64_t started = 0;
   starved_ = false;
-  while (!session_.quitting || window_.in_mid_command()) {
-    const bool begun = window_.in_mid_command();
+  while (!session_.quitting || pipeline_.in_mid_command()) {
+    const bool begun = pipeline_.in_mid_command();
     const bool sheds = !begun && shedding();
     const bool guarded = !begun && guard_.refuses_the_rest();
     const bool blocked = !begun && (!jobs_.empty() || output_full() || refused_ > 0 || in_doubt_of_client());
@@ -301,7 +301,7 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
     }
   }
   const Command& command = *resolved_;
-  if (window_.in_mid_command()) return window_.start(command, words.from(1));
+  if (pipeline_.in_mid_command()) return pipeline_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", envelope);
   if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_keys())) {
@@ -313,20 +313,22 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   session_.starting = guard_.sending_of(&command, envelope);
   session_.request_id = envelope.id.value_or(Bytes());
   // The command is copied when it starts, or else each of its keys is in turn.
-  const size_t bytes = is_queued(command) || command.join == Join::kNone ? words.total_bytes() : 0;
+  const size_t bytes =
+      is_queued(command) || Pipeline::copies_whole(command, words.from(1)) ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
   const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
   const bool taken =
       verdict == Guard::Verdict::kRepeat ? refuse(Guard::kRepeatError, envelope) : start(command, envelope);
-  if (taken || window_.in_mid_command()) guard_.note_taken(session_.starting, verdict);
+  if (taken || pipeline_.in_mid_command()) guard_.note_taken(session_.starting, verdict);
   return taken;
 }
 
 bool Connection::start(const Command& command, const Envelope& envelope) {
   const Args args = envelope.words.from(1);
   const bool queued = is_queued(command);
-  if (!queued && command.key_of(args)) return window_.start(command, args);
+  if (!queued && (command.on_keys() || (command.is_script() && !keys_of(command, args).empty())))
+    return pipeline_.start(command, args);
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);
@@ -366,7 +368,7 @@ void Connection::note_refused(Bytes error, const Envelope& envelope) {
     if (command->on_refused != nullptr) command->on_refused(args, session_);
     if (session_.multi.open && error.starts_with("UNAVAILABLE")) guard_.note_queued(*command, args);
   }
-  session_.multi.spoil(error.starts_with("UNAVAILABLE"));
+  session_.multi.spoil(envelope.words, error.starts_with("UNAVAILABLE"));
 }
 
 bool Connection::refuse(Bytes error, const Envelope& envelope) {

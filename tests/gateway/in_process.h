@@ -17,6 +17,12 @@ inline std::string repeat(const std::string& text, size_t count) {
   for (size_t i = 0; i < count; ++i) all += text;
   return all;
 }
+// The numbers from 0, each between the two texts.
+inline std::string numbered(const std::string& before, const std::string& after, int count) {
+  std::string text;
+  for (int i = 0; i < count; ++i) text.append(before).append(std::to_string(i)).append(after);
+  return text;
+}
 inline auto is_error(const std::string& start) { return testing::StartsWith("-" + start); }
 
 class InProcess {

@@ -155,10 +155,12 @@ void describe(const Command* command, Reply& reply) {
   reply.array(on_keys ? 1 : 0);
   if (on_keys) reply.status(command->has(Command::kWrites) ? "write" : "readonly");
   // The first key's position, the last's, and the step.
-  const int first = on_keys ? 1 : 0;
+  const Keys keys = command->keys;
+  const int first = keys != Keys::kNone && keys <= Keys::kPairs ? 1 : 0;
+  const int last = keys == Keys::kFirstTwo ? 2 : first;
   reply.integer(first);
-  reply.integer(command->join == Join::kNone ? first : -1);
-  reply.integer(command->join == Join::kOk ? 2 : first);
+  reply.integer(keys == Keys::kAll || keys == Keys::kPairs ? -1 : last);
+  reply.integer(keys == Keys::kPairs ? 2 : first);
   // Access categories, tips, key specifications and subcommands.
   for (int i = 0; i < 4; ++i) reply.array(0);
 }

@@ -13,14 +13,12 @@ constexpr size_t kMaxQueuedBytes = 16 * kMiB;
 // A mark takes a slot of the index for this long, and its end aborts the transactions that rest on it.
 constexpr std::chrono::seconds kMarkLife{60};
 
-constexpr const char* kOneKey =
-    "ERR a transaction takes one key: Tessera cannot change several keys atomically";
-
-Task<> execute(Multi multi, Session& session) {
+Task<> execute(Multi multi, Session& session, Reply& reply) {
   Batch batch;
   batch.reset(session, Batch::Form::kExec);
-  for (size_t i = 0; i < multi.queued.size(); ++i) batch.add(multi.queued[i]);
-  if (multi.watch.key) batch.watch(*multi.watch.key, multi.watch.version);
+  bool fits = batch.add_all(multi.queued);
+  for (const auto& [key, version] : multi.watch.versions) fits = fits && batch.watch(key, version);
+  if (!fits) co_return reply.error("EXECABORT Transaction discarded because it uses more than 128 keys.");
   Charge commands(session.memory);
   commands.set(multi.held_bytes());
   co_await batch.execute();
@@ -28,10 +26,11 @@ Task<> execute(Multi multi, Session& session) {
   batch.retire(session.output);
 }
 
-Task<> exec(Args /*args*/, Session& session, Reply& /*reply*/) {
+Task<> exec(Args /*args*/, Session& session, Reply& reply) {
   if (!session.multi.open) throw Refusal("ERR EXEC without MULTI");
   Multi multi = std::exchange(session.multi, {});
-  if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session);
+  if (multi.watch.left_over && multi.watch.is_foreign_to(multi.queued)) multi.watch = {};
+  if (!multi.spoiled && !multi.watch.failed) return execute(std::move(multi), session, reply);
   if (multi.interrupted) session.multi.interrupt(multi.watch);
   throw Refusal("EXECABORT Transaction discarded because of previous errors.");
 }
@@ -56,8 +55,7 @@ void exec_refused(Args args, Session& session) {
   if (session.multi.open && args.empty()) session.multi.interrupt(session.multi.watch);
 }
 
-Task<> note_version(std::string key, Session& session, Reply& reply) {
-  if (session.multi.watch.key) co_return reply.ok();
+Task<> note_version(std::string key, Session& session, std::string& error) {
   tessera_result result = co_await session.channel.ask(Request::get(key));
   // Without a mark, a key that is created and deleted again would leave no trace.
   if (result.status == TESSERA_ABSENT) result = co_await session.channel.ask(Request::mark(key, kMarkLife));
@@ -65,24 +63,33 @@ Task<> note_version(std::string key, Session& session, Reply& reply) {
     result.status = TESSERA_UNAVAILABLE;
     session.channel.shed();
   }
-  if (failed(result.status)) {
-    fail_watch({}, session);
-    co_return reply.error(error_for(result));
+  if (!failed(result.status)) {
+    session.multi.watch.versions.emplace(std::move(key), result.version);
+  } else if (error.empty()) {
+    error = error_for(result);
   }
-  session.multi.watch.key = std::move(key);
-  session.multi.watch.version = result.version;
-  reply.ok();
+}
+
+Task<> note_versions(std::set<std::string> keys, Session& session, Reply& reply) {
+  std::string error;
+  TaskGroup reads(session.channel.env());
+  for (const std::string& key : keys) reads.spawn(note_version(key, session, error));
+  co_await reads.join();
+  if (error.empty()) co_return reply.ok();
+  fail_watch({}, session);
+  reply.error(error);
 }
 
 Task<> watch(Args args, Session& session, Reply& reply) {
   if (session.multi.open) throw Refusal("ERR WATCH inside MULTI is not allowed");
   Watch& watch = session.multi.watch;
   if (watch.left_over) watch = {};
-  check_key(args[0]);
+  std::set<std::string> keys;
   for (size_t i = 0; i < args.size(); ++i) {
-    if (args[i] != args[0] || (watch.key && *watch.key != args[i])) throw Refusal(kOneKey);
+    if (!watch.versions.contains(args[i])) keys.emplace(args[i]);
   }
-  return note_version(std::string(args[0]), session, reply);
+  if (watch.versions.size() + keys.size() > kMaxAtomicKeys) throw Refusal(kTooManyKeys);
+  return note_versions(std::move(keys), session, reply);
 }
 
 void unwatch(Args /*args*/, Session& session, Reply& reply) {
@@ -106,7 +113,8 @@ constexpr auto kCommands = std::to_array<Command>({
      .arity = -2,
      .run = watch,
      .flags = Command::kSteersMulti | Command::kUsesDatabase,
-     .on_refused = fail_watch},
+     .on_refused = fail_watch,
+     .keys = Keys::kAll},
     {.name = "unwatch", .arity = 1, .run = unwatch, .flags = Command::kQueueable | Command::kNoScript},
     {.name = "multi", .arity = 1, .run = multi, .flags = Command::kSteersMulti, .on_refused = open_refused},
     {.name = "discard",
@@ -119,9 +127,35 @@ constexpr auto kCommands = std::to_array<Command>({
 
 }  // namespace
 
-void Multi::spoil(bool temporary) {
+void Watch::cover(KeyList keys) {
+  if (versions.empty() || left_over) return;
+  for (size_t i = 0; i < keys.size() && covered.size() < kMaxAtomicKeys; ++i)
+    covered.insert(std::hash<Bytes>()(keys[i]));
+}
+
+bool Watch::is_foreign_to(const CommandList& commands) const {
+  if (versions.empty() || covers_all) return false;
+  bool has_keys = false;
+  for (size_t index = 0; index < commands.size(); ++index) {
+    const KeyList keys = keys_of(*commands[index].command, commands[index].args);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (versions.contains(keys[i]) || covered.contains(std::hash<Bytes>()(keys[i]))) return false;
+      has_keys = true;
+    }
+  }
+  return has_keys;
+}
+
+void Multi::spoil(Args words, bool temporary) {
   spoiled |= open;
-  interrupted |= open && temporary;
+  if (!open || !temporary) return;
+  interrupted = true;
+  watch.covers_all |= words.empty() && !watch.left_over;
+  try {
+    if (!words.empty()) watch.cover(keys_of(resolve(words), words.from(1)));
+  } catch (const Refusal&) {
+    return;  // It would be refused again, and its transaction with it.
+  }
 }
 
 void Multi::interrupt(Watch guard) {
@@ -134,13 +168,7 @@ void Multi::queue(const Command& command, Args args) {
   if (!command.on_keys() && !command.is_script() && !command.has(Command::kQueueable)) {
     throw Refusal("ERR Command not allowed inside a transaction: '" + std::string(command.name) + "'");
   }
-  if (const std::optional<Bytes> named = command.key_of(args)) {
-    if (command.stride(args) != args.size()) throw Refusal("ERR a command inside MULTI takes one key");
-    if (watch.left_over && watch.key && *watch.key != *named) watch = {};
-    if (const std::optional<std::string>& bound = key ? key : watch.key; bound && *bound != *named)
-      throw Refusal(kOneKey);
-    key = *named;
-  }
+  watch.cover(keys_of(command, args));
   if (spoiled) return;
   queued.add(command, args);
   if (queued.size() > kMaxQueuedCommands || queued.bytes() > kMaxQueuedBytes) {

@@ -21,17 +21,17 @@ std::string load(Bytes source, Session& session) {
 }
 
 template <bool BySha1, bool ReadOnly>
-void eval(Args args, Cell& cell, Session& session, Reply& reply) {
+void eval(Args args, Cells& cells, Session& session, Reply& reply) {
   const std::string sha1 = BySha1 ? sha1_argument(args[0]) : load(args[0], session);
   const auto cached = BySha1 ? session.shared.scripts.find(sha1) : nullptr;
   if (BySha1 && !cached) throw Refusal("NOSCRIPT No matching script. Please use EVAL.");
-  const Args keys = keys_of_script(args);
+  const Args keys = args.from(2, integer_argument(args[1]));
   session.interpreter.run({.sha1 = sha1,
                            .source = cached ? Bytes(*cached) : args[0],
                            .keys = keys,
                            .arguments = args.from(2 + keys.size()),
                            .read_only = ReadOnly,
-                           .cell = cell,
+                           .cells = cells,
                            .session = session},
                           reply);
 }
@@ -61,8 +61,11 @@ void script(Args args, Session& session, Reply& reply) {
 
 template <bool BySha1, bool ReadOnly>
 constexpr Command evaluates(Bytes name) {
-  return {name, -3, eval<BySha1, ReadOnly>,
-          Command::kUsesDatabase | (ReadOnly ? 0U : Command::kWrites | Command::kAccumulates)};
+  return {.name = name,
+          .arity = -3,
+          .run = eval<BySha1, ReadOnly>,
+          .flags = Command::kUsesDatabase | (ReadOnly ? 0U : Command::kWrites | Command::kAccumulates),
+          .keys = Keys::kAfterScript};
 }
 
 constexpr auto kCommands = std::to_array<Command>({

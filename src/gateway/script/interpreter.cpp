@@ -216,12 +216,16 @@ void Interpreter::run_command(lua_State* state, Reply& reply) {
     throw Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   const Args args = words.view().from(1);
-  const Args keys = invocation_->keys;
-  // No Refusal, because a script that caught it would go on as if the other key were not there.
-  if (command.on_keys() && (keys.empty() || args[0] != keys[0] || command.stride(args) != args.size()))
-    throw Overrun("ERR a script may use only the one key that it is given in KEYS, and nothing was applied");
-  apply_whole(command, args, invocation_->cell, invocation_->session, reply);
-  invocation_->cell.own_value();
+  const KeyList keys = keys_of(command, args);
+  for (size_t i = 0; i < keys.size(); ++i) {
+    // No Refusal, because a script that caught it would go on as if the key were not there.
+    if (!invocation_->keys.contains(keys[i]))
+      throw Overrun("ERR a script may use only the keys that it is given in KEYS, and nothing was applied");
+  }
+  Cells& cells = invocation_->cells;
+  apply_whole(command, args, cells, invocation_->session, reply);
+  for (size_t i = 0; i < keys.size(); ++i) cells[keys[i]].own_value();
+  cells.check_memory();
 }
 
 int Interpreter::choose_protocol(lua_State* state) {
