@@ -51,8 +51,8 @@ void discard_refused(Args args, Session& session) {
   if (session.multi.open && args.empty()) session.multi.clear();
 }
 
-void exec_refused(Args args, Session& session) {
-  if (session.multi.open && args.empty()) session.multi.interrupt(session.multi.watch);
+void exec_refused(Args /*args*/, Session& session) {
+  if (session.multi.open) session.multi.interrupt(session.multi.watch);
 }
 
 Task<> note_version(std::string key, Session& session, std::string& error) {
@@ -81,7 +81,7 @@ Task<> note_versions(std::set<std::string> keys, Session& session, Reply& reply)
 }
 
 Task<> watch(Args args, Session& session, Reply& reply) {
-  if (session.multi.open) throw Refusal("ERR WATCH inside MULTI is not allowed");
+  if (session.multi.open) throw Refusal("ERR Command 'watch' not allowed inside a transaction");
   Watch& watch = session.multi.watch;
   if (watch.left_over) watch = {};
   std::set<std::string> keys;
@@ -98,7 +98,7 @@ void unwatch(Args /*args*/, Session& session, Reply& reply) {
 }
 
 void multi(Args /*args*/, Session& session, Reply& reply) {
-  if (session.multi.open) throw Refusal("ERR MULTI calls can not be nested");
+  if (session.multi.open) throw Refusal("ERR Command 'multi' not allowed inside a transaction");
   session.multi.open = true;
   reply.ok();
 }

@@ -30,7 +30,7 @@ void check_header(Bytes header) {
   std::istringstream words{std::string(header)};
   std::string word;
   if (words >> word && word != "#!lua")
-    throw Refusal("ERR Unexpected engine in script shebang: " + excerpt(word));
+    throw Refusal("ERR Could not find scripting engine '" + excerpt(word.substr(2)) + "'");
   while (words >> word) {
     if (!word.starts_with("flags=")) throw Refusal("ERR Unknown lua shebang option: " + excerpt(word));
     std::istringstream flags(word.substr(word.find('=') + 1));

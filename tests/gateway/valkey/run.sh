@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # run.sh CHECKOUT [UNIT...] runs the tests in a checkout of Valkey against a gateway on a local cluster of its own.
 # It needs tclsh and `./run build`. Valkey's runner wants a built checkout, or VALKEY_BIN_DIR.
+# VERBOSE=1 shows why each test was skipped.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 checkout=$(realpath "${1:?usage: run.sh CHECKOUT [UNIT...]}")
@@ -31,9 +32,10 @@ read -r listening <output
 code=0
 for unit in "$@"; do
   UNIT=$unit tclsh tests/test_helper.tcl --host 127.0.0.1 --port "${listening##*:}" --single unit/adapter --clients 1 \
-    --singledb --ignore-encoding --ignore-digest --durable --tags "-needs:debug -needs:repl -needs:config-maxmemory" \
+    --timeout 40 --singledb --ignore-encoding --ignore-digest --durable --tags "-needs:debug -needs:repl -needs:config-maxmemory" \
     2>&1 | sed 's/\x1b\[[0-9;]*m//g' >log || code=1
   grep -a -A2 -E '^\[(err|exception)' log | cut -c 1-250 || true
+  [[ -z ${VERBOSE:-} ]] || grep -a '^\[skip' log || true
   printf '%-12s %3d passed, %3d need what is left out, %d failed\n' "$unit" "$(grep -ac '^\[ok' log)" \
     "$(grep -ac '^\[skip' log)" "$(grep -acE '^\[(err|exception)' log)"
 done
