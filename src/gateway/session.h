@@ -29,7 +29,7 @@ struct Session {
   Output output;                // A job may add its reply here, in place of a copy in its Reply.
   bool never_resends = false;   // The client has declared that.
   bool quitting = false;        // No further command runs.
-  bool ending = false;          // The gateway is stopping, or the client has gone.
+  bool ending = false;          // The gateway has waited long to stop, or the client has gone.
   bool other_database = false;  // The client has asked for a database that does not exist.
 };
 
