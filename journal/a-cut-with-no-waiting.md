@@ -41,10 +41,11 @@ Of the next 108,000 seeds, with 3.2 million cuts, one failed. With 306 deletes o
 An insert that named its key's last life would make the search needless, but a client that finds a key absent knows nothing of that life.
 
 The fault was in how the search went back: one guess at a time, although a wrong guess shows only after many others that have nothing to do with it. It now returns to the last guess that is to blame, and remembers each set of lives that cannot be dropped together (`archive/cut_search.cpp`).
-That seed, 18763, takes 18 ms, and the limit is gone. The search is complete, which a test compares with trying every set of lives, but nothing bounds its time. If the files hold no whole cut at all, the restore tries the other copy, and then refuses and names the keys.
+That seed, 18763, takes 18 ms, 300,000 seeds pass, and the limit is gone. The search is complete, which a test compares with trying every set of lives, but nothing bounds its time. If the files hold no whole cut at all, the restore tries the other copy, and then refuses and names the keys.
 
 ## The price
 
 - A sync in a shard with transactions takes four or five passes, and waits while any shard is out.
 - A restore keeps each transaction whole, but not what it has only read.
 - If one shard loses its index and the others go on, an unsynced transaction of its last milliseconds can be left in part. Only syncs inside transactions would prevent that.
+  The refill therefore looks for a commit or a finish whose other half is in no file, and refuses with the keys (`archive/refill.cpp`). Cutting the lost shards back to a line would mend the transactions among them, but tear more of those with the survivors.
