@@ -7,3 +7,10 @@
 
 A group of machines with four cores was bound by its links, which are tunnels that run on those cores. If eight cores carry twice as much, the fleet needs half as many groups and machines, and is nearer to the 40 servers that it is meant to have.
 Eight machines with `iperf3` can tell.
+
+They do not. Two machines with eight cores sent 6.0 and 3.2 Gbit/s, and two with four sent 1.2 and 4.1. None used over two cores for it. So machines have four cores, and their links differ by a factor of five.
+Keys are spread evenly, so the slowest server binds a cluster. Each run therefore measures all links first, and makes servers of the fastest machines.
+
+## One group's share of 5 billion keys
+
+**The question.** A twelfth of the keys is 417 million, which takes 140 GiB and so does not fit one machine. Does one group load them without stalls, and how long does that take? That decides whether twelve can be tried.
