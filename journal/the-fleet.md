@@ -14,3 +14,7 @@ Keys are spread evenly, so the slowest server binds a cluster. Each run therefor
 ## One group's share of 5 billion keys
 
 **The question.** A twelfth of the keys is 417 million, which takes 140 GiB and so does not fit one machine. Does one group load them without stalls, and how long does that take? That decides whether twelve can be tried.
+
+**At `7f8429b0` it failed.** Ten servers of 14 GiB had 20 shards and four keepers, and 150 clients on ten machines loaded values of 100 bytes. With all links in use at once, each carried about 2 Gbit/s.
+The load ran at 1.3 million keys a second until the indexes had to grow, at 30 million keys, and at 0.55 million after that. Within 90 s more, two of the ten machines gave up with "the index must grow", so the run was ended at 80 million.
+The keepers' links bound it: each received 1.7 Gbit/s, which is 1,500 bytes for each insert. Each step of an index paused its shard for 80 to 240 ms, about every 3 s.
