@@ -67,7 +67,8 @@ Connection::Connection(net::Loop& loop, net::Descriptor socket, Backend& backend
       linger_(loop, [this] { on_writable(); }),
       pipeline_(session_, wake_),
       read_bytes_(kLeastReadBytes),
-      socket_(std::in_place, loop, std::move(socket), static_cast<StreamEvents&>(*this)),
+      socket_(std::in_place, loop, std::move(socket), shared.settings.tls.get(),
+              static_cast<StreamEvents&>(*this)),
       guard_(loop, shared.guards, *this, wake_, caught_up_at, shared.settings.timeout()) {}
 
 Guarded::View Connection::view() {
@@ -322,6 +323,7 @@ bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   if (pipeline_.in_mid_command()) return pipeline_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", envelope);
+  if (const char* refusal = session_.rights.refusal(command, envelope)) return refuse(refusal, envelope);
   if (session_.other_database && (command.has(Command::kUsesDatabase) || command.on_keys())) {
     return refuse("ERR the connection has asked for a database other than 0, which is the only one",
                   envelope);

@@ -54,7 +54,7 @@ void Server::accept(net::Descriptor socket) {
   Bytes refusal;
   if (shared_.connections >= shared_.settings.max_connections) {
     refusal = "-ERR max number of clients reached\r\n";
-  } else if (shared_.settings.password.empty() && !is_own_user_or_root(socket)) {
+  } else if (!shared_.settings.needs_login() && !is_own_user_or_root(socket)) {
     refusal = "-DENIED without --password-file, the gateway serves only its own user and root\r\n";
   }
   if (!refusal.empty()) {

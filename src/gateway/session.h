@@ -21,7 +21,8 @@ struct Session {
   Account memory{shared.memory};
   const uint64_t id;
   Protocol protocol = Protocol::kResp2;
-  bool authenticated = shared.settings.password.empty();
+  bool authenticated = !shared.settings.needs_login();
+  Rights rights;
   std::string name;
   Multi multi;
   Sending starting;             // The command that is being started, or was last.

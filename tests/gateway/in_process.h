@@ -33,6 +33,7 @@ class InProcess {
     loop_.post([this] { done_ = true; });
   }
 
+  uint16_t port() const { return server_.port(); }
   RawClient connect() const { return RawClient(server_.port()); }
 
   double metric(const std::string& name) const {

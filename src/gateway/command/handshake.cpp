@@ -27,18 +27,23 @@ bool same_secret(Bytes offered, Bytes expected) {
   return crypto_verify_32(digest(offered).data(), digest(expected).data()) == 0;
 }
 
-void log_in(Session& session, Bytes user, Bytes password) {
-  const std::string& expected = session.shared.settings.password;
-  if (user != "default" || (!expected.empty() && !same_secret(password, expected))) {
+void log_in(Session& session, Bytes name, Bytes password) {
+  const Settings& settings = session.shared.settings;
+  const auto listed = settings.users.find(name);
+  const User user =
+      listed != settings.users.end() ? listed->second : User{name == "default" ? settings.password : ""};
+  const bool is_right = same_secret(password, user.password) && !user.password.empty();
+  if (settings.needs_login() ? !is_right : name != "default") {
     ++session.shared.wrong_passwords;
     throw Refusal("WRONGPASS invalid username-password pair or user is disabled.");
   }
   session.authenticated = true;
+  session.rights = user.rights;
 }
 
 void auth(Args args, Session& session, Reply& reply) {
   if (args.size() > 2) throw Refusal(kSyntaxError);
-  if (args.size() == 1 && session.shared.settings.password.empty()) {
+  if (args.size() == 1 && !session.shared.settings.needs_login()) {
     // Clients match this text, to carry on without the password.
     throw Refusal(
         "ERR AUTH <password> called without any password configured for the default user. "
@@ -107,7 +112,7 @@ void quit(Args /*args*/, Session& session, Reply& reply) {
 
 void reset(Args /*args*/, Session& session, Reply& reply) {
   session.protocol = Protocol::kResp2;
-  session.authenticated = session.shared.settings.password.empty();
+  session.authenticated = !session.shared.settings.needs_login();
   session.name.clear();
   session.other_database = session.never_resends = false;
   session.multi.clear();

@@ -76,7 +76,7 @@ class Matches {
   size_t count_ = 0;
 };
 
-// Pages through every key with a prefix.
+// Pages through the user's keys, leaving out some that lack a prefix.
 class Walk {
  public:
   // One that only reads ends early when the connection does. Each retry of a client that times out would
@@ -84,7 +84,7 @@ class Walk {
   enum class Use : uint8_t { kReads, kWrites };
 
   Walk(Session& session, Bytes prefix, Use use = Use::kReads)
-      : session_(session), prefix_(prefix), use_(use) {}
+      : session_(session), prefix_(session.rights.narrow(prefix)), use_(use) {}
 
   // False at the end, or when there is an error().
   Task<bool> next() {
@@ -111,7 +111,7 @@ class Walk {
 
 Task<> scan_page(ScanOptions options, Session& session, Reply& reply) {
   const tessera_result page = co_await session.channel.ask(
-      Request::scan(glob_prefix(options.pattern), options.cursor)
+      Request::scan(session.rights.narrow(glob_prefix(options.pattern)), options.cursor)
           .count(std::clamp<int64_t>(options.count, kLeastPageKeys, kMaxPageKeys))
           .with_values(!options.type.empty()));
   if (failed(page.status)) {
