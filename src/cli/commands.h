@@ -15,5 +15,6 @@ void add_top_command(CLI::App& app);
 void add_secret_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_import_command(CLI::App& app);
 
 }  // namespace tessera::cli

@@ -1,0 +1,1 @@
+tessera_tests(import tessera_import tessera_local tessera_support)
