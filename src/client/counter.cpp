@@ -85,7 +85,7 @@ Task<> Counters::keep_writing(Tally& tally) {
     if (!deadline) break;
     Countdown countdown{1, Signal(env_)};
     Errand errand{&countdown};
-    std::unique_ptr<Submission> write = make_write(TESSERA_UPDATE, tally.part, *deadline, errand);
+    std::unique_ptr<Submission> write = engine_.make_errand(TESSERA_UPDATE, tally.part, *deadline, errand);
     write->update = plan;
     write->update_context = &tally;
     write->keeps_expiry = write->expiry_is_relative =
@@ -195,8 +195,8 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   std::vector<Errand> parts(kParts, {&countdown});
   std::string value;  // Each plan copies it at once.
   for (size_t part = 0; part < kParts; ++part) {
-    std::unique_ptr<Submission> write =
-        make_write(TESSERA_UPDATE, key_of_part(request->key(), part), request->deadline, parts[part]);
+    std::unique_ptr<Submission> write = engine_.make_errand(TESSERA_UPDATE, key_of_part(request->key(), part),
+                                                            request->deadline, parts[part]);
     write->update = erase_part;
     write->update_context = &value;
     write->keeps_expiry = true;
@@ -206,16 +206,6 @@ Task<> Counters::erase(std::unique_ptr<Submission> request) {
   const auto failed =
       std::ranges::find_if(parts, [](const Errand& part) { return part.cause.status > TESSERA_ABSENT; });
   answer(std::move(request), failed == parts.end() ? Cause{} : Cause{TESSERA_UNKNOWN, failed->cause.message});
-}
-
-std::unique_ptr<Submission> Counters::make_write(tessera_op op, Bytes key, Time deadline, Errand& errand) {
-  auto write =
-      std::make_unique<Submission>(op, 0, Record{.key = key}, KeyHash{key, cluster_.geometry().hash_seed});
-  write->errand = &errand;
-  write->submitted = env_.now();
-  write->deadline = deadline;
-  engine_.budget().charge(*write);
-  return write;
 }
 
 void Counters::answer(std::unique_ptr<Submission> request, Cause cause) {
