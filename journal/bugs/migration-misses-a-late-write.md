@@ -9,3 +9,5 @@ A second failover, 1.6 s after the put, replayed it. The store promises just tha
 The migration assumed that its predecessor's writes were over. One of the three failures was in the other direction, with the stray key in Redis, and was not traced.
 
 **Fix.** The fault lay in the migration, which is removed because no fix rests on it.
+
+`tessera import` has the mend. Before a run that follows another compares anything, it waits until each shard has reported an empty log. The dead run's chunks have then been closed and folded, so no replay can apply their records.
