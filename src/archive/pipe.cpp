@@ -23,21 +23,9 @@ void Pipe::fail(LinkFault fault) {
 }
 
 void Pipe::send(std::span<const Bytes> parts) {
-  uint32_t length = 0;
-  for (const Bytes part : parts) length += part.size();
-  std::vector<Bytes> pieces{bytes_of(length)};
-  std::ranges::copy_if(parts, std::back_inserter(pieces), &Bytes::size);
-  // Only what the connection does not take at once is copied.
-  Transfer sent;
-  if (stream_ && awaits_ != Awaits::kSetUp)
-    sent = stream_->send(pieces);
-  if (sent.error != StreamError::kNone) fail(fault_of(sent.error));
-  out_.clear();
-  for (const Bytes piece : pieces) {
-    const size_t taken = std::min<size_t>(sent.bytes, piece.size());
-    out_ += piece.substr(taken);
-    sent.bytes -= taken;
-  }
+  out_.assign(sizeof length_, '\0');
+  for (const Bytes part : parts) out_ += part;
+  store(out_.data(), static_cast<uint32_t>(out_.size() - sizeof length_));
   sent_ = 0;
   moved_at_ = env_.now();
   if (awaits_ == Awaits::kNothing) awaits_ = Awaits::kLength;

@@ -165,7 +165,6 @@ Task<bool> BaseScan::read_more(ShardOwner& owner, SegmentTable& segments, KeySta
     bytes += seen.slot.length();
   }
   if (!co_await records.read()) co_return false;
-  for (const Record& record : records.all()) states.expect(record);
   for (const Record& record : records.all()) states.add(record);
   next_ = walk.advance(taken);
   co_return true;

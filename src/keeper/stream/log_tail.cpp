@@ -162,7 +162,6 @@ Task<bool> LogTail::settle(std::span<const Logged> frames) {
   std::pmr::unordered_map<uint32_t, Word> stored(frames.size(),
                                                  &memory);  // Each is read once, so that its frames agree.
   for (const Logged& frame : frames) {
-    states_->expect(frame.record);
     if (has_slot(frame.record)) stored.try_emplace(frame.record.slot);
   }
   Round round;

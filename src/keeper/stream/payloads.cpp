@@ -8,12 +8,6 @@ static_assert(kUsualBytes + kMaxRecordBytes <= archiver::kMaxPayloadBytes);
 
 }  // namespace
 
-void KeyStates::expect(const Record& record) {
-  const size_t bytes = record.size() + kRecordHeaderBytes;
-  if (for_backups_ != nullptr) for_backups_->expect(bytes);
-  if (for_archivers_ != nullptr && archiving_.keeps(record.key)) for_archivers_->expect(bytes);
-}
-
 // A mark names a version, and versions do not outlast a restore. So a ghost keeps only its request ids.
 void KeyStates::add(const Record& record, bool overtaken) {
   // No view goes with the entry, so it must say by itself how long a replay has made its ids last.
@@ -42,11 +36,7 @@ void KeyStates::append(const archiver::Entry& entry) {
 }
 
 void Payloads::append(const archiver::Entry& entry) {
-  // The lookups of a pass add to what it has expected.
-  if (open_.empty()) open_.reserve(std::min(expected_, kUsualBytes) / 4 * 5);
-  const size_t had = open_.size();
   archiver::encode_entry(entry, open_);
-  expected_ -= std::min(expected_, open_.size() - had);
   if (open_.size() >= kUsualBytes) full_.emplace_back(std::exchange(open_, {}));
 }
 

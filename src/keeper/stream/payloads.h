@@ -18,14 +18,12 @@ struct Payload {
 
 class Payloads {
  public:
-  void expect(size_t bytes) { expected_ += bytes; }
   void append(const archiver::Entry& entry);
   std::vector<Payload> take();
 
  private:
   std::vector<Payload> full_;
   std::string open_;
-  size_t expected_ = 0;
 };
 
 // What a pass or a step of a base has found.
@@ -39,8 +37,6 @@ class KeyStates {
         for_backups_(for_backups) {}
 
   bool wants(Bytes key) const { return for_backups_ != nullptr || archiving_.keeps(key); }
-  // Says that it will probably be added, so that payloads need not grow.
-  void expect(const Record& record);
   // See archiver::Entry.
   void add(const Record& record, bool overtaken = false);
   void add_absent(Bytes key) { append({.key = key, .absent = true}); }
