@@ -109,7 +109,7 @@ No thread is busy, though, and none waits long: the time goes in round trips. Th
 | Eight threads on 16 cores | 2.6 s, and 2.0 with eight shards on four homes. |
 | Indexes that are sized beforehand, or larger logs | None, in single runs. |
 
-**A put and its sync**, beside the main job once its keys are loaded, take 14 to 15 ms, with a p99 of 32 to 52 in thirteen runs on 8 cores, and of 21 in one on 16. The disk's own p99 was 2 to 8 ms.
+**A put and its sync**, beside the main job once its keys are loaded, take 14 to 15 ms, with a p99 of 32 to 52 in twelve runs on 8 cores, and of 21 in one on 16. The disk's own p99 was 2 to 8 ms.
 The longest waits, of about 120 ms, were first put down to the removal of old files. In the run that was traced they were the pauses in which the logs doubled, which puts meet too.
 Closing a removed file of 500 MB does take 107 ms, for which every shard waited, so a thread now does that.
 

@@ -129,9 +129,8 @@ void Contents::find_latest(uint64_t start, const KeyFilter& wanted) {
     std::vector<bool> kept;
     for (size_t i = entries.size(); i-- > 0;) {
       const Entry& entry = entries[i];
-      if (entry.overtaken || !seen.insert(hashes[i]) ||
-          joins_a_history(entry) || (entry.absent && entry.request_ids.empty()) ||
-          (wanted && !wanted(entry.key)))
+      if (entry.overtaken || !seen.insert(hashes[i]) || joins_a_history(entry) ||
+          (entry.absent && entry.request_ids.empty()) || (wanted && !wanted(entry.key)))
         continue;
       kept.resize(entries.size());
       kept[i] = true;
