@@ -13,9 +13,8 @@ namespace tessera {
 
 class WorkingSet {
  public:
-  // With more, the first would be pushed out again, and most would go unused. A group of four shards on ten
-  // servers takes about 900.
-  static constexpr size_t kMostLines = 1280;
+  // With more, the first would be pushed out again, and most would go unused.
+  static constexpr size_t kMostLines = 768;
 
   void add(const void* start, size_t bytes) {
     if (start == nullptr) return;
@@ -29,12 +28,6 @@ class WorkingSet {
   }
   bool is_too_large() const { return lines_.size() > kMostLines; }
   void clear() { lines_.clear(); }
-  // Lines of one page then follow each other, and none stands twice.
-  void sort() {
-    if (is_too_large()) return;
-    std::ranges::sort(lines_);
-    lines_.erase(std::ranges::unique(lines_).begin(), lines_.end());
-  }
 
   void prefetch() const {
     if (is_too_large()) return;

@@ -174,7 +174,6 @@ size_t Driver::take(std::span<tessera_result> results, Tickets& lent, Intake& in
   }
   size_t count = 0;
   while (count < results.size() && stubs_.has_lost()) results[count++] = stubs_.take_lost();
-  if (results.size() > 1 && has_results()) stubs_.prefetch();
   if (count == 0 && usable()) count = store_->take(results);
   for (tessera_result& result : results.first(count)) {
     if (Stubs::names_one(result.tag)) {

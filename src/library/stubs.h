@@ -23,20 +23,16 @@ class Stubs {
       stubs_.clear();
       first_free_ = 0;
     }
-    const uint32_t number = first_free_;
-    const bool is_new = number == stubs_.size();
-    Stub& stub = is_new ? stubs_.emplace_back() : stubs_[number];
-    first_free_ = is_new ? number + 1 : stub.next_free;
+    if (first_free_ == stubs_.size()) stubs_.emplace_back().next_free = first_free_ + 1;
+    Stub& stub = stubs_[first_free_];
     prefetch_beyond(&stub);
     stub.tag = request.tag;
     stub.in_use = true;
     stub.writes = is_write(request.op);
     stub.calls_back = has_function(request);
     ++in_use_;
-    return (2 * uint64_t{number}) + 1;
+    return (2 * uint64_t{std::exchange(first_free_, stub.next_free)}) + 1;
   }
-  // Results come in any order. It fetches about a tick's worth.
-  void prefetch() const { pool::prefetch(stubs_.data(), std::min<size_t>(stubs_.size(), 256) * sizeof(Stub)); }
   static bool names_one(uint64_t store_tag) { return store_tag % 2 == 1; }
   // The stub can be read until the next add().
   const Stub& remove(uint64_t store_tag) {

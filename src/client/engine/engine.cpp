@@ -73,15 +73,12 @@ void Engine::close_ranks() {
 
 void Engine::warm_up() {
   // To make the list costs as much as to use it once saves. One that is out of date merely saves less.
-  constexpr uint32_t kUsesOfAList = 64;
+  constexpr uint32_t kUsesOfAList = 32;
   is_cold_ = false;
   WorkingSet& set = cluster_.peers().sender().working_set;
-  gets_.warm_up();
-  writes_.prefetch();
   set.prefetch();
   if (warm_ups_++ % kUsesOfAList != 0) return;
   set.clear();
-  lists_parties_ = true;
   set.add(this);
   set.add(&cluster_);
   set.add(&budget_);
@@ -139,10 +136,7 @@ void Engine::start_fresh() {
     party.submitted = std::min(party.submitted, begin.time);
     if (party.timeout > 0ns) note_deadline(party.submitted + party.timeout);
     party.find_route();
-    // Those of the next batches will have the same blocks of the pool.
-    if (lists_parties_) cluster_.peers().sender().working_set.add(&party);
   });
-  if (std::exchange(lists_parties_, false)) cluster_.peers().sender().working_set.sort();
   // A row may add others, which belong to the next batch.
   for (size_t i = 0; i < count; ++i) fresh_[i]->start();
   fresh_.erase(fresh_.begin(), fresh_.begin() + static_cast<ptrdiff_t>(count));

@@ -20,9 +20,6 @@ class KnownSegments {
   // Null if this client has not seen that segment.
   const Segment* find(uint32_t id) const;
   void prefetch(Slot slot) const;
-  void list_memory(WorkingSet& set) const {
-    set.add(static_cast<const void*>(known_.data()), std::min<size_t>(std::span(known_).size_bytes(), kKiB));
-  }
   void read_entry(Round& round, const Route& route, uint32_t id, SegmentEntry& entry) const;
   // Call it only if the home showed the epoch behind the READ.
   void remember(Bytes entry);

@@ -9,7 +9,6 @@ void Shard::list_memory(WorkingSet& set) const {
   };
   set.add(this);
   add_start_of(up_);
-  known_segments_.list_memory(set);
   if (!route_) return;
   set.add(route_.get());
   add_start_of(route_->replicas);
