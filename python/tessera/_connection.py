@@ -22,7 +22,6 @@ _SUBMITS_BETWEEN_POLLS = 1024
 SLICE_US = 100_000
 _LONGEST_BUSY_WITH_ID_S = 60
 RETRY_US = 5_000
-_LAST_ANSWER = int(Status.CONFLICT)  # Every higher status is a failure.
 _NEVER_STARTED = b"the deadline passed before the client could start the request"
 
 
@@ -121,7 +120,7 @@ class Connection:
                 index = result.tag - first_tag
                 if index < 0:
                     continue
-                if result.status <= _LAST_ANSWER:
+                if result.status <= Status.CONFLICT:
                     answers[index] = decode(result)
                 else:
                     failures.append(error_of(result.status, result.message))

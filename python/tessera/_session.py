@@ -29,12 +29,6 @@ def _identity(path: bytes | None) -> tuple[int, int, int] | None:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def _in_order(answers: dict[int, T], failures: list[Error]) -> list[T]:
-    if failures:
-        raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
-    return list(map(answers.__getitem__, range(len(answers))))
-
-
 class _Thread(threading.local):
     depth = 0  # How many calls it is inside.
 
@@ -71,21 +65,18 @@ class Session:
         self, requests: Sequence[_abi.Request], decode: Callable[[_abi.Result], T], timeout: float | None
     ) -> list[T]:
         """Runs the requests side by side. Any failure is raised after all have ended, an unknown first."""
-        begun = writes = False
-        for request in requests:
-            if writes := request.op not in _abi.READS:
-                break
-        depth, number, seconds = self._thread.depth, self._choose(), timeout or self.timeout
-        if not writes:
-            return _in_order(*self._use(lambda free: free.run(requests, decode, seconds), depth, number))
-        order = self.order()
+        begun, writes = False, any(request.op not in _abi.READS for request in requests)
+
+        depth, number, order = self._thread.depth, self._choose(), self.order()
         answers: dict[int, T] = {}
         failures: list[Error] = []
 
         def run(connection: Connection) -> tuple[dict[int, T], list[Error], Numbered]:
             nonlocal begun
             begun = True
-            return order.run(connection, left, decode, seconds)
+            if writes:
+                return order.run(connection, left, decode, timeout or self.timeout)
+            return *connection.run(requests, decode, timeout or self.timeout), {}
 
         try:
             left: Numbered = dict(enumerate(requests))
@@ -97,13 +88,13 @@ class Session:
                     break
                 number = self._number_of(order.connection_of(next(iter(left.values()))), number)
             if not failures:
-                return _in_order(answers, failures)
+                return [answers[index] for index in range(len(requests))]
         except Error as raised:
             # It is a signal handler's, and would tell this call's caller that nothing was written.
-            if begun:
+            if begun and writes:
                 raise OutcomeUnknown(Status.UNKNOWN, f"a signal handler raised {raised}") from raised
             raise
-        return _in_order(answers, failures)
+        raise max(failures, key=lambda failure: failure.status == Status.UNKNOWN)
 
     def order(self) -> Order:
         """For the caller's next write. One from inside another call has no order with the rest."""
