@@ -31,6 +31,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Writers claim a number before they log](claim-before-log.md)
 - [Seven messages a tick](seven-messages.md)
 - [A put without a claim](deeds.md)
+- [Where a tick's time goes, and whether deeds stay](account-of-a-tick.md)
 - [Settling writes that a failover leaves in doubt](writes-in-doubt.md)
 - [No attempt outlives its request id](life-of-a-request-id.md)
 
