@@ -18,3 +18,7 @@ Keys are spread evenly, so the slowest server binds a cluster. Each run therefor
 **At `7f8429b0` it failed.** Ten servers of 14 GiB had 20 shards and four keepers, and 150 clients on ten machines loaded values of 100 bytes. With all links in use at once, each carried about 2 Gbit/s.
 The load ran at 1.3 million keys a second until the indexes had to grow, at 30 million keys, and at 0.55 million after that. Within 90 s more, two of the ten machines gave up with "the index must grow", so the run was ended at 80 million.
 The keepers' links bound it: each received 1.7 Gbit/s, which is 1,500 bytes for each insert. Each step of an index paused its shard for 80 to 240 ms, about every 3 s.
+
+## Four groups again
+
+**The question.** [A slow server no longer fails requests](one-slow-server.md) on one machine. Do four real groups now carry 85% of four times what one does on the same machines, once cleaning has settled?
