@@ -22,3 +22,23 @@ The keepers' links bound it: each received 1.7 Gbit/s, which is 1,500 bytes for 
 ## Four groups again
 
 **The question.** [A slow server no longer fails requests](one-slow-server.md) on one machine. Do four real groups now carry 85% of four times what one does on the same machines, once cleaning has settled?
+
+**They hold, at `c52eb123`.** The method is that of the earlier runs, but refused requests were dropped, logs began at 128 MiB, and the slowest 8 of 105 machines were left out. With all links in use, the servers' sent 2.1 to 3.3 Gbit/s.
+One group then ran on a quarter of the same machines. No accepted request failed, and no answer was wrong. Times are of the median machine and the worst.
+
+| groups | keys | offered, millions | done | median, ms | p99 of gets, ms | messages for 1,000 | a server sends, Gbit/s | clients' CPU |
+|---|---|---|---|---|---|---|---|---|
+| 1 | plain | 3.30 | 3.18 | 33, 331 | 76, 948 | 38 | 2.8 | 81% |
+| 1 | plain | 3.88 | 3.57 | 87, 340 | 478, 1,049 | 20 | 3.2 | 86% |
+| 4 | plain | 6.21 | 6.15 | 44, 122 | 117, 273 | 116 | 1.5 | 66% |
+| 4 | plain | 11.64 | 11.06, 11.11 | 160 to 200, 424 | 340 to 392, 1,124 | 36 to 42 | 2.6 | 85% to 90% |
+| 4 | placed | 12.42 | 12.18 | 17, 103 | 110, 419 | 15 | 2.8 | 65% |
+
+Where each refused about a twentieth, four groups did 87% of four times one. Against the most that one did, plain keys reached 78% and placed ones 85%, but four were never offered that much.
+
+At 7.7 million a second, a home lost power, another was cut off 20 s later, and a keeper lost power after 20 s more. The median machine's p99 went from about 170 ms to 943 and 1,224 for the first, to 524 and 2,298 for the second, and did not move for the third.
+The longest wait was 6.2 s, and 0.2% of the requests were refused. **The rebuild crawled, at 7 to 20 MB/s for each group,** so 4 of 6 GB were still to do after 75 s.
+
+## Twelve groups
+
+The smallest cluster that could reach 35 million has twelve such groups, and 120 client machines with 15 clients each.
