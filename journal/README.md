@@ -49,6 +49,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Clients that kept their own network congested](congested-network.md)
 - [One budget for what a client takes on](one-budget.md)
 - [Accepted requests under heavy overload](resting-clients.md)
+- [One slow server among many](one-slow-server.md)
 - [Why a put waited 11 s on a slow link](slow-links.md)
 
 ## Memory servers and the wire
