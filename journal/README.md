@@ -136,6 +136,8 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Keeping the gateway within its memory](gateway-memory.md)
 - [Clients that send a pipeline again](gateway-resent-pipelines.md)
 - [Resent Redis commands: let the caller say](gateway-once.md)
+- [Several keys, hashes and sets in the gateway](gateway-several-keys.md)
+- [Restarting a gateway under load](gateway-restart.md)
 - [Scripts in the gateway](gateway-scripts.md)
 - [WATCH of an absent key](watch-of-an-absent-key.md)
 - [The gateway under Valkey's own tests](gateway-and-valkeys-tests.md)
