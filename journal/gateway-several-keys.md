@@ -25,3 +25,9 @@ A batch already ran commands on a copy of one key, inside an update's function. 
 | The same, keyed by a secret | Not built. The secret changes, and a restore goes into another cluster. |
 
 What remains is deliberate: a program that uses the library, and stores a value that begins with the 16 bytes of that very key's header, has made a hash for the gateway. The library itself always returns the bytes that it was given.
+
+## What it costs
+
+200 connections that sent `MSET`s of ten keys made 7,700 a second among 100,000 keys, 420 among 100 and 200 among ten, on a busy machine. The last waited up to 1.5 s, so twice as many would time out.
+
+`gateway-locks-lapse-early` found another cost. A transaction's function waited for the cluster's time, so a plain `MSET` failed while the clocks had no majority. It now goes on without, unless an expiry or a request id is involved.
