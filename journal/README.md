@@ -138,6 +138,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [Resent Redis commands: let the caller say](gateway-once.md)
 - [Several keys, hashes and sets in the gateway](gateway-several-keys.md)
 - [Restarting a gateway under load](gateway-restart.md)
+- [Users and TLS in the gateway](gateway-users-and-tls.md)
 - [Scripts in the gateway](gateway-scripts.md)
 - [WATCH of an absent key](watch-of-an-absent-key.md)
 - [The gateway under Valkey's own tests](gateway-and-valkeys-tests.md)
@@ -151,6 +152,9 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [etcd's names, TLS and logins](etcd-names-and-logins.md)
 - [Which failures the alerts can see](alerts.md)
 - [When a server is ready](readiness.md)
+- [Containers, and seeing what is busy](containers-and-top.md)
+- [Changing the secret under load](changing-the-secret.md)
+- [Building the client into a game](building-into-a-game.md)
 - [Ports and pids of a local cluster](local-cluster-ports-and-pids.md)
 
 ## Testing
