@@ -76,6 +76,22 @@ These builds had link-time optimisation. The figures are the change in the libra
 
 The working set has 605 lines on eight servers, and is not used at all above 768. So a few more fields in `Shard` or `Link` could switch it off unseen.
 
+## On 32 cores
+
+These are runs, in order, of `tessera compare --cases main --warmup 30 --seconds 15` on a machine of their own, with link-time optimisation. `4ff9a7d1` has the changes above, and others to folds and servers.
+The host kept the cores waiting in the first four runs, which hit Tessera in the first and, by its figures, Valkey in the second and fourth. **So only the last pair is a fair match: 1.41 times Valkey against 1.36, and 2.5% more work.**
+
+| build | operations per CPU-second | Valkey's | ratio | messages an operation | p99, ms | Valkey's | seconds that the cores waited |
+|---|---|---|---|---|---|---|---|
+| `7f8429b0` | 129,139 | 124,173 | 1.04 | 0.032 | 8.3, 9.3 | 2.0, 5.0 | 124 |
+| `4ff9a7d1` | 167,330 | 110,543 | 1.51 | 0.030 | 3.1, 3.4 | 3.4, 5.3 | 106 |
+| `7f8429b0` | 159,035 | 125,281 | 1.27 | 0.033 | 4.1, 4.5 | 1.7, 4.4 | 19 |
+| `4ff9a7d1` | 169,459 | 111,545 | 1.52 | 0.030 | 3.2, 3.5 | 3.0, 5.1 | 47 |
+| `7f8429b0` | 165,161 | 121,724 | 1.36 | 0.032 | 3.4, 3.6 | 2.0, 3.6 | 1 |
+| `4ff9a7d1` | 169,224 | 120,033 | 1.41 | 0.030 | 3.1, 3.4 | 2.0, 3.8 | 1 |
+
+A tick there costs 1,430 µs, against about 1,045 on eight shared cores, and Valkey's 2,020 against 1,580. More of its wakings probably find a halted core, but that machine was not profiled. Both builds keep 2.2 times the data resident.
+
 ## Other costs
 
 - A get of an absent key checked each of its 24 neighbours three times, which was 470,000 of 1,634,000 instructions in a tick of mostly such keys. It now does so twice. That was not timed.
