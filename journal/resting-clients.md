@@ -74,3 +74,10 @@ So it is narrowed and not closed, and the script allows one in a thousand. The l
 | Ten servers, their keepers and etcd on one core, whose peak is about 340,000 a second; 450 encrypted clients start at once, and offer 2.2 million | One run did 360,000 to 530,000 a second from its third second, with 24 failures and 8 false failovers. Another did next to nothing, and 2.8 million failed. | **Missed.** |
 
 In a third run of that last case, the clients that remained were normal 2 s after the others had gone. `7f8429b0` did no better that day: 450 clients could not open, and 350 had 343 failures and 8 false failovers.
+
+Two scripts failed once each on eight cores of a machine that was otherwise busy, and so did `7f8429b0` just afterwards.
+
+| script | now | `7f8429b0` |
+|---|---|---|
+| `many-writers`, whose goal is a p99 of 1 s | 2.8 s | 4.3 s |
+| `overload-collapse`, whose goal is 50% in both storms | 43 and 63%, and none failed | 0 and 0%, and 665,377 failed |

@@ -159,7 +159,7 @@ void a_server_that_stalls_gets_no_request_refused(Stage& stage) {
 std::vector<Story> backlog_stories() {
   const Stage::Cast cast{.servers = kServers,
                          .fold_age_ms = 500,
-                         .slots = 256,
+                         .slots = 1024,
                          .log_bytes = kMiB,
                          .log_unit_bytes = 8 * kKiB,
                          .shards = kServers,
