@@ -49,3 +49,5 @@ That seed, 18763, takes 18 ms, 300,000 seeds pass, and the limit is gone. The se
 - A restore keeps each transaction whole, but not what it has only read.
 - If one shard loses its index and the others go on, an unsynced transaction of its last milliseconds can be left in part. Only syncs inside transactions would prevent that.
   The refill therefore looks for a commit or a finish whose other half is in no file, and refuses with the keys (`archive/refill.cpp`). Cutting the lost shards back to a line would mend the transactions among them, but tear more of those with the survivors.
+  At first a survivor's files counted as a witness if they outlasted the lost shard's by a second, or showed no transaction. Neither proves anything, since both streams can end before the loss. The time of the acceptance cannot replace that, because an idle shard writes no batch.
+  So they count only while the survivor's view lists the stream (`ALostTradeIsInNoFileOfTheArchive`). Two gaps remain: an old copy of a listed stream, and a survivor that has lost keys too when no file shows a transaction. Refusing the latter would ask for `--allow-torn` after most losses in clusters without transactions. Reading the survivors' `last_batch` and `guarded` words would close the first and narrow the second.
