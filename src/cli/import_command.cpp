@@ -59,7 +59,8 @@ void outlast_earlier_writes(const Config& config) {
     const ClusterStatus status = admin.look();
     for (size_t i = 0; since_ms && i < status.shards.size(); ++i) {
       const ShardStatus& shard = status.shards[i];
-      if (shard.serving && shard.report.written_at_ms > *since_ms && shard.report.log_bytes == 0)
+      if (shard.serving && status.is_attended(shard) && shard.report.written_at_ms > *since_ms &&
+          shard.report.log_bytes == 0)
         folded.insert(i);
     }
     if (!folded.empty() && folded.size() == status.shards.size()) return;
