@@ -25,6 +25,7 @@ struct Session {
   Rights rights;
   std::string name;
   Multi multi;
+  SessionScripts scripts{shared.scripts};
   Sending starting;             // The command that is being started, or was last.
   std::string request_id;       // Of that command, if it came with ONCE.
   Output output;                // A job may add its reply here, in place of a copy in its Reply.

@@ -58,6 +58,40 @@ TEST_F(Scripts, AreKnownToEveryConnectionByTheirDigest) {
   EXPECT_THAT(redis("SCRIPT LOAD 'not lua'"), is_error("ERR"));
 }
 
+TEST_F(Scripts, OneThatIsMissingEndsItsWholeTransaction) {
+  redis("SET coins 10");
+  const auto buy = [&] {
+    redis("MULTI");
+    redis("DECRBY coins 3");
+    redis("EVALSHA " + sha1_of("return 1") + " 0");
+    return redis("ONCE order EXEC");
+  };
+  EXPECT_THAT(buy(), is_error("NOSCRIPT"));
+  EXPECT_EQ(redis("GET coins"), bulk("10"));
+  redis.call({"SCRIPT", "LOAD", "return 1"});
+  EXPECT_EQ(buy(), "*2\r\n:7\r\n:1\r\n");
+  redis("SCRIPT FLUSH");
+  EXPECT_EQ(buy(), "+REPEATED\r\n");
+}
+
+TEST_F(Scripts, ATransactionThatRunsAgainFindsThemAsTheyWere) {
+  const std::string one = sha1_of("return 1");
+  const std::string two = sha1_of("return 2");
+  for (int round = 1; round <= 20; ++round) {
+    redis("SCRIPT FLUSH");
+    redis.call({"SCRIPT", "LOAD", "return 1"});
+    redis("MULTI");
+    redis("INCR rounds");
+    redis("EVALSHA " + one + " 0");
+    redis("SCRIPT EXISTS " + two);
+    redis("SCRIPT FLUSH");
+    redis.call({"SCRIPT", "LOAD", "return 2"});
+    redis("EVALSHA " + two + " 0");
+    ASSERT_EQ(redis("EXEC"), "*6\r\n" + integer(round) + ":1\r\n*1\r\n:0\r\n" + kOk + bulk(two) + integer(2));
+    ASSERT_EQ(gateway.connect().call({"SCRIPT", "EXISTS", one, two}), "*2\r\n:0\r\n:1\r\n");
+  }
+}
+
 TEST_F(Scripts, AnErrorKeepsTheWritesBeforeIt) {
   EXPECT_THAT(eval("redis.call('set', 'a', 'x' .. 1); redis.call('incr', 'a')"),
               is_error("ERR value is not an integer"));

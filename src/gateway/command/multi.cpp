@@ -21,7 +21,9 @@ Task<> execute(Multi multi, Session& session, Reply& reply) {
   if (!fits) co_return reply.error("EXECABORT Transaction discarded because it uses more than 128 keys.");
   Charge commands(session.memory);
   commands.set(multi.held_bytes());
+  session.scripts.begin_exec();
   co_await batch.execute();
+  session.scripts.end_exec(failed(batch.status()) || batch.repeated());
   if (failed(batch.status())) session.multi.interrupt(multi.watch);
   batch.retire(session.output);
 }

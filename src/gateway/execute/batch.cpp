@@ -131,6 +131,7 @@ tessera_action Batch::run(Items items) {
   };
   gave_up_ = TESSERA_OK;
   changes_keys_ = false;
+  if (form_ == Form::kExec) session_->scripts.begin_run();
   replies_.clear();
   for (const auto& [position, version] : watches_) {
     if (items[position]->version == version && version != tessera_version{}) continue;
