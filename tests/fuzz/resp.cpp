@@ -9,6 +9,24 @@ using namespace tessera;  // NOLINT(google-build-using-namespace)
 
 namespace {
 
+bool is_one_reply(Bytes text) {
+  for (int64_t awaited = 1; awaited > 0; --awaited) {
+    const size_t end = text.find("\r\n");
+    if (end == Bytes::npos || text.find('\n') != end + 1) return false;
+    const char type = text[0];
+    const int64_t count = type == '*' || type == '$' ? std::stoll(std::string(text.substr(1, end))) : -1;
+    text.remove_prefix(end + 2);
+    if (count < 0) continue;
+    if (type == '*') {
+      awaited += count;
+    } else {
+      if (std::cmp_less(text.size(), count) || !text.substr(count).starts_with("\r\n")) return false;
+      text.remove_prefix(count + 2);
+    }
+  }
+  return text.empty();
+}
+
 void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& owned) {
   for (const std::string& word : words) owned.add(word);
   std::string text;
@@ -22,9 +40,7 @@ void run(const gateway::Words& words, gateway::Cell& cell, gateway::OwnedArgs& o
   } catch (const gateway::Refusal& refusal) {
     reply.error(refusal.what());
   }
-  TESSERA_CHECK(text.ends_with("\r\n"), "a command gave no reply");
-  TESSERA_CHECK(text[0] == '$' || text[0] == '*' || text.find('\n') == text.size() - 1,
-                "a command gave two replies");
+  TESSERA_CHECK(is_one_reply(text), "a command did not give exactly one reply");
   TESSERA_CHECK(!cell.holds(ValueType::kString) || cell.value().size() <= TESSERA_MAX_VALUE_BYTES,
                 "a value outgrew the limit");
 }
