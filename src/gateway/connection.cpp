@@ -250,7 +250,6 @@ void Connection::start_commands() {
     parser_.next();
     resolved_ = nullptr;
   }
-  pipeline_.end_run();
   if (started == 0) return;
   session_.shared.commands.fetch_add(started, std::memory_order_relaxed);
   stuck_since_.reset();
@@ -266,7 +265,8 @@ bool Connection::is_up_to_the_guard(const Envelope& envelope) const {
 }
 
 bool Connection::take(const Parser::Step& step) {
-  if (step.kind == Parser::Kind::kCommand) return dispatch(envelope_of(step), step.bytes);
+  if (step.kind == Parser::Kind::kCommand)
+    return dispatch(envelope_of(step), in_.size() > step.bytes || !answered());
   if (step.kind == Parser::Kind::kNothing) return true;
   if (!refuse(step.error)) return false;
   if (step.kind == Parser::Kind::kMalformed) {
@@ -308,7 +308,7 @@ void Connection::control_shedding() {
   }
 }
 
-bool Connection::dispatch(const Envelope& envelope, size_t input_bytes) {
+bool Connection::dispatch(const Envelope& envelope, bool pipelined) {
   const Args words = envelope.words;
   if (resolved_ == nullptr) {
     try {
@@ -320,7 +320,7 @@ bool Connection::dispatch(const Envelope& envelope, size_t input_bytes) {
     }
   }
   const Command& command = *resolved_;
-  if (pipeline_.in_mid_command()) return pipeline_.start(command, words.from(1), 0);
+  if (pipeline_.in_mid_command()) return pipeline_.start(command, words.from(1));
   if (!session_.authenticated && !command.has(Command::kBeforeAuth))
     return refuse("NOAUTH Authentication required.", envelope);
   if (const char* refusal = session_.rights.refusal(command, envelope)) return refuse(refusal, envelope);
@@ -336,20 +336,19 @@ bool Connection::dispatch(const Envelope& envelope, size_t input_bytes) {
   const size_t bytes =
       is_queued(command) || Pipeline::copies_whole(command, words.from(1)) ? words.total_bytes() : 0;
   if (bytes > kScantBytes && !Charge(session_.memory).ask(bytes)) return refuse(Shortage().what(), envelope);
-  const Guard::Verdict verdict = guard_.judge(session_.starting, in_.size() > input_bytes || !answered());
+  const Guard::Verdict verdict = guard_.judge(session_.starting, pipelined);
   if (verdict == Guard::Verdict::kWait) return false;
-  const bool taken = verdict == Guard::Verdict::kRepeat
-                         ? refuse(Guard::kRepeatError, envelope)
-                         : start(command, envelope, (in_.size() / input_bytes) - 1);
+  const bool taken =
+      verdict == Guard::Verdict::kRepeat ? refuse(Guard::kRepeatError, envelope) : start(command, envelope);
   if (taken || pipeline_.in_mid_command()) guard_.note_taken(session_.starting, verdict);
   return taken;
 }
 
-bool Connection::start(const Command& command, const Envelope& envelope, size_t behind) {
+bool Connection::start(const Command& command, const Envelope& envelope) {
   const Args args = envelope.words.from(1);
   const bool queued = is_queued(command);
   if (!queued && (command.on_keys() || (command.is_script() && !keys_of(command, args).empty())))
-    return pipeline_.start(command, args, behind);
+    return pipeline_.start(command, args);
   if (!idle()) return false;
 
   lone_reply_.switch_to(session_.protocol);

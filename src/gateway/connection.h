@@ -35,8 +35,8 @@ class Connection final : StreamEvents, Guarded {
   bool is_up_to_the_guard(const Envelope& envelope) const;
   // These return false if the command has to wait.
   bool take(const Parser::Step& step);
-  bool dispatch(const Envelope& envelope, size_t input_bytes);
-  bool start(const Command& command, const Envelope& envelope, size_t behind);
+  bool dispatch(const Envelope& envelope, bool pipelined);
+  bool start(const Command& command, const Envelope& envelope);
   bool is_queued(const Command& command) const {
     return session_.multi.open && !command.has(Command::kSteersMulti);
   }

@@ -95,38 +95,6 @@ TEST_F(Atomicity, TransfersByExecAndByScriptConserveTheTotalThatMgetSees) {
   repeat_through_a_kill({by_exec, by_exec, by_script, by_watch, audit, audit});
 }
 
-// Each turn is written to 300 keys in their order. A later key is ahead of an earlier one only after a
-// failure.
-TEST_F(Atomicity, PipelinedWritesTakeEffectInTheirOrder) {
-  constexpr int kKeys = 300;
-  std::atomic<int> answered_turn = 0;
-  std::atomic<int> failed_turn = 0;
-  const Step writer = [&](RawClient& redis, Random& /*random*/) {
-    const int turn = answered_turn + 1;
-    std::string commands;
-    for (int i = 0; i < kKeys; ++i) commands += encode({"SET", account(i), std::to_string(turn)});
-    redis.send(commands);
-    for (int i = 0; i < kKeys; ++i) {
-      if (!succeeded(redis.reply())) failed_turn = turn;
-    }
-    return ++answered_turn != failed_turn;
-  };
-  const Step reader = [&](RawClient& redis, Random& random) {
-    const uint64_t first = random.below(kKeys - 1);
-    const int before = answered_turn;
-    const std::string later = redis("GET " + account(first + 1 + random.below(kKeys - 1 - first)));
-    const std::string earlier = redis("GET " + account(first));
-    if (!succeeded(later) || !succeeded(earlier)) return false;
-    const int64_t due = std::max<int64_t>(before, numbers_in(later)[0]);
-    if (numbers_in(earlier)[0] < due) {
-      EXPECT_TRUE(support::eventually([&] { return answered_turn >= due; }));
-      EXPECT_GE(failed_turn, due) << earlier << later;
-    }
-    return true;
-  };
-  repeat_through_a_kill({writer, reader, reader});
-}
-
 TEST_F(Atomicity, MarksRequestIdsAndLargeValuesWorkAcrossKeys) {
   RawClient redis = connect();
   const auto last_reply = [&](const std::vector<std::string>& lines) {

@@ -56,12 +56,11 @@ struct Command {
   enum Flags : uint8_t {
     kWrites = 1,
     kBeforeAuth = 2,
-    kSteersMulti = 4,     // It runs at once inside MULTI.
-    kQueueable = 8,       // A local command that MULTI and scripts may hold. It may run more than once.
-    kUsesDatabase = 16,   // A job or a script that works on keys.
-    kAccumulates = 32,    // A write that changes its keys further if it is repeated.
-    kNoScript = 64,       // Scripts may not call it, although MULTI may hold it.
-    kOnCollection = 128,  // It goes through a whole hash or set, for however few of the entries.
+    kSteersMulti = 4,    // It runs at once inside MULTI.
+    kQueueable = 8,      // A local command that MULTI and scripts may hold. It may run more than once.
+    kUsesDatabase = 16,  // A job or a script that works on keys.
+    kAccumulates = 32,   // A write that changes its keys further if it is repeated.
+    kNoScript = 64,      // Scripts may not call it, although MULTI may hold it.
   };
 
   Bytes name;
@@ -97,10 +96,6 @@ constexpr Command accumulates(Bytes name, int arity, OnCell run) {
 }
 constexpr Command relates(Bytes name, int arity, OnCells run, Keys keys, unsigned flags = 0) {
   return {.name = name, .arity = arity, .run = run, .flags = flags, .keys = keys};
-}
-constexpr auto on_collections(auto commands) {
-  for (Command& command : commands) command.flags |= Command::kOnCollection;
-  return commands;
 }
 
 std::span<const Command> string_commands();

@@ -110,7 +110,7 @@ void hrandfield(Args args, Cell& cell, Reply& reply) {
 
 void hscan(Args args, Cell& cell, Reply& reply) { scan_entries(args, cell, reply, ValueType::kHash); }
 
-constexpr auto kCommands = on_collections(std::to_array<Command>({
+constexpr auto kCommands = std::to_array<Command>({
     reads("hget", 3, hget),
     reads("hmget", -3, hmget),
     reads("hgetall", 2, list<true, true>),
@@ -128,7 +128,7 @@ constexpr auto kCommands = on_collections(std::to_array<Command>({
     writes("hdel", -3, erase_entries<ValueType::kHash>),
     accumulates("hincrby", 4, hincrby),
     accumulates("hincrbyfloat", 4, hincrbyfloat),
-}));
+});
 
 }  // namespace
 

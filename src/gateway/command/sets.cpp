@@ -104,7 +104,7 @@ void sscan(Args args, Cell& cell, Reply& reply) { scan_entries(args, cell, reply
 
 using enum Algebra;
 
-constexpr auto kCommands = on_collections(std::to_array<Command>({
+constexpr auto kCommands = std::to_array<Command>({
     reads("smembers", 2, smembers),
     reads("scard", 2, count_entries<ValueType::kSet>),
     reads("sismember", 3, has_entry<ValueType::kSet>),
@@ -122,7 +122,7 @@ constexpr auto kCommands = on_collections(std::to_array<Command>({
     relates("sunionstore", -3, keep<kUnion>, Keys::kAll, Command::kWrites),
     relates("sinterstore", -3, keep<kIntersection>, Keys::kAll, Command::kWrites),
     relates("sdiffstore", -3, keep<kDifference>, Keys::kAll, Command::kWrites),
-}));
+});
 
 }  // namespace
 

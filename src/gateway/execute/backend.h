@@ -1,7 +1,6 @@
 // One thread's Tessera client, driven by that thread's loop.
 #pragma once
 
-#include "gateway/execute/run_policy.h"
 #include "net/loop.h"
 #include "tessera/tessera.hpp"
 
@@ -37,7 +36,6 @@ class Backend {
   // The cluster's Unix time, by which keys expire.
   int64_t time_ms() { return poll_time_ms_ ? *poll_time_ms_ : client_.time_ms(); }
 
-  RunPolicy& runs() { return runs_; }
   Env& env() const { return loop_; }
   const Client& client() const { return client_; }
 
@@ -50,7 +48,6 @@ class Backend {
   std::optional<int64_t> poll_time_ms_;  // For update functions, which must not call the client.
   size_t scanned_keys_ = 0;              // By the scans in flight.
   List<Place> line_;
-  RunPolicy runs_;
   std::unique_ptr<net::Watch> watch_;
 };
 

@@ -7,9 +7,6 @@
 namespace tessera::gateway {
 namespace {
 
-// Beyond this, logging the old values costs a run more than it saves.
-constexpr size_t kMostRunBytes = kMiB;
-
 constexpr Bytes kDeclined =
     "DECLINED not applied: an earlier sending with this id changed nothing, and that answer stands";
 
@@ -25,14 +22,13 @@ void Batch::run_without_key(Call call, Session& session) {
 
 void Batch::reset(Session& session, Form form) {
   session_ = &session;
-  sending_ = form == Form::kRun ? Sending() : session.starting;
-  request_id_ = form == Form::kRun ? Bytes() : session.request_id;
+  sending_ = session.starting;
+  request_id_ = session.request_id;
   form_ = form;
   writes_ = false;
   calls_.clear();
   cells_.clear();
   watches_.clear();
-  loaded_bytes_ = 0;
   gave_up_ = status_ = TESSERA_OK;
   replies_.clear();
   replies_charge_ = Charge(session.memory);
@@ -76,10 +72,9 @@ bool Batch::watch(Bytes key, tessera_version version) {
 }
 
 Task<> Batch::execute() {
-  executed_at_ = session_->channel.env().now();
-  finish(cells_.size() > 0 ? co_await session_->channel.ask(request(), form_ == Form::kRun)
+  finish(cells_.size() > 0 ? co_await session_->channel.ask(request())
                            : tessera_result{.status = TESSERA_ABSENT});
-  if (lacked_memory() && form_ != Form::kRun) session_->channel.observe_shortage();
+  if (lacked_memory()) session_->channel.observe_shortage();
 }
 
 tessera_request Batch::request() {
@@ -156,16 +151,14 @@ tessera_action Batch::run(Items items) {
 }
 
 void Batch::run_commands(Items items) {
-  loaded_bytes_ = 0;
+  size_t loaded_bytes = 0;
   for (size_t i = 0; i < items.size(); ++i) {
     cells_.at(i).load(cells_.key(i), *items[i]);
-    loaded_bytes_ += items[i]->value.size;
+    loaded_bytes += items[i]->value.size;
   }
-  if (form_ == Form::kRun && items.size() > 1) check_run();
   // The client counts the values of an answer itself. A write keeps its values, and writes them once more.
-  cells_.begin(session_->memory, only_reads() ? 0 : 2 * loaded_bytes_);
-  Reply reply(replies_, session_->protocol, form_ == Form::kRun ? kOutputBytes : kMaxReplyBytes,
-              &replies_charge_);
+  cells_.begin(session_->memory, only_reads() ? 0 : 2 * loaded_bytes);
+  Reply reply(replies_, session_->protocol, kMaxReplyBytes, &replies_charge_);
   if (form_ == Form::kExec) reply.array(calls_.size());
   session_->interpreter.renew_budget();
   for (const auto& [command, args] : calls_) {
@@ -180,13 +173,6 @@ void Batch::run_commands(Items items) {
   if (only_reads()) return;
   for (size_t i = 0; i < items.size(); ++i) items[i]->action = cells_.at(i).store(*items[i]);
   cells_.check_memory();
-}
-
-// While one key held the run up, its client may have timed out and written the others anew. If they were read
-// before that could happen, such a write is a conflict, and so leads here too.
-void Batch::check_run() const {
-  const bool is_late = writes_ && session_->channel.env().now() - executed_at_ >= kShortestTimeout;
-  if (is_late || loaded_bytes_ > kMostRunBytes) throw Overrun("ERR the run must be taken apart");
 }
 
 // The answer is that of a get or of a snapshot, or else the batch has no key.

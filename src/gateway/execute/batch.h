@@ -1,6 +1,6 @@
-// Commands that take effect at one instant: a lone command, a run, or the body of a MULTI. A batch makes one
-// request of them, runs them on the values that the store shows it, and has their changes stored only if none
-// of their keys has changed meanwhile. That request is a transaction if they have several keys.
+// Commands that take effect at one instant: a lone command, or the body of a MULTI. A batch makes one request
+// of them, runs them on the values that the store shows it, and has their changes stored only if none of
+// their keys has changed meanwhile. That request is a transaction if they have several keys.
 #pragma once
 
 #include "gateway/command/command_list.h"
@@ -14,7 +14,6 @@ class Batch {
   enum class Form : uint8_t {
     kOneKey,  // One command, or its part for one key.
     kWhole,   // One command, with all its keys.
-    kRun,     // Commands of a pipeline. None has a request id.
     kExec,    // The replies form one array, and a failure is one error.
   };
 
@@ -44,8 +43,6 @@ class Batch {
   bool may_go_by_key() const;
   bool lacked_memory() const { return gave_up_ == TESSERA_UNAVAILABLE; }
   Bytes replies() const { return replies_; }
-  // The text of a failure's reply.
-  Bytes error() const { return replies().substr(1, replies_.size() - Bytes("-\r\n").size()); }
   // Moves the replies to the output, whose owner counts their memory from then on.
   void retire(Output& out);
   void drop_replies();
@@ -53,8 +50,6 @@ class Batch {
   Bytes key() const { return cells_.key(0); }
   bool writes() const { return writes_; }
   bool is_guarded() const { return sending_.fingerprint.writes; }
-  // The size of the values that the last run saw.
-  size_t loaded_bytes() const { return loaded_bytes_; }
   size_t reply_capacity() const { return replies_.capacity(); }
 
  private:
@@ -68,7 +63,6 @@ class Batch {
   // Sets the items' actions, and returns that of a transaction.
   tessera_action run(Items items);
   void run_commands(Items items);
-  void check_run() const;
   void run_on_answer(const tessera_result& result);
 
   Session* session_ = nullptr;
@@ -79,8 +73,6 @@ class Batch {
   std::vector<Call> calls_;
   std::vector<std::pair<size_t, tessera_version>> watches_;  // By their positions among the cells.
   Cells cells_;
-  size_t loaded_bytes_ = 0;
-  Time executed_at_;
   std::vector<Request> steps_;
 
   uint32_t op_ = TESSERA_GET;

@@ -60,7 +60,7 @@ void Channel::observe(const tessera_result& result, Time submitted_at) {
   if (slow || is_temporary(result.status)) shed();
 }
 
-Task<tessera_result> Channel::ask(tessera_request request, bool may_split) {
+Task<tessera_result> Channel::ask(tessera_request request) {
   const Time started = env().now();
   Asking asking;
   tessera_status status = TESSERA_OK;
@@ -71,7 +71,7 @@ Task<tessera_result> Channel::ask(tessera_request request, bool may_split) {
   }
   if (status != TESSERA_OK) co_return refusal_;
   co_await asking;
-  if (!may_split || asking.result.status != TESSERA_BUSY) observe(asking.result, started);
+  observe(asking.result, started);
   co_return asking.result;
 }
 

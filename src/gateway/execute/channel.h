@@ -25,9 +25,8 @@ class Channel {
   // To be told of a command that has been refused for lack of memory.
   void observe_shortage() { observe({.status = TESSERA_UNAVAILABLE}, env().now()); }
 
-  // The same for a coroutine. The result's bytes last until the caller next waits. If the caller
-  // `may_split` the request, a result of TESSERA_BUSY is no failure.
-  Task<tessera_result> ask(tessera_request request, bool may_split = false);
+  // The same for a coroutine. The result's bytes last until the caller next waits.
+  Task<tessera_result> ask(tessera_request request);
 
   // After a slow failure, every request is refused until the connection has caught up. With
   // a timeout each, the commands behind would outlast the client's own, and it would send them again.
@@ -41,7 +40,6 @@ class Channel {
   Task<tessera_result> sync_writes(uint32_t timeout_ms);
 
   int64_t time_ms() const { return backend_.time_ms(); }
-  RunPolicy& runs() const { return backend_.runs(); }
   Env& env() const { return backend_.env(); }
 
  private:

@@ -6,7 +6,10 @@ void JoinedReply::add(const Command& command, Batch& batch) {
   ++keys_;
   present_ += batch.status() == TESSERA_OK ? 1 : 0;
   changed_ |= batch.writes() && outcome_of(batch.status()) != Outcome::kNotApplied;
-  if (failed(batch.status())) fail(batch.error());
+  if (failed(batch.status())) {
+    const Bytes line = batch.replies();
+    fail(line.substr(1, line.size() - Bytes("-\r\n").size()));
+  }
   batch.retire(elements_);
   if (elements_.size() > kMaxReplyBytes) fail(kReplyTooLarge);
   if (command.join != Join::kArray || !error_.empty()) elements_.clear();

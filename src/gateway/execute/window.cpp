@@ -36,8 +36,6 @@ thread_local Spares spares;
 
 void Operation::on_result(const tessera_result& result) {
   window->session_.channel.observe(result, submitted_at);
-  if (Channel& channel = window->session_.channel; batch.writes() && window->queue_.size() == 1)
-    channel.runs().note_lone_write(channel.env().now() - submitted_at);
   bool behind_put_off = false;  // Reads of one key keep their order.
   for (Operation* each = this; each != nullptr; each = std::exchange(each->follower, nullptr)) {
     window->finish(*each, result);
@@ -55,14 +53,6 @@ Window::Window(Session& session, Timer& wake)
       wake_(wake),
       order_(session.shared.settings.unordered ? make_key_order() : make_redis_order()),
       joined_(session.memory) {}
-
-void Window::note_value(size_t bytes) {
-  expected_value_bytes_ = std::max({kLeastExpectedBytes, expected_value_bytes_ / 2, bytes});
-}
-
-bool Window::may_fetch_large_again(Bytes key) const {
-  return expected_value_bytes_ > kLeastExpectedBytes && (queue_.empty() || queue_.back()->batch.key() == key);
-}
 
 bool Window::has_room() const {
   if (queue_.empty()) return true;
@@ -142,7 +132,8 @@ void Window::finish(Operation& operation, const tessera_result& result) {
   const size_t reply_bytes = operation.batch.replies().size();
   if (operation.fetches) {
     --fetching_;
-    note_value(std::max(operation.batch.loaded_bytes(), reply_bytes));
+    expected_value_bytes_ =
+        std::max({kLeastExpectedBytes, expected_value_bytes_ / 2, result.value.size, reply_bytes});
   }
   reply_bytes_ += reply_bytes - std::exchange(operation.reply_bytes, reply_bytes);
   wake_.soon();

@@ -90,11 +90,6 @@ class Window {
   // Whether more replies are coming for commands that arrived with the last one that was retired.
   bool in_mid_batch() const { return !queue_.empty() && queue_.front()->arrival == retired_arrival_; }
 
-  // To be told of the size of each value that is fetched.
-  void note_value(size_t bytes);
-  // Whether recent values were large, and the latest command in flight, if any, is on this key.
-  bool may_fetch_large_again(Bytes key) const;
-
   bool empty() const { return queue_.empty(); }
   size_t unanswered_writes() const { return writes_; }
   // Of the commands. Each batch has a charge for its replies.

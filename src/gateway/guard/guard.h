@@ -85,9 +85,6 @@ class Guard {
   Verdict judge(const Sending& sending, bool pipelined);
   // It has begun, or has been answered as a repeat.
   void note_taken(const Sending& sending, Verdict verdict);
-  // A write that was taken with others, and put off, is about to start. Returns false if it has to wait, or
-  // if the rest is now refused. `answered` is whether all before it have their replies.
-  bool may_resume(const Sending& sending, bool answered);
   // It has joined the open transaction, or will when the client sends that again.
   void note_queued(const Command& command, Args args) { transaction_.add({&command, args}); }
   // The command is about to be shed. Returns false if that has to wait.
@@ -154,7 +151,6 @@ class Guard {
   std::optional<uint64_t> remembered_as(const Sending& write) const;
   bool can_claim_surplus(uint64_t surplus, Time arrived_at) const;
   bool may_write(const Fingerprint& write);
-  bool may_trust_client(const Fingerprint& write, bool answered);
   bool may_pass_gate(const Fingerprint& write);
   bool follows_unseen(const Fingerprint& write) const;
   void note_followed(const Fingerprint& write);

@@ -130,22 +130,10 @@ bool Guard::may_write(const Fingerprint& write) {
   const Time at = now();
   opens&& presence_.needs_look(at, 0ns) ? look_at_client(at) : look_if_due(at);
   look_at_uptake_if_due(at);
-  return may_trust_client(write, view().answered);
-}
-
-bool Guard::may_resume(const Sending& sending, bool answered) {
-  if (!sending.fingerprint.writes) return true;
-  look_if_due(now());
-  const bool may = may_trust_client(sending.fingerprint, answered);
-  if (may) held_at_.reset();
-  return may;
-}
-
-bool Guard::may_trust_client(const Fingerprint& write, bool answered) {
   if (presence_.timed_out() || refusing_) return refuse_the_rest();
   if (!presence_.in_doubt()) return true;
   const Guarded::View seen = view();
-  if (!answered || !seen.flushed || presence_.is_probing(seen.socket->sent_bytes())) return hold_write();
+  if (!seen.answered || !seen.flushed || presence_.is_probing(seen.socket->sent_bytes())) return hold_write();
   // With no reply to try the client with, reading on brings its close, if there is one.
   if (seen.reading && !presence_.closed())
     return has_held_for(write.accumulates ? kLongestDrain : kShortestTimeout) || hold_write();
