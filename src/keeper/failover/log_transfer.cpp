@@ -95,12 +95,11 @@ class LogTransfer {
     co_return co_await round;
   }
 
-  // A chunk goes whole unless its owner has said where it ends, so that it also erases records that only
-  // another copy has. Published records are the same bytes in both, so that copy stays good if this keeper
-  // dies part of the way.
+  // Whole chunks, so that they also erase records that only another copy has. Published records are the
+  // same bytes in both, so that copy stays good if this keeper dies part of the way.
   Task<bool> give(std::span<const uint32_t> heads, Scratch& scratch) {
     std::vector<ChunkBytes> chunks;
-    if (!co_await read_chunks(owner_, source_, table_, heads, false, scratch, chunks)) co_return false;
+    if (!co_await read_chunks(owner_, source_, table_, heads, true, scratch, chunks)) co_return false;
     note_half_done(heads);
     std::vector<std::vector<Frame>> frames(chunks.size());
     for (size_t i = 0; i < chunks.size(); ++i) {
