@@ -100,6 +100,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [What a failover's pause is made of](pause-of-a-failover.md)
 - [Gets go on through a planned pause](gets-in-a-pause.md)
 - [What an heir is spared](heirs.md)
+- [After a crash on busy links](after-a-crash-on-busy-links.md)
 - [A failover does not wait for etcd](failovers-without-etcd.md)
 - [Every keeper helps with a rebuild](shared-rebuilds.md)
 - [Background work takes what the links have to spare](spare-links.md)
