@@ -29,3 +29,4 @@ Transferring only the used part of a closed chunk. `pause-restarts-a-long-failov
 - **A rebuild crawls on full links.** At 140,000 it made about 1 MiB/s, and on separate machines 7 to 20 MB/s. Its floor knows nothing of the links' rates. One that follows the rate of the shard's folds would, but has not been tried.
 - A fold that skips dead frames reads their headers in a round of its own, to which the timetable allows three quarters of its time. That has not been measured on busy links.
 - By arithmetic, 8+1 on ten servers cannot be normal after a crash if its links were much over 65% used. Nine servers send clients a fifth more than ten did.
+- A client picks at random which member to ask for a view, so one seed in 200 of `TheLastKeeperCrashesInARehash` waited for over 100 ms. After 30 ms it now asks the copies too, which showed it the news. Asking all members in turn is committed and reverted. It draws the runs of `ABurstOfInsertsWaitsForTheIndexToGrow` afresh, whose second rehash ends within a second of the deadline. That story fails 4 of 300 seeds without the change and 8 with it, and needs its own fix first.

@@ -169,14 +169,13 @@ bool Cluster::may_look(Lookout& lookout, bool news) {
 }
 
 // Every member that is up is told of a view at once. The best to ask is connected, and has no other work.
-// They take turns, since a keeper that has died may have told only one.
-const Member* Cluster::pick_informant(const View& view, Lookout& lookout) {
+const Member* Cluster::pick_informant(const View& view) {
   const Time lately = env_.now() - kBetweenLooks;
   const Member* best = nullptr;
   int best_merit = -1;
   const size_t count = view.members.size();
-  const size_t start = lookout.turn = lookout.turn == 0 ? random_.below(1 << 30) : lookout.turn + 1;
-  for (size_t step = 0; step < count && best_merit < 2; ++step) {
+  for (size_t step = 0, start = count == 0 ? 0 : random_.below(count); step < count && best_merit < 2;
+       ++step) {
     const Member& member = view.members[(start + step) % count];
     if (!member.up || asking_.contains(member.address)) continue;
     const Link* link = peers_.at(member.address, member.incarnation).current();
@@ -196,7 +195,7 @@ Time Cluster::look_for_views(const Shard& troubled, const std::string* informant
     start_asking(*informant);
     return lookout.next_look;
   }
-  const Member* member = pick_informant(view, lookout);
+  const Member* member = pick_informant(view);
   if (member != nullptr) start_asking(member->address);
   // A copy has shown that there is a later view. A keeper that has died may have told nobody else.
   if (troubled.view_is_behind() && lookout.looked_at - lookout.troubled_since > kNewsSpreadsWithin) {

@@ -100,10 +100,9 @@ class Cluster {
     Time wanted_at;
     Time looked_at;
     Time next_look;
-    size_t turn = 0;  // Picks the member to ask. Its first value is random.
   };
   bool may_look(Lookout& lookout, bool news);
-  const Member* pick_informant(const View& view, Lookout& lookout);
+  const Member* pick_informant(const View& view);
   void start_asking(const std::string& address);
   Task<> ask(std::string address);
   Task<> hang_up_if_it_stalls(std::shared_ptr<Peer> peer);
