@@ -29,7 +29,8 @@ Loaders go on until all that they have in flight waits for the slowest shard. So
 A rehash now reads only as much of a record as the longest key that it has met, which is 49 bytes for 89 with keys of 24. `create --keys` avoids growth altogether. Ten such indexes were laid out over links of 100 Mbit/s in 45 s.
 
 **What failed on the way.** A busy keeper polls only between folds, once a second, and the first version published its pace a poll late. The index was at 88% before any client slowed.
-The second slowed inserts so well that the keeper took the load to have ended, and shrank the half that it had grown.
+The second slowed inserts so well that the keeper took the load to have ended, and shrank the half that it had grown. A sweep now goes on for a while after inserts were slowed.
+Putting off every shrink as well made `deletes-fill-the-cluster` find its cluster full for some seconds, and was taken out again.
 
 ## Results
 
