@@ -75,6 +75,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [A stripe is written once, in segments](stripes-written-once.md)
 - [What folding and cleaning cost](folding-cost.md)
 - [A shard on many threads, and what folds still cost](cheaper-folds.md)
+- [Folds that leave dead frames unread, and what keepers still cost](dead-frames.md)
 - [A keeper's jobs, side by side](keeper-lanes.md)
 - [Expiry that keeps up with writes](expiry-in-folds.md)
 - [Folds, cleaning and scrubs on what the links spare](upkeep-on-spare-links.md)
@@ -123,6 +124,7 @@ Each file tells of one decision: the problem, the options that were tried, and w
 - [What 40 servers and 1,800 clients exposed](scale.md)
 - [A keeper does once what each of its shards did](wide-clusters.md)
 - [One group and four, on separate machines](one-and-four-groups.md)
+- [The fleet](the-fleet.md)
 
 ## Backups and the archive
 

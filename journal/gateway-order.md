@@ -161,3 +161,8 @@ Consecutive commands on one hash or set now share a get or an update, and took 1
 | `HGET` among as many | 0.09; 0.08; 0.15 | 0.17; 0.19; 1.5 |
 | `HGETALL` of 100,000 | 20 | 9 |
 | Two `RENAME`s of a set of 100,000 | 0.23 | 11 |
+
+## Why runs were taken out again
+
+`c698cd1a` has the code. A review by reading found three ways in which a stalled run of a client that had left could overwrite a newer acknowledged write. The first command of a split run skipped the guard.
+A run on one hash was never checked for lateness. And a key that was absent when the run read it could be set and deleted meanwhile with no conflict. Checking the client again between the intents and the commit might mend all three.

@@ -42,3 +42,15 @@ The longest wait was 6.2 s, and 0.2% of the requests were refused. **The rebuild
 ## Twelve groups
 
 The smallest cluster that could reach 35 million has twelve such groups, and 120 client machines with 15 clients each.
+
+The build was `b3ad766b` with the first form of [the work on busy links](after-a-crash-on-busy-links.md). The slowest 21 of 310 machines were left out, and the servers' links sent 1.8 to 3.4 Gbit/s. There were 192 million keys. No accepted request failed, and no answer was wrong.
+
+| keys | offered, millions | done | seconds | median, ms | p99 of gets, ms | longest wait | messages for 1,000 | a server sends, Gbit/s | clients' CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| plain | 34.9 | 16.75 | 20 | 398, 596 | 1,053, 2,147 | 9.1 s | 121 | 1.9 | 94% |
+| placed | 37.8 | **35.19** | 30 | 29, 239 | 281, 721 | 4.7 s | 17 | 2.6 | 71% |
+
+Placed keys are bound by the servers' links. Plain ones are bound by the client machines, since each batch visits 120 servers. Garbage was still rising slowly at the end, so cleaning had not quite settled. Keepers also failed one server over for a slow link, and took it back.
+
+**A mistake lost the rest.** A home was then destroyed, another cut off and a keeper destroyed, at 70% of that rate. But the machines then stood idle for over 20 minutes, and their samples of load grew too large to be collected, so those results never arrived.
+The machines' time had run out too, so 5 billion keys were not tried.
